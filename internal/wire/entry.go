@@ -1,0 +1,140 @@
+package wire
+
+// HostID identifies a host. Zero means none.
+type HostID uint64
+
+// GroupID identifies a group.
+type GroupID uint64
+
+// ReplicaID is the random identity of one replica's stored state. A replica that may have lost any of that state takes
+// a new ReplicaID. Zero means unknown.
+type ReplicaID uint64
+
+// BootID is the random identity of one run of a host.
+type BootID uint64
+
+// AttemptID identifies one attempt to append a proposal, or one read request. The zero value means none.
+type AttemptID struct {
+	Boot     BootID
+	Sequence uint64
+}
+
+// AppendTo appends the encoding of id to buffer.
+func (id AttemptID) AppendTo(buffer []byte) []byte {
+	return AppendUvarint(AppendFixed64(buffer, id.Boot), id.Sequence)
+}
+
+// DecodeAttemptID reads an AttemptID.
+func DecodeAttemptID(d *Decoder) AttemptID {
+	return AttemptID{Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint()}
+}
+
+// Position names a log entry.
+type Position struct{ Index, Term uint64 }
+
+// IsNewerThan reports whether a log that ends at p is more up to date than one that ends at other.
+func (p Position) IsNewerThan(other Position) bool {
+	return p.Term > other.Term || p.Term == other.Term && p.Index > other.Index
+}
+
+// AppendTo appends the encoding of p to buffer.
+func (p Position) AppendTo(buffer []byte) []byte {
+	return AppendUvarint(AppendUvarint(buffer, p.Index), p.Term)
+}
+
+// DecodePosition reads a Position.
+func DecodePosition(d *Decoder) Position {
+	return Position{Index: d.ReadUvarint(), Term: d.ReadUvarint()}
+}
+
+// EntryKind says how to interpret Entry.Data.
+type EntryKind uint8
+
+// The entry kinds.
+const (
+	EntryCommand    EntryKind = iota // Data goes to the state machine
+	EntryNoop                        // no Data
+	EntryMembership                  // Data is a Membership in the log, and a MembershipChange in a Forward
+	EntrySession                     // Data is a client session operation
+	entryKindCount
+)
+
+// EntryOverheadBytes is added to the length of Entry.Data in every byte budget.
+const EntryOverheadBytes = 64
+
+// Entry is one log entry. The bytes of Data are never modified.
+type Entry struct {
+	Index, Term uint64
+	Origin      AttemptID
+	Kind        EntryKind
+	Data        []byte
+}
+
+// Size returns the number of bytes that e counts for in byte budgets.
+func (e *Entry) Size() int { return len(e.Data) + EntryOverheadBytes }
+
+// Position returns the index and term of e.
+func (e *Entry) Position() Position { return Position{Index: e.Index, Term: e.Term} }
+
+// An encoded entry starts with its kind and these flags, which mark fields that differ from the previous entry's.
+const (
+	entryHasTerm  = 0x40
+	entryHasBoot  = 0x80
+	entryKindMask = 0x3f
+	minEntryBytes = 3
+)
+
+// AppendEntries appends the encoding of entries, whose indexes are consecutive, to buffer.
+func AppendEntries(buffer []byte, entries []Entry) []byte {
+	buffer = AppendUvarint(buffer, uint64(len(entries)))
+	if len(entries) == 0 {
+		return buffer
+	}
+	buffer = AppendUvarint(buffer, entries[0].Index)
+	var term uint64
+	var boot BootID
+	for i := range entries {
+		entry := &entries[i]
+		flagsOffset := len(buffer)
+		buffer = append(buffer, byte(entry.Kind))
+		if entry.Term != term {
+			term = entry.Term
+			buffer[flagsOffset] |= entryHasTerm
+			buffer = AppendUvarint(buffer, term)
+		}
+		if entry.Origin.Boot != boot {
+			boot = entry.Origin.Boot
+			buffer[flagsOffset] |= entryHasBoot
+			buffer = AppendFixed64(buffer, boot)
+		}
+		buffer = AppendBytes(AppendUvarint(buffer, entry.Origin.Sequence), entry.Data)
+	}
+	return buffer
+}
+
+// DecodeEntries reads a list written by AppendEntries and appends it to entries. Each Data aliases the decoder's input.
+func DecodeEntries(d *Decoder, entries []Entry) []Entry {
+	count := d.ReadCount(minEntryBytes)
+	if count == 0 {
+		return entries
+	}
+	entry := Entry{Index: d.ReadUvarint()}
+	for ; count > 0 && !d.failed; count-- {
+		flags := d.ReadUint8()
+		if flags&entryHasTerm != 0 {
+			entry.Term = d.ReadUvarint()
+		}
+		if flags&entryHasBoot != 0 {
+			entry.Origin.Boot = BootID(d.ReadFixed64())
+		}
+		entry.Kind = EntryKind(flags & entryKindMask)
+		if entry.Kind >= entryKindCount {
+			d.Fail()
+		}
+		entry.Origin.Sequence = d.ReadUvarint()
+		entry.Data = d.ReadBytes()
+		entries = append(entries, entry)
+		entry.Index++
+	}
+	return entries
+}

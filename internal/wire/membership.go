@@ -1,0 +1,109 @@
+package wire
+
+import "slices"
+
+// Member is a voter: one replica on one host.
+type Member struct {
+	Host    HostID
+	Replica ReplicaID
+}
+
+// Learner is a host that receives the log and is promoted once it has caught up. Its replica id is bound at promotion.
+type Learner struct {
+	Host     HostID
+	Replaces HostID // the voter that the promotion removes, or zero
+}
+
+// Membership is a group's configuration. It is immutable, and takes effect when its entry is appended.
+type Membership struct {
+	Position Position // of the entry that holds it
+	Lineage  uint64   // random, drawn at formation: separates two groups with one GroupID
+	Voters   []Member
+	Outgoing []Member // the previous voters, during joint consensus only
+	Learners []Learner
+}
+
+// IsJoint reports whether decisions need a majority of both Voters and Outgoing.
+func (m *Membership) IsJoint() bool { return len(m.Outgoing) > 0 }
+
+// HasVoter reports whether member is in Voters or Outgoing.
+func (m *Membership) HasVoter(member Member) bool {
+	return slices.Contains(m.Voters, member) || slices.Contains(m.Outgoing, member)
+}
+
+// HasHost reports whether host is a voter or a learner.
+func (m *Membership) HasHost(host HostID) bool { return slices.Contains(m.ListHosts(), host) }
+
+// ListHosts returns the hosts of all voters and learners, sorted and without duplicates.
+func (m *Membership) ListHosts() []HostID {
+	hosts := make([]HostID, 0, len(m.Voters)+len(m.Outgoing)+len(m.Learners))
+	for _, member := range m.Voters {
+		hosts = append(hosts, member.Host)
+	}
+	for _, member := range m.Outgoing {
+		hosts = append(hosts, member.Host)
+	}
+	for _, learner := range m.Learners {
+		hosts = append(hosts, learner.Host)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// AppendTo appends the encoding of m to buffer.
+func (m *Membership) AppendTo(buffer []byte) []byte {
+	buffer = AppendFixed64(m.Position.AppendTo(buffer), m.Lineage)
+	for _, members := range [][]Member{m.Voters, m.Outgoing} {
+		buffer = AppendUvarint(buffer, uint64(len(members)))
+		for _, member := range members {
+			buffer = AppendFixed64(AppendUvarint(buffer, member.Host), member.Replica)
+		}
+	}
+	buffer = AppendUvarint(buffer, uint64(len(m.Learners)))
+	for _, learner := range m.Learners {
+		buffer = AppendUvarint(AppendUvarint(buffer, learner.Host), learner.Replaces)
+	}
+	return buffer
+}
+
+// DecodeMembership reads a Membership. The result does not alias the decoder's input.
+func DecodeMembership(d *Decoder) *Membership {
+	m := &Membership{Position: DecodePosition(d), Lineage: d.ReadFixed64()}
+	for _, members := range []*[]Member{&m.Voters, &m.Outgoing} {
+		for range d.ReadCount(9) {
+			*members = append(*members, Member{Host: HostID(d.ReadUvarint()), Replica: ReplicaID(d.ReadFixed64())})
+		}
+	}
+	for range d.ReadCount(2) {
+		m.Learners = append(m.Learners, Learner{Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint())})
+	}
+	return m
+}
+
+// ChangeKind selects the operation of a MembershipChange.
+type ChangeKind uint8
+
+// The membership operations.
+const (
+	ChangeAdd     ChangeKind = iota + 1 // add Host as a learner that replaces Replaces, if that is not zero
+	ChangeRemove                        // remove Host
+	ChangePromote                       // make every caught-up learner and every caught-up new replica id a voter
+)
+
+// MembershipChange is a request from which the leader computes the next Membership.
+type MembershipChange struct {
+	Kind           ChangeKind
+	Host, Replaces HostID
+}
+
+// AppendTo appends the encoding of c to buffer.
+func (c MembershipChange) AppendTo(buffer []byte) []byte {
+	return AppendUvarint(AppendUvarint(append(buffer, byte(c.Kind)), c.Host), c.Replaces)
+}
+
+// DecodeMembershipChange reads a MembershipChange.
+func DecodeMembershipChange(d *Decoder) MembershipChange {
+	return MembershipChange{
+		Kind: ChangeKind(d.ReadUint8()), Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint()),
+	}
+}
