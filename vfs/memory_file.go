@@ -1,0 +1,160 @@
+package vfs
+
+import (
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// fileImage is the content of a file. The bytes from len(data) to size are zero and occupy no space.
+type fileImage struct {
+	data []byte
+	size int64
+}
+
+func (i *fileImage) setSize(size int64) {
+	i.data, i.size = i.data[:min(size, int64(len(i.data)))], size
+}
+
+func (i *fileImage) writeAt(data []byte, offset int64) {
+	end := offset + int64(len(data))
+	if missingBytes := end - int64(len(i.data)); missingBytes > 0 {
+		i.data = append(i.data, make([]byte, missingBytes)...)
+	}
+	copy(i.data[offset:], data)
+	i.size = max(i.size, end)
+}
+
+type byteRange struct{ start, end int64 }
+
+type memoryInode struct {
+	identity         Identity
+	modificationTime int64
+	cache, disk      fileImage
+	dirtyRanges      []byteRange
+	smallestSize     int64 // of cache since the last sync
+}
+
+func (n *memoryInode) assignIdentity(time int64) {
+	n.identity, n.modificationTime = Identity{Inode: uint64(time), BirthTime: time}, time
+}
+
+// writeBack copies a range from the cache to the disk, without changing the size on disk.
+func (n *memoryInode) writeBack(start, end int64) {
+	if end = min(end, int64(len(n.cache.data)), n.disk.size); start < end {
+		n.disk.writeAt(n.cache.data[start:end], start)
+	}
+}
+
+func (n *memoryInode) writeBackSize() {
+	n.disk.setSize(min(n.smallestSize, n.disk.size))
+	n.disk.setSize(n.cache.size)
+	n.smallestSize = n.cache.size
+}
+
+type memoryFile struct {
+	memory           *Memory
+	inode            *memoryInode
+	path             string
+	epoch            uint64
+	writable, closed bool
+}
+
+// checkUsable returns an error if the handle is closed, if it lacks the access that operation needs, or if offset is
+// negative.
+func (f *memoryFile) checkUsable(operation Operation, offset int64) error {
+	switch {
+	case f.closed || f.epoch != f.memory.epoch:
+		return newPathError(string(operation), f.path, fs.ErrClosed)
+	case !f.writable && (operation == OperationWrite || operation == OperationTruncate):
+		return newPathError(string(operation), f.path, fs.ErrPermission)
+	case offset < 0:
+		return newPathError(string(operation), f.path, fs.ErrInvalid)
+	}
+	return nil
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkUsable(OperationRead, offset); err != nil {
+		return 0, err
+	}
+	cache := &f.inode.cache
+	count := int(min(int64(len(buffer)), max(cache.size-offset, 0)))
+	copiedCount := copy(buffer[:count], cache.data[min(offset, int64(len(cache.data))):])
+	clear(buffer[copiedCount:count])
+	if count < len(buffer) {
+		return count, io.EOF
+	}
+	return count, nil
+}
+
+func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	err := f.checkUsable(OperationWrite, offset)
+	if err != nil {
+		return 0, err
+	}
+	inode := f.inode
+	if f.memory.capacityBytes > 0 {
+		endLimit := int64(len(inode.cache.data)) + max(f.memory.capacityBytes-f.memory.countUsedBytes(), 0)
+		if offset+int64(len(data)) > endLimit {
+			data, err = data[:max(endLimit-offset, 0)], newPathError(string(OperationWrite), f.path, syscall.ENOSPC)
+		}
+	}
+	if len(data) > 0 {
+		inode.cache.writeAt(data, offset)
+		inode.dirtyRanges = append(inode.dirtyRanges, byteRange{offset, offset + int64(len(data))})
+		inode.modificationTime = f.memory.advanceClock()
+	}
+	return len(data), err
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkUsable(OperationTruncate, size); err != nil {
+		return err
+	}
+	f.inode.cache.setSize(size)
+	f.inode.smallestSize = min(f.inode.smallestSize, size)
+	f.inode.modificationTime = f.memory.advanceClock()
+	return nil
+}
+
+func (f *memoryFile) Sync() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if err := f.checkUsable(OperationSync, 0); err != nil {
+		return err
+	}
+	dirtyRanges := f.inode.dirtyRanges
+	f.inode.dirtyRanges = dirtyRanges[:0]
+	if f.memory.failNextSync {
+		f.memory.failNextSync = false
+		return newPathError(string(OperationSync), f.path, syscall.EIO)
+	}
+	f.inode.writeBackSize()
+	for _, dirty := range dirtyRanges {
+		f.inode.writeBack(dirty.start, dirty.end)
+	}
+	return nil
+}
+
+func (f *memoryFile) dropUnsyncedWrites() {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	if f.checkUsable(OperationSync, 0) == nil {
+		f.inode.dirtyRanges = nil
+	}
+}
+
+func (f *memoryFile) Close() error {
+	f.memory.mutex.Lock()
+	defer f.memory.mutex.Unlock()
+	err := f.checkUsable("close", 0)
+	f.closed = true
+	return err
+}

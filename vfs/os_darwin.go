@@ -1,0 +1,18 @@
+package vfs
+
+import "golang.org/x/sys/unix"
+
+// osFile inherits Sync from os.File, which issues F_FULLFSYNC on macOS.
+
+func (osFS) Stat(path string) (FileInfo, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return FileInfo{}, newPathError("stat", path, err)
+	}
+	return FileInfo{
+		Size:             status.Size,
+		Identity:         Identity{Inode: status.Ino, BirthTime: status.Btim.Nano()},
+		ModificationTime: status.Mtim.Nano(),
+		IsDirectory:      status.Mode&unix.S_IFMT == unix.S_IFDIR,
+	}, nil
+}
