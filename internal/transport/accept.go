@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+)
+
+const maxDrainBytes = 64 << 10
+
+var errTLSRequired = errors.New("the acceptor requires TLS, but the dialer sent plaintext")
+
+func (t *Transport) acceptConnections() {
+	for sequence := uint64(1); ; sequence++ {
+		conn, err := t.config.Listener.Accept()
+		switch {
+		case err == nil:
+			t.otherWait.Go(func() { t.serveInbound(&socket{Conn: conn}, sequence) })
+		case t.isClosing():
+			return
+		default:
+			t.warnings.logWarning("cannot accept connections", 0, "error", err)
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			select {
+			case <-time.After(t.config.Timeout / 10):
+			case <-t.closing:
+			}
+		}
+	}
+}
+
+func (t *Transport) serveInbound(conn *socket, sequence uint64) {
+	defer conn.abort()
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, conn.abort)
+	handshakeTimer := time.AfterFunc(t.config.getHandshakeTimeout(), cancel)
+	defer handshakeTimer.Stop()
+
+	stream, request, err := t.receiveHello(ctx, conn)
+	if err != nil {
+		if ctx.Err() == nil && !isDisconnect(err) {
+			t.refuseConnection(conn, stream, request, err)
+		}
+		return
+	}
+	if _, err := stream.Write(reply{timeout: t.config.Timeout}.encode()); err != nil || !handshakeTimer.Stop() {
+		return
+	}
+	t.requestRedial(request.from)
+	r := &receiver{
+		route: route{request.from, request.lane}, transport: t, socket: conn, stream: stream, sequence: sequence,
+		cancel: cancel, keepaliveDue: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	if err := r.receiveFrames(ctx); ctx.Err() == nil && !isDisconnect(err) {
+		t.warnings.logWarning("closed an inbound connection", r.peer, "lane", r.lane, "error", err)
+	}
+}
+
+// receiveHello authenticates the dialer. On failure, the stream that it returns is the one on which to send a refusal.
+func (t *Transport) receiveHello(ctx context.Context, conn *socket) (io.ReadWriter, hello, error) {
+	var stream io.ReadWriter = conn
+	var server *tls.Conn
+	if t.serverTLS != nil {
+		server = tls.Server(conn, t.serverTLS)
+		stream = server
+		if err := server.HandshakeContext(trust.MarkPeerHandshake(ctx)); err != nil {
+			if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+				return conn, hello{}, errTLSRequired
+			}
+			return stream, hello{}, err
+		}
+	}
+	request, err := readHello(stream)
+	if err == nil {
+		err = request.checkFields(t.config.ClusterID, t.config.HostID)
+	}
+	if err == nil && server != nil {
+		err = trust.CheckHostIdentity(server.ConnectionState().PeerCertificates[0], request.clusterID, uint64(request.from))
+	}
+	return stream, request, err
+}
+
+// refuseConnection logs cause and sends it to the dialer. It then waits for the dialer to close: closing first could
+// reset the connection, and the dialer would take that for a dead host.
+func (t *Transport) refuseConnection(conn *socket, stream io.Writer, request hello, cause error) {
+	t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
+	_, _ = stream.Write(reply{refusal: cause.Error()}.encode()) // fails if TLS failed, which has sent its own alert
+	_, _ = io.CopyN(io.Discard, conn, maxDrainBytes)
+}

@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A keepalive is a frame that holds the number of bytes that the acceptor has read from the socket. The acceptor
+	// sends one in each tick in which that number has grown or Deliver is running, and none on an idle connection.
+	keepaliveBytes = 8
+	// silenceTimeoutResetTime is how long a connection must be free of long silences to lose a raised silenceTimeout.
+	silenceTimeoutResetTime = 30 * time.Second
+)
+
+var (
+	errSilent         = errors.New("no keepalive within the timeout")
+	errAddressChanged = errors.New("the peer's address has changed")
+)
+
+// outbound is an established connection that this host dialed.
+type outbound struct {
+	socket  *socket
+	stream  io.ReadWriter // socket, or TLS over it
+	address string
+	isProbe bool
+	cancel  context.CancelCauseFunc // closes the connection; never blocks
+
+	confirmedBytes atomic.Uint64
+	hasKeepalive   atomic.Bool // since the last tick
+
+	// Only the watchdog uses these once the connection is served.
+	minSilenceTimeout, silenceTimeout time.Duration
+	silentTime, stableTime            time.Duration
+}
+
+func (o *outbound) hasUnconfirmedBytes() bool {
+	return o.socket.writtenBytes.Load() > o.confirmedBytes.Load()
+}
+
+// readKeepalives reads until the connection fails, so it also notices a reset of an idle connection.
+func (o *outbound) readKeepalives() error {
+	reader := frameReader{source: o.stream, maxFrameBytes: keepaliveBytes}
+	for {
+		keepalive, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		if len(keepalive) != keepaliveBytes {
+			return fmt.Errorf("%w: keepalive of %d bytes, expected %d", errBadFrame, len(keepalive), keepaliveBytes)
+		}
+		o.confirmedBytes.Store(binary.LittleEndian.Uint64(keepalive))
+		o.hasKeepalive.Store(true)
+	}
+}
+
+// handleTick closes the connection once it has had unconfirmed bytes and no keepalive for silenceTimeout.
+func (o *outbound) handleTick(interval time.Duration) {
+	o.silentTime += interval
+	o.stableTime += interval
+	if o.hasKeepalive.Swap(false) || !o.hasUnconfirmedBytes() {
+		o.silentTime = 0
+	}
+	switch {
+	case o.silentTime+interval/2 >= o.silenceTimeout: // interval is rounded down
+		o.cancel(errSilent)
+	case o.silentTime >= o.minSilenceTimeout:
+		o.stableTime = 0
+	case o.stableTime >= silenceTimeoutResetTime:
+		o.silenceTimeout = o.minSilenceTimeout
+	}
+}

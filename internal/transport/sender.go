@@ -1,0 +1,237 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const minRedialDelay = time.Millisecond
+
+type frameQueue struct {
+	buffer
+	frameCount uint64
+}
+
+// sender owns the queue and the successive outbound connections of one route.
+type sender struct {
+	route
+	transport  *Transport
+	wake       chan struct{} // signalled after any change that the sender's goroutine must act on
+	redial     chan struct{} // signalled when a new dial is likely to succeed
+	connection atomic.Pointer[outbound]
+
+	mutex         sync.Mutex
+	queue         frameQueue
+	idleTime      time.Duration // since the last Send
+	oversizeBytes int           // of a dropped frame that is not yet logged
+}
+
+// enqueueFrame queues or drops frame, and reports whether the sender must be woken. The caller holds s.mutex.
+func (s *sender) enqueueFrame(frame []byte) bool {
+	config, size := &s.transport.config, frameHeaderBytes+len(frame)
+	s.idleTime = 0
+	switch {
+	case len(frame) > config.MaxFrameBytes:
+		s.oversizeBytes = len(frame)
+		s.transport.framesDropped.Add(1)
+		return true
+	case s.queue.frameCount > 0 && len(s.queue.data)+size > config.MaxQueueBytes:
+		s.transport.framesDropped.Add(1)
+		return false
+	}
+	s.queue.reserve(size)
+	s.queue.data = appendFrame(s.queue.data, frame)
+	s.queue.frameCount++
+	return s.queue.frameCount == 1
+}
+
+// swapQueue exchanges the queue with batch, which is empty, and reports whether the sender has been idle for
+// idleTimeout.
+func (s *sender) swapQueue(batch *frameQueue) (isIdle bool) {
+	s.mutex.Lock()
+	if s.queue.frameCount > 0 {
+		s.queue, *batch = *batch, s.queue
+	}
+	isIdle, oversizeBytes := s.idleTime >= idleTimeout, s.oversizeBytes
+	s.oversizeBytes = 0
+	s.mutex.Unlock()
+	if oversizeBytes > 0 {
+		s.transport.warnings.logWarning("dropped an oversize frame", s.peer,
+			"bytes", oversizeBytes, "limit", s.transport.config.MaxFrameBytes)
+	}
+	return isIdle
+}
+
+func (s *sender) dropQueue() {
+	var batch frameQueue
+	s.swapQueue(&batch)
+	s.transport.framesDropped.Add(batch.frameCount)
+}
+
+func (s *sender) hasFrames() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.frameCount > 0
+}
+
+// retireIfUnused removes s from the transport, and returns true, if its queue is empty and it is idle or closing.
+func (s *sender) retireIfUnused() bool {
+	s.transport.mutex.Lock()
+	defer s.transport.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isUnused := s.queue.frameCount == 0 && (s.idleTime >= idleTimeout || s.transport.isClosing())
+	if isUnused {
+		delete(s.transport.senders, s.route)
+	}
+	return isUnused
+}
+
+func (s *sender) handleTick(interval time.Duration) {
+	s.mutex.Lock()
+	s.idleTime += interval
+	isIdle := s.idleTime >= idleTimeout
+	s.mutex.Unlock()
+	if isIdle {
+		signal(s.wake)
+	}
+	if connection := s.connection.Load(); connection != nil {
+		connection.handleTick(interval)
+	}
+}
+
+func (s *sender) closeOutdatedConnection() {
+	if connection := s.connection.Load(); connection != nil && connection.address != s.transport.getAddress(s.peer) {
+		connection.cancel(errAddressChanged)
+	}
+}
+
+// runConnections dials and serves one connection after another, until the sender retires.
+func (s *sender) runConnections() {
+	t := s.transport
+	maxDelay := t.config.Timeout / 10
+	var delay, silenceTimeout time.Duration
+	var lastLoss time.Time
+	for !s.retireIfUnused() {
+		connection, err := s.dialWithProbes()
+		if err != nil {
+			s.dropQueue()
+			s.reportDialFailure(err)
+			delay, silenceTimeout = min(max(2*delay, minRedialDelay), maxDelay), 0
+			s.waitForDelay(delay)
+			if !s.waitForDemand() {
+				return
+			}
+			continue
+		}
+		if !connection.isProbe { // the peer answered the first dial, so any preceding silence was only slowness
+			connection.silenceTimeout = max(connection.silenceTimeout, silenceTimeout)
+		}
+		initialSilenceTimeout := connection.silenceTimeout
+		err = s.serveConnection(connection)
+		delay, silenceTimeout = 0, 0
+		switch {
+		case errors.Is(err, errSilent):
+			silenceTimeout = min(2*initialSilenceTimeout, max(3*t.config.Timeout, 2*time.Second))
+			t.warnings.logWarning("redialing a silent connection", s.peer, "lane", s.lane, "address", connection.address)
+		case errors.Is(err, errBadFrame):
+			t.warnings.logWarning("closed an outbound connection", s.peer, "lane", s.lane, "error", err)
+		}
+		// Redial at once, even with nothing to send, to learn whether the peer is down; but not in a busy loop.
+		s.waitForDelay(time.Until(lastLoss.Add(maxDelay)))
+		lastLoss = time.Now()
+	}
+}
+
+func (s *sender) reportDialFailure(err error) {
+	t := s.transport
+	switch {
+	case t.isClosing():
+	case errors.Is(err, errNoAddress):
+		t.warnings.logWarning("dropped frames to a peer that has no address", s.peer)
+	case isDisconnect(err):
+		t.config.PeerDown(s.peer)
+		t.warnings.logWarning("peer is down", s.peer, "error", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		t.warnings.logWarning("peer does not answer", s.peer, "error", err)
+	default:
+		t.warnings.logWarning("cannot connect to peer", s.peer, "error", err)
+	}
+}
+
+// waitForDelay sleeps, but returns early on a redial request, which it leaves pending, or on Close.
+func (s *sender) waitForDelay(delay time.Duration) {
+	if delay <= 0 {
+		return
+	}
+	select {
+	case <-time.After(delay):
+	case <-s.transport.closing:
+	case <-s.redial:
+		signal(s.redial)
+	}
+}
+
+// waitForDemand waits for a frame or a redial request. It returns false if the sender has retired instead.
+func (s *sender) waitForDemand() bool {
+	for !s.hasFrames() {
+		if s.retireIfUnused() {
+			return false
+		}
+		select {
+		case <-s.wake:
+		case <-s.redial:
+			return true
+		}
+	}
+	return true
+}
+
+// serveConnection writes queued frames until the connection fails or is unused, closes it, and returns the cause.
+func (s *sender) serveConnection(connection *outbound) error {
+	t := s.transport
+	ctx, cancel := context.WithCancelCause(t.ctx)
+	connection.cancel = func(cause error) {
+		cancel(cause)
+		signal(s.wake)
+	}
+	context.AfterFunc(ctx, connection.socket.abort)
+	s.connection.Store(connection)
+	s.closeOutdatedConnection()
+	var readerWait sync.WaitGroup
+	readerWait.Go(func() { connection.cancel(connection.readKeepalives()) })
+
+	var batch frameQueue
+	for ctx.Err() == nil {
+		isClosing := t.isClosing() // read before the queue, which receives no frame afterwards
+		isIdle := s.swapQueue(&batch)
+		switch {
+		case batch.frameCount > 0:
+			if err := connection.socket.writeBatch(connection.stream, batch.data); err != nil {
+				t.framesDropped.Add(batch.frameCount)
+				cancel(err)
+			} else {
+				t.bytesSent.Add(uint64(len(batch.data)))
+			}
+			batch.reset()
+			batch.frameCount = 0
+		case !isClosing && !isIdle:
+			<-s.wake
+		case connection.hasUnconfirmedBytes():
+			// Closing now could reset the connection, which discards what the peer has not read.
+			if _, err := connection.stream.Write(appendFrameHeader(nil, endOfStreamLength, 0)); err == nil {
+				<-ctx.Done()
+			}
+			cancel(nil)
+		default:
+			cancel(nil)
+		}
+	}
+	s.connection.Store(nil)
+	connection.socket.abort()
+	readerWait.Wait()
+	return context.Cause(ctx)
+}

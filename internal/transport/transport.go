@@ -1,0 +1,216 @@
+// Package transport carries frames between the hosts of a cluster, in order and at most once.
+//
+// Each peer and lane has one connection in each direction, which the sender dials on demand. The acceptor writes only
+// its handshake reply and keepalives. One watchdog goroutine does all periodic work, so the hot path has no timer.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	ticksPerTimeout = 5
+	idleTimeout     = 2 * time.Minute // after which a sender closes an unused connection
+	flushTimeout    = 250 * time.Millisecond
+)
+
+// Stats holds counters since New. The byte counts cover frames with their headers, and no handshake or TLS overhead.
+type Stats struct {
+	BytesSent, BytesReceived uint64
+	// FramesDropped counts frames that were never written, or whose write failed.
+	FramesDropped uint64
+	// ConnectedPeers counts the peers to which this host has at least one established outbound connection.
+	ConnectedPeers int
+}
+
+type route struct {
+	peer wire.HostID
+	lane wire.Lane
+}
+
+// Transport sends and receives frames.
+type Transport struct {
+	config    Config
+	serverTLS *tls.Config
+	warnings  warningLog
+
+	closing    chan struct{}   // closed when the flush begins
+	ctx        context.Context // done when the flush has ended
+	cancel     context.CancelFunc
+	senderWait sync.WaitGroup
+	otherWait  sync.WaitGroup
+
+	bytesSent, bytesReceived, framesDropped atomic.Uint64
+
+	mutex     sync.Mutex // taken before any sender's mutex
+	addresses map[wire.HostID]string
+	senders   map[route]*sender
+	receivers map[*receiver]struct{}
+	// latestReceivers holds, for each route, the newest receiver that has read a frame.
+	latestReceivers map[route]*receiver
+}
+
+// New validates config and starts accepting connections. It dials nothing.
+func New(config Config) (*Transport, error) {
+	if err := config.checkFields(); err != nil {
+		if config.Listener != nil {
+			_ = config.Listener.Close()
+		}
+		return nil, fmt.Errorf("invalid transport configuration: %w", err)
+	}
+	config.setDefaults()
+	t := &Transport{
+		config: config, warnings: warningLog{logger: config.Logger}, closing: make(chan struct{}),
+		addresses: map[wire.HostID]string{}, senders: map[route]*sender{},
+		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
+	}
+	maps.Copy(t.addresses, config.Peers)
+	if config.TLS != nil {
+		t.config.TLS = config.TLS.Clone()
+		t.serverTLS = makeServerTLSConfig(t.config.TLS)
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.otherWait.Go(t.acceptConnections)
+	t.otherWait.Go(t.runWatchdog)
+	return t, nil
+}
+
+// Send queues a copy of frame, or drops it. It never blocks, and does no I/O or logging.
+func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
+	t.mutex.Lock()
+	if t.isClosing() {
+		t.mutex.Unlock()
+		t.framesDropped.Add(1)
+		return
+	}
+	key := route{peer, lane}
+	s := t.senders[key]
+	if s == nil {
+		s = &sender{transport: t, route: key, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
+		t.senders[key] = s
+		t.senderWait.Go(s.runConnections)
+	}
+	s.mutex.Lock() // before t.mutex is released, so that the sender cannot retire in between
+	t.mutex.Unlock()
+	needsWake := s.enqueueFrame(frame)
+	s.mutex.Unlock()
+	if needsWake {
+		signal(s.wake)
+	}
+}
+
+// SetPeerAddress sets the address of peer. If it has changed, connections to the previous address are closed.
+func (t *Transport) SetPeerAddress(peer wire.HostID, address string) error {
+	if err := t.config.checkPeer(peer, address); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	t.addresses[peer] = address
+	t.mutex.Unlock()
+	t.requestRedial(peer)
+	return nil
+}
+
+func (t *Transport) getAddress(peer wire.HostID) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addresses[peer]
+}
+
+// requestRedial makes the disconnected senders to peer dial at once, and closes connections to an outdated address.
+func (t *Transport) requestRedial(peer wire.HostID) {
+	for lane := range wire.LaneCount {
+		t.mutex.Lock()
+		s := t.senders[route{peer, lane}]
+		t.mutex.Unlock()
+		if s != nil {
+			signal(s.redial)
+			s.closeOutdatedConnection()
+		}
+	}
+}
+
+// Stats returns the current counters.
+func (t *Transport) Stats() Stats {
+	connected := map[wire.HostID]bool{}
+	t.mutex.Lock()
+	for key, s := range t.senders {
+		if s.connection.Load() != nil {
+			connected[key.peer] = true
+		}
+	}
+	t.mutex.Unlock()
+	return Stats{
+		BytesSent: t.bytesSent.Load(), BytesReceived: t.bytesReceived.Load(),
+		FramesDropped: t.framesDropped.Load(), ConnectedPeers: len(connected),
+	}
+}
+
+// Close closes the listener, flushes queued frames for at most 250 ms, closes every connection, and waits for every
+// goroutine. It may be called repeatedly.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	isFirstCall := !t.isClosing()
+	if isFirstCall {
+		close(t.closing)
+		for _, s := range t.senders {
+			signal(s.wake)
+		}
+	}
+	t.mutex.Unlock()
+	if isFirstCall {
+		_ = t.config.Listener.Close()
+		defer time.AfterFunc(flushTimeout, t.cancel).Stop()
+		t.senderWait.Wait()
+		t.cancel()
+	}
+	t.senderWait.Wait()
+	t.otherWait.Wait()
+}
+
+func (t *Transport) isClosing() bool {
+	select {
+	case <-t.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+// runWatchdog ticks every sender and receiver. They measure time in ticks, and a pause of this process is one tick, so
+// a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
+func (t *Transport) runWatchdog() {
+	interval := t.config.Timeout / ticksPerTimeout
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	var senders []*sender
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-timer.C:
+		}
+		t.mutex.Lock()
+		for r := range t.receivers {
+			r.handleTick(interval)
+		}
+		for _, s := range t.senders {
+			senders = append(senders, s)
+		}
+		t.mutex.Unlock()
+		for _, s := range senders {
+			s.handleTick(interval)
+		}
+		clear(senders)
+		senders = senders[:0]
+		timer.Reset(interval)
+	}
+}
