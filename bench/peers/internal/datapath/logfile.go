@@ -1,0 +1,52 @@
+package datapath
+
+import (
+	"log"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	logFileBytes = 32 << 20
+	// pageBytes is the unit of preallocation. Larger writes create large page-cache folios, which make each later small
+	// write and sync more expensive.
+	pageBytes = 4 << 10
+)
+
+// LogFile is a preallocated file that is overwritten cyclically, so that a sync changes no metadata. It has the write
+// cost of a log, but no checksums and no recovery.
+type LogFile struct {
+	file   *os.File
+	offset int64
+}
+
+// CreateLogFile creates the log in directory, and writes all of its blocks.
+func CreateLogFile(directory string) (*LogFile, error) {
+	file, err := os.Create(filepath.Join(directory, "log"))
+	if err != nil {
+		return nil, err
+	}
+	zeros := make([]byte, pageBytes)
+	for range logFileBytes / pageBytes {
+		if _, err := file.Write(zeros); err != nil {
+			return nil, err
+		}
+	}
+	return &LogFile{file: file}, file.Sync()
+}
+
+// WriteDurably appends data and calls fdatasync. An I/O error terminates the process.
+func (l *LogFile) WriteDurably(data []byte) {
+	if l.offset+int64(len(data)) > logFileBytes {
+		l.offset = 0
+	}
+	if _, err := l.file.WriteAt(data, l.offset); err != nil {
+		log.Fatalf("write %d bytes at offset %d: %v", len(data), l.offset, err)
+	}
+	l.offset += int64(len(data))
+	if err := unix.Fdatasync(int(l.file.Fd())); err != nil {
+		log.Fatalf("fdatasync %s: %v", l.file.Name(), err)
+	}
+}

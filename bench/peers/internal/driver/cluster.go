@@ -1,0 +1,217 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/rpc"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/host"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
+)
+
+const (
+	coresPerHost = 2
+	// logExcerptBytes is how much of a host's output an error includes.
+	logExcerptBytes = 3000
+)
+
+type hostProcess struct {
+	command *exec.Cmd
+	client  *rpc.Client
+}
+
+// cluster is the host processes of one trial, and their working directory.
+type cluster struct {
+	directory string
+	processes []hostProcess
+}
+
+// selectCores returns the cores of all hosts, or nil if fewer than needed are available from firstCore on.
+func selectCores(firstCore int) ([]int, error) {
+	var available unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &available); err != nil {
+		return nil, fmt.Errorf("sched_getaffinity: %w", err)
+	}
+	var cores []int
+	for core, remainingCount := 0, available.Count(); remainingCount > 0; core++ {
+		if available.IsSet(core) {
+			remainingCount--
+			if core >= firstCore {
+				cores = append(cores, core)
+			}
+		}
+	}
+	if len(cores) < load.HostCount*coresPerHost {
+		return nil, nil
+	}
+	return cores[:load.HostCount*coresPerHost], nil
+}
+
+// allocateAddresses returns a free port for each host on a random loopback address. No other program uses that address,
+// so a port stays free until its host listens, and after its host is killed.
+func allocateAddresses() ([]string, error) {
+	address := fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256))
+	var addresses []string
+	for range load.HostCount {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}
+
+// getHostEnvironment returns this process's environment without runtime tuning, followed by additions.
+func getHostEnvironment(additions []string) []string {
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return name == "GOGC" || name == "GOMAXPROCS" || name == "GOMEMLIMIT"
+	})
+	return slices.Concat(inherited, additions, []string{host.ProcessVariable + "=1"})
+}
+
+func (c *cluster) getLogPath(index int) string {
+	return filepath.Join(c.directory, fmt.Sprintf("host%d.log", index))
+}
+
+// startProcess starts the next host, pinned to cores unless that is empty.
+func (c *cluster) startProcess(executable string, environment []string, cores []int, counters *os.File) error {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return fmt.Errorf("socketpair: %w", err)
+	}
+	client := rpc.NewClient(os.NewFile(uintptr(descriptors[0]), "control"))
+	hostSocket := os.NewFile(uintptr(descriptors[1]), "control")
+	defer hostSocket.Close()
+	output, err := os.Create(c.getLogPath(len(c.processes)))
+	if err != nil {
+		return errors.Join(err, client.Close())
+	}
+	defer output.Close()
+	command := &exec.Cmd{
+		Path: executable, Dir: c.directory, Env: environment, Stdout: output, Stderr: output,
+		ExtraFiles: []*os.File{hostSocket, counters},
+	}
+	if err := startPinned(command, cores); err != nil {
+		return errors.Join(err, client.Close())
+	}
+	c.processes = append(c.processes, hostProcess{command, client})
+	return nil
+}
+
+// startPinned starts command from a thread that is pinned to cores. The process inherits the affinity, so its runtime
+// derives GOMAXPROCS from it.
+func startPinned(command *exec.Cmd, cores []int) error {
+	if len(cores) == 0 {
+		return command.Start()
+	}
+	var affinity unix.CPUSet
+	for _, core := range cores {
+		affinity.Set(core)
+	}
+	var task errgroup.Group
+	task.Go(func() error {
+		runtime.LockOSThread() // Never unlocked, so the thread ends with this goroutine.
+		if err := unix.SchedSetaffinity(0, &affinity); err != nil {
+			return fmt.Errorf("pin to cores %v: %w", cores, err)
+		}
+		return command.Start()
+	})
+	return task.Wait()
+}
+
+// callHosts calls a method of host.Service on each of hosts concurrently, and returns the replies in the same order.
+func callHosts[Argument, Reply any](
+	ctx context.Context, c *cluster, hosts []int, method string, getArgument func(host int) Argument,
+) ([]Reply, error) {
+	replies := make([]Reply, len(hosts))
+	calls, ctx := errgroup.WithContext(ctx)
+	for position, index := range hosts {
+		calls.Go(func() error {
+			call := c.processes[index].client.Go("Service."+method, getArgument(index), &replies[position], nil)
+			var err error
+			select {
+			case <-call.Done:
+				err = call.Error
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+			if err != nil {
+				return fmt.Errorf("%s on host %d: %w%s", method, index, err, c.readLogExcerpt(index))
+			}
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return replies, nil
+}
+
+func getNoArgument(int) struct{} { return struct{}{} }
+
+// readLogExcerpt returns a host's output from its panic, or else the end of it, after a line break.
+func (c *cluster) readLogExcerpt(index int) string {
+	data, err := os.ReadFile(c.getLogPath(index))
+	if err != nil {
+		return "\n" + err.Error()
+	}
+	output := "\n" + string(data)
+	start := max(strings.Index(output, "\npanic: "), strings.Index(output, "\nfatal error: "))
+	if start < 0 {
+		start = max(0, len(output)-logExcerptBytes)
+	}
+	return strings.TrimRight("\n"+strings.TrimSpace(output[start:min(start+logExcerptBytes, len(output))]), "\n")
+}
+
+// measureDiskBytes returns the space that the cluster's files occupy, preallocation included.
+func (c *cluster) measureDiskBytes() int64 {
+	var total int64
+	// Hosts delete files during the walk, so errors are expected and skipped.
+	_ = filepath.Walk(c.directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += info.Sys().(*syscall.Stat_t).Blocks * 512
+		}
+		return nil
+	})
+	return total
+}
+
+// stopProcesses kills all hosts and waits for them. It ignores errors, which report that a host has ended.
+func (c *cluster) stopProcesses() {
+	for _, process := range c.processes {
+		_ = process.command.Process.Kill()
+	}
+	for _, process := range c.processes {
+		_ = process.command.Wait()
+		_ = process.client.Close()
+	}
+}
+
+// removeDirectory deletes the cluster's files, and syncs the deletion so that it does not slow the next trial.
+func (c *cluster) removeDirectory() error {
+	if err := os.RemoveAll(c.directory); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(c.directory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}

@@ -1,0 +1,96 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"runtime/pprof"
+	"runtime/trace"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ProfileNames lists the valid elements of Settings.Profiles.
+var ProfileNames = []string{"cpu", "heap", "mutex", "block", "trace"}
+
+// Usage is the resource consumption of a host process, harness included, between the warm-up and the end of the load.
+type Usage struct {
+	UserSeconds     float64
+	SystemSeconds   float64
+	ContextSwitches float64
+	Allocations     float64
+	WrittenBytes    float64
+	// PeakResidentBytes covers the whole life of the process until the end of the load.
+	PeakResidentBytes float64
+}
+
+// measureUsage sleeps for the duration of the load, and writes the requested profiles of that interval.
+func measureUsage(settings Settings) (usage Usage, err error) {
+	for _, name := range settings.Profiles {
+		stopProfile, startErr := startProfile(name, settings.ProfilePrefix+name)
+		if startErr != nil {
+			return Usage{}, startErr
+		}
+		defer func() { err = errors.Join(err, stopProfile()) }()
+	}
+	before, beforeErr := readUsage()
+	time.Sleep(settings.Load.Duration)
+	usage, err = readUsage()
+	usage.UserSeconds -= before.UserSeconds
+	usage.SystemSeconds -= before.SystemSeconds
+	usage.ContextSwitches -= before.ContextSwitches
+	usage.Allocations -= before.Allocations
+	usage.WrittenBytes -= before.WrittenBytes
+	return usage, errors.Join(beforeErr, err)
+}
+
+// readUsage returns the totals since the start of the process.
+func readUsage() (Usage, error) {
+	var resources unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &resources); err != nil {
+		return Usage{}, fmt.Errorf("getrusage: %w", err)
+	}
+	// Rusage.Maxrss would include the parent's memory at the time of the fork.
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		return Usage{}, err
+	}
+	var peakKiB float64
+	_, value, _ := bytes.Cut(status, []byte("VmHWM:"))
+	if _, err := fmt.Sscan(string(value), &peakKiB); err != nil {
+		return Usage{}, fmt.Errorf("parse VmHWM in /proc/self/status: %w", err)
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/tiny/allocs:objects"}}
+	metrics.Read(samples)
+	return Usage{
+		UserSeconds:       time.Duration(resources.Utime.Nano()).Seconds(),
+		SystemSeconds:     time.Duration(resources.Stime.Nano()).Seconds(),
+		ContextSwitches:   float64(resources.Nvcsw + resources.Nivcsw),
+		Allocations:       float64(samples[0].Value.Uint64() + samples[1].Value.Uint64()),
+		WrittenBytes:      float64(resources.Oublock) * 512,
+		PeakResidentBytes: peakKiB * 1024,
+	}, nil
+}
+
+// startProfile starts the named profile, and returns the function that completes its file.
+func startProfile(name, path string) (stopProfile func() error, err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	switch name {
+	case "cpu":
+		return func() error { pprof.StopCPUProfile(); return file.Close() }, pprof.StartCPUProfile(file)
+	case "trace":
+		return func() error { trace.Stop(); return file.Close() }, trace.Start(file)
+	case "mutex":
+		runtime.SetMutexProfileFraction(10)
+	case "block":
+		runtime.SetBlockProfileRate(int(100 * time.Microsecond))
+	}
+	return func() error { return errors.Join(pprof.Lookup(name).WriteTo(file, 0), file.Close()) }, nil
+}

@@ -1,0 +1,134 @@
+package load
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// retryDelay is the pause before each round of retries.
+	retryDelay = 2 * time.Millisecond
+	// drainTimeout is how long after the end of the load a request may still complete.
+	drainTimeout = 3 * time.Second
+	// maxOutstandingCount bounds the memory of a system without admission control. Further requests are offered but not
+	// submitted. It exceeds what termraft admits by default with 128-byte payloads.
+	maxOutstandingCount = 4 << 20
+	// latenessSampleInterval is the number of requests per sample of Report.Lateness.
+	latenessSampleInterval = 16
+)
+
+// generator submits one host's requests.
+type generator struct {
+	tracker  *Tracker
+	arrivals *arrivals
+	// submitMutex serializes first attempts and retries.
+	submitMutex sync.Mutex
+	system      System
+}
+
+// Run generates this host's load, waits for the outstanding requests, and returns the record. The warm-up ends at the
+// wall-clock time origin. Run may be called once.
+func (t *Tracker) Run(system System, origin time.Time) (Report, error) {
+	t.origin.Store(new(time.Now().Add(time.Until(origin))))
+	g := &generator{tracker: t, arrivals: newArrivals(t.config, t.host), system: system}
+	go t.retries.ConsumeBatches(g.retryRequests)
+	switch {
+	case t.config.IsIdle() || len(g.arrivals.streams) == 0:
+	case t.config.Window > 0:
+		g.runClosedLoop()
+	default:
+		if err := g.runOpenLoop(); err != nil {
+			return Report{}, err
+		}
+	}
+	time.Sleep(t.config.Duration - t.GetTime())
+	for t.outstandingCount.Load() > 0 && t.GetTime() < t.config.Duration+drainTimeout {
+		time.Sleep(5 * time.Millisecond)
+	}
+	g.submitMutex.Lock()
+	defer g.submitMutex.Unlock()
+	return t.finishReport(), nil
+}
+
+func (g *generator) runOpenLoop() error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.file.Close()
+	t := g.tracker
+	now := t.GetTime()
+	for count := 0; ; count++ {
+		intended := g.arrivals.drawTime()
+		if intended >= t.config.Duration {
+			return nil
+		}
+		// Arrivals that became due during the previous burst wait for the next wake-up unless they are already late.
+		for now < intended {
+			if now = t.GetTime(); now-intended >= t.config.MinimumSleep {
+				break
+			}
+			if err := timer.sleepFor(max(intended-now, t.config.MinimumSleep)); err != nil {
+				return err
+			}
+			now = t.GetTime()
+		}
+		if count%latenessSampleInterval == 0 && intended >= 0 {
+			now = t.GetTime()
+			t.report.Lateness.RecordDuration(now - intended)
+		}
+		g.offerRequest(intended, now)
+	}
+}
+
+func (g *generator) runClosedLoop() {
+	t := g.tracker
+	time.Sleep(-t.config.WarmUp - t.GetTime())
+	end := time.After(t.config.Duration - t.GetTime())
+	for now := t.GetTime(); now < t.config.Duration; now = t.GetTime() {
+		freeCount := int64(t.config.Window) - t.outstandingCount.Load()
+		for range freeCount {
+			g.offerRequest(now, now)
+		}
+		if freeCount <= 0 {
+			select {
+			case <-t.windowOpened:
+			case <-end:
+			}
+		}
+	}
+}
+
+// offerRequest counts one new request and, within the limits of the run, submits it.
+func (g *generator) offerRequest(intended, now time.Duration) {
+	t := g.tracker
+	request := g.arrivals.drawRequest(intended)
+	if intended >= 0 {
+		t.getInterval(intended).getSeries(request).Offered++ // Only this goroutine accesses Offered.
+	}
+	if now < t.config.Duration+drainTimeout && t.outstandingCount.Load() < maxOutstandingCount {
+		t.admitRequest(&request)
+		g.submitAttempt(request)
+	}
+}
+
+func (g *generator) retryRequests(requests []Request) {
+	time.Sleep(retryDelay)
+	for _, request := range requests {
+		if !g.tracker.IsFinished(request) {
+			g.submitAttempt(request)
+		}
+	}
+}
+
+func (g *generator) submitAttempt(request Request) {
+	g.submitMutex.Lock()
+	defer g.submitMutex.Unlock()
+	if g.tracker.isStopped.Load() {
+		return
+	}
+	if !request.IsRead {
+		g.tracker.groups[request.Group].attemptCount.Add(1)
+	}
+	g.system.Submit(request)
+}

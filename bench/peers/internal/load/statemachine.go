@@ -1,0 +1,84 @@
+package load
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"sync"
+	"time"
+)
+
+// HeaderBytes is the length of the request ID and intended time that begin each payload, and thus the smallest payload.
+const HeaderBytes = 16
+
+const originShift = 56
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Digest is the complete state of one replica.
+type Digest struct {
+	// Count is the number of applied proposals.
+	Count uint64
+	// IDSum is the order-independent sum of hashID over the applied proposals.
+	IDSum uint64
+	// Hash is the CRC-32C of all applied payloads, in order.
+	Hash uint32
+}
+
+// WriteTo writes the digest as a snapshot.
+func (d Digest) WriteTo(writer io.Writer) (int64, error) {
+	if err := binary.Write(writer, binary.LittleEndian, d); err != nil {
+		return 0, err
+	}
+	return int64(binary.Size(d)), nil
+}
+
+// StateMachine is one replica's state machine.
+type StateMachine struct {
+	tracker *Tracker
+	group   int32
+	mutex   sync.Mutex
+	digest  Digest
+}
+
+// Apply applies one payload. It returns the payload's request, and whether this host submitted it.
+func (m *StateMachine) Apply(payload []byte) (request Request, isLocal bool) {
+	request = Request{
+		ID:       binary.LittleEndian.Uint64(payload),
+		Intended: time.Duration(binary.LittleEndian.Uint64(payload[8:])),
+		Group:    m.group,
+	}
+	m.mutex.Lock()
+	m.digest.Count++
+	m.digest.IDSum += hashID(request.ID)
+	m.digest.Hash = crc32.Update(m.digest.Hash, castagnoliTable, payload)
+	m.mutex.Unlock()
+	return request, m.tracker.recordApply(request)
+}
+
+// ApplyAndAcknowledge applies one payload and, if this host submitted it, acknowledges its request.
+func (m *StateMachine) ApplyAndAcknowledge(payload []byte) {
+	if request, isLocal := m.Apply(payload); isLocal {
+		m.tracker.Acknowledge(request, m.tracker.GetTime())
+	}
+}
+
+// GetDigest returns the current state.
+func (m *StateMachine) GetDigest() Digest {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.digest
+}
+
+// Restore replaces the state with a snapshot written by Digest.WriteTo.
+func (m *StateMachine) Restore(reader io.Reader) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return binary.Read(reader, binary.LittleEndian, &m.digest)
+}
+
+// hashID mixes id non-linearly, so that different sets of IDs have different sums.
+func hashID(id uint64) uint64 {
+	id *= 0x9e3779b97f4a7c15
+	return (id ^ id>>32) * 0xd6e8feb86659fd93
+}

@@ -1,0 +1,309 @@
+package systems
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/datapath"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
+)
+
+const (
+	// ticksPerElection is the election timeout of etcd/raft and dragonboat, in heartbeat intervals.
+	ticksPerElection = 10
+	tickInterval     = load.ElectionTimeout / ticksPerElection
+	// peerGCPercent replaces GOGC for the peers.
+	peerGCPercent = 400
+)
+
+var errAttemptTimeout = errors.New("the proposal was not applied within the attempt timeout")
+
+type etcdEventKind uint8
+
+const (
+	etcdMessage etcdEventKind = iota
+	etcdProposal
+	etcdTick
+	// etcdWakeUp starts another iteration for groups that became ready during the last one.
+	etcdWakeUp
+)
+
+type etcdEvent struct {
+	kind     etcdEventKind
+	envelope etcdEnvelope
+	request  load.Request
+}
+
+// etcdStorage has no snapshots: only entries that all replicas hold are compacted.
+type etcdStorage struct{ *raft.MemoryStorage }
+
+func (etcdStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+type etcdGroup struct {
+	index        int
+	node         *raft.RawNode
+	storage      etcdStorage
+	isLeader     atomic.Bool
+	isDirty      bool
+	requests     []load.Request
+	ready        raft.Ready
+	appliedIndex uint64
+	// compactIndex is known to be on all replicas.
+	compactIndex uint64
+}
+
+type etcdAttempt struct {
+	request  load.Request
+	deadline time.Duration
+}
+
+// etcd drives one RawNode per group from one loop, with one log file and one fdatasync per iteration. It has no
+// recovery, checksums or snapshots, and acknowledges a proposal directly from the loop.
+type etcd struct {
+	environment Environment
+	mesh        *datapath.Mesh
+	logFile     *datapath.LogFile
+	events      *load.Queue[etcdEvent]
+	groups      []etcdGroup
+	// The remaining fields belong to the loop.
+	dirtyGroups []*etcdGroup
+	readyGroups []*etcdGroup
+	attempts    []etcdAttempt
+	logBuffer   []byte
+	sendBuffers [load.HostCount][]byte
+}
+
+func openEtcd(environment Environment) (load.System, error) {
+	debug.SetGCPercent(peerGCPercent)
+	e := &etcd{
+		environment: environment,
+		events:      load.NewQueue[etcdEvent](),
+		groups:      make([]etcdGroup, environment.GroupCount),
+	}
+	var err error
+	for index := range e.groups {
+		if err = e.startGroup(index); err != nil {
+			return nil, err
+		}
+	}
+	if e.logFile, err = datapath.CreateLogFile(environment.DataDirectory); err != nil {
+		return nil, err
+	}
+	if e.mesh, err = datapath.OpenMesh(environment.Addresses, environment.Host, e.receiveMessages); err != nil {
+		return nil, err
+	}
+	go e.events.ConsumeBatches(e.handleEvents)
+	go func() {
+		for range time.Tick(tickInterval) {
+			e.events.Push(etcdEvent{kind: etcdTick})
+		}
+	}()
+	return e, nil
+}
+
+func (e *etcd) startGroup(index int) error {
+	group := &e.groups[index]
+	group.index = index
+	group.storage = etcdStorage{raft.NewMemoryStorage()}
+	members := &raftpb.ConfState{}
+	for host := range load.HostCount {
+		members.Voters = append(members.Voters, uint64(host+1))
+	}
+	metadata := &raftpb.SnapshotMetadata{ConfState: members, Index: new(uint64(1)), Term: new(uint64(1))}
+	err := group.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata})
+	if err != nil {
+		return err
+	}
+	group.node, err = raft.NewRawNode(&raft.Config{
+		ID:              uint64(e.environment.Host + 1),
+		ElectionTick:    ticksPerElection,
+		HeartbeatTick:   1,
+		Storage:         group.storage,
+		MaxSizePerMsg:   1 << 20,
+		MaxInflightMsgs: 256,
+		CheckQuorum:     true,
+		PreVote:         true,
+		Logger:          &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil || load.GetHomeHost(index) != e.environment.Host {
+		return err
+	}
+	e.markDirty(group)
+	return group.node.Campaign()
+}
+
+func (e *etcd) Submit(request load.Request) {
+	e.events.Push(etcdEvent{kind: etcdProposal, request: request})
+}
+
+func (e *etcd) IsLeader(group int) bool { return e.groups[group].isLeader.Load() }
+
+func (e *etcd) TransferLeadership(group, target int) {
+	message := &raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), From: new(uint64(target + 1))}
+	e.events.Push(etcdEvent{envelope: etcdEnvelope{group: group, message: message}})
+}
+
+func (e *etcd) receiveMessages(messages []byte) {
+	events := make([]etcdEvent, 0, 64)
+	for decoder := etcdDecoder(bytes.Clone(messages)); len(decoder) > 0; {
+		events = append(events, etcdEvent{envelope: decoder.readEnvelope()})
+	}
+	e.events.Push(events...)
+}
+
+func (e *etcd) markDirty(group *etcdGroup) {
+	if !group.isDirty {
+		group.isDirty = true
+		e.dirtyGroups = append(e.dirtyGroups, group)
+	}
+}
+
+func (e *etcd) handleEvents(events []etcdEvent) {
+	for _, event := range events {
+		switch event.kind {
+		case etcdWakeUp:
+		case etcdTick:
+			e.tickGroups()
+		case etcdMessage:
+			group := &e.groups[event.envelope.group]
+			group.compactIndex = max(group.compactIndex, event.envelope.compactIndex)
+			_ = group.node.Step(event.envelope.message) // A dropped forwarded proposal times out on its sender.
+			e.markDirty(group)
+		case etcdProposal:
+			group := &e.groups[event.request.Group]
+			group.requests = append(group.requests, event.request)
+			e.markDirty(group)
+		}
+	}
+	e.processReadyGroups()
+	if len(e.dirtyGroups) > 0 {
+		e.events.Push(etcdEvent{kind: etcdWakeUp})
+	}
+}
+
+func (e *etcd) tickGroups() {
+	for index := range e.groups {
+		group := &e.groups[index]
+		group.node.Tick()
+		e.markDirty(group)
+		if group.isLeader.Load() && group.compactIndex < group.appliedIndex {
+			lowest := group.appliedIndex
+			group.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+				lowest = min(lowest, progress.Match)
+			})
+			group.compactIndex = max(group.compactIndex, lowest)
+		}
+		_ = group.storage.Compact(min(group.compactIndex, group.appliedIndex)) // Fails only if already compacted.
+	}
+	results := e.environment.Tracker
+	now := results.GetTime()
+	remaining := e.attempts[:0]
+	for _, attempt := range e.attempts {
+		switch {
+		case results.IsFinished(attempt.request):
+		case attempt.deadline <= now:
+			results.Fail(attempt.request, load.Uncertain, errAttemptTimeout)
+		default:
+			remaining = append(remaining, attempt)
+		}
+	}
+	e.attempts = remaining
+}
+
+// proposeRequests submits the group's queued requests as one message.
+func (e *etcd) proposeRequests(group *etcdGroup) {
+	results := e.environment.Tracker
+	entries := make([]*raftpb.Entry, len(group.requests))
+	for index, request := range group.requests {
+		entries[index] = &raftpb.Entry{Data: results.NewPayload(request)}
+	}
+	from := uint64(e.environment.Host + 1)
+	err := group.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &from, Entries: entries})
+	deadline := results.GetTime() + attemptTimeout
+	for _, request := range group.requests {
+		if err != nil {
+			results.Fail(request, load.Refused, err)
+		} else {
+			e.attempts = append(e.attempts, etcdAttempt{request, deadline})
+		}
+	}
+	group.requests = group.requests[:0]
+}
+
+// processReadyGroups handles one Ready of each dirty group. Only votes and append responses wait for the sync.
+func (e *etcd) processReadyGroups() {
+	e.readyGroups, e.logBuffer = e.readyGroups[:0], e.logBuffer[:0]
+	for _, group := range e.dirtyGroups {
+		group.isDirty = false
+		if len(group.requests) > 0 {
+			e.proposeRequests(group)
+		}
+		if group.node.HasReady() {
+			group.ready = group.node.Ready()
+			e.readyGroups = append(e.readyGroups, group)
+		}
+	}
+	e.dirtyGroups = e.dirtyGroups[:0]
+	e.sendMessages(false)
+	for _, group := range e.readyGroups {
+		e.storeAndApply(group)
+	}
+	if len(e.logBuffer) > 0 {
+		e.logFile.WriteDurably(e.logBuffer)
+	}
+	e.sendMessages(true)
+	for _, group := range e.readyGroups {
+		group.node.Advance(group.ready)
+		group.ready = raft.Ready{}
+		if group.node.HasReady() {
+			e.markDirty(group)
+		}
+	}
+}
+
+func (e *etcd) storeAndApply(group *etcdGroup) {
+	ready := &group.ready
+	if ready.SoftState != nil {
+		group.isLeader.Store(ready.RaftState == raft.StateLeader)
+	}
+	if ready.MustSync {
+		e.logBuffer = appendUvarints(e.logBuffer, uint64(group.index), ready.GetTerm(), ready.GetVote())
+		e.logBuffer = appendEtcdEntries(e.logBuffer, ready.Entries)
+	}
+	_ = group.storage.Append(ready.Entries) // MemoryStorage.Append always returns nil.
+	for _, entry := range ready.CommittedEntries {
+		group.appliedIndex = entry.GetIndex()
+		if len(entry.Data) > 0 {
+			e.environment.Tracker.GetStateMachine(group.index).ApplyAndAcknowledge(entry.Data)
+		}
+	}
+}
+
+// sendMessages sends the ready groups' messages that require the sync, or those that do not.
+func (e *etcd) sendMessages(isAfterSync bool) {
+	for _, group := range e.readyGroups {
+		for _, message := range group.ready.Messages {
+			kind := message.GetType()
+			needsSync := kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp || kind == raftpb.MsgVote
+			if needsSync == isAfterSync {
+				buffer := &e.sendBuffers[message.GetTo()-1]
+				*buffer = appendEtcdEnvelope(*buffer, etcdEnvelope{group.index, group.compactIndex, message})
+			}
+		}
+	}
+	for peer, buffer := range e.sendBuffers {
+		e.mesh.Send(peer, buffer)
+		e.sendBuffers[peer] = buffer[:0]
+	}
+}

@@ -1,0 +1,118 @@
+// Command peers runs the same workload through termraft, other Raft libraries and a protocol-free floor, checks the
+// results, and prints a comparison. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/driver"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/host"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/systems"
+)
+
+func main() {
+	host.ServeIfRequested()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	// With a handler, a closed output pipe does not terminate the process before it removes the hosts' data.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	err := runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	stop()
+	if err != nil && !errors.Is(err, flag.ErrHelp) {
+		fmt.Fprintln(os.Stderr, "peers:", err)
+		os.Exit(1)
+	}
+}
+
+// arguments is the parsed command line.
+type arguments struct {
+	options       driver.Options
+	workloadNames []string
+	// workload receives the flags that override a workload's settings.
+	workload driver.Workload
+}
+
+func runCommand(ctx context.Context, commandLine []string, tables, progress io.Writer) error {
+	common, err := parseArguments(commandLine, driver.Workload{}, progress)
+	if err != nil {
+		return err
+	}
+	common.options.Tables, common.options.Progress = tables, progress
+	var workloads []driver.Workload
+	for _, name := range common.workloadNames {
+		defaults, err := driver.FindWorkload(name)
+		if err != nil {
+			return err
+		}
+		specific, err := parseArguments(commandLine, defaults, progress)
+		if err != nil {
+			return err
+		}
+		workloads = append(workloads, specific.workload)
+	}
+	var failures []error
+	for _, workload := range workloads {
+		if ctx.Err() == nil {
+			failures = append(failures, driver.RunWorkload(ctx, common.options, workload))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// parseArguments parses commandLine, with defaults as the value of each workload setting that it omits.
+func parseArguments(commandLine []string, defaults driver.Workload, output io.Writer) (arguments, error) {
+	parsed := arguments{workloadNames: []string{"calm"}, workload: defaults}
+	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
+	flags.SetOutput(output)
+	defineList := func(target *[]string, name, usage string) {
+		flags.Func(name, usage, func(text string) error {
+			*target = strings.Split(text, ",")
+			return nil
+		})
+	}
+	workloadUsage := "comma-separated `names` (default calm), which set the defaults of the load:"
+	for _, workload := range driver.ListWorkloads() {
+		workloadUsage += fmt.Sprintf("\n  %-10s %s", workload.Name, workload.Description)
+	}
+	defineList(&parsed.workloadNames, "workload", workloadUsage)
+	defineList(&parsed.workload.Systems, "systems",
+		fmt.Sprintf("comma-separated `names` from %v; NAME@EXECUTABLE uses another build", systems.ListNames()))
+
+	config := &parsed.workload.Config
+	flags.Float64Var(&config.Rate, "rate", config.Rate,
+		"proposals per second over all hosts; the first rate of a search; the sustainable rate of overload")
+	flags.IntVar(&config.Window, "window", config.Window, "closed loop: outstanding proposals per proposing host")
+	flags.IntVar(&config.GroupCount, "groups", config.GroupCount, "number of groups")
+	flags.IntVar(&config.PayloadBytes, "payload", config.PayloadBytes, "bytes per proposal, at least 16")
+	flags.Float64Var(&config.ZipfExponent, "zipf", config.ZipfExponent, "skew of the groups' load; 0 is uniform")
+	flags.BoolVar(&config.Forward, "forward", config.Forward, "propose on random replicas instead of the leader")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "measured time per trial")
+	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "unmeasured load before each trial")
+	flags.DurationVar(&config.MinimumSleep, "generator-sleep", config.MinimumSleep, "shortest sleep of the generator")
+
+	options := &parsed.options
+	flags.IntVar(&options.RoundCount, "rounds", 3, "number of times that each system runs, alternately")
+	flags.IntVar(&options.FirstCore, "first-core", 0, "first of the ten cores to which the hosts are pinned")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first round's arrivals")
+	flags.DurationVar(&options.StartTimeout, "start-timeout", 2*time.Minute, "limit for electing and assigning leaders")
+	flags.StringVar(&options.DataDirectory, "data", os.TempDir(), "`directory` on the disk to measure; not a tmpfs")
+	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for the hosts' profiles and logs")
+	defineList(&options.Profiles, "profile", fmt.Sprintf("comma-separated `names` from %v", host.ProfileNames))
+	flags.StringVar(&options.HostEnvironment, "host-env", "", "space-separated `NAME=VALUE` pairs for the hosts")
+	flags.BoolVar(&options.PrintTimeline, "timeline", false, "print a per-second table of each trial")
+	if err := flags.Parse(commandLine); err != nil {
+		return arguments{}, err
+	}
+	if flags.NArg() > 0 {
+		return arguments{}, fmt.Errorf("unexpected argument %q: select workloads with -workload", flags.Arg(0))
+	}
+	return parsed, nil
+}
