@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,13 @@ const (
 	testClusterID = "test"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(childEnvironmentVariable) != "" {
+		runChildHost()
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
 
 // testHost is a Transport with a record of its callbacks and log.
 type testHost struct {

@@ -88,7 +88,7 @@ func TestBlockedLaneDelaysNoOtherLaneOrPeer(t *testing.T) {
 		source, other := startHost(t, network, 1), startHost(t, network, 3)
 		target := startHost(t, network, 2, func(c *Config) {
 			deliver := c.Deliver
-			c.Deliver = func(from wire.HostID, lane wire.Lane, frame []byte) {
+			c.Deliver = func(from wire.HostID, lane wire.Lane, _ []byte) {
 				if lane == wire.LaneBulk {
 					<-gate
 				}
