@@ -1,0 +1,139 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+const maxPrintedViolations = 10
+
+// row is one labelled line of the printed summary and of report.html.
+type row struct{ Label, Text string }
+
+// Print writes the summary for a terminal.
+func (r *Report) Print(w io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%s: %s\n", r.Name, r.describeVerdict())
+	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
+		fmt.Fprintf(&text, "  VIOLATION %s: %s\n", violation.Promise, violation.Detail)
+	}
+	for _, problem := range r.listMissingEvidence() {
+		fmt.Fprintf(&text, "  UNVERIFIED %s\n", problem)
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	rows := r.listRows()
+	if len(r.Phases) > 1 {
+		for _, phase := range r.Phases {
+			rows = append(rows, row{phase.Name, fmt.Sprintf("%s/s committed, %s never; %v; longest gap %s",
+				formatCount(phase.computeRate()), formatCount(phase.NeverCommitted), phase.Latency,
+				formatMilliseconds(phase.MaxCommitGapMs))})
+		}
+	}
+	for _, line := range append(rows, row{"promises", r.describePromises()}) {
+		fmt.Fprintf(table, "  %s\t%s\n", line.Label, line.Text)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, text.String())
+	return err
+}
+
+func (r *Report) describeVerdict() string {
+	switch {
+	case r.Passed:
+		return "PASSED"
+	case len(r.Violations) > 0:
+		return "FAILED: a promise was broken"
+	default:
+		return "NOT PASSED: evidence is missing"
+	}
+}
+
+func (r *Report) listMissingEvidence() []string {
+	var problems []string
+	if len(r.MissingMachines) > 0 {
+		problems = append(problems, fmt.Sprintf("%d of %d machines have no summary: %v",
+			len(r.MissingMachines), r.MachineCount, r.MissingMachines))
+	}
+	for _, check := range r.ListUnverifiedChecks() {
+		problems = append(problems, fmt.Sprintf("%s, %s: %s", check.Promise, check.Rule, check.Reason))
+	}
+	return problems
+}
+
+// describePromises gives each promise the most significant status among its checks.
+func (r *Report) describePromises() string {
+	significance := []Status{StatusNotExercised, StatusPassed, StatusUnverified, StatusFailed}
+	ranks := make(map[string]int)
+	for _, check := range r.Checks {
+		ranks[check.Promise] = max(ranks[check.Promise], slices.Index(significance, check.Status))
+	}
+	for _, violation := range r.Violations {
+		ranks[violation.Promise] = len(significance) - 1
+	}
+	var parts []string
+	for _, promise := range slices.Sorted(maps.Keys(ranks)) {
+		parts = append(parts, promise+" "+significance[ranks[promise]].describe())
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (s Status) describe() string { return strings.ReplaceAll(string(s), "_", " ") }
+
+func (r *Report) listRows() []row {
+	rows := []row{
+		{"writes", fmt.Sprintf("%s offered, %s committed (%s/s), %s never committed", formatCount(r.Offered),
+			formatCount(r.Committed), formatCount(r.computeRate()), formatCount(r.NeverCommitted))},
+		{"latency", r.Latency.String()},
+	}
+	if r.Reads > 0 {
+		rows = append(rows,
+			row{"reads", fmt.Sprintf("%s, %s failed; %v", formatCount(r.Reads), formatCount(r.FailedReads), r.ReadLatency)})
+	}
+	gaps := "longest " + formatMilliseconds(r.MaxCommitGapMs)
+	if len(r.Faults) > 0 || r.RecoveryMs > 0 {
+		gaps += "; recovery after the last fault " + formatMilliseconds(r.RecoveryMs)
+	}
+	rows = append(rows,
+		row{"commit gap", gaps},
+		row{"calls", fmt.Sprintf("%s Committed, %s NotLeader, %s Unknown, %s without reply; longest %s",
+			formatCount(r.Outcomes.Committed), formatCount(r.Outcomes.NotLeader), formatCount(r.Outcomes.Unknown),
+			formatCount(r.Outcomes.NoReply), formatMilliseconds(r.MaxCallMs))},
+		row{"leader changes", formatCount(r.LeaderChanges)},
+		row{"hosts", fmt.Sprintf("%.2f cores in all; largest resident set %d MiB",
+			r.HostCPUSeconds/r.DurationSeconds, r.MaxRSSBytes>>20)},
+		row{"before, after", fmt.Sprintf("goroutines %d, %d; threads %d, %d; descriptors %d, %d; heap %d, %d MiB",
+			r.Goroutines.Before, r.Goroutines.After, r.Threads.Before, r.Threads.After,
+			r.Descriptors.Before, r.Descriptors.After, r.HeapBytes.Before>>20, r.HeapBytes.After>>20)})
+	return rows
+}
+
+// computeRate returns the committed writes per second of load.
+func (f Figures) computeRate() int64 { return int64(float64(f.Committed)/f.DurationSeconds + 0.5) }
+
+// String formats the percentiles for people.
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %s, p99 %s, p99.9 %s, max %s",
+		formatMilliseconds(l.P50), formatMilliseconds(l.P99), formatMilliseconds(l.P999), formatMilliseconds(l.Max))
+}
+
+func formatMilliseconds(milliseconds float64) string {
+	if milliseconds >= 100 {
+		return formatCount(int64(milliseconds+0.5)) + " ms"
+	}
+	return fmt.Sprintf("%.2f ms", milliseconds)
+}
+
+// formatCount formats a count that is not negative, with thousands separators.
+func formatCount(count int64) string {
+	if count < 1000 {
+		return strconv.FormatInt(count, 10)
+	}
+	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
+}

@@ -1,0 +1,202 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/history"
+)
+
+// Stage says in which situation a sample was taken.
+type Stage uint8
+
+// StageBefore and StageAfter samples are taken without load, after a garbage collection.
+const (
+	StageRunning Stage = iota
+	StageBefore
+	StageAfter
+)
+
+// Sample is the resource use of one host process at one time.
+type Sample struct {
+	Host  int
+	Life  int // differs after each restart
+	Time  history.Time
+	Stage Stage
+
+	Goroutines, Threads, Descriptors int64
+	HeapBytes                        int64 // live heap
+	DiskBytes                        int64
+	RSSBytes                         int64 // the peak so far
+	Leaders                          int64 // the groups that the host leads
+
+	CPU           time.Duration // since the process started
+	LeaderChanges int64         // elections won since the process started
+}
+
+// Usage is the resource use of a set of hosts, summed.
+type Usage struct {
+	Goroutines  int64 `json:"goroutines"`
+	Threads     int64 `json:"threads"`
+	Descriptors int64 `json:"descriptors"`
+	HeapBytes   int64 `json:"heap_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+}
+
+func (u *Usage) add(other Usage) {
+	u.Goroutines += other.Goroutines
+	u.Threads += other.Threads
+	u.Descriptors += other.Descriptors
+	u.HeapBytes += other.HeapBytes
+	u.DiskBytes += other.DiskBytes
+}
+
+func (s Sample) getUsage() Usage {
+	return Usage{s.Goroutines, s.Threads, s.Descriptors, s.HeapBytes, s.DiskBytes}
+}
+
+// minGrowthPhase is the shortest phase in which growth can be told from warm-up.
+const minGrowthPhase = time.Minute
+
+// growthLimit is how much one resource of a host may grow between two comparable samples: growthPercent of the earlier
+// value, plus a constant, plus perLeader for each additional group that the host leads.
+type growthLimit struct {
+	name                   string
+	getValue               func(Sample) int64
+	idleSlack, loadedSlack int64 // negative: not compared
+	perLeader              int64
+}
+
+const growthPercent = 10
+
+var growthLimits = []growthLimit{
+	// A leader runs jobs and their supervisor.
+	{"goroutines", func(s Sample) int64 { return s.Goroutines }, 16, 16, 8},
+	// The runtime starts up to one thread for each core, and one for each blocked system call, and never ends them.
+	{"threads", func(s Sample) int64 { return s.Threads }, 16 + int64(runtime.NumCPU()), 16, 0},
+	{"descriptors", func(s Sample) int64 { return s.Descriptors }, 16, 16, 0},
+	// Load fills the log's tail in memory and the buffer pools, which the sample before the load lacks.
+	{"heap bytes", func(s Sample) int64 { return s.HeapBytes }, 64 << 20, 16 << 20, 0},
+	// Load adds log segments until recycling begins, so idle samples are not comparable.
+	{"disk bytes", func(s Sample) int64 { return s.DiskBytes }, -1, 128 << 20, 0},
+}
+
+func (s *summarizer) addSamples() {
+	byHost := make(map[int][]Sample)
+	for _, sample := range s.run.Samples {
+		byHost[sample.Host] = append(byHost[sample.Host], sample)
+		s.MaxRSSBytes = max(s.MaxRSSBytes, sample.RSSBytes)
+	}
+	finalHosts := make(map[int]bool)
+	for _, hosts := range s.run.FinalReplicas {
+		for _, host := range hosts {
+			finalHosts[host], byHost[host] = true, byHost[host]
+		}
+	}
+	for _, host := range slices.Sorted(maps.Keys(byHost)) {
+		samples := byHost[host]
+		slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.Time, b.Time) })
+		s.addCounters(samples)
+		s.addGauges(host, samples)
+		s.checkIdleGrowth(host, samples, finalHosts[host])
+		s.checkLoadGrowth(samples)
+	}
+}
+
+// addCounters distributes the increase of one host's cumulative counters over the phases and seconds.
+func (s *summarizer) addCounters(samples []Sample) {
+	for i, sample := range samples {
+		previous := Sample{Time: sample.Time.Add(-time.Second)}
+		if i > 0 && samples[i-1].Life == sample.Life {
+			previous = samples[i-1]
+		}
+		if sample.Stage == StageBefore || sample.Time <= s.run.Start || previous.Time >= s.run.End {
+			continue
+		}
+		period := history.Interval{Start: previous.Time, End: max(sample.Time, previous.Time+1)}
+		for phase, bounds := range s.phases {
+			share := float64(period.MeasureOverlap(bounds.Start, bounds.End)) / float64(period.Duration())
+			if previous.Stage == StageBefore { // the host was idle until time 0
+				share *= float64(period.Duration()) / float64(period.MeasureOverlap(s.run.Start, period.End))
+			}
+			s.Totals[phase].CPU += time.Duration(share * float64(sample.CPU-previous.CPU))
+		}
+		middle, changes := period.Start.Add(period.Duration()/2), sample.LeaderChanges-previous.LeaderChanges
+		s.findTotals(middle).LeaderChanges += changes
+		s.Series.LeaderChanges[s.findSecond(middle)] += changes
+	}
+}
+
+// addGauges adds to each second the host's last sample, unless that is so old that the host was not running.
+func (s *summarizer) addGauges(host int, samples []Sample) {
+	const maxSampleAge = 1500 * time.Millisecond
+	for second := range s.Series.Windows {
+		end := s.run.Start.Add(time.Duration(second+1) * time.Second)
+		for len(samples) > 1 && samples[1].Time <= end {
+			samples = samples[1:]
+		}
+		var current Sample
+		if len(samples) > 0 && samples[0].Time <= end && end.Sub(samples[0].Time) <= maxSampleAge {
+			current = samples[0]
+		}
+		s.Series.Windows[second].Usage.add(current.getUsage())
+		s.Series.Windows[second].setLeaders(host, current.Leaders)
+	}
+}
+
+func (s *summarizer) checkIdleGrowth(host int, samples []Sample, isFinal bool) {
+	before := slices.IndexFunc(samples, func(sample Sample) bool { return sample.Stage == StageBefore })
+	after := slices.IndexFunc(samples, func(sample Sample) bool { return sample.Stage == StageAfter })
+	if after < 0 && isFinal {
+		s.Findings.AddUnverified(history.RuleIdleGrowth, 1, "host %d has no sample after the load", host)
+	}
+	if before < 0 || after < 0 { // a spare host, or one that was replaced
+		return
+	}
+	s.Before.add(samples[before].getUsage())
+	s.After.add(samples[after].getUsage())
+	for _, limit := range growthLimits {
+		s.checkGrowth(history.RuleIdleGrowth, limit, limit.idleSlack, samples[before], samples[after])
+	}
+}
+
+// checkLoadGrowth compares, in each long phase, the minimum of the last quarter with the maximum of the second. That
+// ignores warm-up and the sawtooth of garbage collection and log compaction.
+func (s *summarizer) checkLoadGrowth(samples []Sample) {
+	for _, phase := range s.phases {
+		selectQuarter := func(number time.Duration) []Sample {
+			start := phase.Start.Add(phase.Duration() / 4 * (number - 1))
+			return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool {
+				return sample.Time < start || sample.Time >= start.Add(phase.Duration()/4)
+			})
+		}
+		if phase.Duration() < minGrowthPhase {
+			continue
+		}
+		early, late := selectQuarter(2), selectQuarter(4)
+		if len(early) == 0 || len(late) == 0 { // the host was not running
+			continue
+		}
+		for _, limit := range growthLimits {
+			compare := func(a, b Sample) int { return cmp.Compare(limit.getValue(a), limit.getValue(b)) }
+			s.checkGrowth(history.RuleLoadGrowth, limit, limit.loadedSlack,
+				slices.MaxFunc(early, compare), slices.MinFunc(late, compare))
+		}
+	}
+}
+
+func (s *summarizer) checkGrowth(rule history.Rule, limit growthLimit, slack int64, earlier, later Sample) {
+	if slack < 0 {
+		return
+	}
+	s.Findings[rule].Checked++
+	base := limit.getValue(earlier)
+	allowed := base + base*growthPercent/100 + slack + limit.perLeader*max(0, later.Leaders-earlier.Leaders)
+	if value := limit.getValue(later); value > allowed {
+		s.Findings.AddViolation(rule, "host %d: %s grew from %d at %.0f s to %d at %.0f s; the limit is %d", later.Host,
+			limit.name, base, earlier.Time.Sub(s.run.Start).Seconds(), value, later.Time.Sub(s.run.Start).Seconds(), allowed)
+	}
+}

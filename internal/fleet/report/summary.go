@@ -1,0 +1,225 @@
+// Package report turns the history of a fleet run into its results. Each machine checks and condenses its own history
+// with [Summarize]; [Merge] combines the machines' summaries into a [Report].
+package report
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/history"
+)
+
+// Run describes one machine's part of a finished run.
+type Run struct {
+	history.Options
+	Name                  string
+	Machine, MachineCount int
+	Phases                []Phase // consecutive, from Options.Start
+	Faults                []Fault // for the charts; Merge removes duplicates
+	Samples               []Sample
+	Extras                []Extra
+	Violations            []history.Violation // found by the caller, such as a host that crashed by itself
+}
+
+// Phase is one phase of the load.
+type Phase struct {
+	Name     string        `json:"name"`
+	Duration time.Duration `json:"duration"`
+}
+
+// Fault is one injected fault. At counts from time 0.
+type Fault struct {
+	Kind     string        `json:"kind"`
+	Hosts    []int         `json:"hosts,omitempty"`
+	At       time.Duration `json:"at"`
+	Duration time.Duration `json:"duration"`
+}
+
+// MergeRule says how the values of extras with the same name combine.
+type MergeRule uint8
+
+// The merge rules.
+const (
+	MergeSum MergeRule = iota
+	MergeMax
+	MergeMin
+)
+
+// Extra is a named figure for the "extras" of report.json.
+type Extra struct {
+	Name  string    `json:"name"`
+	Value float64   `json:"value"`
+	Merge MergeRule `json:"merge"`
+}
+
+const (
+	summaryVersion       = 1
+	maxRunViolations     = 20
+	maxViolationLength   = 1000
+	maxLeaderChartSeries = 10
+)
+
+// Summary is the checked and condensed history of one machine.
+type Summary struct {
+	Version      int    `json:"version"`
+	Name         string `json:"name"`
+	Machine      int    `json:"machine"`
+	MachineCount int    `json:"machine_count"`
+
+	Findings   history.Findings       `json:"findings"`
+	Violations []history.Violation    `json:"violations,omitempty"`
+	Groups     []history.GroupSummary `json:"groups,omitempty"`
+	// GroupsDetached says that Groups is in a file of its own.
+	GroupsDetached bool `json:"groups_detached,omitempty"`
+
+	Phases []Phase  `json:"phases"`
+	Faults []Fault  `json:"faults,omitempty"`
+	Extras []Extra  `json:"extras,omitempty"`
+	Totals []totals `json:"totals"` // by phase
+	Series series   `json:"series"`
+
+	MaxCall     time.Duration `json:"max_call"`
+	Recovery    time.Duration `json:"recovery"`
+	MaxRSSBytes int64         `json:"max_rss_bytes"`
+	Before      Usage         `json:"before"`
+	After       Usage         `json:"after"`
+}
+
+// totals holds the measurements of one phase. A request belongs to the phase of its intended time, a commit gap to the
+// phase of its start.
+type totals struct {
+	Writes        histogram     `json:"writes"`
+	Reads         histogram     `json:"reads"`
+	Outcomes      Outcomes      `json:"outcomes"`
+	MaxCommitGap  time.Duration `json:"max_commit_gap"`
+	CPU           time.Duration `json:"cpu"`
+	LeaderChanges int64         `json:"leader_changes"`
+}
+
+func (t *totals) merge(other *totals) {
+	t.Writes.merge(&other.Writes)
+	t.Reads.merge(&other.Reads)
+	t.Outcomes.add(other.Outcomes)
+	t.MaxCommitGap = max(t.MaxCommitGap, other.MaxCommitGap)
+	t.CPU += other.CPU
+	t.LeaderChanges += other.LeaderChanges
+}
+
+// summarizer accumulates a Summary.
+type summarizer struct {
+	*Summary
+	run    *Run
+	phases []history.Interval
+}
+
+// Summarize checks the history of run and computes its figures. Every recording process must have ended.
+func Summarize(ctx context.Context, run Run) (*Summary, error) {
+	if run.Machine < 0 || run.Machine >= run.MachineCount {
+		return nil, fmt.Errorf("report: Machine is %d; it must be from 0 to below MachineCount (%d)",
+			run.Machine, run.MachineCount)
+	}
+	if len(run.Phases) == 0 {
+		return nil, errors.New("report: Phases is empty")
+	}
+	s := summarizer{run: &run, Summary: &Summary{
+		Version: summaryVersion, Name: run.Name, Machine: run.Machine, MachineCount: run.MachineCount,
+		Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
+		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)),
+	}}
+	start := run.Start
+	for _, phase := range run.Phases {
+		s.phases = append(s.phases, history.Interval{Start: start, End: start.Add(phase.Duration)})
+		start = start.Add(phase.Duration)
+	}
+	for _, violation := range run.Violations[:min(len(run.Violations), maxRunViolations)] {
+		violation.Detail = fmt.Sprintf("%.*s", maxViolationLength, violation.Detail)
+		s.Violations = append(s.Violations, violation)
+	}
+	result, err := history.Check(ctx, run.Options, s.addOperations)
+	if err != nil {
+		return nil, err
+	}
+	s.Findings, s.Groups, s.MaxCall, s.Recovery = result.Findings, result.Groups, result.MaxCall, result.Recovery
+	s.addSamples()
+	return s.Summary, nil
+}
+
+func countSeconds(phases []Phase) int {
+	var duration time.Duration
+	for _, phase := range phases {
+		duration += phase.Duration
+	}
+	return max(1, int((duration+time.Second-1)/time.Second))
+}
+
+// findTotals returns the totals of the phase that holds t, or of the nearest phase.
+func (s *summarizer) findTotals(t history.Time) *totals {
+	phase := 0
+	for phase+1 < len(s.phases) && t >= s.phases[phase].End {
+		phase++
+	}
+	return &s.Totals[phase]
+}
+
+// findSecond returns the second of the timeline that holds t, or the nearest one.
+func (s *summarizer) findSecond(t history.Time) int {
+	return min(max(0, int(t.Sub(s.run.Start)/time.Second)), len(s.Series.Offered)-1)
+}
+
+func (s *summarizer) addOperations(operations *history.Operations) {
+	timelineEnd := s.run.Start.Add(time.Duration(len(s.Series.Offered)) * time.Second)
+	for operation := range operations.IterateMeasured() {
+		if !operation.Committed {
+			operation.End = max(operation.End, s.run.End) // giving up early must not look fast
+		}
+		latency, phase := operation.End.Sub(operation.Intended), s.findTotals(operation.Intended)
+		if operation.Read {
+			phase.Reads.addRequest(latency, operation.Committed)
+			continue
+		}
+		phase.Writes.addRequest(latency, operation.Committed)
+		counts := &operation.OutcomeCounts
+		phase.Outcomes.add(Outcomes{
+			Committed: int64(counts[history.Committed]), NotLeader: int64(counts[history.NotLeader]),
+			Unknown: int64(counts[history.Unknown]), NoReply: int64(counts[history.NoReply]),
+		})
+		second := s.findSecond(operation.Intended)
+		s.Series.Windows[second].Latency.addRequest(latency, operation.Committed)
+		s.Series.Offered[second]++
+		if operation.Committed {
+			s.Series.Committed[second]++
+			if operation.End < timelineEnd {
+				s.Series.Completed[s.findSecond(operation.End)]++
+			}
+		}
+	}
+	for gap := range operations.IterateCommitGaps() {
+		gap.Start = max(gap.Start, s.run.Start)
+		phase := s.findTotals(gap.Start)
+		phase.MaxCommitGap = max(phase.MaxCommitGap, gap.Duration())
+	}
+}
+
+// mergeExtras combines the extras that have the same name, and keeps the order of first occurrence.
+func mergeExtras(extras []Extra) []Extra {
+	var merged []Extra
+	positions := make(map[string]int)
+	for _, extra := range extras {
+		position, found := positions[extra.Name]
+		if !found {
+			positions[extra.Name], merged = len(merged), append(merged, extra)
+			continue
+		}
+		switch value := &merged[position].Value; extra.Merge {
+		case MergeSum:
+			*value += extra.Value
+		case MergeMax:
+			*value = max(*value, extra.Value)
+		case MergeMin:
+			*value = min(*value, extra.Value)
+		}
+	}
+	return merged
+}

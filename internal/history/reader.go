@@ -1,0 +1,123 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// incompleteSuffix marks a file whose recorder had to discard records.
+const incompleteSuffix = ".incomplete"
+
+// storedStream locates the blocks of one group in one file.
+type storedStream struct {
+	file    *os.File
+	host    int
+	offsets []int64
+	damaged bool // the blocks after offsets are lost
+}
+
+// archive indexes the history files of one machine.
+type archive struct {
+	files      []*os.File
+	streams    map[uint64][]*storedStream // by group; the streams of one host are in the order of its restarts
+	blockCount map[uint64]int64           // by group
+}
+
+func openArchive(directory string, findings *Findings) (*archive, error) {
+	directoryEntries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, fmt.Errorf("read history directory: %w", err)
+	}
+	a := &archive{streams: make(map[uint64][]*storedStream), blockCount: make(map[uint64]int64)}
+	for _, directoryEntry := range directoryEntries {
+		name, incomplete := strings.CutSuffix(directoryEntry.Name(), incompleteSuffix)
+		if !strings.HasSuffix(name, fileSuffix) {
+			continue
+		}
+		if incomplete {
+			findings.AddUnverified(RuleRecordsComplete, 1, "the recorder of %s failed and discarded records", name)
+		}
+		if err := a.indexFile(filepath.Join(directory, directoryEntry.Name())); err != nil {
+			return nil, errors.Join(fmt.Errorf("index history file %s: %w", name, err), a.close())
+		}
+	}
+	if len(a.files) == 0 {
+		findings.AddUnverified(RuleRecordsComplete, 1, "directory %s has no history file", directory)
+	}
+	return a, nil
+}
+
+func (a *archive) indexFile(path string) error {
+	prefix, _, _ := strings.Cut(filepath.Base(path), "_")
+	host, err := strconv.Atoi(prefix)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	a.files = append(a.files, file)
+	streams := make(map[uint64]*storedStream)
+	header := make([]byte, blockHeaderBytes)
+	for offset := int64(0); ; offset += blockBytes {
+		if _, err := file.ReadAt(header, offset); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if binary.NativeEndian.Uint32(header) == 0 {
+			continue
+		}
+		sequence, group := binary.NativeEndian.Uint32(header[4:]), binary.NativeEndian.Uint64(header[8:])
+		s := streams[group]
+		if s == nil {
+			s = &storedStream{file: file, host: host}
+			streams[group], a.streams[group] = s, append(a.streams[group], s)
+		}
+		if int(sequence) != len(s.offsets) {
+			s.damaged = true
+			continue
+		}
+		s.offsets = append(s.offsets, offset)
+		a.blockCount[group]++
+	}
+}
+
+func (a *archive) close() error {
+	var err error
+	for _, file := range a.files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
+// readRecords calls readRecord for each record. It sets s.damaged and stops at a malformed one.
+func (s *storedStream) readRecords(readRecord func(d *decoder)) error {
+	block := make([]byte, blockBytes)
+	for _, offset := range s.offsets {
+		length, err := s.file.ReadAt(block, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		used := int(binary.NativeEndian.Uint32(block))
+		d := decoder{failed: used < blockHeaderBytes || used > length}
+		if !d.failed {
+			d.data = block[blockHeaderBytes:used]
+		}
+		for len(d.data) > 0 && !d.failed {
+			readRecord(&d)
+		}
+		if d.failed {
+			s.damaged = true
+			return nil
+		}
+	}
+	return nil
+}
