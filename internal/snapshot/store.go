@@ -1,0 +1,104 @@
+// Package snapshot stores the snapshot payloads that are too large for the write-ahead log, one file each.
+// docs/disk-format.md describes the files.
+//
+// The package starts no goroutine. Calls that concern different files may run concurrently.
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// ErrCorrupt reports a snapshot file that is missing, is too short or fails a checksum.
+var ErrCorrupt = errors.New("snapshot file is corrupt")
+
+const (
+	directoryName    = "snapshots"
+	filePrefix       = "snapshot-"
+	quarantinePrefix = "quarantined-"
+)
+
+// Store is the snapshot subdirectory of a data directory.
+type Store struct {
+	fs        vfs.FS
+	directory string
+}
+
+func formatFileName(group wire.GroupID, file uint64) string {
+	return fmt.Sprintf("%s%d-%016x", filePrefix, group, file)
+}
+
+func (s *Store) formatPath(group wire.GroupID, file uint64) string {
+	return filepath.Join(s.directory, formatFileName(group, file))
+}
+
+// OpenStore creates the subdirectory if necessary, and deletes the files that no snapshot in groups names. After a
+// loss such a file may be the only copy of newer data, so it is moved to quarantine instead, where it replaces the
+// files of any earlier loss. The caller holds the lock on dataDirectory.
+func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup, loss wire.Loss) (*Store, error) {
+	s := &Store{fs: filesystem, directory: filepath.Join(dataDirectory, directoryName)}
+	if err := s.removeUnreferencedFiles(groups, loss != wire.LossNone); err != nil {
+		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)
+	}
+	return s, nil
+}
+
+func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bool) error {
+	if err := s.fs.MakeDirectory(s.directory); err != nil {
+		return err
+	}
+	names, err := s.fs.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	isReferenced := map[string]bool{}
+	for i := range groups {
+		if file := groups[i].Snapshot.File; file != 0 {
+			isReferenced[formatFileName(groups[i].ID, file)] = true
+		}
+	}
+	var unreferencedNames, quarantinedNames []string
+	for _, name := range names {
+		if strings.HasPrefix(name, quarantinePrefix) {
+			quarantinedNames = append(quarantinedNames, name)
+		} else if strings.HasPrefix(name, filePrefix) && !isReferenced[name] {
+			unreferencedNames = append(unreferencedNames, name)
+		}
+	}
+	if !quarantine || len(unreferencedNames) == 0 {
+		return s.removeFiles(unreferencedNames)
+	}
+	if err = s.removeFiles(quarantinedNames); err != nil {
+		return err
+	}
+	for _, name := range unreferencedNames {
+		err = s.fs.Rename(filepath.Join(s.directory, name), filepath.Join(s.directory, quarantinePrefix+name))
+		if err != nil {
+			return err
+		}
+	}
+	return s.fs.SyncDirectory(s.directory)
+}
+
+func (s *Store) removeFiles(names []string) error {
+	for _, name := range names {
+		if err := s.fs.Remove(filepath.Join(s.directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Remove deletes a snapshot file, if it exists. The caller must first make the snapshot that replaces it durable.
+func (s *Store) Remove(group wire.GroupID, file uint64) error {
+	if err := s.fs.Remove(s.formatPath(group, file)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

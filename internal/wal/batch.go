@@ -1,0 +1,73 @@
+package wal
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// maxEntriesRecordBytes bounds a record of several entries, since reading one entry reads its whole record.
+const maxEntriesRecordBytes = 64 << 10
+
+// Batch is a list of changes that Log.Write stores atomically, in order. The zero value is empty. Every method copies
+// its input.
+type Batch struct {
+	records      []byte
+	sequence     uint64
+	hasHostState bool
+}
+
+// Reset empties the batch and keeps its buffer.
+func (b *Batch) Reset() { *b = Batch{records: resetBuffer(b.records)} }
+
+// Len returns the number of record bytes.
+func (b *Batch) Len() int { return len(b.records) }
+
+// SetSequence sets the value that recovery returns as StoredHost.Sequence. The stored value never decreases.
+func (b *Batch) SetSequence(sequence uint64) { b.sequence = sequence }
+
+// AppendEntries drops the group's entries at and after entries[0].Index, appends entries, and raises the commit index
+// to commitIndex. If entries is empty it only raises the commit index.
+func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIndex uint64) {
+	start, recordBytes := 0, 0
+	for i := range entries {
+		if recordBytes += entries[i].Size(); recordBytes > maxEntriesRecordBytes && i > start {
+			b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:i], 0)
+			start, recordBytes = i, entries[i].Size()
+		}
+	}
+	b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:], commitIndex)
+}
+
+// PutHardState replaces the group's hard state.
+func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
+	b.finishRecord(state.AppendTo(beginRecord(b.records, recordHardState, group)))
+}
+
+// PutSnapshot replaces the group's snapshot with one of the same or a higher index. If discardLog is set, it drops all
+// entries and makes snapshot.Position the base; otherwise the log must hold that position.
+func (b *Batch) PutSnapshot(group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool) {
+	if discardLog {
+		b.finishRecord(snapshot.Position.AppendTo(beginRecord(b.records, recordDiscardLog, group)))
+	}
+	b.finishRecord(wire.AppendBytes(snapshot.AppendTo(beginRecord(b.records, recordSnapshot, group)), inlinePayload))
+}
+
+// Compact drops the group's entries up to base.Index, which must not exceed the index of its snapshot.
+func (b *Batch) Compact(group wire.GroupID, base wire.Position) {
+	b.finishRecord(base.AppendTo(beginRecord(b.records, recordCompact, group)))
+}
+
+// DeleteGroup drops the group's entries, snapshot, base and commit index. Its hard state stays.
+func (b *Batch) DeleteGroup(group wire.GroupID) {
+	b.records = appendDeleteGroupRecord(b.records, group)
+}
+
+// PutHostState replaces the host state, and acknowledges the Loss that Open reported.
+func (b *Batch) PutHostState(state wire.HostState) {
+	b.records, b.hasHostState = appendHostStateRecord(b.records, state), true
+}
+
+// PutPeerState replaces the state stored for state.Host.
+func (b *Batch) PutPeerState(state wire.PeerState) {
+	b.records = appendPeerStateRecord(b.records, state)
+}
+
+// finishRecord takes b.records extended by one record.
+func (b *Batch) finishRecord(extended []byte) { b.records = endRecord(extended, len(b.records)) }

@@ -1,0 +1,175 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+const (
+	metadataName          = "metadata"
+	temporaryMetadataName = "metadata.tmp"
+	segmentPrefix         = "segment-"
+	markerPrefix          = "progress-"
+	quarantinePrefix      = "quarantined-"
+)
+
+func formatSegmentName(fileNumber uint64) string {
+	return fmt.Sprintf("%s%08d", segmentPrefix, fileNumber)
+}
+
+// progressMarker is the name of an empty file, which states that a frame was durable. Restoring a backup over the
+// directory cannot take the name back: it recreates the backup's marker as a new file.
+type progressMarker struct{ frameNumber, segmentNumber uint64 }
+
+func (m progressMarker) formatName() string {
+	return fmt.Sprintf("%s%016x-%016x", markerPrefix, m.frameNumber, m.segmentNumber)
+}
+
+// parseNumber returns zero for invalid text. Callers verify a name by formatting it again.
+func parseNumber(text string, base int) uint64 {
+	number, err := strconv.ParseUint(text, base, 63)
+	if err != nil {
+		return 0
+	}
+	return number
+}
+
+// directory is a data directory.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+// directoryListing holds the files of the log, each kind in ascending order. Other files are ignored.
+type directoryListing struct {
+	hasMetadata      bool
+	fileNumbers      []uint64
+	markers          []progressMarker
+	quarantinedNames []string
+}
+
+func (d directory) joinPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d directory) syncEntries() error { return d.fs.SyncDirectory(d.path) }
+
+func (d directory) listFiles() (listing directoryListing, err error) {
+	names, err := d.fs.ListDirectory(d.path)
+	for _, name := range names {
+		if text, found := strings.CutPrefix(name, segmentPrefix); found {
+			if number := parseNumber(text, 10); formatSegmentName(number) == name {
+				listing.fileNumbers = append(listing.fileNumbers, number)
+			}
+		} else if text, found := strings.CutPrefix(name, markerPrefix); found {
+			frameText, segmentText, _ := strings.Cut(text, "-")
+			if marker := (progressMarker{parseNumber(frameText, 16), parseNumber(segmentText, 16)}); marker.formatName() == name {
+				listing.markers = append(listing.markers, marker)
+			}
+		} else if strings.HasPrefix(name, quarantinePrefix) {
+			listing.quarantinedNames = append(listing.quarantinedNames, name)
+		}
+		listing.hasMetadata = listing.hasMetadata || name == metadataName
+	}
+	slices.Sort(listing.fileNumbers)
+	return listing, err
+}
+
+// holdsLog reports whether the creation of a log has completed in the directory at any time.
+func (l *directoryListing) holdsLog() bool {
+	return l.hasMetadata || len(l.fileNumbers) > 0 || len(l.markers) > 1 || l.getOldestMarker() != progressMarker{}
+}
+
+func (l *directoryListing) getOldestMarker() progressMarker {
+	if len(l.markers) == 0 {
+		return progressMarker{}
+	}
+	return l.markers[0]
+}
+
+// createFile creates, initializes and syncs a file. After an error it removes the file.
+func (d directory) createFile(
+	name string, initialize func(vfs.File, vfs.FileInfo) error,
+) (vfs.File, vfs.FileInfo, error) {
+	path := d.joinPath(name)
+	file, err := d.fs.Create(path)
+	if err != nil {
+		return nil, vfs.FileInfo{}, err
+	}
+	info, err := d.fs.Stat(path)
+	if err == nil {
+		err = initialize(file, info)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return nil, vfs.FileInfo{}, errors.Join(err, file.Close(), d.fs.Remove(path))
+	}
+	return file, info, nil
+}
+
+// recordMarkerIdentity stores the identity of the oldest marker in m. It creates a marker if there is none.
+func (d directory) recordMarkerIdentity(listing *directoryListing, m *metadata) error {
+	name := listing.getOldestMarker().formatName()
+	if len(listing.markers) == 0 {
+		file, _, err := d.createFile(name, func(vfs.File, vfs.FileInfo) error { return nil })
+		if err != nil {
+			return err
+		}
+		if err = file.Close(); err != nil {
+			return err
+		}
+		listing.markers = []progressMarker{{}}
+	}
+	info, err := d.fs.Stat(d.joinPath(name))
+	m.markerIdentity, m.markerTime = info.Identity, info.ModificationTime
+	return err
+}
+
+// removeExtraMarkers durably removes all markers but the oldest.
+func (d directory) removeExtraMarkers(listing *directoryListing) error {
+	if len(listing.markers) <= 1 {
+		return nil
+	}
+	for _, marker := range listing.markers[1:] {
+		if err := d.fs.Remove(d.joinPath(marker.formatName())); err != nil {
+			return err
+		}
+	}
+	return d.syncEntries()
+}
+
+// removeUnlistedFiles deletes, or moves to quarantine, the segment files that files does not list.
+func (d directory) removeUnlistedFiles(listing *directoryListing, files []*segmentFile, quarantine bool) (err error) {
+	var keptNumbers []uint64
+	for _, number := range listing.fileNumbers {
+		name := formatSegmentName(number)
+		switch {
+		case slices.ContainsFunc(files, func(file *segmentFile) bool { return file.number == number }):
+			keptNumbers = append(keptNumbers, number)
+		case quarantine:
+			err = d.fs.Rename(d.joinPath(name), d.joinPath(quarantinePrefix+name))
+		default:
+			err = d.fs.Remove(d.joinPath(name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	listing.fileNumbers = keptNumbers
+	return nil
+}
+
+func (d directory) clearQuarantine(listing *directoryListing) error {
+	for _, name := range listing.quarantinedNames {
+		if err := d.fs.Remove(d.joinPath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,286 @@
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// groupStateBytes is what a group's hard state, base and commit index count for in live bytes.
+const groupStateBytes = 64
+
+// location says where a record is stored. The zero value means none.
+type location struct {
+	offset   uint32
+	ordinal  uint16 // of the segment; see index.firstOrdinal
+	sizeCode uint16 // a 2-bit exponent of 64 and a 14-bit mantissa
+}
+
+func newLocation(ordinal uint16, offset int64, size int) location {
+	exponent := 0
+	for ; size >= 1<<14; exponent++ {
+		size = (size + 63) / 64
+	}
+	return location{offset: uint32(offset), ordinal: ordinal, sizeCode: uint16(exponent<<14 | size)}
+}
+
+// getSize returns an upper bound on the size of the record, which is exact below 16 KiB.
+func (l location) getSize() int64 { return int64(l.sizeCode&(1<<14-1)) << (l.sizeCode >> 14 * 6) }
+
+// extent maps the entries after the preceding extent, up to lastIndex, to the record that holds them.
+type extent struct {
+	lastIndex uint32 // the low 32 bits
+	location  location
+}
+
+// groupIndex is the durable state of one group.
+type groupIndex struct {
+	id           wire.GroupID
+	extents      []extent
+	firstIndex   uint64 // of the first entry in extents, if there is one
+	commitIndex  uint64
+	history      *groupHistory // nil except during recovery
+	base         wire.Position
+	snapshot     location
+	hardState    wire.HardState
+	stateOrdinal uint16 // the oldest segment on which hardState, base and commitIndex depend
+}
+
+func (g *groupIndex) getLastIndex(position int) uint64 {
+	return g.firstIndex + uint64(g.extents[position].lastIndex-uint32(g.firstIndex))
+}
+
+func (g *groupIndex) getFirstIndex(position int) uint64 {
+	if position == 0 {
+		return g.firstIndex
+	}
+	return g.getLastIndex(position-1) + 1
+}
+
+func (g *groupIndex) getRange(position int) entryRange {
+	return entryRange{
+		first: g.getFirstIndex(position), last: g.getLastIndex(position), location: g.extents[position].location,
+	}
+}
+
+// searchExtents returns the position of the first extent that ends at or after entryIndex.
+func (g *groupIndex) searchExtents(entryIndex uint64) int {
+	return sort.Search(len(g.extents), func(i int) bool { return g.getLastIndex(i) >= entryIndex })
+}
+
+// findExtent returns the extent that ends exactly at lastIndex, or nil.
+func (g *groupIndex) findExtent(lastIndex uint64) *extent {
+	if i := g.searchExtents(lastIndex); i < len(g.extents) && g.getLastIndex(i) == lastIndex {
+		return &g.extents[i]
+	}
+	return nil
+}
+
+// index is the state that results from applying all durable records in order.
+type index struct {
+	segments     []*segment // oldest first
+	firstOrdinal uint16     // of segments[0]; the ordinals of later segments follow consecutively, and wrap around
+	groups       map[wire.GroupID]*groupIndex
+	groupList    []*groupIndex // append-only
+	hostState    wire.HostState
+	peers        []wire.PeerState // ascending by Host
+	liveBytes    int64
+	recovering   bool
+}
+
+func (x *index) getSegment(ordinal uint16) *segment { return x.segments[ordinal-x.firstOrdinal] }
+
+func (x *index) getNewestOrdinal() uint16 { return x.firstOrdinal + uint16(len(x.segments)-1) }
+
+func (x *index) addLiveBytes(ordinal uint16, delta int64) {
+	x.getSegment(ordinal).liveBytes += delta
+	x.liveBytes += delta
+}
+
+// setLocation overwrites *target, and moves the live bytes from the old record to the new one.
+func (x *index) setLocation(target *location, value location) {
+	if size := target.getSize(); size > 0 {
+		x.addLiveBytes(target.ordinal, -size)
+	}
+	if *target = value; value.getSize() > 0 {
+		x.addLiveBytes(value.ordinal, value.getSize())
+	}
+}
+
+func (x *index) releaseExtents(extents []extent) {
+	for i := range extents {
+		x.addLiveBytes(extents[i].location.ordinal, -extents[i].location.getSize())
+	}
+}
+
+func (x *index) ensureGroup(id wire.GroupID, ordinal uint16) *groupIndex {
+	group := x.groups[id]
+	if group == nil {
+		group = &groupIndex{id: id, stateOrdinal: ordinal}
+		if x.recovering {
+			group.history = &groupHistory{}
+		}
+		x.groups[id], x.groupList = group, append(x.groupList, group)
+		x.addLiveBytes(ordinal, groupStateBytes)
+	}
+	return group
+}
+
+// applyFrame applies the records of the frame at frameOffset in the newest segment.
+func (x *index) applyFrame(body []byte, frameOffset int64) error {
+	ordinal, offset := x.getNewestOrdinal(), frameOffset+frameHeaderBytes
+	for len(body) > 0 {
+		record := cutRecord(body)
+		if record == nil || !x.applyRecord(record, newLocation(ordinal, offset, len(record))) {
+			return fmt.Errorf("%w: malformed record at offset %d of %s",
+				ErrCorrupt, offset, formatSegmentName(x.getSegment(ordinal).file.number))
+		}
+		body, offset = body[len(record):], offset+int64(len(record))
+	}
+	return nil
+}
+
+// applyRecord reports whether the record is well formed.
+func (x *index) applyRecord(record []byte, stored location) bool {
+	kind, groupID, decoder := parseRecord(record)
+	switch kind {
+	case recordHostState:
+		x.hostState = wire.DecodeHostState(&decoder)
+	case recordPeerState:
+		x.peers = putSorted(x.peers, wire.DecodePeerState(&decoder), func(p wire.PeerState) wire.HostID { return p.Host })
+	default:
+		x.applyGroupRecord(x.ensureGroup(groupID, stored.ordinal), kind, &decoder, stored)
+	}
+	return decoder.Err() == nil
+}
+
+func (x *index) applyGroupRecord(group *groupIndex, kind recordKind, decoder *wire.Decoder, stored location) {
+	switch kind {
+	case recordEntries, recordRelocatedEntries:
+		x.applyEntries(group, kind == recordRelocatedEntries, decoder, stored)
+	case recordHardState:
+		group.hardState = wire.DecodeHardState(decoder)
+	case recordSnapshot:
+		x.setLocation(&group.snapshot, stored)
+		if x.recovering {
+			group.history.snapshot = wire.DecodeSnapshot(decoder)
+		}
+	case recordDiscardLog:
+		x.discardEntries(group, wire.DecodePosition(decoder))
+	case recordCompact:
+		x.compactEntries(group, wire.DecodePosition(decoder))
+	case recordDeleteGroup:
+		x.deleteGroup(group)
+	case recordGroupState:
+		group.hardState = wire.DecodeHardState(decoder)
+		x.compactEntries(group, wire.DecodePosition(decoder))
+		group.commitIndex = decoder.ReadUvarint()
+		x.addLiveBytes(group.stateOrdinal, -groupStateBytes)
+		x.addLiveBytes(stored.ordinal, groupStateBytes)
+		group.stateOrdinal = stored.ordinal
+	default:
+		decoder.Fail()
+	}
+}
+
+func (x *index) applyEntries(group *groupIndex, relocated bool, decoder *wire.Decoder, stored location) {
+	group.commitIndex = max(group.commitIndex, decoder.ReadUvarint())
+	prefix := *decoder // wire.AppendEntries starts with the count and the first index
+	count := prefix.ReadCount(1)
+	if count == 0 {
+		return
+	}
+	first := prefix.ReadUvarint()
+	if first == 0 || first > math.MaxInt64 {
+		decoder.Fail()
+		return
+	}
+	last := first + uint64(count) - 1
+	if !relocated {
+		x.appendExtent(group, first, last, stored)
+	} else if existing := group.findExtent(last); existing != nil {
+		x.setLocation(&existing.location, stored)
+	} else if x.recovering {
+		group.history.addRelocatedRange(entryRange{first: first, last: last, location: stored})
+	}
+	if x.recovering {
+		if !relocated {
+			group.history.truncate(first)
+		}
+		group.history.addEntries(decoder)
+	}
+}
+
+// appendExtent drops the entries from index first on, and adds the entries from first to last.
+func (x *index) appendExtent(group *groupIndex, first, last uint64, stored location) {
+	if count := len(group.extents); count > 0 && group.getFirstIndex(count) != first {
+		keptCount := 0 // also if first would leave a hole, which recovery then reports
+		if first > group.firstIndex && first < group.getFirstIndex(count) {
+			keptCount = group.searchExtents(first-1) + 1
+			group.extents[keptCount-1].lastIndex = uint32(first - 1)
+		}
+		x.releaseExtents(group.extents[keptCount:])
+		group.extents = group.extents[:keptCount]
+	}
+	if last <= group.base.Index {
+		return
+	}
+	if len(group.extents) == 0 {
+		group.firstIndex = max(first, group.base.Index+1)
+	}
+	group.extents = append(group.extents, extent{lastIndex: uint32(last), location: stored})
+	x.addLiveBytes(stored.ordinal, stored.getSize())
+}
+
+func (x *index) compactEntries(group *groupIndex, base wire.Position) {
+	if base.Index <= group.base.Index {
+		return
+	}
+	droppedCount := group.searchExtents(base.Index + 1)
+	x.releaseExtents(group.extents[:droppedCount])
+	switch kept := group.extents[droppedCount:]; {
+	case cap(group.extents) > 4*len(group.extents)+16: // the group has become less busy
+		group.extents = append([]extent(nil), kept...)
+	case len(kept) <= droppedCount:
+		group.extents = append(group.extents[:0], kept...)
+	default:
+		group.extents = kept
+	}
+	group.base, group.firstIndex = base, max(group.firstIndex, base.Index+1)
+	if x.recovering {
+		group.history.compact(base.Index)
+	}
+}
+
+func (x *index) discardEntries(group *groupIndex, base wire.Position) {
+	x.releaseExtents(group.extents)
+	group.extents, group.base = nil, base
+	if x.recovering {
+		*group.history = groupHistory{} // a snapshot record follows, unless the group is deleted
+	}
+}
+
+func (x *index) deleteGroup(group *groupIndex) {
+	x.discardEntries(group, wire.Position{})
+	x.setLocation(&group.snapshot, location{})
+	group.commitIndex = 0
+	if x.recovering {
+		group.history.deleted = true
+	}
+}
+
+// putSorted inserts value into values, which ascend by key, or replaces the element with the same key.
+func putSorted[T any, K cmp.Ordered](values []T, value T, getKey func(T) K) []T {
+	position, found := slices.BinarySearchFunc(values, getKey(value), func(element T, key K) int {
+		return cmp.Compare(getKey(element), key)
+	})
+	if !found {
+		return slices.Insert(values, position, value)
+	}
+	values[position] = value
+	return values
+}

@@ -1,0 +1,160 @@
+// Package wal is the write-ahead log that all groups of a host share. docs/disk-format.md describes its files.
+//
+// The package is passive and deterministic: it starts no goroutine, reads no clock and draws randomness only from
+// Options.Random.
+package wal
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+var (
+	// ErrUnavailable reports entries or a snapshot that are compacted, truncated or absent.
+	ErrUnavailable = errors.New("not in the write-ahead log")
+	// ErrCorrupt reports stored data that failed its checksum or is malformed.
+	ErrCorrupt = errors.New("write-ahead log is corrupt")
+
+	errClosed = errors.New("write-ahead log is closed")
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultBlockBytes   = 4 << 10
+	minSegmentBytes     = 256 << 10 // the size of a new log's first segments, unless Options.SegmentBytes is smaller
+	maxSegmentBytes     = 1 << 30
+	maxBatchBytes       = 1 << 30
+	maxSegmentCount     = 1<<16 - 1 // a location names its segment with 16 bits
+)
+
+// Options configures Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// ClusterID and HostID must match the stored values. If both are zero, Open accepts the stored values and does not
+	// create a log.
+	ClusterID    string
+	HostID       wire.HostID
+	SegmentBytes int // the size to which segments grow; default 16 MiB
+	BlockBytes   int // the alignment of every write; default 4 KiB
+	Random       *rand.Rand
+	Logger       *slog.Logger // optional
+}
+
+// segmentFile is a file that holds one segment after another.
+type segmentFile struct {
+	fileRecord
+	handle      vfs.File
+	filledBytes int64 // length of the prefix that has been written at least once
+	busy        bool  // a spare on which Maintain is doing I/O
+	failed      bool  // a write or sync failed, so the file is never written again
+	discarded   bool  // the next metadata update omits and then deletes the file
+}
+
+// segment is a run of consecutive frames that starts at offset 0 of its file.
+type segment struct {
+	file       *segmentFile
+	number     uint64
+	firstFrame uint64
+	liveBytes  int64
+}
+
+// Log is an open write-ahead log. Write, Maintain and the read methods may run concurrently with each other.
+//
+// The lock order is writeMutex, maintainMutex, metadataMutex, mutex. Write only ever tries metadataMutex, and mutex is
+// never held during I/O.
+type Log struct {
+	directory                directory
+	lock                     io.Closer
+	logger                   *slog.Logger
+	segmentBytes, blockBytes int64
+	logID                    uint64
+	lossCount                uint32
+
+	writeMutex        sync.Mutex
+	frameBuffer       []byte
+	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
+	lastSegmentNumber uint64
+
+	maintainMutex sync.Mutex
+	marker        progressMarker
+	readBuffer    []byte
+
+	metadataMutex  sync.Mutex
+	metadata       metadata
+	deferMetadata  bool         // set while a damaged log is rebuilt, which one metadata update then commits
+	unlistedFile   *segmentFile // created, but the metadata update that lists it failed
+	lastFileNumber uint64
+
+	mutex         sync.Mutex
+	index         index
+	files         []*segmentFile // all that the metadata lists
+	spares        []*segmentFile // the files that hold no needed frame, in order of use
+	lastFrame     frameHeader
+	writtenBytes  int64  // recovered, or written since
+	meanBatchSize int    // exponential moving average, in bytes
+	retiredCount  uint64 // of segments; tells a reader that a file may have been reused
+	schedule      schedule
+	relocation    relocation
+	damagedGroups []wire.GroupID
+	closed        bool
+}
+
+// DiskBytes returns the total size of the segment files.
+func (l *Log) DiskBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var totalBytes int64
+	for _, file := range l.files {
+		totalBytes += file.size
+	}
+	return totalBytes
+}
+
+// Close waits for Write and Maintain to return, records that the last batch is durable, and releases the directory.
+// Further calls return nil.
+func (l *Log) Close() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.maintainMutex.Lock()
+	defer l.maintainMutex.Unlock()
+	l.mutex.Lock()
+	wasClosed := l.closed
+	l.closed = true
+	l.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	return errors.Join(l.syncMarker(), l.closeFiles(), l.lock.Close())
+}
+
+func (l *Log) closeFiles() error {
+	err := closeSegmentFiles(l.files)
+	if l.unlistedFile != nil {
+		err = errors.Join(err, l.unlistedFile.handle.Close())
+	}
+	return err
+}
+
+func closeSegmentFiles(files []*segmentFile) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.handle.Close())
+	}
+	return err
+}
+
+func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }
+
+// resetBuffer empties buffer for reuse. It drops a large buffer whose last use needed only a small part of it.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > 4<<20 && len(buffer) < cap(buffer)/16 {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,184 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+)
+
+const (
+	// preparedSpareCount is 2 so that Write finds a spare while Maintain works on the other.
+	preparedSpareCount = 2
+	zeroFillBytes      = 256 << 10
+	// Above maxZeroFillBatchBytes a batch, writing each block twice costs more than allocating it during Write.
+	maxZeroFillBatchBytes = 64 << 10
+)
+
+var zeroBytes [zeroFillBytes]byte
+
+// schedule paces maintenance. The log has no clock, so it counts frames.
+type schedule struct {
+	markedFrame     uint64 // named by the progress marker
+	deletionFrame   uint64 // the last frame when Maintain last deleted a file, or found no surplus
+	resumeFrame     uint64 // after an error, NeedsMaintenance is false before this frame
+	metadataIsStale bool
+}
+
+// getIntervalFrames returns the number of frames between periodic steps: 256 with the default options.
+func (l *Log) getIntervalFrames() uint64 { return uint64(max(l.segmentBytes/l.blockBytes/16, 4)) }
+
+func (l *Log) isMarkerDue() bool {
+	return l.lastFrame.number >= l.schedule.markedFrame+l.getIntervalFrames()
+}
+
+// hasSurplus leaves room for the number of needed segments to double, so that a steady load deletes no file.
+func (l *Log) hasSurplus() bool { return len(l.spares) > len(l.index.segments)+2*preparedSpareCount }
+
+// findUnpreparedSpare returns one of the spares that are used next, if it is too small or needs zero-filling.
+func (l *Log) findUnpreparedSpare() *segmentFile {
+	targetBytes := l.computeTargetFileBytes()
+	for _, spare := range l.spares[:min(len(l.spares), preparedSpareCount)] {
+		if spare.size < targetBytes || spare.filledBytes < spare.size && l.meanBatchSize <= maxZeroFillBatchBytes {
+			return spare
+		}
+	}
+	return nil
+}
+
+func (l *Log) hasUrgentMaintenance() bool {
+	return len(l.spares) < preparedSpareCount || l.schedule.metadataIsStale || l.findUnpreparedSpare() != nil ||
+		l.needsRelocationStep()
+}
+
+// NeedsMaintenance reports whether Maintain has work to do. It does no I/O.
+func (l *Log) NeedsMaintenance() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.closed && l.lastFrame.number >= l.schedule.resumeFrame && (l.isMarkerDue() || l.hasUrgentMaintenance())
+}
+
+// Maintain does one bounded step of background work: it reads live records for Write to relocate, prepares or deletes
+// a spare file, and advances the progress marker. An error leaves the log usable.
+//
+// A call while NeedsMaintenance is false brings the marker up to date and deletes one surplus file, so the owner also
+// calls Maintain about once a second.
+func (l *Log) Maintain() error {
+	l.maintainMutex.Lock()
+	defer l.maintainMutex.Unlock()
+	if l.closed {
+		return errClosed
+	}
+	l.mutex.Lock()
+	isIdleCall := !l.isMarkerDue() && !l.hasUrgentMaintenance()
+	advancesMarker := isIdleCall || l.isMarkerDue()
+	if !l.hasSurplus() {
+		l.schedule.deletionFrame = l.lastFrame.number
+	} else if isIdleCall || l.lastFrame.number >= l.schedule.deletionFrame+4*l.getIntervalFrames() {
+		l.schedule.deletionFrame = l.lastFrame.number
+		l.discardFile(l.spares[len(l.spares)-1])
+	}
+	l.mutex.Unlock()
+
+	err := errors.Join(l.runRelocationStep(), l.maintainFileList(), l.prepareSpare())
+	if advancesMarker {
+		err = errors.Join(err, l.advanceMarker())
+	}
+	if err != nil {
+		l.mutex.Lock()
+		l.schedule.resumeFrame = l.lastFrame.number + l.getIntervalFrames()
+		l.mutex.Unlock()
+		return fmt.Errorf("maintain the write-ahead log: %w", err)
+	}
+	return nil
+}
+
+// maintainFileList adds a missing spare, and deletes the discarded files.
+func (l *Log) maintainFileList() error {
+	l.mutex.Lock()
+	needsSpare, isStale := len(l.spares) < preparedSpareCount, l.schedule.metadataIsStale
+	targetBytes := l.computeTargetFileBytes()
+	l.mutex.Unlock()
+	if !needsSpare && !isStale {
+		return nil
+	}
+	l.metadataMutex.Lock()
+	defer l.metadataMutex.Unlock()
+	if !needsSpare {
+		return l.updateMetadata(nil)
+	}
+	file, err := l.addFile(targetBytes)
+	if err == nil {
+		l.mutex.Lock()
+		l.spares = append(l.spares, file)
+		l.mutex.Unlock()
+	}
+	return err
+}
+
+// prepareSpare extends a spare to the target size, or zero-fills one piece of it. A later Write to a filled block
+// changes no filesystem metadata, which makes its sync much faster.
+func (l *Log) prepareSpare() error {
+	l.mutex.Lock()
+	spare := l.findUnpreparedSpare()
+	if spare == nil {
+		l.mutex.Unlock()
+		return nil
+	}
+	spare.busy = true
+	size, filledBytes := max(spare.size, l.computeTargetFileBytes()), spare.filledBytes
+	l.mutex.Unlock()
+
+	var err error
+	if size > spare.size {
+		err = l.extendSpare(spare, size)
+	} else {
+		piece := zeroBytes[:min(size-filledBytes, zeroFillBytes)]
+		err = spare.writeAndSync(piece, filledBytes)
+		filledBytes += int64(len(piece))
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if spare.busy, spare.filledBytes = false, filledBytes; err != nil {
+		l.discardFile(spare)
+	}
+	return err
+}
+
+// extendSpare records the new size before any frame depends on it, so that recovery notices a truncated file.
+func (l *Log) extendSpare(spare *segmentFile, size int64) error {
+	if err := spare.handle.Truncate(size); err != nil {
+		return err
+	}
+	if err := spare.handle.Sync(); err != nil {
+		return err
+	}
+	l.metadataMutex.Lock()
+	defer l.metadataMutex.Unlock()
+	l.mutex.Lock()
+	spare.size = size
+	l.mutex.Unlock()
+	return l.updateMetadata(nil)
+}
+
+// advanceMarker renames the progress marker after the last frame. Both names are true, so it needs no sync.
+func (l *Log) advanceMarker() error {
+	l.mutex.Lock()
+	marker := progressMarker{frameNumber: l.lastFrame.number, segmentNumber: l.lastFrame.segmentNumber}
+	l.schedule.markedFrame = marker.frameNumber
+	l.mutex.Unlock()
+	if marker == l.marker {
+		return nil
+	}
+	err := l.directory.fs.Rename(l.directory.joinPath(l.marker.formatName()), l.directory.joinPath(marker.formatName()))
+	if err == nil {
+		l.marker = marker
+	}
+	return err
+}
+
+func (l *Log) syncMarker() error {
+	if err := l.advanceMarker(); err != nil {
+		return err
+	}
+	return l.directory.syncEntries()
+}

@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+const (
+	formatVersion = 1
+	metadataMagic = "termraft"
+)
+
+// fileRecord is what the metadata stores about a segment file.
+type fileRecord struct {
+	number   uint64
+	size     int64 // the file is durably at least this long
+	identity vfs.Identity
+}
+
+// metadata is the content of the metadata file.
+type metadata struct {
+	clusterID string
+	hostID    wire.HostID
+	logID     uint64
+	// loss is pending until a frame acknowledges lossCount.
+	loss           wire.Loss
+	lossCount      uint32
+	identity       vfs.Identity // of the metadata file itself
+	markerIdentity vfs.Identity
+	markerTime     int64
+	files          []fileRecord
+}
+
+func appendIdentity(buffer []byte, identity vfs.Identity) []byte {
+	return wire.AppendFixed64(wire.AppendFixed64(buffer, identity.Inode), uint64(identity.BirthTime))
+}
+
+func decodeIdentity(d *wire.Decoder) vfs.Identity {
+	return vfs.Identity{Inode: d.ReadFixed64(), BirthTime: int64(d.ReadFixed64())}
+}
+
+func (m *metadata) encode() []byte {
+	buffer := binary.LittleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
+	buffer = wire.AppendFixed64(wire.AppendUvarint(wire.AppendBytes(buffer, []byte(m.clusterID)), m.hostID), m.logID)
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(m.loss)), m.lossCount)
+	buffer = wire.AppendFixed64(appendIdentity(appendIdentity(buffer, m.identity), m.markerIdentity), uint64(m.markerTime))
+	buffer = wire.AppendUvarint(buffer, uint64(len(m.files)))
+	for _, file := range m.files {
+		buffer = appendIdentity(wire.AppendUvarint(wire.AppendUvarint(buffer, file.number), uint64(file.size)), file.identity)
+	}
+	return binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
+}
+
+// decodeMetadata returns an error that wraps ErrCorrupt for damage, and one that does not for an unknown version.
+// Every version keeps the magic, the version field and the final checksum.
+func decodeMetadata(content []byte) (metadata, error) {
+	end := len(content) - 4
+	if end < len(metadataMagic)+4 || !bytes.HasPrefix(content, []byte(metadataMagic)) ||
+		binary.LittleEndian.Uint32(content[end:]) != wire.UpdateChecksum(0, content[:end]) {
+		return metadata{}, fmt.Errorf("%w: file %q failed its checksum", ErrCorrupt, metadataName)
+	}
+	d := wire.NewDecoder(content[len(metadataMagic):end])
+	if version := d.ReadFixed32(); version != formatVersion {
+		return metadata{}, fmt.Errorf("the format version is %d, but this build reads only version %d",
+			version, formatVersion)
+	}
+	m := metadata{
+		clusterID: string(d.ReadBytes()), hostID: wire.HostID(d.ReadUvarint()), logID: d.ReadFixed64(),
+		loss: wire.Loss(d.ReadUint8()), lossCount: d.ReadFixed32(),
+		identity: decodeIdentity(&d), markerIdentity: decodeIdentity(&d), markerTime: int64(d.ReadFixed64()),
+	}
+	for range d.ReadCount(18) {
+		m.files = append(m.files,
+			fileRecord{number: d.ReadUvarint(), size: int64(d.ReadUvarint()), identity: decodeIdentity(&d)})
+	}
+	if d.Err() != nil || m.loss > wire.LossDamaged {
+		return metadata{}, fmt.Errorf("%w: file %q is malformed", ErrCorrupt, metadataName)
+	}
+	return m, nil
+}
+
+func (d directory) readMetadata() (metadata, error) {
+	content, err := vfs.ReadFile(d.fs, d.joinPath(metadataName))
+	if err != nil {
+		return metadata{}, err
+	}
+	return decodeMetadata(content)
+}
+
+// writeMetadata atomically replaces the metadata file. After an error either version may be the durable one.
+func (d directory) writeMetadata(m metadata) error {
+	path := d.joinPath(temporaryMetadataName)
+	if err := d.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, _, err := d.createFile(temporaryMetadataName, func(file vfs.File, info vfs.FileInfo) error {
+		m.identity = info.Identity
+		_, err := file.WriteAt(m.encode(), 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = file.Close(); err != nil {
+		return err
+	}
+	// The files that m lists must be durable before m is.
+	if err = d.syncEntries(); err != nil {
+		return err
+	}
+	if err = d.fs.Rename(path, d.joinPath(metadataName)); err != nil {
+		return err
+	}
+	return d.syncEntries()
+}

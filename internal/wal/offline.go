@@ -1,0 +1,107 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// Description is what Inspect finds in a data directory.
+type Description struct {
+	FormatVersion    int         // zero if the metadata is damaged
+	ClusterID        string      // empty if the metadata is damaged
+	HostID           wire.HostID // zero if the metadata is damaged
+	Host             wire.StoredHost
+	Findings         []string // the evidence for a Host.Loss that no Open has recorded yet
+	SegmentFileCount int
+	DiskBytes        int64 // of the segment files
+	QuarantinedFiles []string
+}
+
+// runOffline locks an existing data directory, loads its metadata and calls run.
+func runOffline(filesystem vfs.FS, path string, run func(*recovery) error) error {
+	lock, err := filesystem.LockDirectory(path)
+	if err != nil {
+		return err
+	}
+	r := &recovery{directory: directory{fs: filesystem, path: path}}
+	if err = r.loadMetadata(); err == nil {
+		if err = errNoLog; r.listing.holdsLog() {
+			err = run(r)
+		}
+	}
+	return errors.Join(err, closeSegmentFiles(r.files), lock.Close())
+}
+
+// Inspect returns what Open would recover from a directory that no host has open. It changes nothing.
+func Inspect(filesystem vfs.FS, directory string) (Description, error) {
+	var description Description
+	err := runOffline(filesystem, directory, func(r *recovery) error {
+		if err := r.recoverLog(filesystem.OpenReadOnly); err != nil {
+			return err
+		}
+		description = Description{
+			ClusterID: r.metadata.clusterID, HostID: r.metadata.hostID, Host: r.buildStoredHost(), Findings: r.findings,
+			SegmentFileCount: len(r.files), QuarantinedFiles: r.listing.quarantinedNames,
+		}
+		if r.hasMetadata {
+			description.FormatVersion = formatVersion
+		}
+		for _, file := range r.files {
+			description.DiskBytes += file.size
+		}
+		return nil
+	})
+	if err != nil {
+		return Description{}, fmt.Errorf("inspect data directory %q: %w", directory, err)
+	}
+	return description, nil
+}
+
+// Adopt records the present identity of the files in a directory that no host has open, so that Open does not report
+// LossCopied. It also clears a pending LossCopied. It neither clears nor hides LossDamaged.
+func Adopt(filesystem vfs.FS, directory string) error {
+	if err := runOffline(filesystem, directory, (*recovery).adoptFiles); err != nil {
+		return fmt.Errorf("adopt data directory %q: %w", directory, err)
+	}
+	return nil
+}
+
+func (r *recovery) adoptFiles() error {
+	if !r.hasMetadata {
+		return fmt.Errorf("%w: %s", ErrCorrupt, r.findings[0])
+	}
+	for i := range r.metadata.files {
+		if err := r.directory.adoptFile(&r.metadata.files[i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if r.metadata.loss == wire.LossCopied {
+		r.metadata.loss = wire.LossNone
+	}
+	if err := r.directory.recordMarkerIdentity(&r.listing, &r.metadata); err != nil {
+		return err
+	}
+	if err := r.directory.writeMetadata(r.metadata); err != nil {
+		return err
+	}
+	return r.directory.removeExtraMarkers(&r.listing)
+}
+
+// adoptFile also syncs the file, because the tool that copied it probably did not.
+func (d directory) adoptFile(record *fileRecord) error {
+	path := d.joinPath(formatSegmentName(record.number))
+	info, err := d.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	record.identity = info.Identity
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

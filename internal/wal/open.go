@@ -1,0 +1,227 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+var errNoLog = errors.New("it holds no write-ahead log")
+
+// Open locks the directory, creates a log in it if there is none, and recovers the log. Everything that it returns is
+// durable. It returns the same Loss, or a more severe one, until a batch with a host state has been written.
+func Open(options Options) (*Log, wire.StoredHost, error) {
+	log, host, err := openLog(&options)
+	if err != nil {
+		return nil, wire.StoredHost{}, fmt.Errorf("open data directory %q: %w", options.Directory, err)
+	}
+	return log, host, nil
+}
+
+func (o *Options) acceptsStoredIdentity() bool { return o.ClusterID == "" && o.HostID == 0 }
+
+func (o *Options) applyDefaults() error {
+	o.SegmentBytes, o.BlockBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.BlockBytes, defaultBlockBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case o.FS == nil || o.Random == nil || o.Directory == "":
+		return errors.New("the options FS, Directory and Random are required")
+	case o.BlockBytes < 1 || o.BlockBytes > o.SegmentBytes || o.SegmentBytes > maxSegmentBytes:
+		return fmt.Errorf("BlockBytes is %d and SegmentBytes is %d, expected 0 < BlockBytes <= SegmentBytes <= %d",
+			o.BlockBytes, o.SegmentBytes, maxSegmentBytes)
+	}
+	return nil
+}
+
+func openLog(options *Options) (*Log, wire.StoredHost, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, wire.StoredHost{}, err
+	}
+	if !options.acceptsStoredIdentity() {
+		if err := options.FS.MakeDirectory(options.Directory); err != nil {
+			return nil, wire.StoredHost{}, err
+		}
+	}
+	lock, err := options.FS.LockDirectory(options.Directory)
+	if err != nil {
+		return nil, wire.StoredHost{}, err
+	}
+	l := &Log{
+		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
+		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
+	}
+	r := &recovery{directory: l.directory}
+	host, err := l.initialize(r, options)
+	err = errors.Join(err, closeSegmentFiles(r.files))
+	if err != nil {
+		return nil, wire.StoredHost{}, errors.Join(err, l.closeFiles(), lock.Close())
+	}
+	return l, host, nil
+}
+
+// prepareMetadata loads the metadata and checks it against options, or creates it in an empty directory.
+func (r *recovery) prepareMetadata(options *Options) error {
+	if err := r.loadMetadata(); err != nil {
+		return err
+	}
+	stored := &r.metadata
+	switch {
+	case r.hasMetadata:
+		if !options.acceptsStoredIdentity() && (stored.clusterID != options.ClusterID || stored.hostID != options.HostID) {
+			return fmt.Errorf("it belongs to ClusterID %q and HostID %d, not to ClusterID %q and HostID %d",
+				stored.clusterID, stored.hostID, options.ClusterID, options.HostID)
+		}
+		// An earlier process may have left directory changes that are visible but not durable.
+		return r.directory.syncEntries()
+	case options.acceptsStoredIdentity() && r.listing.holdsLog():
+		return fmt.Errorf("%w: %s; start the host to rebuild it", ErrCorrupt, r.findings[0])
+	case options.acceptsStoredIdentity():
+		return errNoLog
+	}
+	*stored = metadata{clusterID: options.ClusterID, hostID: options.HostID}
+	if r.listing.holdsLog() {
+		return nil
+	}
+	stored.logID = options.Random.Uint64()
+	if err := r.directory.recordMarkerIdentity(&r.listing, stored); err != nil {
+		return err
+	}
+	if err := r.directory.writeMetadata(*stored); err != nil {
+		return err
+	}
+	return r.loadMetadata()
+}
+
+func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, err error) {
+	if err = r.prepareMetadata(options); err != nil {
+		return host, err
+	}
+	if err = r.recoverLog(l.directory.fs.Open); err != nil {
+		return host, err
+	}
+	host = r.buildStoredHost()
+	l.metadata, l.marker = r.metadata, r.listing.getOldestMarker()
+	l.lastSegmentNumber = max(r.scanner.maxSegmentNumber, l.marker.segmentNumber)
+	if count := len(r.listing.fileNumbers); count > 0 {
+		l.lastFileNumber = r.listing.fileNumbers[count-1]
+	}
+	if r.detectedLoss != wire.LossNone {
+		l.logger.Warn("the data directory may lack data that was durable", "directory", l.directory.path,
+			"damaged", r.detectedLoss == wire.LossDamaged, "findings", strings.Join(r.findings, "; "))
+		l.metadata.loss, l.metadata.lossCount = host.Loss, max(r.metadata.lossCount, r.lastFrame.acknowledgedLoss)+1
+		if err = l.directory.clearQuarantine(&r.listing); err != nil {
+			return host, err
+		}
+	}
+	l.logID, l.lossCount = l.metadata.logID, l.metadata.lossCount
+	if err = l.directory.removeUnlistedFiles(&r.listing, r.files, host.Loss != wire.LossNone); err != nil {
+		return host, err
+	}
+	if r.detectedLoss == wire.LossDamaged {
+		err = l.rebuildLog(r, &host, options.Random.Uint64())
+	} else {
+		err = l.resumeLog(r)
+	}
+	if err != nil {
+		return host, err
+	}
+	return host, l.syncMarker()
+}
+
+// commitLoss makes the detected loss durable, together with the present identity of all files.
+func (l *Log) commitLoss(listing *directoryListing) error {
+	if err := l.directory.recordMarkerIdentity(listing, &l.metadata); err != nil {
+		return err
+	}
+	if err := l.updateMetadata(nil); err != nil {
+		return err
+	}
+	return l.directory.removeExtraMarkers(listing)
+}
+
+// resumeLog continues an undamaged log. The last frame may have been read from the page cache alone, so resumeLog
+// writes it again, as the first frame of a new segment.
+func (l *Log) resumeLog(r *recovery) error {
+	l.files, r.files = r.files, nil
+	for i, file := range l.files {
+		file.size = r.metadata.files[i].size // a larger size may not be durable
+		file.filledBytes = min(file.filledBytes, file.size)
+	}
+	if r.detectedLoss != wire.LossNone {
+		for _, file := range l.files { // the tool that copied them probably did not sync them
+			if err := file.handle.Sync(); err != nil {
+				return err
+			}
+		}
+		if err := l.commitLoss(&r.listing); err != nil {
+			return err
+		}
+	}
+	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
+	l.writtenBytes = l.countUsedBytes()
+	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
+	l.spares = reusableFiles
+
+	header := r.lastFrame.frameHeader
+	if header.number == 0 {
+		header = frameHeader{number: 1, oldestFrame: 1}
+	}
+	originalOrdinal := l.index.getNewestOrdinal()
+	l.frameBuffer = append(make([]byte, frameHeaderBytes), r.lastFrame.body...)
+	written, err := l.writeFrame(header)
+	if err != nil {
+		return err
+	}
+	l.commitFrame(&written)
+	l.spares = append(otherFiles, l.spares...)
+	l.index.installGroups(r.groups, func(stored location) location {
+		if stored.ordinal == originalOrdinal && int64(stored.offset) > r.lastFrame.offset {
+			stored.ordinal, stored.offset = originalOrdinal+1, stored.offset-uint32(r.lastFrame.offset)
+		}
+		return stored
+	})
+	return nil
+}
+
+// partitionUnusedFiles splits the files that hold no replayed segment into those that may be overwritten at once, and
+// those that recovery might need until the last frame is known to be durable.
+func (r *recovery) partitionUnusedFiles(files []*segmentFile) (reusableFiles, otherFiles []*segmentFile) {
+	retiredSegments := r.segments[:r.findSegmentOf(r.durableOldestFrame)]
+	for _, file := range files {
+		holdsFile := func(s *segment) bool { return s.file == file }
+		if file.filledBytes == 0 || slices.ContainsFunc(retiredSegments, holdsFile) {
+			reusableFiles = append(reusableFiles, file)
+		} else if !slices.ContainsFunc(r.index.segments, holdsFile) {
+			otherFiles = append(otherFiles, file)
+		}
+	}
+	return reusableFiles, otherFiles
+}
+
+// installGroups fills an index that has no groups, passing every location through translate.
+func (x *index) installGroups(groups map[wire.GroupID]recoveredGroup, translate func(location) location) {
+	for _, replayed := range x.segments {
+		replayed.liveBytes = 0
+	}
+	installLocation := func(target *location) {
+		if *target = translate(*target); target.getSize() > 0 {
+			x.addLiveBytes(target.ordinal, target.getSize())
+		}
+	}
+	x.groups = make(map[wire.GroupID]*groupIndex, len(groups))
+	for id, recovered := range groups {
+		group := new(recovered.index)
+		x.groups[id], x.groupList = group, append(x.groupList, group)
+		x.addLiveBytes(group.stateOrdinal, groupStateBytes)
+		installLocation(&group.snapshot)
+		for i := range group.extents {
+			installLocation(&group.extents[i].location)
+		}
+	}
+	slices.SortFunc(x.groupList, func(a, b *groupIndex) int { return cmp.Compare(a.id, b.id) })
+}

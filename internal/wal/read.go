@@ -1,0 +1,193 @@
+package wal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	// Records that are at most maxCoalescedGapBytes apart are fetched with one read of up to maxCoalescedBytes.
+	maxCoalescedGapBytes = 8 << 10
+	maxCoalescedBytes    = 256 << 10
+	maxRecordsPerRead    = 8192
+)
+
+type readRequest struct {
+	segment *segment
+	entryRange
+}
+
+// recordReader reads and verifies a list of records.
+type recordReader struct {
+	requests      []readRequest
+	window        []byte
+	windowSegment *segment
+	windowOffset  int64
+}
+
+// readRecord returns the record of r.requests[position]. The result is valid until the next call.
+func (r *recordReader) readRecord(position int) ([]byte, error) {
+	source, offset := r.requests[position].segment, int64(r.requests[position].location.offset)
+	start := offset - r.windowOffset
+	if source != r.windowSegment || start < 0 || start+r.requests[position].location.getSize() > int64(len(r.window)) {
+		if err := r.fillWindow(position); err != nil {
+			return nil, err
+		}
+		start = 0
+	}
+	record := cutRecord(r.window[start:])
+	if record == nil || binary.LittleEndian.Uint32(record) != computeRecordChecksum(record, source.number) {
+		return nil, fmt.Errorf("%w: the record at offset %d of %s failed its checksum",
+			ErrCorrupt, offset, formatSegmentName(source.file.number))
+	}
+	return record, nil
+}
+
+func (r *recordReader) fillWindow(position int) error {
+	first := r.requests[position]
+	start := int64(first.location.offset)
+	end := start + first.location.getSize()
+	for _, next := range r.requests[position+1:] {
+		nextStart := int64(next.location.offset)
+		nextEnd := nextStart + next.location.getSize()
+		if next.segment != first.segment || nextStart < start || nextStart > end+maxCoalescedGapBytes ||
+			nextEnd > start+maxCoalescedBytes {
+			break
+		}
+		end = max(end, nextEnd)
+	}
+	r.window = slices.Grow(r.window[:0], int(end-start))[:end-start]
+	count, err := first.segment.file.handle.ReadAt(r.window, start)
+	r.window, r.windowSegment, r.windowOffset = r.window[:count], first.segment, start
+	if errors.Is(err, io.EOF) { // the size in a location is rounded up
+		return nil
+	}
+	return err
+}
+
+// decodeEntryRange appends the entries of record from index selected.first to selected.last to entries. Their Data
+// aliases record.
+func decodeEntryRange(
+	record []byte, group wire.GroupID, selected entryRange, entries []wire.Entry,
+) ([]wire.Entry, error) {
+	kind, storedGroup, decoder := parseRecord(record)
+	decoder.ReadUvarint() // the commit index
+	start := len(entries)
+	entries = wire.DecodeEntries(&decoder, entries)
+	decoded := entries[start:]
+	if kind != recordEntries && kind != recordRelocatedEntries || storedGroup != group || decoder.Err() != nil ||
+		len(decoded) == 0 || decoded[0].Index > selected.first || decoded[len(decoded)-1].Index < selected.last {
+		return entries[:start], fmt.Errorf("%w: a record does not hold the expected entries %d to %d of group %d",
+			ErrCorrupt, selected.first, selected.last, group)
+	}
+	return append(entries[:start], decoded[selected.first-decoded[0].Index:selected.last-decoded[0].Index+1]...), nil
+}
+
+// readGroupRecords calls selectRanges under the mutex, and then read without it. It starts over if read fails while a
+// segment is retired, since the file may have been reused.
+func (l *Log) readGroupRecords(
+	id wire.GroupID, selectRanges func(*groupIndex) []entryRange, read func(*recordReader) error,
+) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for !l.closed {
+		var reader recordReader
+		if group := l.index.groups[id]; group != nil {
+			for _, selected := range selectRanges(group) {
+				reader.requests = append(reader.requests, readRequest{l.index.getSegment(selected.location.ordinal), selected})
+			}
+		}
+		if len(reader.requests) == 0 {
+			return ErrUnavailable
+		}
+		retiredCount := l.retiredCount
+		l.mutex.Unlock()
+		err := read(&reader)
+		l.mutex.Lock()
+		if err == nil || retiredCount == l.retiredCount {
+			return err
+		}
+	}
+	return errClosed
+}
+
+// selectRanges returns the ranges from index first on, until they reach index last or exceed maxBytes.
+func (g *groupIndex) selectRanges(first, last uint64, maxBytes int) (ranges []entryRange) {
+	if first < g.firstIndex || first > last {
+		return nil
+	}
+	for i := g.searchExtents(first); i < len(g.extents) && len(ranges) < maxRecordsPerRead; i++ {
+		selected := g.getRange(i)
+		selected.first, selected.last = max(selected.first, first), min(selected.last, last)
+		if len(ranges) > 0 { // most of the first record may precede index first
+			maxBytes -= int(selected.location.getSize())
+		}
+		if ranges = append(ranges, selected); selected.last == last || maxBytes <= 0 {
+			break
+		}
+	}
+	return ranges
+}
+
+// ReadEntries returns durable entries from index first to at most index last: at least one, and more while their total
+// Entry.Size is within maxBytes. It may return fewer than would fit. The caller owns the result.
+func (l *Log) ReadEntries(group wire.GroupID, first, last uint64, maxBytes int) (entries []wire.Entry, err error) {
+	selectRanges := func(g *groupIndex) []entryRange { return g.selectRanges(first, last, maxBytes) }
+	err = l.readGroupRecords(group, selectRanges, func(reader *recordReader) error {
+		entries = make([]wire.Entry, 0, len(reader.requests))
+		totalBytes := 0
+		for i, request := range reader.requests {
+			record, err := reader.readRecord(i)
+			if err != nil {
+				return err
+			}
+			count := len(entries)
+			if entries, err = decodeEntryRange(bytes.Clone(record), group, request.entryRange, entries); err != nil {
+				return err
+			}
+			for ; count < len(entries); count++ {
+				if totalBytes += entries[count].Size(); totalBytes > maxBytes {
+					entries = entries[:max(count, 1)]
+					return nil
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read entries %d to %d of group %d: %w", first, last, group, err)
+	}
+	return entries, nil
+}
+
+// ReadSnapshot returns the group's latest durable snapshot and its inline payload. The caller owns the result.
+func (l *Log) ReadSnapshot(group wire.GroupID) (snapshot wire.Snapshot, inlinePayload []byte, err error) {
+	selectSnapshot := func(g *groupIndex) []entryRange {
+		if g.snapshot.getSize() == 0 {
+			return nil
+		}
+		return []entryRange{{location: g.snapshot}}
+	}
+	err = l.readGroupRecords(group, selectSnapshot, func(reader *recordReader) error {
+		record, err := reader.readRecord(0)
+		if err != nil {
+			return err
+		}
+		kind, storedGroup, decoder := parseRecord(record)
+		snapshot, inlinePayload = wire.DecodeSnapshot(&decoder), decoder.ReadBytes()
+		if kind != recordSnapshot || storedGroup != group || decoder.Err() != nil {
+			return fmt.Errorf("%w: a record does not hold the expected snapshot", ErrCorrupt)
+		}
+		return nil
+	})
+	if err != nil {
+		return wire.Snapshot{}, nil, fmt.Errorf("read the snapshot of group %d: %w", group, err)
+	}
+	return snapshot, inlinePayload, nil
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"encoding/binary"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+type recordKind uint8
+
+const (
+	recordEntries          recordKind = iota + 1 // commit index, entries; truncates the log at the first entry
+	recordRelocatedEntries                       // as recordEntries, but a copy of stored entries: truncates nothing
+	recordHardState                              // hard state
+	recordSnapshot                               // snapshot, inline payload
+	recordDiscardLog                             // new base; drops all entries
+	recordCompact                                // new base; drops the entries up to it
+	recordDeleteGroup                            // empty
+	recordGroupState                             // hard state, base, commit index
+	recordHostState                              // host state
+	recordPeerState                              // peer state
+)
+
+// recordHeaderBytes covers a record's checksum and its length, which includes the header.
+const recordHeaderBytes = 8
+
+// beginRecord appends the start of a record. The caller appends the payload and then calls endRecord.
+func beginRecord(buffer []byte, kind recordKind, group wire.GroupID) []byte {
+	return wire.AppendUvarint(append(binary.LittleEndian.AppendUint64(buffer, 0), byte(kind)), group)
+}
+
+// endRecord sets the length of the record that starts at buffer[start]. sealRecords sets the checksum.
+func endRecord(buffer []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start+4:], uint32(len(buffer)-start))
+	return buffer
+}
+
+func appendEntriesRecord(
+	buffer []byte, kind recordKind, group wire.GroupID, entries []wire.Entry, commitIndex uint64,
+) []byte {
+	return endRecord(
+		wire.AppendEntries(wire.AppendUvarint(beginRecord(buffer, kind, group), commitIndex), entries), len(buffer))
+}
+
+func appendDeleteGroupRecord(buffer []byte, group wire.GroupID) []byte {
+	return endRecord(beginRecord(buffer, recordDeleteGroup, group), len(buffer))
+}
+
+func appendHostStateRecord(buffer []byte, state wire.HostState) []byte {
+	return endRecord(state.AppendTo(beginRecord(buffer, recordHostState, 0)), len(buffer))
+}
+
+func appendPeerStateRecord(buffer []byte, state wire.PeerState) []byte {
+	return endRecord(state.AppendTo(beginRecord(buffer, recordPeerState, 0)), len(buffer))
+}
+
+// cutRecord returns the record at the start of data, or nil if data does not hold a whole record.
+func cutRecord(data []byte) []byte {
+	if len(data) < recordHeaderBytes {
+		return nil
+	}
+	length := int64(binary.LittleEndian.Uint32(data[4:]))
+	if length <= recordHeaderBytes || length > int64(len(data)) {
+		return nil
+	}
+	return data[:length]
+}
+
+// computeRecordChecksum depends on segmentNumber, so that a record from a file's earlier or later use never verifies.
+func computeRecordChecksum(record []byte, segmentNumber uint64) uint32 {
+	return wire.UpdateChecksum(uint32(segmentNumber), record[4:])
+}
+
+func sealRecords(records []byte, segmentNumber uint64) {
+	for record := cutRecord(records); record != nil; record = cutRecord(records) {
+		binary.LittleEndian.PutUint32(record, computeRecordChecksum(record, segmentNumber))
+		records = records[len(record):]
+	}
+}
+
+// parseRecord returns the kind and group of a record, and a decoder positioned at its payload.
+func parseRecord(record []byte) (recordKind, wire.GroupID, wire.Decoder) {
+	decoder := wire.NewDecoder(record[recordHeaderBytes:])
+	kind, group := recordKind(decoder.ReadUint8()), wire.GroupID(decoder.ReadUvarint())
+	return kind, group, decoder
+}

@@ -1,0 +1,303 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// recovery reads a data directory without changing it.
+type recovery struct {
+	directory   directory
+	listing     directoryListing
+	metadata    metadata
+	hasMetadata bool // the metadata file is valid
+	files       []*segmentFile
+	scanner     frameScanner
+
+	segments           []*segment // those that are not superseded, oldest first, including retired ones
+	index              index
+	lastFrame          frame
+	durableOldestFrame uint64 // where recovery would start if lastFrame were lost; zero if unknown
+	groups             map[wire.GroupID]recoveredGroup
+
+	detectedLoss wire.Loss
+	findings     []string // the evidence for detectedLoss
+}
+
+// maxFindingCount bounds the description of a widely damaged directory.
+const maxFindingCount = 16
+
+func (r *recovery) reportLoss(loss wire.Loss, format string, arguments ...any) {
+	if len(r.findings) < maxFindingCount || loss > r.detectedLoss {
+		r.findings = append(r.findings, fmt.Sprintf(format, arguments...))
+	}
+	r.detectedLoss = max(r.detectedLoss, loss)
+}
+
+// getLoss returns the more severe of the detected loss and an earlier one that no batch has acknowledged.
+func (r *recovery) getLoss() wire.Loss {
+	if r.metadata.lossCount > r.lastFrame.acknowledgedLoss {
+		return max(r.detectedLoss, r.metadata.loss)
+	}
+	return r.detectedLoss
+}
+
+// loadMetadata lists the directory and reads its metadata, unless it holds no log.
+func (r *recovery) loadMetadata() (err error) {
+	if r.listing, err = r.directory.listFiles(); err != nil || !r.listing.holdsLog() {
+		return err
+	}
+	r.metadata, err = r.directory.readMetadata()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt) {
+		r.reportLoss(wire.LossDamaged, "cannot read the metadata: %v", err)
+		return nil
+	}
+	r.hasMetadata = err == nil
+	return err
+}
+
+// recoverLog follows loadMetadata. The caller closes r.files, also after an error.
+func (r *recovery) recoverLog(openFile func(path string) (vfs.File, error)) error {
+	r.index = index{groups: map[wire.GroupID]*groupIndex{}, recovering: true}
+	r.groups = map[wire.GroupID]recoveredGroup{}
+	if err := r.openFiles(openFile); err != nil {
+		return err
+	}
+	if err := r.checkMetadataAndMarker(); err != nil {
+		return err
+	}
+	if err := r.findSegments(); err != nil {
+		return err
+	}
+	if err := r.replaySegments(); err != nil {
+		return err
+	}
+	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
+	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
+	if r.lastFrame.number < durableFrame {
+		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
+			durableFrame, r.lastFrame.number)
+	}
+	r.resolveGroups()
+	return nil
+}
+
+func (r *recovery) openFiles(openFile func(path string) (vfs.File, error)) error {
+	records := r.metadata.files
+	if !r.hasMetadata {
+		for _, number := range r.listing.fileNumbers {
+			records = append(records, fileRecord{number: number})
+		}
+	}
+	for _, record := range records {
+		name := formatSegmentName(record.number)
+		info, err := r.directory.fs.Stat(r.directory.joinPath(name))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			r.reportLoss(wire.LossDamaged, "%s is missing", name)
+			continue
+		case err != nil:
+			return err
+		case info.Size < record.size:
+			r.reportLoss(wire.LossDamaged, "%s has %d bytes, expected at least %d", name, info.Size, record.size)
+		case r.hasMetadata && info.Identity != record.identity:
+			r.reportLoss(wire.LossCopied, "%s is a copy", name)
+		}
+		handle, err := openFile(r.directory.joinPath(name))
+		if err != nil {
+			return err
+		}
+		r.files = append(r.files, &segmentFile{handle: handle, fileRecord: fileRecord{
+			number: record.number, size: min(info.Size, math.MaxUint32), identity: info.Identity,
+		}})
+	}
+	return nil
+}
+
+func (r *recovery) checkMetadataAndMarker() error {
+	if !r.hasMetadata {
+		return r.inferLogID()
+	}
+	info, err := r.directory.fs.Stat(r.directory.joinPath(metadataName))
+	if err != nil {
+		return err
+	}
+	if info.Identity != r.metadata.identity {
+		r.reportLoss(wire.LossCopied, "%s is a copy", metadataName)
+	}
+	if len(r.listing.markers) != 1 {
+		r.reportLoss(wire.LossCopied, "found %d progress markers, expected 1", len(r.listing.markers))
+		return nil
+	}
+	name := r.listing.markers[0].formatName()
+	if info, err = r.directory.fs.Stat(r.directory.joinPath(name)); err != nil {
+		return err
+	}
+	if info.Identity != r.metadata.markerIdentity || info.ModificationTime != r.metadata.markerTime {
+		r.reportLoss(wire.LossCopied, "%s is a copy or was overwritten", name)
+	}
+	return nil
+}
+
+// inferLogID takes the log id from the oldest file that starts with a valid header. Newer files may belong to an
+// interrupted rebuild.
+func (r *recovery) inferLogID() error {
+	for _, file := range r.files {
+		r.scanner.selectFile(file)
+		data, err := r.scanner.peekBytes(frameHeaderBytes)
+		if err != nil {
+			return err
+		}
+		if header, valid := decodeFrameHeader(data, file.number, 0); valid {
+			r.metadata.logID = header.logID
+			break
+		}
+	}
+	return nil
+}
+
+// findSegments orders the files by their first valid frame. A segment supersedes all frames of earlier segments that
+// are numbered at or above its own first frame: those were being retried.
+func (r *recovery) findSegments() error {
+	r.scanner.logID = r.metadata.logID
+	var candidates []*segment
+	for _, file := range r.files {
+		r.scanner.selectFile(file)
+		first, found, err := r.scanner.readFrame(0)
+		if err != nil {
+			return err
+		}
+		if found {
+			file.filledBytes = file.size
+			candidates = append(candidates, &segment{file: file, number: first.segmentNumber, firstFrame: first.number})
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	for _, candidate := range candidates {
+		for n := len(r.segments); n > 0 && r.segments[n-1].firstFrame >= candidate.firstFrame; n-- {
+			r.segments = r.segments[:n-1]
+		}
+		r.segments = append(r.segments, candidate)
+	}
+	return nil
+}
+
+// visitFrames calls visit for each valid frame of r.segments[position] that is not superseded.
+func (r *recovery) visitFrames(position int, visit func(frame) error) error {
+	lastNumber := uint64(math.MaxUint64)
+	if position+1 < len(r.segments) {
+		lastNumber = r.segments[position+1].firstFrame - 1
+	}
+	r.scanner.selectFile(r.segments[position].file)
+	for {
+		next, found, err := r.scanner.readFrame(r.segments[position].number)
+		if !found || next.number > lastNumber {
+			return err
+		}
+		if err = visit(next); err != nil || next.number == lastNumber {
+			return err
+		}
+	}
+}
+
+// findSegmentOf returns the position in r.segments of the segment that would hold frameNumber.
+func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
+	for position+1 < len(r.segments) && r.segments[position+1].firstFrame <= frameNumber {
+		position++
+	}
+	return position
+}
+
+func (r *recovery) replaySegments() error {
+	if len(r.segments) == 0 {
+		return nil
+	}
+	var lastBody []byte
+	var oldestFrame uint64
+	err := r.visitFrames(len(r.segments)-1, func(next frame) error {
+		oldestFrame, lastBody = next.oldestFrame, append(lastBody[:0], next.body...)
+		return nil
+	})
+	start := r.findSegmentOf(oldestFrame)
+	if count := len(r.segments) - start; count > maxSegmentCount {
+		return fmt.Errorf("%w: it has %d segments, above the limit of %d", ErrCorrupt, count, maxSegmentCount)
+	}
+	for position := start; position < len(r.segments) && err == nil; position++ {
+		r.index.segments = append(r.index.segments, r.segments[position])
+		err = r.visitFrames(position, func(next frame) error { return r.replayFrame(next, oldestFrame) })
+	}
+	r.lastFrame.body = lastBody
+	return err
+}
+
+func (r *recovery) replayFrame(next frame, oldestFrame uint64) error {
+	previous := &r.lastFrame
+	expectedNumber := max(previous.number+1, oldestFrame)
+	if next.number < expectedNumber {
+		return nil
+	}
+	if next.number > expectedNumber || previous.number > 0 && next.precedingChecksum != previous.bodyChecksum {
+		r.reportLoss(wire.LossDamaged, "frames are missing or invalid between frame %d and frame %d, at offset %d of %s",
+			expectedNumber-1, next.number, next.offset,
+			formatSegmentName(r.index.getSegment(r.index.getNewestOrdinal()).file.number))
+		r.resolveGroups()
+	}
+	r.durableOldestFrame, r.lastFrame = min(previous.oldestFrame, oldestFrame), next
+	return r.index.applyFrame(next.body, next.offset)
+}
+
+// resolveGroups ends a run of consecutive frames. Entries of different runs are never combined, because the frames
+// between them may have truncated the log: each group keeps the log of the latest run that yields one.
+func (r *recovery) resolveGroups() {
+	for _, group := range r.index.groupList {
+		wasDeleted := group.history.deleted
+		resolved := group.resolveHistory()
+		if !resolved.intact && r.detectedLoss != wire.LossDamaged {
+			r.reportLoss(wire.LossDamaged, "the log of group %d has a hole", group.id)
+		}
+		earlier := r.groups[group.id].stored
+		hardState := cmp.Or(group.hardState, earlier.HardState)
+		if resolved.stored.LastIndex == 0 && earlier.LastIndex > 0 && !wasDeleted {
+			resolved = r.groups[group.id]
+		}
+		resolved.stored.HardState = hardState
+		r.groups[group.id] = resolved
+	}
+	clear(r.index.groups)
+	r.index.groupList = nil
+}
+
+// buildStoredHost returns the result of recovery.
+func (r *recovery) buildStoredHost() wire.StoredHost {
+	host := wire.StoredHost{
+		State: r.index.hostState, Sequence: r.lastFrame.sequence, Loss: r.getLoss(), Peers: slices.Clone(r.index.peers),
+	}
+	host.State.Boots = slices.Clone(host.State.Boots)
+	for _, group := range r.groups {
+		if r.detectedLoss == wire.LossDamaged {
+			repairHardState(&group.stored)
+		}
+		host.Groups = append(host.Groups, group.stored)
+	}
+	slices.SortFunc(host.Groups, func(a, b wire.StoredGroup) int { return cmp.Compare(a.ID, b.ID) })
+	return host
+}
+
+// repairHardState makes a hard state that may be older than the group's log consistent with it.
+func repairHardState(group *wire.StoredGroup) {
+	state, lastTerm := &group.HardState, group.Base.Term
+	if count := len(group.TermStarts); count > 0 {
+		lastTerm = group.TermStarts[count-1].Term
+	}
+	if state.Term < lastTerm {
+		state.Term, state.Vote = lastTerm, 0
+	}
+	state.Tombstone = state.Tombstone || group.LastIndex == 0
+}
