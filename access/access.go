@@ -1,0 +1,100 @@
+// Package access is the default authorization of client-facing ports.
+//
+// A caller is authorized if it presented a client certificate that the listener's TLS configuration verified, or if it
+// connected from a loopback address. HTTP requests are also protected against cross-site requests and DNS rebinding,
+// through which a web page could use the loopback address or the certificate of the browser that shows it.
+package access
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+)
+
+// ErrForbidden is wrapped by every error that refuses a caller.
+var ErrForbidden = errors.New("forbidden")
+
+// CheckConnection authorizes a raw connection. It completes the handshake of a *tls.Conn, bounded by ctx.
+//
+// A browser can send an HTTP request to any loopback port, so the protocol on conn must start with bytes that no HTTP
+// request starts with.
+func CheckConnection(ctx context.Context, conn net.Conn) error {
+	if tlsConn, ok := conn.(*tls.Conn); ok {
+		if err := tlsConn.HandshakeContext(ctx); err != nil {
+			return fmt.Errorf("%w: TLS handshake with %s: %w", ErrForbidden, conn.RemoteAddr(), err)
+		}
+		if len(tlsConn.ConnectionState().VerifiedChains) > 0 {
+			return nil
+		}
+	}
+	return checkRemoteAddress(conn.RemoteAddr().String())
+}
+
+// AllowConnection authorizes every connection. It replaces CheckConnection on a network that only trusted clients can
+// reach.
+func AllowConnection(context.Context, net.Conn) error { return nil }
+
+// CheckRequest authorizes an HTTP request. Cross-site requests with a safe method (GET, HEAD, OPTIONS) pass, because a
+// browser hides their response from the page: handlers must change nothing for those methods.
+func CheckRequest(request *http.Request) error {
+	if err := CheckOrigin(request); err != nil {
+		return err
+	}
+	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+		return nil
+	}
+	if err := checkRemoteAddress(request.RemoteAddr); err != nil {
+		return err
+	}
+	for _, header := range []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip"} {
+		if value := request.Header.Get(header); value != "" {
+			return fmt.Errorf("%w: header %s is %q: a proxied request needs a verified client certificate",
+				ErrForbidden, header, value)
+		}
+	}
+	hostname := (&url.URL{Host: request.Host}).Hostname()
+	address, err := netip.ParseAddr(hostname)
+	if strings.EqualFold(hostname, "localhost") || err == nil && address.IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("%w: header Host is %q: expected localhost or a loopback address, or a verified client certificate",
+		ErrForbidden, request.Host)
+}
+
+// CheckOrigin refuses only cross-site browser requests with an unsafe method. It is the part of CheckRequest that
+// still applies on a network that only trusted clients can reach.
+func CheckOrigin(request *http.Request) error {
+	var protection http.CrossOriginProtection
+	if err := protection.Check(request); err != nil {
+		return fmt.Errorf("%w: %w", ErrForbidden, err)
+	}
+	return nil
+}
+
+// Protect answers 403 to the requests that CheckRequest refuses, and passes the others to next.
+func Protect(next http.Handler) http.Handler { return ProtectWith(CheckRequest, next) }
+
+// ProtectWith answers 403 to the requests for which authorize returns an error, and passes the others to next.
+func ProtectWith(authorize func(*http.Request) error, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := authorize(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func checkRemoteAddress(remoteAddress string) error {
+	if address, err := netip.ParseAddrPort(remoteAddress); err == nil && address.Addr().IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("%w: remote address %q is not loopback and presented no verified client certificate",
+		ErrForbidden, remoteAddress)
+}

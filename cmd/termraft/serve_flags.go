@@ -1,0 +1,128 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+// schedulerFlags are the flags that serve and cluster share.
+type schedulerFlags struct {
+	groupCount, replicaCount       int
+	electionTimeout, leaseDuration time.Duration
+	logLevel                       slog.Level
+}
+
+const maxServeGroupCount = 100_000
+
+func (f *schedulerFlags) addTo(command *cobra.Command, defaultLogLevel slog.Level) {
+	flags := command.Flags()
+	flags.IntVar(&f.groupCount, "groups", 300, "number of groups; their IDs start at 1")
+	flags.IntVar(&f.replicaCount, "replicas", 5, "replicas of each group, at most one on each host")
+	flags.DurationVar(&f.electionTimeout, "election-timeout", time.Second, "Raft election timeout")
+	flags.DurationVar(&f.leaseDuration, "lease-duration", scheduler.DefaultLeaseDuration,
+		"time after a worker's latest renewal at which it expires")
+	flags.TextVar(&f.logLevel, "log-level", defaultLogLevel, "`level`: debug, info, warn or error")
+}
+
+func (f *schedulerFlags) validate() error {
+	switch {
+	case f.groupCount < 1 || f.groupCount > maxServeGroupCount:
+		return fmt.Errorf("--groups is %d, expected 1 to %d", f.groupCount, maxServeGroupCount)
+	case f.replicaCount < 1:
+		return fmt.Errorf("--replicas is %d, expected at least 1", f.replicaCount)
+	case f.electionTimeout <= 0:
+		return fmt.Errorf("--election-timeout is %v, expected a positive duration", f.electionTimeout)
+	case f.leaseDuration < scheduler.MinLeaseDuration:
+		return fmt.Errorf("--lease-duration is %v, expected at least %v", f.leaseDuration, scheduler.MinLeaseDuration)
+	}
+	return nil
+}
+
+func (f *schedulerFlags) formatArguments() []string {
+	return []string{
+		fmt.Sprint("--groups=", f.groupCount), fmt.Sprint("--replicas=", f.replicaCount),
+		fmt.Sprint("--election-timeout=", f.electionTimeout), fmt.Sprint("--lease-duration=", f.leaseDuration),
+		fmt.Sprint("--log-level=", f.logLevel),
+	}
+}
+
+type serveFlags struct {
+	schedulerFlags
+	hostID                                    uint64
+	clusterID, dataDirectory                  string
+	peers                                     []string
+	listenAddress, httpAddress, clientAddress string
+	tlsFiles                                  certs.Files
+	join, stopOnStdinClose                    bool
+	insecurePlaintext, insecureRemoteClients  bool
+}
+
+func newServeCommand() *cobra.Command {
+	var f serveFlags
+	command := &cobra.Command{
+		Use:   "serve --id ID --peers ID=ADDRESS,... --data-dir DIR",
+		Short: "Run one host of the reference scheduler",
+		Long: `Run one host of the reference scheduler.
+
+Every host of a cluster gets the same --peers, --groups and --replicas. The host prints one line
+on standard output when its replicas are ready. On SIGTERM or SIGINT it finishes the requests in
+flight and hands over its leaderships.`,
+		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runServe(command, &f) },
+	}
+	f.addTo(command, slog.LevelInfo)
+	flags := command.Flags()
+	flags.Uint64Var(&f.hostID, "id", 0, "this host's ID, which --peers must list (required)")
+	flags.StringSliceVar(&f.peers, "peers", nil, "`ID=HOST:PORT` of every host's peer port, comma-separated (required)")
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory, created if absent (required)")
+	flags.StringVar(&f.clusterID, "cluster-id", "termraft-scheduler", "cluster name; peers with another are refused")
+	flags.StringVar(&f.listenAddress, "listen", "", "address of the peer port (default: this host's entry in --peers)")
+	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
+	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")
+	flags.BoolVar(&f.join, "join", false, "form no groups; run the replicas that leaders add to this host")
+	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority that signs peers' and clients' certificates")
+	flags.StringVar(&f.tlsFiles.Certificate, "tls-cert", "", "PEM file of this host's certificate, for mutual TLS on all ports")
+	flags.StringVar(&f.tlsFiles.Key, "tls-key", "", "PEM file of this host's private key")
+	flags.BoolVar(&f.insecurePlaintext, "insecure-plaintext", false, "allow peers off loopback without TLS")
+	flags.BoolVar(&f.insecureRemoteClients, "insecure-remote-clients", false,
+		"allow clients off loopback without a certificate")
+	flags.BoolVar(&f.stopOnStdinClose, "stop-on-stdin-close", false,
+		"shut down when standard input closes, as a pipe does when the parent process dies")
+	command.MarkFlagsRequiredTogether("tls-ca", "tls-cert", "tls-key")
+	command.MarkFlagsMutuallyExclusive("tls-cert", "insecure-plaintext")
+	for _, name := range []string{"id", "peers", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+// parsePeers returns the address book of --peers.
+func (f *serveFlags) parsePeers() (map[termraft.HostID]string, error) {
+	peers := map[termraft.HostID]string{}
+	for _, entry := range f.peers {
+		idText, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		id, idErr := strconv.ParseUint(idText, 10, 64)
+		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil || id == 0 {
+			return nil, fmt.Errorf("--peers has the entry %q, expected ID=HOST:PORT with a positive ID", entry)
+		}
+		if _, isDuplicate := peers[termraft.HostID(id)]; isDuplicate {
+			return nil, fmt.Errorf("--peers lists host %d twice", id)
+		}
+		peers[termraft.HostID(id)] = address
+	}
+	if _, ok := peers[termraft.HostID(f.hostID)]; !ok {
+		return nil, fmt.Errorf("--id is %d, which --peers does not list", f.hostID)
+	}
+	return peers, nil
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+func TestServeRefusesInvalidFlags(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"--id=1":                           `"peers" not set`,
+		"--id=1 --peers=127.0.0.1:0":       `--peers has the entry "127.0.0.1:0"`,
+		"--id=1 --peers=1=127.0.0.1":       `--peers has the entry "1=127.0.0.1"`,
+		"--id=1 --peers=1=:0,1=:0":         "lists host 1 twice",
+		"--id=2 --peers=1=127.0.0.1:0":     "--id is 2",
+		"--id=1 --peers=1=:0 --groups=0":   "--groups is 0",
+		"--id=1 --peers=1=:0 --tls-ca=a":   "tls-key",
+		"--id=1 --peers=1=:0 --replicas=0": "--replicas is 0",
+	} {
+		root := newRootCommand()
+		root.SetArgs(append([]string{"serve", "--data-dir=" + t.TempDir()}, strings.Fields(arguments)...))
+		root.SetErr(io.Discard)
+		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("serve %s gave the error %v, expected %s", arguments, err, expected)
+		}
+	}
+}
+
+// startSingleHost returns the process and the addresses of its HTTP and pipelined ports.
+func startSingleHost(t *testing.T, arguments ...string) (process *backgroundProcess, httpAddress, clientAddress string) {
+	process = startBackgroundProcess(t, append([]string{
+		"serve", "--id=1", "--peers=1=127.0.0.1:0", "--groups=2", "--data-dir=" + t.TempDir(), "--cluster-id=test",
+		"--http-address=127.0.0.1:0", "--client-address=127.0.0.1:0", "--election-timeout=200ms",
+	}, arguments...)...)
+	process.waitForOutput("host 1 is ready with 2 groups")
+	match := regexp.MustCompile(`HTTP on (\S+), pipelined protocol on (\S+)`).FindStringSubmatch(process.getOutput())
+	return process, match[1], match[2]
+}
+
+func TestServeRefusesRebindingAndStopsOnSIGTERM(t *testing.T) {
+	t.Parallel()
+	process, httpAddress, _ := startSingleHost(t)
+	url := "http://" + httpAddress + "/v1/groups/2/workers/w"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, nil)
+	checkError(t, err)
+	request.Host = "site.example"
+	response, err := http.DefaultClient.Do(request)
+	checkError(t, err)
+	checkError(t, response.Body.Close())
+	if response.StatusCode != http.StatusForbidden {
+		t.Fatalf("status is %d, expected 403", response.StatusCode)
+	}
+	expectResponse(t, http.DefaultClient, "GET", url, "", 404)
+	checkError(t, process.command.Process.Signal(syscall.SIGTERM))
+	process.waitForExit(0)
+}
+
+func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	authority, err := certs.NewAuthority("test", 0)
+	checkError(t, err)
+	hostKeys, hostErr := authority.IssueHost(1, certs.Options{})
+	clientKeys, clientErr := authority.IssueClient("client", 0)
+	checkError(t, errors.Join(hostErr, clientErr, authority.WriteFiles(directory), hostKeys.WriteFiles(directory, "host")))
+	tlsConfig, err := authority.NewTLSConfig(clientKeys)
+	checkError(t, err)
+	files := certs.LocateFiles(directory, "host")
+	_, httpAddress, clientAddress := startSingleHost(t,
+		"--tls-ca="+files.CA, "--tls-cert="+files.Certificate, "--tls-key="+files.Key)
+
+	anonymousConfig := tlsConfig.Clone()
+	anonymousConfig.Certificates, anonymousConfig.GetClientCertificate = nil, nil
+	for worker, config := range map[string]scheduler.ClientConfig{
+		"verified":  {TLS: tlsConfig},
+		"anonymous": {TLS: anonymousConfig, RetryTimeout: 100 * time.Millisecond},
+		"plaintext": {RetryTimeout: 100 * time.Millisecond},
+	} {
+		config.Addresses = map[termraft.HostID]string{1: clientAddress}
+		client, err := scheduler.NewClient(config)
+		checkError(t, err)
+		err = client.RegisterWorker(t.Context(), 1, worker, 1)
+		checkError(t, client.Close())
+		if (err == nil) != (worker == "verified") {
+			t.Errorf("the %s client got the error %v", worker, err)
+		}
+	}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
+	body := expectResponse(t, httpClient, "GET", "https://"+httpAddress+"/v1/groups/1", "", 200)
+	if !strings.Contains(body, `"workers":1,`) {
+		t.Fatalf("the group is %s, expected 1 worker", body)
+	}
+}

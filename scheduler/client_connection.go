@@ -1,0 +1,182 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
+// requests in one write, and its reader handles all buffered replies under one acquisition of the client's mutex.
+type clientConnection struct {
+	endpoint   *endpoint
+	cancel     context.CancelFunc
+	wakeWriter signal
+
+	sendBuffer    []byte
+	attempts      map[uint64]pendingAttempt
+	isEstablished bool // false guarantees that no request was written
+	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
+	stalledCheckCount, silentCheckCount int
+}
+
+// isCurrent is false after a failure or a shutdown notice. New attempts then use another connection.
+func (n *clientConnection) isCurrent() bool { return n.endpoint.connection == n }
+
+func (n *clientConnection) setHealth(isHealthy bool) {
+	if n.isCurrent() {
+		n.endpoint.isHealthy = isHealthy
+	}
+}
+
+func (c *Client) openConnection(target *endpoint) *clientConnection {
+	ctx, cancel := context.WithCancel(c.ctx)
+	connection := &clientConnection{
+		endpoint: target, cancel: cancel, wakeWriter: newSignal(), attempts: map[uint64]pendingAttempt{},
+	}
+	c.connections[connection] = struct{}{}
+	dialDelay := time.Until(target.nextContactAt)
+	c.goroutines.Go(func() {
+		if dialDelay > 0 {
+			waitForWork(ctx, nil, dialDelay)
+		}
+		c.reportFailure(connection, c.runConnection(ctx, connection))
+	})
+	return connection
+}
+
+func (c *Client) runConnection(ctx context.Context, connection *clientConnection) error {
+	host, address := connection.endpoint.host, connection.endpoint.address
+	rawConn, err := c.config.Dial(ctx, host, address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
+	conn, err := wrapTLS(rawConn, c.config.TLS, address)
+	if err != nil {
+		return err
+	}
+	if _, err := conn.Write(appendHandshake(nil, host)); err != nil {
+		return err
+	}
+	frames := newFrameReader(conn)
+	if reply, err := frames.readReply(); err != nil {
+		return fmt.Errorf("handshake: %w", err)
+	} else if reply.Err != nil {
+		return fmt.Errorf("handshake: %w", reply.Err)
+	}
+	c.goroutines.Go(func() { c.reportFailure(connection, c.writeRequests(ctx, connection, conn)) })
+	return c.readReplies(connection, frames)
+}
+
+func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error) {
+	if config == nil {
+		return conn, nil
+	}
+	var err error
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, err = net.SplitHostPort(address)
+	}
+	return tls.Client(conn, config), err
+}
+
+func (c *Client) writeRequests(ctx context.Context, connection *clientConnection, conn net.Conn) error {
+	var buffer []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-connection.wakeWriter:
+		}
+		c.mutex.Lock()
+		connection.isEstablished = true
+		buffer, connection.sendBuffer = connection.sendBuffer, buffer
+		c.mutex.Unlock()
+		var err error
+		if buffer, err = flushBuffer(conn, buffer); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) readReplies(connection *clientConnection, frames frameReader) error {
+	var replies []wireReply
+	for {
+		reply, err := frames.readReply()
+		if err != nil {
+			return err
+		}
+		if replies = append(replies, reply); !frames.hasBufferedFrame() {
+			c.handleReplies(connection, replies)
+			clear(replies)
+			replies = replies[:0]
+		}
+	}
+}
+
+func (c *Client) handleReplies(connection *clientConnection, replies []wireReply) {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	connection.silentCheckCount = 0
+	for index := range replies {
+		reply := &replies[index]
+		if reply.id == controlID {
+			c.detachConnection(connection, now)
+		}
+		attempt, ok := connection.attempts[reply.id]
+		if !ok {
+			continue
+		}
+		delete(connection.attempts, reply.id)
+		if reply.Err == nil {
+			connection.setHealth(true)
+		}
+		if reply.Err == nil || len(connection.attempts) == 0 {
+			connection.stalledCheckCount = 0
+		}
+		c.endAttempt(connection.endpoint, attempt, reply, true, now)
+	}
+	if !connection.isCurrent() && len(connection.attempts) == 0 {
+		c.failConnection(connection, termraft.ErrClosed)
+	}
+}
+
+// detachConnection routes new attempts elsewhere. Those in flight on connection continue.
+func (c *Client) detachConnection(connection *clientConnection, now time.Time) {
+	if connection.isCurrent() {
+		target := connection.endpoint
+		target.connection, target.isHealthy, target.nextContactAt = nil, false, now.Add(c.getMonitorInterval())
+	}
+}
+
+func (c *Client) reportFailure(connection *clientConnection, cause error) {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	c.failConnection(connection, cause)
+}
+
+// failConnection closes connection and ends its attempts in the order in which they were sent. It is idempotent.
+func (c *Client) failConnection(connection *clientConnection, cause error) {
+	now := time.Now()
+	connection.cancel()
+	delete(c.connections, connection)
+	c.detachConnection(connection, now)
+	outcome := termraft.NotLeader
+	if connection.isEstablished {
+		outcome = termraft.Unknown
+	}
+	target, attempts := connection.endpoint, connection.attempts
+	connection.attempts, connection.sendBuffer = nil, nil
+	reply := wireReply{Reply: newFailure(outcome, fmt.Errorf("host %d at %s: %w", target.host, target.address, cause))}
+	for _, id := range slices.Sorted(maps.Keys(attempts)) {
+		c.endAttempt(target, attempts[id], &reply, false, now)
+	}
+}

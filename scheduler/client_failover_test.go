@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// mockHost handles one request. It may write reply, close conn or do nothing.
+type mockHost func(conn net.Conn, reply wireReply)
+
+func commitRequest(conn net.Conn, reply wireReply) {
+	reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7, Code: CodeOK}, 1
+	_, _ = conn.Write(appendReply(nil, &reply))
+}
+
+func ignoreRequest(net.Conn, wireReply) {}
+
+func closeConnection(conn net.Conn, _ wireReply) { _ = conn.Close() }
+
+func failRequest(outcome termraft.Outcome, cause error) mockHost {
+	return func(conn net.Conn, reply wireReply) {
+		reply.Reply = newFailure(outcome, cause)
+		_, _ = conn.Write(appendReply(nil, &reply))
+	}
+}
+
+func serveMockHost(conn net.Conn, handle mockHost) {
+	defer conn.Close()
+	frames := newFrameReader(conn)
+	if _, err := frames.readBytes(len(protocolMagic) + handshakeHostBytes); err != nil {
+		return
+	}
+	commitRequest(conn, wireReply{id: controlID})
+	for frame, err := frames.readFrame(); err == nil; frame, err = frames.readFrame() {
+		handle(conn, wireReply{id: (&fieldReader{rest: frame}).readNumber()})
+	}
+}
+
+// newMockClient connects through in-memory pipes to hosts 1, 2, ..., of which a nil one refuses connections. It has
+// 3,000 addresses, and an election timeout of 1 s.
+func newMockClient(t *testing.T, config ClientConfig, hosts ...mockHost) (*Client, *attemptLog, *atomic.Int64) {
+	log, dialCount := &attemptLog{}, &atomic.Int64{}
+	config.Addresses, config.ElectionTimeout, config.ObserveAttempt = map[termraft.HostID]string{}, time.Second, log.addAttempt
+	for id := range termraft.HostID(3000) {
+		config.Addresses[id+1] = fmt.Sprint("mock-", id+1)
+	}
+	config.Placement = func(termraft.GroupID) []termraft.HostID { return testHostIDs[:len(hosts)] }
+	config.Dial = func(_ context.Context, host termraft.HostID, _ string) (net.Conn, error) {
+		if dialCount.Add(1); hosts[host-1] == nil {
+			return nil, errors.New("connection refused")
+		}
+		clientEnd, serverEnd := net.Pipe()
+		go serveMockHost(serverEnd, hosts[host-1])
+		return clientEnd, nil
+	}
+	return newTestClient(t, config), log, dialCount
+}
+
+var mockRequest = Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil)}
+
+// These tests run on synctest's virtual clock, so their durations are exact.
+func TestFailoverDelay(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		firstHost       mockHost
+		expectedDelay   time.Duration
+		expectedOutcome termraft.Outcome
+	}{
+		{"refused connection", nil, 0, termraft.NotLeader},
+		{"broken connection", closeConnection, 0, termraft.Unknown},
+		{"silent host", ignoreRequest, 300 * time.Millisecond, termraft.Unknown},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client, log, dialCount := newMockClient(t, ClientConfig{}, test.firstHost, commitRequest)
+				start := time.Now()
+				response := client.Do(t.Context(), mockRequest)
+				if response.Err != nil || response.AttemptCount != 2 || time.Since(start) != test.expectedDelay || dialCount.Load() != 2 {
+					t.Fatalf("%+v after %v and %d dials, expected success of attempt 2 after %v and 2 dials",
+						response, time.Since(start), dialCount.Load(), test.expectedDelay)
+				}
+				// Hints still name host 1, which receives probes but no requests.
+				for range 1000 {
+					time.Sleep(5 * time.Millisecond)
+					checkError(t, client.Do(t.Context(), mockRequest).Err)
+				}
+				failedCount := log.countAttempts(func(a Attempt) bool {
+					return a.Host == 1 && a.Number == 1 && !a.Replied && a.Outcome == test.expectedOutcome
+				})
+				totalCount := log.countAttempts(func(Attempt) bool { return true })
+				if failedCount != 1 || totalCount != 1002 || dialCount.Load() > 102 {
+					t.Fatalf("%d of %d attempts failed with %d dials, expected 1 of 1002 and at most 102 dials",
+						failedCount, totalCount, dialCount.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestFinalOutcomeCoversEveryAttempt(t *testing.T) {
+	overloaded := failRequest(termraft.NotLeader, termraft.ErrOverloaded)
+	for _, test := range []struct {
+		name     string
+		hosts    []mockHost
+		expected termraft.Outcome
+	}{
+		{"no host is reachable", []mockHost{nil, nil, nil}, termraft.NotLeader},
+		{"overloaded", []mockHost{overloaded, overloaded, overloaded}, termraft.NotLeader},
+		{"one connection breaks", []mockHost{closeConnection, overloaded}, termraft.Unknown},
+		{"one host is silent", []mockHost{ignoreRequest, overloaded}, termraft.Unknown},
+		{"apply timeout", []mockHost{failRequest(termraft.Committed, termraft.ErrApplyTimeout), closeConnection}, termraft.Committed},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				client, log, _ := newMockClient(t, ClientConfig{RetryTimeout: 2 * time.Second}, test.hosts...)
+				response := client.Do(t.Context(), mockRequest)
+				if response.Err == nil || response.Outcome != test.expected ||
+					errors.Is(response.Err, termraft.ErrNotLeader) != (test.expected == termraft.NotLeader) ||
+					errors.Is(response.Err, termraft.ErrOutcomeUnknown) != (test.expected == termraft.Unknown) {
+					t.Fatalf("outcome %v with error %v, expected %v", response.Outcome, response.Err, test.expected)
+				}
+				checkError(t, client.Close())
+				observedCount := log.countAttempts(func(Attempt) bool { return true })
+				if observedCount != response.AttemptCount || observedCount < 3 || observedCount > 14 {
+					t.Fatalf("observed %d of %d attempts, expected all of 3 to 14", observedCount, response.AttemptCount)
+				}
+			})
+		})
+	}
+}
+
+func TestMaxInFlightCancellationAndClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{MaxInFlight: 1}, ignoreRequest)
+		expectFailure := func(response Response, outcome termraft.Outcome, cause error) {
+			t.Helper()
+			if response.Outcome != outcome || !errors.Is(response.Err, cause) {
+				t.Errorf("outcome %v with error %v, expected %v with %v", response.Outcome, response.Err, outcome, cause)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		expectFailure(client.Do(ctx, mockRequest), termraft.Unknown, context.DeadlineExceeded)
+		expectFailure(client.Do(ctx, mockRequest), termraft.NotLeader, context.DeadlineExceeded)
+		var responses []Response
+		client.Send(mockRequest, func(response Response) { responses = append(responses, response) })
+		expectFailure(client.Do(t.Context(), mockRequest), termraft.NotLeader, termraft.ErrOverloaded)
+		checkError(t, client.Close())
+		if len(responses) != 1 {
+			t.Fatalf("the callback ran %d times before Close returned, expected once", len(responses))
+		}
+		expectFailure(responses[0], termraft.Unknown, ErrClientClosed)
+		expectFailure(client.Do(t.Context(), mockRequest), termraft.NotLeader, ErrClientClosed)
+	})
+}

@@ -1,0 +1,170 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// The monitor counts its own checks instead of reading the clock, so a pause of the client's process is one check.
+const (
+	checksPerElectionTimeout = 20
+	// stalledCheckLimit is the number of checks without a successful reply after which a host is unhealthy.
+	stalledCheckLimit = checksPerElectionTimeout / 4
+	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
+	// answers every request within two election timeouts.
+	silentCheckLimit = 3 * checksPerElectionTimeout
+)
+
+// endpoint is the client's view of one host.
+type endpoint struct {
+	host       termraft.HostID
+	address    string
+	connection *clientConnection // nil until a request needs it
+	// isHealthy is cleared by a connection failure, a shutdown notice or a stall, and set by any successful reply. An
+	// unhealthy host receives only probes, unless a group has no healthy replica.
+	isHealthy     bool
+	isProbing     bool
+	nextContactAt time.Time // earliest time of the next dial or probe
+}
+
+// route is the client's view of one group.
+type route struct {
+	replicas []*endpoint
+	leader   *endpoint // nil if not known
+	cursor   int       // index in replicas of the next round-robin choice
+}
+
+func (r *route) getNextReplica() *endpoint {
+	replica := r.replicas[r.cursor]
+	r.cursor = (r.cursor + 1) % len(r.replicas)
+	return replica
+}
+
+func (c *Client) getRoute(group termraft.GroupID) (*route, error) {
+	if existing := c.routes[group]; existing != nil {
+		return existing, nil
+	}
+	created := &route{}
+	for _, host := range c.config.Placement(group) {
+		if c.endpoints[host] == nil {
+			return nil, fmt.Errorf("%w: ClientConfig.Addresses lacks host %d of group %d", ErrInvalidRequest, host, group)
+		}
+		created.replicas = append(created.replicas, c.endpoints[host])
+	}
+	if len(created.replicas) == 0 {
+		return nil, fmt.Errorf("%w: ClientConfig.Placement returned no host for group %d", ErrGroupNotFound, group)
+	}
+	c.routes[group] = created
+	return created, nil
+}
+
+// updateRoute takes leader hints from successful replies only: a host that fails requests may be cut off from the
+// current leader.
+func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply) {
+	switch {
+	case reply.Err == nil:
+		if reply.leader != 0 && (route.leader == nil || route.leader.host != reply.leader) {
+			route.leader = c.endpoints[reply.leader]
+		}
+	case route.leader == source && !errors.Is(reply.Err, termraft.ErrOverloaded) && !isPermanent(reply.Err):
+		route.leader = nil
+	}
+}
+
+// chooseEndpoint prefers a healthy replica other than excluded, and otherwise returns any replica.
+func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
+	if target := c.findHealthyEndpoint(call, excluded); target != nil {
+		return target
+	}
+	return call.route.getNextReplica()
+}
+
+// findHealthyEndpoint returns the leader, or else the next replica, that is healthy and not excluded, or nil. Any
+// replica can serve a request, because the library forwards it.
+func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
+	route, request := call.route, &call.request
+	prefersLeader := request.Operation == OperationPropose || !c.config.ReadFromAnyReplica
+	if prefersLeader && route.leader != nil && route.leader != excluded && c.checkHealth(route.leader, request.Group) {
+		return route.leader
+	}
+	for range route.replicas {
+		if replica := route.getNextReplica(); replica != excluded && c.checkHealth(replica, request.Group) {
+			return replica
+		}
+	}
+	return nil
+}
+
+// checkHealth returns target.isHealthy. For an unhealthy host it starts a probe, so only hosts that requests would
+// use are probed.
+func (c *Client) checkHealth(target *endpoint, group termraft.GroupID) bool {
+	if target.isHealthy || target.isProbing {
+		return target.isHealthy
+	}
+	if now := time.Now(); now.After(target.nextContactAt) {
+		target.isProbing = true
+		c.sendAttempt(&call{request: Request{Group: group, Operation: operationProbe}}, target, now)
+	}
+	return false
+}
+
+func (c *Client) getMonitorInterval() time.Duration {
+	return c.config.ElectionTimeout / checksPerElectionTimeout
+}
+
+func (c *Client) monitorConnections() {
+	ticker := time.NewTicker(c.getMonitorInterval())
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+			c.checkConnections()
+		}
+	}
+}
+
+// checkConnections detects hosts that are paused, unreachable, or cut off from their peers.
+func (c *Client) checkConnections() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	// All stalled hosts are marked before any request moves, so that none moves from one of them to another.
+	var stalled []*clientConnection
+	for connection := range c.connections {
+		if len(connection.attempts) == 0 {
+			continue
+		}
+		connection.silentCheckCount++
+		if connection.stalledCheckCount++; connection.stalledCheckCount > stalledCheckLimit {
+			connection.setHealth(false)
+			stalled = append(stalled, connection)
+		}
+	}
+	for _, connection := range stalled {
+		if connection.silentCheckCount > silentCheckLimit {
+			c.failConnection(connection, fmt.Errorf("%w: no reply for %v",
+				termraft.ErrTimeout, silentCheckLimit*c.getMonitorInterval()))
+		} else {
+			c.failOverAttempts(connection)
+		}
+	}
+}
+
+// failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
+func (c *Client) failOverAttempts(connection *clientConnection) {
+	now := time.Now()
+	for _, attempt := range connection.attempts {
+		call := attempt.call
+		if call.done == nil || call.isDone || attempt.number != call.attemptCount ||
+			call.outstandingCount >= len(call.route.replicas) || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+			continue
+		}
+		if target := c.findHealthyEndpoint(call, connection.endpoint); target != nil {
+			c.sendAttempt(call, target, now)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	testElectionTimeout = 300 * time.Millisecond
+	testTimeout         = 30 * time.Second
+	testGroup           = termraft.GroupID(1)
+)
+
+var testHostIDs = []termraft.HostID{1, 2, 3}
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func checkError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out after %v waiting until %s", testTimeout, description)
+		}
+	}
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	checkError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// connectionCutter dials connections that can be closed or silenced.
+type connectionCutter struct {
+	mutex    sync.Mutex
+	isSilent map[termraft.HostID]bool
+	conns    map[termraft.HostID][]net.Conn
+}
+
+func newConnectionCutter() *connectionCutter {
+	return &connectionCutter{isSilent: map[termraft.HostID]bool{}, conns: map[termraft.HostID][]net.Conn{}}
+}
+
+// cutConn discards writes once its host is silent.
+type cutConn struct {
+	net.Conn
+	cutter *connectionCutter
+	host   termraft.HostID
+}
+
+func (c cutConn) Write(data []byte) (int, error) {
+	c.cutter.mutex.Lock()
+	isSilent := c.cutter.isSilent[c.host]
+	c.cutter.mutex.Unlock()
+	if isSilent {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *connectionCutter) dialHost(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.conns[host] = append(c.conns[host], conn)
+	return cutConn{conn, c, host}, nil
+}
+
+// setSilent starts discarding writes to host, or ends that by closing the connections that lost data.
+func (c *connectionCutter) setSilent(host termraft.HostID, isSilent bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isSilent[host] = isSilent; !isSilent {
+		for _, conn := range c.conns[host] {
+			_ = conn.Close()
+		}
+	}
+}
+
+// testCluster runs testGroup on three hosts in this process, with real sockets and files.
+type testCluster struct {
+	t         *testing.T
+	services  map[termraft.HostID]*Service
+	servers   map[termraft.HostID]*Server
+	addresses map[termraft.HostID]string
+	peerLinks map[termraft.HostID]*connectionCutter // by dialling host
+}
+
+func startTestCluster(t *testing.T, options Options) *testCluster {
+	cluster := &testCluster{
+		t: t, services: map[termraft.HostID]*Service{}, servers: map[termraft.HostID]*Server{},
+		addresses: map[termraft.HostID]string{}, peerLinks: map[termraft.HostID]*connectionCutter{},
+	}
+	peers, listeners := map[termraft.HostID]string{}, map[termraft.HostID]net.Listener{}
+	for _, id := range testHostIDs {
+		listeners[id] = listenOnLoopback(t)
+		peers[id] = listeners[id].Addr().String()
+	}
+	for _, id := range testHostIDs {
+		cluster.peerLinks[id] = newConnectionCutter()
+		host, err := termraft.Open(termraft.Config{
+			ClusterID: "test", HostID: id, DataDir: t.TempDir(), Peers: peers, Listener: listeners[id],
+			ElectionTimeout: testElectionTimeout, Dial: cluster.peerLinks[id].dialHost, Logger: slog.New(slog.DiscardHandler),
+		})
+		checkError(t, err)
+		t.Cleanup(func() { checkError(t, host.Close()) })
+		cluster.services[id], err = NewService(host, options)
+		checkError(t, err)
+		_, err = cluster.services[id].StartGroup(testGroup, testHostIDs)
+		checkError(t, err)
+		cluster.servers[id], cluster.addresses[id] = startTestServer(t, cluster.services[id], ServerOptions{})
+	}
+	cluster.waitForLeader()
+	return cluster
+}
+
+func startTestServer(t *testing.T, service *Service, options ServerOptions) (*Server, string) {
+	server, listener, result := service.NewServer(options), listenOnLoopback(t), make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		// t.Context is done by now, so Shutdown closes the remaining connections.
+		if err := errors.Join(server.Shutdown(t.Context()), <-result); err != nil && !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+	return server, listener.Addr().String()
+}
+
+func (c *testCluster) getShard(host termraft.HostID) *Shard {
+	shard, _ := c.services[host].GetShard(testGroup)
+	return shard
+}
+
+func (c *testCluster) waitForLeader() (leader termraft.HostID) {
+	waitUntil(c.t, "the group has a leader", func() bool {
+		for _, leader = range testHostIDs {
+			if c.getShard(leader).Group.Status().Role == termraft.Leader {
+				return true
+			}
+		}
+		return false
+	})
+	return leader
+}
+
+// setIsolated cuts host from its peers, or reconnects it. Clients still reach it.
+func (c *testCluster) setIsolated(host termraft.HostID, isIsolated bool) {
+	for _, peer := range testHostIDs {
+		c.peerLinks[host].setSilent(peer, isIsolated)
+		c.peerLinks[peer].setSilent(host, isIsolated)
+	}
+}
+
+func (c *testCluster) newClient(config ClientConfig) *Client {
+	config.Addresses = c.addresses
+	return newTestClient(c.t, config)
+}
+
+func newTestClient(t *testing.T, config ClientConfig) *Client {
+	if config.ElectionTimeout == 0 {
+		config.ElectionTimeout = testElectionTimeout
+	}
+	client, err := NewClient(config)
+	checkError(t, err)
+	t.Cleanup(func() { checkError(t, client.Close()) })
+	return client
+}
+
+// attemptLog collects the attempts that a client observes.
+type attemptLog struct {
+	mutex    sync.Mutex
+	attempts []Attempt
+}
+
+func (l *attemptLog) addAttempt(attempt Attempt) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.attempts = append(l.attempts, attempt)
+}
+
+func (l *attemptLog) countAttempts(matches func(Attempt) bool) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, attempt := range l.attempts {
+		if matches(attempt) {
+			count++
+		}
+	}
+	return count
+}

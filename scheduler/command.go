@@ -1,0 +1,161 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// MaxIDBytes is the length limit of worker and task IDs.
+	MaxIDBytes = 128
+	// MaxCommandBytes is the size limit of an encoded command. It equals termraft's default MaxEntryBytes.
+	MaxCommandBytes = 8 << 20
+)
+
+// ErrInvalidRequest reports a malformed command, an invalid ID, or a job command from a client.
+var ErrInvalidRequest = errors.New("invalid request")
+
+// CommandKind is the first byte of an encoded command.
+type CommandKind uint8
+
+// Clients issue the first four kinds, and leader jobs the others. The values are stored in the log.
+const (
+	RegisterWorker CommandKind = iota + 1
+	RenewLease
+	SubmitTask
+	FinishTask
+	AdvanceLeaseClock
+	ExpireWorkers
+	AssignTasks
+)
+
+// IsJobCommand reports whether only a leader job may issue commands of this kind.
+func (k CommandKind) IsJobCommand() bool { return k >= AdvanceLeaseClock }
+
+// Command is a decoded log entry. Its slices alias the entry's data.
+type Command struct {
+	Kind     CommandKind
+	Capacity uint16 // RegisterWorker
+	Worker   []byte // RegisterWorker, RenewLease, FinishTask
+	Task     []byte // SubmitTask, FinishTask
+	Payload  []byte // the payload of RenewLease, or the spec of SubmitTask
+	// JobTerm is the term of the job that issued a job command. Term fencing makes it equal to the entry's term.
+	JobTerm uint64
+
+	clock uint64 // AdvanceLeaseClock
+	items []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
+}
+
+// AppendRegisterWorker appends a command that adds worker, or sets its capacity and renews its lease if it exists.
+// The capacity is the number of tasks that may be assigned to the worker at once.
+func AppendRegisterWorker(buffer []byte, worker string, capacity uint16) []byte {
+	return appendNumbers(appendField(append(buffer, byte(RegisterWorker)), worker), uint64(capacity))
+}
+
+// AppendRenewLease appends a command that renews the lease of worker. The payload is replicated but not stored in the
+// state. It extends to the end of the command, so the caller may append more of it.
+func AppendRenewLease(buffer []byte, worker string, payload []byte) []byte {
+	return append(appendField(append(buffer, byte(RenewLease)), worker), payload...)
+}
+
+// AppendSubmitTask appends a command that adds a pending task, unless a task with that ID is known.
+func AppendSubmitTask(buffer []byte, task string, spec []byte) []byte {
+	return append(appendField(append(buffer, byte(SubmitTask)), task), spec...)
+}
+
+// AppendFinishTask appends a command that finishes task if it is assigned to worker.
+func AppendFinishTask(buffer []byte, task, worker string) []byte {
+	return appendField(appendField(append(buffer, byte(FinishTask)), task), worker)
+}
+
+// AppendAdvanceLeaseClock appends a job command that sets the lease clock to clock if it is at clock-1. With clock 0
+// the command never has an effect.
+func AppendAdvanceLeaseClock(buffer []byte, jobTerm, clock uint64) []byte {
+	return appendNumbers(appendJobHeader(buffer, AdvanceLeaseClock, jobTerm), clock)
+}
+
+func appendJobHeader(buffer []byte, kind CommandKind, jobTerm uint64) []byte {
+	return appendNumbers(append(buffer, byte(kind)), jobTerm)
+}
+
+// DecodeCommand validates and decodes data. It does not allocate for a valid command. The error wraps
+// ErrInvalidRequest.
+func DecodeCommand(data []byte) (Command, error) {
+	reader := fieldReader{rest: data}
+	command := Command{Kind: readBounded[CommandKind](&reader)}
+	var err error
+	switch command.Kind {
+	case RegisterWorker:
+		command.Worker, command.Capacity = reader.readField(), readBounded[uint16](&reader)
+		err = validateID("worker", command.Worker)
+	case RenewLease:
+		command.Worker, command.Payload = reader.readField(), reader.readRest()
+		err = validateID("worker", command.Worker)
+	case SubmitTask:
+		command.Task, command.Payload = reader.readField(), reader.readRest()
+		err = validateID("task", command.Task)
+	case FinishTask:
+		command.Task, command.Worker = reader.readField(), reader.readField()
+		if err = validateID("task", command.Task); err == nil {
+			err = validateID("worker", command.Worker)
+		}
+	case AdvanceLeaseClock:
+		command.JobTerm, command.clock = reader.readNumber(), reader.readNumber()
+	case ExpireWorkers, AssignTasks:
+		command.JobTerm = reader.readNumber()
+		command.items = reader.rest
+		skipItems(&reader, command.Kind)
+	default:
+		return Command{}, fmt.Errorf("%w: unknown command kind %d", ErrInvalidRequest, command.Kind)
+	}
+	if reader.failed || len(reader.rest) > 0 {
+		return Command{}, fmt.Errorf("%w: malformed command of kind %d and %d bytes",
+			ErrInvalidRequest, command.Kind, len(data))
+	}
+	return command, err
+}
+
+func skipItems(reader *fieldReader, kind CommandKind) {
+	for len(reader.rest) > 0 {
+		reader.readField()
+		if kind == ExpireWorkers {
+			reader.readNumber()
+		} else {
+			reader.readField()
+		}
+	}
+}
+
+// validateClientCommand refuses data that a client may not propose.
+func validateClientCommand(data []byte) error {
+	command, err := DecodeCommand(data)
+	if err == nil && command.Kind.IsJobCommand() {
+		return fmt.Errorf("%w: command kind %d is reserved for leader jobs", ErrInvalidRequest, command.Kind)
+	}
+	return err
+}
+
+func validateCommandSize(command []byte) error {
+	if len(command) > MaxCommandBytes {
+		return fmt.Errorf("%w: the command has %d bytes, expected at most %d",
+			termraft.ErrTooLarge, len(command), MaxCommandBytes)
+	}
+	return nil
+}
+
+// validateID accepts the IDs that are one URL path segment without escaping.
+func validateID[T string | []byte](field string, id T) error {
+	if len(id) == 0 || len(id) > MaxIDBytes {
+		return fmt.Errorf("%w: %s ID has %d bytes, expected 1 to %d", ErrInvalidRequest, field, len(id), MaxIDBytes)
+	}
+	for index := range len(id) {
+		c := id[index]
+		isAlphanumeric := c >= 'a' && c <= 'z' || c >= 'A' && c <= 'Z' || c >= '0' && c <= '9'
+		if !isAlphanumeric && (index == 0 || c != '.' && c != '_' && c != ':' && c != '-') {
+			return fmt.Errorf("%w: %s ID %q must match [A-Za-z0-9][A-Za-z0-9._:-]*", ErrInvalidRequest, field, string(id))
+		}
+	}
+	return nil
+}

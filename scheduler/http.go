@@ -1,0 +1,243 @@
+package scheduler
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// DefaultCapacity is the capacity of a worker that registers over HTTP without one.
+	DefaultCapacity = 8
+	// MaxSpecBytes is the largest spec that fits in MaxCommandBytes with any task ID.
+	MaxSpecBytes     = MaxCommandBytes - MaxIDBytes - 3
+	maxJSONBodyBytes = 4096
+)
+
+// NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It does no authorization: wrap it in
+// access.Protect.
+func (s *Service) NewHTTPHandler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, handle := range map[string]func(*httpCall) error{
+		"GET /v1/groups/{group}":                         (*httpCall).getGroup,
+		"PUT /v1/groups/{group}/workers/{worker}":        (*httpCall).registerWorker,
+		"POST /v1/groups/{group}/workers/{worker}/renew": (*httpCall).renewLease,
+		"GET /v1/groups/{group}/workers/{worker}":        (*httpCall).getWorker,
+		"PUT /v1/groups/{group}/tasks/{task}":            (*httpCall).submitTask,
+		"POST /v1/groups/{group}/tasks/{task}/finish":    (*httpCall).finishTask,
+		"GET /v1/groups/{group}/tasks/{task}":            (*httpCall).getTask,
+		"GET /v1/groups/{group}/tasks/{task}/spec":       (*httpCall).getSpec,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("X-Content-Type-Options", "nosniff")
+			writer.Header().Set("Cache-Control", "no-store")
+			call := &httpCall{writer: writer, request: request}
+			err := call.parsePath(s)
+			if err == nil {
+				err = handle(call)
+			}
+			if err != nil {
+				call.writeError(err)
+			}
+		})
+	}
+	return mux
+}
+
+// httpCall is one HTTP request with its parsed path.
+type httpCall struct {
+	writer       http.ResponseWriter
+	request      *http.Request
+	shard        *Shard
+	worker, task string
+	outcome      string // empty until a command has been proposed
+}
+
+func (c *httpCall) parsePath(service *Service) error {
+	group, err := strconv.ParseUint(c.request.PathValue("group"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("%w: group is %q, expected a positive integer", ErrInvalidRequest, c.request.PathValue("group"))
+	}
+	if c.shard, err = service.findShard(termraft.GroupID(group)); err != nil {
+		return err
+	}
+	if c.worker, c.task = c.request.PathValue("worker"), c.request.PathValue("task"); c.worker != "" {
+		return validateID("worker", c.worker)
+	} else if c.task != "" {
+		return validateID("task", c.task)
+	}
+	return nil
+}
+
+func (c *httpCall) registerWorker() error {
+	body := struct {
+		Capacity uint16 `json:"capacity"`
+	}{DefaultCapacity}
+	if err := decodeBody(c, &body); err != nil {
+		return err
+	}
+	return c.proposeCommand(AppendRegisterWorker(nil, c.worker, body.Capacity))
+}
+
+func (c *httpCall) renewLease() error { return c.proposeCommand(AppendRenewLease(nil, c.worker, nil)) }
+
+func (c *httpCall) submitTask() error {
+	spec, err := c.readBody(MaxSpecBytes)
+	if err != nil {
+		return err
+	}
+	return c.proposeCommand(AppendSubmitTask(nil, c.task, spec))
+}
+
+func (c *httpCall) finishTask() error {
+	var body struct {
+		Worker string `json:"worker"`
+	}
+	if err := decodeBody(c, &body); err != nil {
+		return err
+	}
+	if err := validateID("worker", body.Worker); err != nil {
+		return err
+	}
+	return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
+}
+
+func (c *httpCall) proposeCommand(command []byte) error {
+	result, err := c.shard.Group.Propose(c.request.Context(), command)
+	c.outcome = outcomeNames[result.Outcome]
+	if err != nil {
+		return err
+	}
+	code, err := getCode(&result)
+	if err != nil {
+		return err
+	}
+	if err := code.Err(); err != nil {
+		return err
+	}
+	writeJSON(c.writer, http.StatusOK, struct {
+		Outcome string `json:"outcome"`
+		Index   uint64 `json:"index"`
+		Term    uint64 `json:"term"`
+	}{c.outcome, result.Index, result.Term})
+	return nil
+}
+
+var outcomeNames = map[termraft.Outcome]string{
+	termraft.Committed: "committed", termraft.NotLeader: "not_leader", termraft.Unknown: "unknown",
+}
+
+func (c *httpCall) getGroup() error {
+	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
+		return err
+	}
+	status := c.shard.Group.Status()
+	writeJSON(c.writer, http.StatusOK, struct {
+		Leader termraft.HostID `json:"leader"`
+		Term   uint64          `json:"term"`
+		Summary
+	}{status.Leader, status.Term, c.shard.State.GetSummary()})
+	return nil
+}
+
+func (c *httpCall) getWorker() error {
+	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
+		return err
+	}
+	worker, found := c.shard.State.GetWorker(c.worker)
+	if !found {
+		return ErrWorkerNotFound
+	}
+	writeJSON(c.writer, http.StatusOK, worker)
+	return nil
+}
+
+func (c *httpCall) readTask() (Task, error) {
+	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
+		return Task{}, err
+	}
+	task, found := c.shard.State.GetTask(c.task)
+	if !found {
+		return Task{}, ErrTaskNotFound
+	}
+	return task, nil
+}
+
+func (c *httpCall) getTask() error {
+	task, err := c.readTask()
+	if err != nil {
+		return err
+	}
+	writeJSON(c.writer, http.StatusOK, struct {
+		ID        string `json:"id"`
+		State     string `json:"state"`
+		Worker    string `json:"worker,omitempty"`
+		SpecBytes int    `json:"spec_bytes"`
+	}{task.ID, task.State.String(), task.Worker, len(task.Spec)})
+	return nil
+}
+
+func (c *httpCall) getSpec() error {
+	task, err := c.readTask()
+	if err != nil {
+		return err
+	}
+	c.writer.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = c.writer.Write(task.Spec) // An error means that the client disconnected.
+	return nil
+}
+
+func (c *httpCall) readBody(limitBytes int64) ([]byte, error) {
+	tooLarge := fmt.Errorf("%w: the request body exceeds %d bytes", termraft.ErrTooLarge, limitBytes)
+	if c.request.ContentLength > limitBytes {
+		return nil, tooLarge
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, limitBytes))
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: read the request body: %w", ErrInvalidRequest, err)
+	}
+	return body, nil
+}
+
+// decodeBody leaves target unchanged if the body is empty.
+func decodeBody[T any](c *httpCall, target *T) error {
+	body, err := c.readBody(maxJSONBodyBytes)
+	if err != nil || len(body) == 0 {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return fmt.Errorf("%w: request body: %w", ErrInvalidRequest, err)
+	}
+	if rest := bytes.TrimSpace(body[decoder.InputOffset():]); len(rest) > 0 {
+		return fmt.Errorf("%w: request body: %q follows the JSON value", ErrInvalidRequest, rest)
+	}
+	return nil
+}
+
+func (c *httpCall) writeError(err error) {
+	kind := errorKinds[findErrorKind(err)]
+	if kind.httpStatus == http.StatusTooManyRequests || kind.httpStatus == http.StatusServiceUnavailable {
+		c.writer.Header().Set("Retry-After", "1")
+	}
+	writeJSON(c.writer, kind.httpStatus, struct {
+		Error   string `json:"error"`
+		Message string `json:"message"`
+		Outcome string `json:"outcome,omitempty"`
+	}{kind.name, err.Error(), c.outcome})
+}
+
+func writeJSON[T any](writer http.ResponseWriter, status int, value T) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(value) // An error means that the client disconnected.
+}

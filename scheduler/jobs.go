@@ -1,0 +1,128 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// jobCommandBytes is the size at which a job stops adding items to a command. It bounds the time for which planning
+	// and applying one command hold the state machine's mutex.
+	jobCommandBytes = 16 << 10
+	// jobRetryDelay is the delay after a proposal that was refused or timed out.
+	jobRetryDelay = 20 * time.Millisecond
+)
+
+// NewJobs returns the leader jobs of m's group: lease expiry and the task reconciler. They keep no state of their own,
+// so a term of any length makes progress, and they block while there is nothing to do.
+func (m *StateMachine) NewJobs(leaseDuration time.Duration) []termraft.Job {
+	return []termraft.Job{
+		newJob("lease-expiry", m.leaseJobSignal, func(term uint64) ([]byte, time.Duration) {
+			return m.planLeaseCommand(term, leaseDuration/ticksPerLease)
+		}),
+		newJob("task-reconciler", m.reconcilerSignal, func(term uint64) ([]byte, time.Duration) {
+			return m.planAssignments(term), 0
+		}),
+	}
+}
+
+// planFunc returns the next command to propose. If there is none, it returns the delay after which there will be one,
+// or 0 if that depends on a signal.
+type planFunc func(term uint64) (command []byte, delay time.Duration)
+
+// newJob returns a job that proposes what plan returns. Every job command is conditional on the state that it was
+// planned from, so planning again is safe after any outcome, including Unknown.
+func newJob(name string, wake signal, plan planFunc) termraft.Job {
+	return termraft.Job{Name: name, Run: func(ctx context.Context, term *termraft.Term) error {
+		for ctx.Err() == nil {
+			command, delay := plan(term.Number())
+			if command == nil {
+				waitForWork(ctx, wake, delay)
+				continue
+			}
+			if _, err := term.Propose(ctx, command); errors.Is(err, termraft.ErrTooLarge) {
+				return err
+			} else if err != nil {
+				// Returning the error would hand leadership over, which adds elections to an overload.
+				waitForWork(ctx, nil, jobRetryDelay)
+			}
+		}
+		return nil
+	}}
+}
+
+// waitForWork returns when ctx is done, wake is notified, or a positive delay has elapsed.
+func waitForWork(ctx context.Context, wake signal, delay time.Duration) {
+	var timeout <-chan time.Time
+	if delay > 0 {
+		timeout = time.After(delay)
+	}
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-timeout:
+	}
+}
+
+// planLeaseCommand expires the workers whose lease has elapsed, or else advances the lease clock if a tick is due. It
+// visits the expired workers and one more.
+func (m *StateMachine) planLeaseCommand(term uint64, tickInterval time.Duration) ([]byte, time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var command []byte
+	for _, worker := range m.state.workers.iterate(m.state.renewalOrder) {
+		if len(command) >= jobCommandBytes || !m.state.haveLeasesElapsed(worker.renewalClock, 1) {
+			break
+		}
+		if command == nil {
+			command = appendJobHeader(nil, ExpireWorkers, term)
+		}
+		command = appendNumbers(appendField(command, worker.id), worker.renewalIndex)
+	}
+	if command != nil || !m.state.needsClock() {
+		return command, 0
+	}
+	if delay := tickInterval - time.Since(m.tickAppliedAt); delay > 0 {
+		return nil, delay
+	}
+	return AppendAdvanceLeaseClock(nil, term, m.state.clock+1), 0
+}
+
+// planAssignments distributes the oldest pending tasks round-robin over the workers with free capacity. Its cost
+// does not depend on the number of workers or tasks beyond what fits in one command.
+func (m *StateMachine) planAssignments(term uint64) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.state.hasAssignableTask() {
+		return nil
+	}
+	type candidate struct {
+		id           string
+		freeCapacity int32
+	}
+	var queue []candidate
+	// No item is shorter than 4 bytes, which bounds the number of candidates that one command can use.
+	candidateLimit := min(int(m.state.pendingTasks.length), jobCommandBytes/4)
+	for _, workerSlot := range m.state.available.iterate(m.state.availableOrder) {
+		worker := m.state.workers.get(*workerSlot)
+		if queue = append(queue, candidate{worker.id, worker.getFreeCapacity()}); len(queue) == candidateLimit {
+			break
+		}
+	}
+	command := appendJobHeader(nil, AssignTasks, term)
+	for _, task := range m.state.tasks.iterate(m.state.pendingTasks) {
+		if len(queue) == 0 || len(command) >= jobCommandBytes {
+			break
+		}
+		worker := queue[0]
+		queue = queue[1:]
+		command = appendField(appendField(command, task.id), worker.id)
+		if worker.freeCapacity--; worker.freeCapacity > 0 {
+			queue = append(queue, worker)
+		}
+	}
+	return command
+}

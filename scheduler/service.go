@@ -1,0 +1,117 @@
+package scheduler
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// DefaultLeaseDuration is the default of Options.LeaseDuration.
+	DefaultLeaseDuration = 10 * time.Second
+	// MinLeaseDuration is the smallest valid Options.LeaseDuration.
+	MinLeaseDuration = 10 * time.Millisecond
+)
+
+// ErrGroupNotFound reports a request for a group of which the host runs no replica.
+var ErrGroupNotFound = errors.New("group not found")
+
+// Options configures a Service.
+type Options struct {
+	// LeaseDuration is the minimum time between a worker's latest renewal and its expiry. Use the same value on every
+	// host. The default is DefaultLeaseDuration.
+	LeaseDuration time.Duration
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// ConfigureGroup, if set, is called before each group starts. It may wrap config.StateMachine and add to config.Jobs.
+	ConfigureGroup func(config *termraft.GroupConfig)
+}
+
+// Service runs scheduler groups on a host. It has no goroutines of its own: closing the host stops it.
+type Service struct {
+	host    *termraft.Host
+	options Options
+
+	startMutex sync.Mutex // serializes StartGroup without blocking GetShard
+	mutex      sync.RWMutex
+	shards     map[termraft.GroupID]*Shard
+}
+
+// Shard is the local replica of one group.
+type Shard struct {
+	Group *termraft.Group
+	State *StateMachine
+}
+
+// NewService returns a Service that has no groups yet.
+func NewService(host *termraft.Host, options Options) (*Service, error) {
+	options.LeaseDuration = cmp.Or(options.LeaseDuration, DefaultLeaseDuration)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.LeaseDuration < MinLeaseDuration {
+		return nil, fmt.Errorf("scheduler: LeaseDuration is %v, expected at least %v",
+			options.LeaseDuration, MinLeaseDuration)
+	}
+	return &Service{host: host, options: options, shards: map[termraft.GroupID]*Shard{}}, nil
+}
+
+// StartGroup starts the local replica of a group with its jobs, or returns it if it is running. initialVoters is
+// termraft.GroupConfig.InitialVoters.
+func (s *Service) StartGroup(id termraft.GroupID, initialVoters []termraft.HostID) (*Shard, error) {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	if shard, ok := s.GetShard(id); ok {
+		if group, _ := s.host.Group(id); group == shard.Group {
+			return shard, nil
+		}
+	}
+	state := NewStateMachine()
+	config := termraft.GroupConfig{
+		ID: id, InitialVoters: initialVoters, StateMachine: state, Jobs: state.NewJobs(s.options.LeaseDuration),
+	}
+	if s.options.ConfigureGroup != nil {
+		s.options.ConfigureGroup(&config)
+	}
+	group, err := s.host.StartGroup(config)
+	if err != nil {
+		return nil, fmt.Errorf("scheduler: start group %d: %w", id, err)
+	}
+	shard := &Shard{Group: group, State: state}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shards[id] = shard
+	return shard, nil
+}
+
+// GetShard returns the replica that StartGroup last started for the group.
+func (s *Service) GetShard(id termraft.GroupID) (*Shard, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	shard, ok := s.shards[id]
+	return shard, ok
+}
+
+func (s *Service) findShard(id termraft.GroupID) (*Shard, error) {
+	if shard, ok := s.GetShard(id); ok {
+		return shard, nil
+	}
+	return nil, fmt.Errorf("%w: host %d has no replica of group %d", ErrGroupNotFound, s.host.ID(), id)
+}
+
+// NewRingPlacement returns the placement that puts group g on hosts[g%n], hosts[(g+1)%n] and so on, where n is
+// len(hosts), for min(replicaCount, n) replicas.
+func NewRingPlacement(hosts []termraft.HostID, replicaCount int) func(termraft.GroupID) []termraft.HostID {
+	ring := slices.Clone(hosts)
+	return func(group termraft.GroupID) []termraft.HostID {
+		var replicas []termraft.HostID
+		for offset := range min(replicaCount, len(ring)) {
+			replicas = append(replicas, ring[(int(uint64(group)%uint64(len(ring)))+offset)%len(ring)])
+		}
+		return replicas
+	}
+}

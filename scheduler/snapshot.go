@@ -1,0 +1,146 @@
+package scheduler
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+)
+
+const snapshotVersion = 1
+
+// A snapshot is a sequence of frames, one for each record: the header, each worker followed by its tasks, the pending
+// tasks, the finished tasks, and the end marker. Records are in list order, so replicas at the same log index write the
+// same bytes. A record is two ID fields, its kind, the numbers of that kind, and a spec.
+const (
+	recordHeader uint64 = iota
+	recordWorker
+	recordTask
+	recordEnd
+)
+
+// Snapshot copies the two arenas. IDs and specs are immutable, so the copy shares them.
+func (m *StateMachine) Snapshot() (io.WriterTo, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	view := m.state.replicatedState
+	view.workers, view.tasks = view.workers.cloneForReading(), view.tasks.cloneForReading()
+	return &view, nil
+}
+
+// WriteTo implements io.WriterTo.
+func (s *replicatedState) WriteTo(output io.Writer) (int64, error) {
+	writer := snapshotWriter{output: output}
+	writer.writeRecord("", "", nil, recordHeader, snapshotVersion, s.clock)
+	for _, worker := range s.workers.iterate(s.renewalOrder) {
+		writer.writeRecord(worker.id, "", nil,
+			recordWorker, worker.renewalIndex, worker.renewalClock, uint64(worker.capacity))
+		s.writeTasks(&writer, worker.tasks)
+	}
+	s.writeTasks(&writer, s.pendingTasks)
+	s.writeTasks(&writer, s.finishedTasks)
+	writer.writeRecord("", "", nil, recordEnd)
+	writer.flush()
+	return writer.writtenBytes, writer.err
+}
+
+func (s *replicatedState) writeTasks(writer *snapshotWriter, tasks list) {
+	for _, task := range s.tasks.iterate(tasks) {
+		writer.writeRecord(task.id, task.worker, task.spec,
+			recordTask, uint64(task.state), task.finishClock, uint64(task.specChecksum))
+	}
+}
+
+// snapshotWriter buffers records. After the first error it writes nothing.
+type snapshotWriter struct {
+	output       io.Writer
+	buffer       []byte
+	writtenBytes int64
+	err          error
+}
+
+func (w *snapshotWriter) writeRecord(id, worker string, spec []byte, numbers ...uint64) {
+	if w.err != nil {
+		return
+	}
+	buffer, start := beginFrame(w.buffer)
+	buffer = appendNumbers(appendField(appendField(buffer, id), worker), numbers...)
+	w.buffer = endFrame(append(buffer, spec...), start)
+	if len(w.buffer) >= ioBufferBytes {
+		w.flush()
+	}
+}
+
+func (w *snapshotWriter) flush() {
+	if w.err == nil {
+		var size int
+		size, w.err = w.output.Write(w.buffer)
+		w.writtenBytes += int64(size)
+	}
+	w.buffer = w.buffer[:0]
+}
+
+// Restore replaces the state with the snapshot in input. After an error the state is unchanged.
+func (m *StateMachine) Restore(input io.Reader) error {
+	restored, frames := newState(), newFrameReader(input)
+	for recordIndex, isEnd := 0, false; !isEnd; recordIndex++ {
+		frame, err := frames.readFrame()
+		if err == nil {
+			isEnd, err = restored.restoreRecord(frame, recordIndex == 0)
+		}
+		if err != nil {
+			return fmt.Errorf("scheduler: snapshot record %d: %w", recordIndex, err)
+		}
+	}
+	for workerSlot := range restored.workers.iterate(restored.renewalOrder) {
+		restored.updateAvailability(workerSlot)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.state, m.tickAppliedAt = restored, time.Now()
+	return nil
+}
+
+func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error) {
+	reader := fieldReader{rest: frame}
+	id, workerID, kind := string(reader.readField()), string(reader.readField()), reader.readNumber()
+	switch {
+	case isFirst != (kind == recordHeader):
+		reader.fail()
+	case kind == recordHeader:
+		if version := reader.readNumber(); version != snapshotVersion {
+			return false, fmt.Errorf("format version is %d, expected %d", version, snapshotVersion)
+		}
+		s.clock = reader.readNumber()
+	case kind == recordWorker && s.workerSlots[id] == 0:
+		s.insertWorker(workerRecord{
+			id: id, renewalIndex: reader.readNumber(), renewalClock: reader.readNumber(),
+			capacity: readBounded[uint16](&reader),
+		})
+	case kind == recordTask && s.taskSlots[id] == 0:
+		s.restoreTask(&reader, id, workerID)
+	case kind != recordEnd:
+		reader.fail()
+	}
+	if reader.failed {
+		return false, errMalformedFrame
+	}
+	return kind == recordEnd, nil
+}
+
+func (s *state) restoreTask(reader *fieldReader, id, workerID string) {
+	task := taskRecord{
+		id: id, worker: workerID, state: readBounded[TaskState](reader), finishClock: reader.readNumber(),
+		specChecksum: readBounded[uint32](reader), spec: bytes.Clone(reader.readRest()),
+	}
+	switch workerSlot := s.workerSlots[workerID]; {
+	case task.state == TaskPending:
+		s.insertTask(&s.pendingTasks, task)
+	case task.state == TaskFinished:
+		s.insertTask(&s.finishedTasks, task)
+	case task.state == TaskAssigned && workerSlot != 0:
+		s.insertTask(&s.workers.get(workerSlot).tasks, task)
+	default:
+		reader.fail()
+	}
+}

@@ -1,0 +1,240 @@
+package scheduler
+
+import (
+	"bytes"
+	"hash/crc32"
+)
+
+// Limits of one group's state. They are constants because every replica must refuse the same commands.
+const (
+	MaxWorkersPerGroup   = 1 << 18
+	MaxTasksPerGroup     = 1 << 18 // includes finished tasks that are not yet collected
+	MaxSpecBytesPerGroup = 2 << 30
+)
+
+const (
+	// ticksPerLease is the number of lease clock ticks in one lease duration.
+	ticksPerLease = 8
+	// FinishedTaskRetention is the minimum time, in lease durations, for which the ID of a finished task is kept. During
+	// that time a duplicate submit has no effect.
+	FinishedTaskRetention = 10
+)
+
+type workerRecord struct {
+	id            string
+	renewalIndex  uint64 // log index of the latest registration or renewal
+	renewalClock  uint64 // lease clock at that index
+	tasks         list
+	availableSlot slot // in state.available; 0 if the worker has no free capacity
+	capacity      uint16
+}
+
+func (w *workerRecord) getFreeCapacity() int32 { return int32(w.capacity) - w.tasks.length }
+
+type taskRecord struct {
+	id           string
+	worker       string // the assignee, or the worker that finished the task
+	spec         []byte // immutable; nil once finished
+	finishClock  uint64
+	specChecksum uint32 // detects the reuse of an ID, also after spec is dropped
+	state        TaskState
+}
+
+// replicatedState is what a snapshot holds. It is a function of the log alone.
+type replicatedState struct {
+	// clock is the lease clock. The lease job advances it by one at most ticksPerLease times in a lease duration, and
+	// only with a quorum, so an outage of any length counts as one tick.
+	clock         uint64
+	workers       arena[workerRecord]
+	tasks         arena[taskRecord]
+	renewalOrder  list // all workers, least recently renewed first
+	pendingTasks  list
+	finishedTasks list // in order of finishClock
+}
+
+// state is replicatedState with the indexes that are derived from it.
+type state struct {
+	replicatedState
+	workerSlots map[string]slot
+	taskSlots   map[string]slot
+	specBytes   int64
+	// availableOrder lists the workers with free capacity, least recently assigned first. Its order may differ between
+	// replicas: it guides the reconciler's proposals and never the result of a command.
+	available      arena[slot]
+	availableOrder list
+}
+
+func newState() state {
+	return state{workerSlots: map[string]slot{}, taskSlots: map[string]slot{}}
+}
+
+func (s *state) applyCommand(command *Command, index uint64) Code {
+	switch command.Kind {
+	case RegisterWorker:
+		return s.registerWorker(command.Worker, command.Capacity, index)
+	case RenewLease:
+		return s.renewLease(s.workerSlots[string(command.Worker)], index)
+	case SubmitTask:
+		return s.submitTask(command.Task, command.Payload)
+	case FinishTask:
+		return s.finishTask(command.Task, command.Worker)
+	case AdvanceLeaseClock:
+		s.advanceClock(command.clock)
+	case ExpireWorkers:
+		for items := (fieldReader{rest: command.items}); len(items.rest) > 0; {
+			s.expireWorker(items.readField(), items.readNumber())
+		}
+	case AssignTasks:
+		for items := (fieldReader{rest: command.items}); len(items.rest) > 0; {
+			s.assignTask(items.readField(), items.readField())
+		}
+	}
+	return CodeOK
+}
+
+func (s *state) registerWorker(id []byte, capacity uint16, index uint64) Code {
+	workerSlot := s.workerSlots[string(id)]
+	if workerSlot == 0 {
+		if len(s.workerSlots) >= MaxWorkersPerGroup {
+			return CodeGroupFull
+		}
+		workerSlot = s.insertWorker(workerRecord{id: string(id)})
+	}
+	s.workers.get(workerSlot).capacity = capacity
+	s.updateAvailability(workerSlot)
+	return s.renewLease(workerSlot, index)
+}
+
+func (s *state) insertWorker(worker workerRecord) slot {
+	workerSlot := s.workers.insert(&s.renewalOrder, worker)
+	s.workerSlots[worker.id] = workerSlot
+	return workerSlot
+}
+
+func (s *state) renewLease(workerSlot slot, index uint64) Code {
+	if workerSlot == 0 {
+		return CodeWorkerNotFound
+	}
+	worker := s.workers.get(workerSlot)
+	worker.renewalIndex, worker.renewalClock = index, s.clock
+	s.workers.move(&s.renewalOrder, &s.renewalOrder, workerSlot)
+	return CodeOK
+}
+
+// updateAvailability moves the worker to the tail of availableOrder, or removes it if it has no free capacity.
+func (s *state) updateAvailability(workerSlot slot) {
+	worker := s.workers.get(workerSlot)
+	s.removeAvailability(worker)
+	if worker.getFreeCapacity() > 0 {
+		worker.availableSlot = s.available.insert(&s.availableOrder, workerSlot)
+	}
+}
+
+func (s *state) removeAvailability(worker *workerRecord) {
+	if worker.availableSlot != 0 {
+		s.available.remove(&s.availableOrder, worker.availableSlot)
+		worker.availableSlot = 0
+	}
+}
+
+func (s *state) submitTask(id, spec []byte) Code {
+	checksum := crc32.ChecksumIEEE(spec)
+	if taskSlot := s.taskSlots[string(id)]; taskSlot != 0 {
+		if s.tasks.get(taskSlot).specChecksum != checksum {
+			return CodeTaskConflict
+		}
+		return CodeOK
+	}
+	if len(s.taskSlots) >= MaxTasksPerGroup || s.specBytes+int64(len(spec)) > MaxSpecBytesPerGroup {
+		return CodeGroupFull
+	}
+	// The clone releases the log buffer that spec shares with other entries.
+	s.insertTask(&s.pendingTasks,
+		taskRecord{id: string(id), spec: bytes.Clone(spec), specChecksum: checksum, state: TaskPending})
+	return CodeOK
+}
+
+func (s *state) insertTask(target *list, task taskRecord) {
+	s.taskSlots[task.id] = s.tasks.insert(target, task)
+	s.specBytes += int64(len(task.spec))
+}
+
+func (s *state) finishTask(id, workerID []byte) Code {
+	taskSlot := s.taskSlots[string(id)]
+	if taskSlot == 0 {
+		return CodeTaskNotFound
+	}
+	task := s.tasks.get(taskSlot)
+	if task.worker != string(workerID) {
+		return CodeTaskNotAssigned
+	}
+	if task.state == TaskAssigned {
+		workerSlot := s.workerSlots[task.worker]
+		s.tasks.move(&s.workers.get(workerSlot).tasks, &s.finishedTasks, taskSlot)
+		s.updateAvailability(workerSlot)
+		s.specBytes -= int64(len(task.spec))
+		task.state, task.spec, task.finishClock = TaskFinished, nil, s.clock
+	}
+	return CodeOK
+}
+
+// advanceClock ignores a tick that another proposal has already made, then collects finished tasks.
+func (s *state) advanceClock(clock uint64) {
+	if clock != s.clock+1 {
+		return
+	}
+	s.clock = clock
+	for taskSlot, task := range s.tasks.iterate(s.finishedTasks) {
+		if !s.haveLeasesElapsed(task.finishClock, FinishedTaskRetention) {
+			break
+		}
+		delete(s.taskSlots, task.id)
+		s.tasks.remove(&s.finishedTasks, taskSlot)
+	}
+}
+
+// haveLeasesElapsed reports whether at least leaseCount lease durations have passed since an event at startClock. The
+// comparison is strict because the first tick may have followed the event immediately.
+func (s *state) haveLeasesElapsed(startClock, leaseCount uint64) bool {
+	return s.clock-startClock > leaseCount*ticksPerLease
+}
+
+// expireWorker removes the worker only if renewalIndex is still its latest renewal, so a renewal that was appended
+// between the job's decision and this command wins.
+func (s *state) expireWorker(id []byte, renewalIndex uint64) {
+	workerSlot := s.workerSlots[string(id)]
+	if workerSlot == 0 || s.workers.get(workerSlot).renewalIndex != renewalIndex {
+		return
+	}
+	worker := s.workers.get(workerSlot)
+	for taskSlot, task := range s.tasks.iterate(worker.tasks) {
+		task.state, task.worker = TaskPending, ""
+		s.tasks.move(&worker.tasks, &s.pendingTasks, taskSlot)
+	}
+	s.removeAvailability(worker)
+	delete(s.workerSlots, worker.id)
+	s.workers.remove(&s.renewalOrder, workerSlot)
+}
+
+// assignTask has no effect unless the task is still pending and the worker still has free capacity.
+func (s *state) assignTask(id, workerID []byte) {
+	taskSlot, workerSlot := s.taskSlots[string(id)], s.workerSlots[string(workerID)]
+	if taskSlot == 0 || workerSlot == 0 {
+		return
+	}
+	task, worker := s.tasks.get(taskSlot), s.workers.get(workerSlot)
+	if task.state != TaskPending || worker.getFreeCapacity() <= 0 {
+		return
+	}
+	task.state, task.worker = TaskAssigned, worker.id
+	s.tasks.move(&s.pendingTasks, &worker.tasks, taskSlot)
+	s.updateAvailability(workerSlot)
+}
+
+// needsClock reports whether anything would expire or be collected if the lease clock advanced.
+func (s *state) needsClock() bool { return s.renewalOrder.length > 0 || s.finishedTasks.length > 0 }
+
+// hasAssignableTask reports whether the reconciler has work.
+func (s *state) hasAssignableTask() bool {
+	return s.pendingTasks.length > 0 && s.availableOrder.length > 0
+}

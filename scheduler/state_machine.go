@@ -1,0 +1,159 @@
+package scheduler
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// TaskState is the stage of a task's life cycle.
+type TaskState uint8
+
+// A task returns from TaskAssigned to TaskPending when its worker's lease expires.
+const (
+	TaskPending TaskState = iota + 1
+	TaskAssigned
+	TaskFinished
+)
+
+// String returns "pending", "assigned" or "finished".
+func (s TaskState) String() string {
+	switch s {
+	case TaskPending:
+		return "pending"
+	case TaskAssigned:
+		return "assigned"
+	case TaskFinished:
+		return "finished"
+	default:
+		return fmt.Sprintf("TaskState(%d)", uint8(s))
+	}
+}
+
+// Worker describes a worker that holds a lease.
+type Worker struct {
+	ID string `json:"id"`
+	// RenewalIndex is the log index of the worker's latest registration or renewal.
+	RenewalIndex uint64 `json:"renewal_index"`
+	Capacity     uint16 `json:"capacity"`
+	// Tasks lists the IDs of the tasks assigned to the worker, oldest assignment first.
+	Tasks []string `json:"tasks"`
+}
+
+// Task describes a task that has not been collected.
+type Task struct {
+	ID    string
+	State TaskState
+	// Worker is the assignee, or the worker that finished the task. It is empty for a pending task.
+	Worker string
+	// Spec is empty for a finished task. It must not be modified.
+	Spec []byte
+}
+
+// Summary holds the counts of one group.
+type Summary struct {
+	WorkerCount       int    `json:"workers"`
+	PendingTaskCount  int    `json:"pending_tasks"`
+	AssignedTaskCount int    `json:"assigned_tasks"`
+	FinishedTaskCount int    `json:"finished_tasks"`
+	SpecBytes         int64  `json:"spec_bytes"`
+	LeaseClock        uint64 `json:"lease_clock"`
+}
+
+// StateMachine is one replica of a group's workers and tasks. It implements termraft.StateMachine. Its Get methods are
+// safe for concurrent use, and are linearizable after a termraft.Group.ReadBarrier.
+type StateMachine struct {
+	mutex sync.Mutex
+	state state
+	// tickAppliedAt is when this replica learned the current value of the lease clock. It is not replicated and does
+	// not influence Apply. Followers maintain it too, so a new leader continues the interval instead of restarting it.
+	tickAppliedAt time.Time
+
+	leaseJobSignal, reconcilerSignal signal
+}
+
+// NewStateMachine returns a state machine without workers or tasks.
+func NewStateMachine() *StateMachine {
+	return &StateMachine{
+		state: newState(), tickAppliedAt: time.Now(), leaseJobSignal: newSignal(), reconcilerSignal: newSignal(),
+	}
+}
+
+// Apply executes the command in entry and returns its Code. A lease renewal does not allocate.
+func (m *StateMachine) Apply(entry termraft.Entry) any {
+	command, err := DecodeCommand(entry.Data)
+	if err != nil {
+		return CodeMalformed
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previousClock, neededClock := m.state.clock, m.state.needsClock()
+	code := m.state.applyCommand(&command, entry.Index)
+	if m.state.clock != previousClock {
+		m.tickAppliedAt = time.Now()
+	}
+	if !neededClock && m.state.needsClock() {
+		m.leaseJobSignal.notify()
+	}
+	if m.state.hasAssignableTask() {
+		m.reconcilerSignal.notify()
+	}
+	return code
+}
+
+// GetWorker returns the worker with the given ID, if it holds a lease.
+func (m *StateMachine) GetWorker(id string) (Worker, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	workerSlot := m.state.workerSlots[id]
+	if workerSlot == 0 {
+		return Worker{}, false
+	}
+	record := m.state.workers.get(workerSlot)
+	tasks := make([]string, 0, record.tasks.length)
+	for _, task := range m.state.tasks.iterate(record.tasks) {
+		tasks = append(tasks, task.id)
+	}
+	return Worker{ID: record.id, RenewalIndex: record.renewalIndex, Capacity: record.capacity, Tasks: tasks}, true
+}
+
+// GetTask returns the task with the given ID, if it was submitted and has not been collected.
+func (m *StateMachine) GetTask(id string) (Task, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	taskSlot := m.state.taskSlots[id]
+	if taskSlot == 0 {
+		return Task{}, false
+	}
+	record := m.state.tasks.get(taskSlot)
+	return Task{ID: record.id, State: record.state, Worker: record.worker, Spec: record.spec}, true
+}
+
+// GetSummary returns the group's counts.
+func (m *StateMachine) GetSummary() Summary {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	pendingCount, finishedCount := int(m.state.pendingTasks.length), int(m.state.finishedTasks.length)
+	return Summary{
+		WorkerCount:       len(m.state.workerSlots),
+		PendingTaskCount:  pendingCount,
+		AssignedTaskCount: len(m.state.taskSlots) - pendingCount - finishedCount,
+		FinishedTaskCount: finishedCount,
+		SpecBytes:         m.state.specBytes,
+		LeaseClock:        m.state.clock,
+	}
+}
+
+// signal wakes one goroutine. Notifications coalesce, and notify never blocks.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
