@@ -74,7 +74,8 @@ func TestWriteFilesIsPrivateAndNeverOverwrites(t *testing.T) {
 			return string(key) + string(requireValue(os.ReadFile(files.Certificate)))
 		}
 		before := readFiles()
-		if err := authority.KeyPair().WriteFiles(directory, "host"); !errors.Is(err, fs.ErrExist) || readFiles() != before {
+		err := authority.KeyPair().WriteFiles(directory, "host")
+		if !errors.Is(err, fs.ErrExist) || readFiles() != before {
 			t.Errorf("WriteFiles returned %v, expected fs.ErrExist and unchanged files", err)
 		}
 	}
@@ -117,7 +118,8 @@ func TestHTTPSServerFollowsReplacedFiles(t *testing.T) {
 func TestInvalidInputIsNamed(t *testing.T) {
 	directory, authority := writeCluster(t)
 	files, host := certs.LocateFiles(directory, "host"), requireValue(authority.IssueHost(1, certs.Options{}))
-	otherKey := certs.LocateFiles(directory, "client").Key
+	keyAsCA, otherKey := files, files
+	keyAsCA.CA, otherKey.Key = files.Key, certs.LocateFiles(directory, "client").Key
 	for cause, err := range map[string]error{
 		"clusterID is empty": getError(certs.NewAuthority("", 0)),
 		"validity is -1s":    getError(certs.NewAuthority("test", -time.Second)),
@@ -127,8 +129,8 @@ func TestInvalidInputIsNamed(t *testing.T) {
 		"is not a CA":        getError(certs.ParseAuthority(host)),
 		"path separator":     host.WriteFiles(directory, "../host"),
 		"missing.key":        getError(certs.LoadTLSConfig(certs.LocateFiles(directory, "missing"))),
-		"no PEM certificate": getError(certs.LoadTLSConfig(certs.Files{CA: otherKey, Certificate: files.Certificate, Key: files.Key})),
-		"does not match":     getError(certs.LoadTLSConfig(certs.Files{CA: files.CA, Certificate: files.Certificate, Key: otherKey})),
+		"no PEM certificate": getError(certs.LoadTLSConfig(keyAsCA)),
+		"does not match":     getError(certs.LoadTLSConfig(otherKey)),
 	} {
 		if err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("error is %v, expected one that contains %q", err, cause)

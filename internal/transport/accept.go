@@ -83,7 +83,8 @@ func (t *Transport) receiveHello(ctx context.Context, conn *socket) (io.ReadWrit
 		err = request.checkFields(t.config.ClusterID, t.config.HostID)
 	}
 	if err == nil && server != nil {
-		err = trust.CheckHostIdentity(server.ConnectionState().PeerCertificates[0], request.clusterID, uint64(request.from))
+		leaf := server.ConnectionState().PeerCertificates[0]
+		err = trust.CheckHostIdentity(leaf, request.clusterID, uint64(request.from))
 	}
 	return stream, request, err
 }

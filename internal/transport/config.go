@@ -27,13 +27,13 @@ type Config struct {
 	Listener net.Listener
 	// Dial opens a connection, and returns promptly once ctx is done. Nil means TCP.
 	Dial func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error)
-	// TLS enables mutual TLS 1.3. If it is nil, every address must be a loopback address unless InsecurePlaintext is set.
+	// TLS enables mutual TLS 1.3. Without it, only loopback addresses are allowed unless InsecurePlaintext is set.
 	TLS               *tls.Config
 	InsecurePlaintext bool
 	// Timeout is the election timeout, from which failure detection and redial intervals derive.
 	Timeout time.Duration
-	// MaxFrameBytes limits a frame in both directions. MaxQueueBytes limits the queue of each peer and lane: a frame that
-	// does not fit is dropped, but an empty queue accepts any legal frame.
+	// MaxFrameBytes limits a frame in both directions. MaxQueueBytes limits the queue of each peer and lane: a frame
+	// that does not fit is dropped, but an empty queue accepts any legal frame.
 	MaxFrameBytes, MaxQueueBytes int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -61,7 +61,8 @@ func CheckAddress(address string, plaintextMustBeLoopback bool) error {
 	}
 	ip, _ := netip.ParseAddr(host)
 	if plaintextMustBeLoopback && !ip.IsLoopback() && !strings.EqualFold(host, "localhost") {
-		return fmt.Errorf("address %q is not a loopback address: set TLS, or InsecurePlaintext on a trusted network", address)
+		return fmt.Errorf(
+			"address %q is not a loopback address: set TLS, or InsecurePlaintext on a trusted network", address)
 	}
 	return nil
 }

@@ -118,7 +118,9 @@ func (s *sender) sendHello(ctx context.Context, connection *outbound) error {
 		}
 		connection.stream = client
 	}
-	request := hello{version: protocolVersion, clusterID: config.ClusterID, from: config.HostID, to: s.peer, lane: s.lane}
+	request := hello{
+		version: protocolVersion, clusterID: config.ClusterID, from: config.HostID, to: s.peer, lane: s.lane,
+	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err
 	}

@@ -77,7 +77,8 @@ func TestTrafficResumesWithinTimeoutOfHeal(t *testing.T) {
 	for _, timeout := range []time.Duration{50 * time.Millisecond, time.Second} {
 		for _, cut := range [][2]wire.HostID{{1, 2}, {2, 1}} {
 			runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-				source, target := startHost(t, network, 1, withTimeout(timeout)), startHost(t, network, 2, withTimeout(timeout))
+				source := startHost(t, network, 1, withTimeout(timeout))
+				target := startHost(t, network, 2, withTimeout(timeout))
 				for round := range 8 {
 					source.sendHeartbeats(timeout, "before")
 					network.Cut(formatAddress(cut[0]), formatAddress(cut[1]))
@@ -147,7 +148,7 @@ func TestLinkWithLongStallsEventuallyCarriesLargeFrame(t *testing.T) {
 		source := startHost(t, network, 1, withTimeout(timeout), withSlowLink(1000, 10*timeout))
 		target := startHost(t, network, 2, withTimeout(timeout))
 		for attempt := 0; len(target.getFrames()) == 0; attempt++ {
-			if attempt > 5 {
+			if attempt > 3 {
 				t.Fatalf("no frame arrived in %d attempts", attempt)
 			}
 			source.Send(2, wire.LaneBulk, make([]byte, 5000))
@@ -175,12 +176,13 @@ func TestBlockedDeliverKeepsItsConnection(t *testing.T) {
 func TestHandshakeMayTakeManyTimeouts(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		const timeout = 50 * time.Millisecond
-		source := startHost(t, network, 1, withTimeout(timeout), withWriteHook(func(conn net.Conn, data []byte) (int, error) {
+		delayHello := withWriteHook(func(conn net.Conn, data []byte) (int, error) {
 			if strings.HasPrefix(string(data), handshakeMagic) {
 				time.Sleep(20 * timeout)
 			}
 			return conn.Write(data)
-		}))
+		})
+		source := startHost(t, network, 1, withTimeout(timeout), delayHello)
 		target := startHost(t, network, 2, withTimeout(timeout))
 		source.sendText(2, "frame")
 		time.Sleep(60 * timeout)
@@ -216,7 +218,8 @@ func TestFramesStayOrderedAndUniqueAcrossReconnects(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		frames := slices.Clone(target.getFrames())
-		if frameCount := len(frames); frameCount < 500 || !slices.IsSorted(frames) || len(slices.Compact(frames)) != frameCount {
+		frameCount := len(frames)
+		if frameCount < 500 || !slices.IsSorted(frames) || len(slices.Compact(frames)) != frameCount {
 			t.Fatalf("expected at least 500 frames, ascending and unique, received %q", target.getFrames())
 		}
 	})
@@ -225,7 +228,8 @@ func TestFramesStayOrderedAndUniqueAcrossReconnects(t *testing.T) {
 func TestLateFramesOfAnOlderConnectionAreDropped(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		target := startHost(t, network, 2)
-		older, newer, abandoned := openRawConnection(t, network), openRawConnection(t, network), openRawConnection(t, network)
+		older, newer := openRawConnection(t, network), openRawConnection(t, network)
+		abandoned := openRawConnection(t, network)
 		requireValue(newer.Write(appendFrame(nil, []byte("newer"))))
 		synctest.Wait()
 		expectEqual(t, "error", abandoned.Close(), nil)

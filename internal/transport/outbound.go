@@ -23,6 +23,12 @@ var (
 	errAddressChanged = errors.New("the peer's address has changed")
 )
 
+// raiseSilenceTimeout returns the silence timeout that follows a false alarm. The floor covers one TCP retransmission
+// (200 ms), and the cap keeps a real cut detectable.
+func raiseSilenceTimeout(previous, timeout time.Duration) time.Duration {
+	return min(max(2*previous, 400*time.Millisecond), max(3*timeout, 2*time.Second))
+}
+
 // outbound is an established connection that this host dialed.
 type outbound struct {
 	socket  *socket

@@ -83,7 +83,8 @@ func TestBadFrameClosesConnectionWithCause(t *testing.T) {
 }
 
 func TestReaderMemoryFollowsArrivedBytes(t *testing.T) {
-	reader := frameReader{source: bytes.NewReader(append(appendFrameHeader(nil, 1<<30, 0), 1, 2, 3)), maxFrameBytes: 1 << 30}
+	truncated := append(appendFrameHeader(nil, 1<<30, 0), 1, 2, 3)
+	reader := frameReader{source: bytes.NewReader(truncated), maxFrameBytes: 1 << 30}
 	_, err := reader.readFrame()
 	expectEqual(t, "error", err, io.EOF)
 	expectEqual(t, "capacity after a header", cap(reader.input.data), minReadBytes)
@@ -129,7 +130,7 @@ func expectConfigError(t *testing.T, cause string, change func(*Config)) {
 }
 
 func TestCheckAddress(t *testing.T) {
-	for _, address := range []string{"127.0.0.1:0", "127.8.9.1:65535", "[::1]:1", "[::ffff:127.0.0.1]:1", "localhost:1"} {
+	for _, address := range []string{"127.0.0.1:0", "127.8.9.1:80", "[::1]:1", "[::ffff:127.0.0.1]:1", "localhost:1"} {
 		expectEqual(t, address, CheckAddress(address, true), nil)
 	}
 	for _, address := range []string{":1", "0.0.0.0:1", "[::]:1", "localhost.example:1", "192.0.2.1:1"} {
@@ -149,14 +150,16 @@ func FuzzFrameReader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, tail []byte, firstFrameBytes uint16) {
 		input := append(appendFrame(nil, bytes.Repeat([]byte{7}, int(firstFrameBytes))), tail...)
 		var results [][]byte
-		for _, wrap := range []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.HalfReader, iotest.OneByteReader} {
+		wrappers := []func(io.Reader) io.Reader{iotest.DataErrReader, iotest.HalfReader, iotest.OneByteReader}
+		for _, wrap := range wrappers {
 			reader := frameReader{source: wrap(bytes.NewReader(input)), maxFrameBytes: 1 << 20}
 			var encoded []byte
 			for frame, err := reader.readFrame(); err == nil; frame, err = reader.readFrame() {
 				encoded = appendFrame(encoded, frame)
 			}
 			results = append(results, encoded)
-			if !bytes.HasPrefix(input, encoded) || len(encoded) < len(input)-len(tail) || !bytes.Equal(encoded, results[0]) {
+			if !bytes.HasPrefix(input, encoded) || len(encoded) < len(input)-len(tail) ||
+				!bytes.Equal(encoded, results[0]) {
 				t.Fatalf("input %x decoded as %x", input, encoded)
 			}
 		}
@@ -165,7 +168,7 @@ func FuzzFrameReader(f *testing.F) {
 
 // FuzzHandshake parses the input both as a message and as the body of one, and checks that results round-trip.
 func FuzzHandshake(f *testing.F) {
-	for _, message := range [][]byte{validHello.encode(), reply{timeout: 1}.encode(), reply{refusal: "cause"}.encode()} {
+	for _, message := range [][]byte{validHello.encode(), reply{timeout: 1}.encode(), reply{refusal: "no"}.encode()} {
 		f.Add(message)
 		f.Add(message[len(handshakeMagic)+frameHeaderBytes:])
 	}
@@ -174,7 +177,8 @@ func FuzzHandshake(f *testing.F) {
 			if request, err := readHello(bytes.NewReader(message)); err == nil {
 				expectEqual(t, "hello", requireValue(readHello(bytes.NewReader(request.encode()))), request)
 			}
-			if response, err := readReply(bytes.NewReader(message)); err == nil && len(response.refusal) <= maxRefusalBytes {
+			response, err := readReply(bytes.NewReader(message))
+			if err == nil && len(response.refusal) <= maxRefusalBytes {
 				expectEqual(t, "reply", requireValue(readReply(bytes.NewReader(response.encode()))), response)
 			}
 		}

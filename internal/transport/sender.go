@@ -135,8 +135,9 @@ func (s *sender) runConnections() {
 		delay, silenceTimeout = 0, 0
 		switch {
 		case errors.Is(err, errSilent):
-			silenceTimeout = min(2*initialSilenceTimeout, max(3*t.config.Timeout, 2*time.Second))
-			t.warnings.logWarning("redialing a silent connection", s.peer, "lane", s.lane, "address", connection.address)
+			silenceTimeout = raiseSilenceTimeout(initialSilenceTimeout, t.config.Timeout)
+			t.warnings.logWarning("redialing a silent connection", s.peer,
+				"lane", s.lane, "address", connection.address)
 		case errors.Is(err, errBadFrame):
 			t.warnings.logWarning("closed an outbound connection", s.peer, "lane", s.lane, "error", err)
 		}

@@ -34,7 +34,9 @@ func withCertificateHooks(keyPair certs.KeyPair) func(*Config) {
 	certificate := requireValue(tls.X509KeyPair(keyPair.CertificatePEM, keyPair.KeyPEM))
 	return func(c *Config) {
 		c.TLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
-		c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+		c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &certificate, nil
+		}
 	}
 }
 
@@ -42,13 +44,14 @@ func TestTLSJoinsRecordsIntoOneWrite(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		authority := makeAuthority(testClusterID)
 		var writeCount atomic.Int64
-		source := startHost(t, network, 1, withTLS(authority, 1), withWriteHook(func(conn net.Conn, data []byte) (int, error) {
+		countWrites := withWriteHook(func(conn net.Conn, data []byte) (int, error) {
 			writeCount.Add(1)
 			if strings.Contains(string(data), "secret") {
 				t.Error("a frame was sent in plaintext")
 			}
 			return conn.Write(data)
-		}))
+		})
+		source := startHost(t, network, 1, withTLS(authority, 1), countWrites)
 		target := startHost(t, network, 2, withTLS(authority, 2))
 		source.sendText(2, "secret")
 		synctest.Wait()
@@ -100,7 +103,9 @@ func TestTLSRefusals(t *testing.T) {
 		},
 		"plaintext": {changeConfig(func(c *Config) { c.TLS = nil }), "requires TLS", "only one side uses TLS"},
 		"VerifyConnection": {
-			changeConfig(func(c *Config) { c.TLS.VerifyConnection = func(tls.ConnectionState) error { return errHook } }),
+			changeConfig(func(c *Config) {
+				c.TLS.VerifyConnection = func(tls.ConnectionState) error { return errHook }
+			}),
 			errHook.Error(), errHook.Error(),
 		},
 		"VerifyPeerCertificate": {
@@ -189,7 +194,8 @@ func TestReplacedFilesTakeEffectInBothDirections(t *testing.T) {
 		writeFiles := func(authority *certs.Authority) {
 			keyPair := issueHost(authority, 1)
 			expectEqual(t, "error", errors.Join(os.WriteFile(files.CA, authority.KeyPair().CertificatePEM, 0o600),
-				os.WriteFile(files.Certificate, keyPair.CertificatePEM, 0o600), os.WriteFile(files.Key, keyPair.KeyPEM, 0o600)), nil)
+				os.WriteFile(files.Certificate, keyPair.CertificatePEM, 0o600),
+				os.WriteFile(files.Key, keyPair.KeyPEM, 0o600)), nil)
 		}
 		writeFiles(oldAuthority)
 		var verifiedCount atomic.Int64
