@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"strings"
@@ -45,7 +46,7 @@ func runCommand(ctx context.Context, commandLine []string, tables, progress io.W
 	if err != nil {
 		return err
 	}
-	common.options.Tables, common.options.Progress = tables, progress
+	common.options.Tables, common.options.Progress = log.New(tables, "", 0), log.New(progress, "", 0)
 	var workloads []driver.Workload
 	for _, name := range common.workloadNames {
 		defaults, err := driver.FindWorkload(name)

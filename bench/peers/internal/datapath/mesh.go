@@ -86,7 +86,7 @@ func writeFrames(address string, queue *load.Queue[byte]) {
 }
 
 func readFrames(connection net.Conn, receive func(messages []byte)) {
-	defer connection.Close()
+	defer func() { _ = connection.Close() }()
 	reader := bufio.NewReaderSize(connection, readBufferBytes)
 	var header [lengthBytes]byte
 	var messages []byte

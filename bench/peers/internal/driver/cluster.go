@@ -71,7 +71,7 @@ func allocateAddresses() ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		defer listener.Close()
+		defer func() { _ = listener.Close() }()
 		addresses = append(addresses, listener.Addr().String())
 	}
 	return addresses, nil
@@ -98,12 +98,12 @@ func (c *cluster) startProcess(executable string, environment []string, cores []
 	}
 	client := rpc.NewClient(os.NewFile(uintptr(descriptors[0]), "control"))
 	hostSocket := os.NewFile(uintptr(descriptors[1]), "control")
-	defer hostSocket.Close()
+	defer func() { _ = hostSocket.Close() }()
 	output, err := os.Create(c.getLogPath(len(c.processes)))
 	if err != nil {
 		return errors.Join(err, client.Close())
 	}
-	defer output.Close()
+	defer func() { _ = output.Close() }()
 	command := &exec.Cmd{
 		Path: executable, Dir: c.directory, Env: environment, Stdout: output, Stderr: output,
 		ExtraFiles: []*os.File{hostSocket, counters},

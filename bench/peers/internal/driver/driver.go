@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"log"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -35,8 +35,8 @@ type Options struct {
 	HostEnvironment string
 	PrintTimeline   bool
 	// Tables receives the Markdown output, and Progress one line per trial.
-	Tables   io.Writer
-	Progress io.Writer
+	Tables   *log.Logger
+	Progress *log.Logger
 }
 
 // candidate is a system, the executable that contains it, and its results so far.
@@ -121,7 +121,7 @@ func RunWorkload(ctx context.Context, options Options, workload Workload) error 
 			if result, err := runRound(ctx, template, workload.procedure); err != nil {
 				next.err = fmt.Errorf("%s: %w", template.name, err)
 				failures = append(failures, next.err)
-				fmt.Fprintln(options.Progress, summarizeError(next.err))
+				options.Progress.Println(summarizeError(next.err))
 			} else {
 				next.rounds = append(next.rounds, result)
 			}
@@ -174,13 +174,13 @@ func runAndPrintTrial(ctx context.Context, next trial) (*measurement, error) {
 		return nil, err
 	}
 	latency := result.total.Writes.Latency
-	fmt.Fprintf(next.options.Progress, "%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores (took %.1f s)\n",
+	next.options.Progress.Printf("%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores (took %.1f s)\n",
 		next.name, formatValue(result.getCommitRate()), formatValue(latency.GetPercentile(50)),
 		formatValue(latency.GetPercentile(99)), formatValue(latency.GetPercentile(99.9)),
 		formatValue(result.getCores()), time.Since(start).Seconds())
 	for _, hostResult := range result.hosts {
 		if message := hostResult.Report.FirstError; message != "" {
-			fmt.Fprintf(next.options.Progress, "  first failed attempt: %s\n", message)
+			next.options.Progress.Printf("  first failed attempt: %s\n", message)
 			break
 		}
 	}
@@ -198,7 +198,7 @@ func printHeading(options Options, workload Workload, cores []int) {
 	if options.HostEnvironment != "" {
 		pinning += ", with " + options.HostEnvironment
 	}
-	fmt.Fprintf(options.Tables, "\n## %s: %s\n\n%s.\n%d hosts, %s; %s. Median (worst) of %d rounds.\n\n", workload.Name,
+	options.Tables.Printf("\n## %s: %s\n\n%s.\n%d hosts, %s; %s. Median (worst) of %d rounds.\n\n", workload.Name,
 		workload.Description, workload.describeConfig(), load.HostCount, pinning, runtime.Version(), options.RoundCount)
 }
 

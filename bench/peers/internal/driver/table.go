@@ -2,7 +2,7 @@ package driver
 
 import (
 	"fmt"
-	"io"
+	"log"
 	"math"
 	"slices"
 	"strconv"
@@ -54,7 +54,7 @@ func (m metric) summarizeRounds(rounds []*measurement) (median, worst float64) {
 
 // printComparison prints one column for each candidate with results, and then the ratios of the medians: of each
 // subject to the best peer in that row or, without peers, of each other candidate to the first.
-func printComparison(output io.Writer, candidates []candidate) {
+func printComparison(output *log.Logger, candidates []candidate) {
 	var measured, numerators, denominators []candidate
 	for _, next := range candidates {
 		if len(next.rounds) == 0 {
@@ -63,7 +63,8 @@ func printComparison(output io.Writer, candidates []candidate) {
 		measured = append(measured, next)
 		if next.Kind == systems.Peer {
 			denominators = append(denominators, next)
-		} else if next.Kind == systems.Subject {
+		}
+		if next.Kind == systems.Subject {
 			numerators = append(numerators, next)
 		}
 	}
@@ -89,7 +90,7 @@ func printComparison(output io.Writer, candidates []candidate) {
 	}
 	for _, next := range candidates {
 		if next.err != nil {
-			fmt.Fprintf(output, "\n**%s completed %d rounds:** %s\n", next.label, len(next.rounds), summarizeError(next.err))
+			output.Printf("\n**%s completed %d rounds:** %s\n", next.label, len(next.rounds), summarizeError(next.err))
 		}
 	}
 }
@@ -124,7 +125,7 @@ func (m metric) formatRatios(numerators, denominators []candidate) []string {
 	return cells
 }
 
-func printTimeline(output io.Writer, name string, result *measurement) {
+func printTimeline(output *log.Logger, name string, result *measurement) {
 	rows := [][]string{{
 		"Second", "Offered", "Committed", "p50, ms", "p99, ms", "p99.9, ms", "Max, ms", "Gap, ms", "Failed attempts",
 	}}
@@ -140,12 +141,12 @@ func printTimeline(output io.Writer, name string, result *measurement) {
 		}
 		rows = append(rows, row)
 	}
-	fmt.Fprintf(output, "\nTimeline of %s:\n\n", name)
+	output.Printf("\nTimeline of %s:\n\n", name)
 	printTable(output, rows)
 }
 
 // printTable prints a Markdown table with aligned columns. The first row is the header.
-func printTable(output io.Writer, rows [][]string) {
+func printTable(output *log.Logger, rows [][]string) {
 	widths := make([]int, len(rows[0]))
 	separator := make([]string, len(rows[0]))
 	for column := range widths {
@@ -156,8 +157,8 @@ func printTable(output io.Writer, rows [][]string) {
 	}
 	for _, row := range slices.Insert(rows, 1, separator) {
 		for column, cell := range row {
-			fmt.Fprintf(output, "| %-*s ", widths[column], cell)
+			row[column] = fmt.Sprintf("%-*s", widths[column], cell)
 		}
-		fmt.Fprintln(output, "|")
+		output.Printf("| %s |", strings.Join(row, " | "))
 	}
 }

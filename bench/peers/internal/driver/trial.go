@@ -140,7 +140,7 @@ func (t *trial) startHosts(ctx context.Context) error {
 		return err
 	}
 	if prepare := t.candidate.Prepare; prepare != nil {
-		if err := prepare(t.cluster.directory, addresses); err != nil {
+		if err := prepare(t.cluster.directory, t.config); err != nil {
 			return err
 		}
 	}
@@ -148,7 +148,7 @@ func (t *trial) startHosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer counters.Close()
+	defer func() { _ = counters.Close() }()
 	environment := getHostEnvironment(strings.Fields(t.options.HostEnvironment))
 	for index := range load.HostCount {
 		coreCount := len(t.cores) / load.HostCount

@@ -91,7 +91,7 @@ func (s *Service) Open(settings Settings, _ *struct{}) error {
 	}
 	s.settings = settings
 	counters := os.NewFile(countersDescriptor, "counters")
-	defer counters.Close()
+	defer func() { _ = counters.Close() }()
 	if s.tracker, err = load.NewTracker(settings.Load, settings.Host, counters); err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (g *generator) runOpenLoop() error {
 	if err != nil {
 		return err
 	}
-	defer timer.file.Close()
+	defer func() { _ = timer.file.Close() }()
 	t := g.tracker
 	now := t.GetTime()
 	for count := 0; ; count++ {

@@ -1,6 +1,7 @@
 package systems
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"os"
@@ -22,6 +23,8 @@ import (
 const (
 	// dragonboatQuiesceDelay covers the 20 election timeouts after which an idle group quiesces.
 	dragonboatQuiesceDelay = 23 * load.ElectionTimeout
+	// dragonboatGCPercent is lower than peerGCPercent, which gave no lower p99 and more memory.
+	dragonboatGCPercent = 200
 	// maxTanGroupCount limits the tan store, which preallocates 64 MiB and syncs separately for each replica.
 	maxTanGroupCount = 4
 	// dragonboatPollInterval is the period at which result channels are examined for failures.
@@ -31,10 +34,26 @@ const (
 var errDragonboatDropped = errors.New("dragonboat dropped the proposal")
 
 // writeDragonboatSettings writes the settings that dragonboat reads from the working directory at initialization.
-func writeDragonboatSettings(workingDirectory string, _ []string) error {
-	const settings = `{"StreamConnections": 1, "PendingProposalShards": 1, "NodeHostRequestStatePoolShards": 1,
-		"IncomingReadIndexQueueLength": 16, "SendQueueLength": 16384}`
-	return os.WriteFile(filepath.Join(workingDirectory, "dragonboat-soft-settings.json"), []byte(settings), 0o600)
+func writeDragonboatSettings(workingDirectory string, loadConfig load.Config) error {
+	settings := map[string]int{
+		"StreamConnections":              1,
+		"PendingProposalShards":          1,
+		"NodeHostRequestStatePoolShards": 1,
+		"IncomingReadIndexQueueLength":   16,
+		"IncomingProposalQueueLength":    max(1024, loadConfig.Window),
+	}
+	if loadConfig.GroupCount > maxTanGroupCount {
+		// Each replica allocates these queues, and the garbage collector scans them.
+		settings["ReceiveQueueLength"] = 256
+		settings["InMemEntrySliceSize"] = 128
+		settings["MinEntrySliceFreeSize"] = 32
+		settings["SendQueueLength"] = max(2048, 4*loadConfig.GroupCount)
+	}
+	data, err := json.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(workingDirectory, "dragonboat-soft-settings.json"), data, 0o600)
 }
 
 type dragonboatAttempt struct {
@@ -53,7 +72,7 @@ type dragonboatHost struct {
 }
 
 func openDragonboat(environment Environment) (load.System, error) {
-	debug.SetGCPercent(peerGCPercent)
+	debug.SetGCPercent(dragonboatGCPercent)
 	for _, name := range []string{"raft", "rsm", "transport", "dragonboat", "logdb", "config", "tan", "pebblekv"} {
 		logger.GetLogger(name).SetLevel(logger.ERROR)
 	}

@@ -21,7 +21,7 @@ const (
 	// ticksPerElection is the election timeout of etcd/raft and dragonboat, in heartbeat intervals.
 	ticksPerElection = 10
 	tickInterval     = load.ElectionTimeout / ticksPerElection
-	// peerGCPercent replaces GOGC for the peers.
+	// peerGCPercent replaces GOGC for etcd/raft and hashicorp/raft.
 	peerGCPercent = 400
 )
 

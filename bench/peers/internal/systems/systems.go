@@ -49,7 +49,7 @@ type Definition struct {
 	// IdleWarmUp is the least warm-up of an idle run.
 	IdleWarmUp time.Duration
 	// Prepare, if set, writes files that the hosts need into their working directory before they start.
-	Prepare func(workingDirectory string, addresses []string) error
+	Prepare func(workingDirectory string, config load.Config) error
 	// Open starts one host. The host runs until its process is killed.
 	Open func(environment Environment) (load.System, error)
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/host"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/systems"
+)
+
+func TestMain(m *testing.M) {
+	host.ServeIfRequested()
+	os.Exit(m.Run())
+}
+
+// runTinyLoad runs one short round of one system, and returns the first column of its table by row name.
+func runTinyLoad(t *testing.T, system, workload string) map[string]float64 {
+	t.Helper()
+	directory := t.TempDir()
+	commandLine := append(strings.Fields("-groups 5 -rate 200 -duration 600ms -warm-up 100ms -rounds 1"),
+		"-systems", system, "-workload", workload, "-data", directory)
+	var tables strings.Builder
+	if err := runCommand(t.Context(), commandLine, &tables, t.Output()); err != nil {
+		t.Fatal(err)
+	}
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Errorf("data directory has entries %v (error %v), expected none", entries, err)
+	}
+	values := map[string]float64{}
+	for line := range strings.Lines(tables.String()) {
+		if cells := strings.Split(line, "|"); len(cells) > 2 {
+			if value, err := strconv.ParseFloat(strings.NewReplacer(" ", "", ",", "").Replace(cells[2]), 64); err == nil {
+				values[strings.TrimSpace(cells[1])] = value
+			}
+		}
+	}
+	if count, isPresent := values["Requests never completed"]; !isPresent || count != 0 || values["p50, ms"] <= 0 {
+		t.Errorf("expected all requests to complete:\n%s", tables.String())
+	}
+	return values
+}
+
+func TestEachSystemCommitsAllRequests(t *testing.T) {
+	for _, system := range systems.ListNames() {
+		t.Run(system, func(t *testing.T) {
+			t.Parallel()
+			runTinyLoad(t, system, "calm")
+		})
+	}
+}
+
+func TestKillShowsAsCommitGap(t *testing.T) {
+	t.Parallel()
+	// etcd/raft elects no leader within one election timeout of the last heartbeat.
+	if gap := runTinyLoad(t, "etcd", "kill")["Longest commit gap, ms"]; gap < 500 {
+		t.Errorf("longest commit gap is %v ms, expected at least 500", gap)
+	}
+}
+
+func TestInvalidArgumentsAreNamed(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"-workload unknown": `unknown workload "unknown"`,
+		"-systems unknown":  `unknown system "unknown"`,
+		"-payload 15":       "payload is 15",
+		"-groups 0":         "groups is 0",
+		"-rounds 0":         "rounds is 0",
+		"-rate -1":          "rate is -1",
+		"-profile cpu":      "requires an output directory",
+		"calm":              `unexpected argument "calm"`,
+	} {
+		err := runCommand(t.Context(), strings.Fields(commandLine), io.Discard, io.Discard)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error is %v, expected it to contain %q", commandLine, err, expected)
+		}
+	}
+}
