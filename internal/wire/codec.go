@@ -48,10 +48,15 @@ type Decoder struct {
 	input  []byte
 	offset int
 	failed bool
+	// entries backs the Entries of the last decoded message.
+	entries []Entry
 }
 
 // NewDecoder returns a Decoder positioned at the start of input.
 func NewDecoder(input []byte) Decoder { return Decoder{input: input} }
+
+// Reset positions d at the start of input. The Entries of a message decoded earlier become invalid.
+func (d *Decoder) Reset(input []byte) { d.input, d.offset, d.failed = input, 0, false }
 
 // Err returns ErrMalformed if any read has failed.
 func (d *Decoder) Err() error {

@@ -138,3 +138,9 @@ func DecodeEntries(d *Decoder, entries []Entry) []Entry {
 	}
 	return entries
 }
+
+func (d *Decoder) readScratchEntries() []Entry {
+	clear(d.entries)
+	d.entries = DecodeEntries(d, d.entries[:0])
+	return d.entries
+}

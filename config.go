@@ -1,0 +1,197 @@
+package termraft
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// HostID identifies a host within a cluster. Zero is not valid.
+type HostID uint64
+
+// GroupID identifies a group within a cluster. Zero is not valid.
+type GroupID uint64
+
+// The defaults of [Config].
+const (
+	DefaultElectionTimeout        = time.Second
+	DefaultMaxEntryBytes          = 8 << 20
+	DefaultMaxPendingBytes        = 256 << 20
+	DefaultSnapshotLogBytes       = 64 << 10
+	DefaultSnapshotBytesPerSecond = 256 << 20
+)
+
+const (
+	minElectionTimeout = 50 * time.Millisecond
+	maxMaxEntryBytes   = 256 << 20
+)
+
+// Config configures a [Host]. ClusterID, HostID, DataDir and an address to listen on are required.
+type Config struct {
+	// ClusterID names the cluster. Peers and data directories of another cluster are refused.
+	ClusterID string
+	HostID    HostID
+	// DataDir holds the log and the snapshots of all groups. It is created if it does not exist, and locked.
+	DataDir string
+	// Peers is the address book, in the form host:port. It may list hosts that share no group with this one.
+	// This host listens on its own entry, unless ListenAddr or Listener is set.
+	Peers map[HostID]string
+	// ListenAddr is the address to listen on.
+	ListenAddr string
+	// Listener accepts the peers' connections. The host closes it, even if Open fails.
+	Listener net.Listener
+	// Dial opens a connection to a peer. The default is TCP.
+	Dial func(ctx context.Context, peer HostID, address string) (net.Conn, error)
+
+	// TLS enables mutual TLS; see package certs. It is required off loopback, unless InsecurePlaintext is set.
+	TLS *tls.Config
+	// InsecurePlaintext allows unauthenticated, unencrypted connections to and from other machines.
+	InsecurePlaintext bool
+
+	// ElectionTimeout is how long a silent leader is trusted. Calls return within twice this time, and heartbeats are
+	// sent every tenth of it. The minimum is 50 ms. Use the same value on all hosts.
+	ElectionTimeout time.Duration
+	// Logger defaults to [slog.Default].
+	Logger *slog.Logger
+	// AppVersion is the embedding program's version; see [Term.MinAppVersion].
+	AppVersion uint64
+	// OnUnknownGroup, if set, is called when a leader contacts a replica that is not running here. If it returns true,
+	// the host starts the group. Calls do not overlap, and repeat while the leader keeps asking.
+	OnUnknownGroup func(id GroupID) (GroupConfig, bool)
+
+	// MaxEntryBytes limits one proposal. A larger one fails with [ErrTooLarge].
+	MaxEntryBytes int
+	// MaxPendingBytes limits the data that is proposed but not yet applied, and is shared fairly among the groups.
+	// Beyond it, proposals fail with [ErrOverloaded]. It must be at least twice MaxEntryBytes.
+	MaxPendingBytes int
+	// SnapshotLogBytes is the least growth of a group's log between two snapshots. A snapshot also waits until the log
+	// has grown by twice the size of the previous one, and for two election timeouts after it.
+	SnapshotLogBytes int
+	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.
+	SnapshotBytesPerSecond int
+	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer.
+	DisableLeaderBalancing bool
+	// FS is the filesystem of DataDir. The default is [vfs.OS].
+	FS vfs.FS
+}
+
+func (c *Config) applyDefaults() {
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, max(DefaultMaxPendingBytes, 2*c.MaxEntryBytes))
+	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
+	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
+	c.Logger = cmp.Or(c.Logger, slog.Default()).With("host", uint64(c.HostID))
+	if c.FS == nil {
+		c.FS = vfs.OS()
+	}
+}
+
+const minMaxPendingBytes = 64 << 10
+
+func (c *Config) validate() error {
+	switch {
+	case c.ClusterID == "":
+		return errors.New(`Config.ClusterID is ""; it must name the cluster`)
+	case c.HostID == 0:
+		return errors.New("Config.HostID is 0; it must be positive")
+	case c.DataDir == "":
+		return errors.New(`Config.DataDir is ""; it must name a directory`)
+	case c.ElectionTimeout < minElectionTimeout:
+		return fmt.Errorf("Config.ElectionTimeout is %v; it must be at least %v", c.ElectionTimeout, minElectionTimeout)
+	case c.MaxPendingBytes < max(minMaxPendingBytes, 2*c.MaxEntryBytes):
+		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at least %d and at least twice MaxEntryBytes (%d)",
+			c.MaxPendingBytes, minMaxPendingBytes, c.MaxEntryBytes)
+	case c.MaxEntryBytes < 0 || c.MaxEntryBytes > maxMaxEntryBytes:
+		return fmt.Errorf("Config.MaxEntryBytes is %d; it must be between 1 and %d", c.MaxEntryBytes, maxMaxEntryBytes)
+	case c.SnapshotLogBytes < 0:
+		return fmt.Errorf("Config.SnapshotLogBytes is %d; it must not be negative", c.SnapshotLogBytes)
+	case c.SnapshotBytesPerSecond < 0:
+		return fmt.Errorf("Config.SnapshotBytesPerSecond is %d; it must not be negative", c.SnapshotBytesPerSecond)
+	case c.Listener != nil && c.ListenAddr != "":
+		return fmt.Errorf("Config.ListenAddr is %q, but Config.Listener is set too", c.ListenAddr)
+	case c.Listener == nil && c.ListenAddr == "" && c.Peers[c.HostID] == "":
+		return fmt.Errorf("Config.Peers has no address for this host (%d), and ListenAddr and Listener are unset", c.HostID)
+	}
+	mustBeLoopback := c.TLS == nil && !c.InsecurePlaintext
+	if c.ListenAddr != "" {
+		if err := transport.CheckAddress(c.ListenAddr, mustBeLoopback); err != nil {
+			return fmt.Errorf("Config.ListenAddr: %w", err)
+		}
+	}
+	for id, address := range c.Peers {
+		if id == 0 {
+			return fmt.Errorf("Config.Peers lists host 0 at %q; host ids must be positive", address)
+		}
+		if err := transport.CheckAddress(address, mustBeLoopback); err != nil {
+			return fmt.Errorf("Config.Peers[%d]: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// GroupConfig configures one replica. A program passes the same value on every start.
+type GroupConfig struct {
+	ID GroupID
+	// InitialVoters is used only to form the group, which needs all of them running with the same list. It is empty on
+	// a host that joins later through [Group.AddMember].
+	InitialVoters []HostID
+	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
+	StateMachine StateMachine
+	Jobs         []Job
+}
+
+func (c *GroupConfig) validate() error {
+	switch {
+	case c.ID == 0:
+		return errors.New("GroupConfig.ID is 0; it must be positive")
+	case c.StateMachine == nil:
+		return fmt.Errorf("GroupConfig.StateMachine of group %d is nil", c.ID)
+	}
+	for i, voter := range c.InitialVoters {
+		if voter == 0 || slices.Contains(c.InitialVoters[:i], voter) {
+			return fmt.Errorf("GroupConfig.InitialVoters is %v; host ids must be positive and distinct", c.InitialVoters)
+		}
+	}
+	for i, job := range c.Jobs {
+		if job.Name == "" || slices.ContainsFunc(c.Jobs[:i], func(other Job) bool { return other.Name == job.Name }) {
+			return fmt.Errorf("GroupConfig.Jobs[%d].Name is %q; names must be set and distinct", i, job.Name)
+		}
+		if job.Run == nil {
+			return fmt.Errorf("GroupConfig.Jobs[%d].Run of job %q is nil", i, job.Name)
+		}
+	}
+	return nil
+}
+
+// StateMachine is the state that a group replicates. The host never calls two of its methods at once; code that reads
+// the state from other goroutines needs its own lock.
+type StateMachine interface {
+	// Apply applies one committed proposal, and must be deterministic. Its result becomes [Result].Value on the
+	// proposing host. A panic halts this replica at this entry.
+	Apply(entry Entry) any
+	// Snapshot returns a point-in-time view, and should be cheap. Its WriteTo runs concurrently with Apply and Restore.
+	// It is closed afterwards if it is an [io.Closer].
+	Snapshot() (io.WriterTo, error)
+	// Restore replaces the whole state with what a view's WriteTo wrote, on this or another host. After an error the
+	// replica serves nothing until a retry has succeeded.
+	Restore(reader io.Reader) error
+}
+
+// Entry is a committed proposal.
+type Entry struct {
+	// Index ascends, with gaps where the log holds the library's own entries.
+	Index, Term uint64
+	// Data must not be modified. It stays valid, but shares a buffer of up to 64 KiB: clone what is kept for long.
+	Data []byte
+}

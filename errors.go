@@ -1,0 +1,73 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// The error of a call that failed wraps one of these, which says what is certain, and a cause.
+var (
+	// ErrNotLeader means [NotLeader]: the proposal was never appended to any log.
+	ErrNotLeader = errors.New("termraft: not appended")
+	// ErrOutcomeUnknown means [Unknown]: the proposal may have committed, or may still commit.
+	ErrOutcomeUnknown = errors.New("termraft: outcome unknown")
+	// ErrApplyTimeout goes with [Committed]: the call ended before this host applied the entry, so it has no value.
+	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host in time")
+)
+
+// The causes. A call that ends through its context wraps the context's error instead.
+var (
+	// ErrTimeout says that the call reached its bound of two election timeouts.
+	ErrTimeout = request.ErrTimeout
+	// ErrTermEnded says that the [Term] of the call has ended, or that the replica does not lead.
+	ErrTermEnded = request.ErrTermEnded
+	// ErrOverloaded says that the group has used its share of [Config].MaxPendingBytes, here or on its leader, or that
+	// the host cannot keep up. Retry after a backoff.
+	ErrOverloaded = request.ErrOverloaded
+	// ErrTooLarge says that the proposal exceeds [Config].MaxEntryBytes.
+	ErrTooLarge = request.ErrTooLarge
+	// ErrClosed says that the group was stopped or the host was closed.
+	ErrClosed = request.ErrClosed
+	// ErrRemoved says that this host is no longer a member of the group.
+	ErrRemoved = request.ErrRemoved
+	// ErrInvalidChange says that a membership change or a transfer is impossible, such as removing the last voter.
+	ErrInvalidChange = request.ErrInvalidChange
+	// ErrHalted says that the state machine has panicked on this host.
+	ErrHalted = request.ErrHalted
+)
+
+var permanentCauses = [...]error{
+	ErrTermEnded, ErrTooLarge, ErrClosed, ErrRemoved, ErrInvalidChange, ErrHalted,
+	context.Canceled, context.DeadlineExceeded,
+}
+
+// IsRetryable reports whether the call was never appended, and whether the same call, on the same handle and with the
+// same context, can succeed later. Any [ErrNotLeader] is safe to retry on another host.
+func IsRetryable(err error) bool {
+	for _, cause := range permanentCauses {
+		if errors.Is(err, cause) {
+			return false
+		}
+	}
+	return errors.Is(err, ErrNotLeader)
+}
+
+// errOverloadRefusal is prepared once, because an overloaded host must refuse cheaply.
+var errOverloadRefusal = fmt.Errorf("%w: %w", ErrNotLeader, ErrOverloaded)
+
+func classifyError(result *request.Result) error {
+	switch {
+	case result.IsApplied:
+		return result.Err
+	case result.Outcome == request.Committed:
+		return fmt.Errorf("%w: %w", ErrApplyTimeout, result.Err)
+	case result.Outcome == request.Unknown:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, result.Err)
+	case errors.Is(result.Err, ErrOverloaded):
+		return errOverloadRefusal
+	}
+	return fmt.Errorf("%w: %w", ErrNotLeader, result.Err)
+}

@@ -1,0 +1,155 @@
+package termraft
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// Outcome is what is certain about a proposal when its call returns.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Unknown means that the proposal may have committed, or may still commit.
+	Unknown = Outcome(request.Unknown)
+	// NotLeader means that the proposal was never appended to any log, so that it is safe to propose again.
+	NotLeader = Outcome(request.NotLeader)
+	// Committed means that the proposal is on the disks of a majority, at [Result].Index.
+	Committed = Outcome(request.Committed)
+)
+
+// String returns "unknown", "not leader" or "committed".
+func (o Outcome) String() string {
+	switch o {
+	case NotLeader:
+		return "not leader"
+	case Committed:
+		return "committed"
+	}
+	return "unknown"
+}
+
+// Result is the result of a proposal. If the call's error is nil, the entry is committed and applied on this host.
+type Result struct {
+	Outcome Outcome
+	// Index and Term locate the entry if the outcome is Committed.
+	Index, Term uint64
+	// Value is what [StateMachine].Apply returned on this host.
+	Value any
+	// Leader is the leader that this replica knows of, or zero.
+	Leader HostID
+}
+
+// Future is a call in progress. It ends within two election timeouts, whether or not anyone collects its result.
+type Future struct {
+	request request.Request
+	group   *Group
+}
+
+// Done returns a channel that is closed when the result is available.
+func (f *Future) Done() <-chan struct{} { return f.request.GetDoneChannel() }
+
+// Wait blocks until the result is available. It may be called repeatedly.
+func (f *Future) Wait() (Result, error) {
+	if !f.request.IsDone() {
+		<-f.Done()
+	}
+	result := f.request.GetResult()
+	return Result{
+		Outcome: Outcome(result.Outcome), Index: result.Index, Term: result.Term, Value: result.Value,
+		Leader: HostID(f.group.handle.GetView().Leader),
+	}, classifyError(result)
+}
+
+// waitContext is Wait, but ends the call if ctx is done first.
+func (f *Future) waitContext(ctx context.Context) (Result, error) {
+	if cancelled := ctx.Done(); cancelled != nil && !f.request.IsDone() {
+		select {
+		case <-f.Done():
+		case <-cancelled:
+			f.request.Abort(getContextError(ctx))
+		}
+	}
+	return f.Wait()
+}
+
+// CompletionQueue collects the results of many futures without a goroutine for each. T is the caller's tag.
+type CompletionQueue[T any] struct {
+	mutex        sync.Mutex
+	ready, spare []*queuedFuture[T]
+	wake         chan struct{}
+}
+
+// Completion is the result of one future in a [CompletionQueue].
+type Completion[T any] struct {
+	Tag    T
+	Result Result
+	Err    error
+}
+
+type queuedFuture[T any] struct {
+	queue  *CompletionQueue[T]
+	future *Future
+	tag    T
+}
+
+// NewCompletionQueue returns an empty queue.
+func NewCompletionQueue[T any]() *CompletionQueue[T] {
+	return &CompletionQueue[T]{wake: make(chan struct{}, 1)}
+}
+
+// Add makes future's result appear in the queue, with tag. A future may be added once, to one queue.
+func (q *CompletionQueue[T]) Add(future *Future, tag T) {
+	future.request.SetListener(&queuedFuture[T]{queue: q, future: future, tag: tag})
+}
+
+// HandleDone implements request.Listener.
+func (item *queuedFuture[T]) HandleDone() {
+	q := item.queue
+	q.mutex.Lock()
+	q.ready = append(q.ready, item)
+	isFirst := len(q.ready) == 1
+	q.mutex.Unlock()
+	if isFirst {
+		select {
+		case q.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Receive blocks until a result is available or ctx is done, and returns all available results in buffer[:0].
+func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]) ([]Completion[T], error) {
+	for {
+		q.mutex.Lock()
+		ready := q.ready
+		if len(ready) > 0 {
+			q.ready, q.spare = q.spare, nil
+		}
+		q.mutex.Unlock()
+		if len(ready) > 0 {
+			return q.collect(ready, buffer[:0]), nil
+		}
+		select {
+		case <-q.wake:
+		case <-ctx.Done():
+			return buffer[:0], ctx.Err()
+		}
+	}
+}
+
+// collect runs outside the mutex, which the event loop also takes.
+func (q *CompletionQueue[T]) collect(ready []*queuedFuture[T], completions []Completion[T]) []Completion[T] {
+	for _, item := range ready {
+		result, err := item.future.Wait()
+		completions = append(completions, Completion[T]{Tag: item.tag, Result: result, Err: err})
+	}
+	ready = loop.Reuse(ready)
+	q.mutex.Lock()
+	q.spare = ready
+	q.mutex.Unlock()
+	return completions
+}

@@ -1,0 +1,149 @@
+package termraft
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/job"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Group is this host's replica of one group, from [Host.StartGroup] to [Group.Stop].
+type Group struct {
+	host       *Host
+	handle     *loop.Group
+	account    request.Account
+	mailbox    *apply.Mailbox
+	supervisor *job.Supervisor
+
+	stopOnce sync.Once
+	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
+	machineDone, done chan struct{}
+}
+
+func newGroup(h *Host, config *GroupConfig) *Group {
+	voters := make([]wire.HostID, len(config.InitialVoters))
+	for i, voter := range config.InitialVoters {
+		voters[i] = wire.HostID(voter)
+	}
+	slices.Sort(voters)
+	g := &Group{
+		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters), account: request.Account{Ledger: &h.ledger},
+		machineDone: make(chan struct{}), done: make(chan struct{}),
+	}
+	g.handle.Driver = (*groupDriver)(g)
+	g.mailbox = h.pool.NewMailbox(&apply.Machine{
+		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine}, Storage: h.engine.Storage, Sink: h.engine,
+	})
+	var jobs []job.Job
+	for _, spec := range append([]Job{{Name: "termraft member promotion", Run: promoteMembers}}, config.Jobs...) {
+		jobs = append(jobs, job.Job{Name: spec.Name, Run: func(run *job.Run) error {
+			return spec.Run(run.Context, &Term{group: g, run: run})
+		}})
+	}
+	g.supervisor = job.NewSupervisor(job.Config{
+		Jobs: jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*groupDriver)(g), Counters: &h.jobCounters,
+		Label: fmt.Sprintf("host %d group %d", h.config.HostID, config.ID),
+	})
+	return g
+}
+
+// ID returns the group's id.
+func (g *Group) ID() GroupID { return GroupID(g.handle.ID) }
+
+// StepDown hands leadership to the best follower, and returns once another term has a leader. It fails with
+// [ErrNotLeader] if this replica does not lead. Proposals made meanwhile wait and commit.
+func (g *Group) StepDown(ctx context.Context) error {
+	future, view := g.newFuture(request.KindStepDown), g.handle.GetView()
+	if future.request.Fence = view.Term; !view.IsLeader {
+		future.request.Abort(ErrTermEnded)
+	}
+	_, err := g.call(ctx, future)
+	return err
+}
+
+// TransferLeadership makes the voter on target the leader. It works on any replica, and has the time bound of
+// [Group.Propose]. Leader balancing does not undo it.
+func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
+	future := g.newFuture(request.KindTransfer)
+	if future.request.Argument = uint64(target); target == 0 {
+		future.request.Abort(fmt.Errorf("%w: target is 0", ErrInvalidChange))
+	}
+	_, err := g.call(ctx, future)
+	return err
+}
+
+// Snapshot stores a snapshot of everything that this replica has applied, and returns its index. Only ctx bounds it.
+// The host also takes snapshots by itself.
+func (g *Group) Snapshot(ctx context.Context) (index uint64, err error) {
+	result, err := g.callUnclassified(ctx, g.newFuture(request.KindSnapshot))
+	return result.Index, err
+}
+
+// Stop stops this replica and keeps its data. A leader hands over first. Calls in progress end with [ErrClosed].
+//
+// Stop returns once the state machine and the jobs have returned; only then can the group be started again. If ctx is
+// done first, the stop continues in the background. A job must therefore not wait for its own group's Stop.
+func (g *Group) Stop(ctx context.Context) error {
+	g.beginStop()
+	select {
+	case <-g.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (g *Group) beginStop() {
+	g.stopOnce.Do(func() {
+		stop := &g.newFuture(request.KindStop).request
+		g.post(stop)
+		go func() {
+			<-stop.GetDoneChannel()
+			g.mailbox.WaitDrained()
+			close(g.machineDone)
+			g.supervisor.Refresh()
+			g.supervisor.Wait()
+			g.host.unregisterGroup(g)
+			close(g.done)
+		}()
+	})
+}
+
+// groupDriver holds the methods through which the engine and the supervisor reach a Group.
+type groupDriver Group
+
+// EnqueueApply implements loop.Driver.
+func (d *groupDriver) EnqueueApply(items []loop.ApplyItem) { d.mailbox.Enqueue(items) }
+
+// HandleView implements loop.Driver.
+func (d *groupDriver) HandleView() { d.supervisor.Refresh() }
+
+// GetServingTerm implements job.Replica.
+func (d *groupDriver) GetServingTerm() uint64 {
+	if view := d.handle.GetView(); view.IsServing {
+		return view.Term
+	}
+	return 0
+}
+
+// HandleFailure implements job.Replica.
+func (d *groupDriver) HandleFailure(message string, err error) {
+	d.host.engine.Log(loop.Notice{Level: slog.LevelWarn, Message: message, Group: d.handle.ID, Err: err})
+}
+
+// SetUnfit implements job.Replica.
+func (d *groupDriver) SetUnfit(isUnfit bool) { d.handle.JobsUnfit.Store(isUnfit) }
+
+type stateMachineAdapter struct{ StateMachine }
+
+// Apply implements apply.StateMachine.
+func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
+	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data})
+}

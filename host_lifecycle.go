@@ -1,0 +1,150 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+)
+
+// WaitReady returns once every running replica here, other than removed ones, is a voter and has applied everything
+// that was committed before the call. A rolling restart waits for it before it stops the next host.
+func (h *Host) WaitReady(ctx context.Context) error {
+	groups := h.Groups()
+	err := h.waitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
+		groups = filterUnready(ctx, groups)
+		return len(groups) == 0
+	})
+	if err != nil && len(groups) > 0 {
+		err = fmt.Errorf("termraft: %d groups are not ready, such as group %d: %w",
+			len(groups), groups[0].ID(), errors.Join(err, groups[0].Status().Err))
+	}
+	return err
+}
+
+// filterUnready returns the groups that are not caught-up voters.
+func filterUnready(ctx context.Context, groups []*Group) []*Group {
+	var unready []*Group
+	var barriers []*Future
+	for _, group := range groups {
+		switch view := group.handle.GetView(); {
+		case view.Stopped || view.Removed:
+		case view.IsVoter && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
+			barriers = append(barriers, group.ReadBarrierAsync())
+		default:
+			unready = append(unready, group)
+		}
+	}
+	for _, barrier := range barriers {
+		_, err := barrier.waitContext(ctx)
+		if view := barrier.group.handle.GetView(); err != nil || !view.IsVoter {
+			unready = append(unready, barrier.group)
+		}
+	}
+	return unready
+}
+
+// CheckSafeToStop returns nil if every group here has a majority of reachable, caught-up voters on other hosts that
+// are not draining. It takes the leaders' next heartbeats for the answer, and gives a group up to one election timeout.
+func (h *Host) CheckSafeToStop(ctx context.Context) error {
+	timeout := h.config.ElectionTimeout
+	startedAt, groups := time.Now(), h.Groups()
+	var unsafeIDs []GroupID
+	err := h.waitUntil(ctx, timeout/20, func() bool {
+		unsafeIDs = unsafeIDs[:0]
+		for _, group := range groups {
+			if view := group.handle.GetView(); !view.Stopped && !view.Removed && !group.handle.Redundant.Load() {
+				unsafeIDs = append(unsafeIDs, group.ID())
+			}
+		}
+		elapsed := time.Since(startedAt)
+		return elapsed >= timeout || len(unsafeIDs) == 0 && elapsed >= timeout/4
+	})
+	if err == nil && len(unsafeIDs) > 0 {
+		err = fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
+			len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])
+	}
+	return err
+}
+
+// Drain hands over every leadership that another voter can take, and makes the host avoid leadership until
+// [Host.Undrain]. Its replicas still vote, replicate and forward proposals. If ctx is done first, draining continues.
+func (h *Host) Drain(ctx context.Context) error {
+	done := make(chan struct{})
+	if !h.engine.PostCommand(loop.SetDraining{Draining: true, Done: done}) {
+		return ErrClosed
+	}
+	<-done
+	return h.waitUntil(ctx, time.Millisecond, func() bool { return h.engine.Stats.Handovers.Load() == 0 })
+}
+
+// Undrain lets the host lead again.
+func (h *Host) Undrain() { h.engine.PostEvent(loop.SetDraining{}) }
+
+// waitUntil polls isDone until it returns true, ctx is done, or the host has closed.
+func (h *Host) waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
+	for !isDone() {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.closed:
+			return ErrClosed
+		}
+	}
+	return nil
+}
+
+// Close hands over every leadership, lets the calls in progress finish, stops all groups and releases the data
+// directory. It returns within about five election timeouts, with an error if a job, a state machine or the disk is
+// stuck. It may be called repeatedly.
+func (h *Host) Close() error { return h.close() }
+
+func (h *Host) shutDown() error {
+	timeout := h.config.ElectionTimeout
+	runBounded(timeout, h.Drain)
+	h.mutex.Lock()
+	h.isClosed.Store(true)
+	h.mutex.Unlock()
+	runBounded(2*timeout, func(ctx context.Context) error {
+		return h.waitUntil(ctx, time.Millisecond, func() bool { return h.ledger.Bytes.Load() == 0 })
+	})
+	// The successors may still need this host's votes, which leave once they are durable.
+	runBounded(timeout/10, func(ctx context.Context) error {
+		return h.waitUntil(ctx, time.Millisecond, func() bool { return !h.engine.Stats.IsWriting.Load() })
+	})
+	groups := h.Groups()
+	for _, group := range groups {
+		group.beginStop()
+	}
+	// Real disks and state machines need some time, however short the election timeout is.
+	grace := max(timeout, time.Second)
+	err := h.engine.Close(grace, func() {
+		for _, group := range groups {
+			<-group.machineDone
+		}
+	})
+	close(h.closed)
+	h.pool.Close()
+	deadline := time.After(grace)
+	for _, group := range groups {
+		select {
+		case <-group.done:
+		case <-deadline:
+			return fmt.Errorf("termraft: close: %w", errors.Join(err, fmt.Errorf("group %d has not stopped", group.ID())))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("termraft: close: %w", err)
+	}
+	return nil
+}
+
+// runBounded runs a step of the shutdown that is given up, without an error, after timeout.
+func runBounded(timeout time.Duration, step func(ctx context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_ = step(ctx)
+}

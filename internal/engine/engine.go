@@ -1,0 +1,154 @@
+// Package engine drives the event loop with real goroutines, a clock, a disk and a network.
+package engine
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Config configures an Engine.
+type Config struct {
+	Loop loop.Config
+	// Transport lacks Deliver and PeerDown, which the engine sets.
+	Transport transport.Config
+	Storage   *storage.Storage
+	Stored    *wire.StoredHost
+	Logger    *slog.Logger
+	// SnapshotBytesPerSecond limits the writing of snapshot files.
+	SnapshotBytesPerSecond int
+	// HandleUnknownGroup is called on the loop's goroutine, and must not block.
+	HandleUnknownGroup func(id wire.GroupID)
+}
+
+// Engine is a running host.
+type Engine struct {
+	Stats     *loop.Stats
+	Transport *transport.Transport
+	Storage   *storage.Storage
+
+	config    Config
+	startedAt time.Time
+	loop      *loop.Loop
+	inbox     inbox
+	writes    chan loop.Write
+	notices   chan loop.Notice
+	throttle  throttle
+
+	// stopping is closed when Close is called, and loopDone when the loop has run its last step.
+	stopping, loopDone chan struct{}
+	// diskUsers counts the goroutines that use Storage, and logDone is closed when the last notice has been logged.
+	diskUsers sync.WaitGroup
+	logDone   chan struct{}
+}
+
+// Start starts a host. If it succeeds, the engine owns config.Storage.
+func Start(config Config) (*Engine, error) {
+	e := &Engine{
+		Storage: config.Storage, config: config, startedAt: time.Now().Add(-time.Hour),
+		writes: make(chan loop.Write, 1), notices: make(chan loop.Notice, maxQueuedNotices),
+		stopping: make(chan struct{}), loopDone: make(chan struct{}), logDone: make(chan struct{}),
+	}
+	e.inbox.initialize()
+	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
+	e.Stats, e.config.Stored = e.loop.GetStats(), nil
+	e.Storage.Throttle = e.waitForBandwidth
+	config.Transport.Deliver = e.inbox.postFrame
+	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
+	var err error
+	if e.Transport, err = transport.New(config.Transport); err != nil {
+		return nil, err
+	}
+	maintenanceDue := make(chan struct{}, 1)
+	e.diskUsers.Go(func() { e.runWriter(maintenanceDue) })
+	e.diskUsers.Go(func() { e.runMaintenance(maintenanceDue) })
+	go e.runLogger()
+	go e.runLoop()
+	return e, nil
+}
+
+// GetTime returns the host's monotonic time, which is always positive.
+func (e *Engine) GetTime() time.Duration { return time.Since(e.startedAt) }
+
+// ConvertTime returns the wall-clock time of a monotonic time.
+func (e *Engine) ConvertTime(monotonic time.Duration) time.Time { return e.startedAt.Add(monotonic) }
+
+func (e *Engine) runLoop() {
+	defer close(e.loopDone)
+	timer := time.AfterFunc(0, e.inbox.wakeLoop)
+	defer timer.Stop()
+	var timerDeadline time.Duration
+	for isOpen := true; isOpen; {
+		var input *loop.Input
+		input, isOpen = e.inbox.take()
+		now := e.GetTime()
+		e.dispatch(e.loop.Step(now, input))
+		if deadline := e.loop.GetDeadline(); deadline != timerDeadline || deadline <= now {
+			timerDeadline = deadline
+			timer.Reset(deadline - e.GetTime())
+		}
+	}
+}
+
+// dispatch hands the output of a step to the goroutines that carry it out. Nothing here blocks.
+func (e *Engine) dispatch(output *loop.Output) {
+	for _, group := range output.Changed {
+		group.Driver.HandleView()
+	}
+	if output.Write.Batch != nil {
+		e.writes <- output.Write // the loop has one write in flight
+	}
+	for _, frame := range output.Frames {
+		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
+	}
+	for _, batch := range output.Applies {
+		batch.Group.Driver.EnqueueApply(batch.Items)
+	}
+	for _, task := range output.Tasks {
+		e.StartTask(task)
+	}
+	for _, id := range output.UnknownGroups {
+		e.config.HandleUnknownGroup(id)
+	}
+	for _, notice := range output.Notices {
+		e.Log(notice)
+	}
+}
+
+// StartTask runs task on its own goroutine and passes it back to the loop. The loop bounds the number of tasks.
+func (e *Engine) StartTask(task loop.Task) {
+	e.diskUsers.Go(func() {
+		e.Storage.Run(task)
+		e.PostEvent(task)
+	})
+}
+
+// Close runs the loop's last step and closes the network. It then waits up to timeout for waitForGroups and for the
+// disk. If they take longer, the data directory is released whenever they finish.
+func (e *Engine) Close(timeout time.Duration, waitForGroups func()) error {
+	e.inbox.close()
+	<-e.loopDone
+	e.Transport.Close()
+	close(e.stopping)
+	close(e.writes)
+	result := make(chan error, 1)
+	go func() {
+		waitForGroups()
+		e.diskUsers.Wait()
+		err := e.Storage.Log.Close()
+		<-e.logDone
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(timeout):
+		return errors.New("a state machine, the disk or the logger is stuck; the data directory stays locked until it returns")
+	}
+}

@@ -1,0 +1,130 @@
+package engine
+
+import (
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxInboxFrameBytes is the amount of unprocessed frames at which the readers of a lane wait for the loop. The control
+// lane may use twice as much, so that it never waits behind entries.
+const maxInboxFrameBytes = 4 << 20
+
+// inbox collects the loop's input. Submissions are bounded by admission, frames by backpressure, and completions by
+// the work that the loop has started, so posting never waits for anything but frames' space.
+type inbox struct {
+	mutex    sync.Mutex
+	hasSpace sync.Cond
+	// filling receives input while the loop processes the other buffer.
+	buffers    [2]inputBuffer
+	filling    *inputBuffer
+	isSignaled bool
+	isClosed   bool
+	wake       chan struct{}
+}
+
+type inputBuffer struct {
+	input loop.Input
+	arena []byte // holds the frames' data
+}
+
+func (b *inbox) initialize() {
+	b.hasSpace.L, b.filling, b.wake = &b.mutex, &b.buffers[0], make(chan struct{}, 1)
+}
+
+// signalAndUnlock wakes the loop, unless something else has done so since it last took its input.
+func (b *inbox) signalAndUnlock() {
+	wasSignaled := b.isSignaled
+	b.isSignaled = true
+	b.mutex.Unlock()
+	if !wasSignaled {
+		b.wake <- struct{}{}
+	}
+}
+
+func (b *inbox) wakeLoop() {
+	b.mutex.Lock()
+	b.signalAndUnlock()
+}
+
+func (b *inbox) close() {
+	b.mutex.Lock()
+	b.isClosed = true
+	b.hasSpace.Broadcast()
+	b.signalAndUnlock()
+}
+
+// take waits for input and returns it. The result is valid until the next call, and is the last if isOpen is false.
+func (b *inbox) take() (input *loop.Input, isOpen bool) {
+	spare := &b.buffers[0]
+	if b.filling == spare {
+		spare = &b.buffers[1]
+	}
+	spare.reset()
+	<-b.wake
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	taken := b.filling
+	b.filling, b.isSignaled = spare, b.isClosed
+	if len(taken.arena) >= maxInboxFrameBytes {
+		b.hasSpace.Broadcast()
+	}
+	return &taken.input, !b.isClosed
+}
+
+func (buffer *inputBuffer) reset() {
+	input := &buffer.input
+	input.Events, input.Applied = loop.Reuse(input.Events), loop.Reuse(input.Applied)
+	input.Frames, input.Submissions = loop.Reuse(input.Frames), loop.Reuse(input.Submissions)
+	if buffer.arena = buffer.arena[:0]; cap(buffer.arena) > 2*maxInboxFrameBytes {
+		buffer.arena = nil
+	}
+}
+
+func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
+	limit := maxInboxFrameBytes
+	if lane == wire.LaneControl {
+		limit *= 2
+	}
+	b.mutex.Lock()
+	for len(b.filling.arena) >= limit && !b.isClosed {
+		b.hasSpace.Wait()
+	}
+	if buffer := b.filling; !b.isClosed {
+		start := len(buffer.arena)
+		buffer.arena = append(buffer.arena, data...)
+		buffer.input.Frames = append(buffer.input.Frames, loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:]})
+	}
+	b.signalAndUnlock()
+}
+
+// post appends item to the list that selectList returns, and reports false if the loop has ended.
+func post[T any](b *inbox, item T, selectList func(*loop.Input) *[]T) bool {
+	b.mutex.Lock()
+	isOpen := !b.isClosed
+	if isOpen {
+		list := selectList(&b.filling.input)
+		*list = append(*list, item)
+	}
+	b.signalAndUnlock()
+	return isOpen
+}
+
+// Submit passes a call to the loop, and reports false if the loop has ended.
+func (e *Engine) Submit(submission loop.Submission) bool {
+	return post(&e.inbox, submission, func(input *loop.Input) *[]loop.Submission { return &input.Submissions })
+}
+
+// PostCommand passes event to the loop, and reports false if the loop has ended.
+func (e *Engine) PostCommand(event loop.Event) bool {
+	return post(&e.inbox, event, func(input *loop.Input) *[]loop.Event { return &input.Events })
+}
+
+// PostEvent passes a completion to the loop, or drops it if the loop has ended.
+func (e *Engine) PostEvent(event loop.Event) { e.PostCommand(event) }
+
+// PostApplied tells the loop that group's AppliedIndex has advanced.
+func (e *Engine) PostApplied(group *loop.Group) {
+	post(&e.inbox, group, func(input *loop.Input) *[]*loop.Group { return &input.Applied })
+}

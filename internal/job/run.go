@@ -1,0 +1,121 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/pprof"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+)
+
+// Run is one run of a job in one term, with its children.
+type Run struct {
+	Leadership *Leadership
+	// Context ends with the term, or when the job or one of its children fails.
+	Context context.Context
+
+	supervisor *Supervisor
+	label      string
+	cancel     context.CancelCauseFunc
+	done       chan struct{}
+
+	mutex          sync.Mutex
+	goroutineCount int
+	err            error
+}
+
+const profileLabelKey = "termraft_job"
+
+var errGoexit = errors.New("the goroutine exited without returning")
+
+// runOnce runs job and returns, with the first error, when the job and all its children have returned.
+func (s *Supervisor) runOnce(job Job, leadership *Leadership) error {
+	run := &Run{
+		Leadership: leadership, supervisor: s, done: make(chan struct{}), goroutineCount: 1,
+		label: fmt.Sprintf("%s term %d job %s", s.config.Label, leadership.Term, job.Name),
+	}
+	run.Context, run.cancel = context.WithCancelCause(leadership.context)
+	go run.execute(func() error { return job.Run(run) })
+	select {
+	case <-run.done:
+		return run.err
+	case <-run.Context.Done():
+	}
+	select {
+	case <-run.done:
+	case <-time.After(stuckTimeouts * s.config.ElectionTimeout):
+		s.config.Counters.Stuck.Add(1)
+		s.addUnfit(1)
+		s.config.Replica.HandleFailure("leader job ignores cancellation",
+			fmt.Errorf("job %q of term %d is stuck:\n%s", job.Name, leadership.Term, findStacks(run.label)))
+		<-run.done
+		s.addUnfit(-1)
+		s.config.Counters.Stuck.Add(-1)
+	}
+	return run.err
+}
+
+// execute runs function as one of the run's goroutines, which goroutineCount already includes.
+func (r *Run) execute(function func() error) {
+	err := errGoexit
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if err != nil && r.err == nil {
+			r.err = err
+			r.cancel(err)
+		}
+		if r.goroutineCount--; r.goroutineCount == 0 {
+			close(r.done)
+		}
+	}()
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(profileLabelKey, r.label)))
+	err = guard.Call(function)
+}
+
+// Go starts a child, unless the run's context is done. If the run has finished or belongs to no job, the child is
+// supervised by itself for the rest of the term.
+func (r *Run) Go(name string, function func(ctx context.Context) error) {
+	if r.Context.Err() != nil {
+		return
+	}
+	r.mutex.Lock()
+	isRunning := r.goroutineCount > 0
+	if isRunning {
+		r.goroutineCount++
+	}
+	r.mutex.Unlock()
+	if isRunning {
+		go r.execute(func() error {
+			if err := function(r.Context); err != nil {
+				return fmt.Errorf("child %q: %w", name, err)
+			}
+			return nil
+		})
+		return
+	}
+	s := r.supervisor
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.current == r.Leadership {
+		child := Job{Name: name, Run: func(run *Run) error { return function(run.Context) }}
+		s.goroutines.Go(func() { s.runForTerm(child, r.Leadership) })
+	}
+}
+
+// findStacks returns the stacks of the goroutines that carry label. Goroutines that a job starts itself inherit it.
+func findStacks(label string) string {
+	var profile, stacks strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a strings.Builder never fails
+	for stack := range strings.SplitSeq(profile.String(), "\n\n") {
+		if strings.Contains(stack, strconv.Quote(label)) {
+			stacks.WriteString(stack + "\n")
+		}
+	}
+	return stacks.String()
+}

@@ -1,0 +1,175 @@
+// Package job runs a group's leader jobs. The event loop only starts and cancels terms here, and never waits: each
+// job has a goroutine that drains its previous run, skips the terms that ended meanwhile, and starts the next.
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+const (
+	// stuckTimeouts is the number of election timeouts after its cancellation from which a run counts as stuck.
+	stuckTimeouts = 3
+	// maxFailures is the number of consecutive failures in one term after which the host hands the group over.
+	maxFailures = 5
+)
+
+// Job is one leader job.
+type Job struct {
+	Name string
+	Run  func(run *Run) error
+}
+
+// Leadership is one term's leadership, from the apply of its first entry to its end.
+type Leadership struct {
+	Term      uint64
+	StartedAt time.Time
+	context   context.Context
+	cancel    context.CancelCauseFunc
+}
+
+// Replica is the supervisor's view of its group. Its methods must not block.
+type Replica interface {
+	// GetServingTerm returns the term whose jobs should run, or zero.
+	GetServingTerm() uint64
+	// HandleFailure reports a run that returned an error, panicked, or is stuck.
+	HandleFailure(message string, err error)
+	// SetUnfit says whether another replica should lead instead.
+	SetUnfit(isUnfit bool)
+}
+
+// Counters holds the totals of a host's supervisors.
+type Counters struct {
+	Stuck    atomic.Int64
+	Failures atomic.Uint64
+}
+
+// Config configures a Supervisor.
+type Config struct {
+	Jobs            []Job
+	ElectionTimeout time.Duration
+	// Label identifies the host and the group in goroutine profiles.
+	Label    string
+	Replica  Replica
+	Counters *Counters
+}
+
+// Supervisor runs the jobs of one group.
+type Supervisor struct {
+	config Config
+
+	mutex   sync.Mutex // never held while user code runs
+	current *Leadership
+	// isActive says, by job, that its goroutine exists.
+	isActive   []bool
+	unfitCount int
+	goroutines sync.WaitGroup
+}
+
+// NewSupervisor returns a supervisor that runs nothing until Refresh.
+func NewSupervisor(config Config) *Supervisor {
+	return &Supervisor{config: config, isActive: make([]bool, len(config.Jobs))}
+}
+
+// Refresh cancels the current term if it has ended, and starts the next if there is one. It never blocks.
+func (s *Supervisor) Refresh() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.refresh()
+}
+
+func (s *Supervisor) refresh() {
+	term := s.config.Replica.GetServingTerm()
+	if s.current != nil {
+		if s.current.Term == term {
+			return
+		}
+		s.current.cancel(request.ErrTermEnded)
+		s.current = nil
+	}
+	if term == 0 {
+		return
+	}
+	s.current = &Leadership{Term: term, StartedAt: time.Now()}
+	s.current.context, s.current.cancel = context.WithCancelCause(context.Background())
+	for i, isActive := range s.isActive {
+		if !isActive {
+			s.isActive[i] = true
+			s.goroutines.Go(func() { s.superviseJob(i) })
+		}
+	}
+}
+
+// GetDetachedRun returns a Run of the current term that belongs to no job, or nil if there is no current term.
+func (s *Supervisor) GetDetachedRun() *Run {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The status can show a term an instant before the engine calls Refresh.
+	if s.refresh(); s.current == nil {
+		return nil
+	}
+	return &Run{Leadership: s.current, Context: s.current.context, supervisor: s}
+}
+
+// Wait blocks until every run has returned. The last term must have ended.
+func (s *Supervisor) Wait() { s.goroutines.Wait() }
+
+func (s *Supervisor) superviseJob(index int) {
+	var previous *Leadership
+	for {
+		s.mutex.Lock()
+		leadership := s.current
+		isDone := leadership == nil || leadership == previous
+		s.isActive[index] = !isDone
+		s.mutex.Unlock()
+		if isDone {
+			return
+		}
+		s.runForTerm(s.config.Jobs[index], leadership)
+		previous = leadership
+	}
+}
+
+// runForTerm runs job, and restarts it with backoff, until it succeeds or the term ends.
+func (s *Supervisor) runForTerm(job Job, leadership *Leadership) {
+	timeout, failureCount := s.config.ElectionTimeout, 0
+	for leadership.context.Err() == nil {
+		startedAt := time.Now()
+		err := s.runOnce(job, leadership)
+		if err == nil {
+			return
+		}
+		if time.Since(startedAt) > 10*timeout {
+			failureCount = 0
+		}
+		failureCount++
+		// A call can fail an instant before the context is cancelled, so the backoff comes before the verdict.
+		select {
+		case <-leadership.context.Done():
+			if !errors.Is(err, guard.ErrPanic) {
+				return
+			}
+		case <-time.After(timeout / 32 << min(failureCount, 7)):
+		}
+		s.config.Counters.Failures.Add(1)
+		s.config.Replica.HandleFailure("leader job failed", fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
+		if failureCount >= maxFailures {
+			s.addUnfit(1)
+			time.AfterFunc(stuckTimeouts*timeout, func() { s.addUnfit(-1) })
+		}
+	}
+}
+
+func (s *Supervisor) addUnfit(delta int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unfitCount += delta
+	s.config.Replica.SetUnfit(s.unfitCount > 0)
+}

@@ -1,0 +1,200 @@
+package loop
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ApplyBatch is work for one group's state machine. Batches of one group must run in order.
+type ApplyBatch struct {
+	Group *Group
+	Items []ApplyItem
+}
+
+// ApplyItem is one step of a state machine: Entry, unless Restore or Capture is set.
+type ApplyItem struct {
+	Entry   wire.Entry
+	Request *request.Request // to complete with the entry's result, or nil
+	Restore *RestoreTask
+	Capture *SaveSnapshotTask
+}
+
+// applier tracks what a replica's state machine has been given.
+type applier struct {
+	dispatched uint64
+	// isWaiting says that a restore or a disk read is outstanding. Nothing is dispatched before retryAt either.
+	isWaiting bool
+	retryAt   time.Duration
+	// isRestoreRequired says that a restore has started and none has succeeded since, so the state may be partial.
+	isRestoreRequired bool
+
+	// lagIndex was the commit index at lagSince, and has not been applied yet.
+	lagIndex uint64
+	lagSince time.Duration
+
+	haltErr error // permanent for this run
+	err     error // of the last restore or disk read
+}
+
+// observeApplied releases what waited for the state machine.
+func (l *Loop) observeApplied(r *replica) {
+	applied := r.group.AppliedIndex.Load()
+	if applied == r.raft.Applied {
+		return
+	}
+	r.raft.Applied = applied
+	committed, count := r.proposals.committed.getItems(), 0
+	for ; count < len(committed) && committed[count].index <= applied; count++ {
+		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
+		if call := committed[count].request; !call.IsDone() && committed[count].index <= r.group.RestoredIndex.Load() {
+			call.Abort(request.ErrSkipped)
+		}
+	}
+	r.proposals.committed.drop(count)
+	r.reads.waiters.filter(r.keepWaiting)
+	if r.raft.IsHoldingMuchMemory() {
+		r.raft.Evict(applied)
+	}
+}
+
+// dispatchApply hands the state machine the next committed entries: from memory, as a snapshot, or from disk.
+func (l *Loop) dispatchApply(r *replica) {
+	a, commit := &r.applier, r.raft.GetCommit()
+	if a.dispatched >= commit || a.isWaiting || a.haltErr != nil || l.environment.Now < a.retryAt {
+		return
+	}
+	next := a.dispatched + 1
+	if entries := r.raft.GetEntries(next); entries != nil && !a.isRestoreRequired {
+		l.dispatchEntries(r, entries[:commit-a.dispatched])
+		return
+	}
+	if r.stored.hasSnapshot() || r.raft.Applied < a.dispatched {
+		return
+	}
+	a.isWaiting = true
+	if snapshot := r.raft.GetSnapshot(); snapshot.Position.Index >= next {
+		a.isRestoreRequired = true
+		l.dispatchItem(r, ApplyItem{Restore: &RestoreTask{Group: r.group, Snapshot: *snapshot}})
+		return
+	}
+	l.queueRead(&ReadEntriesTask{
+		Group: r.group, First: next, Last: min(commit, r.raft.GetFirstInMemory()-1), MaxBytes: l.config.Limits.AppendBytes,
+	})
+}
+
+func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
+	waiters := r.proposals.committed.getItems()
+	w := len(waiters)
+	for w > 0 && waiters[w-1].index >= entries[0].Index {
+		w--
+	}
+	start := len(l.applyItems)
+	for i := range entries {
+		item := ApplyItem{Entry: entries[i]}
+		if w < len(waiters) && waiters[w].index == item.Entry.Index {
+			item.Request = waiters[w].request
+			w++
+		}
+		l.applyItems = append(l.applyItems, item)
+	}
+	r.applier.dispatched += uint64(len(entries))
+	l.output.Applies = append(l.output.Applies, ApplyBatch{Group: r.group, Items: l.applyItems[start:]})
+	r.group.CommitIndex.Store(r.raft.GetCommit())
+}
+
+func (l *Loop) dispatchItem(r *replica, item ApplyItem) {
+	l.output.Applies = append(l.output.Applies, ApplyBatch{Group: r.group, Items: []ApplyItem{item}})
+}
+
+// handleApplyRead continues with entries that were read from disk.
+func (l *Loop) handleApplyRead(r *replica, task *ReadEntriesTask) {
+	r.applier.isWaiting = false
+	if task.Err == nil {
+		r.applier.err, r.raft.RepairIndex = nil, 0
+		l.dispatchEntries(r, task.Entries)
+	} else if task.First > r.raft.GetSnapshot().Position.Index && !r.stored.hasSnapshot() {
+		l.handleApplyError(r, fmt.Errorf("read entries %d to %d: %w", task.First, task.Last, task.Err), task.Last)
+	}
+}
+
+// handleApplyError schedules a retry. If data is damaged, the leader is also asked for a snapshot that covers index.
+func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
+	r.applier.err, r.applier.retryAt = err, l.environment.Now+l.environment.ElectionTimeout
+	if isDamage(err) {
+		r.raft.RepairIndex = index
+	}
+	l.publishView(r, true)
+}
+
+// RestoreTask restores a state machine from Snapshot. It runs on the apply worker, which sets Err and posts it back.
+type RestoreTask struct {
+	Group    *Group
+	Snapshot wire.Snapshot
+	Err      error
+}
+
+func (task *RestoreTask) handle(l *Loop) {
+	r, index := task.Group.replica, task.Snapshot.Position.Index
+	if r == nil {
+		return
+	}
+	a := &r.applier
+	a.isWaiting = false
+	l.markDirty(r)
+	switch {
+	case task.Err == nil:
+		a.dispatched, a.isRestoreRequired, a.err, r.raft.RepairIndex = index, false, nil, 0
+		r.raft.Applied = 0 // makes observeApplied run, even if it has seen the index already
+		l.publishView(r, true)
+	case r.isCurrentSnapshot(&task.Snapshot):
+		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, task.Err), index)
+	}
+}
+
+// Halted reports that a state machine has panicked. It applies nothing further.
+type Halted struct {
+	Group *Group
+	Err   error
+}
+
+func (event Halted) handle(l *Loop) {
+	if r := event.Group.replica; r != nil {
+		r.applier.haltErr, r.raft.Unfit = fmt.Errorf("%w: %w", request.ErrHalted, event.Err), true
+		l.notify(Notice{Level: slog.LevelError, Message: "state machine halted", Group: r.id, Err: event.Err})
+		l.publishView(r, true)
+		l.abortRequests(r, r.applier.haltErr)
+	}
+}
+
+var (
+	errApplyStuck = errors.New("the state machine is more than one election timeout behind the commit index")
+	errJobStuck   = errors.New("a leader job is stuck or keeps failing")
+)
+
+// tickApply decides whether the replica is fit to lead.
+func (l *Loop) tickApply(r *replica) {
+	a, e := &r.applier, &l.environment
+	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
+		a.lagIndex, a.lagSince = r.raft.GetCommit(), e.Now
+	}
+	r.raft.Unfit = l.getApplyError(r) != nil
+}
+
+func (l *Loop) getApplyError(r *replica) error {
+	switch a := &r.applier; {
+	case a.haltErr != nil:
+		return a.haltErr
+	case a.err != nil:
+		return a.err
+	case r.raft.Applied < a.lagIndex && l.environment.Now-a.lagSince >= l.environment.ElectionTimeout:
+		return errApplyStuck
+	case r.group.JobsUnfit.Load():
+		return errJobStuck
+	}
+	return nil
+}

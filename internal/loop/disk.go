@@ -1,0 +1,211 @@
+package loop
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// disk tracks the host's one write in flight. Everything that becomes due meanwhile joins the next batch.
+type disk struct {
+	batch     wal.Batch
+	number    uint64 // of the last batch
+	isWriting bool
+	startedAt time.Duration
+	// waiting lists the replicas that have something to store, and writing those in the batch.
+	waiting queue[*replica]
+	writing []*replica
+
+	err error // set while writes fail or stall
+	// trustedAt is the time from which a disk that has recovered no longer makes the host avoid leadership.
+	trustedAt time.Duration
+}
+
+// storedState is what a replica has to store besides its hard state and entries.
+type storedState struct {
+	pending, writing *storedSnapshot
+	hasNewBase       bool
+	// deletions wait for the next batch, and writingDeletions for the batch in flight.
+	deletions, writingDeletions []deletion
+}
+
+type storedSnapshot struct {
+	snapshot                   wire.Snapshot
+	inline                     []byte
+	discardsLog, repairsDamage bool
+}
+
+type deletion struct {
+	request *request.Request
+	files   []uint64
+}
+
+// hasSnapshot reports whether a snapshot is on its way to the log.
+func (s *storedState) hasSnapshot() bool { return s.pending != nil || s.writing != nil }
+
+func (l *Loop) queueWrite(r *replica) {
+	s := &r.stored
+	if !r.isWriteQueued && (r.raft.HasWrite() || s.pending != nil || s.hasNewBase || s.deletions != nil) {
+		r.isWriteQueued = true
+		l.disk.waiting.push(r)
+	}
+}
+
+func (l *Loop) startWrite() {
+	d, h := &l.disk, &l.history
+	if d.isWriting || d.waiting.getLength() == 0 && !h.isDirty && !h.isPeerWriteDue {
+		return
+	}
+	d.batch.Reset()
+	// A changed history is stored in one atomic batch with all new replica ids.
+	for d.waiting.getLength() > 0 && (d.batch.Len() < l.config.Limits.BatchBytes || h.isDirty) {
+		r := d.waiting.getItems()[0]
+		d.waiting.drop(1)
+		r.isWriteQueued, d.writing = false, append(d.writing, r)
+		r.encodeWrite(&d.batch)
+	}
+	l.encodeHistory(&d.batch)
+	d.number++
+	d.isWriting, d.startedAt = true, l.environment.Now
+	l.output.Write = Write{Number: d.number, Batch: &d.batch}
+}
+
+func (r *replica) encodeWrite(batch *wal.Batch) {
+	s, write := &r.stored, r.raft.TakeWrite()
+	s.writing, s.pending = s.pending, nil
+	if s.writingDeletions, s.deletions = s.deletions, nil; s.writingDeletions != nil {
+		batch.DeleteGroup(r.id)
+	}
+	if write.HasState {
+		batch.PutHardState(r.id, write.State)
+	}
+	if s.writing != nil && s.writing.discardsLog {
+		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, true)
+	}
+	if len(write.Entries) > 0 {
+		batch.AppendEntries(r.id, write.Entries, write.Commit)
+	}
+	if s.writing != nil && !s.writing.discardsLog {
+		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, false)
+	}
+	if s.hasNewBase {
+		s.hasNewBase = false
+		batch.Compact(r.id, r.raft.GetBase())
+	}
+}
+
+// WriteResult reports one try of the Write with Number. After an error the driver tries the same batch again.
+type WriteResult struct {
+	Number uint64
+	Err    error
+}
+
+func (event WriteResult) handle(l *Loop) {
+	d := &l.disk
+	if !d.isWriting || event.Number != d.number {
+		return
+	}
+	if event.Err != nil {
+		l.handleWriteFailure(event.Err)
+		return
+	}
+	d.isWriting = false
+	l.history.handleWritten()
+	for _, r := range d.writing {
+		l.handleWritten(r)
+	}
+	d.writing = d.writing[:0]
+	l.stats.Syncs.Add(1)
+	if d.err != nil {
+		d.trustedAt = l.environment.Now + 2*l.environment.ElectionTimeout
+		l.setDiskError(nil)
+		l.notify(Notice{Level: slog.LevelInfo, Message: "the write-ahead log has recovered"})
+	}
+}
+
+func (l *Loop) handleWritten(r *replica) {
+	s := &r.stored
+	r.raft.HandleWritten()
+	for _, deletion := range s.writingDeletions {
+		for _, file := range deletion.files {
+			l.removeSnapshotFile(r.id, file)
+		}
+		deletion.request.Complete(wire.Position{}, nil, nil)
+	}
+	if s.writing != nil {
+		l.handleSnapshotStored(r, s.writing)
+	}
+	s.writing, s.writingDeletions = nil, nil
+	if r.raft.IsHoldingMuchMemory() {
+		r.raft.Evict(r.raft.Applied)
+	}
+	l.markDirty(r)
+}
+
+func (l *Loop) handleWriteFailure(cause error) {
+	if l.disk.err == nil || errors.Is(l.disk.err, errDiskStalled) {
+		l.setDiskError(fmt.Errorf("write-ahead log: %w", cause))
+		l.notify(Notice{Level: slog.LevelError, Message: "a write failed; giving up all leadership", Err: cause})
+	}
+	for _, r := range l.running {
+		if r.raft.IsLeader() {
+			r.raft.Resign()
+			l.markDirty(r)
+		}
+	}
+}
+
+var errDiskStalled = errors.New("a write to the write-ahead log has taken more than one election timeout")
+
+func (l *Loop) tickDisk() {
+	d, e := &l.disk, &l.environment
+	if d.isWriting && d.err == nil && e.Now-d.startedAt >= e.ElectionTimeout && e.Now >= e.ResumeAt {
+		l.setDiskError(errDiskStalled)
+		l.notify(Notice{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
+	}
+	e.Draining = l.draining || e.Now < d.trustedAt
+}
+
+func (l *Loop) setDiskError(err error) {
+	l.disk.err, l.environment.DiskFaulty = err, err != nil
+	l.stats.DiskErr.Store(&err)
+}
+
+// DeleteGroup drops the data of a group that is not running and leaves a tombstone. Request ends once that is durable.
+type DeleteGroup struct {
+	ID      wire.GroupID
+	Request *request.Request
+}
+
+func (event DeleteGroup) handle(l *Loop) {
+	r := l.replicas[event.ID]
+	if r == nil {
+		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
+		return
+	}
+	s, files := &r.stored, []uint64{r.raft.GetSnapshot().File}
+	for _, stored := range []*storedSnapshot{s.pending, s.writing} {
+		if stored != nil {
+			files = append(files, stored.snapshot.File)
+		}
+	}
+	s.pending, s.writing, s.hasNewBase = nil, nil, false
+	s.deletions = append(s.deletions, deletion{request: event.Request, files: files})
+	r.raft.Delete()
+	r.snapshots, r.proposals = snapshots{isQueued: r.snapshots.isQueued}, proposals{}
+	l.markDirty(r)
+}
+
+// GetReplica returns the protocol state of a stored group, or nil. It is for tests that drive the loop.
+func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
+	if r := l.replicas[id]; r != nil {
+		return r.raft
+	}
+	return nil
+}

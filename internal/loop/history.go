@@ -1,0 +1,163 @@
+package loop
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxStoredBoots bounds the boots that a host remembers.
+const maxStoredBoots = 256
+
+// history detects that the host's disk has lost data. Each frame carries the sender's durable watermark. Peers store
+// it and echo it, and a host that is echoed a watermark which its own history never reached was rolled back.
+type history struct {
+	state              wire.HostState
+	isDirty, isWriting bool
+	// submitted and durable are batch sequences. Batches that hold only peer states do not advance them, or two idle
+	// hosts would keep each other writing.
+	submitted, durable uint64
+	// hasNewIDs says that every replica id was created in this boot, so that no earlier loss can concern it.
+	hasNewIDs bool
+
+	// unverified lists the peers that have neither answered nor refused since the start. While it is not empty, and
+	// until verifyDeadline, the host takes part in no group: any one of them may know of a rollback.
+	unverified     []*peer
+	verifyDeadline time.Duration
+
+	dirtyPeers     []*peer
+	isPeerWriteDue bool
+}
+
+func (l *Loop) recoverHistory(stored *wire.StoredHost) {
+	h, e := &l.history, &l.environment
+	boots := stored.State.Boots[max(0, len(stored.State.Boots)+1-maxStoredBoots):]
+	*h = history{
+		state: wire.HostState{
+			Generation: stored.State.Generation,
+			Boots:      append(slices.Clone(boots), wire.Boot{ID: l.boot, StartSequence: stored.Sequence}),
+		},
+		isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
+		hasNewIDs: len(stored.Groups) == 0, verifyDeadline: e.Now + e.ElectionTimeout,
+	}
+	// So far, links exist only to the members of the stored groups.
+	for _, link := range e.Links {
+		h.unverified = append(h.unverified, l.getPeer(link))
+	}
+	for _, state := range stored.Peers {
+		l.getPeer(e.GetLink(state.Host)).state = state
+	}
+	switch stored.Loss {
+	case wire.LossCopied:
+		l.replaceIDs(true, 0, "the data directory is a copy; replicas rejoin as new members, unless it is adopted")
+	case wire.LossDamaged:
+		h.state.Generation++
+		l.replaceIDs(false, 0, "the data directory is damaged; replicas rejoin as new members")
+	}
+}
+
+func (l *Loop) replaceIDs(adoptable bool, witness wire.HostID, message string) {
+	for _, r := range l.listReplicas() {
+		r.raft.ReplaceID(adoptable)
+		l.markDirty(r)
+	}
+	l.history.hasNewIDs = !adoptable
+	l.stats.IdentityResets.Add(1)
+	l.notify(Notice{Level: slog.LevelWarn, Message: message, Peer: witness})
+}
+
+// checkEcho compares the watermark that a peer holds for this host with the host's history.
+func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
+	h := &l.history
+	if !h.includes(echo) {
+		if !h.hasNewIDs || echo.Boot == l.boot {
+			l.replaceIDs(false, p.link.Host, "a peer has seen data that this disk lacks; replicas rejoin as new members")
+		}
+		// All watermarks of lower generations are void from here on.
+		h.state.Generation, h.isDirty = max(h.state.Generation, echo.Generation)+1, true
+	}
+	if !p.isChecked {
+		p.isChecked = true
+		l.markVerified(p)
+	}
+}
+
+func (h *history) includes(watermark wire.Watermark) bool {
+	if watermark.Boot == 0 || watermark.Generation != h.state.Generation {
+		return watermark.Boot == 0 || watermark.Generation < h.state.Generation
+	}
+	end := h.durable
+	for _, boot := range slices.Backward(h.state.Boots) {
+		if boot.ID == watermark.Boot {
+			return watermark.Sequence <= end
+		}
+		end = boot.StartSequence
+	}
+	return len(h.state.Boots) == maxStoredBoots && watermark.Sequence <= end
+}
+
+func (l *Loop) markVerified(p *peer) {
+	l.history.unverified = slices.DeleteFunc(l.history.unverified, func(other *peer) bool { return other == p })
+}
+
+func (l *Loop) isVerifying() bool { return len(l.history.unverified) > 0 }
+
+func (l *Loop) tickHistory() {
+	h, e := &l.history, &l.environment
+	h.isPeerWriteDue = len(h.dirtyPeers) > 0
+	if e.Now >= max(h.verifyDeadline, e.ResumeAt) {
+		h.unverified = nil
+	}
+	for _, p := range h.unverified {
+		p.isHelloDue = true
+		e.Enqueue(p.link)
+	}
+}
+
+// getWatermark returns what p may store about this host. A peer must keep its old watermark until the host has
+// checked it, and until the consequences are durable.
+func (l *Loop) getWatermark(p *peer) wire.Watermark {
+	h := &l.history
+	if !p.isChecked || h.isDirty || h.isWriting {
+		return wire.Watermark{}
+	}
+	return wire.Watermark{Generation: h.state.Generation, Boot: l.boot, Sequence: h.durable}
+}
+
+// recordPeerState keeps the latest watermark and application version of a peer.
+func (l *Loop) recordPeerState(p *peer, info *wire.FrameInfo) {
+	state := p.state
+	state.AppVersion = info.AppVersion
+	if next, last := info.Watermark, state.Watermark; next.Boot != 0 &&
+		(next.Generation > last.Generation || next.Generation == last.Generation && next.Sequence >= last.Sequence) {
+		state.Watermark = next
+	}
+	if state != p.state {
+		p.state = state
+		if !p.isStateDirty {
+			p.isStateDirty = true
+			l.history.dirtyPeers = append(l.history.dirtyPeers, p)
+		}
+	}
+}
+
+func (l *Loop) encodeHistory(batch *wal.Batch) {
+	h := &l.history
+	if h.isWriting, h.isDirty = h.isDirty, false; h.isWriting {
+		batch.PutHostState(h.state)
+	}
+	if batch.Len() > 0 {
+		h.submitted++
+	}
+	batch.SetSequence(h.submitted)
+	for _, p := range h.dirtyPeers {
+		p.isStateDirty = false
+		batch.PutPeerState(p.state)
+	}
+	h.dirtyPeers, h.isPeerWriteDue = h.dirtyPeers[:0], false
+}
+
+func (h *history) handleWritten() { h.durable, h.isWriting = h.submitted, false }

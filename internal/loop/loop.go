@@ -1,0 +1,235 @@
+// Package loop owns all protocol state of one host: its replicas, their timers, and the calls that wait on them.
+//
+// The package is pure. A driver collects an Input, calls Loop.Step on one goroutine, and carries out the Output. Step
+// does no I/O, runs no user code and never blocks, so the production runtime and the simulator drive the same code.
+package loop
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Config configures a Loop.
+type Config struct {
+	Host             wire.HostID
+	AddressBook      []wire.HostID // ascending
+	ElectionTimeout  time.Duration
+	AppVersion       uint64
+	DisableBalancing bool
+	Random           *rand.Rand
+	Limits           Limits
+}
+
+// Limits holds the loop's sizes, in bytes.
+type Limits struct {
+	raft.Limits
+	BatchBytes       int // no further replica is added to a write batch of this size
+	ChunkBytes       int // snapshot payload in one message
+	SnapshotLogBytes int // least log growth between two snapshots of a group
+	RetainedLogBytes int // least log growth after which a lagging follower no longer holds back compaction
+}
+
+// GetDefaultLimits returns the production limits for a host that may hold memoryBytes of entries.
+func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
+	return Limits{
+		Limits: raft.Limits{
+			AppendBytes: 256 << 10, GroupWindowBytes: 4 << 20, LinkWindowBytes: 16 << 20, FrameBytes: 512 << 10,
+			MemoryBytes: memoryBytes,
+		},
+		BatchBytes: 4 << 20, ChunkBytes: 1 << 20, SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
+	}
+}
+
+// Frame is an encoded frame from or to Peer.
+type Frame struct {
+	Peer wire.HostID
+	Lane wire.Lane
+	Data []byte
+}
+
+// Submission is a call on one group.
+type Submission struct {
+	Group   *Group
+	Request *request.Request
+}
+
+// Input is everything that has happened since the previous step. Step keeps no reference to its slices or frames.
+type Input struct {
+	Events      []Event
+	Applied     []*Group // whose AppliedIndex has advanced
+	Frames      []Frame
+	Submissions []Submission
+}
+
+// Output is the work that a step has made due. It is valid until the next step, except for Write and Tasks, which are
+// valid until their completions are passed in.
+type Output struct {
+	Frames []Frame
+	// Write, if its Batch is set, must be written until it succeeds, with a WriteResult for every try.
+	Write   Write
+	Applies []ApplyBatch
+	Tasks   []Task
+	// Changed lists the groups that have a new View.
+	Changed []*Group
+	// UnknownGroups lists the groups that are not running here and that a leader has contacted.
+	UnknownGroups []wire.GroupID
+	Notices       []Notice
+}
+
+// Write is one batch for the write-ahead log.
+type Write struct {
+	Number uint64 // never regresses; names the batch in its WriteResult
+	Batch  *wal.Batch
+}
+
+// Notice is a message for the host's log.
+type Notice struct {
+	Level   slog.Level
+	Message string
+	Group   wire.GroupID // or zero
+	Peer    wire.HostID  // or zero
+	Err     error
+}
+
+// Loop is the state of one host.
+type Loop struct {
+	config      Config
+	environment raft.Environment
+	boot        wire.BootID
+	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
+	stepCount, attemptCount uint64
+
+	// replicas holds every stored group, running the started ones in the order of their start, and dirty those that
+	// the current step must flush.
+	replicas       map[wire.GroupID]*replica
+	running, dirty []*replica
+
+	peers    []*peer // by raft.Link.Index
+	history  history
+	disk     disk
+	timers   timers
+	reads    readScheduler
+	saves    saveScheduler
+	receives receiveScheduler
+	draining bool
+	stats    Stats
+
+	output     Output
+	applyItems []ApplyItem
+	entries    []wire.Entry // scratch space
+	envelope   wire.Envelope
+	decoder    wire.Decoder
+}
+
+// New returns the loop of a host that has recovered stored. now is a positive monotonic time.
+func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
+	l := &Loop{config: config, replicas: make(map[wire.GroupID]*replica, len(stored.Groups))}
+	l.environment = raft.Environment{
+		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
+		Random: config.Random, AddressBook: config.AddressBook, Now: now,
+	}
+	l.boot = wire.BootID(l.environment.DrawID())
+	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never}
+	for i := range stored.Groups {
+		l.addReplica(&stored.Groups[i])
+	}
+	l.recoverHistory(stored)
+	return l
+}
+
+// Step processes input at the monotonic time now, and returns the work that is due.
+func (l *Loop) Step(now time.Duration, input *Input) *Output {
+	l.beginStep(now)
+	for _, event := range input.Events {
+		event.handle(l)
+	}
+	for _, group := range input.Applied {
+		if r := group.replica; r != nil {
+			l.markDirty(r)
+		}
+	}
+	for i := range input.Frames {
+		l.handleFrame(&input.Frames[i])
+	}
+	for _, submission := range input.Submissions {
+		l.handleSubmission(submission)
+	}
+	// Timers run last, so that they judge the peers by everything that has arrived.
+	l.runTimers()
+	l.flushReplicas()
+	l.startTasks()
+	l.startWrite()
+	l.finishFrames()
+	l.publishStats()
+	return &l.output
+}
+
+func (l *Loop) beginStep(now time.Duration) {
+	e, o := &l.environment, &l.output
+	if now-e.Now > e.ElectionTimeout/2 {
+		e.ResumeAt = now + 2*e.GetHeartbeatInterval()
+	}
+	e.Now = now
+	l.stepCount++
+	if l.stepCount > 1 {
+		o.Notices = o.Notices[:0] // the first step also returns the notices of recovery
+	}
+	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
+	o.Changed, o.UnknownGroups, o.Write = Reuse(o.Changed), o.UnknownGroups[:0], Write{}
+	l.applyItems = Reuse(l.applyItems)
+}
+
+// maxReusedElements bounds the capacity that a burst leaves behind in a reused slice.
+const maxReusedElements = 16 << 10
+
+// Reuse empties elements and drops their references.
+func Reuse[T any](elements []T) []T {
+	if cap(elements) > maxReusedElements && len(elements) < cap(elements)/16 {
+		return nil
+	}
+	clear(elements)
+	return elements[:0]
+}
+
+func (l *Loop) notify(notice Notice) { l.output.Notices = append(l.output.Notices, notice) }
+
+func (l *Loop) markDirty(r *replica) {
+	if !r.isDirty {
+		r.isDirty = true
+		l.dirty = append(l.dirty, r)
+	}
+}
+
+func (l *Loop) flushReplicas() {
+	e := &l.environment
+	for i := 0; i < len(l.dirty) || len(e.Unblocked) > 0; i++ {
+		for _, id := range e.Unblocked {
+			l.markDirty(l.replicas[id])
+		}
+		e.Unblocked = e.Unblocked[:0]
+		if i < len(l.dirty) {
+			r := l.dirty[i]
+			r.isDirty = false
+			l.flushReplica(r)
+		}
+	}
+	l.dirty = l.dirty[:0]
+}
+
+// listReplicas returns all stored replicas in ascending order of group.
+func (l *Loop) listReplicas() []*replica {
+	replicas := make([]*replica, 0, len(l.replicas))
+	for _, r := range l.replicas {
+		replicas = append(replicas, r)
+	}
+	slices.SortFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.id, b.id) })
+	return replicas
+}

@@ -1,0 +1,83 @@
+package loop
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// operation is a step-down, a transfer or an explicit snapshot that has not finished.
+type operation struct {
+	request *request.Request
+	// index is the least index of the snapshot.
+	index uint64
+	// requestedTerm is the term whose leader was last asked for the transfer. Each tick clears it.
+	requestedTerm uint64
+}
+
+func (l *Loop) addOperation(r *replica, call *request.Request) {
+	membership := r.raft.GetMembership()
+	isVoter := func(voter wire.Member) bool { return voter.Host == wire.HostID(call.Argument) }
+	isOtherVoter := func(voter wire.Member) bool { return voter.Host != l.config.Host }
+	switch {
+	case call.Kind == request.KindStepDown && !slices.ContainsFunc(membership.Voters, isOtherVoter):
+		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, r.id))
+	case call.Kind == request.KindTransfer && len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, isVoter):
+		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
+	case call.Kind == request.KindSnapshot || call.BeginAttempt():
+		r.operations.push(operation{request: call, index: r.group.AppliedIndex.Load()})
+	}
+}
+
+func (l *Loop) advanceOperations(r *replica) {
+	if r.operations.getLength() > 0 {
+		r.operations.filter(func(o *operation) bool { return !o.request.IsDone() && l.advanceOperation(r, o) })
+	}
+}
+
+// advanceOperation reports whether o has yet to finish.
+func (l *Loop) advanceOperation(r *replica, o *operation) bool {
+	call, term, leader := o.request, r.raft.GetTerm(), r.raft.GetLeader()
+	var position wire.Position
+	switch call.Kind {
+	case request.KindStepDown:
+		if r.getLeaderTerm() == call.Fence {
+			r.raft.StepDown()
+		}
+		if term == call.Fence || leader == 0 {
+			return true
+		}
+	case request.KindTransfer:
+		target := wire.HostID(call.Argument)
+		if leader != 0 && o.requestedTerm != term {
+			o.requestedTerm = term
+			r.raft.RequestTransfer(target)
+		}
+		if leader != target {
+			return true
+		}
+	default:
+		if position = r.raft.GetSnapshot().Position; position.Index < o.index {
+			if s := &r.snapshots; !s.isSaving && !r.stored.hasSnapshot() {
+				s.isRequested = true
+				l.scheduleSnapshot(r)
+			}
+			return true
+		}
+	}
+	// Publish first, so that the caller finds the new leader in the status.
+	l.publishView(r, false)
+	call.Complete(position, nil, nil)
+	return false
+}
+
+// failSnapshotOperations ends the explicit snapshot calls with cause.
+func (r *replica) failSnapshotOperations(cause error) {
+	for _, o := range r.operations.getItems() {
+		if o.request.Kind == request.KindSnapshot {
+			o.request.Abort(cause)
+		}
+	}
+}

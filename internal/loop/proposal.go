@@ -1,0 +1,229 @@
+package loop
+
+import (
+	"sort"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// proposals holds a replica's proposals. Each moves from pending to attempts to committed. They belong to the replica
+// and not to a term: after a step-down the log, or the deadline, gives the result.
+type proposals struct {
+	pending   queue[pendingProposal]
+	attempts  queue[attempt]     // ascending by sequence and by term
+	committed queue[indexWaiter] // ascending by index; kept until applied, for the deadline
+	// examined is the last committed index that has been searched for attempts.
+	examined uint64
+	// leaderTerm is the term that the replica led when pending was last searched for fenced proposals.
+	leaderTerm uint64
+}
+
+type pendingProposal struct {
+	request *request.Request
+	// rejectedTerm is the term whose leader rejected the last attempt. It is not asked again before the next tick.
+	rejectedTerm uint64
+}
+
+// attempt is a proposal that was appended here, or forwarded once, and may be appended in term only.
+type attempt struct {
+	request        *request.Request // nil once resolved
+	sequence, term uint64
+	// isSkipped says that the attempt may be among entries that this replica never saw.
+	isSkipped bool
+}
+
+type indexWaiter struct {
+	request *request.Request
+	index   uint64
+}
+
+// dispatchProposals appends or forwards the pending proposals. Without a usable leader they keep waiting.
+func (l *Loop) dispatchProposals(r *replica) {
+	p := &r.proposals
+	if leaderTerm := r.getLeaderTerm(); leaderTerm != p.leaderTerm {
+		p.leaderTerm = leaderTerm
+		p.pending.filter(func(item *pendingProposal) bool {
+			if fence := item.request.Fence; fence != 0 && fence != leaderTerm {
+				item.request.Abort(request.ErrTermEnded)
+				return false
+			}
+			return true
+		})
+	}
+	switch {
+	case p.pending.getLength() == 0:
+	case r.raft.IsLeader():
+		if r.raft.CheckAdmission(p.leaderTerm, 0) != wire.RejectionRetry {
+			p.pending.filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
+		}
+	case r.raft.CanForward():
+		l.forwardProposals(r)
+	}
+}
+
+// appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
+func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
+	batch := []*request.Request{call}
+	if call.Batch != nil {
+		batch = *call.Batch
+	}
+	size := 0
+	for _, member := range batch {
+		size += len(member.Data) + wire.EntryOverheadBytes
+	}
+	term := r.raft.GetTerm()
+	reason := r.raft.CheckAdmission(term, size)
+	if reason == wire.RejectionNone {
+		if !call.BeginAttempt() {
+			return false
+		}
+		for _, member := range batch {
+			entry := l.newEntry(member)
+			if reason = r.raft.Propose(&entry, nil); reason == wire.RejectionNone {
+				r.proposals.attempts.push(attempt{request: member, sequence: entry.Origin.Sequence, term: term})
+			} else {
+				member.RejectAttempt() // a membership change, which is never in a batch
+			}
+		}
+	}
+	return handleRejection(call, reason)
+}
+
+// handleRejection ends call if reason is final. It reports whether the call is to be attempted again.
+func handleRejection(call *request.Request, reason wire.RejectionReason) bool {
+	switch reason {
+	case wire.RejectionNone:
+	case wire.RejectionOverloaded:
+		call.Abort(request.ErrOverloaded)
+	case wire.RejectionInvalid:
+		call.Abort(request.ErrInvalidChange)
+	default:
+		return true
+	}
+	return false
+}
+
+func (l *Loop) newAttemptID() wire.AttemptID {
+	l.attemptCount++
+	return wire.AttemptID{Boot: l.boot, Sequence: l.attemptCount}
+}
+
+func (l *Loop) newEntry(call *request.Request) wire.Entry {
+	return wire.Entry{Origin: l.newAttemptID(), Kind: call.EntryKind, Data: call.Data}
+}
+
+// forwardProposals sends the pending proposals to the leader. No fenced proposal is pending on a follower.
+func (l *Loop) forwardProposals(r *replica) {
+	term, size := r.raft.GetTerm(), 0
+	sendEntries := func() {
+		if len(l.entries) > 0 {
+			raft.SendToLeader(r.raft, wire.LaneData, wire.Forward{Entries: l.entries})
+			l.entries, size = Reuse(l.entries), 0
+		}
+	}
+	r.proposals.pending.filter(func(item *pendingProposal) bool {
+		if item.rejectedTerm == term {
+			return true
+		}
+		if item.request.BeginAttempt() {
+			entry := l.newEntry(item.request)
+			l.entries = append(l.entries, entry)
+			r.proposals.attempts.push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})
+			if size += entry.Size(); size >= l.config.Limits.AppendBytes {
+				sendEntries()
+			}
+		}
+		return false
+	})
+	sendEntries()
+}
+
+// handleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
+func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
+	for i := range m.Entries {
+		entry, reason := &m.Entries[i], wire.RejectionRetry
+		if r != nil {
+			if reason = r.raft.CheckAdmission(l.envelope.Term, entry.Size()); reason == wire.RejectionNone {
+				reason = r.raft.Propose(entry, from)
+			}
+		}
+		if reason != wire.RejectionNone {
+			rejection := wire.ForwardRejection{Attempt: entry.Origin, Reason: reason}
+			raft.Send(&l.environment, from, wire.LaneData, &wire.Envelope{Group: l.envelope.Group}, rejection)
+		}
+	}
+}
+
+func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
+	if a := l.findAttempt(r, m.Attempt); a != nil {
+		call := a.request
+		a.request = nil
+		call.RejectAttempt()
+		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
+			r.proposals.pending.push(pendingProposal{request: call, rejectedTerm: a.term})
+		}
+	}
+}
+
+// findAttempt returns the unresolved attempt with id, or nil.
+func (l *Loop) findAttempt(r *replica, id wire.AttemptID) *attempt {
+	attempts := r.proposals.attempts.getItems()
+	if id.Boot != l.boot || len(attempts) == 0 {
+		return nil
+	}
+	i := 0
+	if attempts[0].sequence != id.Sequence {
+		i = sort.Search(len(attempts), func(i int) bool { return attempts[i].sequence >= id.Sequence })
+	}
+	if i == len(attempts) || attempts[i].sequence != id.Sequence || attempts[i].request == nil {
+		return nil
+	}
+	return &attempts[i]
+}
+
+// resolveAttempts searches the newly committed entries for this host's attempts. An attempt that is absent from all
+// entries up to one of a later term can never commit, so its proposal may be attempted again.
+func (l *Loop) resolveAttempts(r *replica) {
+	p, commit := &r.proposals, r.raft.GetCommit()
+	first := p.examined + 1
+	p.examined = commit
+	if p.attempts.getLength() == 0 || first > commit {
+		return
+	}
+	commitTerm := r.raft.GetCommitTerm()
+	if firstInMemory := r.raft.GetFirstInMemory(); first < firstInMemory {
+		first = firstInMemory
+		attempts := p.attempts.getItems()
+		for i := range attempts {
+			attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= commitTerm
+		}
+	}
+	entries := r.raft.GetEntries(first)
+	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
+		if a := l.findAttempt(r, entries[i].Origin); a != nil {
+			a.request.MarkCommitted(entries[i].Position())
+			p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
+			if a.request = nil; a == &p.attempts.getItems()[0] {
+				p.attempts.drop(1)
+			}
+		}
+	}
+	for p.attempts.getLength() > 0 {
+		a := p.attempts.getItems()[0]
+		if a.request != nil && a.term >= commitTerm {
+			return
+		}
+		p.attempts.drop(1)
+		switch {
+		case a.request == nil:
+		case a.request.Fence != 0:
+			a.request.Abort(request.ErrTermEnded)
+		case a.isSkipped:
+			a.request.Abort(request.ErrSkipped)
+		default:
+			p.pending.push(pendingProposal{request: a.request})
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package loop
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// reads holds a replica's linearizable reads, and the other calls that wait for an index to be applied.
+type reads struct {
+	unconfirmed queue[unconfirmedRead] // in order of arrival
+	waiters     queue[indexWaiter]
+	// term is the term of the last read request. Zero makes the next flush send one again.
+	term uint64
+	// sequenceAtTick is the last attempt sequence at the previous tick. A request up to it is presumed lost.
+	sequenceAtTick uint64
+}
+
+// unconfirmedRead waits for a read index. The answer to any request that was sent after the read arrived serves it.
+type unconfirmedRead struct {
+	request  *request.Request
+	sequence uint64 // of the first such request, or zero
+}
+
+// dispatchReads sends one request for all reads that have none, or whose request may have been lost.
+func (l *Loop) dispatchReads(r *replica) {
+	items := r.reads.unconfirmed.getItems()
+	if len(items) == 0 || r.raft.GetLeader() == 0 ||
+		items[len(items)-1].sequence != 0 && r.reads.term == r.raft.GetTerm() {
+		return
+	}
+	id := l.newAttemptID()
+	for i := len(items) - 1; i >= 0 && items[i].sequence == 0; i-- {
+		items[i].sequence = id.Sequence
+	}
+	r.reads.term = r.raft.GetTerm()
+	r.raft.RequestRead(id)
+}
+
+func (l *Loop) confirmReads(r *replica) {
+	response := r.raft.ConfirmedRead
+	if response.ID.Boot != l.boot {
+		return
+	}
+	r.raft.ConfirmedRead = wire.ReadResponse{}
+	items, count := r.reads.unconfirmed.getItems(), 0
+	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
+		r.awaitIndex(items[count].request, response.Index)
+	}
+	r.reads.unconfirmed.drop(count)
+}
+
+func (l *Loop) tickReads(r *replica) {
+	if items := r.reads.unconfirmed.getItems(); len(items) > 0 && items[0].sequence <= r.reads.sequenceAtTick {
+		r.reads.term = 0
+	}
+	r.reads.sequenceAtTick = l.attemptCount
+}
+
+// awaitIndex completes call once index is applied.
+func (r *replica) awaitIndex(call *request.Request, index uint64) {
+	if waiter := (indexWaiter{request: call, index: index}); r.keepWaiting(&waiter) {
+		r.reads.waiters.push(waiter)
+	}
+}
+
+func (r *replica) keepWaiting(waiter *indexWaiter) bool {
+	if waiter.index > r.raft.Applied || r.applier.isRestoreRequired {
+		return true
+	}
+	waiter.request.Complete(wire.Position{Index: waiter.index}, nil, nil)
+	return false
+}

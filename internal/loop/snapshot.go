@@ -1,0 +1,164 @@
+package loop
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxActiveSaves bounds the snapshots that a host takes at once. A save gives up its slot after half an election
+// timeout, so that a large or blocked one does not hold up the other groups.
+const maxActiveSaves = 2
+
+// snapshots schedules one replica's snapshots and compaction.
+type snapshots struct {
+	isQueued, isSaving bool
+	// isRequested and isDamaged make a snapshot due whatever the size of the log.
+	isRequested, isDamaged bool
+	retryAt                time.Duration
+	// appendedBytes is raft.GetAppendedBytes at the time of the latest snapshot.
+	appendedBytes uint64
+
+	// compactIndex, if not zero, is compacted at compactAt.
+	compactIndex uint64
+	compactAt    time.Duration
+	// servedAt is the last time that a peer fetched a chunk.
+	servedAt time.Duration
+	receive  *receive
+}
+
+type saveScheduler struct {
+	waiting queue[*replica]
+	active  []*SaveSnapshotTask
+}
+
+// tickSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
+func (l *Loop) tickSnapshots(r *replica) {
+	s, e, current := &r.snapshots, &l.environment, r.raft.GetSnapshot()
+	if r.stored.hasSnapshot() {
+		return
+	}
+	logBytes := r.raft.GetAppendedBytes() - s.appendedBytes
+	isOverdue := logBytes > max(uint64(l.config.Limits.RetainedLogBytes), 8*current.Size)
+	if s.compactIndex == 0 && current.Position.Index > r.raft.GetBase().Index {
+		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
+		s.compactIndex, s.compactAt = current.Position.Index, e.Now+2*e.ElectionTimeout
+	}
+	isServing := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
+	if s.compactIndex != 0 && e.Now >= s.compactAt && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
+		l.compact(r, s.compactIndex)
+	}
+	isDue := logBytes >= max(uint64(l.config.Limits.SnapshotLogBytes), 2*current.Size)
+	if isDue && s.compactIndex == 0 && (isOverdue || !isServing) || s.isRequested || s.isDamaged {
+		l.scheduleSnapshot(r)
+	}
+}
+
+func (l *Loop) compact(r *replica, index uint64) {
+	r.snapshots.compactIndex = 0
+	if index > r.raft.GetBase().Index {
+		r.raft.Compact(index)
+		r.stored.hasNewBase = true
+	}
+}
+
+func (l *Loop) scheduleSnapshot(r *replica) {
+	if s := &r.snapshots; !s.isQueued && l.canSnapshot(r) {
+		s.isQueued = true
+		l.saves.waiting.push(r)
+	}
+}
+
+func (l *Loop) canSnapshot(r *replica) bool {
+	s, a, index := &r.snapshots, &r.applier, r.raft.GetSnapshot().Position.Index
+	return r.group != nil && !s.isSaving && !r.stored.hasSnapshot() && l.environment.Now >= s.retryAt &&
+		a.haltErr == nil && !a.isRestoreRequired && (a.dispatched > index || s.isDamaged && a.dispatched == index && index > 0)
+}
+
+func (l *Loop) startSaves() {
+	scheduler, e := &l.saves, &l.environment
+	if scheduler.waiting.getLength() == 0 {
+		return
+	}
+	scheduler.active = slices.DeleteFunc(scheduler.active, func(task *SaveSnapshotTask) bool {
+		return e.Now-task.startedAt >= e.ElectionTimeout/2
+	})
+	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.getLength() > 0 {
+		r := scheduler.waiting.getItems()[0]
+		scheduler.waiting.drop(1)
+		r.snapshots.isQueued = false
+		if !l.canSnapshot(r) {
+			continue
+		}
+		task := &SaveSnapshotTask{
+			Group: r.group, Snapshot: r.raft.DescribeSnapshot(r.applier.dispatched),
+			startedAt: e.Now, appendedBytes: r.raft.GetAppendedBytes(), repairsDamage: r.snapshots.isDamaged,
+		}
+		task.Snapshot.File = e.DrawID()
+		r.snapshots.isSaving, r.snapshots.isRequested = true, false
+		scheduler.active = append(scheduler.active, task)
+		l.dispatchItem(r, ApplyItem{Capture: task})
+	}
+}
+
+// SaveSnapshotTask takes a snapshot. It starts as an ApplyItem, for which the apply worker sets View, and continues as
+// a Task that writes View and completes Snapshot and Inline. Either step may set Err and post the task back.
+type SaveSnapshotTask struct {
+	Group    *Group
+	Snapshot wire.Snapshot
+	View     io.WriterTo
+	Inline   []byte
+	Err      error
+
+	startedAt     time.Duration
+	appendedBytes uint64
+	repairsDamage bool
+}
+
+func (task *SaveSnapshotTask) handle(l *Loop) {
+	l.saves.active = slices.DeleteFunc(l.saves.active, func(other *SaveSnapshotTask) bool { return other == task })
+	r := task.Group.replica
+	if r != nil {
+		r.snapshots.isSaving = false
+		l.markDirty(r)
+	}
+	switch {
+	case task.Err != nil:
+		l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: task.Group.ID, Err: task.Err})
+		if r != nil {
+			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
+			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", task.Snapshot.Position.Index, task.Err))
+		}
+	case r == nil || !r.canStoreSnapshot(&task.Snapshot):
+		l.removeSnapshotFile(task.Group.ID, task.Snapshot.File)
+	default:
+		l.stats.SnapshotsSaved.Add(1)
+		r.snapshots.appendedBytes = task.appendedBytes
+		r.stored.pending = &storedSnapshot{snapshot: task.Snapshot, inline: task.Inline, repairsDamage: task.repairsDamage}
+	}
+}
+
+// canStoreSnapshot reports whether snapshot may replace the stored one now.
+func (r *replica) canStoreSnapshot(snapshot *wire.Snapshot) bool {
+	return !r.stored.hasSnapshot() && snapshot.Position.Index >= r.raft.GetSnapshot().Position.Index
+}
+
+// isCurrentSnapshot reports whether snapshot is stored and is not being replaced.
+func (r *replica) isCurrentSnapshot(snapshot *wire.Snapshot) bool {
+	return !r.stored.hasSnapshot() && *snapshot == *r.raft.GetSnapshot()
+}
+
+// handleSnapshotStored makes a snapshot current once its record is durable.
+func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
+	l.removeSnapshotFile(r.id, r.raft.GetSnapshot().File)
+	r.raft.SetSnapshot(&stored.snapshot)
+	r.applier.retryAt = 0
+	if stored.repairsDamage {
+		r.snapshots.isDamaged, r.raft.RepairIndex = false, 0
+		l.compact(r, stored.snapshot.Position.Index)
+	}
+}

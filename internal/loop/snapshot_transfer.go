@@ -1,0 +1,223 @@
+package loop
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The receiver pulls a snapshot chunk by chunk. That lets it cap its own load, makes the sender stateless, and lets a
+// long transfer continue across leader changes, since a snapshot is committed state whoever supplies it.
+
+const (
+	// receiveSlots bounds the transfers into one host. A snapshot of more than one chunk takes largeReceiveSlots.
+	receiveSlots      = 16
+	largeReceiveSlots = 6
+	// maxChunkRequests is how often one chunk is requested, an election timeout apart, before the transfer is dropped.
+	maxChunkRequests = 4
+)
+
+// receive is one incoming snapshot.
+type receive struct {
+	replica  *replica
+	snapshot wire.Snapshot
+	source   *raft.Link
+	slots    int // zero until the transfer has started
+
+	offset       uint64
+	requestedAt  time.Duration
+	requestCount int
+	isWriting    bool
+	writer       *snapshot.Writer
+}
+
+type receiveScheduler struct {
+	waiting   queue[*receive]
+	usedSlots int
+	hasChange bool // a transfer was queued or has ended
+}
+
+func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link) {
+	e := &l.environment
+	if current := r.snapshots.receive; current != nil {
+		if current.slots == 0 {
+			current.snapshot, current.source = *offered, source
+			return
+		}
+		if source == current.source || current.isWriting || e.Now-current.requestedAt < e.ElectionTimeout/2 {
+			return
+		}
+		l.abandonReceive(r)
+	}
+	if r.canStoreSnapshot(offered) && r.applier.haltErr == nil && !e.DiskFaulty && e.Now >= r.snapshots.retryAt {
+		r.snapshots.receive = &receive{replica: r, snapshot: *offered, source: source}
+		l.receives.waiting.push(r.snapshots.receive)
+		l.receives.hasChange = true
+	}
+}
+
+func (l *Loop) startReceives() {
+	s := &l.receives
+	if !s.hasChange {
+		return
+	}
+	s.hasChange = false
+	s.waiting.filter(func(item **receive) bool {
+		transfer, slots := *item, 1
+		if transfer.replica.snapshots.receive != transfer {
+			return false
+		}
+		if transfer.snapshot.Size > uint64(l.config.Limits.ChunkBytes) {
+			slots = largeReceiveSlots
+		}
+		if s.usedSlots+slots > receiveSlots {
+			return true
+		}
+		s.usedSlots += slots
+		transfer.slots, transfer.snapshot.File = slots, l.environment.DrawID()
+		l.requestChunk(transfer)
+		return false
+	})
+}
+
+func (l *Loop) requestChunk(transfer *receive) {
+	transfer.requestedAt = l.environment.Now
+	transfer.requestCount++
+	raft.SendTo(transfer.replica.raft, transfer.source, 0, wire.LaneControl, wire.ChunkRequest{
+		Index: transfer.snapshot.Position.Index, Offset: transfer.offset,
+	})
+}
+
+func (l *Loop) tickReceive(r *replica) {
+	transfer, e := r.snapshots.receive, &l.environment
+	if transfer == nil || transfer.isWriting {
+		return
+	}
+	isLate := transfer.slots > 0 && e.Now-transfer.requestedAt >= e.ElectionTimeout
+	isObsolete := transfer.snapshot.Position.Index <= r.raft.GetCommit() && r.raft.RepairIndex == 0
+	if transfer.source.Down || isObsolete || isLate && transfer.requestCount >= maxChunkRequests {
+		l.abandonReceive(r)
+	} else if isLate {
+		l.requestChunk(transfer)
+	}
+}
+
+// abandonReceive ends the replica's incoming transfer, if it has one. A write in flight cleans up when it completes.
+func (l *Loop) abandonReceive(r *replica) {
+	transfer := r.snapshots.receive
+	if transfer == nil {
+		return
+	}
+	r.snapshots.receive, l.receives.hasChange = nil, true
+	l.receives.usedSlots -= transfer.slots
+	if !transfer.isWriting && transfer.writer != nil {
+		l.startTask(&DiscardSnapshotTask{Group: r.id, Writer: transfer.writer})
+	}
+}
+
+func (l *Loop) handleChunk(r *replica, from *raft.Link, m wire.Chunk) {
+	transfer := r.snapshots.receive
+	if transfer == nil || transfer.slots == 0 || transfer.isWriting || from != transfer.source ||
+		m.Index != transfer.snapshot.Position.Index || m.Offset != transfer.offset {
+		return
+	}
+	if m.Missing || len(m.Data) == 0 && transfer.offset < transfer.snapshot.Size {
+		l.abandonReceive(r)
+		return
+	}
+	transfer.offset += uint64(len(m.Data))
+	transfer.isWriting, transfer.requestCount = true, 0
+	l.startTask(&WriteChunkTask{
+		Group: r.id, Snapshot: transfer.snapshot, Data: slices.Clone(m.Data),
+		IsLast: transfer.offset >= transfer.snapshot.Size, Writer: transfer.writer, transfer: transfer,
+	})
+}
+
+// WriteChunkTask appends Data to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
+// verifies the payload and completes Snapshot and Inline. On an error it removes what was written.
+type WriteChunkTask struct {
+	Group    wire.GroupID
+	Snapshot wire.Snapshot
+	Data     []byte
+	IsLast   bool
+	Writer   *snapshot.Writer
+	Inline   []byte
+	Err      error
+
+	transfer *receive
+}
+
+func (task *WriteChunkTask) handle(l *Loop) {
+	transfer, r := task.transfer, task.transfer.replica
+	isCurrent := r.snapshots.receive == transfer
+	if task.Err == nil && !task.IsLast {
+		if isCurrent {
+			transfer.isWriting, transfer.writer = false, task.Writer
+			l.requestChunk(transfer)
+		} else {
+			l.startTask(&DiscardSnapshotTask{Group: r.id, Writer: task.Writer})
+		}
+		return
+	}
+	if isCurrent {
+		l.abandonReceive(r)
+	}
+	switch {
+	case task.Err != nil:
+		r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout/2
+		l.notify(Notice{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: task.Err})
+	case !isCurrent || !r.canStoreSnapshot(&task.Snapshot):
+		l.removeSnapshotFile(r.id, task.Snapshot.File)
+	default:
+		l.stats.SnapshotsReceived.Add(1)
+		r.stored.pending = &storedSnapshot{
+			snapshot: task.Snapshot, inline: task.Inline,
+			repairsDamage: r.raft.RepairIndex != 0, discardsLog: r.raft.InstallSnapshot(&task.Snapshot),
+		}
+		r.snapshots.appendedBytes = r.raft.GetAppendedBytes()
+		l.markDirty(r)
+	}
+}
+
+func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkRequest) {
+	current := r.raft.GetSnapshot()
+	if m.Index != current.Position.Index || m.Index == 0 || m.Offset > current.Size {
+		raft.SendTo(r.raft, from, 0, wire.LaneBulk, wire.Chunk{Index: m.Index, Offset: m.Offset, Missing: true})
+		return
+	}
+	r.snapshots.servedAt = l.environment.Now
+	r.raft.RecordProgress(from.Host)
+	l.queueRead(&ReadChunkTask{
+		Group: r.group, Snapshot: *current, Offset: m.Offset, MaxBytes: l.config.Limits.ChunkBytes, receiver: from,
+	})
+}
+
+// ReadChunkTask reads part of a snapshot's payload for a peer.
+type ReadChunkTask struct {
+	Group    *Group
+	Snapshot wire.Snapshot
+	Offset   uint64
+	MaxBytes int
+	Data     []byte
+	Err      error
+
+	receiver *raft.Link
+}
+
+func (task *ReadChunkTask) handle(l *Loop) {
+	l.reads.activeCount--
+	r := task.Group.replica
+	if r == nil {
+		return
+	}
+	raft.SendTo(r.raft, task.receiver, 0, wire.LaneBulk, wire.Chunk{
+		Index: task.Snapshot.Position.Index, Offset: task.Offset, Missing: task.Err != nil, Data: task.Data,
+	})
+	if isDamage(task.Err) && r.isCurrentSnapshot(&task.Snapshot) {
+		l.handleDamage(r, task.Err)
+	}
+}

@@ -1,0 +1,152 @@
+package loop
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Event is a completion or a command for the loop.
+type Event interface{ handle(l *Loop) }
+
+// Task is disk work that may run concurrently with other tasks. The driver fills in the task's result fields, then
+// passes the task back as an Event.
+type Task interface {
+	Event
+	isTask()
+}
+
+func (*ReadEntriesTask) isTask()     {}
+func (*ReadChunkTask) isTask()       {}
+func (*WriteChunkTask) isTask()      {}
+func (*SaveSnapshotTask) isTask()    {}
+func (*DiscardSnapshotTask) isTask() {}
+
+func (l *Loop) startTask(task Task) { l.output.Tasks = append(l.output.Tasks, task) }
+
+func (l *Loop) startTasks() {
+	s := &l.reads
+	for ; s.activeCount < maxActiveReads && s.waiting.getLength() > 0; s.activeCount++ {
+		l.startTask(s.waiting.getItems()[0].task)
+		s.waiting.drop(1)
+	}
+	l.startSaves()
+	l.startReceives()
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, snapshot.ErrCorrupt)
+}
+
+// maxActiveReads bounds the disk reads of a host, and with them the catch-up traffic that it sends.
+const maxActiveReads = 4
+
+type readScheduler struct {
+	waiting     queue[queuedRead]
+	activeCount int
+}
+
+type queuedRead struct {
+	task     Task
+	queuedAt time.Duration
+}
+
+func (l *Loop) queueRead(task Task) {
+	l.reads.waiting.push(queuedRead{task: task, queuedAt: l.environment.Now})
+}
+
+// dropStaleReads keeps the queue bounded while the disk hangs.
+func (l *Loop) dropStaleReads() {
+	l.reads.waiting.filter(func(read *queuedRead) bool {
+		task, isEntryRead := read.task.(*ReadEntriesTask)
+		if !isEntryRead {
+			return l.environment.Now-read.queuedAt < l.environment.ElectionTimeout // the receiver asks again
+		}
+		r := task.Group.replica
+		return r != nil && (task.forFollower.Host == 0 || r.raft.IsLogReadAwaited(task.forFollower))
+	})
+}
+
+// ReadEntriesTask reads at least one entry, starting at First, from the write-ahead log.
+type ReadEntriesTask struct {
+	Group       *Group
+	First, Last uint64
+	MaxBytes    int
+	forFollower raft.LogRead // zero if the entries are for the state machine
+
+	Entries []wire.Entry
+	Err     error
+}
+
+func (task *ReadEntriesTask) handle(l *Loop) {
+	l.reads.activeCount--
+	r := task.Group.replica
+	if r == nil {
+		return
+	}
+	l.markDirty(r)
+	if task.forFollower.Host == 0 {
+		l.handleApplyRead(r, task)
+		return
+	}
+	isAwaited := r.raft.IsLogReadAwaited(task.forFollower)
+	r.raft.HandleLogRead(task.forFollower, task.Entries)
+	if isAwaited && isDamage(task.Err) {
+		l.handleDamage(r, task.Err)
+		if !r.raft.IsServingLeader() {
+			r.raft.Resign() // it cannot snapshot the entries either, so another replica must supply them
+		}
+	}
+}
+
+// handleDamage replaces a replica's unreadable log or snapshot with a new snapshot of its state machine.
+func (l *Loop) handleDamage(r *replica, err error) {
+	if s := &r.snapshots; !s.isDamaged {
+		s.isDamaged = true
+		l.notify(Notice{Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err})
+	}
+}
+
+// GroupsDamaged reports the groups whose records the write-ahead log could not read during maintenance.
+type GroupsDamaged struct{ Groups []wire.GroupID }
+
+func (event GroupsDamaged) handle(l *Loop) {
+	for _, id := range event.Groups {
+		if r := l.replicas[id]; r != nil {
+			l.handleDamage(r, wal.ErrCorrupt)
+		}
+	}
+}
+
+// DiscardSnapshotTask aborts Writer if that is set, and otherwise removes a snapshot file.
+type DiscardSnapshotTask struct {
+	Group  wire.GroupID
+	File   uint64
+	Writer *snapshot.Writer
+
+	Err error
+}
+
+func (task *DiscardSnapshotTask) handle(l *Loop) {
+	if task.Err != nil {
+		l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: task.Group, Err: task.Err})
+	}
+}
+
+func (l *Loop) removeSnapshotFile(group wire.GroupID, file uint64) {
+	if file != 0 {
+		l.startTask(&DiscardSnapshotTask{Group: group, File: file})
+	}
+}
+
+// CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot. It is
+// for tests that drive the loop.
+func (l *Loop) CountBackgroundWork() int {
+	return l.reads.waiting.getLength() + l.reads.activeCount + l.saves.waiting.getLength() + len(l.saves.active) +
+		l.receives.waiting.getLength() + l.receives.usedSlots + l.disk.waiting.getLength() + len(l.disk.writing)
+}

@@ -1,0 +1,130 @@
+// Package raft implements the protocol of one replica.
+//
+// The package is pure: it has no goroutine, clock, I/O or global randomness. The event loop calls a Replica with
+// messages, timer events and completions, then calls Flush. Outgoing messages are encoded at once into the Link of
+// their destination, and TakeWrite copies out what must be stored, so nothing outside ever references the log's array.
+package raft
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/budget"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Limits bounds replication, in bytes.
+type Limits struct {
+	AppendBytes      int // entries in one Append, beyond the first
+	GroupWindowBytes int // unacknowledged entries of one group to one peer
+	LinkWindowBytes  int // unacknowledged entries of all groups to one peer
+	FrameBytes       int // a frame is finished once it reaches this size
+	MemoryBytes      int // entries that all replicas of the host hold in memory
+}
+
+// Environment is the state that all replicas of a host share. The event loop owns it.
+type Environment struct {
+	Host            wire.HostID
+	ElectionTimeout time.Duration
+	Limits          Limits
+	Random          *rand.Rand
+	// AddressBook lists the known hosts in ascending order. Formation probes a sample of them.
+	AddressBook []wire.HostID
+
+	// Now is the monotonic time of the current loop step.
+	Now time.Duration
+	// ResumeAt suspends timeouts after a process pause, until the sockets have been read.
+	ResumeAt time.Duration
+	// FrameSequence is the FrameInfo.Sequence of the frame being processed.
+	FrameSequence uint64
+	// Draining and DiskFaulty make every replica avoid leadership.
+	Draining, DiskFaulty bool
+
+	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
+	GroupCount, MemoryBytes int
+	// LeaderCount is the number of replicas that lead now, and ElectionsWon the number of leaderships ever begun.
+	LeaderCount  int
+	ElectionsWon uint64
+
+	// Links holds every link in creation order, and Outgoing those that have a frame to send.
+	Links, Outgoing []*Link
+	// Unblocked lists the groups that waited for a link's window and need a Flush.
+	Unblocked []wire.GroupID
+
+	linksByHost map[wire.HostID]*Link
+}
+
+// GetHeartbeatInterval returns the time between two calls of Replica.Tick.
+func (e *Environment) GetHeartbeatInterval() time.Duration { return e.ElectionTimeout / 10 }
+
+// GetLink returns the link to host, and creates it on first use.
+func (e *Environment) GetLink(host wire.HostID) *Link {
+	link := e.linksByHost[host]
+	if link == nil {
+		if e.linksByHost == nil {
+			e.linksByHost = make(map[wire.HostID]*Link)
+		}
+		link = &Link{Host: host, Index: len(e.Links)}
+		e.linksByHost[host] = link
+		e.Links = append(e.Links, link)
+	}
+	return link
+}
+
+// DrawID returns a random identifier that is not zero.
+func (e *Environment) DrawID() uint64 { return e.Random.Uint64() | 1 }
+
+func (e *Environment) hasMemoryFor(groupBytes, addedBytes int) bool {
+	return budget.Fits(e.Limits.MemoryBytes, e.GroupCount, e.MemoryBytes, groupBytes, addedBytes)
+}
+
+// Link is what the replicas of a host know about one peer host, and what they have to send to it.
+type Link struct {
+	Host  wire.HostID
+	Index int // in Environment.Links
+
+	// Down is set while the peer refuses connections. Unavailable and LeaderCount come from its latest frame.
+	Down, Unavailable bool
+	LeaderCount       int
+	// HeartbeatSequence is the FrameInfo.Sequence of the peer's latest heartbeat frame.
+	HeartbeatSequence uint64
+	// SharedAt is the time of the last tick at which a running replica had the peer in its membership.
+	SharedAt time.Duration
+
+	// Buffers holds the messages of the open frame of each lane, and Full the frames before those.
+	Buffers [wire.LaneCount][]byte
+	Full    [wire.LaneCount][][]byte
+	// Queued says that the link is in Environment.Outgoing.
+	Queued bool
+
+	// InflightBytes is the size of the unacknowledged entries of all groups.
+	InflightBytes int
+	blocked       []wire.GroupID
+}
+
+// Enqueue adds link to Outgoing.
+func (e *Environment) Enqueue(link *Link) {
+	if !link.Queued {
+		link.Queued = true
+		e.Outgoing = append(e.Outgoing, link)
+	}
+}
+
+// Send encodes one message into the open frame of a lane.
+func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wire.Envelope, body B) {
+	if len(link.Buffers[lane]) >= e.Limits.FrameBytes {
+		link.Full[lane] = append(link.Full[lane], link.Buffers[lane])
+		link.Buffers[lane] = nil
+	}
+	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)
+	e.Enqueue(link)
+}
+
+// releaseWindow returns bytes to the link's window, and wakes the groups that wait for it.
+func (e *Environment) releaseWindow(link *Link, bytes int) {
+	link.InflightBytes -= bytes
+	if len(link.blocked) > 0 && link.InflightBytes <= e.Limits.LinkWindowBytes/2 {
+		e.Unblocked = append(e.Unblocked, link.blocked...)
+		link.blocked = link.blocked[:0]
+	}
+}

@@ -1,0 +1,184 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// following is a follower's state within one term.
+type following struct {
+	leader        *Link // nil while no leader is known, or while it is suspected
+	leaderID      wire.ReplicaID
+	contactAt     time.Duration
+	frameSequence uint64 // of the latest frame in which the leader asserted this leadership
+
+	// verified is the last index known to match the leader's log, and acknowledged the last one reported as durable.
+	verified, acknowledged uint64
+	// responseDue says that the leader expects an AppendResponse even if acknowledged does not advance.
+	responseDue bool
+
+	leaderCommit, leaderCommitAtTick uint64
+	// synchronized says that the log has the entries that the leader had committed recently.
+	synchronized bool
+	redundant    bool
+}
+
+// acceptLeader reports whether a message comes from the leader of the current or a later term, and follows it if so.
+func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
+	if envelope.Term < r.state.Term {
+		SendTo(r, from, envelope.From, wire.LaneControl, wire.HeartbeatResponse{})
+		return false
+	}
+	if envelope.Term > r.state.Term {
+		r.setTerm(envelope.Term)
+	}
+	if r.leadership != nil {
+		return false
+	}
+	f, e := &r.following, r.environment
+	if f.leader != from {
+		f.leader, f.frameSequence = from, 0
+		r.campaign, r.removed, r.timer = nil, false, electionTimer{}
+	}
+	f.leaderID, f.contactAt, f.frameSequence = envelope.From, e.Now, max(f.frameSequence, e.FrameSequence)
+	r.timer.deadline = e.Now + e.ElectionTimeout
+	return true
+}
+
+// handleAppend reports false if the message is one that no correct leader sends.
+func (r *Replica) handleAppend(m *wire.Append) bool {
+	if !r.isWellFormed(m) {
+		return false
+	}
+	f := &r.following
+	// Committed entries match every later leader's, including those that have been compacted.
+	if m.Previous.Index > r.commit && !r.log.contains(m.Previous) {
+		r.rejectAppend(m, false)
+		return true
+	}
+	entries := m.Entries
+	for len(entries) > 0 && (entries[0].Index <= r.commit || r.log.contains(entries[0].Position())) {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 {
+		if !r.hasMemoryForAppend(entries) {
+			r.rejectAppend(m, true)
+			r.followCommit(m.Commit)
+			f.synchronized = false
+			return true
+		}
+		if entries[0].Index <= r.log.last {
+			r.log.truncate(entries[0].Index - 1)
+		}
+		for i := range entries {
+			entries[i].Data = r.log.copyData(entries[i].Data)
+			r.log.append(&entries[i])
+		}
+		r.refreshMembership()
+	}
+	f.verified = max(f.verified, m.Previous.Index+uint64(len(m.Entries)))
+	f.responseDue = true
+	r.followCommit(m.Commit)
+	return true
+}
+
+func (r *Replica) isWellFormed(m *wire.Append) bool {
+	previous := m.Previous
+	for i := range m.Entries {
+		entry := &m.Entries[i]
+		if entry.Index != previous.Index+1 || entry.Term < max(previous.Term, 1) || entry.Term > r.state.Term {
+			return false
+		}
+		previous = entry.Position()
+		if entry.Kind == wire.EntryMembership {
+			decoder := wire.NewDecoder(entry.Data)
+			if wire.DecodeMembership(&decoder).Position != previous || decoder.Err() != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// hasMemoryForAppend applies the memory limit. A replica that can free nothing by waiting is exempt: its entries are
+// uncommitted, and may stay so until it accepts an entry of the leader's term.
+func (r *Replica) hasMemoryForAppend(entries []wire.Entry) bool {
+	return r.environment.hasMemoryFor(r.log.tailBytes, sumSizes(entries)) ||
+		r.Applied >= r.commit && r.log.durable == r.log.last
+}
+
+func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
+	hint := m.Previous
+	if !busy {
+		hint = r.log.findPossibleMatch(m.Previous)
+	}
+	r.following.synchronized = false
+	SendToLeader(r, wire.LaneData, wire.AppendRejection{Epoch: m.Epoch, Hint: hint, Busy: busy})
+}
+
+// followCommit advances the commit index over the entries that are known to match the leader's.
+func (r *Replica) followCommit(leaderCommit uint64) {
+	f := &r.following
+	// Only this leader creates entries of this term, so a log that ends with one is a prefix of the leader's log.
+	if f.verified < r.log.last && r.log.getTerm(r.log.last) == r.state.Term {
+		f.verified = r.log.last
+	}
+	f.verified, f.leaderCommit = max(f.verified, r.commit), max(f.leaderCommit, leaderCommit)
+	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
+	if f.verified >= f.leaderCommit {
+		f.synchronized = true
+	}
+}
+
+func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
+	r.followCommit(m.Commit)
+	lane := wire.LaneControl
+	if m.ForRead {
+		lane = wire.LaneData
+	} else {
+		r.following.redundant = m.Redundant
+	}
+	SendToLeader(r, lane, wire.HeartbeatResponse{
+		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit, Behind: !r.following.synchronized,
+	})
+}
+
+func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) {
+	position := m.Snapshot.Position
+	isCovered := position.Index <= r.commit || r.log.contains(position)
+	if isCovered {
+		r.following.verified, r.following.responseDue = max(r.following.verified, position.Index), true
+		r.followCommit(position.Index)
+	}
+	if !isCovered || r.RepairIndex != 0 && position.Index >= r.RepairIndex {
+		r.Offer, r.OfferSource = &m.Snapshot, r.following.leader
+	}
+}
+
+func (r *Replica) tickFollower() {
+	f := &r.following
+	if f.verified < f.leaderCommitAtTick {
+		f.synchronized = false
+	}
+	f.leaderCommitAtTick = f.leaderCommit
+	if f.leader != nil && f.leader.HeartbeatSequence > f.frameSequence {
+		// The leader's host has since listed the groups that it leads, and this one was absent.
+		r.expireLeader()
+	}
+}
+
+// flushFollower sends the votes and acknowledgements that have become durable.
+func (r *Replica) flushFollower() {
+	if !r.isStateDurable() {
+		return
+	}
+	r.sendGrant()
+	f := &r.following
+	match := min(max(f.verified, r.commit), r.log.durable)
+	isComplete := f.responseDue && match >= f.verified
+	if f.leader != nil && (match > f.acknowledged || isComplete) {
+		f.acknowledged, f.responseDue = match, f.responseDue && !isComplete
+		SendToLeader(r, wire.LaneData, wire.AppendResponse{Match: match})
+	}
+}

@@ -1,0 +1,211 @@
+package raft
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const maxArenaBytes = 64 << 10
+
+// log is a replica's view of its log. It knows the term of every entry after base, but holds only a suffix in memory.
+//
+//	base.Index <= (entries on disk only) < firstInMemory <= (tail) <= last
+//	durable <= submitted <= last
+type log struct {
+	environment *Environment
+
+	base       wire.Position
+	last       uint64
+	termStarts []wire.Position    // the first entry of each term after base
+	history    []*wire.Membership // ascending; the first is the one in effect at the snapshot, or is empty
+
+	// submitted is the last index handed to the writer, and durable the last one known to be synced. Truncation lowers
+	// both, so the completion of a write never vouches for entries that have since been replaced.
+	submitted, durable uint64
+
+	buffer    []wire.Entry // buffer[head:] is the tail
+	head      int
+	tailBytes int
+	// arena receives copies of Entry.Data. It is append-only, so truncation and eviction never overwrite a payload.
+	arena []byte
+	// appendedBytes is the total size of all entries ever appended. It drives snapshots.
+	appendedBytes uint64
+}
+
+func newLog(environment *Environment, stored *wire.StoredGroup) log {
+	membership := stored.Snapshot.Membership
+	if membership == nil {
+		membership = &wire.Membership{}
+	}
+	return log{
+		environment: environment, base: stored.Base, last: stored.LastIndex,
+		termStarts: slices.Clone(stored.TermStarts), history: append([]*wire.Membership{membership}, stored.Memberships...),
+		submitted: stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
+	}
+}
+
+func (l *log) getFirstInMemory() uint64 { return l.last + 1 - uint64(len(l.buffer)-l.head) }
+
+func (l *log) getLastPosition() wire.Position {
+	return wire.Position{Index: l.last, Term: l.getTerm(l.last)}
+}
+
+// getTerm returns the term of the entry at index, which must be in [base.Index, last].
+func (l *log) getTerm(index uint64) uint64 {
+	count := len(l.termStarts)
+	if count > 0 && index < l.termStarts[count-1].Index {
+		count = l.countTermsUpTo(index)
+	}
+	if count == 0 {
+		return l.base.Term
+	}
+	return l.termStarts[count-1].Term
+}
+
+func (l *log) countTermsUpTo(index uint64) int {
+	return sort.Search(len(l.termStarts), func(i int) bool { return l.termStarts[i].Index > index })
+}
+
+func (l *log) contains(position wire.Position) bool {
+	return position.Index >= l.base.Index && position.Index <= l.last && l.getTerm(position.Index) == position.Term
+}
+
+// findPossibleMatch returns the last entry at or before limit.Index whose term is at most limit.Term. If that entry
+// has been compacted, the result's index is below base.Index and its term is zero.
+func (l *log) findPossibleMatch(limit wire.Position) wire.Position {
+	index := min(limit.Index, l.last)
+	for i := l.countTermsUpTo(index) - 1; i >= 0 && l.termStarts[i].Term > limit.Term; i-- {
+		index = l.termStarts[i].Index - 1
+	}
+	if index < l.base.Index || l.getTerm(index) > limit.Term {
+		return wire.Position{Index: min(index, l.base.Index-1)}
+	}
+	return wire.Position{Index: index, Term: l.getTerm(index)}
+}
+
+// getTail returns the entries from first, which must be in memory, to the end. They are valid until the log changes.
+func (l *log) getTail(first uint64) []wire.Entry {
+	return l.buffer[len(l.buffer)-int(l.last+1-first):]
+}
+
+func (l *log) getMembership() *wire.Membership { return l.history[len(l.history)-1] }
+
+func (l *log) getMembershipAt(index uint64) *wire.Membership {
+	i := len(l.history) - 1
+	for i > 0 && l.history[i].Position.Index > index {
+		i--
+	}
+	return l.history[i]
+}
+
+// copyData returns an immutable copy of data. Arenas double while a group is busy, and are dropped when it is idle.
+func (l *log) copyData(data []byte) []byte {
+	if len(data) > cap(l.arena)-len(l.arena) {
+		if len(data) > maxArenaBytes/4 {
+			return slices.Clip(slices.Clone(data))
+		}
+		l.arena = make([]byte, 0, min(max(2*cap(l.arena), 2*len(data)), maxArenaBytes))
+	}
+	start := len(l.arena)
+	l.arena = append(l.arena, data...)
+	return l.arena[start:len(l.arena):len(l.arena)]
+}
+
+// append adds entry, whose index must be last+1 and whose Data must be immutable.
+func (l *log) append(entry *wire.Entry) {
+	if len(l.buffer) == cap(l.buffer) && l.head > len(l.buffer)/2 {
+		count := copy(l.buffer, l.buffer[l.head:])
+		clear(l.buffer[count:])
+		l.buffer, l.head = l.buffer[:count], 0
+	}
+	if entry.Term != l.getTerm(l.last) {
+		l.termStarts = append(l.termStarts, entry.Position())
+	}
+	l.buffer = append(l.buffer, *entry)
+	l.last++
+	size := entry.Size()
+	l.appendedBytes += uint64(size)
+	l.tailBytes += size
+	l.environment.MemoryBytes += size
+	if entry.Kind == wire.EntryMembership {
+		decoder := wire.NewDecoder(entry.Data)
+		l.history = append(l.history, wire.DecodeMembership(&decoder))
+	}
+}
+
+// truncate drops the entries after last.
+func (l *log) truncate(last uint64) {
+	dropped := l.getTail(max(last+1, l.getFirstInMemory()))
+	l.release(dropped)
+	l.buffer = l.buffer[:len(l.buffer)-len(dropped)]
+	l.last, l.submitted, l.durable = last, min(l.submitted, last), min(l.durable, last)
+	l.termStarts = l.termStarts[:l.countTermsUpTo(last)]
+	for len(l.history) > 1 && l.getMembership().Position.Index > last {
+		l.history = l.history[:len(l.history)-1]
+	}
+}
+
+// evict drops the durable entries up to index from memory.
+func (l *log) evict(index uint64) {
+	first, index := l.getFirstInMemory(), min(index, l.durable)
+	if index < first {
+		return
+	}
+	count := int(index + 1 - first)
+	l.release(l.buffer[l.head : l.head+count])
+	if l.head += count; l.head == len(l.buffer) {
+		l.buffer, l.head = l.buffer[:0], 0
+	}
+}
+
+// shrink frees the buffers of a log that holds no entries in memory.
+func (l *log) shrink() {
+	if len(l.buffer) == 0 {
+		l.buffer, l.arena = nil, nil
+	}
+}
+
+func (l *log) release(entries []wire.Entry) {
+	size := sumSizes(entries)
+	l.tailBytes -= size
+	l.environment.MemoryBytes -= size
+	clear(entries)
+}
+
+// compact forgets the entries up to index, which a durable snapshot covers.
+func (l *log) compact(index uint64) {
+	l.evict(index)
+	l.base = wire.Position{Index: index, Term: l.getTerm(index)}
+	l.termStarts = slices.Delete(l.termStarts, 0, l.countTermsUpTo(index))
+	l.history = slices.Delete(l.history, 0, slices.Index(l.history, l.getMembershipAt(index)))
+}
+
+// replace drops every entry and restarts the log after snapshot. Only committed entries still count as durable.
+func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
+	l.truncate(l.getFirstInMemory() - 1)
+	l.submitted, l.durable = min(l.submitted, commit), min(l.durable, commit)
+	l.base, l.last = snapshot.Position, snapshot.Position.Index
+	l.termStarts, l.history = nil, []*wire.Membership{snapshot.Membership}
+}
+
+func sumSizes(entries []wire.Entry) int {
+	size := 0
+	for i := range entries {
+		size += entries[i].Size()
+	}
+	return size
+}
+
+// limitEntries returns the longest prefix of entries within maxBytes, but at least one entry, and its size.
+func limitEntries(entries []wire.Entry, maxBytes int) ([]wire.Entry, int) {
+	size := 0
+	for i := range entries {
+		if i > 0 && size+entries[i].Size() > maxBytes {
+			return entries[:i], size
+		}
+		size += entries[i].Size()
+	}
+	return entries, size
+}

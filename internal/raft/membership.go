@@ -1,0 +1,144 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// canChangeMembership reports whether the leader has committed in its own term and finished the previous change.
+func (r *Replica) canChangeMembership() bool {
+	return r.commit >= max(r.leadership.firstIndex, r.membership.Position.Index) && !r.membership.IsJoint()
+}
+
+// proposeChange appends the membership that results from the MembershipChange in entry, or an empty entry if the
+// change is already in effect. A change of voters enters joint consensus.
+func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
+	if !r.canChangeMembership() {
+		return wire.RejectionRetry
+	}
+	decoder := wire.NewDecoder(entry.Data)
+	next, isValid := r.computeMembership(wire.DecodeMembershipChange(&decoder))
+	if !isValid || decoder.Err() != nil {
+		return wire.RejectionInvalid
+	}
+	if !slices.Equal(next.Voters, r.membership.Voters) {
+		// A joint membership whose new voters have no quorum could never be left.
+		if !r.hasHealthyQuorum(&next, 0) {
+			return wire.RejectionRetry
+		}
+		next.Outgoing = r.membership.Voters
+	} else if slices.Equal(next.Learners, r.membership.Learners) {
+		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
+		return wire.RejectionNone
+	}
+	r.appendMembership(next, entry.Origin)
+	return wire.RejectionNone
+}
+
+func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Membership, isValid bool) {
+	next = wire.Membership{
+		Lineage: r.membership.Lineage,
+		Voters:  slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
+	}
+	switch change.Kind {
+	case wire.ChangeAdd:
+		isValid = addHost(&next, change.Host, change.Replaces)
+	case wire.ChangeRemove:
+		removeHost(&next, change.Host)
+		isValid = true
+	case wire.ChangePromote:
+		for _, member := range r.listPromotable() {
+			promote(&next, member)
+		}
+		isValid = true
+	}
+	return next, isValid && len(next.Voters) > 0
+}
+
+func findLearner(membership *wire.Membership, host wire.HostID) int {
+	return slices.IndexFunc(membership.Learners, func(learner wire.Learner) bool { return learner.Host == host })
+}
+
+func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid bool) {
+	switch {
+	case host == 0 || host == replaces:
+		return false
+	case replaces != 0 && !membership.HasHost(replaces):
+		return membership.HasHost(host) // the replacement has finished
+	case findHost(membership.Voters, host) >= 0:
+		removeHost(membership, replaces)
+		return true
+	}
+	if i := findLearner(membership, replaces); i >= 0 {
+		// A learner is dropped at once, and passes on the replacement that it was to make.
+		replaces = membership.Learners[i].Replaces
+		membership.Learners = slices.Delete(membership.Learners, i, i+1)
+	}
+	if i := findLearner(membership, host); i < 0 {
+		membership.Learners = append(membership.Learners, wire.Learner{Host: host, Replaces: replaces})
+	} else if replaces != 0 {
+		membership.Learners[i].Replaces = replaces
+	}
+	return true
+}
+
+func removeHost(membership *wire.Membership, host wire.HostID) {
+	membership.Voters = slices.DeleteFunc(membership.Voters, func(m wire.Member) bool { return m.Host == host })
+	membership.Learners = slices.DeleteFunc(membership.Learners, func(l wire.Learner) bool { return l.Host == host })
+	for i := range membership.Learners {
+		if membership.Learners[i].Replaces == host {
+			membership.Learners[i].Replaces = 0
+		}
+	}
+}
+
+// promote makes member a voter, instead of the learner or the earlier replica on its host.
+func promote(membership *wire.Membership, member wire.Member) {
+	if i := findHost(membership.Voters, member.Host); i >= 0 {
+		membership.Voters[i] = member
+	} else if i := findLearner(membership, member.Host); i >= 0 {
+		removeHost(membership, membership.Learners[i].Replaces)
+		removeHost(membership, member.Host)
+		membership.Voters = append(membership.Voters, member)
+	}
+}
+
+// listPromotable returns the caught-up replicas whose host is in the membership but whose id is not.
+func (r *Replica) listPromotable() []wire.Member {
+	var members []wire.Member
+	consider := func(member wire.Member, isReady bool) {
+		if isReady && !r.membership.HasVoter(member) && r.membership.HasHost(member.Host) {
+			members = append(members, member)
+		}
+	}
+	consider(r.getSelf(), true)
+	for _, f := range r.leadership.followers {
+		isReady := r.isCaughtUp(f) && f.match >= r.membership.Position.Index
+		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
+	}
+	return members
+}
+
+// HasPromotable reports whether a ChangePromote would change the membership now.
+func (r *Replica) HasPromotable() bool {
+	return r.leadership != nil && r.canChangeMembership() && len(r.listPromotable()) > 0
+}
+
+// leaveJointMembership finishes a change of voters once its joint membership has committed.
+func (r *Replica) leaveJointMembership() {
+	if r.membership.IsJoint() && r.membership.Position.Index <= r.commit {
+		next := *r.membership
+		next.Outgoing = nil
+		r.appendMembership(next, wire.AttemptID{})
+	}
+}
+
+func (r *Replica) appendMembership(membership wire.Membership, origin wire.AttemptID) {
+	membership.Position = wire.Position{Index: r.log.last + 1, Term: r.state.Term}
+	r.appendAsLeader(&wire.Entry{Kind: wire.EntryMembership, Origin: origin, Data: membership.AppendTo(nil)})
+	r.refreshMembership()
+	for _, f := range r.leadership.followers {
+		f.awaitedCommit = r.log.last
+	}
+}

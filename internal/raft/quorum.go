@@ -1,0 +1,54 @@
+package raft
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// computeQuorumValue returns the highest value that a majority of the voters has reached. In a joint membership it is
+// the lower of the two majorities' values.
+func computeQuorumValue(membership *wire.Membership, getValue func(wire.Member) uint64) uint64 {
+	value := computeMajorityValue(membership.Voters, getValue)
+	if membership.IsJoint() {
+		value = min(value, computeMajorityValue(membership.Outgoing, getValue))
+	}
+	return value
+}
+
+func computeMajorityValue(voters []wire.Member, getValue func(wire.Member) uint64) uint64 {
+	if len(voters) == 0 {
+		return 0
+	}
+	values := make([]uint64, 0, 8)
+	for _, voter := range voters {
+		values = append(values, getValue(voter))
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// hasQuorum reports whether a quorum of the voters satisfies predicate.
+func hasQuorum(membership *wire.Membership, predicate func(wire.Member) bool) bool {
+	return computeQuorumValue(membership, func(voter wire.Member) uint64 {
+		if predicate(voter) {
+			return math.MaxUint64
+		}
+		return 0
+	}) != 0
+}
+
+// findVoterID returns the replica id under which host votes, or zero.
+func findVoterID(membership *wire.Membership, host wire.HostID) wire.ReplicaID {
+	for _, voters := range [][]wire.Member{membership.Voters, membership.Outgoing} {
+		if i := findHost(voters, host); i >= 0 {
+			return voters[i].Replica
+		}
+	}
+	return 0
+}
+
+func findHost(voters []wire.Member, host wire.HostID) int {
+	return slices.IndexFunc(voters, func(voter wire.Member) bool { return voter.Host == host })
+}

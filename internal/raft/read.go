@@ -1,0 +1,81 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxQueuedReads bounds the read requests that a leader without a quorum collects. Requesters ask again.
+const maxQueuedReads = 4096
+
+// readQueue holds the read requests that wait for a quorum to confirm the leadership.
+type readQueue struct {
+	round   uint64 // the latest round sent
+	pending []pendingRead
+}
+
+type pendingRead struct {
+	requester *follower // nil for the leader's own host
+	id        wire.AttemptID
+	round     uint64 // the first round sent after the request arrived
+}
+
+// RequestRead asks the leader, which must be known, for a read index. The answer appears in ConfirmedRead.
+func (r *Replica) RequestRead(id wire.AttemptID) {
+	if r.leadership != nil {
+		r.queueRead(nil, id)
+	} else {
+		SendToLeader(r, wire.LaneData, wire.ReadRequest{ID: id})
+	}
+}
+
+func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
+	if q := &r.leadership.reads; len(q.pending) < maxQueuedReads {
+		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1})
+	}
+}
+
+func (r *Replica) handleReadResponse(m wire.ReadResponse) {
+	r.followCommit(m.Index)
+	r.ConfirmedRead = m
+}
+
+// flushReads starts one round for all new requests, and answers those that a quorum has confirmed.
+func (r *Replica) flushReads() {
+	l := r.leadership
+	q := &l.reads
+	if len(q.pending) == 0 {
+		return
+	}
+	if q.pending[len(q.pending)-1].round > q.round {
+		q.round++
+		for _, f := range l.followers {
+			SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{Commit: r.commit, Round: q.round, ForRead: true})
+		}
+	}
+	// Until the term's first entry commits, the commit index may lack entries that earlier leaders committed.
+	if r.commit < l.firstIndex {
+		return
+	}
+	confirmedRound := computeQuorumValue(r.membership, func(voter wire.Member) uint64 {
+		if voter == r.getSelf() {
+			return q.round
+		}
+		if f := l.findVoter(voter); f != nil {
+			return f.round
+		}
+		return 0
+	})
+	count := 0
+	for ; count < len(q.pending) && q.pending[count].round <= confirmedRound; count++ {
+		read := &q.pending[count]
+		response := wire.ReadResponse{ID: read.id, Index: r.commit}
+		if f := read.requester; f != nil {
+			SendTo(r, f.link, f.replica, wire.LaneData, response)
+		} else {
+			r.ConfirmedRead = response
+		}
+	}
+	q.pending = slices.Delete(q.pending, 0, count)
+}

@@ -1,0 +1,189 @@
+package raft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Never is the deadline of a timer that is not set.
+const Never = time.Duration(math.MaxInt64)
+
+// Replica is the protocol state of one group on one host.
+//
+// It leads if leadership is set, campaigns if campaign is set, and follows otherwise.
+type Replica struct {
+	environment *Environment
+	group       wire.GroupID
+
+	state wire.HardState
+	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
+	stateDirty, stateWriting bool
+	log                      log
+	commit                   uint64
+	snapshot                 wire.Snapshot // the latest durable one
+
+	// membership caches the log's latest membership, and links the links to its other hosts.
+	membership *wire.Membership
+	links      []*Link
+
+	leadership *leadership
+	campaign   *campaign
+	following  following
+	timer      electionTimer
+	formation  formation
+	grant      grant // a vote that waits for its write
+	removed    bool
+
+	// Applied is the last index that the state machine has applied. The loop sets it.
+	Applied uint64
+	// Unfit says that the state machine or a job is stuck, so that the replica should not lead. The loop sets it.
+	Unfit bool
+	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
+	RepairIndex uint64
+
+	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
+	Offer       *wire.Snapshot
+	OfferSource *Link
+	// SnapshotRequested says that a follower needs a newer snapshot than the stored one. The loop clears it.
+	SnapshotRequested bool
+	// ConfirmedRead is the latest confirmation of a RequestRead call. The loop clears it.
+	ConfirmedRead wire.ReadResponse
+	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
+	LogReads []LogRead
+}
+
+// NewReplica returns a stopped replica with the stored state. A replica without an id gets a new one.
+func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
+	r := &Replica{
+		environment: environment, group: stored.ID, state: stored.HardState, log: newLog(environment, stored),
+		commit: max(stored.CommitIndex, stored.Snapshot.Position.Index), snapshot: stored.Snapshot,
+	}
+	r.timer.deadline = Never
+	if r.state.Replica == 0 {
+		r.ReplaceID(false)
+	}
+	r.refreshMembership()
+	return r
+}
+
+// Start arms the election timer. initialVoters, in ascending order, matters only while the group is not formed.
+func (r *Replica) Start(initialVoters []wire.HostID) {
+	r.formation = newFormation(initialVoters)
+	r.removed = r.state.Tombstone && r.log.last == 0
+	r.expireLeader()
+}
+
+// Stop gives up any leadership or campaign. The replica must get no messages or ticks until the next Start.
+func (r *Replica) Stop() {
+	r.Resign()
+	r.becomeFollower()
+	r.following, r.grant, r.timer.deadline = following{}, grant{}, Never
+	r.Applied, r.Unfit, r.RepairIndex, r.Offer, r.LogReads = 0, false, 0, nil, nil
+}
+
+// Delete drops the log of a stopped replica, and leaves a tombstone with a new id.
+func (r *Replica) Delete() {
+	r.log.truncate(r.log.getFirstInMemory() - 1)
+	*r = *NewReplica(r.environment, &wire.StoredGroup{
+		ID: r.group, HardState: wire.HardState{Term: r.state.Term, Tombstone: true},
+	})
+}
+
+// ReplaceID makes the replica a new member, because it may have lost votes or entries. Its log remains a valid prefix
+// of some leader's log, so it is kept. If adoptable is set, the old id is recorded for adoption.
+func (r *Replica) ReplaceID(adoptable bool) {
+	r.Resign()
+	r.campaign, r.grant = nil, grant{}
+	switch {
+	case !adoptable:
+		r.state.PreviousReplica = 0
+	case r.state.PreviousReplica == 0 || r.isVoter():
+		r.state.PreviousReplica = r.state.Replica
+	}
+	r.state.Replica, r.stateDirty = wire.ReplicaID(r.environment.DrawID()), true
+}
+
+// Tick runs once per heartbeat interval.
+func (r *Replica) Tick() {
+	for _, link := range r.links {
+		link.SharedAt = r.environment.Now
+	}
+	if r.leadership != nil {
+		r.tickLeader()
+	} else {
+		r.tickFollower()
+	}
+}
+
+// Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.
+func (r *Replica) Flush() {
+	if r.campaign != nil {
+		r.advanceCampaign()
+	}
+	if r.leadership != nil {
+		r.flushLeader()
+	} else {
+		r.flushFollower()
+	}
+}
+
+// setTerm moves to a higher term, as a follower with no vote and no leader.
+func (r *Replica) setTerm(term uint64) {
+	r.becomeFollower()
+	r.state.Term, r.state.Vote, r.stateDirty = term, 0, true
+	r.following, r.grant = following{}, grant{}
+}
+
+// becomeFollower ends any campaign or leadership. The vote stays, so a leadership never resumes in its term.
+func (r *Replica) becomeFollower() {
+	if r.leadership != nil {
+		r.endLeadership()
+	}
+	r.campaign = nil
+}
+
+func (r *Replica) isStateDurable() bool { return !r.stateDirty && !r.stateWriting }
+
+func (r *Replica) getSelf() wire.Member {
+	return wire.Member{Host: r.environment.Host, Replica: r.state.Replica}
+}
+
+func (r *Replica) isVoter() bool { return r.membership.HasVoter(r.getSelf()) }
+
+// canServe reports whether the replica is a good choice of leader.
+func (r *Replica) canServe() bool {
+	return !r.Unfit && !r.environment.Draining && !r.environment.DiskFaulty &&
+		slices.Contains(r.membership.Voters, r.getSelf())
+}
+
+// refreshMembership must follow every change of the log that may add or drop a membership entry.
+func (r *Replica) refreshMembership() {
+	if r.membership == r.log.getMembership() {
+		return
+	}
+	r.membership, r.links = r.log.getMembership(), r.links[:0]
+	for _, host := range r.membership.ListHosts() {
+		if host != r.environment.Host {
+			r.links = append(r.links, r.environment.GetLink(host))
+		}
+	}
+	if r.leadership != nil {
+		r.refreshFollowers()
+	}
+}
+
+// SendTo sends a message from r to the replica with id to, on the host of link.
+func SendTo[B wire.Body](r *Replica, link *Link, to wire.ReplicaID, lane wire.Lane, body B) {
+	envelope := wire.Envelope{
+		Group: r.group, Term: r.state.Term, From: r.state.Replica, To: to, Lineage: r.membership.Lineage,
+	}
+	Send(r.environment, link, lane, &envelope, body)
+}
+
+// SendToLeader sends a message to the leader, which must be known and be another replica.
+func SendToLeader[B wire.Body](r *Replica, lane wire.Lane, body B) {
+	SendTo(r, r.following.leader, r.following.leaderID, lane, body)
+}

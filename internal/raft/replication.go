@@ -1,0 +1,224 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+type replicationMode uint8
+
+const (
+	modeReplicate replicationMode = iota // send entries as far as the windows allow
+	modeProbe                            // send one empty append per tick until the logs are known to match
+	modeSnapshot                         // offer the snapshot once per tick until the follower has installed it
+)
+
+// follower is the leader's record of one other host.
+type follower struct {
+	link    *Link
+	replica wire.ReplicaID // zero until the host has answered
+
+	mode        replicationMode
+	match, next uint64
+	// epoch advances whenever next is reset, which invalidates earlier rejections and disk reads.
+	epoch         uint64
+	inflight      []inflightAppend
+	inflightBytes int
+	// paused suppresses probes and offers until the next tick. reading says that a LogRead is outstanding.
+	paused, reading bool
+
+	// sentCommit is the last commit index sent on the data lane. awaitedCommit is the one that the host waits for.
+	sentCommit, awaitedCommit uint64
+	round                     uint64 // the latest read round that the follower has answered
+
+	contactAt, progressAt time.Duration
+	unfit, behind         bool
+	repairIndex           uint64
+}
+
+type inflightAppend struct {
+	last uint64
+	size int
+}
+
+// LogRead asks for entries that are no longer in memory, on behalf of one follower.
+type LogRead struct {
+	Host        wire.HostID
+	Term, Epoch uint64
+	First, Last uint64
+}
+
+func (r *Replica) isResponsive(f *follower) bool {
+	return f.contactAt != 0 && !f.link.Down && r.environment.Now-f.contactAt < r.environment.ElectionTimeout/2
+}
+
+func (r *Replica) isCaughtUp(f *follower) bool {
+	l := r.leadership
+	return f.mode == modeReplicate && f.match >= max(l.commitAtTick, l.firstIndex) && r.isResponsive(f)
+}
+
+// replicate sends f what its mode and windows allow.
+func (r *Replica) replicate(f *follower) {
+	if f.next > r.log.last && f.mode == modeReplicate {
+		return
+	}
+	if f.next <= r.log.base.Index && f.mode != modeSnapshot {
+		r.startProbing(f, f.next-1)
+		f.mode = modeSnapshot
+	}
+	if f.mode == modeReplicate {
+		r.sendEntries(f)
+		return
+	}
+	if f.paused || !r.isResponsive(f) {
+		return
+	}
+	f.paused = true
+	if f.mode == modeProbe {
+		r.sendAppend(f, nil)
+	} else {
+		r.sendOffer(f)
+	}
+}
+
+func (r *Replica) sendEntries(f *follower) {
+	limits := &r.environment.Limits
+	for f.next <= r.log.last && f.inflightBytes < limits.GroupWindowBytes && !f.reading {
+		if f.link.InflightBytes >= limits.LinkWindowBytes {
+			if !f.paused {
+				f.paused, f.link.blocked = true, append(f.link.blocked, r.group)
+			}
+			return
+		}
+		if first := r.log.getFirstInMemory(); f.next < first {
+			f.reading = true
+			r.LogReads = append(r.LogReads, LogRead{
+				Host: f.link.Host, Term: r.state.Term, Epoch: f.epoch, First: f.next, Last: first - 1,
+			})
+			return
+		}
+		r.sendAppend(f, r.log.getTail(f.next))
+	}
+}
+
+// IsLogReadAwaited reports whether a follower still waits for read.
+func (r *Replica) IsLogReadAwaited(read LogRead) bool { return r.findLogReader(read) != nil }
+
+func (r *Replica) findLogReader(read LogRead) *follower {
+	if r.leadership == nil || read.Term != r.state.Term {
+		return nil
+	}
+	if f := r.leadership.findFollower(read.Host); f != nil && f.reading && f.epoch == read.Epoch && f.next == read.First {
+		return f
+	}
+	return nil
+}
+
+// HandleLogRead sends the entries that the loop has read. They are empty if the read failed.
+func (r *Replica) HandleLogRead(read LogRead, entries []wire.Entry) {
+	f := r.findLogReader(read)
+	if f == nil {
+		return
+	}
+	f.reading = false
+	if len(entries) == 0 || read.First <= r.log.base.Index || !r.log.contains(entries[len(entries)-1].Position()) {
+		r.startProbing(f, f.next-1)
+		f.paused = true
+		return
+	}
+	r.sendAppend(f, entries)
+}
+
+// sendAppend sends a prefix of entries, which start at f.next.
+func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
+	entries, size := limitEntries(entries, r.environment.Limits.AppendBytes)
+	SendTo(r, f.link, f.replica, wire.LaneData, wire.Append{
+		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
+		Commit: r.commit, Entries: entries,
+	})
+	f.sentCommit = r.commit
+	if len(entries) == 0 {
+		return
+	}
+	if len(f.inflight) == 0 {
+		f.progressAt = r.environment.Now
+	}
+	f.next += uint64(len(entries))
+	f.inflight = append(f.inflight, inflightAppend{last: f.next - 1, size: size})
+	f.inflightBytes, f.paused = f.inflightBytes+size, false
+	f.link.InflightBytes += size
+}
+
+func (r *Replica) sendOffer(f *follower) {
+	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{Snapshot: r.snapshot})
+}
+
+// releaseInflight frees the window that the appends up to index hold.
+func (r *Replica) releaseInflight(f *follower, index uint64) {
+	count, size := 0, 0
+	for ; count < len(f.inflight) && f.inflight[count].last <= index; count++ {
+		size += f.inflight[count].size
+	}
+	f.inflight = f.inflight[:copy(f.inflight, f.inflight[count:])]
+	f.inflightBytes -= size
+	r.environment.releaseWindow(f.link, size)
+}
+
+func (r *Replica) clearInflight(f *follower) { r.releaseInflight(f, f.next) }
+
+// startProbing abandons the appends in flight, and tests next whether the follower has the entry at index.
+func (r *Replica) startProbing(f *follower, index uint64) {
+	r.clearInflight(f)
+	f.mode, f.next, f.paused, f.reading = modeProbe, index+1, false, false
+	f.epoch++
+}
+
+func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) {
+	if m.Match > r.log.last {
+		return
+	}
+	if m.Match > f.match {
+		f.match, f.progressAt, r.leadership.matchChanged = m.Match, r.environment.Now, true
+	}
+	r.releaseInflight(f, m.Match)
+	switch {
+	case f.mode == modeReplicate:
+		if m.Match >= f.next {
+			f.next, f.reading = m.Match+1, false
+		}
+	case f.mode == modeProbe && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
+		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
+	}
+}
+
+func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
+	if m.Epoch != f.epoch {
+		return
+	}
+	index := r.log.findPossibleMatch(m.Hint).Index
+	r.startProbing(f, index)
+	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
+	f.match, f.paused = min(f.match, index), m.Busy
+}
+
+// tickReplication recovers from lost messages, and frees the windows that an unreachable follower holds.
+func (r *Replica) tickReplication(f *follower) {
+	e := r.environment
+	isWaiting := len(f.inflight) > 0 && e.Now-f.progressAt >= e.GetHeartbeatInterval()
+	switch {
+	case f.mode != modeReplicate:
+		f.paused = false
+	case f.link.Down || e.Now-max(f.contactAt, r.leadership.startedAt) >= e.ElectionTimeout:
+		r.startProbing(f, r.log.last)
+	case (isWaiting || f.behind) && f.next > r.log.base.Index:
+		// The lane is FIFO, so the follower rejects this append if an earlier one was lost.
+		r.sendAppend(f, nil)
+	}
+	if f.repairIndex > r.snapshot.Position.Index {
+		r.SnapshotRequested = true
+	} else if f.repairIndex != 0 {
+		r.sendOffer(f)
+	}
+	f.behind, f.repairIndex = false, 0
+}

@@ -1,0 +1,122 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// GetHardState returns the current hard state, which may not be durable yet.
+func (r *Replica) GetHardState() wire.HardState { return r.state }
+
+// GetTerm returns the current term.
+func (r *Replica) GetTerm() uint64 { return r.state.Term }
+
+// GetCommit returns the commit index.
+func (r *Replica) GetCommit() uint64 { return r.commit }
+
+// GetCommitTerm returns the term of the entry at the commit index.
+func (r *Replica) GetCommitTerm() uint64 { return r.log.getTerm(r.commit) }
+
+// GetBase returns the position that precedes the first entry of the log.
+func (r *Replica) GetBase() wire.Position { return r.log.base }
+
+// GetLastIndex returns the index of the last entry.
+func (r *Replica) GetLastIndex() uint64 { return r.log.last }
+
+// GetAppendedBytes returns the total size of the recovered entries and of all entries appended since.
+func (r *Replica) GetAppendedBytes() uint64 { return r.log.appendedBytes }
+
+// GetMembership returns the latest membership in the log. It is empty, never nil, if the log is empty.
+func (r *Replica) GetMembership() *wire.Membership { return r.membership }
+
+// GetLinks returns the links to the other hosts of the latest membership.
+func (r *Replica) GetLinks() []*Link { return r.links }
+
+// IsLeader reports whether the replica leads.
+func (r *Replica) IsLeader() bool { return r.leadership != nil }
+
+// IsCampaigning reports whether the replica is asking for pre-votes or votes.
+func (r *Replica) IsCampaigning() bool { return r.campaign != nil }
+
+// IsVoter reports whether the latest membership lists this replica's id.
+func (r *Replica) IsVoter() bool { return r.isVoter() }
+
+// IsRemoved reports whether the replica was removed or deleted, and no leader has contacted it since.
+func (r *Replica) IsRemoved() bool { return r.removed }
+
+// IsRecovering reports whether the replica replaces one that lost data, and does not vote yet.
+func (r *Replica) IsRecovering() bool {
+	if r.log.last == 0 {
+		return r.formation.foundGroup && r.formation.includes(r.environment.Host)
+	}
+	return findVoterID(r.membership, r.environment.Host) != 0 && !r.isVoter()
+}
+
+// GetLeader returns the host of the leader, or zero if none is known.
+func (r *Replica) GetLeader() wire.HostID {
+	switch {
+	case r.leadership != nil:
+		return r.environment.Host
+	case r.following.leader != nil:
+		return r.following.leader.Host
+	}
+	return 0
+}
+
+// CanForward reports whether the replica follows a leader closely enough to see the result of a forwarded proposal.
+func (r *Replica) CanForward() bool { return r.following.leader != nil && r.following.synchronized }
+
+// IsServingLeader reports whether the replica leads and has applied the first entry of its term.
+func (r *Replica) IsServingLeader() bool {
+	return r.leadership != nil && r.Applied >= r.leadership.firstIndex
+}
+
+// IsRedundant reports whether the group has a healthy majority without this replica, as far as its leader knows.
+func (r *Replica) IsRedundant() bool {
+	if r.leadership != nil {
+		return r.hasHealthyQuorum(r.membership, r.environment.Host)
+	}
+	return r.following.leader != nil && r.following.redundant
+}
+
+// GetProgress returns the replication state of host and the time of its last message, as far as this replica knows.
+func (r *Replica) GetProgress(host wire.HostID) (match uint64, contactAt time.Duration) {
+	switch {
+	case host == r.environment.Host:
+		return r.log.durable, r.environment.Now
+	case r.leadership != nil:
+		if f := r.leadership.findFollower(host); f != nil {
+			return f.match, f.contactAt
+		}
+	case host == r.GetLeader():
+		return r.following.leaderCommit, r.following.contactAt
+	}
+	return 0, 0
+}
+
+// Obstacle says why a replica cannot get a leader.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	ObstacleNone              Obstacle = iota
+	ObstacleLostMajority               // too many voters answer with replica ids that the membership does not list
+	ObstacleFormationMismatch          // another host was given different initial voters
+	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
+)
+
+// GetObstacle returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
+func (r *Replica) GetObstacle() Obstacle {
+	switch {
+	case r.GetLeader() != 0 || r.removed:
+		return ObstacleNone
+	case r.timer.lostMajority:
+		return ObstacleLostMajority
+	case r.log.last == 0 && r.formation.mismatch:
+		return ObstacleFormationMismatch
+	case r.log.last == 0 && r.state.Tombstone:
+		return ObstacleFormationVeto
+	}
+	return ObstacleNone
+}

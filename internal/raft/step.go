@@ -1,0 +1,89 @@
+package raft
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// IsForeign reports whether a message comes from a different group that has the same GroupID.
+func (r *Replica) IsForeign(envelope *wire.Envelope) bool {
+	return envelope.Lineage != r.membership.Lineage && envelope.Lineage != 0 && r.membership.Lineage != 0
+}
+
+// Step processes one message that is not foreign. body is positioned at the message's body, and fails if that is
+// malformed.
+func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
+	if envelope.Lineage != 0 {
+		r.formation.foundGroup = true
+	}
+	switch envelope.Kind {
+	case wire.KindProbe:
+		r.HandleProbe(from, envelope)
+		return
+	case wire.KindProbeResponse:
+		wire.Dispatch(body, wire.DecodeProbeResponse, func(m wire.ProbeResponse) { r.handleProbeResponse(from, m) })
+		return
+	case wire.KindIdentity:
+		wire.Dispatch(body, wire.DecodeIdentity, func(m wire.Identity) { r.handleIdentity(from, envelope.From, m) })
+		return
+	}
+	// A candidate that forms the group knows no replica ids yet.
+	isFormationVote := envelope.Kind == wire.KindVoteRequest && envelope.Lineage == 0
+	if envelope.To != r.state.Replica && !isFormationVote {
+		SendTo(r, from, envelope.From, wire.LaneControl, wire.Identity{Expected: envelope.To})
+		return
+	}
+	switch envelope.Kind {
+	case wire.KindVoteRequest:
+		wire.Dispatch(body, wire.DecodeVoteRequest, func(m wire.VoteRequest) { r.handleVoteRequest(from, envelope, m) })
+	case wire.KindVoteResponse:
+		wire.Dispatch(body, wire.DecodeVoteResponse, func(m wire.VoteResponse) { r.handleVoteResponse(from, envelope, m) })
+	case wire.KindResignation:
+		if envelope.Term == r.state.Term {
+			r.SuspectHost(from)
+		}
+	case wire.KindAppend, wire.KindHeartbeat, wire.KindCommitNotice, wire.KindSnapshotOffer, wire.KindTimeoutNow,
+		wire.KindReadResponse:
+		if r.acceptLeader(from, envelope) {
+			r.stepFollower(envelope.Kind, body)
+		}
+	case wire.KindAppendResponse, wire.KindAppendRejection, wire.KindHeartbeatResponse, wire.KindReadRequest,
+		wire.KindTransferRequest:
+		if follower := r.acceptFollower(from, envelope); follower != nil {
+			r.stepLeader(follower, envelope.Kind, body)
+		}
+	default:
+		body.Fail()
+	}
+}
+
+func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
+	switch kind {
+	case wire.KindAppend:
+		if m := wire.DecodeAppend(body); body.Err() == nil && !r.handleAppend(&m) {
+			body.Fail()
+		}
+	case wire.KindHeartbeat:
+		wire.Dispatch(body, wire.DecodeHeartbeat, r.handleHeartbeat)
+	case wire.KindCommitNotice:
+		wire.Dispatch(body, wire.DecodeCommitNotice, func(m wire.CommitNotice) { r.followCommit(m.Commit) })
+	case wire.KindSnapshotOffer:
+		wire.Dispatch(body, wire.DecodeSnapshotOffer, r.handleSnapshotOffer)
+	case wire.KindTimeoutNow:
+		wire.Dispatch(body, wire.DecodeTimeoutNow, r.handleTimeoutNow)
+	case wire.KindReadResponse:
+		wire.Dispatch(body, wire.DecodeReadResponse, r.handleReadResponse)
+	}
+}
+
+func (r *Replica) stepLeader(f *follower, kind wire.MessageKind, body *wire.Decoder) {
+	switch kind {
+	case wire.KindAppendResponse:
+		wire.Dispatch(body, wire.DecodeAppendResponse, func(m wire.AppendResponse) { r.handleAppendResponse(f, m) })
+	case wire.KindAppendRejection:
+		wire.Dispatch(body, wire.DecodeAppendRejection, func(m wire.AppendRejection) { r.handleAppendRejection(f, m) })
+	case wire.KindHeartbeatResponse:
+		wire.Dispatch(body, wire.DecodeHeartbeatResponse, func(m wire.HeartbeatResponse) { r.handleHeartbeatResponse(f, m) })
+	case wire.KindReadRequest:
+		wire.Dispatch(body, wire.DecodeReadRequest, func(m wire.ReadRequest) { r.queueRead(f, m.ID) })
+	case wire.KindTransferRequest:
+		wire.Dispatch(body, wire.DecodeTransferRequest, func(m wire.TransferRequest) { r.RequestTransfer(m.Target) })
+	}
+}

@@ -1,0 +1,123 @@
+package raft
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// Write is what a replica has to store. Entries is valid until the next call on the replica.
+type Write struct {
+	State    wire.HardState
+	HasState bool
+	Entries  []wire.Entry
+	Commit   uint64
+}
+
+// HasWrite reports whether TakeWrite would return anything.
+func (r *Replica) HasWrite() bool { return r.stateDirty || r.log.submitted < r.log.last }
+
+// TakeWrite returns the changes since the previous write, which must have completed. After InstallSnapshot has
+// discarded the log, the caller stores the snapshot in the same batch, before the entries.
+func (r *Replica) TakeWrite() Write {
+	write := Write{
+		State: r.state, HasState: r.stateDirty, Commit: r.commit,
+		Entries: r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1),
+	}
+	r.stateDirty, r.stateWriting, r.log.submitted = false, r.stateDirty, r.log.last
+	return write
+}
+
+// HandleWritten records that the result of the last TakeWrite is durable.
+func (r *Replica) HandleWritten() {
+	r.stateWriting, r.log.durable = false, r.log.submitted
+	if r.leadership != nil {
+		r.leadership.matchChanged = true
+	}
+}
+
+// GetEntries returns the entries from first to the end of the log, or nil if first is not in memory.
+// They are valid until the next call on the replica.
+func (r *Replica) GetEntries(first uint64) []wire.Entry {
+	if first < r.log.getFirstInMemory() || first > r.log.last {
+		return nil
+	}
+	return r.log.getTail(first)
+}
+
+// GetFirstInMemory returns the lowest index that GetEntries can serve.
+func (r *Replica) GetFirstInMemory() uint64 { return r.log.getFirstInMemory() }
+
+// Evict drops the durable entries up to index from memory. While memory is plentiful, a leader keeps those that it
+// has yet to send to a responsive follower.
+func (r *Replica) Evict(index uint64) {
+	if r.leadership != nil && !r.IsHoldingMuchMemory() {
+		for _, f := range r.leadership.followers {
+			if f.mode != modeSnapshot && r.isResponsive(f) {
+				index = min(index, f.next-1)
+			}
+		}
+	}
+	r.log.evict(index)
+}
+
+// IsHoldingMuchMemory reports whether entries should be evicted as soon as possible, not at the next tick.
+func (r *Replica) IsHoldingMuchMemory() bool {
+	e := r.environment
+	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > e.Limits.MemoryBytes/8
+}
+
+// Shrink frees the buffers of a replica that holds no entries in memory.
+func (r *Replica) Shrink() { r.log.shrink() }
+
+// DescribeSnapshot returns the description, without a payload, of a snapshot at the committed index.
+func (r *Replica) DescribeSnapshot(index uint64) wire.Snapshot {
+	return wire.Snapshot{
+		Position: wire.Position{Index: index, Term: r.log.getTerm(index)}, Membership: r.log.getMembershipAt(index),
+	}
+}
+
+// GetSnapshot returns the latest durable snapshot.
+func (r *Replica) GetSnapshot() *wire.Snapshot { return &r.snapshot }
+
+// SetSnapshot records that snapshot is durable.
+func (r *Replica) SetSnapshot(snapshot *wire.Snapshot) { r.snapshot = *snapshot }
+
+// InstallSnapshot takes a snapshot that another replica made. It reports whether the log conflicted with the snapshot,
+// or ended before it, and was discarded.
+func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
+	index := snapshot.Position.Index
+	if index > r.commit && !r.log.contains(snapshot.Position) {
+		// A leader of an old term can hold a log that a later leader's snapshot contradicts.
+		r.Resign()
+		r.becomeFollower()
+		r.log.replace(snapshot, r.commit)
+		r.refreshMembership()
+		r.following.verified = min(r.following.verified, r.commit)
+		discardedLog = true
+	}
+	if r.leadership == nil {
+		r.commit = max(r.commit, index)
+	}
+	return discardedLog
+}
+
+// CanCompact reports whether no follower that is making progress still needs the entries up to index.
+func (r *Replica) CanCompact(index uint64) bool {
+	if r.leadership != nil {
+		for _, f := range r.leadership.followers {
+			if f.match < index && r.isResponsive(f) && r.environment.Now-f.progressAt < 5*r.environment.ElectionTimeout {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Compact forgets the entries up to index, which the latest durable snapshot must cover.
+func (r *Replica) Compact(index uint64) { r.log.compact(index) }
+
+// RecordProgress notes that host is fetching the snapshot, which holds back compaction like an acknowledgement.
+func (r *Replica) RecordProgress(host wire.HostID) {
+	if r.leadership != nil {
+		if f := r.leadership.findFollower(host); f != nil {
+			f.progressAt = r.environment.Now
+		}
+	}
+}

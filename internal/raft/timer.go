@@ -1,0 +1,107 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// electionTimer decides when a replica that does not lead acts next. It is reset whenever a leader is found.
+type electionTimer struct {
+	deadline time.Duration
+	// failedCampaigns counts the campaigns since the last known leader. It scales the backoff.
+	failedCampaigns uint
+	// yielded says that the replica has postponed its campaign for another candidate since it last started one.
+	yielded bool
+	// obliged says that the replica refused a vote because its log is newer, so it campaigns whatever its role.
+	obliged bool
+	// awaited is the candidate that got this replica's vote.
+	awaited *Link
+	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
+	lostMajority bool
+}
+
+// GetDeadline returns the time at which the loop must call HandleDeadline.
+func (r *Replica) GetDeadline() time.Duration { return max(r.timer.deadline, r.environment.ResumeAt) }
+
+// HandleDeadline runs the election timer, whose deadline has passed.
+func (r *Replica) HandleDeadline() {
+	e := r.environment
+	switch {
+	case r.following.leader != nil || r.timer.awaited != nil:
+		r.expireLeader()
+	case r.campaign != nil && e.Now < r.campaign.expiresAt:
+		r.sendVoteRequests()
+	case r.log.last == 0:
+		r.attemptFormation()
+	default:
+		r.attemptElection()
+	}
+}
+
+func (r *Replica) attemptElection() {
+	e := r.environment
+	if r.campaign != nil {
+		r.timer.failedCampaigns++
+	}
+	if !r.removed && (r.campaign != nil || !r.isVoter()) {
+		r.sendProbes(r.links)
+	}
+	if (r.timer.obliged || r.isVoter() && !r.removed) && !e.DiskFaulty {
+		r.startPreVote()
+		return
+	}
+	r.campaign, r.timer.deadline = nil, e.Now+e.ElectionTimeout
+	if e.DiskFaulty {
+		r.timer.deadline = e.Now + e.GetHeartbeatInterval()
+	}
+}
+
+// SuspectHost expires the election timer if the replica is waiting for the host of link. Pre-vote makes a wrong
+// suspicion harmless.
+func (r *Replica) SuspectHost(link *Link) {
+	if r.following.leader == link || r.timer.awaited == link {
+		r.expireLeader()
+	}
+}
+
+// expireLeader clears stickiness and schedules a campaign.
+func (r *Replica) expireLeader() {
+	e := r.environment
+	r.timer.deadline = e.Now + r.computeStagger()
+	if r.log.last > 0 && r.isVoter() && !r.canServe() {
+		r.timer.deadline += e.ElectionTimeout / 2
+	}
+	r.following.leader, r.timer.awaited = nil, nil
+}
+
+// computeStagger returns how long this replica lets others campaign first. The order differs by group and term, so
+// that split votes are rare and the groups of a failed host spread out.
+func (r *Replica) computeStagger() time.Duration {
+	if r.log.last == 0 {
+		return r.computeFormationStagger()
+	}
+	rank := 0
+	for _, link := range r.links {
+		if link != r.following.leader && !link.Down && !link.Unavailable && r.isOutrankedBy(link.Host) &&
+			findHost(r.membership.Voters, link.Host) >= 0 {
+			rank++
+		}
+	}
+	return time.Duration(rank) * r.getStaggerStep()
+}
+
+func (r *Replica) getStaggerStep() time.Duration { return r.environment.ElectionTimeout / 64 }
+
+func (r *Replica) isOutrankedBy(host wire.HostID) bool {
+	seed := mixBits(uint64(r.group)) + r.state.Term
+	return mixBits(mixBits(seed)+uint64(host)) < mixBits(mixBits(seed)+uint64(r.environment.Host))
+}
+
+// mixBits is a bijective hash of value.
+func mixBits(value uint64) uint64 {
+	for range 2 {
+		value = (value ^ value>>31) * 0x9e3779b97f4a7c15
+	}
+	return value ^ value>>29
+}

@@ -1,0 +1,94 @@
+package raft
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// grant is a vote that is sent once it is durable.
+type grant struct {
+	candidate *Link
+	campaign  uint64
+}
+
+func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.VoteRequest) {
+	granted := r.decideVote(from, envelope, &m)
+	if granted && !m.PreVote {
+		r.grant = grant{candidate: from, campaign: m.Campaign}
+		return
+	}
+	SendTo(r, from, envelope.From, wire.LaneControl, wire.VoteResponse{Campaign: m.Campaign, Granted: granted})
+}
+
+func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
+	e := r.environment
+	if m.Last.Index == 0 && !r.acceptFormation(m.Formation) || r.isSticky() && !m.Transfer {
+		return false
+	}
+	if envelope.Term > r.state.Term {
+		r.setTerm(envelope.Term)
+		r.timer.awaited = nil
+		r.timer.deadline = min(r.timer.deadline, e.Now+e.GetHeartbeatInterval()+r.computeStagger())
+	}
+	if r.log.getLastPosition().IsNewerThan(m.Last) {
+		r.obligeCampaign()
+		return false
+	}
+	if envelope.Term < r.state.Term || e.DiskFaulty {
+		return false
+	}
+	if m.PreVote {
+		r.yieldTo(from, m)
+		return true
+	}
+	if r.state.Vote != 0 && r.state.Vote != envelope.From || r.leadership != nil {
+		return false
+	}
+	if r.state.Vote == 0 {
+		r.state.Vote, r.stateDirty = envelope.From, true
+		r.campaign, r.timer.awaited, r.timer.deadline = nil, from, e.Now+e.ElectionTimeout
+	}
+	return true
+}
+
+// isSticky reports whether the replica has a leader that it believes to be alive. The window is a little shorter than
+// the election timeout, because followers last heard from a failed leader at slightly different times.
+func (r *Replica) isSticky() bool {
+	e := r.environment
+	return r.leadership != nil || r.following.leader != nil &&
+		(e.Now-r.following.contactAt < e.ElectionTimeout*8/10 || e.Now < e.ResumeAt)
+}
+
+// obligeCampaign lets the newest log win: a replica that blocks a candidate must stand itself, or the group stalls.
+func (r *Replica) obligeCampaign() {
+	r.timer.obliged = true
+	if r.campaign != nil || r.leadership != nil || r.timer.awaited != nil {
+		return
+	}
+	delay := r.computeStagger() / 2
+	if !r.canServe() {
+		delay += r.environment.GetHeartbeatInterval()
+	}
+	r.following.leader, r.timer.deadline = nil, min(r.timer.deadline, r.environment.Now+delay)
+}
+
+// yieldTo postpones the replica's own campaign after it has granted a pre-vote. It yields once per campaign, so that
+// a candidate that cannot win does not hold it back for ever.
+func (r *Replica) yieldTo(candidate *Link, m *wire.VoteRequest) {
+	e, c := r.environment, r.campaign
+	if r.log.last == 0 && m.Last.Index == 0 {
+		r.yieldFormation(candidate)
+		return
+	}
+	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate.Host)
+	if r.timer.yielded || c != nil && (!c.request.PreVote || !isBetter) {
+		return
+	}
+	r.campaign, r.timer.yielded = nil, true
+	r.timer.deadline = max(r.timer.deadline, e.Now+2*r.getStaggerStep()+r.computeStagger())
+}
+
+func (r *Replica) sendGrant() {
+	if r.grant.candidate != nil {
+		response := wire.VoteResponse{Campaign: r.grant.campaign, Granted: true}
+		SendTo(r, r.grant.candidate, r.state.Vote, wire.LaneControl, response)
+		r.grant = grant{}
+	}
+}

@@ -1,0 +1,16 @@
+package request
+
+import "errors"
+
+// The causes with which a request can end. The root package exports and documents them.
+var (
+	ErrTimeout       = errors.New("no result within two election timeouts")
+	ErrTermEnded     = errors.New("leadership term has ended")
+	ErrOverloaded    = errors.New("too much data is pending")
+	ErrTooLarge      = errors.New("entry is too large")
+	ErrClosed        = errors.New("group is stopped or host is closed")
+	ErrRemoved       = errors.New("this host is not a member of the group")
+	ErrInvalidChange = errors.New("invalid membership or leadership change")
+	ErrHalted        = errors.New("replica is halted")
+	ErrSkipped       = errors.New("a snapshot replaced the entries that may hold the proposal")
+)

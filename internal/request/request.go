@@ -1,0 +1,230 @@
+// Package request holds one call's state from submission to its result.
+//
+// The caller, the event loop and an apply worker may each try to end a request. The first one wins, and the outcome
+// follows from what the request has recorded under its mutex, so no interleaving can report NotLeader for an entry
+// that may have been appended.
+package request
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/budget"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Kind selects what a request does.
+type Kind uint8
+
+// The request kinds.
+const (
+	KindPropose     Kind = iota // append Data as an entry of EntryKind
+	KindRead                    // wait until a read index is applied
+	KindWaitApplied             // wait until the index in Argument is applied; no deadline
+	KindStepDown                // end the leadership of the term in Fence
+	KindTransfer                // make the host in Argument the leader
+	KindSnapshot                // store a snapshot; no deadline
+	KindStop                    // stop the replica; no deadline
+)
+
+// Outcome is what is certain about a proposal.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Unknown Outcome = iota
+	NotLeader
+	Committed
+)
+
+// Result is the final state of a request.
+type Result struct {
+	Outcome     Outcome
+	IsApplied   bool
+	Index, Term uint64
+	Value       any
+	Err         error // the cause, or nil on success
+}
+
+// Listener is told once that a request has ended. It must not block.
+type Listener interface{ HandleDone() }
+
+// Request is one call. Its exported fields are immutable once it is submitted.
+type Request struct {
+	Data []byte
+	// Fence, if not zero, is the only term in which the request may be appended, by this host's replica as its leader.
+	Fence    uint64
+	Argument uint64
+	// StartedAt is the monotonic time of the call.
+	StartedAt time.Duration
+	// Batch, if set, lists requests that are appended together or not at all. Only the first is submitted.
+	Batch     *[]*Request
+	Kind      Kind
+	EntryKind wire.EntryKind
+
+	done  atomic.Bool
+	mutex sync.Mutex
+	// possibleAppends counts the attempts that were made and not explicitly rejected.
+	possibleAppends int32
+	result          Result
+	account         *Account
+	doneChannel     chan struct{}
+	listener        Listener
+}
+
+// overheadBytes is the approximate memory that a request takes besides its Data.
+const overheadBytes = 256
+
+// GetSize returns the number of bytes that a request with data is charged.
+func GetSize(data []byte) int { return len(data) + overheadBytes }
+
+func (r *Request) getSize() int64 { return int64(GetSize(r.Data)) }
+
+// IsDone reports whether the request has its result.
+func (r *Request) IsDone() bool { return r.done.Load() }
+
+// GetResult returns the result of a request that is done.
+func (r *Request) GetResult() *Result { return &r.result }
+
+// BeginAttempt records that the request, and the rest of its batch, may be appended from now on. It reports false,
+// and the request must not be appended, if the request has already ended.
+func (r *Request) BeginAttempt() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.done.Load() {
+		return false
+	}
+	r.possibleAppends++
+	for _, member := range r.getRestOfBatch() {
+		member.BeginAttempt()
+	}
+	return true
+}
+
+func (r *Request) getRestOfBatch() []*Request {
+	if r.Batch == nil {
+		return nil
+	}
+	return (*r.Batch)[1:]
+}
+
+// RejectAttempt records that one attempt was not appended and never will be.
+func (r *Request) RejectAttempt() {
+	r.mutex.Lock()
+	r.possibleAppends--
+	r.mutex.Unlock()
+}
+
+// MarkCommitted records the position at which the request has committed.
+func (r *Request) MarkCommitted(position wire.Position) {
+	r.mutex.Lock()
+	if !r.done.Load() {
+		r.result.Outcome, r.result.Index, r.result.Term = Committed, position.Index, position.Term
+	}
+	r.mutex.Unlock()
+}
+
+// Complete ends the request as committed and applied at position.
+func (r *Request) Complete(position wire.Position, value any, err error) {
+	r.mutex.Lock()
+	if r.done.Load() {
+		r.mutex.Unlock()
+		return
+	}
+	r.result = Result{
+		Outcome: Committed, IsApplied: true, Index: position.Index, Term: position.Term, Value: value, Err: err,
+	}
+	r.finishAndUnlock()
+}
+
+// Abort ends the request with cause and with the outcome that is certain at this moment. If the request was never
+// attempted, that also ends the rest of its batch.
+func (r *Request) Abort(cause error) {
+	r.mutex.Lock()
+	if r.done.Load() {
+		r.mutex.Unlock()
+		return
+	}
+	r.result.Err = cause
+	isUnattempted := r.result.Outcome != Committed && r.possibleAppends == 0
+	if isUnattempted {
+		r.result.Outcome = NotLeader
+	}
+	r.finishAndUnlock()
+	if isUnattempted {
+		for _, member := range r.getRestOfBatch() {
+			member.Abort(cause)
+		}
+	}
+}
+
+func (r *Request) finishAndUnlock() {
+	if r.account != nil {
+		r.account.add(-r.getSize())
+	}
+	r.done.Store(true)
+	doneChannel, listener := r.doneChannel, r.listener
+	r.mutex.Unlock()
+	if doneChannel != nil {
+		close(doneChannel)
+	}
+	if listener != nil {
+		listener.HandleDone()
+	}
+}
+
+// GetDoneChannel returns a channel that is closed when the request has its result.
+func (r *Request) GetDoneChannel() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.doneChannel == nil {
+		r.doneChannel = make(chan struct{})
+		if r.done.Load() {
+			close(r.doneChannel)
+		}
+	}
+	return r.doneChannel
+}
+
+// SetListener sets the request's only listener, and calls it at once if the request is done.
+func (r *Request) SetListener(listener Listener) {
+	r.mutex.Lock()
+	isDone := r.done.Load()
+	r.listener = listener
+	r.mutex.Unlock()
+	if isDone {
+		listener.HandleDone()
+	}
+}
+
+// Ledger counts the bytes of all requests of a host that have no result yet.
+type Ledger struct {
+	LimitBytes int
+	GroupCount atomic.Int64
+	Bytes      atomic.Int64
+}
+
+// Account counts one group's part of a Ledger.
+type Account struct {
+	Ledger *Ledger
+	bytes  atomic.Int64
+}
+
+// Charge counts a request that has not been submitted against the account until the request ends. It reports false,
+// and charges nothing, if the group has used up its share.
+func (a *Account) Charge(r *Request) bool {
+	size := r.getSize()
+	totalBytes, groupBytes := a.add(size)
+	groupCount := int(a.Ledger.GroupCount.Load())
+	if !budget.Fits(a.Ledger.LimitBytes, groupCount, int(totalBytes-size), int(groupBytes-size), int(size)) {
+		a.add(-size)
+		return false
+	}
+	r.account = a
+	return true
+}
+
+func (a *Account) add(size int64) (totalBytes, groupBytes int64) {
+	return a.Ledger.Bytes.Add(size), a.bytes.Add(size)
+}

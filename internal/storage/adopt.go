@@ -1,0 +1,52 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Adopt declares a copied directory to be the current one. If a host has already started on the copy and taken new
+// replica ids, each replica that its group has not accepted yet gets its old id back.
+func Adopt(options wal.Options) error {
+	if err := wal.Adopt(options.FS, options.Directory); err != nil {
+		return err
+	}
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return err
+	}
+	var batch wal.Batch
+	for i := range stored.Groups {
+		group := &stored.Groups[i]
+		state, membership := group.HardState, GetLatestMembership(group)
+		if state.PreviousReplica != 0 && !listsReplica(membership, state.Replica) {
+			state.Replica, state.PreviousReplica = state.PreviousReplica, 0
+			batch.PutHardState(group.ID, state)
+		}
+	}
+	if batch.Len() > 0 {
+		batch.SetSequence(stored.Sequence)
+		err = log.Write(&batch)
+	}
+	return errors.Join(err, log.Close())
+}
+
+// GetLatestMembership returns the last membership in a stored group's log. It is empty if the log is.
+func GetLatestMembership(group *wire.StoredGroup) *wire.Membership {
+	if count := len(group.Memberships); count > 0 {
+		return group.Memberships[count-1]
+	}
+	if group.Snapshot.Membership != nil {
+		return group.Snapshot.Membership
+	}
+	return &wire.Membership{}
+}
+
+func listsReplica(membership *wire.Membership, id wire.ReplicaID) bool {
+	return slices.ContainsFunc(slices.Concat(membership.Voters, membership.Outgoing), func(voter wire.Member) bool {
+		return voter.Replica == id
+	})
+}

@@ -1,0 +1,168 @@
+// Package storage opens a data directory and carries out the loop's disk tasks. It starts no goroutine.
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// DefaultInlineBytes is the size up to which a snapshot is stored in the write-ahead log instead of a file.
+const DefaultInlineBytes = 256 << 10
+
+// Storage is an open data directory. Its methods may be called concurrently.
+type Storage struct {
+	Log         *wal.Log
+	snapshots   *snapshot.Store
+	inlineBytes int
+	// Throttle, if set, is called before snapshot bytes are written, and may block to limit their rate.
+	Throttle func(byteCount int)
+}
+
+// Open recovers the directory that options names.
+func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, error) {
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return nil, stored, err
+	}
+	snapshots, err := snapshot.OpenStore(options.FS, options.Directory, stored.Groups, stored.Loss)
+	if err != nil {
+		return nil, stored, errors.Join(err, log.Close())
+	}
+	return &Storage{Log: log, snapshots: snapshots, inlineBytes: inlineBytes}, stored, nil
+}
+
+// Run carries out task and fills in its result.
+func (s *Storage) Run(task loop.Task) {
+	switch task := task.(type) {
+	case *loop.ReadEntriesTask:
+		task.Entries, task.Err = s.Log.ReadEntries(task.Group.ID, task.First, task.Last, task.MaxBytes)
+	case *loop.ReadChunkTask:
+		task.Data, task.Err = s.readChunk(task)
+	case *loop.WriteChunkTask:
+		task.Err = s.writeChunk(task)
+	case *loop.SaveSnapshotTask:
+		task.Err = s.saveSnapshot(task)
+	case *loop.DiscardSnapshotTask:
+		if task.Writer != nil {
+			task.Writer.Abort()
+		} else {
+			task.Err = s.snapshots.Remove(task.Group, task.File)
+		}
+	}
+}
+
+func (s *Storage) readInline(group wire.GroupID, expected *wire.Snapshot) ([]byte, error) {
+	stored, payload, err := s.Log.ReadSnapshot(group)
+	if err == nil && (stored.Position != expected.Position || stored.Checksum != expected.Checksum || stored.File != 0) {
+		return nil, fmt.Errorf("snapshot at index %d: %w", expected.Position.Index, wal.ErrUnavailable)
+	}
+	return payload, err
+}
+
+func (s *Storage) readChunk(task *loop.ReadChunkTask) ([]byte, error) {
+	if task.Snapshot.File != 0 {
+		return s.snapshots.ReadChunk(task.Group.ID, task.Snapshot, task.Offset, task.MaxBytes)
+	}
+	payload, err := s.readInline(task.Group.ID, &task.Snapshot)
+	payload = payload[min(task.Offset, uint64(len(payload))):]
+	return payload[:min(task.MaxBytes, len(payload))], err
+}
+
+// OpenSnapshot returns the payload of a stored snapshot. It verifies all of it first, so that a state machine never
+// sees the beginning of a damaged one.
+func (s *Storage) OpenSnapshot(group wire.GroupID, description *wire.Snapshot) (io.ReadCloser, error) {
+	if description.File == 0 {
+		payload, err := s.readInline(group, description)
+		return io.NopCloser(bytes.NewReader(payload)), err
+	}
+	if err := s.snapshots.Verify(group, *description); err != nil {
+		return nil, err
+	}
+	return s.snapshots.OpenReader(group, *description)
+}
+
+// throttledWriter limits the rate of the bytes that go to a file. It also keeps the first error, which a state machine
+// might ignore.
+type throttledWriter struct {
+	storage      *Storage
+	writer       *snapshot.Writer
+	pendingBytes int
+	err          error
+}
+
+func (w *throttledWriter) Write(data []byte) (int, error) {
+	if w.err != nil {
+		return 0, w.err
+	}
+	count := 0
+	for len(data) > 0 && w.err == nil {
+		part := data[:min(len(data), DefaultInlineBytes)]
+		if w.pendingBytes += len(part); w.pendingBytes > DefaultInlineBytes && w.storage.Throttle != nil {
+			w.storage.Throttle(w.pendingBytes)
+			w.pendingBytes = 0
+		}
+		var written int
+		written, w.err = w.writer.Write(part)
+		count, data = count+written, data[len(part):]
+	}
+	return count, w.err
+}
+
+func (s *Storage) saveSnapshot(task *loop.SaveSnapshotTask) error {
+	writer := &throttledWriter{storage: s, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes)}
+	err := guard.Call(func() error {
+		_, err := task.View.WriteTo(writer)
+		return err
+	})
+	if closer, isCloser := task.View.(io.Closer); isCloser {
+		err = errors.Join(err, guard.Call(closer.Close))
+	}
+	task.View = nil
+	if err == nil {
+		err = writer.err
+	}
+	if err == nil {
+		task.Inline, err = finishSnapshot(writer.writer, &task.Snapshot)
+	}
+	if err != nil {
+		writer.writer.Abort()
+	}
+	return err
+}
+
+// finishSnapshot makes the payload durable, records it in description, and returns it if it is to be stored inline.
+func finishSnapshot(writer *snapshot.Writer, description *wire.Snapshot) ([]byte, error) {
+	payload, err := writer.Finish()
+	description.Size, description.Checksum, description.File = payload.Size, payload.Checksum, payload.File
+	return payload.Inline, err
+}
+
+func (s *Storage) writeChunk(task *loop.WriteChunkTask) error {
+	if task.Writer == nil {
+		task.Writer = s.snapshots.NewWriter(task.Group, task.Snapshot.File, s.inlineBytes)
+	}
+	expected := task.Snapshot
+	_, err := (&throttledWriter{storage: s, writer: task.Writer}).Write(task.Data)
+	if err == nil && task.IsLast {
+		task.Inline, err = finishSnapshot(task.Writer, &task.Snapshot)
+	}
+	if err != nil {
+		task.Writer.Abort()
+		return err
+	}
+	if actual := &task.Snapshot; actual.Size != expected.Size || actual.Checksum != expected.Checksum {
+		err = fmt.Errorf("snapshot at index %d does not match its checksum", expected.Position.Index)
+		if actual.File != 0 {
+			err = errors.Join(err, s.snapshots.Remove(task.Group, actual.File))
+		}
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package wire
+
+import "encoding/binary"
+
+// A frame is a sequence of messages, then a FrameInfo, then one byte that holds the length of the FrameInfo.
+// The FrameInfo comes last so that the sender can encode messages in place before it knows the host's final state.
+
+// FrameInfo describes the host that sent a frame.
+type FrameInfo struct {
+	Boot     BootID
+	Sequence uint64 // of the sender's loop step; orders frames across lanes within one boot
+	// Watermark is the sender's own. It is zero until the sender has checked the recipient's Echo.
+	Watermark Watermark
+	// Echo is the latest watermark that the sender holds for the recipient.
+	Echo        Watermark
+	AppVersion  uint64
+	LeaderCount uint64
+	// Heartbeat marks a frame that completes the list of the groups that the sender leads and the recipient is in.
+	Heartbeat bool
+	// Hello asks for a frame in reply.
+	Hello bool
+	// Unavailable says that the sender is draining or has a faulty disk, and must not be given leadership.
+	Unavailable bool
+}
+
+// FinishFrame appends info to messages and returns the complete frame.
+func FinishFrame(messages []byte, info *FrameInfo) []byte {
+	frame := AppendUvarint(AppendFixed64(messages, info.Boot), info.Sequence)
+	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
+	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
+	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Unavailable)
+	return append(frame, byte(len(frame)-len(messages)))
+}
+
+// SplitFrame returns the FrameInfo of frame and its encoded messages.
+func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
+	end := len(frame) - 1
+	if end < 0 || int(frame[end]) > end {
+		return FrameInfo{}, nil, ErrMalformed
+	}
+	start := end - int(frame[end])
+	d := NewDecoder(frame[start:end])
+	info := FrameInfo{
+		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
+		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
+		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(),
+		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(),
+	}
+	return info, frame[:start], d.Err()
+}
+
+// Envelope precedes the body of every message.
+type Envelope struct {
+	Kind     MessageKind
+	Group    GroupID
+	Term     uint64 // the sender's current term
+	From, To ReplicaID
+	Lineage  uint64 // the sender's Membership.Lineage, or zero if its log is empty
+}
+
+// Body is the kind-specific part of a message.
+type Body interface {
+	Kind() MessageKind
+	AppendTo(buffer []byte) []byte
+}
+
+// AppendMessage appends a message to buffer. It takes the kind from body, not from envelope.
+func AppendMessage[B Body](buffer []byte, envelope *Envelope, body B) []byte {
+	buffer = AppendUvarint(AppendUvarint(append(buffer, byte(body.Kind())), envelope.Group), envelope.Term)
+	buffer = AppendFixed64(AppendFixed64(AppendFixed64(buffer, envelope.From), envelope.To), envelope.Lineage)
+	buffer = append(buffer, 0, 0, 0, 0)
+	bodyOffset := len(buffer)
+	buffer = body.AppendTo(buffer)
+	binary.LittleEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset))
+	return buffer
+}
+
+// DecodeMessage reads the next message into envelope and returns its encoded body.
+func DecodeMessage(d *Decoder, envelope *Envelope) []byte {
+	envelope.Kind = MessageKind(d.ReadUint8())
+	envelope.Group = GroupID(d.ReadUvarint())
+	envelope.Term = d.ReadUvarint()
+	envelope.From = ReplicaID(d.ReadFixed64())
+	envelope.To = ReplicaID(d.ReadFixed64())
+	envelope.Lineage = d.ReadFixed64()
+	return d.ReadRaw(uint64(d.ReadFixed32()))
+}
+
+// Dispatch decodes one body and, if it is well formed, passes it to handle.
+func Dispatch[B Body](d *Decoder, decode func(*Decoder) B, handle func(B)) {
+	if body := decode(d); d.Err() == nil {
+		handle(body)
+	}
+}
+
+// MessageKind identifies the type of a message body.
+type MessageKind uint8
+
+// The message kinds. Their values are part of the wire format.
+const (
+	KindVoteRequest MessageKind = iota + 1
+	KindVoteResponse
+	KindTimeoutNow
+	KindTransferRequest
+	KindResignation
+	KindIdentity
+	KindProbe
+	KindProbeResponse
+	KindAppend
+	KindAppendResponse
+	KindAppendRejection
+	KindHeartbeat
+	KindHeartbeatResponse
+	KindCommitNotice
+	KindSnapshotOffer
+	KindChunkRequest
+	KindChunk
+	KindForward
+	KindForwardRejection
+	KindReadRequest
+	KindReadResponse
+)

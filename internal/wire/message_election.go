@@ -1,0 +1,143 @@
+package wire
+
+// VoteRequest asks for a vote in the envelope's term, or for a pre-vote in the term after it.
+type VoteRequest struct {
+	PreVote   bool
+	Transfer  bool   // the leader asked for this election, so stickiness does not apply
+	Campaign  uint64 // random; a response counts only for the campaign that it names
+	Formation uint64 // hash of the initial voters if the log is empty, otherwise zero
+	Last      Position
+}
+
+// Kind implements Body.
+func (VoteRequest) Kind() MessageKind { return KindVoteRequest }
+
+// AppendTo implements Body.
+func (m VoteRequest) AppendTo(buffer []byte) []byte {
+	buffer = AppendBool(buffer, m.PreVote)
+	buffer = AppendBool(buffer, m.Transfer)
+	buffer = AppendFixed64(buffer, m.Campaign)
+	buffer = AppendFixed64(buffer, m.Formation)
+	return m.Last.AppendTo(buffer)
+}
+
+// DecodeVoteRequest reads the body of a KindVoteRequest message.
+func DecodeVoteRequest(d *Decoder) VoteRequest {
+	return VoteRequest{
+		PreVote:   d.ReadBool(),
+		Transfer:  d.ReadBool(),
+		Campaign:  d.ReadFixed64(),
+		Formation: d.ReadFixed64(),
+		Last:      DecodePosition(d),
+	}
+}
+
+// VoteResponse answers a VoteRequest.
+type VoteResponse struct {
+	Campaign uint64
+	Granted  bool
+}
+
+// Kind implements Body.
+func (VoteResponse) Kind() MessageKind { return KindVoteResponse }
+
+// AppendTo implements Body.
+func (m VoteResponse) AppendTo(buffer []byte) []byte {
+	buffer = AppendFixed64(buffer, m.Campaign)
+	return AppendBool(buffer, m.Granted)
+}
+
+// DecodeVoteResponse reads the body of a KindVoteResponse message.
+func DecodeVoteResponse(d *Decoder) VoteResponse {
+	return VoteResponse{Campaign: d.ReadFixed64(), Granted: d.ReadBool()}
+}
+
+// TimeoutNow tells a follower whose log ends at Last to campaign at once.
+type TimeoutNow struct {
+	Last   Position
+	Pinned bool // a caller chose this leader, so balancing leaves it alone
+}
+
+// Kind implements Body.
+func (TimeoutNow) Kind() MessageKind { return KindTimeoutNow }
+
+// AppendTo implements Body.
+func (m TimeoutNow) AppendTo(buffer []byte) []byte {
+	buffer = m.Last.AppendTo(buffer)
+	return AppendBool(buffer, m.Pinned)
+}
+
+// DecodeTimeoutNow reads the body of a KindTimeoutNow message.
+func DecodeTimeoutNow(d *Decoder) TimeoutNow {
+	return TimeoutNow{Last: DecodePosition(d), Pinned: d.ReadBool()}
+}
+
+// TransferRequest asks the leader to transfer leadership.
+type TransferRequest struct {
+	Target HostID
+}
+
+// Kind implements Body.
+func (TransferRequest) Kind() MessageKind { return KindTransferRequest }
+
+// AppendTo implements Body.
+func (m TransferRequest) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Target) }
+
+// DecodeTransferRequest reads the body of a KindTransferRequest message.
+func DecodeTransferRequest(d *Decoder) TransferRequest {
+	return TransferRequest{Target: HostID(d.ReadUvarint())}
+}
+
+// Resignation says that the sender no longer leads the envelope's term.
+type Resignation struct{}
+
+// Kind implements Body.
+func (Resignation) Kind() MessageKind { return KindResignation }
+
+// AppendTo implements Body.
+func (Resignation) AppendTo(buffer []byte) []byte { return buffer }
+
+// Identity answers a message that named a replica id other than the envelope's From.
+type Identity struct {
+	Expected ReplicaID // the id that the message named
+}
+
+// Kind implements Body.
+func (Identity) Kind() MessageKind { return KindIdentity }
+
+// AppendTo implements Body.
+func (m Identity) AppendTo(buffer []byte) []byte { return AppendFixed64(buffer, m.Expected) }
+
+// DecodeIdentity reads the body of a KindIdentity message.
+func DecodeIdentity(d *Decoder) Identity {
+	return Identity{Expected: ReplicaID(d.ReadFixed64())}
+}
+
+// Probe asks a host whether it holds the group, and whether the sender was removed from it.
+type Probe struct{}
+
+// Kind implements Body.
+func (Probe) Kind() MessageKind { return KindProbe }
+
+// AppendTo implements Body.
+func (Probe) AppendTo(buffer []byte) []byte { return buffer }
+
+// ProbeResponse answers a Probe. A leader also sends it to a host whose removal has committed.
+type ProbeResponse struct {
+	HoldsGroup bool     // the sender has entries or a tombstone
+	RemovedAt  Position // a committed membership that lacks the recipient, or zero
+}
+
+// Kind implements Body.
+func (ProbeResponse) Kind() MessageKind { return KindProbeResponse }
+
+// AppendTo implements Body.
+func (m ProbeResponse) AppendTo(buffer []byte) []byte {
+	buffer = AppendBool(buffer, m.HoldsGroup)
+	return m.RemovedAt.AppendTo(buffer)
+}
+
+// DecodeProbeResponse reads the body of a KindProbeResponse message.
+func DecodeProbeResponse(d *Decoder) ProbeResponse {
+	return ProbeResponse{HoldsGroup: d.ReadBool(), RemovedAt: DecodePosition(d)}
+}

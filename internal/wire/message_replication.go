@@ -1,0 +1,202 @@
+package wire
+
+// Append carries the entries that follow Previous. Without entries it tests whether the logs match.
+type Append struct {
+	Epoch    uint64 // lets the leader ignore rejections of appends that it has given up on
+	Previous Position
+	Commit   uint64
+	Entries  []Entry
+}
+
+// Kind implements Body.
+func (Append) Kind() MessageKind { return KindAppend }
+
+// AppendTo implements Body.
+func (m Append) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Epoch)
+	buffer = m.Previous.AppendTo(buffer)
+	buffer = AppendUvarint(buffer, m.Commit)
+	return AppendEntries(buffer, m.Entries)
+}
+
+// DecodeAppend reads the body of a KindAppend message.
+func DecodeAppend(d *Decoder) Append {
+	return Append{
+		Epoch:    d.ReadUvarint(),
+		Previous: DecodePosition(d),
+		Commit:   d.ReadUvarint(),
+		Entries:  d.readScratchEntries(),
+	}
+}
+
+// AppendResponse says that the sender's log matches the leader's, and is durable, up to Match.
+type AppendResponse struct {
+	Match uint64
+}
+
+// Kind implements Body.
+func (AppendResponse) Kind() MessageKind { return KindAppendResponse }
+
+// AppendTo implements Body.
+func (m AppendResponse) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Match) }
+
+// DecodeAppendResponse reads the body of a KindAppendResponse message.
+func DecodeAppendResponse(d *Decoder) AppendResponse {
+	return AppendResponse{Match: d.ReadUvarint()}
+}
+
+// AppendRejection refuses an Append.
+type AppendRejection struct {
+	Epoch uint64
+	Hint  Position // the last entry of the sender that may match the leader's log
+	Busy  bool     // the logs match, but the sender is at its memory limit
+}
+
+// Kind implements Body.
+func (AppendRejection) Kind() MessageKind { return KindAppendRejection }
+
+// AppendTo implements Body.
+func (m AppendRejection) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Epoch)
+	buffer = m.Hint.AppendTo(buffer)
+	return AppendBool(buffer, m.Busy)
+}
+
+// DecodeAppendRejection reads the body of a KindAppendRejection message.
+func DecodeAppendRejection(d *Decoder) AppendRejection {
+	return AppendRejection{Epoch: d.ReadUvarint(), Hint: DecodePosition(d), Busy: d.ReadBool()}
+}
+
+// Heartbeat asserts leadership and asks for a HeartbeatResponse.
+type Heartbeat struct {
+	Commit    uint64
+	Round     uint64 // the latest read confirmation round
+	ForRead   bool   // sent on the data lane to confirm reads, not by the timer
+	Redundant bool   // the group has a healthy majority without the recipient
+}
+
+// Kind implements Body.
+func (Heartbeat) Kind() MessageKind { return KindHeartbeat }
+
+// AppendTo implements Body.
+func (m Heartbeat) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Commit)
+	buffer = AppendUvarint(buffer, m.Round)
+	buffer = AppendBool(buffer, m.ForRead)
+	return AppendBool(buffer, m.Redundant)
+}
+
+// DecodeHeartbeat reads the body of a KindHeartbeat message.
+func DecodeHeartbeat(d *Decoder) Heartbeat {
+	return Heartbeat{
+		Commit:    d.ReadUvarint(),
+		Round:     d.ReadUvarint(),
+		ForRead:   d.ReadBool(),
+		Redundant: d.ReadBool(),
+	}
+}
+
+// HeartbeatResponse answers a Heartbeat, or any message of a leader with an old term.
+type HeartbeatResponse struct {
+	Round       uint64
+	RepairIndex uint64 // if not zero, the sender has damaged data and needs a snapshot at or after this index
+	Unfit       bool   // the sender cannot serve as leader
+	Behind      bool   // the sender lacks committed entries
+}
+
+// Kind implements Body.
+func (HeartbeatResponse) Kind() MessageKind { return KindHeartbeatResponse }
+
+// AppendTo implements Body.
+func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Round)
+	buffer = AppendUvarint(buffer, m.RepairIndex)
+	buffer = AppendBool(buffer, m.Unfit)
+	return AppendBool(buffer, m.Behind)
+}
+
+// DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
+func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
+	return HeartbeatResponse{
+		Round:       d.ReadUvarint(),
+		RepairIndex: d.ReadUvarint(),
+		Unfit:       d.ReadBool(),
+		Behind:      d.ReadBool(),
+	}
+}
+
+// CommitNotice advances the recipient's commit index. It has no response.
+type CommitNotice struct {
+	Commit uint64
+}
+
+// Kind implements Body.
+func (CommitNotice) Kind() MessageKind { return KindCommitNotice }
+
+// AppendTo implements Body.
+func (m CommitNotice) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Commit) }
+
+// DecodeCommitNotice reads the body of a KindCommitNotice message.
+func DecodeCommitNotice(d *Decoder) CommitNotice {
+	return CommitNotice{Commit: d.ReadUvarint()}
+}
+
+// SnapshotOffer tells a follower to fetch a snapshot with ChunkRequest messages.
+type SnapshotOffer struct {
+	Snapshot Snapshot
+}
+
+// Kind implements Body.
+func (SnapshotOffer) Kind() MessageKind { return KindSnapshotOffer }
+
+// AppendTo implements Body.
+func (m SnapshotOffer) AppendTo(buffer []byte) []byte { return m.Snapshot.AppendTo(buffer) }
+
+// DecodeSnapshotOffer reads the body of a KindSnapshotOffer message.
+func DecodeSnapshotOffer(d *Decoder) SnapshotOffer {
+	return SnapshotOffer{Snapshot: DecodeSnapshot(d)}
+}
+
+// ChunkRequest asks for the part of a snapshot's payload that starts at Offset.
+type ChunkRequest struct {
+	Index  uint64 // of the snapshot
+	Offset uint64
+}
+
+// Kind implements Body.
+func (ChunkRequest) Kind() MessageKind { return KindChunkRequest }
+
+// AppendTo implements Body.
+func (m ChunkRequest) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Index)
+	return AppendUvarint(buffer, m.Offset)
+}
+
+// DecodeChunkRequest reads the body of a KindChunkRequest message.
+func DecodeChunkRequest(d *Decoder) ChunkRequest {
+	return ChunkRequest{Index: d.ReadUvarint(), Offset: d.ReadUvarint()}
+}
+
+// Chunk answers a ChunkRequest.
+type Chunk struct {
+	Index   uint64
+	Offset  uint64
+	Missing bool // the sender no longer has that snapshot
+	Data    []byte
+}
+
+// Kind implements Body.
+func (Chunk) Kind() MessageKind { return KindChunk }
+
+// AppendTo implements Body.
+func (m Chunk) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Index)
+	buffer = AppendUvarint(buffer, m.Offset)
+	buffer = AppendBool(buffer, m.Missing)
+	return AppendBytes(buffer, m.Data)
+}
+
+// DecodeChunk reads the body of a KindChunk message.
+func DecodeChunk(d *Decoder) Chunk {
+	return Chunk{Index: d.ReadUvarint(), Offset: d.ReadUvarint(), Missing: d.ReadBool(), Data: d.ReadBytes()}
+}

@@ -1,0 +1,84 @@
+package wire
+
+// RejectionReason says why a leader did not append a proposal.
+type RejectionReason uint64
+
+// The rejection reasons.
+const (
+	RejectionNone       RejectionReason = iota
+	RejectionRetry                      // no leader in that term, a transfer, or another membership change: propose again later
+	RejectionOverloaded                 // the group's backlog is at its limit
+	RejectionInvalid                    // the membership change is impossible
+)
+
+// Forward carries proposals that the recipient may append in the envelope's term only.
+type Forward struct {
+	Entries []Entry // Index and Term are zero
+}
+
+// Kind implements Body.
+func (Forward) Kind() MessageKind { return KindForward }
+
+// AppendTo implements Body.
+func (m Forward) AppendTo(buffer []byte) []byte { return AppendEntries(buffer, m.Entries) }
+
+// DecodeForward reads the body of a KindForward message.
+func DecodeForward(d *Decoder) Forward {
+	return Forward{Entries: d.readScratchEntries()}
+}
+
+// ForwardRejection says that an attempt was not appended and never will be.
+type ForwardRejection struct {
+	Attempt AttemptID
+	Reason  RejectionReason
+}
+
+// Kind implements Body.
+func (ForwardRejection) Kind() MessageKind { return KindForwardRejection }
+
+// AppendTo implements Body.
+func (m ForwardRejection) AppendTo(buffer []byte) []byte {
+	buffer = m.Attempt.AppendTo(buffer)
+	return AppendUvarint(buffer, m.Reason)
+}
+
+// DecodeForwardRejection reads the body of a KindForwardRejection message.
+func DecodeForwardRejection(d *Decoder) ForwardRejection {
+	return ForwardRejection{Attempt: DecodeAttemptID(d), Reason: RejectionReason(d.ReadUvarint())}
+}
+
+// ReadRequest asks the leader for a read index.
+type ReadRequest struct {
+	ID AttemptID
+}
+
+// Kind implements Body.
+func (ReadRequest) Kind() MessageKind { return KindReadRequest }
+
+// AppendTo implements Body.
+func (m ReadRequest) AppendTo(buffer []byte) []byte { return m.ID.AppendTo(buffer) }
+
+// DecodeReadRequest reads the body of a KindReadRequest message.
+func DecodeReadRequest(d *Decoder) ReadRequest {
+	return ReadRequest{ID: DecodeAttemptID(d)}
+}
+
+// ReadResponse gives an index that covers every entry committed before the ReadRequest was sent.
+type ReadResponse struct {
+	ID    AttemptID
+	Index uint64
+}
+
+// Kind implements Body.
+func (ReadResponse) Kind() MessageKind { return KindReadResponse }
+
+// AppendTo implements Body.
+func (m ReadResponse) AppendTo(buffer []byte) []byte {
+	buffer = m.ID.AppendTo(buffer)
+	return AppendUvarint(buffer, m.Index)
+}
+
+// DecodeReadResponse reads the body of a KindReadResponse message.
+func DecodeReadResponse(d *Decoder) ReadResponse {
+	return ReadResponse{ID: DecodeAttemptID(d), Index: d.ReadUvarint()}
+}

@@ -1,0 +1,141 @@
+package termraft
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/job"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Job is background work that runs on a group's leader.
+//
+// Run starts once the replica leads and has applied every entry of earlier terms. Its context is cancelled when the
+// leadership ends, and it never overlaps its own earlier run on that host. If it returns nil, it is done for the term.
+// If it or one of its children fails or panics, it restarts with backoff, and after five failures in a row the host
+// hands the group over. A run that has not returned three election timeouts after its cancellation is logged with its
+// stack, and the host avoids leading the group until it does.
+type Job struct {
+	Name string
+	Run  func(ctx context.Context, term *Term) error
+}
+
+// Term is a handle on one term of leadership. Its proposals are appended by this replica while it leads that term, or
+// never: they are not forwarded, and not proposed again. A call made after [Term.Context] is done is [NotLeader].
+type Term struct {
+	group *Group
+	run   *job.Run
+}
+
+// CurrentTerm returns the term that this replica leads, once it has applied every entry of earlier terms.
+// It is for request handlers that need a fenced, leader-only proposal.
+func (g *Group) CurrentTerm() (*Term, bool) {
+	run := g.supervisor.GetDetachedRun()
+	if run == nil {
+		return nil, false
+	}
+	return &Term{group: g, run: run}, true
+}
+
+// Number returns the Raft term. It rises with every leadership, so outside systems can use it as a fencing token.
+func (t *Term) Number() uint64 { return t.run.Leadership.Term }
+
+// Group returns the replica that leads the term. Its calls are not fenced.
+func (t *Term) Group() *Group { return t.group }
+
+// Context is done when the term has ended, or when the job that holds this handle has failed.
+func (t *Term) Context() context.Context { return t.run.Context }
+
+// StartedAt returns the time at which the term's jobs were started.
+func (t *Term) StartedAt() time.Time { return t.run.Leadership.StartedAt }
+
+// Status returns the replica's current status, which may be of a later term.
+func (t *Term) Status() Status { return t.group.Status() }
+
+// MinAppVersion returns the lowest [Config].AppVersion among the group's members, as each last reported it. A member
+// that has never been heard from counts as zero. Use it to hold back new commands during a rolling upgrade.
+func (t *Term) MinAppVersion() uint64 { return t.group.handle.GetView().MinAppVersion }
+
+// Go starts a child of the job. The job's run lasts until its children have returned, and fails if one of them does.
+// On a handle from [Group.CurrentTerm] the child is supervised like a job of its own, for this term only. Go does
+// nothing once [Term.Context] is done.
+func (t *Term) Go(name string, run func(ctx context.Context) error) { t.run.Go(name, run) }
+
+// Propose is [Group.Propose], fenced by the term.
+func (t *Term) Propose(ctx context.Context, data []byte) (Result, error) {
+	return t.group.call(ctx, t.newProposal(wire.EntryCommand, data))
+}
+
+// ProposeAsync is [Term.Propose] without the wait. Proposals are appended in the order of the calls.
+func (t *Term) ProposeAsync(data []byte) *Future {
+	return t.group.submit(t.newProposal(wire.EntryCommand, data))
+}
+
+// Barrier returns once the term's earlier proposals are applied and a majority has confirmed the leadership.
+func (t *Term) Barrier(ctx context.Context) error {
+	result, err := t.group.call(ctx, t.newProposal(wire.EntryNoop, nil))
+	// A successor may have committed the entry.
+	if view := t.group.handle.GetView(); err == nil && (!view.IsLeader || view.Term != result.Term) {
+		return fmt.Errorf("termraft: barrier: %w", ErrTermEnded)
+	}
+	return err
+}
+
+// ProposeBatch appends the entries of batch adjacently, all or none, and returns a result for each, with the first
+// error. If the term ends before they have all been replicated, only a prefix may commit.
+func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, error) {
+	if len(batch) == 0 {
+		return nil, nil
+	}
+	g := t.group
+	futures, calls := make([]*Future, len(batch)), make([]*request.Request, len(batch))
+	var refusal error
+	if ctx.Err() != nil {
+		refusal = getContextError(ctx)
+	}
+	size := 0
+	for _, data := range batch {
+		size += request.GetSize(data)
+	}
+	if limit := g.host.config.MaxPendingBytes / 4; size > limit && len(batch) > 1 {
+		refusal = fmt.Errorf("%w: the batch takes %d bytes, over a quarter of Config.MaxPendingBytes (%d)", ErrTooLarge, size, limit)
+	}
+	for i, data := range batch {
+		futures[i] = t.newProposal(wire.EntryCommand, data)
+		calls[i] = &futures[i].request
+		calls[i].StartedAt = calls[0].StartedAt
+		if refusal == nil {
+			refusal = g.admit(calls[i])
+		}
+	}
+	if refusal == nil {
+		calls[0].Batch = &calls
+		g.post(calls[0])
+	}
+	results := make([]Result, len(batch))
+	var firstErr error
+	for i, future := range futures {
+		if refusal != nil {
+			future.request.Abort(refusal)
+		}
+		var err error
+		if results[i], err = future.waitContext(ctx); firstErr == nil {
+			firstErr = err
+		}
+	}
+	return results, firstErr
+}
+
+func (t *Term) newProposal(kind wire.EntryKind, data []byte) *Future {
+	return t.checkActive(t.group.newProposal(kind, data, t.Number()))
+}
+
+// checkActive fails future if the handle's context is done. The loop checks the term again when it appends.
+func (t *Term) checkActive(future *Future) *Future {
+	if t.run.Context.Err() != nil {
+		future.request.Abort(ErrTermEnded)
+	}
+	return future
+}
