@@ -14,7 +14,6 @@ func (r *streamReader) checkApply(entry Entry) {
 		g.addViolation(RuleReplicaAgreement, entry.Index, "host %d applied index %d (term %d) after index %d",
 			r.host, entry.Index, entry.Term, r.state.Index)
 	}
-	g.checkJobAction(r.host, entry)
 	applied := logEntry{term: entry.Term, requestID: entry.RequestID, checksum: entry.Checksum}
 	if known := g.log.getEntry(entry.Index); !known.isPresent() {
 		*known = applied
@@ -23,6 +22,7 @@ func (r *streamReader) checkApply(entry Entry) {
 			"host %d applied %v at index %d, where another replica or an earlier process applied %v",
 			r.host, applied, entry.Index, *known)
 	}
+	g.checkJobAction(r.host, entry)
 	r.state.applyEntry(entry)
 }
 

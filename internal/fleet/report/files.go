@@ -25,7 +25,7 @@ const (
 
 // Write writes summary.json.gz, of at most 50 KB, into directory, and evidence.json if there are violations. To fit,
 // the timeline's latencies lose precision and then resolution. The replicas' digests are never reduced: if they take
-// more than half of the limit (from about 700 groups on a machine) they go to groups.json.gz.
+// more than half of the limit, they go to groups.json.gz.
 func (s *Summary) Write(directory string) error {
 	if err := writeEvidence(directory, s.listViolations()); err != nil {
 		return err

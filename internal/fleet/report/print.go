@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 )
 
 const maxPrintedViolations = 10
@@ -25,7 +24,6 @@ func (r *Report) Print(w io.Writer) error {
 	for _, problem := range r.listMissingEvidence() {
 		fmt.Fprintf(&text, "  UNVERIFIED %s\n", problem)
 	}
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	rows := r.listRows()
 	if len(r.Phases) > 1 {
 		for _, phase := range r.Phases {
@@ -35,10 +33,7 @@ func (r *Report) Print(w io.Writer) error {
 		}
 	}
 	for _, line := range append(rows, row{"promises", r.describePromises()}) {
-		fmt.Fprintf(table, "  %s\t%s\n", line.Label, line.Text)
-	}
-	if err := table.Flush(); err != nil {
-		return err
+		fmt.Fprintf(&text, "  %-15s %s\n", line.Label, line.Text)
 	}
 	_, err := io.WriteString(w, text.String())
 	return err

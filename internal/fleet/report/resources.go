@@ -93,7 +93,10 @@ func (s *summarizer) addSamples() {
 	finalHosts := make(map[int]bool)
 	for _, hosts := range s.run.FinalReplicas {
 		for _, host := range hosts {
-			finalHosts[host], byHost[host] = true, byHost[host]
+			finalHosts[host] = true
+			if byHost[host] == nil {
+				byHost[host] = []Sample{}
+			}
 		}
 	}
 	for _, host := range slices.Sorted(maps.Keys(byHost)) {
@@ -167,16 +170,16 @@ func (s *summarizer) checkIdleGrowth(host int, samples []Sample, isFinal bool) {
 // ignores warm-up and the sawtooth of garbage collection and log compaction.
 func (s *summarizer) checkLoadGrowth(samples []Sample) {
 	for _, phase := range s.phases {
-		selectQuarter := func(number time.Duration) []Sample {
-			start := phase.Start.Add(phase.Duration() / 4 * (number - 1))
+		quarter := phase.Duration() / 4
+		selectQuarter := func(start history.Time) []Sample {
 			return slices.DeleteFunc(slices.Clone(samples), func(sample Sample) bool {
-				return sample.Time < start || sample.Time >= start.Add(phase.Duration()/4)
+				return sample.Time < start || sample.Time >= start.Add(quarter)
 			})
 		}
 		if phase.Duration() < minGrowthPhase {
 			continue
 		}
-		early, late := selectQuarter(2), selectQuarter(4)
+		early, late := selectQuarter(phase.Start.Add(quarter)), selectQuarter(phase.End.Add(-quarter))
 		if len(early) == 0 || len(late) == 0 { // the host was not running
 			continue
 		}
