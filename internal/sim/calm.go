@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const recoveryBound = 5 * time.Second
+
+// runCalmPhase stops all faults. Every group that kept a majority of its disks must then commit within recoveryBound,
+// all its members must converge, and every queue and counter must return to empty.
+func (w *world) runCalmPhase() {
+	timeout := w.settings.electionTimeout
+	w.faults.isStopped, w.clients.isStopped = true, true
+	w.runFor(max(0, w.faults.suspendedUntil-w.now))
+	w.healFaults()
+	w.runFor(w.getQuietTime() - w.now)
+	w.log("calm phase")
+	probes := make([][]*call, len(w.groups))
+	var stalled *groupRecord
+	if !w.runUntil(recoveryBound, func() bool {
+		stalled = nil
+		for i, g := range w.groups {
+			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && w.hasIntactMajority(g) {
+				stalled, probes[i] = g, w.probeLeader(g, probes[i])
+			}
+		}
+		return stalled == nil
+	}) {
+		w.fail("P4", "group %d commits nothing within %v", stalled.id, recoveryBound)
+	}
+	var problem string
+	if !w.runUntil(recoveryBound+20*timeout, func() bool {
+		problem = w.findUnsettled()
+		return problem == ""
+	}) {
+		w.fail("P4", "the cluster does not settle: %s", problem)
+	}
+	w.checkFinalHistory()
+	w.runFor(0)
+}
+
+// probeLeader keeps one proposal in flight on the group's leader.
+func (w *world) probeLeader(g *groupRecord, probes []*call) []*call {
+	leader := w.findLeader(g)
+	if leader == nil || slices.ContainsFunc(probes, func(c *call) bool { return c.replica == leader && !c.request.IsDone() }) {
+		return probes
+	}
+	return append(probes, leader.propose(0))
+}
+
+func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
+	r := w.hosts[voter.Host-1].getReplica(g)
+	return r == nil || r.getRaft() == nil || r.getRaft().GetHardState().Replica == voter.Replica
+}
+
+// hasIntactMajority reports whether P4 applies: every membership that may be in force has a majority that kept its
+// data. A tombstone also keeps a group from forming.
+func (w *world) hasIntactMajority(g *groupRecord) bool {
+	for _, h := range w.hosts {
+		r := h.getReplica(g)
+		if r == nil || r.getRaft() == nil {
+			continue
+		}
+		if g.getCommit() == 0 && r.getRaft().GetHardState().Tombstone {
+			return false
+		}
+		for _, membership := range []*wire.Membership{g.membership, r.getRaft().GetMembership()} {
+			if len(membership.Voters) > 0 && membership.Position.Index >= g.membership.Position.Index &&
+				!hasQuorum(membership, func(voter wire.Member) bool { return w.holdsReplica(g, voter) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// findUnsettled describes something that is still in progress, or returns "".
+func (w *world) findUnsettled() string {
+	isIntact := true
+	for _, g := range w.groups {
+		if !w.hasIntactMajority(g) {
+			isIntact = false
+		} else if problem := w.findUnsettledMember(g); problem != "" {
+			return fmt.Sprintf("group %d: %s", g.id, problem)
+		}
+	}
+	for _, c := range w.clients.calls {
+		if p := c.replica.process; p.host.process == p && !c.request.IsDone() && (isIntact || c.request.Kind != request.KindSnapshot) {
+			return fmt.Sprintf("call %d has no result", c.id)
+		}
+	}
+	if !isIntact {
+		w.count("lost a majority")
+		return ""
+	}
+	for _, h := range w.hosts {
+		if problem := h.process.findLeak(); problem != "" {
+			return fmt.Sprintf("host %d: %s", h.id, problem)
+		}
+	}
+	return ""
+}
+
+func (w *world) findUnsettledMember(g *groupRecord) string {
+	leader := w.findLeader(g)
+	if leader == nil || leader.getRaft().GetLastIndex() != g.getCommit() || g.membership.IsJoint() || len(g.membership.Learners) > 0 {
+		return "no leader, an uncommitted entry or an unfinished membership change"
+	}
+	for _, voter := range g.membership.Voters {
+		r := w.hosts[voter.Host-1].getReplica(g)
+		if view := r.handle.GetView(); !w.holdsReplica(g, voter) || r.handle.AppliedIndex.Load() != g.getCommit() ||
+			view.Err != nil || view.Removed || view.Recovering || view.Leader != leader.process.host.id {
+			return fmt.Sprintf("host %d has applied %d of %d, with %+v", voter.Host, r.handle.AppliedIndex.Load(), g.getCommit(), view.State)
+		}
+	}
+	return ""
+}
+
+func (p *process) findLeak() string {
+	stats, uncommittedBytes, requestCount := p.loop.GetStats(), 0, 0
+	for _, r := range p.replicas {
+		requestCount += p.loop.CountRequests(r.handle)
+		// A host outside the group keeps the entries whose fate it never learned.
+		if protocol := r.getRaft(); protocol != nil && !r.record.membership.HasHost(p.host.id) {
+			for _, entry := range protocol.GetEntries(protocol.GetFirstInMemory()) {
+				uncommittedBytes += entry.Size()
+			}
+		}
+	}
+	memoryBytes := stats.MemoryBytes.Load() - int64(uncommittedBytes)
+	if requestCount != 0 || memoryBytes != 0 || stats.InflightBytes.Load() != 0 || p.ledger.Bytes.Load() != 0 ||
+		p.loop.CountBackgroundWork() != 0 {
+		return fmt.Sprintf("%d requests, %d bytes of entries, %d bytes in flight, %d bytes admitted, %d background tasks",
+			requestCount, memoryBytes, stats.InflightBytes.Load(), p.ledger.Bytes.Load(), p.loop.CountBackgroundWork())
+	}
+	return ""
+}
+
+// checkFinalHistory checks that every proposal that was reported as committed has been applied.
+func (w *world) checkFinalHistory() {
+	for _, c := range w.clients.calls {
+		if c.isCommand() && c.isCommitted() && c.appliedAt.Index == 0 && w.hasIntactMajority(c.replica.record) {
+			w.fail("P2", "call %d is Committed, but no replica has applied it", c.id)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+const (
+	dataDirectory = "/data"
+	sectorBytes   = 128
+)
+
+// disk is one host's disk and the faults that are in force on it.
+type disk struct {
+	memory *vfs.Memory
+	backup *vfs.Memory
+
+	// crashCountdown, if positive, is the number of operations after which the host crashes. crashImage is the disk at
+	// that instant; the process then fails every operation until the simulator ends it.
+	crashCountdown int
+	crashImage     *vfs.Memory
+
+	errorRate                           float64
+	errorUntil, stalledUntil, fullUntil time.Duration
+	writeCount                          int
+}
+
+// replace installs memory, or an empty disk if that is nil.
+func (d *disk) replace(memory *vfs.Memory) {
+	if memory == nil {
+		memory = vfs.NewMemory()
+	}
+	memory.SetSectorBytes(sectorBytes)
+	memory.SetCapacity(0)
+	d.memory = memory
+}
+
+func (d *disk) isFaulty(now time.Duration) bool {
+	return d.crashImage != nil || now < d.errorUntil || now <= d.fullUntil
+}
+
+func (d *disk) crash(w *world, isPowerLoss bool) {
+	if d.crashImage != nil {
+		d.memory = d.crashImage
+	}
+	d.crashImage, d.crashCountdown = nil, 0
+	if isPowerLoss {
+		d.memory.Crash(w.random)
+	} else {
+		d.memory.CloseAll()
+	}
+}
+
+func (h *host) getFS() vfs.FS {
+	w, d := h.world, &h.disk
+	return vfs.WithFaults(d.memory, func(vfs.Operation, string) error {
+		if d.crashCountdown > 0 {
+			if d.crashCountdown--; d.crashCountdown == 0 {
+				d.crashImage = d.memory.Clone()
+			}
+		}
+		if d.crashImage != nil || w.now < d.errorUntil && w.drawChance(d.errorRate) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// finishCrashAtOperation ends a process whose crash countdown has run out.
+func (h *host) finishCrashAtOperation() {
+	if w := h.world; h.disk.crashImage != nil {
+		w.count("crash at an I/O step")
+		h.crash(w.drawChance(0.7))
+		w.schedule(w.drawDuration(2*w.settings.electionTimeout), h.start)
+	}
+}
+
+// scheduleIO runs action after the disk's delay and after any stall.
+func (p *process) scheduleIO(action func()) {
+	w, d := p.host.world, &p.host.disk
+	p.schedule(w.drawDuration(w.settings.diskDelay), func() {
+		if w.now < d.stalledUntil {
+			p.schedule(min(d.stalledUntil-w.now, w.settings.electionTimeout/4), func() { p.scheduleIO(action) })
+		} else {
+			action()
+		}
+	})
+}
+
+func (p *process) startWrite(write loop.Write) {
+	p.isWatermarkCurrent = false
+	p.tryWrite(write, p.captureStates())
+}
+
+// tryWrite delays the result separately from the write, so that a crash can fall between them.
+func (p *process) tryWrite(write loop.Write, states []capturedState) {
+	w := p.host.world
+	p.scheduleIO(func() {
+		err := p.storage.Log.Write(write.Batch)
+		w.log("h%d write %d: %v", p.host.id, write.Number, err)
+		if err == nil {
+			p.host.disk.writeCount++
+			p.recordDurable(states)
+		} else {
+			w.count("failed write")
+			p.schedule(w.settings.electionTimeout/8, func() { p.tryWrite(write, states) })
+		}
+		p.schedule(w.drawDuration(w.settings.networkDelay/4), func() {
+			p.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
+		})
+		p.startMaintenance()
+	})
+}
+
+func (p *process) startMaintenance() {
+	log := p.storage.Log
+	if p.isMaintaining || !log.NeedsMaintenance() {
+		return
+	}
+	p.isMaintaining = true
+	p.scheduleIO(func() {
+		err := log.Maintain()
+		if groups := log.TakeDamagedGroups(); len(groups) > 0 {
+			p.PostEvent(loop.GroupsDamaged{Groups: groups})
+		}
+		if p.isMaintaining = false; err == nil {
+			p.startMaintenance()
+		}
+	})
+}
+
+// StartTask implements apply.Sink.
+func (p *process) StartTask(task loop.Task) {
+	w := p.host.world
+	p.scheduleIO(func() {
+		p.storage.Run(task)
+		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostEvent(task) })
+	})
+}

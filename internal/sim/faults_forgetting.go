@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"path"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// onForgetfulHost applies a fault that loses synced data. A majority may lose its data, but one initial voter
+// keeps a trace of each group: without any, they would form a second group, as they must on the first start.
+func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duration) {
+	return func(h *host, duration time.Duration) {
+		w, count := h.world, 0
+		for _, other := range w.hosts {
+			if other.hasForgotten || other == h {
+				count++
+			}
+		}
+		isUnderReplicated := func(g *groupRecord) bool { return len(g.durableHosts) < len(g.initialVoters) }
+		if voters := w.settings.voterCount; count < voters && count <= 2 &&
+			(2*count <= voters || !slices.ContainsFunc(w.groups, isUnderReplicated)) {
+			inject(h, duration)
+		}
+	}
+}
+
+// replaceDisk restarts the host on another disk.
+func (h *host) replaceDisk(memory *vfs.Memory, downtime time.Duration) {
+	h.restart(false, downtime)
+	h.hasForgotten = true
+	h.disk.replace(memory)
+}
+
+func injectWipe(h *host, duration time.Duration) { h.replaceDisk(nil, duration) }
+
+func injectGroupDeletion(r *replica, duration time.Duration) {
+	if r.getRaft() != nil {
+		r.process.host.hasForgotten = true
+		injectGroupRestart(r, duration)
+		r.process.PostEvent(loop.DeleteGroup{ID: r.record.id, Request: &request.Request{}})
+	}
+}
+
+// takeBackup returns the earlier backup, if there is one, and takes a new one.
+func (h *host) takeBackup() *vfs.Memory {
+	backup := h.disk.backup
+	h.disk.backup = h.disk.memory.Clone()
+	return backup
+}
+
+func injectFileRestore(h *host, duration time.Duration) {
+	if backup := h.takeBackup(); backup != nil {
+		h.world.count("restored file by file")
+		h.replaceDisk(backup.CloneWithNewIdentity(), duration)
+	}
+}
+
+// injectMove copies the current directory. The operator adopts it, sometimes only after a first start.
+func injectMove(h *host, duration time.Duration) {
+	w := h.world
+	if h.hasForgotten || h.process == nil {
+		return // adopting an outdated directory is an operator's error
+	}
+	h.crash(false)
+	h.replaceDisk(h.disk.memory.CloneWithNewIdentity(), duration)
+	w.faults.suspendedUntil = w.now + duration + 1
+	adopt := func() {
+		h.restart(false, 0)
+		if err := storage.Adopt(h.getLogOptions()); err != nil && !h.disk.isFaulty(w.now) {
+			w.fail("recovery", "adopting the directory of host %d: %v", h.id, err)
+		}
+		h.crash(false)
+		w.count("adopted")
+	}
+	if w.drawChance(0.5) {
+		adopt()
+		return
+	}
+	h.start()
+	w.schedule(duration, func() {
+		if !w.faults.isStopped {
+			adopt()
+		}
+	})
+}
+
+// hasWitness reports whether a rollback of h to image must be detected: a peer with which the image shares a group
+// holds a watermark that isLost accepts. Without such a peer, no system can tell a rollback from a crash.
+func (h *host) hasWitness(image *vfs.Memory, isLost func(stored *wire.StoredHost, echo wire.Watermark) bool) bool {
+	options := h.getLogOptions()
+	options.FS = image.Clone()
+	_, stored, err := wal.Open(options)
+	if err != nil {
+		return false
+	}
+	for i := range stored.Groups {
+		for _, id := range storage.GetLatestMembership(&stored.Groups[i]).ListHosts() {
+			if p := h.world.hosts[id-1].process; p != nil && id != h.id && isLost(&stored, p.echoes[h.id]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// suspendFaults makes every peer reachable for long enough to be asked. It reports false if a pause prevents that.
+func (w *world) suspendFaults() bool {
+	if w.getQuietTime() > w.now+w.settings.networkDelay {
+		return false
+	}
+	w.healFaults()
+	w.faults.suspendedUntil = w.now + 3*w.settings.electionTimeout/2
+	return true
+}
+
+func injectRollback(h *host, _ time.Duration) {
+	backup := h.takeBackup()
+	if backup != nil && h.hasWitness(backup, func(stored *wire.StoredHost, echo wire.Watermark) bool {
+		return echo.Generation > stored.State.Generation ||
+			echo.Generation == stored.State.Generation && echo.Sequence > stored.Sequence
+	}) && h.world.suspendFaults() {
+		h.world.count("rolled back")
+		h.replaceDisk(backup, 0)
+	}
+}
+
+// injectBitFlip damages one file. Damage to the last batch looks like a torn write, and so needs a witness.
+func injectBitFlip(h *host, _ time.Duration) {
+	w, p, memory := h.world, h.process, h.disk.memory
+	if p == nil || !p.isWatermarkCurrent ||
+		!h.hasWitness(memory, func(_ *wire.StoredHost, echo wire.Watermark) bool { return echo == p.watermark }) ||
+		!w.suspendFaults() {
+		return
+	}
+	file := pick(w.random, listFiles(memory, dataDirectory)...)
+	info, err := memory.Stat(file)
+	if err != nil || info.Size == 0 || memory.FlipBit(file, w.random.Int64N(8*info.Size)) != nil {
+		return
+	}
+	w.log("flipped a bit in %s", file)
+	w.count("flipped a bit")
+	h.hasForgotten = true
+	writeCount := h.disk.writeCount
+	// The host restarts while its witness is reachable, unless it has written another batch by then.
+	w.schedule(pick(w.random, 0, w.settings.electionTimeout/4), func() {
+		if h.disk.writeCount == writeCount {
+			h.restart(false, 0)
+		}
+	})
+}
+
+func listFiles(memory *vfs.Memory, directory string) []string {
+	var files []string
+	names, _ := memory.ListDirectory(directory) // a missing directory has no files
+	for _, name := range names {
+		child := path.Join(directory, name)
+		if info, err := memory.Stat(child); err == nil && info.IsDirectory {
+			files = append(files, listFiles(memory, child)...)
+		} else {
+			files = append(files, child)
+		}
+	}
+	return files
+}

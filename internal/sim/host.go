@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// host is one machine. It outlives its processes.
+type host struct {
+	world   *world
+	id      wire.HostID
+	disk    disk
+	process *process // nil while down
+	// isSilent says that the machine is off, so that connections to it are not even refused.
+	isSilent bool
+	// hasForgotten says that the disk has been wiped, restored or damaged, so that new replica ids are justified.
+	hasForgotten bool
+}
+
+// process is one run of a host. It takes the part of the production engine.
+type process struct {
+	host     *host
+	loop     *loop.Loop
+	storage  *storage.Storage
+	ledger   request.Ledger
+	replicas []*replica // by GroupID - 1; nil while stopped
+
+	input           loop.Input
+	isStepScheduled bool
+	deadline        time.Duration
+
+	clockOffset time.Duration
+	pausedUntil time.Duration
+	// lostTime is the total of the pauses and clock jumps so far, which do not count against a call's bound.
+	lostTime time.Duration
+
+	isMaintaining bool
+	// echoes holds, by peer, the watermark that this process last echoed. watermark is the last one of its own.
+	echoes    map[wire.HostID]wire.Watermark
+	watermark wire.Watermark
+	// isWatermarkCurrent says that no write has been started since watermark was sent.
+	isWatermarkCurrent bool
+}
+
+// replica is one run of one group in a process.
+type replica struct {
+	process *process
+	record  *groupRecord
+	handle  *loop.Group
+	state   *stateMachine
+	machine apply.Machine
+	account request.Account
+
+	items      []loop.ApplyItem
+	stuckUntil time.Duration
+	promotion  *call
+	// These say how far the checker has followed the commit index and the leaderships.
+	checkedCommit, leadingTerm, servingTerm uint64
+}
+
+func newHost(w *world, id wire.HostID) *host {
+	h := &host{world: w, id: id}
+	h.disk.replace(nil)
+	return h
+}
+
+func (w *world) newRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Uint64(), 0)) }
+
+func (h *host) getLogOptions() wal.Options {
+	return wal.Options{
+		FS: h.getFS(), Directory: dataDirectory, ClusterID: "sim", HostID: h.id, SegmentBytes: h.world.settings.segmentBytes,
+		BlockBytes: sectorBytes, Random: h.world.newRandom(), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// start starts a process unless one is running. If recovery hits a disk fault, it tries again later.
+func (h *host) start() {
+	if h.process != nil {
+		return
+	}
+	w, s := h.world, &h.world.settings
+	store, stored, err := storage.Open(h.getLogOptions(), s.inlineBytes)
+	if err != nil || h.disk.crashImage != nil {
+		w.log("h%d recovery failed: %v", h.id, err)
+		if !h.disk.isFaulty(w.now) {
+			w.fail("recovery", "host %d does not start on a working disk: %v", h.id, err)
+		}
+		h.crash(false)
+		w.schedule(s.electionTimeout/4, h.start)
+		return
+	}
+	w.log("h%d starts: loss %d, sequence %d", h.id, stored.Loss, stored.Sequence)
+	if stored.Loss != wire.LossNone && !h.hasForgotten {
+		w.fail("recovery", "host %d reports loss %d, but its disk has only crashed", h.id, stored.Loss)
+	}
+	p := &process{
+		host: h, storage: store, replicas: make([]*replica, s.groupCount), echoes: map[wire.HostID]wire.Watermark{},
+		ledger: request.Ledger{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
+	}
+	p.ledger.GroupCount.Store(int64(s.groupCount))
+	config := loop.Config{
+		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
+		Random: w.newRandom(), Limits: s.limits,
+	}
+	for _, other := range w.hosts {
+		config.AddressBook = append(config.AddressBook, other.id)
+	}
+	p.loop = loop.New(config, &stored, p.getTime())
+	h.process, h.isSilent = p, false
+	// Recovery syncs a last batch that was written but never reported.
+	for i := range stored.Groups {
+		p.recordDurable([]capturedState{captureStored(w, &stored.Groups[i])})
+	}
+	for _, record := range w.groups {
+		p.startGroup(record)
+	}
+}
+
+// crash ends the process, if there is one. A power loss also drops unsynced writes.
+func (h *host) crash(isPowerLoss bool) {
+	w := h.world
+	w.log("h%d crashes, power loss %v", h.id, isPowerLoss)
+	h.disk.crash(w, isPowerLoss)
+	h.process, h.isSilent = nil, isPowerLoss && w.drawChance(0.5)
+	for _, peer := range w.hosts {
+		w.refuseConnection(peer, h)
+	}
+}
+
+func (p *process) getTime() time.Duration { return p.host.world.now + p.clockOffset }
+
+// schedule runs action after delay and after any pause, unless the process has ended by then.
+func (p *process) schedule(delay time.Duration, action func()) {
+	w := p.host.world
+	w.schedule(delay, func() {
+		switch {
+		case p.host.process != p:
+		case w.now < p.pausedUntil:
+			p.schedule(p.pausedUntil-w.now, action)
+		default:
+			action()
+			p.host.finishCrashAtOperation()
+		}
+	})
+}
+
+func (p *process) startGroup(record *groupRecord) {
+	r := &replica{
+		process: p, record: record, handle: loop.NewGroup(record.id, record.initialVoters),
+		account: request.Account{Ledger: &p.ledger},
+	}
+	r.state = &stateMachine{replica: r}
+	r.handle.Driver = r
+	r.machine = apply.Machine{Group: r.handle, StateMachine: r.state, Storage: p.storage, Sink: p}
+	p.replicas[record.id-1] = r
+	p.PostEvent(loop.StartGroup{Group: r.handle})
+}
+
+func (p *process) stopGroup(r *replica) {
+	p.replicas[r.record.id-1] = nil
+	p.submit(r, &request.Request{Kind: request.KindStop})
+	p.step()
+}
+
+func (p *process) submit(r *replica, call *request.Request) {
+	call.StartedAt = p.getTime()
+	p.input.Submissions = append(p.input.Submissions, loop.Submission{Group: r.handle, Request: call})
+	p.wake()
+}
+
+// PostEvent implements apply.Sink.
+func (p *process) PostEvent(event loop.Event) {
+	p.input.Events = append(p.input.Events, event)
+	p.wake()
+}
+
+// PostApplied implements apply.Sink.
+func (p *process) PostApplied(group *loop.Group) {
+	p.input.Applied = append(p.input.Applied, group)
+	p.wake()
+}
+
+// wake schedules a step. Its delay lets several inputs share the step.
+func (p *process) wake() {
+	if !p.isStepScheduled {
+		w := p.host.world
+		p.isStepScheduled = true
+		p.schedule(w.drawDuration(w.settings.networkDelay/4), func() {
+			p.isStepScheduled = false
+			p.step()
+		})
+	}
+}
+
+func (p *process) step() {
+	w := p.host.world
+	input := p.input
+	p.input = loop.Input{}
+	output := p.loop.Step(p.getTime(), &input)
+	if p.host.disk.crashImage != nil {
+		return
+	}
+	for _, notice := range output.Notices {
+		w.log("h%d g%d notice: %s: %v", p.host.id, notice.Group, notice.Message, notice.Err)
+	}
+	for _, group := range output.Changed {
+		group.Driver.HandleView()
+	}
+	for _, r := range p.replicas {
+		if r != nil {
+			r.checkCommit()
+			r.promoteMembers()
+		}
+	}
+	for _, frame := range output.Frames {
+		w.send(p, frame)
+	}
+	if output.Write.Batch != nil {
+		p.startWrite(output.Write)
+	}
+	for _, batch := range output.Applies {
+		batch.Group.Driver.EnqueueApply(batch.Items)
+	}
+	for _, task := range output.Tasks {
+		p.StartTask(task)
+	}
+	if p.loop.GetStats().IdentityResets.Load() > 0 && !p.host.hasForgotten {
+		w.fail("P5", "host %d took new replica ids, but its disk has lost nothing", p.host.id)
+	}
+	if deadline := p.loop.GetDeadline(); deadline != p.deadline || deadline <= p.getTime() {
+		p.deadline = deadline
+		p.schedule(max(deadline-p.getTime(), time.Microsecond), func() {
+			if p.deadline == deadline {
+				p.step()
+			}
+		})
+	}
+}
+
+// EnqueueApply implements loop.Driver.
+func (r *replica) EnqueueApply(items []loop.ApplyItem) {
+	if r.items == nil {
+		r.scheduleApply()
+	}
+	r.items = append(r.items, items...)
+}
+
+func (r *replica) scheduleApply() {
+	w := r.process.host.world
+	r.process.schedule(w.drawDuration(w.settings.applyDelay), func() {
+		if w.now < r.stuckUntil {
+			r.process.schedule(min(r.stuckUntil-w.now, w.settings.electionTimeout/4), r.scheduleApply)
+			return
+		}
+		items := r.items
+		r.items = nil
+		r.machine.Run(items)
+		if slices.ContainsFunc(items, func(item loop.ApplyItem) bool { return item.Restore != nil }) {
+			w.count("restore")
+		}
+	})
+}

@@ -1,0 +1,6 @@
+//go:build race
+
+package sim
+
+// The simulator has one goroutine, so the race detector only slows it down.
+const seedsPerCore = 10

@@ -1,0 +1,28 @@
+package sim
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// RunSeeds runs count seeds from first on all cores, and passes each report to handle. Calls of handle do not overlap.
+// No further seed is started once handle has returned false.
+func RunSeeds(first, count uint64, handle func(seed uint64, report *Report) bool) {
+	var started atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := started.Add(1) - 1; offset < count; offset = started.Add(1) - 1 {
+				report := Run(first+offset, nil)
+				mutex.Lock()
+				if !handle(first+offset, &report) {
+					started.Store(count)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+)
+
+// settings holds the sizes and rates of one run.
+type settings struct {
+	hostCount, groupCount, voterCount int
+	electionTimeout                   time.Duration
+	limits                            loop.Limits
+	segmentBytes, inlineBytes         int
+	disableBalancing                  bool
+
+	// These are the upper bounds of a healthy delay.
+	networkDelay, diskDelay, applyDelay time.Duration
+
+	// callInterval is the upper bound of the time between two client calls.
+	callInterval                  time.Duration
+	maxPayloadBytes, ballastBytes int
+
+	faultDuration, faultInterval time.Duration
+	faultKinds                   []int // indexes into faultKinds; a repeated one is drawn more often
+	// isGraceful restricts the faults to planned handovers, under which every proposal must commit.
+	isGraceful bool
+}
+
+// getDefaultSettings returns production sizes and no faults.
+func getDefaultSettings() settings {
+	return settings{
+		hostCount: 5, groupCount: 1, voterCount: 5, electionTimeout: time.Second,
+		limits: loop.GetDefaultLimits(256<<20, 64<<10), segmentBytes: 64 << 10, inlineBytes: 4 << 10, disableBalancing: true,
+		networkDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
+		callInterval: 50 * time.Millisecond, maxPayloadBytes: 128,
+	}
+}
+
+// drawSettings draws sizes so small that limits, compaction and snapshots are hit constantly. Each run has only some
+// of the fault kinds, because a run with all of them is too broken to reach deep states.
+func drawSettings(random *rand.Rand) settings {
+	s := getDefaultSettings()
+	timeout := pick(random, 50*time.Millisecond, 50*time.Millisecond, 200*time.Millisecond, time.Second)
+	s.electionTimeout, s.faultDuration = timeout, time.Duration(8+random.IntN(16))*timeout
+	s.hostCount, s.groupCount = pick(random, 3, 3, 4, 5, 5, 6), pick(random, 1, 1, 2, 3)
+	s.voterCount = min(s.hostCount, pick(random, 1, 2, 3, 3, 3, 3, 4, 5, 5, 5))
+	s.disableBalancing = random.IntN(2) == 0
+	s.networkDelay, s.diskDelay = timeout/pick[time.Duration](random, 1000, 100, 25), timeout/pick[time.Duration](random, 1000, 100, 15)
+	s.applyDelay = timeout / pick[time.Duration](random, 10000, 100, 20)
+	s.callInterval = timeout / pick[time.Duration](random, 2, 8, 20)
+	s.faultInterval = timeout * pick[time.Duration](random, 1, 3, 8) / 2
+	s.maxPayloadBytes, s.ballastBytes = pick(random, 16, 200, 1000), pick(random, 0, 0, 300, 3000)
+	s.segmentBytes, s.inlineBytes = pick(random, 2048, 8192, 32768), pick(random, 16, 512, 4096)
+	s.limits.SnapshotLogBytes = pick(random, 100, 1000, 20000)
+	if s.isGraceful = random.IntN(12) == 0; s.isGraceful {
+		s.faultInterval /= 4
+	} else {
+		s.limits = loop.Limits{
+			Limits: raft.Limits{
+				AppendBytes: pick(random, 1, 300, 4000), GroupWindowBytes: pick(random, 1, 1000, 50000),
+				LinkWindowBytes: pick(random, 500, 3000, 100000), FrameBytes: pick(random, 100, 100000),
+				MemoryBytes: pick(random, 8000, 30000, 1<<20),
+			},
+			BatchBytes: pick(random, 1, 100000), ChunkBytes: pick(random, 400, 1000, 10000),
+			SnapshotLogBytes: s.limits.SnapshotLogBytes, RetainedLogBytes: pick(random, 5000, 100000),
+		}
+	}
+	if timeout > 50*time.Millisecond {
+		// One entry per round trip could not move a backlog within the 5 s of P4, whatever the protocol did.
+		l := &s.limits
+		l.AppendBytes, l.GroupWindowBytes, l.LinkWindowBytes = max(l.AppendBytes, 4000), max(l.GroupWindowBytes, 20000), max(l.LinkWindowBytes, 30000)
+	}
+	for i, kind := range faultKinds {
+		if s.isGraceful && kind.isGraceful {
+			s.faultKinds = append(s.faultKinds, i)
+		}
+		for count := pick(random, 0, 0, 0, 0, 1, 1, 3); count > 0 && !s.isGraceful; count-- {
+			s.faultKinds = append(s.faultKinds, i)
+		}
+	}
+	return s
+}

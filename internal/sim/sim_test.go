@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"flag"
+	"runtime"
+	"testing"
+)
+
+var seedCount = flag.Uint64("seeds", 0, "number of seeds for TestSeeds; the default depends on the number of cores")
+
+// TestSeeds runs a fixed range of seeds, and checks that they reach every fault kind and every slow path.
+func TestSeeds(t *testing.T) {
+	count := *seedCount
+	if count == 0 {
+		count = uint64(max(200, seedsPerCore*runtime.GOMAXPROCS(0)))
+	}
+	totals := map[string]int{}
+	RunSeeds(1, count, func(seed uint64, report *Report) bool {
+		for name, value := range report.Counts {
+			totals[name] += value
+		}
+		if report.Err != nil {
+			t.Errorf("seed %d: %v", seed, report.Err)
+		}
+		return !t.Failed()
+	})
+	expected := []string{
+		"committed", "not leader", "unknown", "read", "election", "promotion", "snapshot", "snapshot chunk", "restore",
+		"failed write", "crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
+	}
+	for _, kind := range faultKinds {
+		expected = append(expected, "fault: "+kind.name)
+	}
+	for _, name := range expected {
+		if totals[name] == 0 && !t.Failed() {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	digests := map[uint32]bool{}
+	for seed := range uint64(12) {
+		first, second := Run(seed, nil), Run(seed, nil)
+		if first.Digest != second.Digest {
+			t.Errorf("seed %d: digests %x and %x differ", seed, first.Digest, second.Digest)
+		}
+		digests[first.Digest] = true
+	}
+	if len(digests) != 12 {
+		t.Errorf("12 seeds gave %d distinct digests", len(digests))
+	}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// stateMachine keeps a hash chain of its entries, and compares each with the record.
+type stateMachine struct {
+	replica *replica
+	index   uint64
+	chain   uint32
+	// failureCount is the number of Snapshot and Restore calls that are still to fail.
+	failureCount int
+}
+
+type appliedEntry struct {
+	term  uint64
+	chain uint32
+}
+
+var errInjected = errors.New("injected state machine failure")
+
+// Apply implements apply.StateMachine.
+func (m *stateMachine) Apply(position wire.Position, data []byte) any {
+	h, g := m.replica.process.host, m.replica.record
+	if position.Index <= m.index {
+		h.world.fail("P2", "group %d: host %d applies index %d after %d", g.id, h.id, position.Index, m.index)
+	}
+	m.index, m.chain = position.Index, wire.UpdateChecksum(m.chain, data)
+	entry := appliedEntry{term: position.Term, chain: m.chain}
+	if earlier, exists := g.applied[m.index]; !exists {
+		g.applied[m.index] = entry
+		h.world.checkFirstApply(g, position, data)
+	} else if earlier != entry {
+		h.world.fail("P2", "group %d: host %d diverges at index %d", g.id, h.id, m.index)
+	}
+	return m.chain
+}
+
+func (m *stateMachine) encode() []byte {
+	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)
+	return bytes.Repeat(header, 1+m.replica.process.host.world.settings.ballastBytes/len(header))
+}
+
+// Snapshot implements apply.StateMachine.
+func (m *stateMachine) Snapshot() (io.WriterTo, error) {
+	m.replica.process.host.world.count("snapshot")
+	if m.failureCount > 0 {
+		m.failureCount--
+		return nil, errInjected
+	}
+	return bytes.NewReader(m.encode()), nil
+}
+
+// Restore implements apply.StateMachine. An injected failure leaves the state unusable.
+func (m *stateMachine) Restore(reader io.Reader) error {
+	h, g := m.replica.process.host, m.replica.record
+	m.chain++
+	if m.failureCount > 0 {
+		m.failureCount--
+		return errInjected
+	}
+	payload, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	decoder, previous := wire.NewDecoder(payload), m.index
+	m.index, m.chain = decoder.ReadFixed64(), decoder.ReadFixed32()
+	if !bytes.Equal(payload, m.encode()) || m.chain != g.applied[m.index].chain || m.index < previous {
+		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d", g.id, h.id, m.index, previous)
+	}
+	return nil
+}

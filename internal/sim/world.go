@@ -1,0 +1,172 @@
+// Package sim runs the production loop, Raft, storage and apply code of several hosts on a virtual clock, network and
+// disk. One seed determines a whole run: its sizes, its fault mix, its workload and every delay.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Violation is a broken promise or invariant.
+type Violation struct {
+	Rule   string
+	Time   time.Duration
+	Detail string
+}
+
+// Error implements error.
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Rule, v.Time, v.Detail) }
+
+// Report describes a finished run.
+type Report struct {
+	Err error // a *Violation, or nil
+	// Digest is a hash of every frame sent. Two runs of one seed have the same digest.
+	Digest uint32
+	// Counts says how often each fault, outcome and mechanism occurred.
+	Counts map[string]int
+}
+
+// world is one simulated cluster.
+type world struct {
+	settings settings
+	random   *rand.Rand
+	now      time.Duration
+	events   eventQueue
+	sequence uint64
+
+	hosts   []*host // by HostID - 1
+	groups  []*groupRecord
+	network network
+	clients clients
+	faults  faults
+
+	report Report
+	trace  io.Writer
+}
+
+// Run simulates one seed: a phase of faults under load, then a calm phase. It writes a trace if trace is not nil.
+func Run(seed uint64, trace io.Writer) Report {
+	random := rand.New(rand.NewPCG(seed, 0))
+	w := newWorld(drawSettings(random), random, trace)
+	return w.execute(func() {
+		w.startClients()
+		w.startFaults()
+		w.runFor(w.settings.faultDuration)
+		w.runCalmPhase()
+	})
+}
+
+func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
+	w := &world{settings: s, random: random, now: time.Second, trace: trace, report: Report{Counts: map[string]int{}}}
+	w.log("settings %+v", s)
+	w.network = newNetwork(s.hostCount)
+	for i := range s.hostCount {
+		w.hosts = append(w.hosts, newHost(w, wire.HostID(i+1)))
+	}
+	for i := range s.groupCount {
+		w.groups = append(w.groups, newGroupRecord(w, wire.GroupID(i+1)))
+	}
+	return w
+}
+
+// execute starts every host and runs script. A violation or a panic ends the run.
+func (w *world) execute(script func()) (report Report) {
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case *Violation:
+			w.report.Err = value
+		default:
+			w.report.Err = &Violation{Rule: "panic", Time: w.now, Detail: fmt.Sprintf("%v\n%s", value, debug.Stack())}
+		}
+		report = w.report
+	}()
+	for _, h := range w.hosts {
+		h.start()
+	}
+	script()
+	return report
+}
+
+// fail records a violation. The run ends when the current event does, because production code recovers panics.
+func (w *world) fail(rule, format string, arguments ...any) {
+	if w.report.Err == nil {
+		w.report.Err = &Violation{Rule: rule, Time: w.now, Detail: fmt.Sprintf(format, arguments...)}
+		w.log("VIOLATION %v", w.report.Err)
+	}
+}
+
+func (w *world) count(name string) { w.report.Counts[name]++ }
+
+func (w *world) log(format string, arguments ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%12.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (w *world) schedule(delay time.Duration, action func()) {
+	w.sequence++
+	heap.Push(&w.events, &event{time: w.now + delay, sequence: w.sequence, action: action})
+}
+
+func (w *world) runFor(duration time.Duration) {
+	end := w.now + duration
+	for w.report.Err == nil && len(w.events) > 0 && w.events[0].time <= end {
+		next := heap.Pop(&w.events).(*event)
+		w.now = next.time
+		next.action()
+	}
+	if w.report.Err != nil {
+		panic(w.report.Err)
+	}
+	w.now = end
+}
+
+// runUntil runs until isDone returns true, and reports false if timeout passes first.
+func (w *world) runUntil(timeout time.Duration, isDone func() bool) bool {
+	for end := w.now + timeout; !isDone(); w.runFor(min(w.settings.electionTimeout/50, end-w.now)) {
+		if w.now >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// drawDuration returns a duration up to limit. Most are much shorter, so that both races and long delays occur.
+func (w *world) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit)>>w.random.IntN(4) + 1))
+}
+
+func (w *world) drawChance(probability float64) bool {
+	return probability > 0 && w.random.Float64() < probability
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+type event struct {
+	time     time.Duration
+	sequence uint64
+	action   func()
+}
+
+type eventQueue []*event
+
+func (q eventQueue) Len() int       { return len(q) }
+func (q eventQueue) Swap(i, j int)  { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(item any) { *q = append(*q, item.(*event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
+}
+
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
