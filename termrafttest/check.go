@@ -1,0 +1,159 @@
+package termrafttest
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+)
+
+// CheckReplicas replays each group's entries into a new state machine, and fails the test unless every replica,
+// past or present, has the state of the replay at its index, and snapshots of the replay restore to the same state.
+// It needs no leader. A replica that is blocked in Apply, has panicked, or has failed to restore is left out.
+func (c *Cluster[M]) CheckReplicas() {
+	c.mutex.Lock()
+	histories := maps.Clone(c.histories)
+	c.mutex.Unlock()
+	for _, group := range slices.Sorted(maps.Keys(histories)) {
+		if err := guard.Call(histories[group].checkStates); err != nil {
+			c.reportViolation("group %d: %v", group, err)
+		}
+	}
+}
+
+// sample is the state of a replica after entryCount entries.
+type sample struct {
+	host        termraft.HostID
+	entryCount  int
+	wasRestored bool
+	state       string
+}
+
+// takeSample returns nil if the replica's state is undefined or stays locked.
+func (r *replica[M]) takeSample() (*sample, error) {
+	select {
+	case r.lock <- struct{}{}:
+		defer r.releaseLock()
+	case <-time.After(r.history.cluster.config.ElectionTimeout):
+		return nil, nil
+	}
+	if !r.isValid {
+		return nil, nil
+	}
+	state, err := r.history.cluster.formatState(r.machine)
+	return &sample{host: r.host, entryCount: r.entryCount, wasRestored: r.wasRestored, state: state}, err
+}
+
+func (h *history[M]) checkStates() error {
+	h.mutex.Lock()
+	replicas := h.replicas
+	h.mutex.Unlock()
+	var samples []*sample
+	for _, r := range replicas {
+		s, err := r.takeSample()
+		if err != nil {
+			return err
+		}
+		if s != nil {
+			samples = append(samples, s)
+		}
+	}
+	if len(samples) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(samples, func(a, b *sample) int { return cmp.Compare(a.entryCount, b.entryCount) })
+	h.mutex.Lock()
+	entries := h.entries[:samples[len(samples)-1].entryCount]
+	h.mutex.Unlock()
+	// A snapshot in the middle must not change with later entries. One at the end covers every kind of entry.
+	return errors.Join(h.cluster.checkSamples(entries, samples),
+		cmp.Or(h.cluster.checkSnapshot(entries, len(entries)), h.cluster.checkSnapshot(entries, len(entries)/2)))
+}
+
+func applyEntries(machine termraft.StateMachine, entries []termraft.Entry) {
+	for _, entry := range entries {
+		entry.Data = bytes.Clone(entry.Data)
+		machine.Apply(entry)
+	}
+}
+
+func (c *Cluster[M]) checkSamples(entries []termraft.Entry, samples []*sample) error {
+	replay, replayedCount := c.config.NewStateMachine(), 0
+	for _, s := range samples {
+		applyEntries(replay, entries[replayedCount:s.entryCount])
+		replayedCount = s.entryCount
+		if err := c.compareState(replay, s.state); err != nil {
+			return fmt.Errorf("replicas diverge: after %d entries, a replay differs from host %d (restored: %t): %w",
+				s.entryCount, s.host, s.wasRestored, err)
+		}
+	}
+	return nil
+}
+
+// checkSnapshot takes a snapshot after entryCount entries, writes it after all of them, and restores it both into a new
+// state machine and into the used one.
+func (c *Cluster[M]) checkSnapshot(entries []termraft.Entry, entryCount int) error {
+	used := c.config.NewStateMachine()
+	applyEntries(used, entries[:entryCount])
+	expected, err := c.formatState(used)
+	if err != nil {
+		return err
+	}
+	content, err := encodeSnapshot(used, entries[entryCount:])
+	if err != nil {
+		return err
+	}
+	for i, machine := range []M{c.config.NewStateMachine(), used} {
+		if err = machine.Restore(bytes.NewReader(content)); err == nil {
+			err = c.compareState(machine, expected)
+		}
+		if err != nil {
+			return fmt.Errorf("a snapshot does not restore to the same state: taken after %d entries, written after %d, "+
+				"restored into a %s state machine: %w", entryCount, len(entries), [...]string{"new", "used"}[i], err)
+		}
+	}
+	return nil
+}
+
+// encodeSnapshot takes a snapshot, applies laterEntries, and only then writes the snapshot.
+func encodeSnapshot(machine termraft.StateMachine, laterEntries []termraft.Entry) ([]byte, error) {
+	view, err := machine.Snapshot()
+	if err != nil {
+		return nil, fmt.Errorf("take a snapshot: %w", err)
+	}
+	applyEntries(machine, laterEntries)
+	var content bytes.Buffer
+	_, err = view.WriteTo(&content)
+	if err = errors.Join(err, closeView(view)); err != nil {
+		return nil, fmt.Errorf("write a snapshot: %w", err)
+	}
+	return content.Bytes(), nil
+}
+
+func (c *Cluster[M]) formatState(machine M) (string, error) {
+	if c.config.FormatState != nil {
+		return c.config.FormatState(machine), nil
+	}
+	content, err := encodeSnapshot(machine, nil)
+	return string(content), err
+}
+
+// compareState returns an error that shows the first difference between the state of machine and expected.
+func (c *Cluster[M]) compareState(machine M, expected string) error {
+	actual, err := c.formatState(machine)
+	if err != nil || actual == expected {
+		return err
+	}
+	offset := 0
+	for offset < min(len(actual), len(expected)) && actual[offset] == expected[offset] {
+		offset++
+	}
+	offset = max(offset-40, 0)
+	return fmt.Errorf("from byte %d the state is %.120q, expected %.120q", offset, actual[offset:], expected[offset:])
+}

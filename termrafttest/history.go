@@ -1,0 +1,144 @@
+package termrafttest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// history holds the entries that any replica of a group has applied, and every replica that was ever started.
+type history[M termraft.StateMachine] struct {
+	cluster *Cluster[M]
+	group   termraft.GroupID
+
+	mutex    sync.Mutex
+	entries  []termraft.Entry
+	replicas []*replica[M]
+}
+
+func (c *Cluster[M]) getHistory(group termraft.GroupID) *history[M] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.histories[group] == nil {
+		c.histories[group] = &history[M]{cluster: c, group: group}
+	}
+	return c.histories[group]
+}
+
+func (h *history[M]) addReplica(host termraft.HostID, machine M) *replica[M] {
+	r := &replica[M]{history: h, host: host, machine: machine, lock: make(chan struct{}, 1), isValid: true}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.replicas = append(h.replicas, r)
+	return r
+}
+
+func (h *history[M]) findStateMachine(host termraft.HostID) (machine M, isFound bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, r := range slices.Backward(h.replicas) {
+		if r.host == host {
+			return r.machine, true
+		}
+	}
+	return machine, false
+}
+
+// recordEntry records that a replica applies entry after count others, and returns what the first replica did there.
+func (h *history[M]) recordEntry(count int, entry termraft.Entry) termraft.Entry {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if count == len(h.entries) {
+		entry.Data = bytes.Clone(entry.Data)
+		h.entries = append(h.entries, entry)
+	}
+	return h.entries[count]
+}
+
+// replica wraps a user's state machine, and tracks how many entries its state contains.
+type replica[M termraft.StateMachine] struct {
+	history *history[M]
+	host    termraft.HostID
+	machine M
+
+	// lock guards machine and the fields below. It is a channel because Apply may block, and a goroutine that waits
+	// for a mutex stops the clock of testing/synctest.
+	lock       chan struct{}
+	entryCount int
+	// isValid is false after Apply has panicked or Restore has failed, when the state is undefined.
+	isValid, wasRestored, hasDiverged bool
+}
+
+func (r *replica[M]) releaseLock() { <-r.lock }
+
+// Apply implements termraft.StateMachine.
+func (r *replica[M]) Apply(entry termraft.Entry) any {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	expected := r.history.recordEntry(r.entryCount, entry)
+	isSame := entry.Index == expected.Index && entry.Term == expected.Term && bytes.Equal(entry.Data, expected.Data)
+	if !isSame && !r.hasDiverged {
+		r.hasDiverged = true
+		r.history.cluster.reportViolation(
+			"replicas of group %d diverge: host %d applies index %d, term %d, data %.64q; expected %d, %d, %.64q",
+			r.history.group, r.host, entry.Index, entry.Term, entry.Data, expected.Index, expected.Term, expected.Data)
+	}
+	r.isValid = false
+	r.entryCount++
+	value := r.machine.Apply(entry)
+	r.isValid = true
+	return value
+}
+
+// Snapshot implements termraft.StateMachine.
+func (r *replica[M]) Snapshot() (io.WriterTo, error) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	view, err := r.machine.Snapshot()
+	if err != nil || view == nil {
+		return nil, err
+	}
+	return countedView{view: view, entryCount: uint64(r.entryCount)}, nil
+}
+
+// Restore implements termraft.StateMachine.
+func (r *replica[M]) Restore(reader io.Reader) error {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	var entryCount uint64
+	if err := binary.Read(reader, binary.LittleEndian, &entryCount); err != nil {
+		return err
+	}
+	r.isValid, r.wasRestored, r.entryCount = false, true, int(entryCount)
+	err := r.machine.Restore(reader)
+	r.isValid = err == nil
+	return err
+}
+
+// countedView writes the number of applied entries in front of a user's snapshot.
+type countedView struct {
+	view       io.WriterTo
+	entryCount uint64
+}
+
+func (v countedView) WriteTo(writer io.Writer) (int64, error) {
+	headerBytes, err := writer.Write(binary.LittleEndian.AppendUint64(nil, v.entryCount))
+	if err != nil {
+		return int64(headerBytes), err
+	}
+	viewBytes, err := v.view.WriteTo(writer)
+	return int64(headerBytes) + viewBytes, err
+}
+
+func (v countedView) Close() error { return closeView(v.view) }
+
+func closeView(view io.WriterTo) error {
+	if closer, isCloser := view.(io.Closer); isCloser {
+		return closer.Close()
+	}
+	return nil
+}
