@@ -1,3 +1,5 @@
+//go:build linux
+
 // Command peers runs the same workload through termraft, other Raft libraries and a protocol-free floor, checks the
 // results, and prints a comparison. See README.md.
 package main

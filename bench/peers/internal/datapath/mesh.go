@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package datapath provides the transport and the log file for the systems that bring none: etcd/raft and the floor.
 package datapath
 

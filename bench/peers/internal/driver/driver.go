@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package driver runs workloads: it controls the host processes, checks their results, and prints the tables.
 package driver
 

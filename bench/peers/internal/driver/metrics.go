@@ -1,3 +1,5 @@
+//go:build linux
+
 package driver
 
 import (
@@ -68,7 +70,7 @@ var metrics = []metric{
 	{"Allocations per commit, all hosts", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.Allocations }) / m.getCommitRate()
 	}, false, false},
-	{"Disk writes, MiB/s", func(m *measurement) float64 {
+	{"Dirtied or directly written, MiB/s", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.WrittenBytes }) / (1 << 20)
 	}, false, false},
 	{"Peak disk use, MiB", func(m *measurement) float64 { return float64(m.peakDiskBytes) / (1 << 20) }, false, false},

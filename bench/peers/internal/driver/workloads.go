@@ -1,3 +1,5 @@
+//go:build linux
+
 package driver
 
 import (
@@ -56,7 +58,7 @@ func ListWorkloads() []Workload {
 		define("tenfold", "ten times the groups and the rate", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 600_000 }),
 		define("one-group", "closed loop on one group", all, runOnce,
-			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 4096 }),
+			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 16384 }),
 		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate = 0 }),
 		define("idle-3000", "no requests, ten times the groups", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 0 }),

@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package host is the main program of a host process: it runs one system's adapter and the load generator, under the
 // control of the parent process.
 package host

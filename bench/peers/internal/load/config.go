@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package load is the part of the harness that runs inside every host process: the request generator, the replicated
 // state machine and the accounting of results. It is identical for all systems under test.
 package load

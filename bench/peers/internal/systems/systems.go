@@ -1,3 +1,5 @@
+//go:build linux
+
 // Package systems contains one adapter for each system under test.
 package systems
 
@@ -54,7 +56,7 @@ type Definition struct {
 	Open func(environment Environment) (load.System, error)
 }
 
-var definitions = []Definition{
+var definitions = append(listTermraftDefinitions(), []Definition{
 	{
 		Name: "dragonboat", Kind: Peer, CanForward: true, SearchStartRate: 20_000,
 		IdleWarmUp: dragonboatQuiesceDelay, Prepare: writeDragonboatSettings, Open: openDragonboat,
@@ -63,7 +65,7 @@ var definitions = []Definition{
 	{Name: "hashicorp", Kind: Peer, SearchStartRate: 2_000, Open: openHashicorp},
 	{Name: "floor", Kind: Floor, SearchStartRate: 1_000_000, Open: openFloor},
 	{Name: "harness", Kind: Harness, SearchStartRate: 8_000_000, Open: openHarnessOnly},
-}
+}...)
 
 // ListNames returns the names of all systems.
 func ListNames() []string {
