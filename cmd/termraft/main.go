@@ -25,6 +25,6 @@ func newRootCommand() *cobra.Command {
 		Short:        "Run, test and operate clusters of the termraft multi-group Raft library",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newServeCommand(), newClusterCommand())
+	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
 	return root
 }

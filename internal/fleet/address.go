@@ -1,0 +1,83 @@
+package fleet
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
+)
+
+// portLimit keeps a fleet's ports below every system's range of ephemeral ports.
+const portLimit = 16384
+
+// reserveLoopbackAddresses gives each host two free loopback ports. They stay reserved, also while their host is down,
+// until release is called.
+func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
+	var releases []func()
+	release = func() {
+		for _, releasePort := range releases {
+			releasePort()
+		}
+	}
+	addresses := make([]string, 2*m.placement.CountHosts())
+	for index := range addresses {
+		port, releasePort, err := reserveLoopbackPort()
+		if err != nil {
+			return release, fmt.Errorf("reserve a loopback port: %w", err)
+		}
+		releases, addresses[index] = append(releases, releasePort), formatAddress("127.0.0.1", port)
+	}
+	m.getAddresses = func(host int) node.Addresses {
+		return node.Addresses{Peer: addresses[2*host], Client: addresses[2*host+1]}
+	}
+	m.getListenAddresses = m.getAddresses
+	return release, nil
+}
+
+// assignAddresses gives each host two ports from the base port up. Machines with the same name get separate ranges. A
+// machine listens on all interfaces, unless its name is a loopback address.
+func (m *machine) assignAddresses(membership Membership) error {
+	names := membership.Machines
+	if position := slices.Index(names, ""); position >= 0 {
+		return fmt.Errorf("machines has an empty name at index %d", position)
+	}
+	portCount := 2 * (m.placement.GetSlot(m.placement.CountHosts()-1) + 1)
+	firstPorts, nameCounts := make([]int, len(names)), map[string]int{}
+	for machine, name := range names {
+		firstPorts[machine] = membership.BasePort + nameCounts[name]*portCount
+		nameCounts[name]++
+	}
+	if lastPort := slices.Max(firstPorts) + portCount - 1; membership.BasePort < 1 || lastPort >= portLimit {
+		return fmt.Errorf("base port is %d: the ports up to %d must be from 1 to %d",
+			membership.BasePort, lastPort, portLimit-1)
+	}
+	formatAddresses := func(name string, host int) node.Addresses {
+		port := firstPorts[m.placement.GetMachine(host)] + 2*m.placement.GetSlot(host)
+		return node.Addresses{Peer: formatAddress(name, port), Client: formatAddress(name, port+1)}
+	}
+	m.getAddresses = func(host int) node.Addresses { return formatAddresses(names[m.placement.GetMachine(host)], host) }
+	m.getListenAddresses = m.getAddresses
+	if address, _ := netip.ParseAddr(names[m.index]); !address.IsLoopback() && names[m.index] != "localhost" {
+		m.isOffLoopback = true
+		m.getListenAddresses = func(host int) node.Addresses { return formatAddresses("", host) }
+	}
+	return nil
+}
+
+func formatAddress(name string, port int) string { return net.JoinHostPort(name, strconv.Itoa(port)) }
+
+// buildAddressBook returns the addresses of the members of groups.
+func (m *machine) buildAddressBook(groups []int) map[int]node.Addresses {
+	book := map[int]node.Addresses{}
+	for _, group := range groups {
+		for _, host := range m.placement.ListMembers(group) {
+			if _, isListed := book[host]; !isListed {
+				book[host] = m.getAddresses(host)
+			}
+		}
+	}
+	return book
+}

@@ -1,0 +1,119 @@
+package fleet
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+)
+
+// record is one line of the journal.
+type record struct {
+	node.Message
+	Time history.Time
+	// Start is time 0.
+	Start     history.Time    `json:",omitempty"`
+	LifeCount int             `json:",omitempty"`
+	Outage    *history.Outage `json:",omitempty"`
+}
+
+// observations are what a machine has seen of its processes, apart from their recorded history.
+type observations struct {
+	start, lastRecordTime history.Time
+	lifeCount             int
+	progress              map[int]node.Progress // by life
+	samples               []report.Sample
+	outages               []history.Outage
+	violations            []history.Violation
+}
+
+// journal keeps the observations in a file, so that they outlive the parent process.
+type journal struct {
+	mutex      sync.Mutex
+	file       *os.File
+	writeError error
+	observations
+}
+
+// openJournal locks the journal at path, and replays the records of an earlier parent process.
+func openJournal(path string) (*journal, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another process runs this machine: lock %s: %w", path, err), file.Close())
+	}
+	j := &journal{file: file, observations: observations{progress: map[int]node.Progress{}}}
+	var validBytes int64
+	for reader := bufio.NewReader(file); ; {
+		var stored record
+		line, err := reader.ReadBytes('\n')
+		if err != nil || json.Unmarshal(line, &stored) != nil {
+			break // the end, or a line that was being written when the process was killed
+		}
+		j.applyRecord(stored)
+		validBytes += int64(len(line))
+	}
+	if err := file.Truncate(validBytes); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return j, nil
+}
+
+func (o *observations) applyRecord(r record) {
+	o.start, o.lifeCount, o.lastRecordTime = max(o.start, r.Start), max(o.lifeCount, r.LifeCount), r.Time
+	if r.Progress != nil {
+		o.progress[r.Progress.Life] = *r.Progress
+	}
+	if r.Sample != nil {
+		o.samples = append(o.samples, *r.Sample)
+	}
+	if r.Outage != nil {
+		o.outages = append(o.outages, *r.Outage)
+	}
+	if r.Violation != nil {
+		o.violations = append(o.violations, *r.Violation)
+	}
+}
+
+func (j *journal) appendRecord(r record) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.appendLocked(r)
+}
+
+func (j *journal) appendLocked(r record) {
+	r.Time = history.Now()
+	j.applyRecord(r)
+	if j.writeError == nil {
+		j.writeError = json.NewEncoder(j.file).Encode(r)
+	}
+}
+
+// allocateLife returns a positive number that no earlier call on this file has returned.
+func (j *journal) allocateLife() int {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.appendLocked(record{LifeCount: j.lifeCount + 1})
+	return j.lifeCount
+}
+
+// sumProgress returns the proposals that this machine has offered and committed so far.
+func (j *journal) sumProgress() (offered, committed int64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, progress := range j.progress {
+		offered, committed = offered+progress.Offered, committed+progress.Committed
+	}
+	return offered, committed
+}
+
+func (j *journal) close() error { return errors.Join(j.writeError, j.file.Close()) }

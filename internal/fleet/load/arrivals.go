@@ -1,0 +1,118 @@
+// Package load generates a scenario's open-loop arrivals and releases them at their intended times.
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+)
+
+// Target is a group for which a generator produces the fraction Share of the operations.
+type Target struct {
+	Group int
+	Share float64
+}
+
+// Arrival is one operation of the open-loop schedule.
+type Arrival struct {
+	// At is the intended send time, relative to time 0.
+	At time.Duration
+	// Target is an index into the generator's targets.
+	Target       int
+	IsRead       bool
+	PayloadBytes int
+}
+
+// Generator produces the arrivals of a set of targets in time order.
+type Generator struct {
+	scenario *scenario.Scenario
+	targets  []Target
+	random   *rand.Rand
+
+	epoch          scenario.Epoch
+	targetWeights  distribution
+	payloadWeights distribution
+	// meanGap and position are nanoseconds. position is the time of the next arrival before bursts compress it.
+	meanGap, position float64
+}
+
+// NewGenerator returns a generator that starts at time from. Generators with different instance numbers are independent.
+func NewGenerator(s *scenario.Scenario, targets []Target, instance uint64, from time.Duration) *Generator {
+	g := &Generator{scenario: s, targets: targets, random: s.NewRandom(scenario.StreamArrivals, instance)}
+	g.enterEpoch(max(from, 0))
+	return g
+}
+
+func (g *Generator) enterEpoch(from time.Duration) {
+	g.epoch = g.scenario.FindEpoch(from)
+	groupWeights := g.scenario.WeighGroups(g.epoch)
+	g.targetWeights, g.payloadWeights = g.targetWeights[:0], g.payloadWeights[:0]
+	for _, target := range g.targets {
+		g.targetWeights.addWeight(groupWeights[target.Group] * target.Share)
+	}
+	for _, payload := range g.epoch.Phase.PayloadBytes {
+		g.payloadWeights.addWeight(payload.Weight)
+	}
+	rate := g.epoch.Phase.GetOperationRate() * g.targetWeights.getTotal()
+	if rate == 0 {
+		g.position = float64(g.epoch.End)
+		return
+	}
+	g.meanGap = float64(time.Second) / rate
+	g.position = float64(from) + g.drawGap()
+	if g.epoch.Phase.Arrival == scenario.ArrivalUniform {
+		g.position = float64(from) + g.meanGap*g.random.Float64()
+	}
+}
+
+func (g *Generator) drawGap() float64 {
+	if g.epoch.Phase.Arrival == scenario.ArrivalUniform {
+		return g.meanGap
+	}
+	return g.meanGap * g.random.ExpFloat64()
+}
+
+// DrawArrival returns the next arrival, or false after the last phase.
+func (g *Generator) DrawArrival() (Arrival, bool) {
+	for g.position >= float64(g.epoch.End) {
+		if g.epoch.End >= g.scenario.GetDuration() {
+			return Arrival{}, false
+		}
+		g.enterEpoch(g.epoch.End)
+	}
+	phase := g.epoch.Phase
+	arrival := Arrival{At: time.Duration(g.position), Target: g.targetWeights.drawIndex(g.random)}
+	g.position += g.drawGap()
+	if phase.Arrival == scenario.ArrivalBurst {
+		offset := (arrival.At - g.epoch.PhaseStart) % phase.BurstPeriod.Duration()
+		arrival.At += offset/10 - offset
+	}
+	arrival.IsRead = phase.ReadFraction > 0 && g.random.Float64() < phase.ReadFraction
+	if !arrival.IsRead {
+		arrival.PayloadBytes = phase.PayloadBytes[g.payloadWeights.drawIndex(g.random)].Size
+	}
+	return arrival, true
+}
+
+// distribution is a discrete distribution, stored as cumulative weights.
+type distribution []float64
+
+func (d *distribution) addWeight(weight float64) { *d = append(*d, d.getTotal()+weight) }
+
+func (d distribution) getTotal() float64 {
+	if len(d) == 0 {
+		return 0
+	}
+	return d[len(d)-1]
+}
+
+func (d distribution) drawIndex(random *rand.Rand) int {
+	if len(d) == 1 {
+		return 0
+	}
+	// The drawn value is positive, so an index with weight 0 is never the first match.
+	index, _ := slices.BinarySearch(d, (1-random.Float64())*d.getTotal())
+	return index
+}

@@ -1,0 +1,277 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+)
+
+const (
+	// localStepTimeout bounds the setup and the catching up of a run whose times are not fixed in advance.
+	localStepTimeout = 2 * time.Minute
+	// localStartDelay lets every process learn time 0 before it comes.
+	localStartDelay = 100 * time.Millisecond
+	// The times before a fixed time 0 at which a machine renews the leases, and takes its idle samples.
+	renewalLead, sampleLead = 2 * time.Second, time.Second
+)
+
+// machine runs one machine's share of a scenario.
+type machine struct {
+	Options
+	index, count        int
+	placement           *scenario.Placement
+	hosts, drivenGroups []int
+	corePools           [][]int
+
+	clusterID, dataDirectory, historyDirectory string
+	getAddresses, getListenAddresses           func(host int) node.Addresses
+	isOffLoopback                              bool
+	// livenessPipe, if not nil, is inherited by every child process.
+	livenessPipe *os.File
+
+	journal     *journal
+	supervisors []*supervisor
+	// start is time 0, faultsEnd the time at which the last local fault had ended, and end that of the last request.
+	start, faultsEnd, end history.Time
+	hasBegun              atomic.Bool
+	isResumed             bool
+	progressMutex         sync.Mutex
+}
+
+func newMachine(options Options, index, count int) (*machine, error) {
+	placement, err := scenario.NewPlacement(options.Scenario, count)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{
+		Options: options, index: index, count: count, placement: placement,
+		hosts: placement.ListHosts(index), drivenGroups: placement.ListDrivenGroups(index),
+	}
+	m.corePools, err = m.listCorePools()
+	return m, err
+}
+
+// run runs the scenario and checks its history. If startAt is zero, time 0 is the end of the setup.
+func (m *machine) run(ctx context.Context, startAt time.Time) (_ *report.Summary, err error) {
+	directories := []string{
+		m.dataDirectory, filepath.Join(m.historyDirectory, "records"), filepath.Join(m.historyDirectory, "logs"),
+		filepath.Join(m.OutputDirectory, "logs"),
+	}
+	if m.Profile {
+		directories = append(directories, filepath.Join(m.OutputDirectory, "profiles"))
+	}
+	for _, directory := range directories {
+		if err := os.MkdirAll(directory, 0o750); err != nil {
+			return nil, err
+		}
+	}
+	if m.journal, err = openJournal(filepath.Join(m.historyDirectory, "journal.jsonl")); err != nil {
+		return nil, err
+	}
+	m.createSupervisors()
+	err = m.runProcesses(ctx, startAt)
+	for _, supervisor := range m.supervisors {
+		if supervisor.process != nil {
+			supervisor.process.kill()
+		}
+	}
+	if ctx.Err() != nil {
+		err = fmt.Errorf("the run was interrupted: %w", context.Cause(ctx))
+	}
+	if err = errors.Join(err, m.saveLogs(), m.journal.close()); err != nil {
+		return nil, err
+	}
+	m.printProgress("checking the history")
+	return report.Summarize(ctx, m.describeRun())
+}
+
+func (m *machine) runProcesses(ctx context.Context, startAt time.Time) error {
+	if !startAt.IsZero() {
+		if err := m.joinRun(startAt); err != nil {
+			return err
+		}
+	}
+	m.printProgress("%s: starting %d hosts and %d clients", m.Scenario.Name, len(m.hosts), len(m.supervisors)-len(m.hosts))
+	for _, supervisor := range m.supervisors {
+		if err := supervisor.startIfDue(); err != nil {
+			return err
+		}
+	}
+	if !m.hasBegun.Load() {
+		if err := m.prepareLoad(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.runLoad(ctx); err != nil {
+		return err
+	}
+	return m.finishRun(ctx)
+}
+
+// joinRun fixes time 0. If that has passed, it prepares to resume the run from the present.
+func (m *machine) joinRun(startAt time.Time) error {
+	earlier := m.journal.observations
+	// The stored monotonic time is not affected by a jump of the wall clock since the first start.
+	if m.start = earlier.start; m.start == 0 {
+		m.start = history.Now().Add(time.Until(startAt))
+		m.journal.appendRecord(record{Start: m.start})
+	}
+	elapsed := history.Now().Sub(m.start)
+	if elapsed < 0 {
+		return nil
+	}
+	if earlier.start == 0 && elapsed > m.getQuietTime() {
+		return errors.Join(fmt.Errorf("start time is %v: the scenario ended %v ago", startAt.Format(time.RFC3339),
+			(elapsed-m.getQuietTime()).Round(time.Second)), removeDirectories(m.dataDirectory, m.historyDirectory))
+	}
+	m.printProgress("resuming the run at %.1f s", elapsed.Seconds())
+	m.isResumed = true
+	m.hasBegun.Store(true)
+	if earlier.start == 0 && len(m.drivenGroups) > 0 {
+		m.reportViolation("evidence", fmt.Sprintf("machine %d has no history before %.1f s: it started late or was "+
+			"rebooted", m.index, elapsed.Seconds()))
+	}
+	for position, supervisor := range m.supervisors {
+		supervisor.skipPastEvents(elapsed)
+		if position < len(m.hosts) {
+			supervisor.recordOutage(history.OutageDown, max(earlier.lastRecordTime, m.start), m.getStartupMargin())
+		}
+	}
+	return nil
+}
+
+// getLoadStart returns time 0 for a process that starts during the load, and 0 for one that starts before.
+func (m *machine) getLoadStart() history.Time {
+	if m.hasBegun.Load() {
+		return m.start
+	}
+	return 0
+}
+
+// getQuietTime returns the scheduled end of the load and the faults.
+func (m *machine) getQuietTime() time.Duration {
+	return max(m.Scenario.GetDuration(), m.Scenario.GetFaultsEnd())
+}
+
+// getStartupMargin returns the time after a restart for which a host may not answer clients yet.
+func (m *machine) getStartupMargin() time.Duration {
+	return time.Second + m.Scenario.ElectionTimeout.Duration()
+}
+
+func (m *machine) prepareLoad(ctx context.Context) error {
+	isLocal := m.start == 0
+	deadline := m.start
+	if isLocal {
+		deadline = history.Now().Add(localStepTimeout)
+	}
+	for _, step := range []node.Step{node.StepForm, node.StepPrepare} {
+		// Other machines depend on this one's hosts, so a fleet's machine continues after a failed step.
+		if err := m.runStep(ctx, step, deadline, "setup"); err != nil && isLocal {
+			return fmt.Errorf("%w (logs are in %s)", err, filepath.Join(m.OutputDirectory, "logs"))
+		}
+	}
+	if !isLocal && history.Now() < m.start.Add(-renewalLead) {
+		m.printProgress("ready; time 0 is in %.1f s", m.start.Sub(history.Now()).Seconds())
+		if err := sleepUntil(ctx, m.start.Add(-renewalLead)); err != nil {
+			return err
+		}
+		_ = m.runStep(ctx, node.StepRenewLeases, deadline, "setup")
+		_ = sleepUntil(ctx, m.start.Add(-sampleLead))
+	}
+	_ = m.runStep(ctx, node.StepSampleBefore, deadline, "setup")
+	if isLocal {
+		m.start = history.Now().Add(localStartDelay)
+	}
+	m.hasBegun.Store(true)
+	_ = m.runStep(ctx, node.StepBegin, m.start, "setup")
+	return ctx.Err()
+}
+
+// runLoad applies the process faults until the load and all faults have ended.
+func (m *machine) runLoad(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	var mutex sync.Mutex
+	for _, supervisor := range m.supervisors {
+		group.Go(func() error {
+			err := supervisor.runEvents(groupCtx)
+			if len(supervisor.events) > 0 {
+				mutex.Lock()
+				defer mutex.Unlock()
+				m.faultsEnd = history.Now()
+			}
+			return err
+		})
+	}
+	group.Go(func() error { return m.showProgress(groupCtx) })
+	return group.Wait()
+}
+
+// finishRun ends the requests, lets the replicas catch up, and stops the processes. In a fleet, each stage ends at a
+// fixed time by which every machine has finished it.
+func (m *machine) finishRun(ctx context.Context) error {
+	electionTimeout := m.Scenario.ElectionTimeout.Duration()
+	requestsEnd := m.start.Add(m.getQuietTime() + m.Scenario.GetRetryTimeout() + 4*electionTimeout)
+	settleEnd := requestsEnd.Add(2*time.Second + 6*electionTimeout)
+	waitForFleet := func(stageEnd history.Time) {
+		if m.count > 1 {
+			_ = sleepUntil(ctx, stageEnd)
+		}
+	}
+	// A slow answer is for the checker to judge, so the deadlines of the steps only bound the run.
+	_ = m.runStep(ctx, node.StepFinish, max(requestsEnd, history.Now()).Add(localStepTimeout), "fleet")
+	m.end = history.Now()
+	waitForFleet(requestsEnd)
+	if m.count == 1 {
+		settleEnd = history.Now().Add(localStepTimeout / 2)
+	}
+	_ = m.runStep(ctx, node.StepSettle, settleEnd, "P4")
+	_ = m.runStep(ctx, node.StepSampleAfter, settleEnd, "fleet")
+	waitForFleet(settleEnd)
+	for _, supervisor := range m.supervisors[len(m.hosts):] {
+		supervisor.stopProcess(ctx)
+	}
+	// The caller kills the hosts: a graceful stop would add its elections to the figures.
+	return ctx.Err()
+}
+
+// runStep runs a step in every running process. It reports each failure as a violation of promise, and returns the first.
+func (m *machine) runStep(ctx context.Context, step node.Step, deadline history.Time, promise string) error {
+	group, stepCtx := &errgroup.Group{}, ctx
+	if m.start == 0 {
+		// Without one process the setup may be unable to complete.
+		group, stepCtx = errgroup.WithContext(ctx)
+	}
+	for _, supervisor := range m.supervisors {
+		if p := supervisor.process; p != nil {
+			group.Go(func() error {
+				err := p.runStep(stepCtx, node.Command{Step: step, Start: m.start, Deadline: deadline})
+				if err == nil {
+					return nil
+				}
+				err = fmt.Errorf("%s: %s: %w", p.name, step, err)
+				if !errors.Is(err, errProcessExited) && stepCtx.Err() == nil {
+					m.reportViolation(promise, err.Error())
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (m *machine) reportViolation(promise, detail string) {
+	m.printProgress("violation (%s): %s", promise, detail)
+	m.journal.appendRecord(record{Message: node.Message{Violation: &history.Violation{Promise: promise, Detail: detail}}})
+}

@@ -1,0 +1,237 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/diskfault"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/netfault"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// pollInterval separates the retries of a step that waits for a condition.
+const pollInterval = 20 * time.Millisecond
+
+// host is a termraft host with the reference scheduler.
+type host struct {
+	*node
+	logger  *slog.Logger
+	raft    *termraft.Host
+	service *scheduler.Service
+	server  *scheduler.Server
+	// groups are the indexes of the groups of which this host holds a replica at some time.
+	groups        []int
+	initialShards map[termraft.GroupID]*scheduler.Shard
+	isOpen        chan struct{}
+
+	ranking      atomic.Pointer[ranking]
+	measurements measurements
+}
+
+func openHost(ctx context.Context, n *node) (*host, error) {
+	startedAt := time.Now()
+	h := &host{
+		node: n, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), groups: n.placement.ListGroups(n.Host),
+		initialShards: map[termraft.GroupID]*scheduler.Shard{}, isOpen: make(chan struct{}),
+	}
+	config, err := h.buildConfig()
+	if err != nil {
+		return nil, err
+	}
+	// A host that restarts during a disk_error fault cannot open its directory until the fault ends.
+	hasDiskErrors := len(n.Scenario.SelectFaults(n.Host, scenario.DiskError)) > 0
+	h.raft, err = termraft.Open(config)
+	for hasDiskErrors && errors.Is(err, syscall.EIO) && sleepFor(ctx, pollInterval) {
+		h.raft, err = termraft.Open(config)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.service, err = scheduler.NewService(h.raft, scheduler.Options{
+		LeaseDuration: n.Scenario.Lease.Duration(), Logger: h.logger, ConfigureGroup: h.configureGroup,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := h.startGroups(); err != nil {
+		return nil, err
+	}
+	close(h.isOpen)
+	if err := h.serveClients(config.TLS); err != nil {
+		return nil, err
+	}
+	h.measurements.recordDuration("host_start_ms", time.Since(startedAt))
+	if n.Start != 0 {
+		go func() {
+			if h.raft.WaitReady(ctx) == nil {
+				h.measurements.recordDuration("rejoin_ms", time.Since(startedAt))
+			}
+		}()
+	}
+	return h, nil
+}
+
+func (h *host) buildConfig() (termraft.Config, error) {
+	s := h.Scenario
+	config := termraft.Config{
+		ClusterID: h.ClusterID, HostID: workload.GetHostID(h.Host), DataDir: h.DataDirectory,
+		Peers: map[termraft.HostID]string{}, ListenAddr: h.Listen.Peer, ElectionTimeout: s.ElectionTimeout.Duration(),
+		InsecurePlaintext: !s.TLS && h.IsOffLoopback, Logger: h.logger, FS: vfs.OS(),
+	}
+	for peer, addresses := range h.AddressBook {
+		config.Peers[workload.GetHostID(peer)] = addresses.Peer
+	}
+	if h.isSpare() {
+		config.OnUnknownGroup = h.joinGroup
+	}
+	dialer := &netfault.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock}
+	config.Dial = func(ctx context.Context, peer termraft.HostID, address string) (net.Conn, error) {
+		return dialer.DialPeer(ctx, workload.GetHostIndex(peer), address)
+	}
+	if len(s.SelectFaults(h.Host, scenario.PowerLoss)) > 0 {
+		volatile := diskfault.NewVolatileFS(config.FS)
+		config.FS = volatile
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, PowerLossSignal)
+		go h.cutPowerOnSignal(signals, volatile)
+	}
+	config.FS = diskfault.WrapFS(config.FS, s, h.Host, h.readClock)
+	var err error
+	config.TLS, err = newTLSConfig(h.Config)
+	return config, err
+}
+
+func (h *host) cutPowerOnSignal(signals <-chan os.Signal, volatile *diskfault.VolatileFS) {
+	<-signals
+	lostBytes, err := volatile.CutPower()
+	if err != nil {
+		h.sendViolation("fleet", fmt.Sprintf("host %d: undo unsynced writes: %v", h.Host, err))
+	}
+	// The negative life keeps this count apart from the process's cumulative progress.
+	extra := report.Extra{Name: "power_loss_lost_bytes", Value: float64(lostBytes), Merge: report.MergeSum}
+	h.sendMessage(Message{Progress: &Progress{Life: -h.Life, Extras: []report.Extra{extra}}})
+	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+}
+
+func (h *host) sendViolation(promise, detail string) {
+	h.sendMessage(Message{Violation: &history.Violation{Promise: promise, Detail: detail}})
+}
+
+func (h *host) isSpare() bool { return h.Host >= h.Scenario.Hosts }
+
+func (h *host) startGroups() error {
+	storedGroups := h.raft.StoredGroups()
+	for _, group := range h.groups {
+		id := workload.GetGroupID(group)
+		var voters []termraft.HostID
+		if !h.isSpare() {
+			voters = workload.GetHostIDs(h.placement.ListReplicas(group))
+		} else if !slices.Contains(storedGroups, id) {
+			continue
+		}
+		shard, err := h.service.StartGroup(id, voters)
+		if err != nil && (!errors.Is(err, termraft.ErrRemoved) || !h.placement.IsReplaced(h.Host)) {
+			return err
+		}
+		h.initialShards[id] = shard
+	}
+	return nil
+}
+
+// joinGroup starts the replica that a leader has added to this spare host.
+func (h *host) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
+	go func() {
+		<-h.isOpen
+		if _, err := h.service.StartGroup(id, nil); err != nil {
+			h.logger.Warn("cannot join group", "group", id, "error", err)
+		}
+	}()
+	return termraft.GroupConfig{}, false
+}
+
+func (h *host) serveClients(tlsConfig *tls.Config) error {
+	if h.Scenario.Load == scenario.LoadEmbedded {
+		return nil
+	}
+	listener, err := net.Listen("tcp", h.Listen.Client)
+	if err != nil {
+		return err
+	}
+	var options scheduler.ServerOptions
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	} else if h.IsOffLoopback {
+		options.Authorize = access.AllowConnection
+	}
+	h.server = h.service.NewServer(options)
+	go func() {
+		if err := h.server.Serve(listener); err != nil {
+			h.sendViolation("fleet", fmt.Sprintf("host %d: serve clients: %v", h.Host, err))
+		}
+	}()
+	return nil
+}
+
+// settle waits until every replica has applied all committed entries and votes, and every replacement is complete.
+func (h *host) settle(ctx context.Context) error {
+	if h.placement.IsReplaced(h.Host) {
+		return nil
+	}
+	for remaining := slices.Clone(h.groups); ; {
+		var firstError error
+		barriers := map[int]*termraft.Future{}
+		for _, group := range remaining {
+			if shard, ok := h.service.GetShard(workload.GetGroupID(group)); ok && h.findReplacement(shard.Group) == nil {
+				barriers[group] = shard.Group.ReadBarrierAsync()
+			}
+		}
+		remaining = slices.DeleteFunc(remaining, func(group int) bool {
+			err := errors.New("the replacement of a member is not complete")
+			if barrier := barriers[group]; barrier != nil {
+				_, err = barrier.Wait()
+			}
+			if firstError == nil && err != nil {
+				firstError = fmt.Errorf("group id %d: %w", workload.GetGroupID(group), err)
+			}
+			return err == nil
+		})
+		if len(remaining) == 0 {
+			return h.raft.WaitReady(ctx)
+		}
+		if !sleepFor(ctx, pollInterval) {
+			return fmt.Errorf("%d replicas have not caught up; %w", len(remaining), firstError)
+		}
+	}
+}
+
+// close moves the clients and the leaderships to other hosts, and stops the host.
+func (h *host) close() {
+	if h.server != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*h.Scenario.ElectionTimeout.Duration())
+		defer cancel()
+		if err := h.server.Shutdown(ctx); err != nil {
+			h.logger.Warn("clients were still connected at shutdown", "error", err)
+		}
+	}
+	// Close reports a stuck job or a failed disk, which the scenario may have asked for.
+	if err := h.raft.Close(); err != nil {
+		h.logger.Warn("host closed with an error", "error", err)
+	}
+}

@@ -1,0 +1,230 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+// node is the state of a child process.
+type node struct {
+	Config
+	placement *scenario.Placement
+	recorder  *history.Recorder
+	host      *host            // nil in a client
+	driver    *workload.Driver // nil in a host without load
+
+	start      atomic.Int64 // history.Time of time 0, or 0
+	loadResult chan error
+	profile    profile
+
+	outputMutex sync.Mutex
+	output      *json.Encoder
+}
+
+// Run runs a child process until ctx is done. It exits the process when input ends.
+func Run(ctx context.Context, input io.Reader, output io.Writer) error {
+	n := &node{output: json.NewEncoder(output)}
+	decoder := json.NewDecoder(input)
+	if err := decoder.Decode(&n.Config); err != nil {
+		return fmt.Errorf("read the configuration from the parent process: %w", err)
+	}
+	commands := make(chan Command, 16)
+	go readCommands(decoder, commands)
+	if err := n.open(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	var sampler sync.WaitGroup
+	sampler.Go(func() { n.sampleEverySecond(ctx) })
+	var err error
+	if n.Start != 0 {
+		err = n.beginLoad(ctx, n.Start)
+	}
+	for err == nil && ctx.Err() == nil {
+		select {
+		case command := <-commands:
+			n.answerCommand(ctx, command)
+		case <-ctx.Done():
+			sampler.Wait()
+		}
+	}
+	return errors.Join(err, n.close())
+}
+
+func readCommands(decoder *json.Decoder, commands chan<- Command) {
+	for {
+		var command Command
+		if err := decoder.Decode(&command); err != nil {
+			fmt.Fprintln(os.Stderr, "the parent process has ended:", err)
+			os.Exit(1)
+		}
+		commands <- command
+	}
+}
+
+func (n *node) open(ctx context.Context) (err error) {
+	n.start.Store(int64(n.Start))
+	if n.placement, err = scenario.NewPlacement(n.Scenario, n.MachineCount); err != nil {
+		return err
+	}
+	if n.recorder, err = history.NewRecorder(n.HistoryDirectory, n.Host); err != nil {
+		return err
+	}
+	driverConfig := workload.Config{
+		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Life), Recorder: n.recorder,
+	}
+	if n.Host == history.NoHost {
+		return n.openClient(driverConfig)
+	}
+	if n.host, err = openHost(ctx, n); err == nil && len(n.Assignments) > 0 {
+		n.driver = workload.NewEmbeddedDriver(driverConfig, n.Host, n.host.initialShards)
+	}
+	return err
+}
+
+func (n *node) openClient(driverConfig workload.Config) (err error) {
+	config := scheduler.ClientConfig{
+		Addresses: map[termraft.HostID]string{},
+		Placement: func(id termraft.GroupID) []termraft.HostID {
+			return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
+		},
+	}
+	for host, addresses := range n.AddressBook {
+		config.Addresses[workload.GetHostID(host)] = addresses.Client
+	}
+	if config.TLS, err = newTLSConfig(n.Config); err == nil {
+		n.driver, err = workload.NewClientDriver(driverConfig, config)
+	}
+	return err
+}
+
+func (n *node) close() error {
+	err := n.profile.stop()
+	if n.loadResult != nil {
+		<-n.loadResult
+	}
+	if n.host != nil {
+		n.host.close()
+	}
+	if n.driver != nil {
+		n.driver.Close()
+	}
+	n.sendSample(report.StageRunning)
+	return errors.Join(err, n.recorder.Close())
+}
+
+// readClock returns the time relative to time 0. It is negative until time 0 is known.
+func (n *node) readClock() time.Duration {
+	start := history.Time(n.start.Load())
+	if start == 0 {
+		return -time.Hour
+	}
+	return history.Now().Sub(start)
+}
+
+// getOrigin returns time 0, which must be known.
+func (n *node) getOrigin() time.Time { return convertTime(history.Time(n.start.Load())) }
+
+func convertTime(t history.Time) time.Time {
+	now := time.Now()
+	return now.Add(t.Sub(history.TimeOf(now)))
+}
+
+func (n *node) sendMessage(message Message) {
+	n.outputMutex.Lock()
+	defer n.outputMutex.Unlock()
+	// A write fails only if the parent has ended, which readCommands handles.
+	_ = n.output.Encode(message)
+}
+
+func (n *node) answerCommand(ctx context.Context, command Command) {
+	message := Message{CompletedStep: command.Step}
+	if err := n.runStep(ctx, command); err != nil {
+		message.Error = err.Error()
+	}
+	n.sendMessage(message)
+}
+
+func (n *node) runStep(processCtx context.Context, command Command) error {
+	ctx, cancel := context.WithDeadline(processCtx, convertTime(command.Deadline))
+	defer cancel()
+	switch step := command.Step; {
+	case step == StepForm && n.host != nil:
+		return n.host.raft.WaitReady(ctx)
+	case step == StepPrepare && n.driver != nil:
+		return n.driver.Prepare(ctx)
+	case step == StepSampleBefore:
+		n.sendSample(report.StageBefore)
+	case step == StepRenewLeases && n.driver != nil:
+		n.driver.RenewAllLeases()
+	case step == StepBegin:
+		return n.beginLoad(processCtx, command.Start)
+	case step == StepFinish:
+		return n.finishLoad(ctx)
+	case step == StepSettle && n.host != nil:
+		return n.host.settle(ctx)
+	case step == StepSampleAfter:
+		n.sendSample(report.StageAfter)
+	}
+	return nil
+}
+
+func (n *node) beginLoad(ctx context.Context, start history.Time) error {
+	n.start.Store(int64(start))
+	if n.host != nil {
+		n.host.startFaults(ctx)
+	}
+	if n.driver != nil {
+		result := make(chan error, 1)
+		n.loadResult = result
+		go func() {
+			defer close(result)
+			result <- n.driver.RunLoad(ctx, n.getOrigin())
+		}()
+	}
+	return n.profile.start(n.ProfilePrefix)
+}
+
+func (n *node) finishLoad(ctx context.Context) error {
+	if err := n.profile.stop(); err != nil || n.driver == nil {
+		return err
+	}
+	select {
+	case err := <-n.loadResult:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return fmt.Errorf("the load generator is behind its schedule: %w", ctx.Err())
+	}
+	return n.driver.Finish(ctx, n.getOrigin())
+}
+
+// sleepUntil waits until the given time relative to time 0, and reports whether ctx is still not done.
+func (n *node) sleepUntil(ctx context.Context, wakeTime time.Duration) bool {
+	return sleepFor(ctx, wakeTime-n.readClock())
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,191 @@
+// Package scenario parses and validates fleet scenario files, and derives everything that follows from one: the
+// placement of replicas, the popularity of groups and the fault schedule. Every derivation is deterministic, so
+// processes on different machines agree without communicating. Hosts, groups and machines are indexes from 0.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"time"
+)
+
+// Seconds is a time or a duration in a scenario file.
+type Seconds float64
+
+// Duration converts s to a time.Duration.
+func (s Seconds) Duration() time.Duration {
+	return time.Duration(math.Round(float64(s) * float64(time.Second)))
+}
+
+// Milliseconds is a duration in a scenario file.
+type Milliseconds float64
+
+// Duration converts m to a time.Duration.
+func (m Milliseconds) Duration() time.Duration { return Seconds(m / 1000).Duration() }
+
+// LoadMode selects the processes that generate the load.
+type LoadMode string
+
+// The load modes.
+const (
+	LoadClient   LoadMode = "client"
+	LoadEmbedded LoadMode = "embedded"
+)
+
+// Arrival is the arrival process of a phase.
+type Arrival string
+
+// The arrival processes.
+const (
+	ArrivalPoisson Arrival = "poisson"
+	ArrivalUniform Arrival = "uniform"
+	ArrivalBurst   Arrival = "burst"
+)
+
+// Scenario describes one run. docs/fleet.md is the reference for its fields.
+type Scenario struct {
+	Name               string       `json:"name"`
+	Description        string       `json:"description"`
+	Seed               int64        `json:"seed"`
+	Hosts              int          `json:"hosts"`
+	Groups             int          `json:"groups"`
+	Replicas           int          `json:"replicas"`
+	Workers            int          `json:"workers"`
+	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
+	Load               LoadMode     `json:"load"`
+	ScatterWidth       int          `json:"scatter_width"`
+	TLS                bool         `json:"tls"`
+	BallastBytes       int64        `json:"ballast_bytes"`
+	ClientMachines     int          `json:"client_machines"`
+	LoadMachines       []int        `json:"load_machines"`
+	Lease              Seconds      `json:"lease_s"`
+	DeadWorkerFraction float64      `json:"dead_worker_fraction"`
+	TaskFraction       float64      `json:"task_fraction"`
+	Phases             []Phase      `json:"phases"`
+	Faults             []Fault      `json:"faults"`
+}
+
+// Phase is an interval of constant offered load.
+type Phase struct {
+	Duration     Seconds       `json:"duration_s"`
+	Rate         float64       `json:"rate"`
+	Arrival      Arrival       `json:"arrival"`
+	BurstPeriod  Milliseconds  `json:"burst_period_ms"`
+	ZipfExponent float64       `json:"zipf_s"`
+	HotShift     Seconds       `json:"hot_shift_s"`
+	PayloadBytes []PayloadSize `json:"payload_bytes"`
+	ReadFraction float64       `json:"read_fraction"`
+}
+
+// PayloadSize is one component of a phase's mix of proposal sizes.
+type PayloadSize struct {
+	Size   int     `json:"size"`
+	Weight float64 `json:"weight"`
+}
+
+// newScenario returns the defaults of the fields for which an explicit 0 differs from absence.
+func newScenario() *Scenario {
+	return &Scenario{ElectionTimeout: 1000, DeadWorkerFraction: 0.01, TaskFraction: 0.01}
+}
+
+// ReadFile parses the scenario file at path.
+func ReadFile(path string) (*Scenario, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes a scenario, applies the defaults and validates it.
+func Parse(data []byte) (*Scenario, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	scenario := newScenario()
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(scenario); err != nil {
+		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+			line := 1 + bytes.Count(data[:syntaxError.Offset], []byte("\n"))
+			return nil, fmt.Errorf("line %d is not valid UTF-8 JSON: %w", line, err)
+		}
+		return nil, fmt.Errorf("decode scenario: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("unexpected data after the scenario's closing brace")
+	}
+	scenario.applyDefaults()
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	if scenario.Lease == 0 {
+		scenario.Lease = scenario.deriveLease()
+	}
+	return scenario, nil
+}
+
+// deriveLease returns a lease in which the workers of the coldest group renew about twice, and at least 10 election
+// timeouts.
+func (s *Scenario) deriveLease() Seconds {
+	lease := 10 * s.ElectionTimeout.Duration().Seconds()
+	for index := range s.Phases {
+		phase := &s.Phases[index]
+		renewalRate := phase.Rate * slices.Min(s.WeighGroups(Epoch{Phase: phase}))
+		// The 10 extra arrivals cover the variance of Poisson arrivals in a group with few workers.
+		lease = max(lease, 2*float64(s.Workers/s.Groups+10)/renewalRate)
+	}
+	return Seconds(min(lease, maxLeaseSeconds))
+}
+
+// GetRetryTimeout returns the time for which a request is retried. It exceeds the 5 s of promise P4.
+func (s *Scenario) GetRetryTimeout() time.Duration {
+	return max(6*time.Second, 10*s.ElectionTimeout.Duration())
+}
+
+func (s *Scenario) applyDefaults() {
+	if s.Load == "" {
+		s.Load = LoadClient
+	}
+	for index := range s.Phases {
+		phase := &s.Phases[index]
+		if phase.Arrival == "" {
+			phase.Arrival = ArrivalPoisson
+		}
+		if len(phase.PayloadBytes) == 0 {
+			phase.PayloadBytes = []PayloadSize{{Size: 128, Weight: 1}}
+		}
+	}
+	for index := range s.Faults {
+		s.Faults[index].applyDefaults(s)
+	}
+}
+
+// GetDuration returns the total duration of the phases.
+func (s *Scenario) GetDuration() time.Duration {
+	var total time.Duration
+	for _, phase := range s.Phases {
+		total += phase.Duration.Duration()
+	}
+	return total
+}
+
+// GetPeakRate returns the highest rate of operations a second, reads included, of any phase.
+func (s *Scenario) GetPeakRate() float64 {
+	var peak float64
+	for _, phase := range s.Phases {
+		peak = max(peak, phase.GetOperationRate())
+	}
+	return peak
+}
+
+// GetOperationRate returns the phase's proposals and reads a second.
+func (p *Phase) GetOperationRate() float64 { return p.Rate / (1 - p.ReadFraction) }

@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+)
+
+// clockMargin covers the offset between the clocks of two machines, and the lateness of a fault on a busy one.
+const clockMargin = 250 * time.Millisecond
+
+// describeRun returns what the checker needs to know of the finished run.
+func (m *machine) describeRun() report.Run {
+	s, observed := m.Scenario, &m.journal.observations
+	run := report.Run{
+		Options: history.Options{
+			Directory: filepath.Join(m.historyDirectory, "records"), ElectionTimeout: s.ElectionTimeout.Duration(),
+			Start: m.start, End: m.end, FinalReplicas: map[uint64][]int{},
+			Outages: append(m.listScheduledOutages(), observed.outages...),
+		},
+		Name: s.Name, Machine: m.index, MachineCount: m.count, Samples: observed.samples, Violations: observed.violations,
+	}
+	if len(s.Faults) > 0 {
+		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), m.faultsEnd)
+	}
+	for _, group := range m.drivenGroups {
+		run.DrivenGroups = append(run.DrivenGroups, uint64(workload.GetGroupID(group)))
+	}
+	for _, host := range slices.DeleteFunc(slices.Clone(m.hosts), m.placement.IsReplaced) {
+		for _, group := range m.placement.ListGroups(host) {
+			id := uint64(workload.GetGroupID(group))
+			run.FinalReplicas[id] = append(run.FinalReplicas[id], host)
+		}
+	}
+	for _, phase := range s.Phases {
+		name := fmt.Sprintf("%.0f/s", phase.Rate)
+		run.Phases = append(run.Phases, report.Phase{Name: name, Duration: phase.Duration.Duration()})
+	}
+	for _, window := range s.ListWindows() {
+		if fault := window.Fault; m.index == 0 || slices.ContainsFunc(fault.Hosts, m.isLocalHost) {
+			run.Faults = append(run.Faults, report.Fault{
+				Kind: string(fault.Kind), Hosts: fault.Hosts, At: window.Start, Duration: window.End - window.Start,
+			})
+		}
+	}
+	for _, progress := range observed.progress {
+		run.Extras = append(run.Extras, progress.Extras...)
+	}
+	return run
+}
+
+func (m *machine) isLocalHost(host int) bool { return m.placement.GetMachine(host) == m.index }
+
+// listScheduledOutages derives from the schedule the outages that this machine has not timed itself: those of other
+// machines' hosts, those of external faults, and the losses of a disk.
+func (m *machine) listScheduledOutages() []history.Outage {
+	hosts := m.buildAddressBook(m.drivenGroups)
+	for _, host := range m.hosts {
+		hosts[host] = m.getAddresses(host)
+	}
+	var outages []history.Outage
+	for _, window := range m.Scenario.ListWindows() {
+		for host := range hosts {
+			kind, isOutage := getOutageKind(window.Fault)
+			isTimed := m.isLocalHost(host) && !window.Fault.IsExternal && kind != history.OutageDiskLoss
+			// The clients of a machine that is cut off reach no other machine's host.
+			isAffected := window.Fault.AffectsHost(host) ||
+				(window.Fault.IsExternal && kind == history.OutageDown && slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost))
+			if !isOutage || isTimed || !isAffected {
+				continue
+			}
+			outage := history.Outage{Host: host, Kind: kind, Start: m.start.Add(window.Start), End: m.start.Add(window.End)}
+			if !m.isLocalHost(host) || window.Fault.IsExternal {
+				outage.Start, outage.End = outage.Start.Add(-clockMargin), outage.End.Add(clockMargin)
+			}
+			if kind != history.OutagePause {
+				outage.End = outage.End.Add(m.getStartupMargin())
+			}
+			outages = append(outages, outage)
+		}
+	}
+	return outages
+}
+
+func getOutageKind(fault *scenario.Fault) (history.OutageKind, bool) {
+	switch fault.Kind {
+	case scenario.Pause:
+		return history.OutagePause, true
+	case scenario.Wipe, scenario.Rollback:
+		return history.OutageDiskLoss, true
+	case scenario.Kill, scenario.PowerLoss, scenario.RollingRestart:
+		return history.OutageDown, true
+	case scenario.Isolate, scenario.Partition, scenario.OneWay, scenario.Bridge, scenario.Flaky:
+		// A fault in a real network also separates the hosts from the clients.
+		return history.OutageDown, fault.IsExternal
+	default:
+		return 0, false
+	}
+}

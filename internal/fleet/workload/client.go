@@ -1,0 +1,107 @@
+package workload
+
+import (
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+// clientSender sends operations over sockets with the scheduler's client.
+type clientSender struct {
+	driver *Driver
+	client *scheduler.Client
+	onDone func(scheduler.Response)
+
+	mutex     sync.Mutex
+	slots     []clientSlot // indexed by the request's tag
+	freeSlots []uint64
+}
+
+// clientSlot keeps an operation until its response and all its attempts, which may end later, have been seen.
+type clientSlot struct {
+	op                  *operation
+	unobservedAttempts  int
+	isDone, isCommitted bool
+}
+
+// NewClientDriver returns a driver that sends from a client with the given addresses, placement and TLS configuration.
+func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Driver, error) {
+	s := &clientSender{driver: newDriver(config)}
+	s.onDone, s.driver.sender = s.handleResponse, s
+	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
+	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
+	clientConfig.ReadFromAnyReplica = true
+	clientConfig.ObserveAttempt = s.handleAttempt
+	var err error
+	s.client, err = scheduler.NewClient(clientConfig)
+	return s.driver, err
+}
+
+func (s *clientSender) sendOperation(op *operation, command []byte) {
+	request := scheduler.Request{Group: op.group.id, Tag: s.allocateSlot(op)}
+	switch op.kind {
+	case readWorker, pollWorker:
+		request.Operation, request.ID = scheduler.OperationGetWorker, op.worker.name
+	case pollTask:
+		request.Operation, request.ID = scheduler.OperationGetTask, op.task.name
+	default:
+		op.command = append(op.command, command...)
+		request.Operation, request.Command = scheduler.OperationPropose, op.command
+	}
+	s.client.Send(request, s.onDone)
+}
+
+func (s *clientSender) allocateSlot(op *operation) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.freeSlots) == 0 {
+		s.freeSlots, s.slots = append(s.freeSlots, uint64(len(s.slots))), append(s.slots, clientSlot{})
+	}
+	tag := s.freeSlots[len(s.freeSlots)-1]
+	s.freeSlots, s.slots[tag] = s.freeSlots[:len(s.freeSlots)-1], clientSlot{op: op}
+	return tag
+}
+
+func (s *clientSender) getOperation(tag uint64) *operation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.slots[tag].op
+}
+
+func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
+	// Without a reply, NotLeader means that the request never left the client.
+	if attempt.Replied || attempt.Outcome != termraft.NotLeader {
+		var reply *scheduler.Reply
+		if attempt.Replied {
+			reply = &attempt.Reply
+		}
+		s.getOperation(attempt.Request.Tag).recordAttempt(GetHostIndex(attempt.Host),
+			history.TimeOf(attempt.SentAt), history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
+	}
+	s.updateSlot(attempt.Request.Tag, -1, false, attempt.Outcome)
+}
+
+func (s *clientSender) handleResponse(response scheduler.Response) {
+	s.driver.handleReply(s.getOperation(response.Request.Tag), &response.Reply)
+	s.updateSlot(response.Request.Tag, response.AttemptCount, true, response.Outcome)
+}
+
+func (s *clientSender) updateSlot(tag uint64, attemptDelta int, isDone bool, outcome termraft.Outcome) {
+	s.mutex.Lock()
+	slot := &s.slots[tag]
+	slot.unobservedAttempts += attemptDelta
+	slot.isDone, slot.isCommitted = slot.isDone || isDone, slot.isCommitted || outcome == termraft.Committed
+	final := *slot
+	isReleased := final.isDone && final.unobservedAttempts == 0
+	if isReleased {
+		slot.op, s.freeSlots = nil, append(s.freeSlots, tag)
+	}
+	s.mutex.Unlock()
+	if isReleased {
+		s.driver.releaseOperation(final.op, final.isCommitted)
+	}
+}
+
+func (s *clientSender) close() { _ = s.client.Close() }

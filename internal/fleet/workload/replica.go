@@ -1,0 +1,75 @@
+package workload
+
+import (
+	"io"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+// recordingMachine wraps the scheduler's state machine and records what it applies.
+type recordingMachine struct {
+	inner   termraft.StateMachine
+	replica *history.Replica
+}
+
+// WrapStateMachine returns a state machine that records every entry and snapshot of inner in replica.
+func WrapStateMachine(inner termraft.StateMachine, replica *history.Replica) termraft.StateMachine {
+	return &recordingMachine{inner: inner, replica: replica}
+}
+
+// Apply implements termraft.StateMachine. An expired worker that renews is registered again by the same entry, so that
+// every applied renewal writes the register that the checker reads; the result still tells the client of the expiry.
+func (m *recordingMachine) Apply(entry termraft.Entry) any {
+	record := history.Entry{Index: entry.Index, Term: entry.Term, Checksum: history.Checksum(entry.Data)}
+	command, err := scheduler.DecodeCommand(entry.Data)
+	if err == nil {
+		record.RequestID, record.JobTerm = extractRequestID(&command, entry.Data), command.JobTerm
+	}
+	m.replica.RecordApply(record)
+	result := m.inner.Apply(entry)
+	if command.Kind == scheduler.RenewLease && result == any(scheduler.CodeWorkerNotFound) {
+		entry.Data = scheduler.AppendRegisterWorker(nil, string(command.Worker), workerCapacity)
+		m.inner.Apply(entry)
+	}
+	return result
+}
+
+// Snapshot implements termraft.StateMachine.
+func (m *recordingMachine) Snapshot() (io.WriterTo, error) {
+	inner, err := m.inner.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	return &prefixedSnapshot{prefix: m.replica.EncodeState(), inner: inner}, nil
+}
+
+// Restore implements termraft.StateMachine.
+func (m *recordingMachine) Restore(reader io.Reader) error {
+	if err := m.replica.RestoreState(reader); err != nil {
+		return err
+	}
+	return m.inner.Restore(reader)
+}
+
+type prefixedSnapshot struct {
+	prefix []byte
+	inner  io.WriterTo
+}
+
+func (s *prefixedSnapshot) WriteTo(writer io.Writer) (int64, error) {
+	prefixLength, err := writer.Write(s.prefix)
+	if err != nil {
+		return int64(prefixLength), err
+	}
+	innerLength, err := s.inner.WriteTo(writer)
+	return int64(prefixLength) + innerLength, err
+}
+
+func (s *prefixedSnapshot) Close() error {
+	if closer, ok := s.inner.(io.Closer); ok {
+		return closer.Close()
+	}
+	return nil
+}
