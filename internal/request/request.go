@@ -116,10 +116,11 @@ func (r *Request) RejectAttempt() {
 	r.mutex.Unlock()
 }
 
-// MarkCommitted records the position at which the request has committed.
+// MarkCommitted records the position at which the request has committed. A session entry stays Unknown until it is
+// applied, because it may be a duplicate or be refused.
 func (r *Request) MarkCommitted(position wire.Position) {
 	r.mutex.Lock()
-	if !r.done.Load() {
+	if !r.done.Load() && r.EntryKind != wire.EntrySession {
 		r.result.Outcome, r.result.Index, r.result.Term = Committed, position.Index, position.Term
 	}
 	r.mutex.Unlock()
