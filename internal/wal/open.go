@@ -25,6 +25,9 @@ func Open(options Options) (*Log, wire.StoredHost, error) {
 
 func (o *Options) acceptsStoredIdentity() bool { return o.ClusterID == "" && o.HostID == 0 }
 
+// drawLogID never returns zero, which stands for an unknown log id.
+func (o *Options) drawLogID() uint64 { return o.Random.Uint64() | 1 }
+
 func (o *Options) applyDefaults() error {
 	o.SegmentBytes, o.BlockBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.BlockBytes, defaultBlockBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
@@ -87,7 +90,7 @@ func (r *recovery) prepareMetadata(options *Options) error {
 	if r.listing.holdsLog() {
 		return nil
 	}
-	stored.logID = options.Random.Uint64()
+	stored.logID = options.drawLogID()
 	if err := r.directory.recordMarkerIdentity(&r.listing, stored); err != nil {
 		return err
 	}
@@ -110,6 +113,9 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	if count := len(r.listing.fileNumbers); count > 0 {
 		l.lastFileNumber = r.listing.fileNumbers[count-1]
 	}
+	for _, file := range r.metadata.files { // a new file must not take the name of a missing one
+		l.lastFileNumber = max(l.lastFileNumber, file.number)
+	}
 	if r.detectedLoss != wire.LossNone {
 		l.logger.Warn("the data directory may lack data that was durable", "directory", l.directory.path,
 			"damaged", r.detectedLoss == wire.LossDamaged, "findings", strings.Join(r.findings, "; "))
@@ -123,7 +129,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		return host, err
 	}
 	if r.detectedLoss == wire.LossDamaged {
-		err = l.rebuildLog(r, &host, options.Random.Uint64())
+		err = l.rebuildLog(r, &host, options.drawLogID())
 	} else {
 		err = l.resumeLog(r)
 	}

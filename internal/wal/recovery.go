@@ -146,9 +146,10 @@ func (r *recovery) checkMetadataAndMarker() error {
 	return nil
 }
 
-// inferLogID takes the log id from the oldest file that starts with a valid header. Newer files may belong to an
-// interrupted rebuild.
+// inferLogID takes the log id from the oldest file that starts with a valid header. It drops the files of other logs,
+// which an interrupted rebuild has left.
 func (r *recovery) inferLogID() error {
+	var foreignFiles []*segmentFile
 	for _, file := range r.files {
 		r.scanner.selectFile(file)
 		data, err := r.scanner.peekBytes(frameHeaderBytes)
@@ -156,17 +157,21 @@ func (r *recovery) inferLogID() error {
 			return err
 		}
 		if header, valid := decodeFrameHeader(data, file.number, 0); valid {
-			r.metadata.logID = header.logID
-			break
+			if r.metadata.logID = cmp.Or(r.metadata.logID, header.logID); header.logID != r.metadata.logID {
+				foreignFiles = append(foreignFiles, file)
+			}
 		}
 	}
-	return nil
+	r.files = slices.DeleteFunc(r.files, func(file *segmentFile) bool { return slices.Contains(foreignFiles, file) })
+	return closeSegmentFiles(foreignFiles)
 }
 
 // findSegments orders the files by their first valid frame. A segment supersedes all frames of earlier segments that
 // are numbered at or above its own first frame: those were being retried.
 func (r *recovery) findSegments() error {
-	r.scanner.logID = r.metadata.logID
+	if r.scanner.logID = r.metadata.logID; r.scanner.logID == 0 {
+		return nil
+	}
 	var candidates []*segment
 	for _, file := range r.files {
 		r.scanner.selectFile(file)
