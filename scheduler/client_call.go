@@ -181,7 +181,7 @@ func (c *Client) failCall(call *call, cause error) {
 		call.outcome = termraft.Unknown
 	}
 	message := fmt.Sprintf("scheduler: group %d: outcome %s after %d attempts",
-		call.request.Group, outcomeNames[call.outcome], call.attemptCount)
+		call.request.Group, call.outcome, call.attemptCount)
 	if cause != nil {
 		message += ": " + cause.Error()
 	}

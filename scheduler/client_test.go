@@ -56,7 +56,18 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 
 func TestLargestSpecRoundTrips(t *testing.T) {
 	t.Parallel()
-	client := startTestCluster(t, Options{}).newClient(ClientConfig{ElectionTimeout: testTimeout, RetryTimeout: testTimeout})
+	// The race detector needs seconds to copy the command, so the only voter has an election timeout that allows for it.
+	host, err := termraft.Open(termraft.Config{
+		ClusterID: "test", HostID: 1, DataDir: t.TempDir(), ListenAddr: "127.0.0.1:0", ElectionTimeout: testTimeout,
+	})
+	checkError(t, err)
+	t.Cleanup(func() { checkError(t, host.Close()) })
+	service, err := NewService(host, Options{})
+	checkError(t, err)
+	_, err = service.StartGroup(testGroup, testHostIDs[:1])
+	checkError(t, err)
+	_, address := startTestServer(t, service, ServerOptions{})
+	client := newTestClient(t, ClientConfig{Addresses: map[termraft.HostID]string{1: address}, ElectionTimeout: testTimeout})
 	id, spec := strings.Repeat("t", MaxIDBytes), bytes.Repeat([]byte{7}, MaxSpecBytes)
 	checkError(t, client.SubmitTask(t.Context(), testGroup, id, spec))
 	task, err := client.GetTask(t.Context(), testGroup, id)

@@ -27,6 +27,7 @@ var errorKinds = []errorKind{
 	{termraft.ErrRemoved, "removed", http.StatusServiceUnavailable},
 	{termraft.ErrApplyTimeout, "apply_timeout", http.StatusServiceUnavailable},
 	{termraft.ErrTimeout, "timeout", http.StatusServiceUnavailable},
+	{termraft.ErrHalted, "halted", http.StatusServiceUnavailable},
 	{ErrWorkerNotFound, "worker_not_found", http.StatusNotFound},
 	{ErrTaskNotFound, "task_not_found", http.StatusNotFound},
 	{ErrTaskConflict, "task_conflict", http.StatusConflict},

@@ -200,7 +200,7 @@ func generateCommand(random *rand.Rand, r *testReplica) []byte {
 	case 1:
 		return AppendRenewLease(nil, worker, nil)
 	case 2:
-		return AppendSubmitTask(nil, task, make([]byte, random.IntN(2)*20_000))
+		return AppendSubmitTask(nil, task, make([]byte, random.IntN(16)/15*20_000))
 	case 3:
 		assigned, _ := r.GetTask(task)
 		return AppendFinishTask(nil, task, assigned.Worker)

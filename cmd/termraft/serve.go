@@ -86,7 +86,7 @@ func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
 		}
 	}
 	for id, voters := range initialVoters {
-		if _, err := s.service.StartGroup(id, voters); err != nil && !errors.Is(err, termraft.ErrRemoved) {
+		if _, err := s.service.StartGroup(id, voters); err != nil {
 			return err
 		}
 	}
@@ -98,11 +98,9 @@ func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
 // the service must know which state machine belongs to the running replica.
 func (s *servedHost) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
 	if s.groupsStarted.Load() && id <= termraft.GroupID(s.flags.groupCount) {
-		go func() {
-			if _, err := s.service.StartGroup(id, nil); err != nil && !errors.Is(err, termraft.ErrClosed) {
-				s.logger.Warn("joining a group failed", "group", id, "error", err)
-			}
-		}()
+		if _, err := s.service.StartGroup(id, nil); err != nil && !errors.Is(err, termraft.ErrClosed) {
+			s.logger.Warn("joining a group failed", "group", id, "error", err)
+		}
 	}
 	return termraft.GroupConfig{}, false
 }
