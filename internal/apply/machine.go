@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -36,7 +37,8 @@ type Machine struct {
 	Storage      *storage.Storage
 	Sink         Sink
 
-	haltErr error
+	sessions session.Table
+	haltErr  error
 }
 
 // Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped.
@@ -65,7 +67,11 @@ func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 				m.haltErr = errStopped
 				break
 			}
-			m.applyEntry(&items[count-1])
+			if item := &items[count-1]; item.Entry.Kind != wire.EntrySession {
+				m.applyEntry(item)
+			} else if err := m.applySessionEntry(item); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -90,6 +96,24 @@ func (m *Machine) applyEntry(item *loop.ApplyItem) {
 	}
 }
 
+// applySessionEntry returns an error for an operation that this build does not know. Skipping it would diverge.
+func (m *Machine) applySessionEntry(item *loop.ApplyItem) error {
+	operation, err := session.DecodeOperation(item.Entry.Data)
+	if err != nil {
+		return err
+	}
+	result := m.sessions.Apply(item.Entry.Position(), operation, m.StateMachine)
+	m.Group.AppliedIndex.Store(item.Entry.Index)
+	switch {
+	case item.Request == nil:
+	case result.Position.Index == 0:
+		item.Request.Abort(result.Err)
+	default:
+		item.Request.Complete(result.Position, result.Value, result.Err)
+	}
+	return nil
+}
+
 func (m *Machine) capture(task *loop.SaveSnapshotTask) {
 	if task.Err = m.haltErr; task.Err == nil {
 		task.Err = guard.Call(func() (err error) {
@@ -102,6 +126,7 @@ func (m *Machine) capture(task *loop.SaveSnapshotTask) {
 	if task.Err != nil {
 		m.Sink.PostEvent(task)
 	} else {
+		task.View = session.View{Header: m.sessions.EncodeHeader(), State: task.View}
 		m.Sink.StartTask(task)
 	}
 }
@@ -112,8 +137,10 @@ func (m *Machine) restore(task *loop.RestoreTask) {
 	if task.Err = err; err != nil {
 		return
 	}
-	task.Err = errors.Join(guard.Call(func() error { return m.StateMachine.Restore(reader) }), reader.Close())
-	if task.Err == nil {
+	if err = m.sessions.ReadHeader(reader); err == nil {
+		err = guard.Call(func() error { return m.StateMachine.Restore(reader) })
+	}
+	if task.Err = errors.Join(err, reader.Close()); task.Err == nil {
 		m.Group.RestoredIndex.Store(task.Snapshot.Position.Index)
 		m.Group.AppliedIndex.Store(task.Snapshot.Position.Index)
 	}

@@ -1,0 +1,66 @@
+// Package session is the replicated table that makes a client's commands apply at most once.
+//
+// A Table changes only through log entries, so it is the same on all replicas. The constants of this package are part
+// of the log format: changing one needs a new operation kind.
+package session
+
+import (
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Kind selects what an Operation does.
+type Kind uint8
+
+// The operation kinds.
+const (
+	KindRegister   Kind = iota + 1 // add Client, with a window of Argument sequence numbers
+	KindUnregister                 // remove Client
+	KindCommand                    // apply Data, unless Client has had the sequence number in Argument applied
+)
+
+// Operation is the content of a wire.EntrySession entry.
+type Operation struct {
+	Kind     Kind
+	Client   uint64
+	Argument uint64
+	Data     []byte
+}
+
+// maxOperationHeaderBytes covers the kind, the client and the longest varint.
+const maxOperationHeaderBytes = 1 + 8 + 10
+
+// Encode returns the entry data of o.
+func (o Operation) Encode() []byte {
+	buffer := append(make([]byte, 0, maxOperationHeaderBytes+len(o.Data)), byte(o.Kind))
+	return append(wire.AppendUvarint(wire.AppendFixed64(buffer, o.Client), o.Argument), o.Data...)
+}
+
+// DecodeOperation reads the result of Encode. The operation's Data aliases data.
+func DecodeOperation(data []byte) (Operation, error) {
+	d := wire.NewDecoder(data)
+	o := Operation{Kind: Kind(d.ReadUint8()), Client: d.ReadFixed64(), Argument: d.ReadUvarint()}
+	o.Data = d.ReadRaw(uint64(d.Len()))
+	if err := d.Err(); err != nil {
+		return o, fmt.Errorf("session operation: %w", err)
+	}
+	return o, o.Validate()
+}
+
+// Validate returns an error if a Table cannot apply o.
+func (o Operation) Validate() error {
+	switch {
+	case o.Kind < KindRegister || o.Kind > KindCommand:
+		return fmt.Errorf("session operation kind %d is unknown to this build", o.Kind)
+	case o.Client == 0:
+		return fmt.Errorf("client is %d, expected an id from RegisterClient", o.Client)
+	case o.Kind == KindRegister && !isValidWindow(o.Argument):
+		return fmt.Errorf("window is %d, expected 1 to %d", int64(o.Argument), MaxWindow)
+	case o.Kind == KindCommand && o.Argument == 0:
+		return fmt.Errorf("sequence is %d, expected at least 1", o.Argument)
+	}
+	return nil
+}
+
+func isValidWindow(window uint64) bool { return window >= 1 && window <= MaxWindow }
