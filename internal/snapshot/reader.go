@@ -62,7 +62,8 @@ func (f *blockFile) checkHeader(group wire.GroupID) error {
 		return fmt.Errorf("%w: %s has an invalid header", ErrCorrupt, f.path)
 	}
 	if version != formatVersion {
-		return fmt.Errorf("%s has format version %d, but this build reads only version %d", f.path, version, formatVersion)
+		return fmt.Errorf("%s has format version %d, but this build reads only version %d",
+			f.path, version, formatVersion)
 	}
 	return nil
 }
@@ -71,7 +72,8 @@ func (f *blockFile) checkHeader(group wire.GroupID) error {
 func (f *blockFile) readPayload(buffer []byte, start, end uint64) ([]byte, error) {
 	firstBlock, blockLimit := start/blockPayloadBytes, (end+blockPayloadBytes-1)/blockPayloadBytes
 	payloadStart := firstBlock * blockPayloadBytes
-	size := int(min(blockLimit*blockPayloadBytes, f.snapshot.Size) - payloadStart + (blockLimit-firstBlock)*checksumBytes)
+	payloadEnd := min(blockLimit*blockPayloadBytes, f.snapshot.Size)
+	size := int(payloadEnd - payloadStart + (blockLimit-firstBlock)*checksumBytes)
 	encoded := slices.Grow(buffer[:0], size)[:size]
 	if _, err := f.handle.ReadAt(encoded, int64(headerBytes+firstBlock*blockBytes)); err != nil {
 		return nil, wrapReadError(f.path, err)

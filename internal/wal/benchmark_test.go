@@ -101,7 +101,8 @@ func BenchmarkWrite(b *testing.B) {
 		{300, 60_000, 15, 0}, {300, 60_000, 15, 30_000},
 		{3000, 1_000_000, 1000, 0}, {3000, 1_000_000, 1000, 8000}, {30_000, 1_000_000, 1000, 15_000},
 	} {
-		name := fmt.Sprintf("groups=%d/entries=%d/warmup=%d", load.groupCount, load.entriesPerBatch, load.warmupBatchCount)
+		name := fmt.Sprintf("groups=%d/entries=%d/warmup=%d",
+			load.groupCount, load.entriesPerBatch, load.warmupBatchCount)
 		b.Run(name, func(b *testing.B) {
 			w, _ := newWorkload(b, load.groupCount, load.entriesPerSecond)
 			if b.N > 1 {
@@ -115,7 +116,8 @@ func BenchmarkWrite(b *testing.B) {
 			b.SetBytes(w.batchBytes / int64(b.N))
 			b.ReportMetric(float64((getProcessorTime(b)-startTime).Microseconds())/float64(b.N), "cpu-µs/op")
 			slices.Sort(durations)
-			for unit, position := range map[string]int{"p50-µs": b.N / 2, "p99-µs": b.N * 99 / 100, "max-µs": b.N - 1} {
+			positions := map[string]int{"p50-µs": b.N / 2, "p99-µs": b.N * 99 / 100, "max-µs": b.N - 1}
+			for unit, position := range positions {
 				b.ReportMetric(float64(durations[position].Microseconds()), unit)
 			}
 			b.ReportMetric(float64(w.log.writtenBytes-startBytes)/float64(w.batchBytes), "amplification")

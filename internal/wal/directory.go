@@ -67,7 +67,8 @@ func (d directory) listFiles() (listing directoryListing, err error) {
 			}
 		} else if text, found := strings.CutPrefix(name, markerPrefix); found {
 			frameText, segmentText, _ := strings.Cut(text, "-")
-			if marker := (progressMarker{parseNumber(frameText, 16), parseNumber(segmentText, 16)}); marker.formatName() == name {
+			marker := progressMarker{parseNumber(frameText, 16), parseNumber(segmentText, 16)}
+			if marker.formatName() == name {
 				listing.markers = append(listing.markers, marker)
 			}
 		} else if strings.HasPrefix(name, quarantinePrefix) {

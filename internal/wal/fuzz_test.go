@@ -61,7 +61,8 @@ func FuzzSegmentFile(f *testing.F) {
 		memory, position := original.Clone(), int(fileIndex)%len(paths)
 		if patch = append([]byte(nil), patch...); sealsHeader && len(patch) >= frameHeaderBytes {
 			fileNumber := parseNumber(filepath.Base(paths[position])[len(segmentPrefix):], 10)
-			binary.LittleEndian.PutUint32(patch[frameHeaderBytes-4:], computeHeaderChecksum(patch, fileNumber, int64(offset)))
+			checksum := computeHeaderChecksum(patch, fileNumber, int64(offset))
+			binary.LittleEndian.PutUint32(patch[frameHeaderBytes-4:], checksum)
 		}
 		file, err := memory.Open(paths[position])
 		requireNoError(t, err)

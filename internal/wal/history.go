@@ -46,7 +46,8 @@ func (h *groupHistory) addEntries(decoder *wire.Decoder) {
 				decoder.Fail()
 			}
 			membership.Position = entry.Position()
-			h.memberships = putSorted(h.memberships, membership, func(m *wire.Membership) uint64 { return m.Position.Index })
+			h.memberships = putSorted(h.memberships, membership,
+				func(m *wire.Membership) uint64 { return m.Position.Index })
 		}
 	}
 }

@@ -151,7 +151,8 @@ func (x *index) applyRecord(record []byte, stored location) bool {
 	case recordHostState:
 		x.hostState = wire.DecodeHostState(&decoder)
 	case recordPeerState:
-		x.peers = putSorted(x.peers, wire.DecodePeerState(&decoder), func(p wire.PeerState) wire.HostID { return p.Host })
+		peer := wire.DecodePeerState(&decoder)
+		x.peers = putSorted(x.peers, peer, func(p wire.PeerState) wire.HostID { return p.Host })
 	default:
 		x.applyGroupRecord(x.ensureGroup(groupID, stored.ordinal), kind, &decoder, stored)
 	}

@@ -177,7 +177,8 @@ func TestPayloadThatHoldsFramesIsNotMistakenForThem(t *testing.T) {
 	log, _ := openTestLog(t, options)
 	earlier := memory.Clone()
 	writeHistory(t, log, random, nil, 20)
-	laterFrames := readFiles(t, memory, testDirectory)[filepath.Join(testDirectory, formatSegmentName(1))][:log.writeOffset]
+	path := filepath.Join(testDirectory, formatSegmentName(1))
+	laterFrames := readFiles(t, memory, testDirectory)[path][:log.writeOffset]
 
 	options.FS = earlier
 	log, _ = openTestLog(t, options)

@@ -91,7 +91,8 @@ func requireEarlierState(t *testing.T, log *Log, host wire.StoredHost, history [
 			}
 			continue
 		}
-		if !slices.ContainsFunc(history, func(h *hostModel) bool { return matchesEarlierLog(log, group, h.groups[group.ID]) }) {
+		matchesState := func(h *hostModel) bool { return matchesEarlierLog(log, group, h.groups[group.ID]) }
+		if !slices.ContainsFunc(history, matchesState) {
 			t.Fatalf("group %+v equals no earlier state", group)
 		}
 		for _, position := range append([]wire.Position{group.Base}, group.TermStarts...) {
@@ -156,8 +157,11 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 			},
 		}
 		if i < len(frames)-1 {
-			damages["header"] = func(m *vfs.Memory) { requireNoError(t, m.FlipBit(position.path, position.offset*8+200)) }
-			damages["body"] = func(m *vfs.Memory) { requireNoError(t, m.FlipBit(position.path, position.offset*8+520)) }
+			for name, offset := range map[string]int64{"header": 25, "body": frameHeaderBytes + 1} {
+				damages[name] = func(m *vfs.Memory) {
+					requireNoError(t, m.FlipBit(position.path, (position.offset+offset)*8))
+				}
+			}
 		}
 		for name, applyDamage := range damages {
 			t.Run(name, func(t *testing.T) {
@@ -375,7 +379,8 @@ func TestInspectDescribesDamageAndChangesNothing(t *testing.T) {
 	expectedFiles := readFiles(t, memory, testDirectory)
 	description, err = Inspect(memory, testDirectory)
 	requireNoError(t, err)
-	if description.Host.Loss != wire.LossDamaged || description.Findings[0] != filepath.Base(missingPath)+" is missing" {
+	if description.Host.Loss != wire.LossDamaged ||
+		description.Findings[0] != filepath.Base(missingPath)+" is missing" {
 		t.Fatalf("description is %+v, expected a finding about %s", description, missingPath)
 	}
 	if !reflect.DeepEqual(readFiles(t, memory, testDirectory), expectedFiles) {

@@ -49,10 +49,12 @@ func (m *metadata) encode() []byte {
 	buffer := binary.LittleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
 	buffer = wire.AppendFixed64(wire.AppendUvarint(wire.AppendBytes(buffer, []byte(m.clusterID)), m.hostID), m.logID)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(m.loss)), m.lossCount)
-	buffer = wire.AppendFixed64(appendIdentity(appendIdentity(buffer, m.identity), m.markerIdentity), uint64(m.markerTime))
+	buffer = appendIdentity(appendIdentity(buffer, m.identity), m.markerIdentity)
+	buffer = wire.AppendFixed64(buffer, uint64(m.markerTime))
 	buffer = wire.AppendUvarint(buffer, uint64(len(m.files)))
 	for _, file := range m.files {
-		buffer = appendIdentity(wire.AppendUvarint(wire.AppendUvarint(buffer, file.number), uint64(file.size)), file.identity)
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, file.number), uint64(file.size))
+		buffer = appendIdentity(buffer, file.identity)
 	}
 	return binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
 }

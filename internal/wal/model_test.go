@@ -125,7 +125,7 @@ func (h *hostModel) generateBatch(random *rand.Rand) (*Batch, *hostModel) {
 	for range 1 + random.IntN(4) {
 		switch random.IntN(40) {
 		case 0:
-			next.state = wire.HostState{Generation: h.state.Generation + 1, Boots: []wire.Boot{{ID: 7, StartSequence: 3}}}
+			next.state = wire.HostState{Generation: h.state.Generation + 1, Boots: []wire.Boot{{ID: 7}}}
 			batch.PutHostState(next.state)
 		case 1:
 			peer := wire.PeerState{Host: wire.HostID(2 + random.IntN(3)), AppVersion: random.Uint64()}
@@ -145,7 +145,8 @@ func (g *groupModel) generateChange(random *rand.Rand, id wire.GroupID, batch *B
 	switch choice := random.IntN(100); {
 	case choice < 8 || g.term == 0:
 		g.term++
-		g.hardState = wire.HardState{Replica: wire.ReplicaID(id + 100), Term: g.term, Vote: wire.ReplicaID(random.Uint64())}
+		vote := wire.ReplicaID(random.Uint64())
+		g.hardState = wire.HardState{Replica: wire.ReplicaID(id + 100), Term: g.term, Vote: vote}
 		batch.PutHardState(id, g.hardState)
 	case choice < 9:
 		*g = groupModel{hardState: g.hardState, term: g.term}
@@ -169,7 +170,7 @@ func (g *groupModel) generateChange(random *rand.Rand, id wire.GroupID, batch *B
 
 func (g *groupModel) generateSnapshot(random *rand.Rand, position wire.Position) {
 	g.payload = generateBytes(random, random.IntN(100))
-	g.snapshot = wire.Snapshot{Position: position, Membership: generateMembership(random, position), Size: 5, Checksum: 6}
+	g.snapshot = wire.Snapshot{Position: position, Membership: generateMembership(random, position), Size: 5}
 }
 
 func (g *groupModel) generateEntries(random *rand.Rand, id wire.GroupID, batch *Batch) {
@@ -180,7 +181,8 @@ func (g *groupModel) generateEntries(random *rand.Rand, id wire.GroupID, batch *
 	}
 	for i := range entries {
 		entry := &entries[i]
-		*entry = wire.Entry{Index: first + uint64(i), Term: g.term, Origin: wire.AttemptID{Boot: 9, Sequence: random.Uint64()}}
+		entry.Index, entry.Term = first+uint64(i), g.term
+		entry.Origin = wire.AttemptID{Boot: 9, Sequence: random.Uint64()}
 		switch random.IntN(200) / 10 {
 		case 0:
 			entry.Kind, entry.Data = wire.EntryMembership, generateMembership(random, entry.Position()).AppendTo(nil)
@@ -216,7 +218,11 @@ func (h *hostModel) compareStoredHost(actual wire.StoredHost) error {
 // compareContent checks what the log returns for the group's snapshot and for all its entries.
 func (g *groupModel) compareContent(log *Log, id wire.GroupID) error {
 	snapshot, payload, err := log.ReadSnapshot(id)
-	if (err != nil || g.snapshot.Membership == nil) && (g.snapshot.Membership != nil || !errors.Is(err, ErrUnavailable)) {
+	var expectedErr error
+	if g.snapshot.Membership == nil {
+		expectedErr = ErrUnavailable
+	}
+	if !errors.Is(err, expectedErr) {
 		return fmt.Errorf("ReadSnapshot(%d) returned error %w, expected %+v", id, err, g.snapshot)
 	}
 	if !reflect.DeepEqual(snapshot, g.snapshot) || !bytes.Equal(payload, g.payload) {

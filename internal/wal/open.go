@@ -75,7 +75,8 @@ func (r *recovery) prepareMetadata(options *Options) error {
 	stored := &r.metadata
 	switch {
 	case r.hasMetadata:
-		if !options.acceptsStoredIdentity() && (stored.clusterID != options.ClusterID || stored.hostID != options.HostID) {
+		matchesOptions := stored.clusterID == options.ClusterID && stored.hostID == options.HostID
+		if !matchesOptions && !options.acceptsStoredIdentity() {
 			return fmt.Errorf("it belongs to ClusterID %q and HostID %d, not to ClusterID %q and HostID %d",
 				stored.clusterID, stored.hostID, options.ClusterID, options.HostID)
 		}

@@ -100,7 +100,8 @@ func (l *Log) readGroupRecords(
 		var reader recordReader
 		if group := l.index.groups[id]; group != nil {
 			for _, selected := range selectRanges(group) {
-				reader.requests = append(reader.requests, readRequest{l.index.getSegment(selected.location.ordinal), selected})
+				source := l.index.getSegment(selected.location.ordinal)
+				reader.requests = append(reader.requests, readRequest{segment: source, entryRange: selected})
 			}
 		}
 		if len(reader.requests) == 0 {

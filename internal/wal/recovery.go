@@ -249,7 +249,7 @@ func (r *recovery) replayFrame(next frame, oldestFrame uint64) error {
 		return nil
 	}
 	if next.number > expectedNumber || previous.number > 0 && next.precedingChecksum != previous.bodyChecksum {
-		r.reportLoss(wire.LossDamaged, "frames are missing or invalid between frame %d and frame %d, at offset %d of %s",
+		r.reportLoss(wire.LossDamaged, "frames are missing or invalid between frames %d and %d, at offset %d of %s",
 			expectedNumber-1, next.number, next.offset,
 			formatSegmentName(r.index.getSegment(r.index.getNewestOrdinal()).file.number))
 		r.resolveGroups()

@@ -1,0 +1,251 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+const (
+	testGroup       = 7
+	testInlineLimit = 100
+)
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openTestStore(t testing.TB, filesystem vfs.FS, loss wire.Loss, referencedFile uint64) *Store {
+	t.Helper()
+	groups := []wire.StoredGroup{{ID: testGroup, Snapshot: wire.Snapshot{File: referencedFile}}}
+	store, err := OpenStore(filesystem, "/data", groups, loss)
+	requireNoError(t, err)
+	return store
+}
+
+func generatePayload(size int) []byte {
+	data, random := make([]byte, size), rand.New(rand.NewPCG(1, uint64(size)))
+	for i := range data {
+		data[i] = byte(random.Uint32())
+	}
+	return data
+}
+
+func writePayload(store *Store, file uint64, data []byte) (Payload, error) {
+	writer := store.NewWriter(testGroup, file, testInlineLimit)
+	defer writer.Abort()
+	for pieceBytes := 1; len(data) > 0; pieceBytes *= 3 {
+		count, err := writer.Write(data[:min(pieceBytes, len(data))])
+		if err != nil {
+			return Payload{}, err
+		}
+		data = data[count:]
+	}
+	return writer.Finish()
+}
+
+func writeSnapshot(t testing.TB, store *Store, file uint64, data []byte) wire.Snapshot {
+	t.Helper()
+	payload, err := writePayload(store, file, data)
+	requireNoError(t, err)
+	return wire.Snapshot{Size: payload.Size, Checksum: payload.Checksum, File: payload.File}
+}
+
+func readPayload(store *Store, snapshot wire.Snapshot) ([]byte, error) {
+	reader, err := store.OpenReader(testGroup, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(reader)
+	return data, errors.Join(err, reader.Close())
+}
+
+func requireFiles(t *testing.T, store *Store, expected ...string) {
+	t.Helper()
+	names, err := store.fs.ListDirectory(store.directory)
+	if requireNoError(t, err); !slices.Equal(names, expected) {
+		t.Fatalf("the directory holds %v, expected %v", names, expected)
+	}
+}
+
+func replaceFile(t testing.TB, store *Store, file uint64, content []byte) {
+	requireNoError(t, store.Remove(testGroup, file))
+	handle, err := store.fs.Create(store.formatPath(testGroup, file))
+	requireNoError(t, err)
+	_, err = handle.WriteAt(content, 0)
+	requireNoError(t, errors.Join(err, handle.Close()))
+}
+
+func TestSmallPayloadStaysInline(t *testing.T) {
+	store := openTestStore(t, vfs.NewMemory(), wire.LossNone, 0)
+	for _, size := range []int{0, testInlineLimit} {
+		data := generatePayload(size)
+		payload, err := writePayload(store, 1, data)
+		requireNoError(t, err)
+		if payload.File != 0 || !bytes.Equal(payload.Inline, data) || payload.Size != uint64(size) ||
+			payload.Checksum != wire.UpdateChecksum(0, data) {
+			t.Fatalf("the payload of %d bytes is %+v", size, payload)
+		}
+	}
+	requireFiles(t, store)
+}
+
+func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
+	for _, size := range []int{
+		testInlineLimit + 1, blockPayloadBytes - 1, blockPayloadBytes, blockPayloadBytes + 1, streamBufferBytes,
+		syncIntervalBytes, 2*syncIntervalBytes + 12345,
+	} {
+		memory, data := vfs.NewMemory(), generatePayload(size)
+		snapshot := writeSnapshot(t, openTestStore(t, memory, wire.LossNone, 0), 1, data)
+		memory.Crash(nil)
+		store := openTestStore(t, memory, wire.LossNone, 1)
+		actual, err := readPayload(store, snapshot)
+		if requireNoError(t, errors.Join(err, store.Verify(testGroup, snapshot))); !bytes.Equal(actual, data) {
+			t.Fatalf("the payload of %d bytes changed", size)
+		}
+		for _, offset := range []int{0, 1, size / 2, size - 1, size} {
+			for _, maxBytes := range []int{1, blockPayloadBytes, 100_000} {
+				chunk, err := store.ReadChunk(testGroup, snapshot, uint64(offset), maxBytes)
+				if requireNoError(t, err); !bytes.Equal(chunk, data[offset:min(offset+maxBytes, size)]) {
+					t.Fatalf("wrong chunk for size %d, offset %d and maxBytes %d", size, offset, maxBytes)
+				}
+			}
+		}
+		if _, err = store.ReadChunk(testGroup, snapshot, uint64(size)+1, 1); err == nil {
+			t.Fatal("ReadChunk accepted an offset beyond the payload")
+		}
+	}
+}
+
+// Catalog cases F25 and F30.
+func TestErrorOrPowerLossAtEveryStepKeepsPreviousSnapshot(t *testing.T) {
+	original := vfs.NewMemory()
+	previous := writeSnapshot(t, openTestStore(t, original, wire.LossNone, 0), 1, generatePayload(1000))
+	data := generatePayload(syncIntervalBytes + 1000)
+	for failingStep, succeeded := 1, false; !succeeded; failingStep++ {
+		memory, step := original.Clone(), 0
+		store := openTestStore(t, memory, wire.LossNone, 1)
+		store.fs = vfs.WithFaults(memory, func(vfs.Operation, string) error {
+			if step++; step != failingStep {
+				return nil
+			}
+			crashed := memory.Clone()
+			crashed.Crash(rand.New(rand.NewPCG(1, uint64(step))))
+			reopened := openTestStore(t, crashed, wire.LossNone, 1)
+			requireNoError(t, reopened.Verify(testGroup, previous))
+			requireFiles(t, reopened, formatFileName(testGroup, 1))
+			return syscall.ENOSPC
+		})
+		_, err := writePayload(store, 2, data)
+		if succeeded = step < failingStep; succeeded {
+			requireNoError(t, err)
+		} else if requireFiles(t, store, formatFileName(testGroup, 1)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("the error after a failure of step %d is %v, expected ENOSPC", failingStep, err)
+		}
+	}
+}
+
+// Catalog case F28 (b).
+func TestDamagedBytesAreNeverReturned(t *testing.T) {
+	memory, data := vfs.NewMemory(), generatePayload(2*blockPayloadBytes+50)
+	store := openTestStore(t, memory, wire.LossNone, 0)
+	snapshot, path := writeSnapshot(t, store, 1, data), store.formatPath(testGroup, 1)
+	content, err := vfs.ReadFile(memory, path)
+	requireNoError(t, err)
+	requireCorrupt := func(snapshot wire.Snapshot, offset int) {
+		t.Helper()
+		chunk, chunkErr := store.ReadChunk(testGroup, snapshot, uint64(offset), 1)
+		prefix, readErr := readPayload(store, snapshot)
+		if !errors.Is(chunkErr, ErrCorrupt) || !errors.Is(readErr, ErrCorrupt) || chunk != nil ||
+			!bytes.HasPrefix(data, prefix) {
+			t.Fatalf("the errors at offset %d are %v and %v, expected ErrCorrupt", offset, chunkErr, readErr)
+		}
+	}
+	for offset := range content {
+		if inBlock := (offset - headerBytes) % blockBytes; inBlock < 60 || inBlock > blockBytes-10 || offset%997 == 0 {
+			requireNoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
+			requireCorrupt(snapshot, max(offset-headerBytes, 0)/blockBytes*blockPayloadBytes)
+			requireNoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
+		}
+	}
+	if err = store.Verify(testGroup, wire.Snapshot{Size: snapshot.Size, File: 1}); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("Verify returned %v for a wrong checksum, expected ErrCorrupt", err)
+	}
+	first, second := content[headerBytes:][:blockBytes], content[headerBytes+blockBytes:][:blockBytes]
+	for _, damaged := range [][]byte{
+		nil, content[:len(content)-1], slices.Concat(content[:headerBytes], second, first, content[len(content)-54:]),
+	} {
+		replaceFile(t, store, 1, damaged)
+		requireCorrupt(snapshot, 0)
+	}
+	requireNoError(t, errors.Join(store.Remove(testGroup, 1), store.Remove(testGroup, 1)))
+	requireCorrupt(snapshot, 0)
+
+	replaceFile(t, store, 1, append(appendHeader(nil, 2, testGroup, 1), content[headerBytes:]...))
+	if err = store.Verify(testGroup, snapshot); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Fatalf("Verify returned %v, expected an error that names the format version", err)
+	}
+}
+
+func TestUnreferencedFilesAreQuarantinedAfterLoss(t *testing.T) {
+	memory, data := vfs.NewMemory(), generatePayload(1000)
+	store := openTestStore(t, memory, wire.LossNone, 0)
+	writeSnapshot(t, store, 1, data)
+	for file := uint64(2); file < 4; file++ {
+		writeSnapshot(t, store, file, data)
+		for _, loss := range []wire.Loss{wire.LossDamaged, wire.LossDamaged, wire.LossNone} {
+			requireFiles(t, openTestStore(t, memory, loss, 1),
+				quarantinePrefix+formatFileName(testGroup, file), formatFileName(testGroup, 1))
+		}
+	}
+}
+
+func FuzzSnapshotFile(f *testing.F) {
+	store := openTestStore(f, vfs.NewMemory(), wire.LossNone, 0)
+	snapshot := writeSnapshot(f, store, 1, generatePayload(200))
+	content, err := vfs.ReadFile(store.fs, store.formatPath(testGroup, 1))
+	requireNoError(f, err)
+	f.Add(content, snapshot.Size, snapshot.Checksum, uint64(3), 50)
+	f.Fuzz(func(t *testing.T, content []byte, size uint64, checksum uint32, offset uint64, maxBytes int) {
+		store := openTestStore(t, vfs.NewMemory(), wire.LossNone, 0)
+		replaceFile(t, store, 1, content)
+		snapshot := wire.Snapshot{Size: size, Checksum: checksum, File: 1}
+		if chunk, err := store.ReadChunk(testGroup, snapshot, offset, maxBytes); err == nil && len(chunk) > maxBytes {
+			t.Fatalf("ReadChunk returned %d bytes for maxBytes %d", len(chunk), maxBytes)
+		}
+		data, err := readPayload(store, snapshot)
+		if err == nil && (uint64(len(data)) != size || wire.UpdateChecksum(0, data) != checksum) {
+			t.Fatalf("the reader accepted %d bytes that do not match %+v", len(data), snapshot)
+		}
+	})
+}
+
+func BenchmarkSnapshotFile(b *testing.B) {
+	store, err := OpenStore(vfs.OS(), b.TempDir(), nil, wire.LossNone)
+	requireNoError(b, err)
+	data := generatePayload(64 << 20)
+	snapshot := writeSnapshot(b, store, 1, data)
+	b.Run("write", func(b *testing.B) {
+		b.SetBytes(int64(len(data)))
+		for b.Loop() {
+			requireNoError(b, store.Remove(testGroup, writeSnapshot(b, store, 2, data).File))
+		}
+	})
+	b.Run("verify", func(b *testing.B) {
+		b.SetBytes(int64(len(data)))
+		for b.Loop() {
+			requireNoError(b, store.Verify(testGroup, snapshot))
+		}
+	})
+}
