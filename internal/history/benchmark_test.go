@@ -52,7 +52,8 @@ func newClient(recorder *Recorder, groups []uint64) func(sequence int) {
 }
 
 func BenchmarkRecord(b *testing.B) {
-	for name, newWriter := range map[string]func(*Recorder, []uint64) func(int){"apply": newApplier, "request": newClient} {
+	for name, newWriter := range map[string]func(*Recorder, []uint64) func(int){"apply": newApplier,
+		"request": newClient} {
 		b.Run(name, func(b *testing.B) {
 			recorder := openRecorder(b, b.TempDir(), 0)
 			record := newWriter(recorder, drawGroups())

@@ -119,7 +119,11 @@ func forEachGroup(ctx context.Context, records *archive, options *Options, check
 		}
 		tasks.Go(func() error {
 			defer memory.Release(weight)
-			return checkGroup(group)
+			err := checkGroup(group)
+			if weight > maxLoadedBlocks/4 {
+				runtime.GC() // or the heap would grow to twice this group's size before the next collection
+			}
+			return err
 		})
 	}
 	return tasks.Wait()

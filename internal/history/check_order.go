@@ -139,7 +139,8 @@ func (g *groupChecker) addOrderViolation(lower, higher event) {
 	} else if higher.isRead() {
 		kind = "read from the future"
 	}
-	g.addViolation(rule, higher.getIndex(), "%s: %s is ordered at index %d, but started after the end of %s at index %d",
+	g.addViolation(rule, higher.getIndex(),
+		"%s: %s is ordered at index %d, but started after the end of %s at index %d",
 		kind, g.describeRequest(request), lower.getIndex(), g.describeRequest(&g.requests[higher.request]),
 		higher.getIndex())
 }

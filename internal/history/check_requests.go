@@ -55,7 +55,8 @@ func (g *groupChecker) describeRequest(r *requestRecord) string {
 		result = fmt.Sprintf("Committed at index %d on host %d, %s to %s",
 			r.index, r.host, g.formatTime(r.start), g.formatTime(r.end))
 	}
-	return fmt.Sprintf("write %#x of worker %d (%s; %d NotLeader, %d Unknown, %d without reply)", r.id, r.worker, result,
+	return fmt.Sprintf("write %#x of worker %d (%s; %d NotLeader, %d Unknown, %d without reply)", r.id, r.worker,
+		result,
 		r.outcomeCounts[NotLeader], r.outcomeCounts[Unknown], r.outcomeCounts[NoReply])
 }
 
@@ -109,14 +110,17 @@ func (g *groupChecker) checkCallDuration(request *requestRecord, attempt Attempt
 	paused := g.outages.measurePause(attempt.Host, interval)
 	g.maxCall = max(g.maxCall, attempt.CallDuration-paused)
 	if attempt.CallDuration-paused > limit {
-		g.addViolation(RuleCallDuration, 0, "the call for write %#x on host %d at %s took %v (%v paused); the limit is %v",
-			request.id, attempt.Host, g.formatTime(attempt.Start), attempt.CallDuration, paused.Round(time.Microsecond), limit)
+		g.addViolation(RuleCallDuration, 0,
+			"the call for write %#x on host %d at %s took %v (%v paused); the limit is %v",
+			request.id, attempt.Host, g.formatTime(attempt.Start), attempt.CallDuration, paused.Round(time.Microsecond),
+			limit)
 	}
 }
 
 // isCovered reports whether a local replica applied the range of the log that holds index.
 func (g *groupChecker) isCovered(index uint64) bool {
-	return slices.ContainsFunc(g.segments, func(s segment) bool { return s.start.Index < index && index <= s.end.Index })
+	return slices.ContainsFunc(g.segments,
+		func(s segment) bool { return s.start.Index < index && index <= s.end.Index })
 }
 
 // checkAcknowledgements compares each Committed write with the entry at its index. A write in a range that no local

@@ -84,11 +84,12 @@ func TestP1BoundedResult(t *testing.T) {
 			write := f.beginWrite(1)
 			f.acknowledgeWrite(write, Entry{Index: f.appendEntry(write.entry).Index, Term: 2})
 		}},
-		{name: "Committed at an index that replicas passed", failed: []Rule{RuleCommittedEntry}, record: func(f *fixture) {
-			f.startTerm()
-			f.acknowledgeWrite(f.beginWrite(1), Entry{Index: 2, Term: 2})
-			f.commitWrite(1)
-		}},
+		{name: "Committed at an index that replicas passed", failed: []Rule{RuleCommittedEntry},
+			record: func(f *fixture) {
+				f.startTerm()
+				f.acknowledgeWrite(f.beginWrite(1), Entry{Index: 2, Term: 2})
+				f.commitWrite(1)
+			}},
 		{name: "second Committed attempt at the first one's index", failed: []Rule{RuleCommittedEntry},
 			record: func(f *fixture) {
 				write := f.beginWrite(1)
@@ -176,10 +177,11 @@ func TestP3TermFencing(t *testing.T) {
 			f.term = 1
 			f.appendEntry(Entry{JobTerm: 1})
 		}},
-		{name: "job starts before an earlier action is applied", failed: []Rule{RuleJobStart}, record: func(f *fixture) {
-			f.appendEntry(Entry{JobTerm: 1})
-			f.replicas[1].RecordJobStart("expiry", 2)
-		}},
+		{name: "job starts before an earlier action is applied", failed: []Rule{RuleJobStart},
+			record: func(f *fixture) {
+				f.appendEntry(Entry{JobTerm: 1})
+				f.replicas[1].RecordJobStart("expiry", 2)
+			}},
 		{name: "two hosts run jobs in one term", failed: []Rule{RuleJobStart}, record: func(f *fixture) {
 			f.replicas[0].RecordJobStart("expiry", 1)
 			f.replicas[1].RecordJobStart("reconciler", 1)
@@ -256,17 +258,19 @@ func TestP6Linearizability(t *testing.T) {
 			f.recordRead(1, Attempt{Value: f.appendEntry(write.entry).Index, Index: 2})
 			write.RecordAttempt(Attempt{Outcome: Committed, Start: start, End: f.now, Index: 2, Term: 1})
 		}},
-		{name: "read of an expired worker", record: func(f *fixture) { f.recordRead(1, Attempt{Value: NoValue, Index: 1}) }},
+		{name: "read of an expired worker",
+			record: func(f *fixture) { f.recordRead(1, Attempt{Value: NoValue, Index: 1}) }},
 		{name: "stale read", failed: order, record: func(f *fixture) {
 			f.commitWrite(1)
 			f.recordRead(1, Attempt{Value: 1})
 		}},
 		{name: "read of the initial value after a write", failed: order,
 			record: func(f *fixture) { f.recordRead(1, Attempt{Value: 0}) }},
-		{name: "replica lags behind another worker's write", failed: []Rule{RuleRealTimeOrder}, record: func(f *fixture) {
-			f.commitWrite(2)
-			f.recordRead(1, Attempt{Value: 1, Index: 1})
-		}},
+		{name: "replica lags behind another worker's write", failed: []Rule{RuleRealTimeOrder},
+			record: func(f *fixture) {
+				f.commitWrite(2)
+				f.recordRead(1, Attempt{Value: 1, Index: 1})
+			}},
 		{name: "read goes back after an Unknown write was observed", failed: order, record: func(f *fixture) {
 			f.recordRead(1, Attempt{Value: f.appendEntry(f.beginWrite(1).entry).Index})
 			f.recordRead(1, Attempt{Value: 1})
@@ -334,11 +338,12 @@ func TestAcrossMachines(t *testing.T) {
 			f.commitRetriedWrite(1, Unknown)
 			removeDriverReplica(f)
 		}},
-		{name: "driver has no replica and a payload is altered", failed: []Rule{RuleDurability}, record: func(f *fixture) {
-			f.commitWrite(1)
-			f.log[1].Checksum++
-			removeDriverReplica(f)
-		}},
+		{name: "driver has no replica and a payload is altered", failed: []Rule{RuleDurability},
+			record: func(f *fixture) {
+				f.commitWrite(1)
+				f.log[1].Checksum++
+				removeDriverReplica(f)
+			}},
 	})
 }
 
@@ -347,7 +352,8 @@ func TestViolationHasEvidence(t *testing.T) {
 	f.commitRetriedWrite(4, NotLeader)
 	violation := f.checkHistory().Findings[RuleApplyCount].Violations[0]
 	text := fmt.Sprint(violation.Promise, violation.Detail, violation.Evidence)
-	for _, expected := range []string{"P1", "group 7", "worker 4", "1 NotLeader", "index 1: (term 1", "index 2: (term 1"} {
+	for _, expected := range []string{"P1", "group 7", "worker 4", "1 NotLeader", "index 1: (term 1",
+		"index 2: (term 1"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("violation %q does not contain %q", text, expected)
 		}

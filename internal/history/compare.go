@@ -13,7 +13,7 @@ type GroupSummary struct {
 
 	// Only the machine that drives the group sets these.
 	LastAcknowledged   uint64         `json:"acknowledged,omitempty"` // the highest index that a client was told
-	UnresolvedAttempts int64          `json:"unresolved,omitempty"`   // may have been appended, but match no known entry
+	UnresolvedAttempts int64          `json:"unresolved,omitempty"`   // possibly appended, but in no known entry
 	SkippedRanges      []SkippedRange `json:"skipped,omitempty"`
 
 	// Only the other machines set this.
@@ -83,7 +83,8 @@ func (s *GroupSummary) compareReplicas(replicas []ReplicaSummary, findings *Find
 			findings[RuleMachineAgreement].Checked++
 			if !agree {
 				findings.AddViolation(RuleMachineAgreement,
-					"group %d: the final states of replicas on two machines contradict each other: %+v and %+v", s.Group, a, b)
+					"group %d: the final states of replicas on two machines contradict each other: %+v and %+v",
+					s.Group, a, b)
 			}
 		}
 	}
@@ -156,7 +157,7 @@ func (s *GroupSummary) checkSkippedRanges(findings *Findings) {
 			unresolvedAttempts = 0
 		case skipped.Residual.Count > 0 && skipped.Residual != s.sumUnacknowledgedDuplicates(skipped):
 			findings.AddUnverified(RuleCommittedEntry, max(1, skipped.AcknowledgedCount),
-				"group %d: the driving machine skipped indexes %d to %d, and %d unacknowledged writes there are unidentified",
+				"group %d: the driving machine skipped indexes %d to %d, which hold %d unidentified writes",
 				s.Group, skipped.After+1, skipped.Through, skipped.Residual.Count)
 		}
 	}

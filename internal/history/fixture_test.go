@@ -132,7 +132,8 @@ func (f *fixture) commitRetriedWrite(worker uint32, outcome Outcome) Entry {
 
 func (f *fixture) recordRead(worker uint32, attempt Attempt) {
 	attempt.Outcome = Committed
-	f.recordAttempt(f.client.BeginRequest(Request{Group: testGroup, Worker: worker, Intended: f.now, Read: true}), attempt)
+	f.recordAttempt(f.client.BeginRequest(Request{Group: testGroup, Worker: worker, Intended: f.now, Read: true}),
+		attempt)
 }
 
 func (f *fixture) applyLog(hosts ...int) {

@@ -39,6 +39,7 @@ type segment struct {
 func (g *groupChecker) checkStreams(streams []*storedStream) error {
 	g.log.pages = make(map[uint64]*[logPageEntries]logEntry)
 	g.finalStates = make(map[int]segment)
+	g.requests = make([]requestRecord, 0, estimateRequests(streams))
 	for _, stored := range streams {
 		reader := streamReader{group: g, host: stored.host, firstRequest: len(g.requests)}
 		if err := stored.readRecords(reader.readRecord); err != nil {

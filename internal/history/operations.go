@@ -29,7 +29,8 @@ func (o *Operations) IterateMeasured() iter.Seq[Operation] {
 	return func(yield func(Operation) bool) {
 		for i := range o.requests {
 			r := &o.requests[i]
-			if !r.unmeasured && !yield(Operation{r.intended, r.end, r.read, r.status == statusCommitted, r.outcomeCounts}) {
+			if !r.unmeasured && !yield(Operation{r.intended, r.end, r.read, r.status == statusCommitted,
+				r.outcomeCounts}) {
 				return
 			}
 		}
@@ -55,10 +56,11 @@ func (o *Operations) IterateCommitGaps() iter.Seq[Interval] {
 }
 
 func newOperations(requests []requestRecord) Operations {
-	waits, commits := make([]Interval, 0, len(requests)), make([]Time, 0, len(requests))
+	var waits []Interval
+	commits := make([]Time, 0, len(requests))
 	for i := range requests {
 		if request := &requests[i]; !request.read {
-			waits = append(waits, Interval{request.intended, request.end})
+			waits = appendToUnion(waits, Interval{request.intended, request.end})
 			if request.status == statusCommitted {
 				commits = append(commits, request.end)
 			}
@@ -68,13 +70,19 @@ func newOperations(requests []requestRecord) Operations {
 	slices.SortFunc(waits, func(a, b Interval) int { return cmp.Compare(a.Start, b.Start) })
 	union := waits[:0]
 	for _, wait := range waits {
-		if last := len(union) - 1; last >= 0 && wait.Start <= union[last].End {
-			union[last].End = max(union[last].End, wait.End)
-		} else {
-			union = append(union, wait)
-		}
+		union = appendToUnion(union, wait)
 	}
 	return Operations{requests, union, commits}
+}
+
+// appendToUnion extends the last of intervals if added starts inside it, and otherwise appends added.
+func appendToUnion(intervals []Interval, added Interval) []Interval {
+	last := len(intervals) - 1
+	if last < 0 || added.Start < intervals[last].Start || added.Start > intervals[last].End {
+		return append(intervals, added)
+	}
+	intervals[last].End = max(intervals[last].End, added.End)
+	return intervals
 }
 
 // checkRecovery checks the commit gaps after the last fault, or in the whole run if it had no fault.

@@ -19,7 +19,9 @@ type storedStream struct {
 	file    *os.File
 	host    int
 	offsets []int64
-	damaged bool // the blocks after offsets are lost
+	// earlierRequests counts the requests before the last block.
+	earlierRequests uint64
+	damaged         bool // the blocks after offsets are lost
 }
 
 // archive indexes the history files of one machine.
@@ -85,7 +87,7 @@ func (a *archive) indexFile(path string) error {
 			s.damaged = true
 			continue
 		}
-		s.offsets = append(s.offsets, offset)
+		s.offsets, s.earlierRequests = append(s.offsets, offset), binary.NativeEndian.Uint64(header[16:])
 		a.blockCount[group]++
 	}
 }
@@ -96,6 +98,19 @@ func (a *archive) close() error {
 		err = errors.Join(err, file.Close())
 	}
 	return err
+}
+
+// estimateRequests returns the number of requests in streams, or slightly more. Allocating them at once lowers the
+// peak memory for a large group.
+func estimateRequests(streams []*storedStream) (count uint64) {
+	const minRequestBytes = 3
+	for _, s := range streams {
+		if s.earlierRequests > 0 {
+			count += min(s.earlierRequests+blockBytes/minRequestBytes,
+				uint64(len(s.offsets))*blockBytes/minRequestBytes)
+		}
+	}
+	return count + count/64 // for repeated commits
 }
 
 // readRecords calls readRecord for each record. It sets s.damaged and stops at a malformed one.

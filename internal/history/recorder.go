@@ -26,8 +26,9 @@ const (
 	extentBytes = 64 << 20
 	blockBytes  = 16 << 10 // a multiple of every supported page size
 
-	// A block starts with its used length (uint32), its sequence number in the stream (uint32) and its group (uint64).
-	blockHeaderBytes = 16
+	// A block starts with its used length (uint32), its sequence number in the stream (uint32), its group (uint64) and
+	// the number of requests in the stream's earlier blocks (uint64).
+	blockHeaderBytes = 24
 	maxRecordBytes   = 128
 )
 
@@ -172,6 +173,7 @@ func (s *stream) replaceBlock() {
 	}
 	binary.NativeEndian.PutUint32(s.block[4:], s.blockCount)
 	binary.NativeEndian.PutUint64(s.block[8:], s.group)
+	binary.NativeEndian.PutUint64(s.block[16:], s.requestCount)
 	s.block = s.block[:blockHeaderBytes]
 	s.blockCount++
 }

@@ -49,7 +49,8 @@ func recordUntilKilled(directory string) {
 
 func checkDirectory(t *testing.T, directory string, start Time, groups ...uint64) *Findings {
 	t.Helper()
-	options := Options{Directory: directory, ElectionTimeout: time.Second, Start: start, End: start, DrivenGroups: groups}
+	options := Options{Directory: directory, ElectionTimeout: time.Second, Start: start, End: start,
+		DrivenGroups: groups}
 	options.FinalReplicas = make(map[uint64][]int)
 	for _, group := range groups {
 		options.FinalReplicas[group] = []int{0}

@@ -128,7 +128,8 @@ func (r *Report) buildPanels() []panel {
 	var leaders []line
 	for i, host := range slices.Sorted(maps.Keys(r.Timeline[0].Leaders)) {
 		leaders = append(leaders,
-			newLine(fmt.Sprintf("host %d", host), palette[i], func(s Second) float64 { return float64(s.Leaders[host]) }))
+			newLine(fmt.Sprintf("host %d", host), palette[i],
+				func(s Second) float64 { return float64(s.Leaders[host]) }))
 	}
 	if len(leaders) > 0 {
 		panels = append(panels, buildPanel("Groups led", newLinearScale, leaders...))

@@ -66,7 +66,8 @@ func TestSummaryOfThirtyMinutesFitsTheLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	m := newMachine(t, 0, 2, secondCount*time.Second)
 	for group := uint64(100); group < 100+groupCount; group++ {
-		m.recorder.NewReplica(group).RecordApply(history.Entry{Index: random.Uint64N(1e6) + 1, Term: 1, RequestID: group})
+		m.recorder.NewReplica(group).RecordApply(history.Entry{Index: random.Uint64N(1e6) + 1, Term: 1,
+			RequestID: group})
 		m.run.FinalReplicas[group] = []int{0}
 	}
 	summary := m.summarizeRun()
@@ -91,7 +92,8 @@ func TestSummaryOfThirtyMinutesFitsTheLimit(t *testing.T) {
 	expectEqual(t, "offered in second 1799", report.Timeline[1799].Offered, summary.Series.Offered[1799])
 	expectEqual(t, "final replicas", report.Checks[history.RuleDurability].Checked, groupCount+2)
 	if p50 := report.Timeline[1799].P50Ms; p50 < 0.85 || p50 > 1.2 || report.TimelineWindowSeconds > 16 {
-		t.Errorf("p50 is %v ms in windows of %d s; expected about 1 ms in at most 16 s", p50, report.TimelineWindowSeconds)
+		t.Errorf("p50 is %v ms in windows of %d s; expected about 1 ms in at most 16 s", p50,
+			report.TimelineWindowSeconds)
 	}
 	requireNoError(t, os.Remove(filepath.Join(directory, groupsFile)))
 	expectEqual(t, "status without the groups' file",
@@ -121,9 +123,11 @@ func TestReportFiles(t *testing.T) {
 	requireNoError(t, json.Unmarshal([]byte(readOutput(t, directory, "report.json")), &keys))
 	for key, subkeys := range map[string]string{
 		"passed": "", "violations": "promise detail", "offered": "", "committed": "", "never_committed": "",
-		"outcomes": "committed not_leader unknown", "latency_ms": "p50 p99 p999 max", "read_latency_ms": "p50 p99 p999 max",
-		"max_call_ms": "", "max_commit_gap_ms": "", "recovery_ms": "", "leader_changes": "", "goroutines": "before after",
-		"threads": "before after", "heap_bytes": "before after", "host_cpu_seconds": "", "max_rss_bytes": "",
+		"outcomes": "committed not_leader unknown", "latency_ms": "p50 p99 p999 max",
+		"read_latency_ms": "p50 p99 p999 max",
+		"max_call_ms":     "", "max_commit_gap_ms": "", "recovery_ms": "", "leader_changes": "",
+		"goroutines": "before after",
+		"threads":    "before after", "heap_bytes": "before after", "host_cpu_seconds": "", "max_rss_bytes": "",
 		"timeline": "second offered committed p50_ms p99_ms leader_changes",
 	} {
 		expectEqual(t, "presence of "+key, keys[key] != nil, true)
@@ -133,7 +137,8 @@ func TestReportFiles(t *testing.T) {
 	}
 
 	page := readOutput(t, directory, "report.html")
-	if position := strings.Index(page, "action of a term 1 job"); position < 0 || position > strings.Index(page, "<svg") {
+	if position := strings.Index(page, "action of a term 1 job"); position < 0 || position > strings.Index(page,
+		"<svg") {
 		t.Errorf("the violation is at offset %d of report.html; expected it before the timeline", position)
 	}
 	for _, forbidden := range []string{"<script", "src=", "href=", "url(", "NaN", "Inf", "ZgotmplZ"} {
@@ -146,7 +151,8 @@ func TestReportFiles(t *testing.T) {
 
 	var printed strings.Builder
 	requireNoError(t, report.Print(&printed))
-	for _, expected := range []string{"FAILED", "VIOLATION P3", "p99 100 ms", "P2 passed, P3 failed", "P5 not exercised"} {
+	for _, expected := range []string{"FAILED", "VIOLATION P3", "p99 100 ms", "P2 passed, P3 failed",
+		"P5 not exercised"} {
 		if !strings.Contains(printed.String(), expected) {
 			t.Errorf("the summary does not contain %q:\n%s", expected, &printed)
 		}

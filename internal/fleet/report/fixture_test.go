@@ -33,7 +33,8 @@ func newMachine(t *testing.T, index, machineCount int, phaseDurations ...time.Du
 	for _, duration := range phaseDurations {
 		m.run.Phases, m.run.End = append(m.run.Phases, Phase{Duration: duration}), m.run.End.Add(duration)
 	}
-	before := Sample{Host: index, Stage: StageBefore, Time: toTime(-1), Goroutines: 100, Threads: 10, HeapBytes: 8 << 20}
+	before := Sample{Host: index, Stage: StageBefore, Time: toTime(-1), Goroutines: 100, Threads: 10,
+		HeapBytes: 8 << 20}
 	after := before
 	after.Stage, after.Time = StageAfter, m.run.End.Add(time.Second)
 	m.run.Samples = []Sample{before, after}

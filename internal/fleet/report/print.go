@@ -89,7 +89,8 @@ func (r *Report) listRows() []row {
 	}
 	if r.Reads > 0 {
 		rows = append(rows,
-			row{"reads", fmt.Sprintf("%s, %s failed; %v", formatCount(r.Reads), formatCount(r.FailedReads), r.ReadLatency)})
+			row{"reads", fmt.Sprintf("%s, %s failed; %v", formatCount(r.Reads), formatCount(r.FailedReads),
+				r.ReadLatency)})
 	}
 	gaps := "longest " + formatMilliseconds(r.MaxCommitGapMs)
 	if len(r.Faults) > 0 || r.RecoveryMs > 0 {

@@ -168,14 +168,16 @@ func Merge(summaries []*Summary) (*Report, error) {
 
 func (s *Summary) addMachine(other *Summary) error {
 	if other.Name != s.Name || other.MachineCount != s.MachineCount || !slices.Equal(other.Phases, s.Phases) {
-		return fmt.Errorf("report: machine %d ran %q on %d machines with phases %v; another ran %q on %d with phases %v",
+		return fmt.Errorf("report: machine %d ran %q on %d machines with phases %v; another ran %q on %d with %v",
 			other.Machine, other.Name, other.MachineCount, other.Phases, s.Name, s.MachineCount, s.Phases)
 	}
 	if len(other.Totals) != len(s.Totals) || !other.Series.hasLength(len(s.Series.Offered)) {
-		return fmt.Errorf("report: the measurements of machine %d do not match its phases %v", other.Machine, other.Phases)
+		return fmt.Errorf("report: the measurements of machine %d do not match its phases %v", other.Machine,
+			other.Phases)
 	}
 	if other.GroupsDetached {
-		s.Findings.AddUnverified(history.RuleMachineAgreement, 1, "machine %d: %s is missing", other.Machine, groupsFile)
+		s.Findings.AddUnverified(history.RuleMachineAgreement, 1, "machine %d: %s is missing", other.Machine,
+			groupsFile)
 	}
 	s.Findings.Merge(&other.Findings)
 	s.Violations = append(s.Violations, other.Violations...)
@@ -206,7 +208,8 @@ func (s *Summary) buildReport() *Report {
 		MaxCallMs: toMilliseconds(s.MaxCall), RecoveryMs: toMilliseconds(s.Recovery),
 		Goroutines: Change{s.Before.Goroutines, s.After.Goroutines}, Threads: Change{s.Before.Threads, s.After.Threads},
 		Descriptors: Change{s.Before.Descriptors, s.After.Descriptors},
-		HeapBytes:   Change{s.Before.HeapBytes, s.After.HeapBytes}, DiskBytes: Change{s.Before.DiskBytes, s.After.DiskBytes},
+		HeapBytes:   Change{s.Before.HeapBytes, s.After.HeapBytes},
+		DiskBytes:   Change{s.Before.DiskBytes, s.After.DiskBytes},
 		MaxRSSBytes: s.MaxRSSBytes, Extras: make(map[string]float64), Checks: s.listChecks(), Faults: s.listFaults(),
 		TimelineWindowSeconds: s.Series.WindowSeconds,
 	}

@@ -160,7 +160,8 @@ func TestMissingEvidenceDoesNotPass(t *testing.T) {
 		modify(&m.run)
 		report := m.buildReport()
 		if report.Passed || len(report.Violations) > 0 || len(report.ListUnverifiedChecks()) == 0 {
-			t.Errorf("%s: passed is %v with checks %+v; expected only missing evidence", name, report.Passed, report.Checks)
+			t.Errorf("%s: passed is %v with checks %+v; expected only missing evidence", name, report.Passed,
+				report.Checks)
 		}
 	}
 }

@@ -200,6 +200,7 @@ func (s *summarizer) checkGrowth(rule history.Rule, limit growthLimit, slack int
 	allowed := base + base*growthPercent/100 + slack + limit.perLeader*max(0, later.Leaders-earlier.Leaders)
 	if value := limit.getValue(later); value > allowed {
 		s.Findings.AddViolation(rule, "host %d: %s grew from %d at %.0f s to %d at %.0f s; the limit is %d", later.Host,
-			limit.name, base, earlier.Time.Sub(s.run.Start).Seconds(), value, later.Time.Sub(s.run.Start).Seconds(), allowed)
+			limit.name, base, earlier.Time.Sub(s.run.Start).Seconds(), value, later.Time.Sub(s.run.Start).Seconds(),
+			allowed)
 	}
 }
