@@ -1,0 +1,155 @@
+package termraft
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// Condition says whether a data directory holds everything that its host made durable, as far as the files can tell.
+type Condition string
+
+// The conditions. In all but the first, the host's replicas take new ids at the next start and catch up before they
+// vote.
+const (
+	ConditionIntact  Condition = "intact"
+	ConditionCopied  Condition = "copied" // see AdoptDataDir
+	ConditionDamaged Condition = "damaged"
+)
+
+// DataDirReport describes a data directory. Its JSON form is the input of a recovery with several survivors.
+type DataDirReport struct {
+	// FormatVersion, ClusterID and HostID are zero if the metadata file is damaged.
+	FormatVersion int       `json:"format_version"`
+	ClusterID     string    `json:"cluster_id"`
+	HostID        HostID    `json:"host_id"`
+	Condition     Condition `json:"condition"`
+	// Findings is the evidence for a Condition other than intact.
+	Findings []string `json:"findings,omitempty"`
+	// LogBytes is the size of the write-ahead log's files, and Sequence counts the batches written to it.
+	LogBytes         int64    `json:"log_bytes"`
+	Sequence         uint64   `json:"sequence"`
+	QuarantinedFiles []string `json:"quarantined_files,omitempty"`
+	// PeerGenerations holds the last generation seen of each peer. A host raises its generation when it has lost data.
+	PeerGenerations map[HostID]uint64 `json:"peer_generations"`
+	// Replicas ascends by group.
+	Replicas []ReplicaReport `json:"replicas"`
+}
+
+// Position names a log entry.
+type Position struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
+
+// ReplicaReport describes one stored replica.
+type ReplicaReport struct {
+	Group GroupID `json:"group"`
+	// Lineage is random, and separates groups that have the same id. It is zero if the log is empty.
+	Lineage   uint64 `json:"lineage,string"`
+	ReplicaID uint64 `json:"replica_id,string"`
+	Term      uint64 `json:"term"`
+	// Tombstone says that the host never takes part in forming the group.
+	Tombstone bool `json:"tombstone,omitempty"`
+
+	// CommitIndex is a lower bound: it is stored only together with later entries.
+	CommitIndex uint64   `json:"commit_index"`
+	Last        Position `json:"last"`
+	// TermStarts holds the first known position of each term, beginning with the last compacted entry.
+	TermStarts    []Position `json:"term_starts"`
+	SnapshotIndex uint64     `json:"snapshot_index"`
+	SnapshotBytes uint64     `json:"snapshot_bytes"`
+	// SnapshotError says why the snapshot is unreadable.
+	SnapshotError string `json:"snapshot_error,omitempty"`
+
+	// Voters, OutgoingVoters and Learners are the last membership in the log. OutgoingVoters is set during a change.
+	Voters         []MemberReport `json:"voters"`
+	OutgoingVoters []MemberReport `json:"outgoing_voters,omitempty"`
+	Learners       []MemberReport `json:"learners,omitempty"`
+}
+
+// MemberReport is one member of a stored membership.
+type MemberReport struct {
+	HostID HostID `json:"host_id"`
+	// ReplicaID is set for a voter. Replaces is the voter that a learner's promotion removes, or zero.
+	ReplicaID uint64 `json:"replica_id,string,omitempty"`
+	Replaces  HostID `json:"replaces,omitempty"`
+}
+
+// InspectDataDir verifies every checksum in the data directory at path and describes it. It changes nothing.
+// The error wraps [vfs.ErrLocked] if a host is running on the directory.
+func InspectDataDir(path string) (DataDirReport, error) {
+	report, err := inspectDataDir(vfs.OS(), path)
+	if err != nil {
+		return DataDirReport{}, fmt.Errorf("termraft: %w", err)
+	}
+	return report, nil
+}
+
+func inspectDataDir(filesystem vfs.FS, path string) (DataDirReport, error) {
+	description, err := wal.Inspect(filesystem, path)
+	if err != nil {
+		return DataDirReport{}, err
+	}
+	stored := &description.Host
+	conditions := map[wire.Loss]Condition{
+		wire.LossNone: ConditionIntact, wire.LossCopied: ConditionCopied, wire.LossDamaged: ConditionDamaged,
+	}
+	report := DataDirReport{
+		FormatVersion: description.FormatVersion, ClusterID: description.ClusterID, HostID: HostID(description.HostID),
+		Condition: conditions[stored.Loss], Findings: description.Findings, LogBytes: description.DiskBytes,
+		Sequence: stored.Sequence, QuarantinedFiles: description.QuarantinedFiles,
+		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(stored.Groups)),
+	}
+	for _, peer := range stored.Peers {
+		report.PeerGenerations[HostID(peer.Host)] = peer.Watermark.Generation
+	}
+	snapshotErrors := storage.VerifySnapshotFiles(filesystem, path, stored.Groups)
+	for i := range stored.Groups {
+		report.Replicas[i] = describeReplica(&stored.Groups[i])
+		if err := snapshotErrors[stored.Groups[i].ID]; err != nil {
+			report.Replicas[i].SnapshotError = err.Error()
+		}
+	}
+	return report, nil
+}
+
+func describeReplica(group *wire.StoredGroup) ReplicaReport {
+	membership, state := storage.GetLatestMembership(group), group.HardState
+	report := ReplicaReport{
+		Group: GroupID(group.ID), Lineage: membership.Lineage, ReplicaID: uint64(state.Replica), Term: state.Term,
+		Tombstone: state.Tombstone, CommitIndex: group.CommitIndex, TermStarts: []Position{Position(group.Base)},
+		SnapshotIndex: group.Snapshot.Position.Index, SnapshotBytes: group.Snapshot.Size,
+		Voters: describeVoters(membership.Voters), OutgoingVoters: describeVoters(membership.Outgoing),
+	}
+	for _, start := range group.TermStarts {
+		report.TermStarts = append(report.TermStarts, Position(start))
+	}
+	report.Last = Position{Index: group.LastIndex, Term: report.getTerm(group.LastIndex)}
+	for _, learner := range membership.Learners {
+		report.Learners = append(report.Learners, MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
+	}
+	return report
+}
+
+func describeVoters(voters []wire.Member) []MemberReport {
+	reports := make([]MemberReport, len(voters))
+	for i, voter := range voters {
+		reports[i] = MemberReport{HostID: HostID(voter.Host), ReplicaID: uint64(voter.Replica)}
+	}
+	return reports
+}
+
+// getTerm returns the term of the entry at index, which must not exceed the last one, or zero if it was compacted.
+func (r *ReplicaReport) getTerm(index uint64) uint64 {
+	for _, start := range slices.Backward(r.TermStarts) {
+		if start.Index <= index {
+			return start.Term
+		}
+	}
+	return 0
+}

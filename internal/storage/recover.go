@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// RecoveryIncrement is added to a term or a generation to exceed every value that an unreachable host may have reached.
+const RecoveryIncrement = 1_000_000
+
+// maxRecoveryBatchBytes is the size at which Recover starts another batch. No group is split between two batches.
+const maxRecoveryBatchBytes = 64 << 20
+
+// Promotion makes the stored replica the only voter of its group, under a new lineage.
+type Promotion struct {
+	Term     uint64
+	Learners []wire.Learner
+}
+
+// Recovery lists the changes to one data directory after a lost majority.
+type Recovery struct {
+	Host wire.HostID
+	// Sequence is that of the stored state from which the changes were computed.
+	Sequence   uint64
+	Promotions map[wire.GroupID]Promotion
+	Discards   map[wire.GroupID]bool
+	// LostGenerations maps each lost host to the highest generation that a survivor has seen of it.
+	LostGenerations map[wire.HostID]uint64
+}
+
+// Recover stores recovery. After a crash, each group is either unchanged or completely changed.
+func Recover(options wal.Options, recovery *Recovery) error {
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return err
+	}
+	writer := recoveryWriter{options: options, recovery: recovery, log: log, stored: &stored}
+	return errors.Join(writer.writeChanges(), log.Close())
+}
+
+type recoveryWriter struct {
+	options  wal.Options
+	recovery *Recovery
+	log      *wal.Log
+	stored   *wire.StoredHost
+	batch    wal.Batch
+}
+
+func (w *recoveryWriter) drawID() uint64 { return 1 + w.options.Random.Uint64N(math.MaxUint64) }
+
+func (w *recoveryWriter) writeChanges() error {
+	if w.stored.Sequence != w.recovery.Sequence {
+		return fmt.Errorf("the log is at sequence %d, expected %d: a host ran after the inspection",
+			w.stored.Sequence, w.recovery.Sequence)
+	}
+	w.encodeHostChanges()
+	for i := range w.stored.Groups {
+		if w.batch.Len() >= maxRecoveryBatchBytes {
+			if err := w.flushBatch(); err != nil {
+				return err
+			}
+		}
+		group := &w.stored.Groups[i]
+		if promotion, isPromoted := w.recovery.Promotions[group.ID]; isPromoted {
+			if err := w.encodePromotion(group, promotion); err != nil {
+				return fmt.Errorf("group %d: %w", group.ID, err)
+			}
+		} else if w.recovery.Discards[group.ID] {
+			w.batch.DeleteGroup(group.ID)
+			w.batch.PutHardState(group.ID, wire.HardState{Replica: wire.ReplicaID(w.drawID()), Tombstone: true})
+		}
+	}
+	return w.flushBatch()
+}
+
+func (w *recoveryWriter) flushBatch() error {
+	w.stored.Sequence++
+	w.batch.SetSequence(w.stored.Sequence)
+	err := w.log.Write(&w.batch)
+	w.batch.Reset()
+	return err
+}
+
+// encodeHostChanges keeps rollback detection from replacing the ids of the promoted replicas, and makes it replace
+// those of the lost hosts.
+func (w *recoveryWriter) encodeHostChanges() {
+	state := w.stored.State
+	if len(w.recovery.Promotions) > 0 {
+		state.Generation += RecoveryIncrement // voids the watermarks that peers hold
+	} else if w.stored.Loss == wire.LossDamaged {
+		state.Generation++
+	}
+	// The host state acknowledges a pending loss, so this batch must replace the ids that the next start would have.
+	w.batch.PutHostState(state)
+	if w.stored.Loss != wire.LossNone {
+		for i := range w.stored.Groups {
+			hardState := w.stored.Groups[i].HardState
+			hardState.Replica, hardState.PreviousReplica = wire.ReplicaID(w.drawID()), 0
+			w.batch.PutHardState(w.stored.Groups[i].ID, hardState)
+		}
+	}
+	// A lost host that returns is echoed a watermark that it never reached, and takes new ids before it votes.
+	for host, generation := range w.recovery.LostGenerations {
+		w.batch.PutPeerState(wire.PeerState{Host: host, Watermark: wire.Watermark{
+			Generation: generation + RecoveryIncrement, Boot: wire.BootID(w.drawID()),
+		}})
+	}
+}
+
+// encodePromotion changes the lineage of every stored membership, not only of the new one: a learner that had received
+// an earlier membership with the old lineage would reject the rest of the log as foreign.
+func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Promotion) error {
+	lineage, replica := w.drawID(), wire.ReplicaID(w.drawID())
+	if group.Snapshot.Membership != nil {
+		description, inline, err := w.log.ReadSnapshot(group.ID)
+		if err != nil {
+			return err
+		}
+		description.Membership.Lineage = lineage
+		w.batch.PutSnapshot(group.ID, description, inline, false)
+		w.batch.Compact(group.ID, description.Position)
+	}
+	next := group.LastIndex + 1
+	if len(group.Memberships) > 0 {
+		next = group.Memberships[0].Position.Index
+	}
+	for next <= group.LastIndex {
+		entries, err := w.log.ReadEntries(group.ID, next, group.LastIndex, maxRecoveryBatchBytes)
+		if err != nil {
+			return err
+		}
+		for i := range entries {
+			if entry := &entries[i]; entry.Kind == wire.EntryMembership {
+				decoder := wire.NewDecoder(entry.Data) // wal.Open has verified the encoding
+				membership := wire.DecodeMembership(&decoder)
+				membership.Lineage = lineage
+				entry.Data = membership.AppendTo(nil)
+			}
+		}
+		w.batch.AppendEntries(group.ID, entries, 0)
+		next += uint64(len(entries))
+	}
+	membership := wire.Membership{
+		Position: wire.Position{Index: next, Term: promotion.Term}, Lineage: lineage,
+		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
+	}
+	w.batch.PutHardState(group.ID, wire.HardState{Replica: replica, Term: promotion.Term, Vote: replica})
+	w.batch.AppendEntries(group.ID, []wire.Entry{
+		{Index: next, Term: promotion.Term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)},
+	}, next)
+	return nil
+}
+
+// readOnlyFS ignores the changes that snapshot.OpenStore makes.
+type readOnlyFS struct{ vfs.FS }
+
+func (readOnlyFS) MakeDirectory(string) error { return nil }
+
+func (readOnlyFS) Remove(string) error { return nil }
+
+// VerifySnapshotFiles returns an error for each group whose snapshot file is unreadable. It changes nothing.
+func VerifySnapshotFiles(filesystem vfs.FS, directory string, groups []wire.StoredGroup) map[wire.GroupID]error {
+	failures := make(map[wire.GroupID]error)
+	store, openErr := snapshot.OpenStore(readOnlyFS{filesystem}, directory, groups, wire.LossNone)
+	for i := range groups {
+		group, err := &groups[i], openErr
+		if group.Snapshot.File == 0 {
+			continue
+		}
+		if err == nil {
+			err = store.Verify(group.ID, group.Snapshot)
+		}
+		if err != nil {
+			failures[group.ID] = err
+		}
+	}
+	return failures
+}

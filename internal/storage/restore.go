@@ -1,0 +1,196 @@
+package storage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxRestoredInlineBytes bounds the payloads in the one batch that commits a restore. Further ones go to files.
+const maxRestoredInlineBytes = 64 << 20
+
+// RestoredGroup is one group that Restore has stored.
+type RestoredGroup struct {
+	ID       wire.GroupID
+	Snapshot wire.Snapshot
+	inline   []byte
+}
+
+// Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
+// If voters is not empty, it replaces each group's voters. One atomic batch stores all groups.
+func Restore(options wal.Options, voters []wire.HostID, backups []io.Reader) ([]RestoredGroup, error) {
+	if err := options.FS.MakeDirectory(options.Directory); err != nil {
+		return nil, err
+	}
+	lock, err := options.FS.LockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	r := &restorer{options: options, voters: voters, groups: make(map[wire.GroupID]*RestoredGroup)}
+	groups, err := r.stageBackups(backups)
+	if err != nil {
+		for _, group := range r.groups {
+			err = errors.Join(err, r.removePayload(group))
+		}
+	}
+	if err = errors.Join(err, lock.Close()); err != nil {
+		return nil, err
+	}
+	return groups, r.commitGroups(groups)
+}
+
+type restorer struct {
+	options     wal.Options
+	voters      []wire.HostID
+	snapshots   *snapshot.Store
+	groups      map[wire.GroupID]*RestoredGroup
+	inlineBytes int
+}
+
+// checkEmpty allows empty subdirectories, such as lost+found and the one that a refused restore leaves.
+func (r *restorer) checkEmpty() error {
+	names, err := r.options.FS.ListDirectory(r.options.Directory)
+	for _, name := range names {
+		if name == "lost+found" { // only root can list it
+			continue
+		}
+		children, err := r.options.FS.ListDirectory(filepath.Join(r.options.Directory, name))
+		if err != nil || len(children) > 0 {
+			return fmt.Errorf("the directory is not empty: it holds %q", name)
+		}
+	}
+	return err
+}
+
+// stageBackups reads all backups and stores the large payloads. It returns this host's groups in ascending order.
+func (r *restorer) stageBackups(backups []io.Reader) (groups []RestoredGroup, err error) {
+	if err = r.checkEmpty(); err != nil {
+		return nil, err
+	}
+	if r.snapshots, err = snapshot.OpenStore(r.options.FS, r.options.Directory, nil, wire.LossNone); err != nil {
+		return nil, err
+	}
+	for i, backup := range backups {
+		if err = r.stageBackup(backup); err != nil {
+			return nil, fmt.Errorf("backup %d of %d: %w", i+1, len(backups), err)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		if group := r.groups[id]; group.Snapshot.Membership.HasHost(r.options.HostID) {
+			groups = append(groups, *group)
+		}
+	}
+	if len(groups) == 0 {
+		return nil, fmt.Errorf("host %d is a voter of none of the %d groups", r.options.HostID, len(r.groups))
+	}
+	return groups, nil
+}
+
+func (r *restorer) stageBackup(backup io.Reader) error {
+	reader, err := NewBackupReader(backup)
+	if err != nil {
+		return err
+	}
+	if reader.Header.ClusterID == r.options.ClusterID {
+		return fmt.Errorf("the new cluster id is %q, which is that of the original cluster; choose an unused one",
+			r.options.ClusterID)
+	}
+	return reader.ReadGroups(func(id wire.GroupID, description *wire.Snapshot) error {
+		group := &RestoredGroup{ID: id, Snapshot: *description}
+		group.Snapshot.Membership, group.Snapshot.File = r.deriveMembership(id, description), 0
+		if earlier := r.groups[id]; earlier != nil {
+			if !isPreferred(&group.Snapshot, &earlier.Snapshot) {
+				return reader.CopyPayload(io.Discard, description)
+			}
+			if err := r.removePayload(earlier); err != nil {
+				return err
+			}
+		}
+		if r.groups[id] = group; !group.Snapshot.Membership.HasHost(r.options.HostID) {
+			return reader.CopyPayload(io.Discard, description)
+		}
+		return r.storePayload(group, reader)
+	})
+}
+
+// isPreferred orders the copies of one group independently of the order of the backups.
+func isPreferred(candidate, other *wire.Snapshot) bool {
+	return candidate.Position.IsNewerThan(other.Position) ||
+		candidate.Position == other.Position && candidate.Membership.Lineage > other.Membership.Lineage
+}
+
+func (r *restorer) storePayload(group *RestoredGroup, reader *BackupReader) (err error) {
+	inlineLimit := min(DefaultInlineBytes, maxRestoredInlineBytes-r.inlineBytes)
+	writer := r.snapshots.NewWriter(group.ID, 1+r.options.Random.Uint64N(math.MaxUint64), inlineLimit)
+	if err = reader.CopyPayload(writer, &group.Snapshot); err != nil {
+		writer.Abort()
+		return err
+	}
+	group.inline, err = finishSnapshot(writer, &group.Snapshot)
+	r.inlineBytes += len(group.inline)
+	return err
+}
+
+func (r *restorer) removePayload(group *RestoredGroup) error {
+	if r.inlineBytes -= len(group.inline); group.Snapshot.File == 0 {
+		return nil
+	}
+	return r.snapshots.Remove(group.ID, group.Snapshot.File)
+}
+
+// deriveMembership computes the lineage and the replica ids from the new cluster id, the snapshot and the voters.
+// Hosts that restore the same input therefore agree without communicating, and any others are foreign to each other.
+func (r *restorer) deriveMembership(group wire.GroupID, description *wire.Snapshot) *wire.Membership {
+	hosts := slices.Clone(r.voters)
+	if len(hosts) == 0 {
+		for _, voter := range description.Membership.Voters {
+			hosts = append(hosts, voter.Host)
+		}
+	}
+	slices.Sort(hosts)
+	seed := description.AppendTo(wire.AppendUvarint(wire.AppendBytes(nil, []byte(r.options.ClusterID)), group))
+	for _, host := range hosts {
+		seed = wire.AppendUvarint(seed, host)
+	}
+	deriveID := func(host wire.HostID) uint64 {
+		digest := sha256.Sum256(wire.AppendFixed64(seed, host))
+		return binary.LittleEndian.Uint64(digest[:]) | 1
+	}
+	membership := &wire.Membership{Position: description.Position, Lineage: deriveID(0)}
+	for _, host := range hosts {
+		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(host))})
+	}
+	return membership
+}
+
+func (r *restorer) commitGroups(groups []RestoredGroup) error {
+	var batch wal.Batch
+	for i := range groups {
+		group := &groups[i]
+		for _, voter := range group.Snapshot.Membership.Voters {
+			if voter.Host == r.options.HostID {
+				term := group.Snapshot.Position.Term + RecoveryIncrement
+				batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: term})
+			}
+		}
+		batch.PutSnapshot(group.ID, group.Snapshot, group.inline, true)
+	}
+	log, stored, err := wal.Open(r.options)
+	if err != nil {
+		return err
+	}
+	if len(stored.Groups)+len(stored.State.Boots) > 0 {
+		return errors.Join(errors.New("a host or a tool used the directory during the restore"), log.Close())
+	}
+	return errors.Join(log.Write(&batch), log.Close())
+}

@@ -1,0 +1,157 @@
+package termraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// RecoveryOptions configures the recovery of one surviving host. All survivors need the same LostHosts and Reports.
+type RecoveryOptions struct {
+	// DataDir is the survivor's directory. Its host must not be running.
+	DataDir string
+	// LostHosts lists the hosts whose disks are given up, for all groups.
+	LostHosts []HostID
+	// Reports holds the result of [InspectDataDir] from each survivor, this one included. It is needed only if a group
+	// without a majority has several surviving members.
+	Reports []DataDirReport
+	// FS is the filesystem of DataDir. The default is [vfs.OS].
+	FS vfs.FS
+}
+
+// RecoveryAction is what a recovery does to one replica.
+type RecoveryAction string
+
+// The actions.
+const (
+	// RecoveryKeep changes nothing: the group has a majority, the replica is empty, or it has been recovered already.
+	RecoveryKeep RecoveryAction = "keep"
+	// RecoveryPromote makes the replica the only voter, commits its whole log, and makes the other members learners.
+	RecoveryPromote RecoveryAction = "promote"
+	// RecoveryDiscard deletes the replica's log and snapshot, so that it can rejoin from the promoted replica.
+	RecoveryDiscard RecoveryAction = "discard"
+)
+
+// RecoveryPlan says what a recovery does to one data directory.
+type RecoveryPlan struct {
+	HostID    HostID          `json:"host_id"`
+	Condition Condition       `json:"condition"`
+	Groups    []GroupRecovery `json:"groups"`
+}
+
+// GroupRecovery is the part of a [RecoveryPlan] for one group.
+type GroupRecovery struct {
+	Action RecoveryAction `json:"action"`
+	// Replica is what this host holds before the recovery.
+	Replica ReplicaReport `json:"replica"`
+	// Source is the survivor with the newest log, which ends at SourceLast. Unless Action is RecoveryKeep, any entry
+	// after SourceLast is lost, even if it was committed, and the entries up to it are committed, even those that were
+	// not. The source's entries after its commit index may have been replaced on the lost hosts.
+	Source            HostID   `json:"source,omitempty"`
+	SourceLast        Position `json:"source_last,omitzero"`
+	SourceCommitIndex uint64   `json:"source_commit_index,omitempty"`
+}
+
+// CountActions returns the number of groups that have action.
+func (p *RecoveryPlan) CountActions(action RecoveryAction) int {
+	count := 0
+	for i := range p.Groups {
+		if p.Groups[i].Action == action {
+			count++
+		}
+	}
+	return count
+}
+
+// PlanRecovery returns what [RecoverDataDir] would do. It changes nothing.
+func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
+	plan, _, err := options.buildPlan()
+	return plan, options.wrapError(err)
+}
+
+// RecoverDataDir forces the groups that have lost their majority to continue from the newest surviving log. It can lose
+// committed entries. It is safe to repeat after a crash, with the same options.
+//
+// Each promoted replica starts a new lineage, in a term a million higher. Its former members rejoin and become voters
+// by themselves once they run with empty data directories. A lost host that returns with its old directory keeps its
+// data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
+// Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
+func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
+	plan, recovery, err := options.buildPlan()
+	if err == nil && len(recovery.Promotions)+len(recovery.Discards) > 0 {
+		err = storage.Recover(newLogOptions(options.FS, options.DataDir), recovery)
+	}
+	return plan, options.wrapError(err)
+}
+
+func (o *RecoveryOptions) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("termraft: recover %q: %w", o.DataDir, err)
+}
+
+func (o *RecoveryOptions) buildPlan() (RecoveryPlan, *storage.Recovery, error) {
+	if o.FS == nil {
+		o.FS = vfs.OS()
+	}
+	own, err := inspectDataDir(o.FS, o.DataDir)
+	if err != nil {
+		return RecoveryPlan{}, nil, err
+	}
+	if len(o.Reports) == 0 {
+		o.Reports = []DataDirReport{own}
+	}
+	if err := o.validate(&own); err != nil {
+		return RecoveryPlan{}, nil, err
+	}
+	planner := newRecoveryPlanner(o, &own)
+	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: make([]GroupRecovery, len(own.Replicas))}
+	for i := range own.Replicas {
+		if plan.Groups[i], err = planner.planGroup(&own.Replicas[i]); err != nil {
+			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
+		}
+	}
+	return plan, &planner.recovery, nil
+}
+
+func (o *RecoveryOptions) validate(own *DataDirReport) error {
+	if own.HostID == 0 {
+		return errors.New("the metadata file is damaged; start and stop the host once to rebuild it")
+	}
+	if slices.Contains(o.LostHosts, 0) {
+		return fmt.Errorf("the lost hosts are %v; host ids must be positive", o.LostHosts)
+	}
+	var survivors []HostID
+	for i := range o.Reports {
+		switch report := &o.Reports[i]; {
+		case report.ClusterID != own.ClusterID:
+			return fmt.Errorf("report %d is of cluster %q, expected %q", i+1, report.ClusterID, own.ClusterID)
+		case slices.Contains(o.LostHosts, report.HostID):
+			return fmt.Errorf("host %d is both a survivor and one of the lost hosts %v", report.HostID, o.LostHosts)
+		case slices.Contains(survivors, report.HostID):
+			return fmt.Errorf("host %d has two reports", report.HostID)
+		default:
+			survivors = append(survivors, report.HostID)
+		}
+	}
+	if !slices.Contains(survivors, own.HostID) {
+		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)", survivors, own.HostID)
+	}
+	return nil
+}
+
+// listLostGenerations gives the same result on all survivors, so that a lost host replaces its ids only once.
+func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
+	generations := make(map[wire.HostID]uint64)
+	for _, host := range o.LostHosts {
+		for i := range o.Reports {
+			generations[wire.HostID(host)] = max(generations[wire.HostID(host)], o.Reports[i].PeerGenerations[host])
+		}
+	}
+	return generations
+}

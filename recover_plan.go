@@ -1,0 +1,181 @@
+package termraft
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// survivingReplica is one replica in a survivor's report.
+type survivingReplica struct {
+	*ReplicaReport
+	host *DataDirReport
+}
+
+// recoveryPlanner decides from the reports and the lost hosts alone, so that all survivors choose the same source.
+type recoveryPlanner struct {
+	options  *RecoveryOptions
+	hostID   HostID
+	replicas map[GroupID][]survivingReplica // those that have a log, ascending by host
+	recovery storage.Recovery
+}
+
+func newRecoveryPlanner(options *RecoveryOptions, own *DataDirReport) *recoveryPlanner {
+	p := &recoveryPlanner{
+		options: options, hostID: own.HostID, replicas: make(map[GroupID][]survivingReplica),
+		recovery: storage.Recovery{
+			Host: wire.HostID(own.HostID), Sequence: own.Sequence, LostGenerations: options.listLostGenerations(),
+			Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]bool),
+		},
+	}
+	reports := slices.SortedFunc(slices.Values(options.Reports), func(a, b DataDirReport) int {
+		return cmp.Compare(a.HostID, b.HostID)
+	})
+	for i := range reports {
+		for j := range reports[i].Replicas {
+			if replica := &reports[i].Replicas[j]; replica.Last.Index > 0 {
+				p.replicas[replica.Group] = append(p.replicas[replica.Group], survivingReplica{replica, &reports[i]})
+			}
+		}
+	}
+	return p
+}
+
+func findReplica(replicas []survivingReplica, host HostID) *survivingReplica {
+	if i := slices.IndexFunc(replicas, func(r survivingReplica) bool { return r.host.HostID == host }); i >= 0 {
+		return &replicas[i]
+	}
+	return nil
+}
+
+var errOutdatedReport = errors.New("the replica has changed since this host's report; inspect all survivors again")
+
+// planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
+func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, error) {
+	plan := GroupRecovery{Action: RecoveryKeep, Replica: *current}
+	replicas := p.replicas[current.Group]
+	reported := findReplica(replicas, p.hostID)
+	if current.Last.Index == 0 || reported != nil && current.isRecoveryOf(reported.ReplicaReport) {
+		return plan, nil
+	}
+	if reported == nil {
+		return plan, errOutdatedReport
+	}
+	candidates, err := selectLatestLineage(replicas)
+	if err != nil {
+		return plan, err
+	}
+	source := selectNewest(candidates)
+	hasQuorum := p.hasMajority(candidates, source.Voters) &&
+		(len(source.OutgoingVoters) == 0 || p.hasMajority(candidates, source.OutgoingVoters))
+	if hasQuorum && reported.Lineage == source.Lineage {
+		return plan, nil
+	}
+	if current.Lineage != reported.Lineage || current.Last != reported.Last {
+		return plan, errOutdatedReport
+	}
+	if !hasQuorum {
+		if source, err = p.selectSource(candidates); err != nil {
+			return plan, err
+		}
+	}
+	plan.Source, plan.SourceLast, plan.SourceCommitIndex = source.host.HostID, source.Last, source.CommitIndex
+	if plan.Source == p.hostID {
+		plan.Action, p.recovery.Promotions[wire.GroupID(current.Group)] = RecoveryPromote, buildPromotion(source, candidates)
+	} else {
+		plan.Action, p.recovery.Discards[wire.GroupID(current.Group)] = RecoveryDiscard, true
+	}
+	return plan, nil
+}
+
+// isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
+func (r *ReplicaReport) isRecoveryOf(earlier *ReplicaReport) bool {
+	return r.Lineage != earlier.Lineage && r.Last.Term >= earlier.Last.Term+storage.RecoveryIncrement/2
+}
+
+// selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which
+// spreads the load of the rejoining learners over the survivors.
+func selectNewest(replicas []survivingReplica) survivingReplica {
+	offset := int(uint64(replicas[0].Group) % uint64(len(replicas)))
+	return slices.MaxFunc(slices.Concat(replicas[offset:], replicas[:offset]), func(a, b survivingReplica) int {
+		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
+	})
+}
+
+// selectLatestLineage drops the replicas that an earlier recovery has superseded.
+func selectLatestLineage(replicas []survivingReplica) ([]survivingReplica, error) {
+	newest := selectNewest(replicas)
+	var selected []survivingReplica
+	for _, replica := range replicas {
+		if replica.Lineage == newest.Lineage {
+			selected = append(selected, replica)
+		} else if !newest.isRecoveryOf(replica.ReplicaReport) {
+			return nil, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
+				newest.host.HostID, replica.host.HostID)
+		}
+	}
+	return selected, nil
+}
+
+func (p *recoveryPlanner) hasReport(host HostID) bool {
+	return slices.ContainsFunc(p.options.Reports, func(report DataDirReport) bool { return report.HostID == host })
+}
+
+// hasMajority counts a voter that is not lost, unless its report shows that it no longer has that replica id.
+func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []MemberReport) bool {
+	count := 0
+	for _, voter := range voters {
+		replica := findReplica(replicas, voter.HostID)
+		if replica != nil && replica.ReplicaID == voter.ReplicaID && replica.host.Condition == ConditionIntact ||
+			!p.hasReport(voter.HostID) && !slices.Contains(p.options.LostHosts, voter.HostID) {
+			count++
+		}
+	}
+	return count > len(voters)/2
+}
+
+// selectSource returns the newest readable replica that has every entry that any survivor knows to be committed.
+func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingReplica, error) {
+	newest := selectNewest(replicas)
+	for _, member := range slices.Concat(newest.Voters, newest.OutgoingVoters, newest.Learners) {
+		if !p.hasReport(member.HostID) && !slices.Contains(p.options.LostHosts, member.HostID) {
+			return newest, fmt.Errorf("it has no majority, and host %d may hold a newer log; "+
+				"pass the reports of all survivors, or declare host %[1]d lost", member.HostID)
+		}
+	}
+	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool { return r.SnapshotError != "" })
+	if len(readable) == 0 {
+		return newest, fmt.Errorf("no survivor has a readable snapshot; delete the group or restore a backup: %s",
+			newest.SnapshotError)
+	}
+	committed := slices.MaxFunc(readable, func(a, b survivingReplica) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
+	index := committed.CommitIndex
+	return selectNewest(slices.DeleteFunc(readable, func(r survivingReplica) bool {
+		return r.Last.Index < index || r.getTerm(index) != committed.getTerm(index)
+	})), nil
+}
+
+// buildPromotion keeps the members of the newest membership, and any replacement that is in progress.
+func buildPromotion(source survivingReplica, replicas []survivingReplica) storage.Promotion {
+	var promotion storage.Promotion
+	for _, replica := range replicas {
+		promotion.Term = max(promotion.Term, replica.Term+storage.RecoveryIncrement)
+	}
+	newest, hostID := selectNewest(replicas), source.host.HostID
+	members := slices.Concat(newest.Voters, newest.Learners)
+	var replaced HostID
+	if i := slices.IndexFunc(members, func(member MemberReport) bool { return member.HostID == hostID }); i >= 0 {
+		replaced = members[i].Replaces
+	}
+	for _, member := range members {
+		if member.HostID != hostID && member.HostID != replaced {
+			learner := wire.Learner{Host: wire.HostID(member.HostID), Replaces: wire.HostID(member.Replaces)}
+			promotion.Learners = append(promotion.Learners, learner)
+		}
+	}
+	return promotion
+}

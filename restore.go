@@ -1,0 +1,66 @@
+package termraft
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// RestoreOptions configures [RestoreDataDir]. All hosts of the new cluster need the same ClusterID and Voters.
+type RestoreOptions struct {
+	// DataDir must be empty or absent.
+	DataDir string
+	// ClusterID names the new cluster. It must not have been used before, so that no other cluster's host is accepted.
+	ClusterID string
+	HostID    HostID
+	// Voters, if set, become the voters of every group. By default each group keeps the voters that the backup lists.
+	Voters []HostID
+	// FS is the filesystem of DataDir. The default is [vfs.OS].
+	FS vfs.FS
+}
+
+// RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
+// the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
+// group is in several backups, the newest copy is used. Terms continue a million above those in the backups.
+//
+// The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
+// error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
+func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup, error) {
+	restored, err := options.restoreBackups(backups)
+	if err != nil {
+		return nil, fmt.Errorf("termraft: restore into %q: %w", options.DataDir, err)
+	}
+	groups := make([]BackupGroup, len(restored))
+	for i := range restored {
+		groups[i] = describeBackupGroup(restored[i].ID, &restored[i].Snapshot)
+	}
+	return groups, nil
+}
+
+func (o *RestoreOptions) restoreBackups(backups []io.Reader) ([]storage.RestoredGroup, error) {
+	switch {
+	case o.DataDir == "" || o.ClusterID == "" || o.HostID == 0:
+		return nil, fmt.Errorf("RestoreOptions.DataDir is %q, ClusterID is %q and HostID is %d; all are required",
+			o.DataDir, o.ClusterID, o.HostID)
+	case len(backups) == 0:
+		return nil, errors.New("backups is empty")
+	}
+	var voters []wire.HostID
+	for _, voter := range o.Voters {
+		if voter == 0 || slices.Contains(voters, wire.HostID(voter)) {
+			return nil, fmt.Errorf("RestoreOptions.Voters is %v; host ids must be positive and distinct", o.Voters)
+		}
+		voters = append(voters, wire.HostID(voter))
+	}
+	if o.FS == nil {
+		o.FS = vfs.OS()
+	}
+	options := newLogOptions(o.FS, o.DataDir)
+	options.ClusterID, options.HostID = o.ClusterID, wire.HostID(o.HostID)
+	return storage.Restore(options, voters, backups)
+}
