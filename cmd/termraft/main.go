@@ -15,7 +15,7 @@ func main() {
 	// Restoring the default action lets a second signal end a graceful shutdown.
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		os.Exit(1)
+		os.Exit(getExitCode(err))
 	}
 }
 
@@ -26,5 +26,6 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
+	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newRestoreCommand(), newCertsCommand())
 	return root
 }

@@ -1,0 +1,196 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft/certs"
+)
+
+type certsFlags struct {
+	outputFlags
+	directory string
+	validity  time.Duration
+}
+
+func newCertsCommand() *cobra.Command {
+	var f certsFlags
+	command := &cobra.Command{
+		Use:   "certs",
+		Short: "Create and renew a cluster's certificates",
+		Long: `Create and renew the certificates for a cluster's mutual TLS.
+
+The directory holds ca.crt and ca.key, host-ID.crt and host-ID.key for each host, and NAME.crt and
+NAME.key for each operator. Give a host or an operator ca.crt and its own two files. Keep ca.key
+off the hosts. A running host uses replaced files for its next connection.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	f.addTo(command)
+	command.PersistentFlags().StringVar(&f.directory, "dir", "termraft-certs", "certificate directory")
+	issuers := []*cobra.Command{
+		newCertsCreateCommand(&f), newCertsAddHostCommand(&f), newCertsAddOperatorCommand(&f), newCertsRenewCommand(&f),
+	}
+	for _, issuer := range issuers {
+		issuer.Flags().DurationVar(&f.validity, "validity", certs.DefaultValidity,
+			"lifetime of host and operator certificates")
+	}
+	command.AddCommand(append(issuers, newCertsListCommand(&f))...)
+	return command
+}
+
+const certificateNamesUsage = "DNS `name` or IP address of the HTTPS ports, besides localhost; may be repeated"
+
+func newCertsCreateCommand(flags *certsFlags) *cobra.Command {
+	var clusterID string
+	var hostIDs []uint
+	var operators, dnsNames []string
+	command := &cobra.Command{
+		Use:     "create --cluster-id NAME --hosts ID,...",
+		Short:   "Create an authority, and certificates for hosts and operators",
+		Long:    "Create an authority that lasts ten years, and certificates for hosts and operators. No file is replaced.",
+		Example: "  termraft certs create --cluster-id termraft-scheduler --hosts 1,2,3 --name '*.scheduler.example.com'",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := certs.NewAuthority(clusterID, 0)
+			if err != nil {
+				return err
+			}
+			var subjects []certificateSubject
+			for _, id := range hostIDs {
+				subjects = append(subjects, newHostSubject(uint64(id), dnsNames))
+			}
+			for _, name := range operators {
+				subjects = append(subjects, certificateSubject{Name: name})
+			}
+			keyPairs, err := issueKeyPairs(authority, subjects, flags.validity)
+			if err != nil {
+				return err
+			}
+			return flags.addKeyPairs(command, append([]namedKeyPair{{certs.AuthorityName, authority.KeyPair()}}, keyPairs...))
+		},
+	}
+	command.Flags().StringVar(&clusterID, "cluster-id", "", "cluster name, as the hosts are given it (required)")
+	command.Flags().UintSliceVar(&hostIDs, "hosts", nil, "host `IDs`, comma-separated (required)")
+	command.Flags().StringSliceVar(&operators, "operators", []string{"operator"}, "operator `names`, comma-separated")
+	command.Flags().StringSliceVar(&dnsNames, "name", nil, certificateNamesUsage)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster-id"), command.MarkFlagRequired("hosts")))
+	return command
+}
+
+func newCertsAddHostCommand(flags *certsFlags) *cobra.Command {
+	var hostID uint64
+	var dnsNames []string
+	command := &cobra.Command{
+		Use:     "add-host --id ID",
+		Short:   "Issue a certificate for another host",
+		Example: "  termraft certs add-host --id 4 --name host-4.example.com --name 10.0.0.4",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return flags.addSubject(command, newHostSubject(hostID, dnsNames))
+		},
+	}
+	command.Flags().Uint64Var(&hostID, "id", 0, "the host's ID (required)")
+	command.Flags().StringSliceVar(&dnsNames, "name", nil, certificateNamesUsage)
+	cobra.CheckErr(command.MarkFlagRequired("id"))
+	return command
+}
+
+func newCertsAddOperatorCommand(flags *certsFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "add-operator NAME",
+		Short:   "Issue a client certificate, which cannot act as a peer",
+		Example: "  termraft certs add-operator on-call --validity 720h",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, names []string) error {
+			return flags.addSubject(command, certificateSubject{Name: names[0]})
+		},
+	}
+}
+
+func newCertsRenewCommand(flags *certsFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "renew [NAME...]",
+		Short: "Replace certificates and their keys, keeping their identities and names",
+		Long: `Replace the named certificates, or all but the authority's, with new ones that have new keys and the
+same identities and names. The old ones stay valid until they expire. If interrupted, run it again.`,
+		Example: "  termraft certs renew\n  termraft certs renew host-2 operator",
+		RunE: func(command *cobra.Command, names []string) error {
+			renewedNames, err := renewCertificates(flags.directory, names, flags.validity)
+			if err != nil {
+				return err
+			}
+			_, err = flags.printCertificates(command, renewedNames)
+			return err
+		},
+	}
+}
+
+// renewalPeriod is the time before its expiry from which `certs list` reports a certificate.
+const renewalPeriod = 30 * 24 * time.Hour
+
+func newCertsListCommand(flags *certsFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the certificates; exit with code 3 if one expires within 30 days",
+		Example: "  termraft certs list --dir /etc/termraft",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			subjects, err := flags.printCertificates(command, nil)
+			if i := slices.IndexFunc(subjects, func(subject certificateSubject) bool {
+				return time.Until(subject.ExpiresAt) < renewalPeriod
+			}); err == nil && i >= 0 {
+				return attentionError{fmt.Errorf("%s expires at %v", subjects[i].Name, subjects[i].ExpiresAt)}
+			}
+			return err
+		},
+	}
+}
+
+func (f *certsFlags) addSubject(command *cobra.Command, subject certificateSubject) error {
+	authority, err := certs.LoadAuthority(f.directory)
+	if err != nil {
+		return err
+	}
+	keyPairs, err := issueKeyPairs(authority, []certificateSubject{subject}, f.validity)
+	if err != nil {
+		return err
+	}
+	return f.addKeyPairs(command, keyPairs)
+}
+
+func (f *certsFlags) addKeyPairs(command *cobra.Command, keyPairs []namedKeyPair) error {
+	var names []string
+	for _, keyPair := range keyPairs {
+		if err := keyPair.WriteFiles(f.directory, keyPair.name); err != nil {
+			for _, name := range names {
+				err = errors.Join(err, removeKeyPair(f.directory, name))
+			}
+			return err
+		}
+		names = append(names, keyPair.name)
+	}
+	_, err := f.printCertificates(command, names)
+	return err
+}
+
+// printCertificates prints and returns the named certificates, or all if names is empty.
+func (f *certsFlags) printCertificates(command *cobra.Command, names []string) ([]certificateSubject, error) {
+	subjects, err := readSubjects(f.directory, names)
+	if err != nil {
+		return nil, err
+	}
+	return subjects, f.printResult(command, subjects, func(output io.Writer) {
+		fmt.Fprintln(output, "CERTIFICATE\tCLUSTER\tEXPIRES\tNAMES")
+		for _, subject := range subjects {
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", subject.Path, subject.ClusterID, subject.ExpiresAt.Format(time.RFC3339),
+				strings.Join(subject.DNSNames, ","))
+		}
+	})
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// certificateSubject describes the certificate in NAME.crt. The fields after DNSNames are set only when it is read.
+type certificateSubject struct {
+	Name string `json:"name"`
+	// HostID is nil for an operator and for the authority.
+	HostID *uint64 `json:"host_id,omitempty"`
+	// DNSNames also holds IP addresses, and omits the loopback names that every host certificate has.
+	DNSNames  []string  `json:"names,omitempty"`
+	Path      string    `json:"path"`
+	ClusterID string    `json:"cluster_id"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+func newHostSubject(hostID uint64, dnsNames []string) certificateSubject {
+	return certificateSubject{Name: certs.FormatHostName(hostID), HostID: &hostID, DNSNames: dnsNames}
+}
+
+type namedKeyPair struct {
+	name string
+	certs.KeyPair
+}
+
+// temporaryNamePrefix marks the files of a renewal in progress.
+const temporaryNamePrefix = ".new-"
+
+var (
+	operatorNamePattern = regexp.MustCompile(`^\w[\w.@-]*$`)
+	reservedNamePattern = regexp.MustCompile(`^(ca|host-\d+)$`)
+)
+
+func issueKeyPairs(
+	authority *certs.Authority, subjects []certificateSubject, validity time.Duration,
+) ([]namedKeyPair, error) {
+	if validity <= 0 {
+		return nil, fmt.Errorf("--validity is %v, expected a positive duration", validity)
+	}
+	keyPairs := make([]namedKeyPair, len(subjects))
+	for i, subject := range subjects {
+		var err error
+		switch keyPairs[i].name = subject.Name; {
+		case subject.HostID != nil:
+			options := certs.Options{Validity: validity, Names: subject.DNSNames}
+			keyPairs[i].KeyPair, err = authority.IssueHost(*subject.HostID, options)
+		case !operatorNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
+			err = errors.New(`expected an operator name of letters, digits and _.@-, other than "ca" and "host-ID"`)
+		default:
+			keyPairs[i].KeyPair, err = authority.IssueClient(subject.Name, validity)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("certificate %q: %w", subject.Name, err)
+		}
+	}
+	return keyPairs, nil
+}
+
+// readSubjects reads the named certificates in directory, or all if names is empty.
+func readSubjects(directory string, names []string) ([]certificateSubject, error) {
+	if len(names) == 0 {
+		entries, err := os.ReadDir(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if name, found := strings.CutSuffix(entry.Name(), ".crt"); found && !strings.HasPrefix(name, temporaryNamePrefix) {
+				names = append(names, name)
+			}
+		}
+	}
+	subjects := make([]certificateSubject, len(names))
+	for i, name := range names {
+		subjects[i] = certificateSubject{Name: name, Path: certs.LocateFiles(directory, name).Certificate}
+		if err := subjects[i].readCertificate(); err != nil {
+			return nil, fmt.Errorf("certificate %q: %w", name, err)
+		}
+	}
+	return subjects, nil
+}
+
+func (s *certificateSubject) readCertificate() error {
+	content, err := os.ReadFile(s.Path)
+	if err != nil {
+		return err
+	}
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return fmt.Errorf("%s holds no PEM certificate", s.Path)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return err
+	}
+	s.ClusterID, s.ExpiresAt = strings.Join(certificate.Subject.OrganizationalUnit, ","), certificate.NotAfter
+	s.DNSNames = certificate.DNSNames
+	for _, address := range certificate.IPAddresses {
+		s.DNSNames = append(s.DNSNames, address.String())
+	}
+	s.DNSNames = slices.DeleteFunc(s.DNSNames, func(name string) bool {
+		return name == "localhost" || name == "127.0.0.1" || name == "::1"
+	})
+	if len(certificate.URIs) == 1 && certificate.URIs[0].Host == "host" {
+		s.HostID = new(uint64)
+		*s.HostID, err = strconv.ParseUint(path.Base(certificate.URIs[0].Path), 10, 64)
+	}
+	return err
+}
+
+// renewCertificates replaces the named certificates, or all but the authority's, and returns their names.
+func renewCertificates(directory string, names []string, validity time.Duration) (renewedNames []string, err error) {
+	authority, err := certs.LoadAuthority(directory)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(names, certs.AuthorityName) {
+		return nil, errors.New("the authority cannot be renewed; create a new one, and trust both in ca.crt meanwhile")
+	}
+	subjects, err := readSubjects(directory, names)
+	if err != nil {
+		return nil, err
+	}
+	subjects = slices.DeleteFunc(subjects, func(s certificateSubject) bool { return s.Name == certs.AuthorityName })
+	for _, subject := range subjects {
+		if subject.ClusterID != authority.ClusterID() {
+			return nil, fmt.Errorf("%s is of cluster %q, expected %q", subject.Path, subject.ClusterID, authority.ClusterID())
+		}
+	}
+	keyPairs, err := issueKeyPairs(authority, subjects, validity)
+	if err != nil {
+		return nil, err
+	}
+	for _, keyPair := range keyPairs {
+		if err := replaceKeyPair(directory, keyPair); err != nil {
+			return nil, err
+		}
+		renewedNames = append(renewedNames, keyPair.name)
+	}
+	return renewedNames, vfs.OS().SyncDirectory(directory)
+}
+
+// replaceKeyPair renames two complete files. A host that reads between the renames keeps its previous key pair.
+func replaceKeyPair(directory string, keyPair namedKeyPair) error {
+	temporaryName := temporaryNamePrefix + keyPair.name
+	if err := removeKeyPair(directory, temporaryName); err != nil {
+		return err
+	}
+	if err := keyPair.WriteFiles(directory, temporaryName); err != nil {
+		return err
+	}
+	source, target := certs.LocateFiles(directory, temporaryName), certs.LocateFiles(directory, keyPair.name)
+	if err := os.Rename(source.Key, target.Key); err != nil {
+		return err
+	}
+	return os.Rename(source.Certificate, target.Certificate)
+}
+
+// removeKeyPair removes NAME.crt and NAME.key, if they exist.
+func removeKeyPair(directory, name string) error {
+	files := certs.LocateFiles(directory, name)
+	for _, filePath := range []string{files.Certificate, files.Key} {
+		if err := os.Remove(filePath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

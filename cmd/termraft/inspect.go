@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func newInspectCommand() *cobra.Command {
+	var flags offlineFlags
+	command := &cobra.Command{
+		Use:   "inspect --data-dir DIR",
+		Short: "Verify and describe the data directory of a stopped host",
+		Long: `Verify the checksums of the log and the snapshots of a stopped host, and describe each replica.
+Nothing is changed. The output of --json is the report that "termraft recover --report" reads.
+
+Exit codes: 0 intact, 1 error, 3 copied or damaged, 4 the directory is in use.`,
+		Example: `  termraft inspect --data-dir host-1
+  termraft inspect --data-dir host-1 --json > host-1.json`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runInspect(command, &flags) },
+	}
+	flags.addTo(command)
+	return command
+}
+
+func runInspect(command *cobra.Command, flags *offlineFlags) error {
+	report, err := termraft.InspectDataDir(flags.dataDirectory)
+	if err != nil {
+		return err
+	}
+	if err := flags.printResult(command, report, func(output io.Writer) { printDataDirReport(output, &report) }); err != nil {
+		return err
+	}
+	if report.Condition != termraft.ConditionIntact {
+		return attentionError{fmt.Errorf("the directory is %s; at the next start its replicas catch up before they vote",
+			report.Condition)}
+	}
+	for i := range report.Replicas {
+		if replica := &report.Replicas[i]; replica.SnapshotError != "" {
+			return attentionError{fmt.Errorf("the snapshot of group %d is unreadable", replica.Group)}
+		}
+	}
+	return nil
+}
+
+func printDataDirReport(output io.Writer, report *termraft.DataDirReport) {
+	fmt.Fprintf(output, "Host %d of cluster %q: %s, format version %d, %d groups, %d bytes of log files\n",
+		report.HostID, report.ClusterID, report.Condition, report.FormatVersion, len(report.Replicas), report.LogBytes)
+	for _, finding := range report.Findings {
+		fmt.Fprintln(output, "  finding:", finding)
+	}
+	for _, name := range report.QuarantinedFiles {
+		fmt.Fprintln(output, "  quarantined:", name)
+	}
+	fmt.Fprintln(output, "\nGROUP\tLINEAGE\tTERM\tSNAPSHOT\tCOMMIT\tLAST\tLAST TERM\tVOTERS\tLEARNERS\tSTATE")
+	for i := range report.Replicas {
+		r := &report.Replicas[i]
+		fmt.Fprintf(output, "%d\t%016x\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\n", r.Group, r.Lineage, r.Term, r.SnapshotIndex,
+			r.CommitIndex, r.Last.Index, r.Last.Term, formatStoredMembers(r.Voters), formatStoredMembers(r.Learners),
+			describeStoredState(r, report.HostID))
+	}
+}
+
+func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) string {
+	switch {
+	case replica.SnapshotError != "":
+		return replica.SnapshotError
+	case replica.Last.Index == 0 && replica.Tombstone:
+		return "tombstone"
+	case replica.Last.Index == 0:
+		return "empty"
+	case len(replica.OutgoingVoters) > 0:
+		return "changing from voters " + formatStoredMembers(replica.OutgoingVoters)
+	case slices.Contains(replica.Voters, termraft.MemberReport{HostID: host, ReplicaID: replica.ReplicaID}):
+		return "voter"
+	}
+	return "not a voter"
+}

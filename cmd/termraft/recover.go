@@ -1,0 +1,114 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+type recoverFlags struct {
+	offlineFlags
+	lostHosts   []uint
+	reportPaths []string
+	isConfirmed bool
+}
+
+func newRecoverCommand() *cobra.Command {
+	var f recoverFlags
+	command := &cobra.Command{
+		Use:   "recover --data-dir DIR --lost ID,... [--report FILE]... [--confirm]",
+		Short: "Continue the groups that have lost their majority, accepting data loss",
+		Long: `Continue the groups that have lost their majority from the newest surviving log. Entries that only
+the lost hosts had are lost, even if they were committed. Without --confirm nothing is changed.
+
+  1. Stop the surviving hosts. Keep the lost hosts down until step 4.
+  2. With several survivors, run "termraft inspect --json" on each, and give all reports to all.
+  3. Run recover with the same --lost and --report on each survivor, then start them.
+  4. Start the lost hosts with their usual IDs and empty data directories. They rejoin by themselves.
+
+For each group, the survivor with the newest log becomes the only voter, and the other survivors
+discard their copy and rejoin. Groups that still have a majority are not changed.
+
+A lost host that returns with its old directory keeps its data, but gives up its votes in all its
+groups when it first reaches a survivor, and does not rejoin the recovered groups.
+
+Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 the directory is in use.`,
+		Example: `  termraft recover --data-dir host-1 --lost 2,3
+  termraft recover --data-dir host-1 --lost 2,3 --confirm
+  termraft recover --data-dir host-1 --lost 3,4,5 --report host-1.json --report host-2.json --confirm`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runRecover(command, &f) },
+	}
+	f.addTo(command)
+	flags := command.Flags()
+	flags.UintSliceVar(&f.lostHosts, "lost", nil, "`IDs` of the hosts whose disks are given up, comma-separated")
+	flags.StringArrayVar(&f.reportPaths, "report", nil,
+		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
+	flags.BoolVar(&f.isConfirmed, "confirm", false, "carry out the plan")
+	command.MarkFlagsOneRequired("lost", "report")
+	return command
+}
+
+func runRecover(command *cobra.Command, flags *recoverFlags) error {
+	options := termraft.RecoveryOptions{
+		DataDir: flags.dataDirectory, LostHosts: convertHostIDs(flags.lostHosts),
+		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)),
+	}
+	for i, path := range flags.reportPaths {
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(content, &options.Reports[i])
+		}
+		if err != nil {
+			return fmt.Errorf("--report %s: %w", path, err)
+		}
+	}
+	run := termraft.PlanRecovery
+	if flags.isConfirmed {
+		run = termraft.RecoverDataDir
+	}
+	plan, err := run(options)
+	if err != nil {
+		return err
+	}
+	hasChanges := plan.CountActions(termraft.RecoveryKeep) < len(plan.Groups)
+	result := struct {
+		Changed bool `json:"changed"`
+		termraft.RecoveryPlan
+	}{hasChanges && flags.isConfirmed, plan}
+	err = flags.printResult(command, result, func(output io.Writer) {
+		printRecoveryPlan(output, &plan)
+		if result.Changed {
+			fmt.Fprintln(output, "Recovered. Start the survivors, then the lost hosts with empty data directories.")
+		}
+	})
+	if err == nil && hasChanges && !flags.isConfirmed {
+		err = attentionError{errors.New("nothing was changed; add --confirm to carry out this plan")}
+	}
+	return err
+}
+
+func printRecoveryPlan(output io.Writer, plan *termraft.RecoveryPlan) {
+	fmt.Fprintln(output, "GROUP\tVOTERS\tCOMMIT\tLAST\tLAST TERM\tACTION\tSOURCE\tMAY BE LOST")
+	for i := range plan.Groups {
+		group, replica := &plan.Groups[i], &plan.Groups[i].Replica
+		consequence := "-\t-"
+		if group.Action != termraft.RecoveryKeep {
+			consequence = fmt.Sprintf("host %d\tentries after %d", group.Source, group.SourceLast.Index)
+			if group.SourceCommitIndex < group.SourceLast.Index {
+				consequence += fmt.Sprintf(" (commits those after %d, unconfirmed)", group.SourceCommitIndex)
+			}
+		}
+		fmt.Fprintf(output, "%d\t%s\t%d\t%d\t%d\t%s\t%s\n", replica.Group, formatStoredMembers(replica.Voters),
+			replica.CommitIndex, replica.Last.Index, replica.Last.Term, group.Action, consequence)
+	}
+	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d.\n", plan.HostID, plan.Condition,
+		plan.CountActions(termraft.RecoveryPromote), plan.CountActions(termraft.RecoveryDiscard),
+		plan.CountActions(termraft.RecoveryKeep))
+}

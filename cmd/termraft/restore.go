@@ -1,0 +1,108 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+type restoreFlags struct {
+	outputFlags
+	dataDirectory, clusterID string
+	hostID                   uint64
+	voters                   []uint
+	verifyOnly               bool
+}
+
+func newRestoreCommand() *cobra.Command {
+	var f restoreFlags
+	command := &cobra.Command{
+		Use:   "restore --data-dir DIR --cluster-id NEW --id ID BACKUP...",
+		Short: "Create the data directory of a new cluster's host from backups",
+		Long: `Create the data directory of one host of a new cluster from backups. "-" reads standard input.
+
+Run it for every host, with the same backups, --cluster-id and --voters, then start the hosts with
+that cluster ID. A host gets the groups of which it is a voter. If a group is in several backups, the
+newest copy is used. A truncated or damaged backup, or a directory that is not empty, is refused.
+
+Do not restore one host of a running cluster: start it with an empty directory, and it catches up.
+
+Exit codes: 0 done, 1 error, 4 the directory is in use.`,
+		Example: `  termraft restore --verify monday.backup
+  termraft restore --data-dir host-1 --cluster-id scheduler-2 --id 1 monday.backup
+  termraft restore --data-dir test --cluster-id test --id 1 --voters 1 host-1.backup host-4.backup`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error { return runRestore(command, &f, paths) },
+	}
+	f.addTo(command)
+	flags := command.Flags()
+	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory to create; it must be empty or absent")
+	flags.StringVar(&f.clusterID, "cluster-id", "", "name of the new cluster, which must not have been used before")
+	flags.Uint64Var(&f.hostID, "id", 0, "this host's ID in the new cluster")
+	flags.UintSliceVar(&f.voters, "voters", nil, "host `IDs` that become every group's voters, instead of the backup's")
+	flags.BoolVar(&f.verifyOnly, "verify", false, "only verify and describe the backups")
+	command.MarkFlagsRequiredTogether("data-dir", "cluster-id", "id")
+	command.MarkFlagsOneRequired("data-dir", "verify")
+	command.MarkFlagsMutuallyExclusive("data-dir", "verify")
+	return command
+}
+
+func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) error {
+	backups := make([]io.Reader, len(paths))
+	for i, path := range paths {
+		reader := command.InOrStdin()
+		if path != "-" {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Close() }() // read-only
+			reader = file
+		}
+		backups[i] = bufio.NewReader(reader)
+	}
+	if flags.verifyOnly {
+		return verifyBackups(command, flags, paths, backups)
+	}
+	groups, err := termraft.RestoreDataDir(termraft.RestoreOptions{
+		DataDir: flags.dataDirectory, ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID),
+		Voters: convertHostIDs(flags.voters),
+	}, backups...)
+	if err != nil {
+		return err
+	}
+	return flags.printResult(command, groups, func(output io.Writer) {
+		printBackupGroups(output, groups)
+		fmt.Fprintf(output, "\nRestored %d groups into %s, as host %d of cluster %q.\n",
+			len(groups), flags.dataDirectory, flags.hostID, flags.clusterID)
+	})
+}
+
+func verifyBackups(command *cobra.Command, flags *restoreFlags, paths []string, backups []io.Reader) (err error) {
+	infos := make([]termraft.BackupInfo, len(backups))
+	for i, backup := range backups {
+		if infos[i], err = termraft.VerifyBackup(backup); err != nil {
+			return fmt.Errorf("%s: %w", paths[i], err)
+		}
+	}
+	return flags.printResult(command, infos, func(output io.Writer) {
+		for i, info := range infos {
+			fmt.Fprintf(output, "%s is valid: %d groups from host %d of cluster %q, at %s\n",
+				paths[i], len(info.Groups), info.HostID, info.ClusterID, info.CreatedAt.Format(time.RFC3339))
+			printBackupGroups(output, info.Groups)
+		}
+	})
+}
+
+func printBackupGroups(output io.Writer, groups []termraft.BackupGroup) {
+	fmt.Fprintln(output, "GROUP\tINDEX\tTERM\tBYTES\tVOTERS")
+	for _, group := range groups {
+		fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%v\n", group.ID, group.Index, group.Term, group.Bytes, group.Voters)
+	}
+}
