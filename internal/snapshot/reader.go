@@ -17,6 +17,7 @@ const streamBufferBytes = 8 * blockPayloadBytes
 
 // blockFile is an open snapshot file whose header and length are valid.
 type blockFile struct {
+	store    *Store
 	handle   vfs.File
 	path     string
 	snapshot wire.Snapshot
@@ -41,15 +42,25 @@ func (s *Store) openBlockFile(group wire.GroupID, snapshot wire.Snapshot) (*bloc
 		return nil, fmt.Errorf("%w: %s has %d bytes, which does not match a payload of %d bytes",
 			ErrCorrupt, path, size, snapshot.Size)
 	}
+	s.addReaders(path, 1) // before the file is opened, so that Remove sees every reader
 	handle, err := s.fs.OpenReadOnly(path)
 	if err != nil {
+		s.addReaders(path, -1)
 		return nil, wrapReadError(path, err)
 	}
-	file := &blockFile{handle: handle, path: path, snapshot: snapshot}
+	file := &blockFile{store: s, handle: handle, path: path, snapshot: snapshot}
 	if err = file.checkHeader(group); err != nil {
-		return nil, errors.Join(err, handle.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+func (f *blockFile) Close() error {
+	err := f.handle.Close()
+	if !errors.Is(err, fs.ErrClosed) {
+		f.store.addReaders(f.path, -1)
+	}
+	return err
 }
 
 func (f *blockFile) checkHeader(group wire.GroupID) error {
@@ -100,7 +111,7 @@ func (s *Store) ReadChunk(group wire.GroupID, snapshot wire.Snapshot, offset uin
 		return nil, err
 	}
 	chunk, err := file.readPayload(nil, offset, offset+min(uint64(maxBytes), snapshot.Size-offset))
-	return chunk, errors.Join(err, file.handle.Close())
+	return chunk, errors.Join(err, file.Close())
 }
 
 // OpenReader returns a buffered reader of the payload. It verifies each block before it returns any of its bytes, and
@@ -162,4 +173,4 @@ func (r *payloadReader) fillBuffer() (err error) {
 	return err
 }
 
-func (r *payloadReader) Close() error { return r.file.handle.Close() }
+func (r *payloadReader) Close() error { return r.file.Close() }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -22,12 +23,17 @@ const (
 	directoryName    = "snapshots"
 	filePrefix       = "snapshot-"
 	quarantinePrefix = "quarantined-"
+	// A larger file is freed in steps: freeing it at once stalls other syncs for a time proportional to its size.
+	truncationStepBytes = 16 << 20
 )
 
 // Store is the snapshot subdirectory of a data directory.
 type Store struct {
 	fs        vfs.FS
 	directory string
+
+	mutex        sync.Mutex
+	readerCounts map[string]int // by path
 }
 
 func formatFileName(group wire.GroupID, file uint64) string {
@@ -42,7 +48,7 @@ func (s *Store) formatPath(group wire.GroupID, file uint64) string {
 // loss such a file may be the only copy of newer data, so it is moved to quarantine instead, where it replaces the
 // files of any earlier loss. The caller holds the lock on dataDirectory.
 func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup, loss wire.Loss) (*Store, error) {
-	s := &Store{fs: filesystem, directory: filepath.Join(dataDirectory, directoryName)}
+	s := &Store{fs: filesystem, directory: filepath.Join(dataDirectory, directoryName), readerCounts: map[string]int{}}
 	if err := s.removeUnreferencedFiles(groups, loss != wire.LossNone); err != nil {
 		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)
 	}
@@ -96,9 +102,37 @@ func (s *Store) removeFiles(names []string) error {
 }
 
 // Remove deletes a snapshot file, if it exists. The caller must first make the snapshot that replaces it durable.
+// Readers that are already open can still read the whole file.
 func (s *Store) Remove(group wire.GroupID, file uint64) error {
-	if err := s.fs.Remove(s.formatPath(group, file)); !errors.Is(err, fs.ErrNotExist) {
+	path := s.formatPath(group, file)
+	info, err := s.fs.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return nil
+	if info.Size <= truncationStepBytes {
+		return s.fs.Remove(path)
+	}
+	handle, err := s.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	if err = s.fs.Remove(path); err == nil && s.addReaders(path, 0) == 0 {
+		for size := info.Size - truncationStepBytes; size > 0 && err == nil; size -= truncationStepBytes {
+			err = errors.Join(handle.Truncate(size), handle.Sync())
+		}
+	}
+	return errors.Join(err, handle.Close())
+}
+
+// addReaders changes and returns the number of readers of path.
+func (s *Store) addReaders(path string, delta int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := s.readerCounts[path] + delta
+	if s.readerCounts[path] = count; count == 0 {
+		delete(s.readerCounts, path)
+	}
+	return count
 }

@@ -211,6 +211,25 @@ func TestUnreferencedFilesAreQuarantinedAfterLoss(t *testing.T) {
 	}
 }
 
+func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
+	truncationCount, data := 0, make([]byte, truncationStepBytes+1)
+	store := openTestStore(t, vfs.WithFaults(vfs.NewMemory(), func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationTruncate {
+			truncationCount++
+		}
+		return nil
+	}), wire.LossNone, 0)
+	reader, err := store.OpenReader(testGroup, writeSnapshot(t, store, 1, data))
+	requireNoError(t, errors.Join(err, store.Remove(testGroup, 1)))
+	_, err = io.Copy(io.Discard, reader)
+	requireNoError(t, errors.Join(err, reader.Close()))
+
+	requireNoError(t, errors.Join(store.Verify(testGroup, writeSnapshot(t, store, 2, data)), store.Remove(testGroup, 2)))
+	if requireFiles(t, store); truncationCount != 1 {
+		t.Fatalf("Remove truncated %d times, expected 1", truncationCount)
+	}
+}
+
 func FuzzSnapshotFile(f *testing.F) {
 	store := openTestStore(f, vfs.NewMemory(), wire.LossNone, 0)
 	snapshot := writeSnapshot(f, store, 1, generatePayload(200))

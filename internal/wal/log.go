@@ -131,7 +131,7 @@ func (l *Log) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(l.syncMarker(), l.closeFiles(), l.lock.Close())
+	return errors.Join(l.advanceMarker(), l.closeFiles(), l.lock.Close())
 }
 
 func (l *Log) closeFiles() error {

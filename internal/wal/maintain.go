@@ -160,7 +160,7 @@ func (l *Log) extendSpare(spare *segmentFile, size int64) error {
 	return l.updateMetadata(nil)
 }
 
-// advanceMarker renames the progress marker after the last frame. Both names are true, so it needs no sync.
+// advanceMarker durably renames the progress marker after the last frame.
 func (l *Log) advanceMarker() error {
 	l.mutex.Lock()
 	marker := progressMarker{frameNumber: l.lastFrame.number, segmentNumber: l.lastFrame.segmentNumber}
@@ -170,15 +170,9 @@ func (l *Log) advanceMarker() error {
 		return nil
 	}
 	err := l.directory.fs.Rename(l.directory.joinPath(l.marker.formatName()), l.directory.joinPath(marker.formatName()))
-	if err == nil {
-		l.marker = marker
-	}
-	return err
-}
-
-func (l *Log) syncMarker() error {
-	if err := l.advanceMarker(); err != nil {
+	if err != nil {
 		return err
 	}
+	l.marker = marker
 	return l.directory.syncEntries()
 }

@@ -137,7 +137,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	if err != nil {
 		return host, err
 	}
-	return host, l.syncMarker()
+	return host, l.advanceMarker()
 }
 
 // commitLoss makes the detected loss durable, together with the present identity of all files.
