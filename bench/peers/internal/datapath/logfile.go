@@ -12,8 +12,8 @@ import (
 
 const (
 	logFileBytes = 32 << 20
-	// pageBytes is the unit of preallocation. Larger writes create large page-cache folios, which make each later small
-	// write and sync more expensive.
+	// pageBytes is the unit of preallocation. Larger writes create large page-cache folios, and the kernel then accounts
+	// a whole folio as dirty for each small write.
 	pageBytes = 4 << 10
 )
 

@@ -149,10 +149,14 @@ func runRound(ctx context.Context, template trial, steps procedure) (*measuremen
 		return runAndPrintTrial(ctx, next)
 	}
 	// For an overload, a configured rate replaces the search.
-	rate := template.config.Rate
+	overload := template.config
+	rate := overload.Rate
 	if steps == searchRate || rate == 0 {
 		if rounds := template.candidate.rounds; len(rounds) > 0 {
 			rate = rounds[len(rounds)-1].searchRate
+		}
+		if steps == exceedRate {
+			template.config.WarmUp, template.config.Duration = searchWarmUp, searchDuration
 		}
 		best, err := searchHighestRate(cmp.Or(rate, template.candidate.SearchStartRate), measureRate)
 		if err != nil || steps == searchRate {
@@ -160,6 +164,7 @@ func runRound(ctx context.Context, template trial, steps procedure) (*measuremen
 		}
 		rate = best.searchRate
 	}
+	template.config = overload
 	template.config.DisableRetries = true
 	result, err := measureRate(rate * overloadFactor)
 	if err != nil {
@@ -176,10 +181,10 @@ func runAndPrintTrial(ctx context.Context, next trial) (*measurement, error) {
 		return nil, err
 	}
 	latency := result.total.Writes.Latency
-	next.options.Progress.Printf("%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores (took %.1f s)\n",
+	next.options.Progress.Printf("%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores, others %.1f (took %.1f s)",
 		next.name, formatValue(result.getCommitRate()), formatValue(latency.GetPercentile(50)),
 		formatValue(latency.GetPercentile(99)), formatValue(latency.GetPercentile(99.9)),
-		formatValue(result.getCores()), time.Since(start).Seconds())
+		formatValue(result.getCores()), result.getOtherCores(), time.Since(start).Seconds())
 	for _, hostResult := range result.hosts {
 		if message := hostResult.Report.FirstError; message != "" {
 			next.options.Progress.Printf("  first failed attempt: %s\n", message)

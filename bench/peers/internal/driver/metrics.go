@@ -64,6 +64,7 @@ var metrics = []metric{
 	{"Cores in the kernel", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.SystemSeconds })
 	}, false, false},
+	{"Cores used by other processes", (*measurement).getOtherCores, false, false},
 	{"Context switches, /s", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.ContextSwitches })
 	}, false, false},
@@ -93,6 +94,11 @@ func (m *measurement) getCommitRate() float64 {
 }
 
 func (m *measurement) getCores() float64 { return m.sumPerSecond(getCPUSeconds) }
+
+// getOtherCores returns the CPU use of everything but the hosts, including kernel threads. It exposes a busy machine.
+func (m *measurement) getOtherCores() float64 {
+	return max(0, m.hosts[0].Usage.MachineSeconds/m.config.Duration.Seconds()-m.getCores())
+}
 
 func (m *measurement) sumHosts(getValue func(host.Result) float64) float64 {
 	var sum float64

@@ -5,6 +5,7 @@ package driver
 import (
 	"fmt"
 	"math"
+	"time"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	overloadFactor = 4
 	minRate        = 200
 	maxRate        = 100_000_000
+	// searchWarmUp and searchDuration are the default length of a search's trials.
+	searchWarmUp   = 500 * time.Millisecond
+	searchDuration = 2 * time.Second
 	// searchStep is the factor between rates until one has passed and one has failed.
 	searchStep = 1.5
 	// searchPrecision is the ratio of the lowest failing rate to the highest passing rate that ends a search.

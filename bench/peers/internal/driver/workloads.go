@@ -44,8 +44,8 @@ func ListWorkloads() []Workload {
 			GroupCount: 300, PayloadBytes: 128, Rate: 60_000, ZipfExponent: 0.99, KilledHost: load.NoHost,
 			MinimumSleep: 100 * time.Microsecond, WarmUp: time.Second, Duration: 5 * time.Second,
 		}
-		if steps != runOnce {
-			config.Rate, config.WarmUp, config.Duration = 0, time.Second/2, 2*time.Second
+		if steps == searchRate {
+			config.Rate, config.WarmUp, config.Duration = 0, searchWarmUp, searchDuration
 		}
 		if modify != nil {
 			modify(&config)
@@ -58,7 +58,7 @@ func ListWorkloads() []Workload {
 		define("tenfold", "ten times the groups and the rate", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 600_000 }),
 		define("one-group", "closed loop on one group", all, runOnce,
-			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 16384 }),
+			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 65536 }),
 		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate = 0 }),
 		define("idle-3000", "no requests, ten times the groups", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 0 }),
@@ -71,7 +71,9 @@ func ListWorkloads() []Workload {
 		define("tls", "highest rate with and without mutual TLS", []string{"termraft", "termraft-tls"}, searchRate, nil),
 		define("reads", "nine linearizable reads per write, on all replicas", []string{"termraft"}, runOnce,
 			func(c *load.Config) { c.ReadsPerWrite = 9 }),
-		define("overload", "four times the highest rate, without retries", []string{"termraft"}, exceedRate, nil),
+		define("overload", "four times the highest rate, without retries", []string{"termraft"}, exceedRate,
+			// The warm-up lets the queues fill, and the first deadlines expire.
+			func(c *load.Config) { c.Rate, c.WarmUp = 0, 3*load.ElectionTimeout }),
 		define("blocking", "Group.Propose from 4,096 goroutines per host",
 			[]string{"termraft", "termraft-blocking"}, runOnce, nil),
 		define("batch", "Term.ProposeBatch", []string{"termraft", "termraft-batch"}, runOnce, nil),

@@ -26,6 +26,8 @@ type Usage struct {
 	ContextSwitches float64
 	Allocations     float64
 	WrittenBytes    float64
+	// MachineSeconds is the CPU time of all processes on the machine.
+	MachineSeconds float64
 	// PeakResidentBytes covers the whole life of the process until the end of the load.
 	PeakResidentBytes float64
 }
@@ -47,6 +49,7 @@ func measureUsage(settings Settings) (usage Usage, err error) {
 	usage.ContextSwitches -= before.ContextSwitches
 	usage.Allocations -= before.Allocations
 	usage.WrittenBytes -= before.WrittenBytes
+	usage.MachineSeconds -= before.MachineSeconds
 	return usage, errors.Join(beforeErr, err)
 }
 
@@ -66,6 +69,10 @@ func readUsage() (Usage, error) {
 	if _, err := fmt.Sscan(string(value), &peakKiB); err != nil {
 		return Usage{}, fmt.Errorf("parse VmHWM in /proc/self/status: %w", err)
 	}
+	machineSeconds, err := readMachineSeconds()
+	if err != nil {
+		return Usage{}, err
+	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/tiny/allocs:objects"}}
 	metrics.Read(samples)
 	return Usage{
@@ -74,8 +81,24 @@ func readUsage() (Usage, error) {
 		ContextSwitches:   float64(resources.Nvcsw + resources.Nivcsw),
 		Allocations:       float64(samples[0].Value.Uint64() + samples[1].Value.Uint64()),
 		WrittenBytes:      float64(resources.Oublock) * 512,
+		MachineSeconds:    machineSeconds,
 		PeakResidentBytes: peakKiB * 1024,
 	}, nil
+}
+
+func readMachineSeconds() (float64, error) {
+	const ticksPerSecond = 100
+	statistics, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, err
+	}
+	var user, nice, system, idle, waiting, interrupt, softInterrupt float64
+	_, err = fmt.Sscanf(string(statistics), "cpu %f %f %f %f %f %f %f",
+		&user, &nice, &system, &idle, &waiting, &interrupt, &softInterrupt)
+	if err != nil {
+		return 0, fmt.Errorf("parse /proc/stat: %w", err)
+	}
+	return (user + nice + system + interrupt + softInterrupt) / ticksPerSecond, nil
 }
 
 // startProfile starts the named profile, and returns the function that completes its file.
