@@ -1,0 +1,83 @@
+package wal
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+func TestRelocationSkipsEntryOverwrittenAfterItWasRead(t *testing.T) {
+	memory := newTestMemory()
+	var duringRead func()
+	log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, _ string) error {
+		if run := duringRead; operation == vfs.OperationRead && run != nil {
+			duringRead = nil
+			run()
+		}
+		return nil
+	}), newRandom(1)))
+	var batch Batch
+	batch.AppendEntries(1, []wire.Entry{{Index: 1, Term: 1, Data: []byte("overwritten")}}, 0)
+	requireNoError(t, log.Write(&batch))
+	duringRead = func() {
+		batch.AppendEntries(1, []wire.Entry{buildEntry(1, 1)}, 0)
+		requireNoError(t, log.Write(&batch))
+	}
+	for entryIndex := uint64(1); entryIndex < 200; entryIndex++ {
+		requireNoError(t, errors.Join(writeBusyEntry(log, entryIndex), log.Maintain()))
+	}
+	requireNoError(t, checkEntry(log, 1, 1))
+}
+
+// A frame whose sync failed may declare a segment unneeded. The next start reads that frame from the page cache, and
+// must not overwrite the segment before the frame is durable.
+func TestStartKeepsSegmentThatOnlyUnsyncedFrameRetires(t *testing.T) {
+	random, memory := newRandom(1), newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, random))
+	lastIndex := uint64(0)
+	for len(log.index.segments) < 2 || log.index.segments[0].liveBytes > 0 {
+		lastIndex++
+		requireNoError(t, writeBusyEntry(log, lastIndex))
+		if log.needsRelocationStep() {
+			requireNoError(t, log.runRelocationStep())
+		}
+	}
+	memory.FailNextSync()
+	if err := log.Write(&Batch{}); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Write returned %v, expected EIO", err)
+	}
+	memory.CloseAll()
+	openTestLog(t, newTestOptions(blockDestroyingFS{vfs.WithFaults(memory, func(vfs.Operation, string) error {
+		for range 10 {
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			requireLoss(t, newTestOptions(crashed, random), wire.LossNone)
+		}
+		return nil
+	})}, random))
+}
+
+// After a block-level rollback, the log writes other frames under the same numbers.
+func TestFramesOfDivergedHistoriesAreNotCombined(t *testing.T) {
+	memory := newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
+	requireNoError(t, log.Close())
+	disks := [2]*vfs.Memory{memory, memory.Clone()}
+	var path string
+	for i, disk := range disks {
+		log, _ = openTestLog(t, newTestOptions(disk, newRandom(1)))
+		for term := range uint64(20) {
+			var batch Batch
+			batch.PutHardState(1, wire.HardState{Term: term, Vote: wire.ReplicaID(i)})
+			requireNoError(t, log.Write(&batch))
+		}
+		path = filepath.Join(testDirectory, formatSegmentName(log.index.segments[len(log.index.segments)-1].file.number))
+		requireNoError(t, log.Close())
+	}
+	overwriteFile(t, memory, path, readFiles(t, disks[1], testDirectory)[path])
+	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
+}
