@@ -29,7 +29,9 @@ func newFleetCommand() *cobra.Command {
 	}
 	command.AddCommand(newFleetRunCommand(), newFleetMachineCommand(), newFleetReportCommand(), &cobra.Command{
 		Use: fleet.NodeSubcommand, Hidden: true, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return node.Run(command.Context(), os.Stdin, os.Stdout) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return node.Run(command.Context(), os.Stdin, os.Stdout)
+		},
 	}, &cobra.Command{
 		Use: fleet.JanitorSubcommand, Hidden: true,
 		RunE: func(_ *cobra.Command, directories []string) error { return fleet.RunJanitor(os.Stdin, directories) },
@@ -44,8 +46,8 @@ func addFleetFlags(command *cobra.Command, options *fleet.Options) {
 		"directory under which the hosts keep their data during the run (default: the output directory)")
 	flags.StringVar(&options.HistoryDirectory, "history", "",
 		"directory under which the history is recorded (default: shared memory if it fits, else the data directory)")
-	flags.IntVar(&options.CoresPerHost, "cores-per-host", 0, "pin each host to this many cores, and clients to the rest")
-	flags.BoolVar(&options.Profile, "profile", false, "write a CPU and a heap profile of each process to OUTPUT/profiles")
+	flags.IntVar(&options.CoresPerHost, "cores-per-host", 0, "pin each host to this many cores, clients to the rest")
+	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of each process to OUTPUT/profiles")
 }
 
 // completeFleetOptions reads the scenario file in arguments, or selects the demo if there is none.
@@ -108,9 +110,8 @@ func newFleetMachineCommand() *cobra.Command {
 			if len(summary.Violations) > 0 || slices.ContainsFunc(summary.Findings[:], hasFleetFailure) {
 				return errFleetFailed
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Machine %d found no violation. Merge the outputs with "+
-				"`termraft fleet report`.\n", membership.Index)
-			return err
+			command.Printf("machine %d found no violation; `fleet report` merges the outputs\n", membership.Index)
+			return nil
 		},
 	}
 	addFleetFlags(command, &options)
@@ -133,7 +134,7 @@ func parseFleetStartTime(text string) (time.Time, error) {
 	}
 	startAt, err := time.Parse(time.RFC3339, text)
 	if err != nil {
-		return time.Time{}, fmt.Errorf("--start-at is %q: must be Unix seconds, or a time such as 2030-01-02T15:04:05Z", text)
+		return time.Time{}, fmt.Errorf("--start-at is %q: must be Unix seconds or like 2030-01-02T15:04:05Z", text)
 	}
 	return startAt, nil
 }
@@ -164,9 +165,7 @@ func writeFleetReport(command *cobra.Command, summaries []*report.Summary, outpu
 	if err := errors.Join(merged.Write(outputDirectory), merged.Print(command.OutOrStdout())); err != nil {
 		return err
 	}
-	if _, err := fmt.Fprintf(command.OutOrStdout(), "report.json and report.html are in %s\n", outputDirectory); err != nil {
-		return err
-	}
+	command.Printf("report.json and report.html are in %s\n", outputDirectory)
 	if !merged.Passed {
 		return errFleetFailed
 	}

@@ -1,5 +1,5 @@
-// Package fleet runs one machine's share of a scenario: it starts the host and client processes, applies the faults that
-// act on processes, and checks the recorded history. A fleet on one machine is the case with a single machine.
+// Package fleet runs one machine's share of a scenario: it starts the host and client processes, applies the faults
+// that act on processes, and checks the recorded history. A local run is a fleet of one machine.
 package fleet
 
 import (

@@ -43,7 +43,7 @@ func startJanitor(directories ...string) (*janitor, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
+	defer func() { _ = reader.Close() }()
 	command.Stdin, command.Stderr = reader, os.Stderr
 	if err := command.Start(); err != nil {
 		return nil, errors.Join(err, writer.Close())

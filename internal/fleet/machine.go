@@ -103,7 +103,8 @@ func (m *machine) runProcesses(ctx context.Context, startAt time.Time) error {
 			return err
 		}
 	}
-	m.printProgress("%s: starting %d hosts and %d clients", m.Scenario.Name, len(m.hosts), len(m.supervisors)-len(m.hosts))
+	clientCount := len(m.supervisors) - len(m.hosts)
+	m.printProgress("%s: starting processes (hosts: %d, clients: %d)", m.Scenario.Name, len(m.hosts), clientCount)
 	for _, supervisor := range m.supervisors {
 		if err := supervisor.startIfDue(); err != nil {
 			return err
@@ -246,7 +247,7 @@ func (m *machine) finishRun(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// runStep runs a step in every running process. It reports each failure as a violation of promise, and returns the first.
+// runStep runs a step in every running process. Each failure is a violation of promise; it returns the first.
 func (m *machine) runStep(ctx context.Context, step node.Step, deadline history.Time, promise string) error {
 	group, stepCtx := &errgroup.Group{}, ctx
 	if m.start == 0 {
@@ -273,5 +274,6 @@ func (m *machine) runStep(ctx context.Context, step node.Step, deadline history.
 
 func (m *machine) reportViolation(promise, detail string) {
 	m.printProgress("violation (%s): %s", promise, detail)
-	m.journal.appendRecord(record{Message: node.Message{Violation: &history.Violation{Promise: promise, Detail: detail}}})
+	violation := history.Violation{Promise: promise, Detail: detail}
+	m.journal.appendRecord(record{Message: node.Message{Violation: &violation}})
 }

@@ -46,7 +46,7 @@ type process struct {
 func (m *machine) startProcess(l launch) (*process, error) {
 	l.config.Life, l.config.Start = m.journal.allocateLife()*m.count+m.index, m.getLoadStart()
 	if m.Profile {
-		l.config.ProfilePrefix = filepath.Join(m.OutputDirectory, "profiles", fmt.Sprintf("%s-%d", l.name, l.config.Life))
+		l.config.ProfilePrefix = filepath.Join(m.OutputDirectory, "profiles", l.name+"-"+strconv.Itoa(l.config.Life))
 	}
 	command, err := newSelfCommand(NodeSubcommand)
 	if err != nil {
@@ -63,7 +63,7 @@ func (m *machine) startProcess(l launch) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
+	defer func() { _ = log.Close() }()
 	command.Stderr = log
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()

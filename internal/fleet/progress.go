@@ -25,7 +25,7 @@ func (m *machine) printProgress(format string, arguments ...any) {
 // showProgress prints this machine's rates and the active faults until the load and the faults have ended.
 func (m *machine) showProgress(ctx context.Context) error {
 	quietTime := m.getQuietTime()
-	interval := time.Second * (1 + (quietTime-1)/(maxProgressLines*time.Second))
+	interval := ((quietTime - 1) / maxProgressLines).Truncate(time.Second) + time.Second
 	windows := m.Scenario.ListWindows()
 	lastOffered, lastCommitted := m.journal.sumProgress()
 	for now := max(history.Now().Sub(m.start), 0).Truncate(interval) + interval; now < quietTime; now += interval {

@@ -24,7 +24,8 @@ func (m *machine) describeRun() report.Run {
 			Start: m.start, End: m.end, FinalReplicas: map[uint64][]int{},
 			Outages: append(m.listScheduledOutages(), observed.outages...),
 		},
-		Name: s.Name, Machine: m.index, MachineCount: m.count, Samples: observed.samples, Violations: observed.violations,
+		Name: s.Name, Machine: m.index, MachineCount: m.count,
+		Samples: observed.samples, Violations: observed.violations,
 	}
 	if len(s.Faults) > 0 {
 		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), m.faultsEnd)
@@ -69,13 +70,14 @@ func (m *machine) listScheduledOutages() []history.Outage {
 		for host := range hosts {
 			kind, isOutage := getOutageKind(window.Fault)
 			isTimed := m.isLocalHost(host) && !window.Fault.IsExternal && kind != history.OutageDiskLoss
-			// The clients of a machine that is cut off reach no other machine's host.
-			isAffected := window.Fault.AffectsHost(host) ||
-				(window.Fault.IsExternal && kind == history.OutageDown && slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost))
+			// An external fault hits a whole machine, whose clients then get no answer from any host.
+			isAffected := window.Fault.AffectsHost(host) || (window.Fault.IsExternal &&
+				kind != history.OutageDiskLoss && slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost))
 			if !isOutage || isTimed || !isAffected {
 				continue
 			}
-			outage := history.Outage{Host: host, Kind: kind, Start: m.start.Add(window.Start), End: m.start.Add(window.End)}
+			outage := history.Outage{Host: host, Kind: kind}
+			outage.Start, outage.End = m.start.Add(window.Start), m.start.Add(window.End)
 			if !m.isLocalHost(host) || window.Fault.IsExternal {
 				outage.Start, outage.End = outage.Start.Add(-clockMargin), outage.End.Add(clockMargin)
 			}

@@ -169,7 +169,8 @@ func (s *supervisor) stopProcess(ctx context.Context) {
 	s.stoppedAt = history.Now()
 	timeout := 10*s.machine.Scenario.ElectionTimeout.Duration() + replyGracePeriod
 	if s.process.stopWithSignal(ctx, syscall.SIGTERM, timeout) {
-		s.machine.reportViolation("shutdown", fmt.Sprintf("%s did not exit within %v of SIGTERM", s.launch.name, timeout))
+		detail := fmt.Sprintf("%s did not exit within %v of SIGTERM", s.launch.name, timeout)
+		s.machine.reportViolation("shutdown", detail)
 	}
 	s.process = nil
 }

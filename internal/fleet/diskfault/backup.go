@@ -1,6 +1,7 @@
 package diskfault
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -89,12 +90,11 @@ func overwriteFile(from, to string) error {
 	if err != nil {
 		return err
 	}
-	defer source.Close()
+	defer func() { _ = source.Close() }()
 	destination, err := os.Create(to)
 	if err != nil {
 		return err
 	}
-	defer destination.Close()
 	_, err = io.Copy(destination, source)
-	return err
+	return errors.Join(err, destination.Close())
 }

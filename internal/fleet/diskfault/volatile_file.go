@@ -33,7 +33,7 @@ type volatileFile struct {
 }
 
 func (v *VolatileFS) wrapFile(inner vfs.File, path string) (vfs.File, error) {
-	info, err := v.FS.Stat(path)
+	info, err := v.Stat(path)
 	if err != nil {
 		return nil, errors.Join(err, inner.Close())
 	}
@@ -50,7 +50,7 @@ func (f *volatileFile) changeFile(start, end, writtenBytes int64, apply func() i
 	defer f.mutex.Unlock()
 	oldSize := f.size
 	oldData := make([]byte, max(min(end, oldSize)-start, 0))
-	if _, err := f.File.ReadAt(oldData, start); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := f.ReadAt(oldData, start); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
 	f.size = apply()

@@ -38,7 +38,7 @@ type Generator struct {
 	meanGap, position float64
 }
 
-// NewGenerator returns a generator that starts at time from. Generators with different instance numbers are independent.
+// NewGenerator returns a generator that starts at time from. Different instances are independent.
 func NewGenerator(s *scenario.Scenario, targets []Target, instance uint64, from time.Duration) *Generator {
 	g := &Generator{scenario: s, targets: targets, random: s.NewRandom(scenario.StreamArrivals, instance)}
 	g.enterEpoch(max(from, 0))

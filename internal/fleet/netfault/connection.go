@@ -166,7 +166,7 @@ func (c *connection) flushQueue() {
 			// peer never reads.
 			err = c.Conn.SetWriteDeadline(time.Now().Add(maxRetransmissionTimeout))
 		}
-		if err == nil {
+		if err == nil && len(next.data) > 0 {
 			_, err = c.Conn.Write(next.data)
 		}
 		c.mutex.Lock()
@@ -191,10 +191,15 @@ func (c *connection) Close() error {
 	}
 	c.isClosed = true
 	c.notifyLocked()
-	if c.enqueueLocked(nil) {
+	wasFlushing := c.isFlushing
+	switch isQueued := c.enqueueLocked(nil); {
+	case wasFlushing:
+		return c.Conn.SetReadDeadline(time.Now())
+	case isQueued:
 		return c.Conn.SetDeadline(time.Now())
+	default:
+		return c.Conn.Close()
 	}
-	return c.Conn.Close()
 }
 
 // SetDeadline implements net.Conn.

@@ -105,10 +105,9 @@ func (h *host) runReplacements(ctx context.Context) {
 			}
 			pendingSince[group.ID()] = replacement.At
 			if _, isLeader := group.CurrentTerm(); isLeader {
-				// A failed call is repeated in the next round, and settle reports a replacement that never completes.
-				calls.Go(func() {
-					_ = group.ReplaceMember(callCtx, workload.GetHostID(replacement.Old), workload.GetHostID(replacement.Spare))
-				})
+				// A failed call is repeated in the next round; settle reports a replacement that never completes.
+				old, spare := workload.GetHostID(replacement.Old), workload.GetHostID(replacement.Spare)
+				calls.Go(func() { _ = group.ReplaceMember(callCtx, old, spare) })
 			}
 		}
 		calls.Wait()

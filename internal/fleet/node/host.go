@@ -39,7 +39,8 @@ type host struct {
 	// groups are the indexes of the groups of which this host holds a replica at some time.
 	groups        []int
 	initialShards map[termraft.GroupID]*scheduler.Shard
-	isOpen        chan struct{}
+	// isOpen is closed when the groups have started, and hasRejoined when a restarted host has caught up.
+	isOpen, hasRejoined chan struct{}
 
 	ranking      atomic.Pointer[ranking]
 	measurements measurements
@@ -49,7 +50,8 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	startedAt := time.Now()
 	h := &host{
 		node: n, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), groups: n.placement.ListGroups(n.Host),
-		initialShards: map[termraft.GroupID]*scheduler.Shard{}, isOpen: make(chan struct{}),
+		initialShards: map[termraft.GroupID]*scheduler.Shard{},
+		isOpen:        make(chan struct{}), hasRejoined: make(chan struct{}),
 	}
 	config, err := h.buildConfig()
 	if err != nil {
@@ -82,6 +84,7 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 		go func() {
 			if h.raft.WaitReady(ctx) == nil {
 				h.measurements.recordDuration("rejoin_ms", time.Since(startedAt))
+				close(h.hasRejoined)
 			}
 		}()
 	}
@@ -198,8 +201,8 @@ func (h *host) settle(ctx context.Context) error {
 		var firstError error
 		barriers := map[int]*termraft.Future{}
 		for _, group := range remaining {
-			if shard, ok := h.service.GetShard(workload.GetGroupID(group)); ok && h.findReplacement(shard.Group) == nil {
-				barriers[group] = shard.Group.ReadBarrierAsync()
+			if replica, ok := h.raft.Group(workload.GetGroupID(group)); ok && h.findReplacement(replica) == nil {
+				barriers[group] = replica.ReadBarrierAsync()
 			}
 		}
 		remaining = slices.DeleteFunc(remaining, func(group int) bool {

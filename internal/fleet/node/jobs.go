@@ -43,7 +43,7 @@ func (h *host) runProbeJob(ctx context.Context, term *termraft.Term) error {
 	}
 	<-ctx.Done()
 	if result, _ := term.ProposeAsync(noOperation).Wait(); result.Outcome != termraft.NotLeader {
-		h.sendViolation("P3", fmt.Sprintf("host %d, group id %d: a proposal after the end of term %d had the outcome %v",
+		h.sendViolation("P3", fmt.Sprintf("host %d, group id %d: a proposal after the end of term %d was %v",
 			h.Host, term.Group().ID(), term.Number(), result.Outcome))
 	}
 	for _, fault := range h.Scenario.SelectFaults(h.Host, scenario.StuckJob) {

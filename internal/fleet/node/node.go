@@ -28,6 +28,7 @@ type node struct {
 	driver    *workload.Driver // nil in a host without load
 
 	start      atomic.Int64 // history.Time of time 0, or 0
+	generator  sync.WaitGroup
 	loadResult chan error
 	profile    profile
 
@@ -116,9 +117,7 @@ func (n *node) openClient(driverConfig workload.Config) (err error) {
 
 func (n *node) close() error {
 	err := n.profile.stop()
-	if n.loadResult != nil {
-		<-n.loadResult
-	}
+	n.generator.Wait()
 	if n.host != nil {
 		n.host.close()
 	}
@@ -169,7 +168,8 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 		return n.host.raft.WaitReady(ctx)
 	case step == StepPrepare && n.driver != nil:
 		return n.driver.Prepare(ctx)
-	case step == StepSampleBefore:
+	case step == StepSampleBefore && (n.host == nil || !n.host.isSpare()):
+		// A spare host has no replicas yet, so its sample would not be comparable with the one after the load.
 		n.sendSample(report.StageBefore)
 	case step == StepRenewLeases && n.driver != nil:
 		n.driver.RenewAllLeases()
@@ -191,12 +191,18 @@ func (n *node) beginLoad(ctx context.Context, start history.Time) error {
 		n.host.startFaults(ctx)
 	}
 	if n.driver != nil {
-		result := make(chan error, 1)
-		n.loadResult = result
-		go func() {
-			defer close(result)
-			result <- n.driver.RunLoad(ctx, n.getOrigin())
-		}()
+		n.loadResult = make(chan error, 1)
+		n.generator.Go(func() {
+			if n.host != nil && n.Start != 0 {
+				// Like a service behind a readiness probe, a restarted host takes load once it has caught up.
+				select {
+				case <-n.host.hasRejoined:
+				case <-time.After(n.Scenario.GetDuration() - n.readClock()):
+				case <-ctx.Done():
+				}
+			}
+			n.loadResult <- n.driver.RunLoad(ctx, n.getOrigin())
+		})
 	}
 	return n.profile.start(n.ProfilePrefix)
 }

@@ -1,6 +1,6 @@
 // Package node is the program of a fleet's child processes: a host that runs the reference scheduler, or a client that
-// sends load. The parent on the same machine writes a Config and then Commands to the standard input, as JSON, and reads
-// Messages from the standard output. The process exits when its standard input is closed.
+// sends load. The parent on the same machine writes a Config and then Commands to the standard input, as JSON, and
+// reads Messages from the standard output. The process exits when its standard input is closed.
 package node
 
 import (

@@ -43,7 +43,8 @@ func (m *measurements) addCount(name string, count float64) {
 
 // recordDuration keeps the longest duration of the given name.
 func (m *measurements) recordDuration(name string, duration time.Duration) {
-	m.updateExtra(name, report.MergeMax, func(previous float64) float64 { return max(previous, duration.Seconds()*1000) })
+	milliseconds := float64(duration.Microseconds()) / 1000
+	m.updateExtra(name, report.MergeMax, func(previous float64) float64 { return max(previous, milliseconds) })
 }
 
 func (m *measurements) recordJobStart(duration time.Duration) {
@@ -99,7 +100,8 @@ func (n *node) addDriverProgress(progress *Progress) {
 		"live_workers_expired": statistics.LiveWorkersExpired,
 		"late_workers_expired": statistics.LateWorkersExpired,
 	} {
-		progress.Extras = append(progress.Extras, report.Extra{Name: name, Value: float64(count), Merge: report.MergeSum})
+		extra := report.Extra{Name: name, Value: float64(count), Merge: report.MergeSum}
+		progress.Extras = append(progress.Extras, extra)
 	}
 	progress.Extras = appendPercentiles(progress.Extras, "generator_lateness", &statistics.Lateness)
 }
@@ -134,7 +136,7 @@ func countDescriptors() int64 {
 	if err != nil {
 		return 0
 	}
-	defer directory.Close()
+	defer func() { _ = directory.Close() }()
 	names, _ := directory.Readdirnames(0)
 	return int64(len(names))
 }

@@ -46,7 +46,7 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 				"client_machines is %d", scenario.Replicas, machineCount, scenario.ClientMachines)
 		}
 		if len(scenario.LoadMachines) > 0 && slices.Max(scenario.LoadMachines) >= machineCount {
-			return nil, fmt.Errorf("load_machines is %v: there are only %d machines", scenario.LoadMachines, machineCount)
+			return nil, fmt.Errorf("load_machines is %v: there are %d machines", scenario.LoadMachines, machineCount)
 		}
 	}
 	for group := range scenario.Groups {

@@ -25,7 +25,7 @@ func (s *Scenario) FindEpoch(now time.Duration) Epoch {
 	phase := &s.Phases[index]
 	epoch := Epoch{Phase: phase, PhaseStart: start, Start: start, End: start + phase.Duration.Duration()}
 	if shift := phase.HotShift.Duration(); shift > 0 {
-		epoch.Start += (now - start) / shift * shift
+		epoch.Start += (now - start).Truncate(shift)
 		epoch.End = min(epoch.End, epoch.Start+shift)
 		epoch.Ranking = uint64(epoch.Start)
 	}

@@ -37,7 +37,8 @@ func requireRange[T ~int | ~int64 | ~float64](v *validator, field string, value,
 }
 
 func requireOneOf[T ~string](v *validator, field string, value T, allowed ...T) {
-	v.require(slices.Contains(allowed, value), field, fmt.Sprintf("%q", value), fmt.Sprintf("must be one of %v", allowed))
+	requirement := fmt.Sprintf("must be one of %v", allowed)
+	v.require(slices.Contains(allowed, value), field, fmt.Sprintf("%q", value), requirement)
 }
 
 func requireIndexes(v *validator, field string, indexes []int, count int) {

@@ -21,9 +21,9 @@ type clientSender struct {
 
 // clientSlot keeps an operation until its response and all its attempts, which may end later, have been seen.
 type clientSlot struct {
-	op                  *operation
-	unobservedAttempts  int
-	isDone, isCommitted bool
+	op                 *operation
+	unobservedAttempts int
+	isDone, isApplied  bool
 }
 
 // NewClientDriver returns a driver that sends from a client with the given addresses, placement and TLS configuration.
@@ -80,19 +80,19 @@ func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
 		s.getOperation(attempt.Request.Tag).recordAttempt(GetHostIndex(attempt.Host),
 			history.TimeOf(attempt.SentAt), history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
 	}
-	s.updateSlot(attempt.Request.Tag, -1, false, attempt.Outcome)
+	s.updateSlot(attempt.Request.Tag, -1, false, attempt.Err == nil)
 }
 
 func (s *clientSender) handleResponse(response scheduler.Response) {
 	s.driver.handleReply(s.getOperation(response.Request.Tag), &response.Reply)
-	s.updateSlot(response.Request.Tag, response.AttemptCount, true, response.Outcome)
+	s.updateSlot(response.Request.Tag, response.AttemptCount, true, response.Err == nil)
 }
 
-func (s *clientSender) updateSlot(tag uint64, attemptDelta int, isDone bool, outcome termraft.Outcome) {
+func (s *clientSender) updateSlot(tag uint64, attemptDelta int, isDone, isApplied bool) {
 	s.mutex.Lock()
 	slot := &s.slots[tag]
 	slot.unobservedAttempts += attemptDelta
-	slot.isDone, slot.isCommitted = slot.isDone || isDone, slot.isCommitted || outcome == termraft.Committed
+	slot.isDone, slot.isApplied = slot.isDone || isDone, slot.isApplied || isApplied
 	final := *slot
 	isReleased := final.isDone && final.unobservedAttempts == 0
 	if isReleased {
@@ -100,7 +100,7 @@ func (s *clientSender) updateSlot(tag uint64, attemptDelta int, isDone bool, out
 	}
 	s.mutex.Unlock()
 	if isReleased {
-		s.driver.releaseOperation(final.op, final.isCommitted)
+		s.driver.releaseOperation(final.op, final.isApplied)
 	}
 }
 

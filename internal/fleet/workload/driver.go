@@ -209,7 +209,8 @@ func (d *Driver) selectWorkers(isSelected func(worker *worker) bool) []groupWork
 
 // Prepare stores the ballast, if this driver has the first worker of group 0, and registers the workers.
 func (d *Driver) Prepare(ctx context.Context) error {
-	if position := slices.IndexFunc(d.groups, func(g *groupState) bool { return g.workers[0].number == 0 }); position >= 0 {
+	hasFirstWorker := func(group *groupState) bool { return group.workers[0].number == 0 }
+	if position := slices.IndexFunc(d.groups, hasFirstWorker); position >= 0 {
 		total := int(d.scenario.BallastBytes)
 		taskCount := (total + ballastTaskBytes - 1) / ballastTaskBytes
 		err := d.repeatUntilApplied(ctx, taskCount, ballastConcurrency, func(task int) *operation {

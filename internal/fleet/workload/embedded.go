@@ -74,7 +74,7 @@ func (s *embeddedSender) receiveCompletions(ctx context.Context) {
 			op.recordAttempt(s.host, op.attemptStart, end, &reply, now.Sub(op.attemptStart))
 			if !s.queueRetry(op, &reply, now) {
 				s.driver.handleReply(op, &reply)
-				s.driver.releaseOperation(op, reply.Outcome == termraft.Committed)
+				s.driver.releaseOperation(op, reply.Err == nil)
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func (s *embeddedSender) fillReply(reply *scheduler.Reply, completion *termraft.
 		return
 	}
 	shard := s.shards[op.group.id]
-	reply.Outcome, reply.Index, reply.Code = termraft.Committed, shard.Group.Status().AppliedIndex, scheduler.CodeOK
+	reply.Outcome, reply.Index, reply.Code = termraft.Committed, result.Index, scheduler.CodeOK
 	var isFound bool
 	if op.kind == pollTask {
 		if reply.Task, isFound = shard.State.GetTask(op.task.name); !isFound {
@@ -105,7 +105,7 @@ func (s *embeddedSender) fillReply(reply *scheduler.Reply, completion *termraft.
 }
 
 func (s *embeddedSender) queueRetry(op *operation, reply *scheduler.Reply, now history.Time) bool {
-	if reply.Outcome == termraft.Committed || now.Sub(op.intended) > s.driver.scenario.GetRetryTimeout() ||
+	if reply.Err == nil || now.Sub(op.intended) > s.driver.scenario.GetRetryTimeout() ||
 		errors.Is(reply.Err, termraft.ErrClosed) || errors.Is(reply.Err, termraft.ErrTooLarge) {
 		return false
 	}

@@ -109,7 +109,9 @@ func (d *Driver) startOperation(op *operation) {
 }
 
 // recordAttempt records an attempt that host answered with reply after callDuration. A nil reply is a missing one.
-func (op *operation) recordAttempt(host int, start, end history.Time, reply *scheduler.Reply, callDuration time.Duration) {
+func (op *operation) recordAttempt(
+	host int, start, end history.Time, reply *scheduler.Reply, callDuration time.Duration,
+) {
 	if !op.kind.isRecorded() {
 		return
 	}
@@ -117,6 +119,7 @@ func (op *operation) recordAttempt(host int, start, end history.Time, reply *sch
 	if reply != nil {
 		attempt.Outcome, attempt.CallDuration = history.Outcome(reply.Outcome), callDuration
 		attempt.Index, attempt.Term = reply.Index, reply.Term
+		attempt.Unapplied = reply.Outcome == termraft.Committed && reply.Err != nil
 		if op.kind == readWorker {
 			attempt.Value = reply.Worker.RenewalIndex
 			if reply.Code == scheduler.CodeWorkerNotFound {
@@ -129,7 +132,7 @@ func (op *operation) recordAttempt(host int, start, end history.Time, reply *sch
 
 // handleReply updates the driver's view with the final reply of op.
 func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
-	if op.isMeasured && op.kind != readWorker && reply.Outcome == termraft.Committed {
+	if op.isMeasured && op.kind != readWorker && reply.Err == nil {
 		d.counters.committed.Add(1)
 	}
 	isOK := reply.Err == nil && reply.Code == scheduler.CodeOK
@@ -168,8 +171,8 @@ func (d *Driver) handleRenewal(op *operation, code scheduler.Code) {
 }
 
 // releaseOperation ends op once none of its attempts is in flight.
-func (d *Driver) releaseOperation(op *operation, isCommitted bool) {
-	if op.kind.isRecorded() && !isCommitted {
+func (d *Driver) releaseOperation(op *operation, isApplied bool) {
+	if op.kind.isRecorded() && !isApplied {
 		op.ticket.Abandon(history.Now())
 	}
 	if cap(op.command) <= maxPooledCommandBytes {

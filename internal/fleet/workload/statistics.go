@@ -15,7 +15,7 @@ type Statistics struct {
 	FinishedTasks      int64
 	// DeadWorkers stopped renewing early enough to expire; DeadWorkersExpired of them were gone at the end.
 	DeadWorkers, DeadWorkersExpired int64
-	// LiveWorkersExpired were expired within a lease of a committed renewal, LateWorkersExpired after more than a lease.
+	// LiveWorkersExpired were expired within a lease of a committed renewal, LateWorkersExpired later.
 	LiveWorkersExpired, LateWorkersExpired int64
 	// Lateness is the time from an arrival's intended time until the generator released it.
 	Lateness load.Histogram

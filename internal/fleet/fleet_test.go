@@ -1,0 +1,228 @@
+package fleet
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+)
+
+// parentProcess is a run in its own process.
+type parentProcess struct {
+	command  *exec.Cmd
+	progress *bufio.Scanner
+}
+
+func startParent(t *testing.T, arguments ...string) *parentProcess {
+	t.Helper()
+	command, err := newSelfCommand(arguments...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	command.Stderr = t.Output()
+	output, err := command.StdoutPipe()
+	if err = errors.Join(err, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	return &parentProcess{command: command, progress: bufio.NewScanner(output)}
+}
+
+// waitForLine reads the progress output up to the first line that contains text.
+func (p *parentProcess) waitForLine(t *testing.T, text string) {
+	t.Helper()
+	for p.progress.Scan() {
+		if t.Log(p.progress.Text()); strings.Contains(p.progress.Text(), text) {
+			return
+		}
+	}
+	t.Fatalf("the progress output ended without %q", text)
+}
+
+func waitUntil(t *testing.T, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !isTrue(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
+// The janitor deletes the directories only after every child process has ended, so their absence shows both.
+func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		directory := t.TempDir()
+		parent := startParent(t, runSubcommand,
+			formatScenario(60, `"faults": [{"kind": "pause", "hosts": [0], "duration_s": 60}]`), directory)
+		parent.waitForLine(t, "1 s  offered")
+		if paths := listRunDirectories(t, directory); len(paths) != 2 {
+			t.Fatalf("the run has the directories %v, expected one for the data and one for the history", paths)
+		}
+		if err := parent.command.Process.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, "the directories are deleted", func() bool { return len(listRunDirectories(t, directory)) == 0 })
+		if err := parent.command.Wait(); err == nil {
+			t.Errorf("the run succeeded after %v", signal)
+		}
+	}
+}
+
+func TestUnaskedExitFailsTheRun(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	m, err := newMachine(newOptions(parseScenario(t, formatScenario(2, `"seed": 1`)), directory, t.Output()), 0, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	release, err := m.reserveLoopbackAddresses()
+	defer release()
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.nameRun("crash")
+	// SIGABRT makes the Go runtime print its stacks and exit.
+	m.Progress = writerFunc(func(line string) {
+		if strings.Contains(line, "1 s  offered") {
+			m.supervisors[1].process.sendSignal(syscall.SIGABRT)
+		}
+	})
+	summary, err := m.run(t.Context(), time.Time{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := mergeSummaries(t, summary)
+	if result.Passed || !strings.Contains(fmt.Sprint(result.Violations), "host-1 exited unasked") {
+		t.Errorf("the violations are %v, expected the exit of host-1", result.Violations)
+	}
+	log, err := os.ReadFile(filepath.Join(directory, "logs", "host-1.crash.log"))
+	if !strings.Contains(string(log), "goroutine") {
+		t.Errorf("the crash log has %d bytes and no stack (%v)", len(log), err)
+	}
+}
+
+type writerFunc func(text string)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(string(data))
+	return len(data), nil
+}
+
+// findFreePorts returns the first of count consecutive loopback ports, below the ephemeral range, that are free now.
+func findFreePorts(t *testing.T, count int) int {
+	t.Helper()
+	for port, freeCount := 10000+os.Getpid()%500*10, 0; port < portLimit; port++ {
+		listener, err := net.Listen("tcp", formatAddress("127.0.0.1", port))
+		if freeCount++; err != nil || listener.Close() != nil {
+			freeCount = 0
+		}
+		if freeCount == count {
+			return port - count + 1
+		}
+	}
+	t.Fatalf("no %d consecutive ports are free", count)
+	return 0
+}
+
+func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
+	t.Parallel()
+	const machineCount = 3
+	text := formatScenario(5, `"hosts": 6, "groups": 6, "election_timeout_ms": 500, "faults": [
+		{"at_s": 1, "kind": "kill", "hosts": [1, 4], "duration_s": 2, "external": true},
+		{"at_s": 3.5, "kind": "wipe", "hosts": [2]}]`)
+	directory := t.TempDir()
+	basePort, startAt := findFreePorts(t, 4*machineCount), time.Now().Add(8*time.Second).Unix()
+	getOutput := func(index int) string { return filepath.Join(directory, strconv.Itoa(index)) }
+	startMachine := func(index int) *parentProcess {
+		return startParent(t, machineSubcommand, text, getOutput(index), strconv.Itoa(machineCount),
+			strconv.Itoa(index), strconv.Itoa(basePort), strconv.FormatInt(startAt, 10))
+	}
+	machines := []*parentProcess{startMachine(0), startMachine(1), startMachine(2)}
+	machines[1].waitForLine(t, "1 s  offered")
+	_ = machines[1].command.Process.Kill()
+	_ = machines[1].command.Wait()
+	time.Sleep(time.Until(time.Unix(startAt+2, 0)))
+	machines[1] = startMachine(1)
+	machines[1].waitForLine(t, "resuming the run")
+	for index, machine := range machines {
+		machine.waitForLine(t, "checking the history")
+		if err := machine.command.Wait(); err != nil || len(listRunDirectories(t, getOutput(index))) > 0 {
+			t.Errorf("machine %d returned %v and left %v", index, err, listRunDirectories(t, getOutput(index)))
+		}
+		defer printLogsOnFailure(t, getOutput(index))
+	}
+	summaries, err := report.ReadSummaries([]string{directory})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result := mergeSummaries(t, summaries...); !result.Passed || result.Committed == 0 || result.MachineCount != 3 {
+		t.Error("expected a passed run of 3 machines")
+	}
+	if result := mergeSummaries(t, summaries[:2]...); result.Passed || !slices.Equal(result.MissingMachines, []int{2}) {
+		t.Errorf("the missing machines are %v, expected [2] and a failed run", result.MissingMachines)
+	}
+}
+
+func TestRunMachineRefusesInvalidArguments(t *testing.T) {
+	machines := []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}
+	for expected, membership := range map[string]Membership{
+		"index is 3":         {Machines: machines, Index: 3},
+		"replicas is 3":      {Machines: machines[:2]},
+		"empty name":         {Machines: []string{"127.0.0.1", "", "127.0.0.1"}},
+		"base port is 16380": {Machines: machines, BasePort: 16380},
+		"the scenario ended": {Machines: machines, BasePort: 7400, StartAt: time.Now().Add(-time.Hour)},
+	} {
+		directory := t.TempDir()
+		options := newOptions(parseScenario(t, formatScenario(1, `"seed": 1`)), directory, t.Output())
+		_, err := RunMachine(t.Context(), options, membership)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected it to contain %q", err, expected)
+		}
+		if remaining := listRunDirectories(t, directory); len(remaining) > 0 {
+			t.Errorf("%s: the call left %v behind", expected, remaining)
+		}
+	}
+}
+
+func TestAddressBookFollowsTheGroupsNotTheFleet(t *testing.T) {
+	s := parseScenario(t, formatScenario(1, `"hosts": 3000, "groups": 6000, "replicas": 5, "workers": 200000`))
+	names := make([]string, 1000)
+	for index := range names {
+		names[index] = fmt.Sprintf("machine-%d.invalid", index)
+	}
+	m, err := newMachine(newOptions(s, t.TempDir(), t.Output()), 999, len(names))
+	if err == nil {
+		err = m.assignAddresses(Membership{Machines: names, Index: 999, BasePort: 7400})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.createSupervisors()
+	var bookSizes []int
+	for _, supervisor := range m.supervisors {
+		bookSizes = append(bookSizes, len(supervisor.launch.config.AddressBook))
+	}
+	if !slices.Equal(bookSizes, []int{9, 9, 9, 15}) {
+		t.Errorf("the address books have %v entries, expected 9 for each host and 15 for the client", bookSizes)
+	}
+	config := m.supervisors[2].launch.config
+	if config.Listen.Peer != ":7404" || config.AddressBook[0].Client != "machine-0.invalid:7401" ||
+		!config.IsOffLoopback {
+		t.Errorf("host 2999 listens on %v and has the address book %v", config.Listen, config.AddressBook)
+	}
+}
