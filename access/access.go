@@ -63,7 +63,7 @@ func CheckRequest(request *http.Request) error {
 	if strings.EqualFold(hostname, "localhost") || err == nil && address.IsLoopback() {
 		return nil
 	}
-	return fmt.Errorf("%w: header Host is %q: expected localhost or a loopback address, or a verified client certificate",
+	return fmt.Errorf("%w: header Host is %q: expected localhost, a loopback address or a client certificate",
 		ErrForbidden, request.Host)
 }
 

@@ -29,7 +29,10 @@ func TestProtect(t *testing.T) {
 		{name: "loopback", remote: loopback, host: "127.0.0.1:80", isAllowed: true},
 		{name: "localhost", remote: loopback, host: "LOCALHOST", isAllowed: true},
 		{name: "IPv6 loopback", remote: "[::1]:5000", host: "[::1]:80", isAllowed: true},
-		{name: "same origin", remote: loopback, host: "localhost:80", header: "Origin", value: "http://localhost:80", isAllowed: true},
+		{
+			name: "same origin", remote: loopback, host: "localhost:80",
+			header: "Origin", value: "http://localhost:80", isAllowed: true,
+		},
 		{name: "verified certificate", remote: remoteAddress, host: "host.example", tls: verified, isAllowed: true},
 		{name: "remote", remote: remoteAddress, host: "localhost"},
 		{name: "unverified certificate", remote: remoteAddress, host: "localhost", tls: unverified},
@@ -39,7 +42,7 @@ func TestProtect(t *testing.T) {
 		{name: "proxied", remote: loopback, host: "localhost", header: "X-Forwarded-For", value: "192.0.2.1"},
 		{name: "other origin", remote: loopback, host: "localhost:80", header: "Origin", value: "http://localhost:81"},
 		{name: "cross-site", remote: loopback, host: "localhost", header: "Sec-Fetch-Site", value: "cross-site"},
-		{name: "cross-site with certificate", remote: remoteAddress, tls: verified, header: "Sec-Fetch-Site", value: "cross-site"},
+		{name: "cross-site, TLS", remote: remoteAddress, tls: verified, header: "Sec-Fetch-Site", value: "cross-site"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
@@ -99,15 +102,21 @@ func TestCheckConnection(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			clientEnd, serverEnd := net.Pipe()
-			defer clientEnd.Close()
+			defer func() { _ = clientEnd.Close() }()
 			var conn net.Conn = addressedConn{serverEnd, test.remote}
 			if test.usesTLS {
 				config := newTLSConfig(t)
 				config.ClientAuth = test.clientAuth
-				go tls.Client(clientEnd, config).Read(make([]byte, 1))
+				go func() { _, _ = tls.Client(clientEnd, config).Read(make([]byte, 1)) }()
 				conn = tls.Server(conn, config)
 			}
-			if err := access.CheckConnection(t.Context(), conn); errors.Is(err, access.ErrForbidden) != test.expectedForbidden {
+			if err := access.CheckConnection(
+				t.Context(),
+				conn,
+			); errors.Is(
+				err,
+				access.ErrForbidden,
+			) != test.expectedForbidden {
 				t.Fatalf("error is %v, expected forbidden = %v", err, test.expectedForbidden)
 			}
 		})

@@ -22,8 +22,8 @@ var ErrClientClosed = errors.New("the scheduler client is closed")
 type ClientConfig struct {
 	// Addresses holds the pipelined port of each host. A host is dialled when the first request is routed to it.
 	Addresses map[termraft.HostID]string
-	// Placement returns the hosts of a group. It is called once for each group and must not call the Client. The default
-	// returns every host. A leader outside the result is used if Addresses lists it.
+	// Placement returns the hosts of a group. It is called once for each group and must not call the Client. The
+	// default returns every host. A leader outside the result is used if Addresses lists it.
 	Placement func(termraft.GroupID) []termraft.HostID
 	// TLS enables TLS. If its ServerName is empty, the host part of the address is verified.
 	TLS *tls.Config
@@ -71,8 +71,8 @@ type Attempt struct {
 	Number          int
 	Host            termraft.HostID
 	SentAt, EndedAt time.Time
-	// Replied is false if the connection failed first. Outcome is then Unknown, or NotLeader if the connection was never
-	// established.
+	// Replied is false if the connection failed first. Outcome is then Unknown, or NotLeader if the connection was
+	// never established.
 	Replied bool
 	// CallDuration is the duration of the library call on the host, or 0 if none was made.
 	CallDuration time.Duration
@@ -104,13 +104,13 @@ func NewClient(config ClientConfig) (*Client, error) {
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 1<<18)
 	switch {
 	case len(config.Addresses) == 0:
-		return nil, errors.New("scheduler: ClientConfig.Addresses is empty")
+		return nil, errors.New("scheduler: Addresses is empty")
 	case config.ElectionTimeout < time.Millisecond:
-		return nil, fmt.Errorf("scheduler: ClientConfig.ElectionTimeout is %v, expected at least 1ms", config.ElectionTimeout)
+		return nil, fmt.Errorf("scheduler: ElectionTimeout is %v, expected at least 1ms", config.ElectionTimeout)
 	case config.RetryTimeout < 0:
-		return nil, fmt.Errorf("scheduler: ClientConfig.RetryTimeout is %v, expected a positive value", config.RetryTimeout)
+		return nil, fmt.Errorf("scheduler: RetryTimeout is %v, expected a positive value", config.RetryTimeout)
 	case config.MaxInFlight < 0:
-		return nil, fmt.Errorf("scheduler: ClientConfig.MaxInFlight is %d, expected a positive value", config.MaxInFlight)
+		return nil, fmt.Errorf("scheduler: MaxInFlight is %d, expected a positive value", config.MaxInFlight)
 	}
 	if config.Placement == nil {
 		config.Placement = NewRingPlacement(slices.Sorted(maps.Keys(config.Addresses)), len(config.Addresses))

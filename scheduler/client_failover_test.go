@@ -33,7 +33,7 @@ func failRequest(outcome termraft.Outcome, cause error) mockHost {
 }
 
 func serveMockHost(conn net.Conn, handle mockHost) {
-	defer conn.Close()
+	defer closeConnection(conn, wireReply{})
 	frames := newFrameReader(conn)
 	if _, err := frames.readBytes(len(protocolMagic) + handshakeHostBytes); err != nil {
 		return
@@ -48,7 +48,8 @@ func serveMockHost(conn net.Conn, handle mockHost) {
 // 3,000 addresses, and an election timeout of 1 s.
 func newMockClient(t *testing.T, config ClientConfig, hosts ...mockHost) (*Client, *attemptLog, *atomic.Int64) {
 	log, dialCount := &attemptLog{}, &atomic.Int64{}
-	config.Addresses, config.ElectionTimeout, config.ObserveAttempt = map[termraft.HostID]string{}, time.Second, log.addAttempt
+	config.ElectionTimeout, config.ObserveAttempt = time.Second, log.addAttempt
+	config.Addresses = map[termraft.HostID]string{}
 	for id := range termraft.HostID(3000) {
 		config.Addresses[id+1] = fmt.Sprint("mock-", id+1)
 	}
@@ -83,7 +84,8 @@ func TestFailoverDelay(t *testing.T) {
 				client, log, dialCount := newMockClient(t, ClientConfig{}, test.firstHost, commitRequest)
 				start := time.Now()
 				response := client.Do(t.Context(), mockRequest)
-				if response.Err != nil || response.AttemptCount != 2 || time.Since(start) != test.expectedDelay || dialCount.Load() != 2 {
+				if response.Err != nil || response.AttemptCount != 2 || time.Since(start) != test.expectedDelay ||
+					dialCount.Load() != 2 {
 					t.Fatalf("%+v after %v and %d dials, expected success of attempt 2 after %v and 2 dials",
 						response, time.Since(start), dialCount.Load(), test.expectedDelay)
 				}
@@ -106,6 +108,7 @@ func TestFailoverDelay(t *testing.T) {
 }
 
 func TestFinalOutcomeCoversEveryAttempt(t *testing.T) {
+	notApplied := failRequest(termraft.Committed, termraft.ErrApplyTimeout)
 	overloaded := failRequest(termraft.NotLeader, termraft.ErrOverloaded)
 	for _, test := range []struct {
 		name     string
@@ -116,7 +119,7 @@ func TestFinalOutcomeCoversEveryAttempt(t *testing.T) {
 		{"overloaded", []mockHost{overloaded, overloaded, overloaded}, termraft.NotLeader},
 		{"one connection breaks", []mockHost{closeConnection, overloaded}, termraft.Unknown},
 		{"one host is silent", []mockHost{ignoreRequest, overloaded}, termraft.Unknown},
-		{"apply timeout", []mockHost{failRequest(termraft.Committed, termraft.ErrApplyTimeout), closeConnection}, termraft.Committed},
+		{"apply timeout", []mockHost{notApplied, closeConnection}, termraft.Committed},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -130,7 +133,11 @@ func TestFinalOutcomeCoversEveryAttempt(t *testing.T) {
 				checkError(t, client.Close())
 				observedCount := log.countAttempts(func(Attempt) bool { return true })
 				if observedCount != response.AttemptCount || observedCount < 3 || observedCount > 14 {
-					t.Fatalf("observed %d of %d attempts, expected all of 3 to 14", observedCount, response.AttemptCount)
+					t.Fatalf(
+						"observed %d of %d attempts, expected all of 3 to 14",
+						observedCount,
+						response.AttemptCount,
+					)
 				}
 			})
 		})
@@ -143,7 +150,13 @@ func TestMaxInFlightCancellationAndClose(t *testing.T) {
 		expectFailure := func(response Response, outcome termraft.Outcome, cause error) {
 			t.Helper()
 			if response.Outcome != outcome || !errors.Is(response.Err, cause) {
-				t.Errorf("outcome %v with error %v, expected %v with %v", response.Outcome, response.Err, outcome, cause)
+				t.Errorf(
+					"outcome %v with error %v, expected %v with %v",
+					response.Outcome,
+					response.Err,
+					outcome,
+					cause,
+				)
 			}
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)

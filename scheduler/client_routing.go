@@ -50,12 +50,12 @@ func (c *Client) getRoute(group termraft.GroupID) (*route, error) {
 	created := &route{}
 	for _, host := range c.config.Placement(group) {
 		if c.endpoints[host] == nil {
-			return nil, fmt.Errorf("%w: ClientConfig.Addresses lacks host %d of group %d", ErrInvalidRequest, host, group)
+			return nil, fmt.Errorf("%w: Addresses lacks host %d of group %d", ErrInvalidRequest, host, group)
 		}
 		created.replicas = append(created.replicas, c.endpoints[host])
 	}
 	if len(created.replicas) == 0 {
-		return nil, fmt.Errorf("%w: ClientConfig.Placement returned no host for group %d", ErrGroupNotFound, group)
+		return nil, fmt.Errorf("%w: Placement returned no host for group %d", ErrGroupNotFound, group)
 	}
 	c.routes[group] = created
 	return created, nil

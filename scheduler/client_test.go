@@ -34,19 +34,27 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 			if response.Code != CodeOK || response.Outcome != termraft.Committed || response.Index == 0 {
 				t.Errorf("a renewal gave %+v", response.Reply)
 			}
-			client.Send(Request{Group: testGroup, Operation: OperationGetWorker, ID: "w", Tag: response.Index}, checkRead)
+			client.Send(
+				Request{Group: testGroup, Operation: OperationGetWorker, ID: "w", Tag: response.Index},
+				checkRead,
+			)
 		})
 	}
 	pending.Wait()
 	for _, host := range testHostIDs {
-		if log.countAttempts(func(a Attempt) bool { return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 }) == 0 {
+		if log.countAttempts(
+			func(a Attempt) bool { return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 },
+		) == 0 {
 			t.Errorf("host %d served no read", host)
 		}
 	}
 	for _, target := range testHostIDs {
 		waitUntil(t, "proposals follow the leader", func() bool {
 			_ = cluster.getShard(cluster.waitForLeader()).Group.TransferLeadership(t.Context(), target)
-			client.Do(t.Context(), Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil), Tag: uint64(target)})
+			client.Do(
+				t.Context(),
+				Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil), Tag: uint64(target)},
+			)
 			return log.countAttempts(func(a Attempt) bool {
 				return a.Request.ID == "" && a.Request.Tag == uint64(target) && a.Host == target && a.Err == nil
 			}) > 0
@@ -56,7 +64,7 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 
 func TestLargestSpecRoundTrips(t *testing.T) {
 	t.Parallel()
-	// The race detector needs seconds to copy the command, so the only voter has an election timeout that allows for it.
+	// The race detector needs seconds to copy the command, which requires a long election timeout.
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: "test", HostID: 1, DataDir: t.TempDir(), ListenAddr: "127.0.0.1:0", ElectionTimeout: testTimeout,
 	})
@@ -67,12 +75,21 @@ func TestLargestSpecRoundTrips(t *testing.T) {
 	_, err = service.StartGroup(testGroup, testHostIDs[:1])
 	checkError(t, err)
 	_, address := startTestServer(t, service, ServerOptions{})
-	client := newTestClient(t, ClientConfig{Addresses: map[termraft.HostID]string{1: address}, ElectionTimeout: testTimeout})
+	client := newTestClient(
+		t,
+		ClientConfig{Addresses: map[termraft.HostID]string{1: address}, ElectionTimeout: testTimeout},
+	)
 	id, spec := strings.Repeat("t", MaxIDBytes), bytes.Repeat([]byte{7}, MaxSpecBytes)
 	checkError(t, client.SubmitTask(t.Context(), testGroup, id, spec))
 	task, err := client.GetTask(t.Context(), testGroup, id)
 	if err != nil || task.ID != id || task.State != TaskPending || !bytes.Equal(task.Spec, spec) {
-		t.Fatalf("the task is %v with %d bytes and error %v, expected pending with %d", task.State, len(task.Spec), err, len(spec))
+		t.Fatalf(
+			"the task is %v with %d bytes and error %v, expected pending with %d",
+			task.State,
+			len(task.Spec),
+			err,
+			len(spec),
+		)
 	}
 	if err := client.SubmitTask(t.Context(), testGroup, id, append(spec, 0)); !errors.Is(err, termraft.ErrTooLarge) {
 		t.Fatalf("error is %v, expected ErrTooLarge", err)
@@ -85,25 +102,31 @@ func TestServerRefusals(t *testing.T) {
 	_, forbiddenAddress := startTestServer(t, cluster.services[1], ServerOptions{
 		Authorize: func(context.Context, net.Conn) error { return access.ErrForbidden },
 	})
-	valid := AppendRegisterWorker(nil, "w", 1)
+	valid, jobCommand := AppendRegisterWorker(nil, "w", 1), AppendAdvanceLeaseClock(nil, 1, 1)
+	invalidRead := Request{Group: testGroup, Operation: OperationGetTask, ID: "a/b"}
 	for _, test := range []struct {
 		address      string
 		request      Request
 		expectedErr  error
 		expectedText string
 	}{
-		{cluster.addresses[1], Request{Group: testGroup, Command: AppendAdvanceLeaseClock(nil, 1, 1)}, ErrInvalidRequest, "reserved"},
+		{cluster.addresses[1], Request{Group: testGroup, Command: jobCommand}, ErrInvalidRequest, "reserved"},
 		{cluster.addresses[1], Request{Group: testGroup, Command: valid[:3]}, ErrInvalidRequest, "malformed"},
-		{cluster.addresses[1], Request{Group: testGroup, Operation: OperationGetTask, ID: "a/b"}, ErrInvalidRequest, `"a/b"`},
+		{cluster.addresses[1], invalidRead, ErrInvalidRequest, `"a/b"`},
 		{cluster.addresses[1], Request{Group: 9, Command: valid}, ErrGroupNotFound, "group 9"},
 		{cluster.addresses[2], Request{Group: testGroup, Command: valid}, termraft.ErrNotLeader, "this is host 2"},
 		{forbiddenAddress, Request{Group: testGroup, Command: valid}, access.ErrForbidden, "forbidden"},
 	} {
 		client := newTestClient(t, ClientConfig{
-			Addresses: map[termraft.HostID]string{1: test.address}, RetryTimeout: 50 * time.Millisecond, ElectionTimeout: time.Second,
+			Addresses: map[termraft.HostID]string{
+				1: test.address,
+			},
+			RetryTimeout:    50 * time.Millisecond,
+			ElectionTimeout: time.Second,
 		})
 		err := client.Do(t.Context(), test.request).Err
-		if !errors.Is(err, test.expectedErr) || !errors.Is(err, termraft.ErrNotLeader) || !strings.Contains(err.Error(), test.expectedText) {
+		if !errors.Is(err, test.expectedErr) || !errors.Is(err, termraft.ErrNotLeader) ||
+			!strings.Contains(err.Error(), test.expectedText) {
 			t.Errorf("error is %v, expected ErrNotLeader, %q and %q", err, test.expectedErr, test.expectedText)
 		}
 	}
@@ -135,7 +158,9 @@ func TestClientLeavesIsolatedLeaderAndReturns(t *testing.T) {
 	waitUntil(t, "the former leader serves reads again", func() bool {
 		_, err := client.GetWorker(t.Context(), testGroup, "w")
 		checkError(t, err)
-		return log.countAttempts(func(a Attempt) bool { return a.Host == leader && a.Err == nil && a.SentAt.After(healedAt) }) > 0
+		return log.countAttempts(
+			func(a Attempt) bool { return a.Host == leader && a.Err == nil && a.SentAt.After(healedAt) },
+		) > 0
 	})
 }
 
@@ -145,7 +170,11 @@ func TestShutdownFailsNoAttempt(t *testing.T) {
 	client := cluster.newClient(ClientConfig{ObserveAttempt: log.addAttempt, ElectionTimeout: testTimeout})
 	checkError(t, client.RegisterWorker(t.Context(), testGroup, "w", 1))
 	for range 16 {
-		repeatInBackground(t, time.Microsecond, func(ctx context.Context) { _ = client.RenewLease(ctx, testGroup, "w") })
+		repeatInBackground(
+			t,
+			time.Microsecond,
+			func(ctx context.Context) { _ = client.RenewLease(ctx, testGroup, "w") },
+		)
 	}
 	leader := cluster.waitForLeader()
 	waitForCommits := func(onLeader bool, since time.Time) {

@@ -119,8 +119,14 @@ func startTestCluster(t *testing.T, options Options) *testCluster {
 	for _, id := range testHostIDs {
 		cluster.peerLinks[id] = newConnectionCutter()
 		host, err := termraft.Open(termraft.Config{
-			ClusterID: "test", HostID: id, DataDir: t.TempDir(), Peers: peers, Listener: listeners[id],
-			ElectionTimeout: testElectionTimeout, Dial: cluster.peerLinks[id].dialHost, Logger: slog.New(slog.DiscardHandler),
+			ClusterID:       "test",
+			HostID:          id,
+			DataDir:         t.TempDir(),
+			Peers:           peers,
+			Listener:        listeners[id],
+			ElectionTimeout: testElectionTimeout,
+			Dial:            cluster.peerLinks[id].dialHost,
+			Logger:          slog.New(slog.DiscardHandler),
 		})
 		checkError(t, err)
 		t.Cleanup(func() { checkError(t, host.Close()) })

@@ -154,7 +154,8 @@ func validateID[T string | []byte](field string, id T) error {
 		c := id[index]
 		isAlphanumeric := c >= 'a' && c <= 'z' || c >= 'A' && c <= 'Z' || c >= '0' && c <= '9'
 		if !isAlphanumeric && (index == 0 || c != '.' && c != '_' && c != ':' && c != '-') {
-			return fmt.Errorf("%w: %s ID %q must match [A-Za-z0-9][A-Za-z0-9._:-]*", ErrInvalidRequest, field, string(id))
+			return fmt.Errorf("%w: %s ID %q must match [A-Za-z0-9][A-Za-z0-9._:-]*",
+				ErrInvalidRequest, field, string(id))
 		}
 	}
 	return nil

@@ -57,10 +57,10 @@ type requestError struct {
 func (e *requestError) Error() string { return e.message }
 
 func (e *requestError) Is(target error) bool {
-	switch {
-	case errors.Is(termraft.ErrNotLeader, target):
+	switch target {
+	case termraft.ErrNotLeader:
 		return e.outcome == termraft.NotLeader
-	case errors.Is(termraft.ErrOutcomeUnknown, target):
+	case termraft.ErrOutcomeUnknown:
 		return e.outcome == termraft.Unknown
 	default:
 		return errors.Is(e.cause, target)

@@ -60,9 +60,10 @@ type httpCall struct {
 }
 
 func (c *httpCall) parsePath(service *Service) error {
-	group, err := strconv.ParseUint(c.request.PathValue("group"), 10, 64)
+	groupText := c.request.PathValue("group")
+	group, err := strconv.ParseUint(groupText, 10, 64)
 	if err != nil {
-		return fmt.Errorf("%w: group is %q, expected a positive integer", ErrInvalidRequest, c.request.PathValue("group"))
+		return fmt.Errorf("%w: group is %q, expected a positive integer", ErrInvalidRequest, groupText)
 	}
 	if c.shard, err = service.findShard(termraft.GroupID(group)); err != nil {
 		return err

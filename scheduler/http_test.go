@@ -43,7 +43,11 @@ func TestHTTPAPI(t *testing.T) {
 	expectResponse("GET", "1/workers/w", "", 200, `"capacity":0,"tasks":[]`)
 	expectResponse("POST", "1/tasks/t/finish", `{"worker":"w"}`, 409, `"error":"task_not_assigned"`)
 	expectResponse("PUT", "1/workers/w", "", 200, "committed")
-	waitUntil(t, "the task is assigned", func() bool { return cluster.getShard(1).State.GetSummary().AssignedTaskCount == 1 })
+	waitUntil(
+		t,
+		"the task is assigned",
+		func() bool { return cluster.getShard(1).State.GetSummary().AssignedTaskCount == 1 },
+	)
 	expectResponse("GET", "1/workers/w", "", 200, `"capacity":8,"tasks":["t"]`)
 	expectResponse("POST", "1/workers/w/renew", "", 200, "committed")
 	expectResponse("POST", "1/tasks/t/finish", `{"worker":"w"}`, 200, "committed")
@@ -65,7 +69,13 @@ func TestHTTPAPI(t *testing.T) {
 	for method, expectedText := range map[string]string{"GET": `"error":"timeout"`, "PUT": `"outcome":`} {
 		response := callHandler(cluster.services[1].NewHTTPHandler(), method, "1/workers/w", nil)
 		if response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), expectedText) {
-			t.Errorf("%s on an isolated host gave %d %s, expected 503 with %s", method, response.Code, response.Body, expectedText)
+			t.Errorf(
+				"%s on an isolated host gave %d %s, expected 503 with %s",
+				method,
+				response.Code,
+				response.Body,
+				expectedText,
+			)
 		}
 	}
 }

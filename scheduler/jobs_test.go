@@ -52,9 +52,12 @@ func TestJobsProgressWhenTermsAreShorterThanTicks(t *testing.T) {
 	t.Parallel()
 	const leaseDuration, taskCount = 3 * time.Second, 20
 	var jobCommandCount atomic.Int64
-	cluster := startTestCluster(t, Options{LeaseDuration: leaseDuration, ConfigureGroup: func(config *termraft.GroupConfig) {
-		config.StateMachine = termChecker{config.StateMachine, t, &jobCommandCount}
-	}})
+	cluster := startTestCluster(
+		t,
+		Options{LeaseDuration: leaseDuration, ConfigureGroup: func(config *termraft.GroupConfig) {
+			config.StateMachine = termChecker{config.StateMachine, t, &jobCommandCount}
+		}},
+	)
 	client, ctx := cluster.newClient(ClientConfig{}), t.Context()
 	for _, host := range testHostIDs {
 		repeatInBackground(t, 10*time.Millisecond, func(ctx context.Context) {
@@ -86,8 +89,14 @@ func TestJobsProgressWhenTermsAreShorterThanTicks(t *testing.T) {
 	term := cluster.getShard(1).Group.Status().Term
 	t.Logf("the dead worker expired after %v, at term %d", lifetime, term)
 	if lifetime < leaseDuration || !hadTasks || term <= ticksPerLease || jobCommandCount.Load() == 0 {
-		t.Fatalf("lifetime %v, had tasks %v, term %d, %d job commands; expected at least %v, tasks, more terms than ticks",
-			lifetime, hadTasks, term, jobCommandCount.Load(), leaseDuration)
+		t.Fatalf(
+			"lifetime %v, had tasks %v, term %d, %d job commands; expected at least %v, tasks, more terms than ticks",
+			lifetime,
+			hadTasks,
+			term,
+			jobCommandCount.Load(),
+			leaseDuration,
+		)
 	}
 }
 

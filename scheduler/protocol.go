@@ -62,7 +62,7 @@ func appendHandshake(buffer []byte, host termraft.HostID) []byte {
 
 func checkHandshake(handshake []byte, localHost termraft.HostID) error {
 	if magic := string(handshake[:len(protocolMagic)]); magic != protocolMagic {
-		return fmt.Errorf("the connection starts with %q, expected %q: this port serves the pipelined scheduler protocol",
+		return fmt.Errorf("the connection starts with %q, expected %q: this port serves the pipelined protocol",
 			magic, protocolMagic)
 	}
 	if host := termraft.HostID(binary.LittleEndian.Uint64(handshake[len(protocolMagic):])); host != localHost {

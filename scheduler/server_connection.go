@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxInFlightPerConnection exceeds what one stalled group accumulates before its calls time out, so that it does not
-	// cause refusals for the other groups on the connection. The host's MaxPendingBytes bounds the commands' bytes.
+	// maxInFlightPerConnection exceeds what one stalled group accumulates before its calls time out, so that it does
+	// not cause refusals for the other groups on the connection. The host's MaxPendingBytes bounds the commands' bytes.
 	maxInFlightPerConnection = 1 << 16
 	// flushBytes is the size at which buffered replies are written even if more are ready.
 	flushBytes = 64 << 10
@@ -109,7 +109,8 @@ func (c *serverConnection) readRequests() error {
 		if reader.failed || id == controlID {
 			return fmt.Errorf("%w: request of %d bytes", errMalformedFrame, len(frame))
 		}
-		if err := c.startCall(serverCall{id: id, operation: operation}, termraft.GroupID(group), reader.rest); err != nil {
+		call := serverCall{id: id, operation: operation}
+		if err := c.startCall(call, termraft.GroupID(group), reader.rest); err != nil {
 			refusals = appendReply(refusals, &wireReply{id: id, Reply: newFailure(termraft.NotLeader, err)})
 		}
 		if len(refusals) > 0 && (len(refusals) >= flushBytes || !c.frames.hasBufferedFrame()) {
@@ -215,7 +216,7 @@ func getCode(result *termraft.Result) (Code, error) {
 	if code, ok := result.Value.(Code); ok {
 		return code, nil
 	}
-	return CodeNone, fmt.Errorf("the result of entry %d has type %T, expected scheduler.Code", result.Index, result.Value)
+	return CodeNone, fmt.Errorf("entry %d has a result of type %T, expected Code", result.Index, result.Value)
 }
 
 // flushBuffer writes buffer and returns it empty for reuse, unless a large frame has grown it.

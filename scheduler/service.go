@@ -29,7 +29,7 @@ type Options struct {
 	LeaseDuration time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-	// ConfigureGroup, if set, is called before each group starts. It may wrap config.StateMachine and add to config.Jobs.
+	// ConfigureGroup, if set, is called before each group starts. It may wrap config.StateMachine and add jobs.
 	ConfigureGroup func(config *termraft.GroupConfig)
 }
 

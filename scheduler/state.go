@@ -15,8 +15,8 @@ const (
 const (
 	// ticksPerLease is the number of lease clock ticks in one lease duration.
 	ticksPerLease = 8
-	// FinishedTaskRetention is the minimum time, in lease durations, for which the ID of a finished task is kept. During
-	// that time a duplicate submit has no effect.
+	// FinishedTaskRetention is the minimum time, in lease durations, for which the ID of a finished task is kept.
+	// During that time a duplicate submit has no effect.
 	FinishedTaskRetention = 10
 )
 

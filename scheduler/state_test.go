@@ -125,7 +125,12 @@ func TestRenewalWinsRaceWithExpiry(t *testing.T) {
 	r.expectCode(AppendRegisterWorker(nil, "b", 1), CodeOK)
 	r.expectCode(expiry, CodeOK)
 	if worker, _ := r.GetWorker("a"); worker.RenewalIndex != renewalIndex || r.GetSummary().WorkerCount != 2 {
-		t.Fatalf("worker a is %+v in %+v, expected renewal index %d and 2 workers", worker, r.GetSummary(), renewalIndex)
+		t.Fatalf(
+			"worker a is %+v in %+v, expected renewal index %d and 2 workers",
+			worker,
+			r.GetSummary(),
+			renewalIndex,
+		)
 	}
 }
 
@@ -254,7 +259,8 @@ func checkAssignments(t *testing.T, r *testReplica) {
 			r.expectTask(task, TaskAssigned, id)
 		}
 	}
-	if summary := r.GetSummary(); summary.AssignedTaskCount != assignedCount || r.state.availableOrder.length != availableCount {
+	if summary := r.GetSummary(); summary.AssignedTaskCount != assignedCount ||
+		r.state.availableOrder.length != availableCount {
 		t.Fatalf("%+v with %d available workers, expected %d assigned tasks and %d available workers",
 			summary, r.state.availableOrder.length, assignedCount, availableCount)
 	}

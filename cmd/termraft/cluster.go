@@ -43,8 +43,8 @@ are down at once, the command exits with an error.`,
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "termraft-data", "directory that holds each host's data directory")
 	flags.Uint16Var(&f.basePort, "base-port", 7100,
-		"host N uses this port +N for HTTP, +100+N for the pipelined protocol and +200+N for peers; 0 picks free ports")
-	flags.DurationVar(&f.restartDelay, "restart-delay", 5*time.Second, "time after which a host that exited is restarted")
+		"host N listens on this port +N (HTTP), +100+N (pipelined) and +200+N (peers); 0 picks free ports")
+	flags.DurationVar(&f.restartDelay, "restart-delay", 5*time.Second, "delay before a host that exited is restarted")
 	return command
 }
 
@@ -79,8 +79,14 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 	var hosts []*clusterHost
 	var peers []string
 	for index := range clusterHostCount {
-		hosts = append(hosts,
-			&clusterHost{id: index + 1, httpAddress: addresses[index], clientAddress: addresses[clusterHostCount+index]})
+		hosts = append(
+			hosts,
+			&clusterHost{
+				id:            index + 1,
+				httpAddress:   addresses[index],
+				clientAddress: addresses[clusterHostCount+index],
+			},
+		)
 		peers = append(peers, fmt.Sprintf("%d=%s", index+1, addresses[2*clusterHostCount+index]))
 	}
 	for _, host := range hosts {
@@ -116,14 +122,14 @@ func findClusterAddresses(ctx context.Context, basePort int) (addresses []string
 }
 
 func printClusterUsage(output io.Writer, flags *clusterFlags, hosts []*clusterHost) {
-	fmt.Fprintf(output, "%d hosts and %d groups are ready. Data is in %s.\n\n",
+	_, _ = fmt.Fprintf(output, "%d hosts and %d groups are ready. Data is in %s.\n\n",
 		len(hosts), flags.groupCount, flags.dataDirectory)
 	for _, host := range hosts {
-		fmt.Fprintf(output, "  host %d  pid %d  http://%s  pipelined %s\n",
+		_, _ = fmt.Fprintf(output, "  host %d  pid %d  http://%s  pipelined %s\n",
 			host.id, host.processID, host.httpAddress, host.clientAddress)
 	}
 	// With fewer than five replicas, the ring placement always puts group 1 on the second host.
-	fmt.Fprintf(output, `
+	_, _ = fmt.Fprintf(output, `
 Register a worker (its lease lasts %v), submit a task and see where it runs:
 
   curl -X PUT %[2]s/workers/worker-1

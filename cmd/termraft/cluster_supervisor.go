@@ -50,7 +50,7 @@ func (s *clusterSupervisor) runHosts(ctx context.Context) error {
 		var event hostProcessEvent
 		select {
 		case <-ctx.Done():
-			fmt.Fprintf(s.output, "Stopping. Data stays in %s.\n", s.flags.dataDirectory)
+			_, _ = fmt.Fprintf(s.output, "Stopping. Data stays in %s.\n", s.flags.dataDirectory)
 			return nil
 		case event = <-s.events:
 		}
@@ -64,7 +64,7 @@ func (s *clusterSupervisor) runHosts(ctx context.Context) error {
 				printClusterUsage(s.output, s.flags, s.hosts)
 			}
 		case event.state == hostProcessReady:
-			fmt.Fprintf(s.output, "host %d is ready again, pid %d\n", host.id, host.processID)
+			_, _ = fmt.Fprintf(s.output, "host %d is ready again, pid %d\n", host.id, host.processID)
 		case isStarting:
 			return fmt.Errorf("host %d exited during startup (%s)", host.id, event.exitCause)
 		default:
@@ -73,7 +73,8 @@ func (s *clusterSupervisor) runHosts(ctx context.Context) error {
 					"run the command again to restart from the data in %s",
 					host.id, host.processID, event.exitCause, s.flags.dataDirectory)
 			}
-			fmt.Fprintf(s.output, "host %d (pid %d) exited (%s); %d of %d hosts are running; restarting it in %v\n",
+			_, _ = fmt.Fprintf(s.output,
+				"host %d (pid %d) exited (%s); %d of %d hosts are running; restarting it in %v\n",
 				host.id, host.processID, event.exitCause, runningCount, len(s.hosts), s.flags.restartDelay)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -46,9 +47,8 @@ func expectResponse(t *testing.T, client *http.Client, method, url, body string,
 		checkError(t, err)
 		response, err := client.Do(request)
 		checkError(t, err)
-		defer response.Body.Close()
 		content, err = io.ReadAll(response.Body)
-		checkError(t, err)
+		checkError(t, errors.Join(err, response.Body.Close()))
 		status = response.StatusCode
 		return status != http.StatusServiceUnavailable
 	})

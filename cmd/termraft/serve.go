@@ -71,7 +71,8 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 
 // startGroups starts the groups that the placement puts on this host, and those that were added to it later.
 func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
-	s.service, err = scheduler.NewService(s.host, scheduler.Options{LeaseDuration: s.flags.leaseDuration, Logger: s.logger})
+	options := scheduler.Options{LeaseDuration: s.flags.leaseDuration, Logger: s.logger}
+	s.service, err = scheduler.NewService(s.host, options)
 	if err != nil {
 		return err
 	}
@@ -157,7 +158,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	}
 	group.Go(func() error {
 		if err := s.host.WaitReady(ctx); err == nil {
-			fmt.Fprintf(output, "host %d is ready with %d groups: HTTP on %s, pipelined protocol on %s\n",
+			_, _ = fmt.Fprintf(output, "host %d is ready with %d groups: HTTP on %s, pipelined protocol on %s\n",
 				s.host.ID(), len(s.host.Groups()), httpListener.Addr(), clientListener.Addr())
 		} else if ctx.Err() == nil {
 			s.logger.Warn("a replica is not ready", "error", err)

@@ -91,8 +91,8 @@ flight and hands over its leaderships.`,
 	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
 	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")
 	flags.BoolVar(&f.join, "join", false, "form no groups; run the replicas that leaders add to this host")
-	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority that signs peers' and clients' certificates")
-	flags.StringVar(&f.tlsFiles.Certificate, "tls-cert", "", "PEM file of this host's certificate, for mutual TLS on all ports")
+	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority of peers' and clients' certificates")
+	flags.StringVar(&f.tlsFiles.Certificate, "tls-cert", "", "PEM file of this host's certificate, for all ports")
 	flags.StringVar(&f.tlsFiles.Key, "tls-key", "", "PEM file of this host's private key")
 	flags.BoolVar(&f.insecurePlaintext, "insecure-plaintext", false, "allow peers off loopback without TLS")
 	flags.BoolVar(&f.insecureRemoteClients, "insecure-remote-clients", false,

@@ -36,7 +36,10 @@ func TestServeRefusesInvalidFlags(t *testing.T) {
 }
 
 // startSingleHost returns the process and the addresses of its HTTP and pipelined ports.
-func startSingleHost(t *testing.T, arguments ...string) (process *backgroundProcess, httpAddress, clientAddress string) {
+func startSingleHost(
+	t *testing.T,
+	arguments ...string,
+) (process *backgroundProcess, httpAddress, clientAddress string) {
 	process = startBackgroundProcess(t, append([]string{
 		"serve", "--id=1", "--peers=1=127.0.0.1:0", "--groups=2", "--data-dir=" + t.TempDir(), "--cluster-id=test",
 		"--http-address=127.0.0.1:0", "--client-address=127.0.0.1:0", "--election-timeout=200ms",
@@ -71,7 +74,10 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 	checkError(t, err)
 	hostKeys, hostErr := authority.IssueHost(1, certs.Options{})
 	clientKeys, clientErr := authority.IssueClient("client", 0)
-	checkError(t, errors.Join(hostErr, clientErr, authority.WriteFiles(directory), hostKeys.WriteFiles(directory, "host")))
+	checkError(
+		t,
+		errors.Join(hostErr, clientErr, authority.WriteFiles(directory), hostKeys.WriteFiles(directory, "host")),
+	)
 	tlsConfig, err := authority.NewTLSConfig(clientKeys)
 	checkError(t, err)
 	files := certs.LocateFiles(directory, "host")
@@ -99,4 +105,39 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 	if !strings.Contains(body, `"workers":1,`) {
 		t.Fatalf("the group is %s, expected 1 worker", body)
 	}
+}
+
+func TestServeJoinsGroupWhenAdded(t *testing.T) {
+	t.Parallel()
+	addresses, err := findClusterAddresses(t.Context(), 0)
+	checkError(t, err)
+	host, err := termraft.Open(termraft.Config{
+		ClusterID: "test", HostID: 1, DataDir: t.TempDir(),
+		Peers: map[termraft.HostID]string{1: addresses[0], 2: addresses[1]},
+	})
+	checkError(t, err)
+	defer func() { checkError(t, host.Close()) }()
+	service, err := scheduler.NewService(host, scheduler.Options{})
+	checkError(t, err)
+	shard, err := service.StartGroup(1, []termraft.HostID{1})
+	checkError(t, err)
+	_, err = shard.Group.Propose(t.Context(), scheduler.AppendSubmitTask(nil, "task", nil))
+	checkError(t, err)
+	arguments := []string{
+		"serve", "--id=2", "--join", "--peers=1=" + addresses[0] + ",2=" + addresses[1], "--cluster-id=test",
+		"--data-dir=" + t.TempDir(), "--http-address=" + addresses[2], "--client-address=" + addresses[3],
+	}
+	process := startBackgroundProcess(t, arguments...)
+	process.waitForOutput("ready with 0 groups")
+	checkError(t, shard.Group.AddMember(t.Context(), 2))
+	waitUntil(t, "host 2 is a voter", func() bool {
+		members := shard.Group.Status().Members
+		return len(members) == 2 && members[0].Voter && members[1].Voter
+	})
+	url := "http://" + addresses[2] + "/v1/groups/1/tasks/task"
+	expectResponse(t, http.DefaultClient, "GET", url, "", 200)
+	checkError(t, process.command.Process.Signal(syscall.SIGTERM))
+	process.waitForExit(0)
+	startBackgroundProcess(t, arguments...).waitForOutput("ready with 1 groups")
+	expectResponse(t, http.DefaultClient, "GET", url, "", 200)
 }

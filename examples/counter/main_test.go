@@ -34,7 +34,7 @@ func findFreeAddresses(t *testing.T) (addresses []string) {
 	for range 3 {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		checkError(t, err)
-		defer listener.Close()
+		defer func() { checkError(t, listener.Close()) }()
 		addresses = append(addresses, listener.Addr().String())
 	}
 	return addresses
