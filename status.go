@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -38,6 +39,8 @@ func (r Role) String() string {
 type Member struct {
 	HostID HostID
 	Voter  bool
+	// Replaces is the voter that this learner's promotion will remove, or zero.
+	Replaces HostID
 	// MatchIndex is the last entry known to be on the member's disk, and LastContact the time of its last message.
 	// Both are up to one heartbeat interval old, and only the leader knows them for all members.
 	MatchIndex  uint64
@@ -52,6 +55,8 @@ type Status struct {
 	Term, CommitIndex, AppliedIndex uint64
 	// Members has one element for each host, in ascending order. It is empty until the replica has entries.
 	Members []Member
+	// ChangingMembers says that the change that led to Members is not yet complete and committed.
+	ChangingMembers bool
 	// Recovering says that the replica's data was lost, damaged, rolled back or copied, and that it does not vote until
 	// it has caught up. Removed says that the host is no longer a member.
 	Recovering, Removed bool
@@ -68,6 +73,7 @@ func (g *Group) buildStatus(view *loop.View) Status {
 		Members: make([]Member, len(view.Progress)), Recovering: view.Recovering, Removed: view.Removed, Err: view.Err,
 	}
 	status.CommitIndex = max(status.AppliedIndex, g.handle.CommitIndex.Load())
+	status.ChangingMembers = view.Membership.IsJoint() || view.Membership.Position.Index > status.CommitIndex
 	switch {
 	case view.IsLeader:
 		status.Role = Leader
@@ -82,6 +88,11 @@ func (g *Group) buildStatus(view *loop.View) Status {
 		member.HostID, member.MatchIndex = HostID(progress.Host), progress.MatchIndex.Load()
 		member.Voter = slices.ContainsFunc(view.Membership.Voters, isHost) ||
 			slices.ContainsFunc(view.Membership.Outgoing, isHost)
+		for _, learner := range view.Membership.Learners {
+			if learner.Host == progress.Host {
+				member.Replaces = HostID(learner.Replaces)
+			}
+		}
 		if contactAt := progress.ContactAt.Load(); contactAt != 0 {
 			member.LastContact = g.host.engine.ConvertTime(time.Duration(contactAt))
 		}
@@ -111,46 +122,48 @@ func (g *Group) Watch(ctx context.Context) iter.Seq[Status] {
 	}
 }
 
-// Stats holds a host's counters, which start at zero in [Open], and its gauges.
-type Stats struct {
-	// Groups counts the running replicas, and Leaders those that lead.
-	Groups, Leaders int
-	// LeaderChanges counts the elections that this host has won.
-	LeaderChanges uint64
-	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
-	PendingBytes, LogMemoryBytes int64
-	// DiskBytes is the size of the write-ahead log.
-	DiskBytes int64
-	// DiskErr is set while writes fail or stall.
-	DiskErr error
+// JobState is the phase of a leader job on one host.
+type JobState string
 
-	LoopSteps, Syncs                  uint64
-	SnapshotsSaved, SnapshotsReceived uint64
-	// IdentityResets counts the times that the host found its data lost, damaged, rolled back or copied.
-	IdentityResets uint64
-	// StuckJobs counts the runs that ignore their cancellation now, and JobFailures all runs that have failed.
-	StuckJobs   int
-	JobFailures uint64
+// The states of a job.
+const (
+	// JobIdle says that the replica does not lead.
+	JobIdle = JobState(job.Idle)
+	// JobRunning says that the job, or one of its children, runs in the current term.
+	JobRunning = JobState(job.Running)
+	// JobDone says that the job has returned nil in the current term.
+	JobDone = JobState(job.Done)
+	// JobRestarting says that the job has failed and waits for its backoff.
+	JobRestarting = JobState(job.Restarting)
+	// JobStopping says that the job's context is done and the job has yet to return.
+	JobStopping = JobState(job.Stopping)
+	// JobStuck says that the job has been stopping for three election timeouts.
+	JobStuck = JobState(job.Stuck)
+)
 
-	ConnectedPeers                          int
-	BytesSent, BytesReceived, FramesDropped uint64
+// JobStatus describes a leader job on one host.
+type JobStatus struct {
+	Name  string
+	State JobState
+	// Term and StartedAt are those of the latest run, and zero before the first.
+	Term      uint64
+	StartedAt time.Time
+	// Failures counts the failed runs since [Host.StartGroup]. FailedAt and Err describe the latest.
+	Failures uint64
+	FailedAt time.Time
+	Err      error
 }
 
-// Stats returns the host's counters and gauges. It never blocks.
-func (h *Host) Stats() Stats {
-	s, network := h.engine.Stats, h.engine.Transport.Stats()
-	stats := Stats{
-		Groups: int(h.ledger.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
-		PendingBytes: h.ledger.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
-		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
-		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
-		IdentityResets: s.IdentityResets.Load(),
-		StuckJobs:      int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
-		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
-		BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
+// Jobs returns the status of the built-in job, of the configured jobs, and of the children that [Term.Go] supervises
+// by themselves. It waits for no job.
+func (g *Group) Jobs() []JobStatus {
+	statuses := g.supervisor.ListStatuses()
+	jobs := make([]JobStatus, len(statuses))
+	for i, s := range statuses {
+		jobs[i] = JobStatus{
+			Name: s.Name, State: JobState(s.State), Term: s.Term, StartedAt: s.StartedAt,
+			Failures: s.Failures, FailedAt: s.FailedAt, Err: s.Err,
+		}
 	}
-	if err := s.DiskErr.Load(); err != nil {
-		stats.DiskErr = *err
-	}
-	return stats
+	return jobs
 }

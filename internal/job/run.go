@@ -34,7 +34,7 @@ const profileLabelKey = "termraft_job"
 var errGoexit = errors.New("the goroutine exited without returning")
 
 // runOnce runs job and returns, with the first error, when the job and all its children have returned.
-func (s *Supervisor) runOnce(job Job, leadership *Leadership) error {
+func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) error {
 	run := &Run{
 		Leadership: leadership, supervisor: s, done: make(chan struct{}), goroutineCount: 1,
 		label: fmt.Sprintf("%s term %d job %s", s.config.Label, leadership.Term, job.Name),
@@ -46,9 +46,11 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership) error {
 		return run.err
 	case <-run.Context.Done():
 	}
+	s.setState(status, Stopping)
 	select {
 	case <-run.done:
 	case <-time.After(stuckTimeouts * s.config.ElectionTimeout):
+		s.setState(status, Stuck)
 		s.config.Counters.Stuck.Add(1)
 		s.addUnfit(1)
 		s.config.Replica.HandleFailure("leader job ignores cancellation",
@@ -104,7 +106,7 @@ func (r *Run) Go(name string, function func(ctx context.Context) error) {
 	defer s.mutex.Unlock()
 	if s.current == r.Leadership {
 		child := Job{Name: name, Run: func(run *Run) error { return function(run.Context) }}
-		s.goroutines.Go(func() { s.runForTerm(child, r.Leadership) })
+		s.goroutines.Go(func() { s.superviseChild(child, r.Leadership) })
 	}
 }
 

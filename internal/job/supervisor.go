@@ -70,12 +70,19 @@ type Supervisor struct {
 	// isActive says, by job, that its goroutine exists.
 	isActive   []bool
 	unfitCount int
-	goroutines sync.WaitGroup
+	// statuses has one element for each configured job.
+	statuses      []Status
+	childStatuses map[*Status]struct{}
+	goroutines    sync.WaitGroup
 }
 
 // NewSupervisor returns a supervisor that runs nothing until Refresh.
 func NewSupervisor(config Config) *Supervisor {
-	return &Supervisor{config: config, isActive: make([]bool, len(config.Jobs))}
+	statuses := make([]Status, len(config.Jobs))
+	for i, job := range config.Jobs {
+		statuses[i] = Status{Name: job.Name, State: Idle}
+	}
+	return &Supervisor{config: config, isActive: make([]bool, len(config.Jobs)), statuses: statuses}
 }
 
 // Refresh cancels the current term if it has ended, and starts the next if there is one. It never blocks.
@@ -132,20 +139,23 @@ func (s *Supervisor) superviseJob(index int) {
 		if isDone {
 			return
 		}
-		s.runForTerm(s.config.Jobs[index], leadership)
+		s.runForTerm(s.config.Jobs[index], leadership, &s.statuses[index])
 		previous = leadership
 	}
 }
 
 // runForTerm runs job, and restarts it with backoff, until it succeeds or the term ends.
-func (s *Supervisor) runForTerm(job Job, leadership *Leadership) {
+func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status) {
 	timeout, failureCount := s.config.ElectionTimeout, 0
 	for leadership.context.Err() == nil {
 		startedAt := time.Now()
-		err := s.runOnce(job, leadership)
+		s.recordStart(status, leadership.Term)
+		err := s.runOnce(job, leadership, status)
 		if err == nil {
+			s.setState(status, Done)
 			return
 		}
+		s.setState(status, Restarting)
 		if time.Since(startedAt) > 10*timeout {
 			failureCount = 0
 		}
@@ -158,7 +168,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership) {
 			}
 		case <-time.After(timeout / 32 << min(failureCount, 7)):
 		}
-		s.config.Counters.Failures.Add(1)
+		s.recordFailure(status, err)
 		s.config.Replica.HandleFailure("leader job failed", fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
 		if failureCount >= maxFailures {
 			s.addUnfit(1)
