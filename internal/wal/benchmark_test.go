@@ -160,3 +160,20 @@ func BenchmarkReadEntries(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkApplyFrame measures the index alone, which Write updates between the sync and its return.
+func BenchmarkApplyFrame(b *testing.B) {
+	for _, groupCount := range []int{300, 30_000} {
+		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
+			w, _ := newWorkload(b, groupCount, 1_000_000)
+			var elapsed time.Duration
+			for b.Loop() {
+				w.fillBatch(1000)
+				start := time.Now()
+				requireNoError(b, w.log.index.applyFrame(w.batch.records, 0))
+				elapsed += time.Since(start)
+			}
+			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(w.entryCount), "ns/record")
+		})
+	}
+}

@@ -59,8 +59,8 @@ func (l *Log) NeedsMaintenance() bool {
 // Maintain does one bounded step of background work: it reads live records for Write to relocate, prepares or deletes
 // a spare file, and advances the progress marker. An error leaves the log usable.
 //
-// A call while NeedsMaintenance is false brings the marker up to date and deletes one surplus file, so the owner also
-// calls Maintain about once a second.
+// A call while NeedsMaintenance is false brings the marker up to date and deletes one surplus file, so a periodic
+// call suits a host that writes little.
 func (l *Log) Maintain() error {
 	l.maintainMutex.Lock()
 	defer l.maintainMutex.Unlock()

@@ -1,0 +1,56 @@
+# Write-ahead log: telling a crash from a loss
+
+Recovery must accept any torn last write, and must notice every other missing byte, copy or restore, without a second
+sync on the commit path.
+
+## Torn tail or damage
+
+A frame is written only after its predecessor is durable, so any valid header proves the preceding frame durable.
+Recovery searches the rest of the file for the random log id instead of trusting a length field. Header checksums are
+seeded with file number and offset, because an entry may contain a copy of the log.
+
+That leaves the end of the log unprotected. Options for a missing or shortened last file:
+
+| Option | Result |
+|---|---|
+| Each segment names its predecessor | Nothing names the last segment |
+| Rename files to their segment number | A directory sync on every rotation, and a missing last file is still invisible |
+| **The metadata lists every file and its size** | Chosen. Files are created sparse at full size, so the list changes only when the pool does, and a rotation costs nothing |
+
+One gap remains: if `Write` needs a file while `Maintain` is updating the metadata, it extends the current file rather
+than wait, and a truncation of that extension is noticed only through the progress marker.
+
+## Restores over existing files
+
+`cp -a backup/. data/` keeps the inode and birth time, and can restore the modification time. The change time moves, but
+so it does for `chown`, which must not count. No file attribute separates the two. A file *name* does: a restore cannot
+undo a rename, so it recreates the backup's progress marker as a new file. The marker also proves frames durable, which
+covers damage to the last batch after a clean close.
+
+Wrong guess: that the rename needs no sync, since both names are true. It is safe, but 3 of 1,000 seeds lost enough
+renames in a power loss to hide a rollback of one file by more than two marker intervals. With the directory sync, 4 KiB
+writes had p50 186-218 µs against 185-215 µs, and p99 461-1234 µs against 468-1159 µs (three alternating runs; the
+longest write was 30 ms in one run with the sync, and about 5 ms in the other five).
+
+## Rewriting the last batch at start
+
+Rewriting it in place would touch synced blocks. It is copied into a new segment instead, which is the same path as the
+retry after a failed sync. The copy must not go into a file that only this possibly unsynced frame declares unneeded.
+Random schedules never hit that case: it was one of three, among twelve deliberately removed guards, that the model test
+missed. Each of the three now has its own test.
+
+## After damage
+
+Stopping at the first bad frame would lose nearly everything, because the oldest segment holds little but dead records.
+Joining entries across a gap is wrong, because the gap may hold a truncation. So each unbroken run of frames is replayed
+alone, and each group keeps the latest run that yields a snapshot and a contiguous log. The result is copied to new
+files and committed by one metadata update, so that normal replay never has to handle a gap.
+
+## Index and relocation
+
+An extent is 12 bytes and is keyed by its *last* index, which compaction never changes. A relocated record therefore
+replaces exactly one extent in place. Merging a group's relocated records was rejected on paper: it moves the rest of a
+possibly huge slice under the lock. For the same reason replay collects relocated records in a side list and sorts once.
+
+Live records are found through the index, not by parsing the segment, so damage in dead records blocks nothing. The
+search is 10% of the CPU with 30,000 groups at 0.9 million entries a second.
