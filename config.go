@@ -192,6 +192,6 @@ type StateMachine interface {
 type Entry struct {
 	// Index ascends, with gaps where the log holds the library's own entries.
 	Index, Term uint64
-	// Data must not be modified. It stays valid, but shares a buffer of up to 64 KiB: clone what is kept for long.
+	// Data must not be modified. It stays valid, but may share a buffer with other entries: clone what is kept for long.
 	Data []byte
 }

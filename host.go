@@ -79,7 +79,7 @@ func openHost(config *Config) (*Host, error) {
 		Loop: loop.Config{
 			Host: wire.HostID(config.HostID), AddressBook: h.addressBook, ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
+			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes), Ledger: &h.ledger,
 		},
 		Transport: newTransportConfig(config), Storage: store, Stored: &stored, Logger: config.Logger,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, HandleUnknownGroup: h.queueUnknownGroup,

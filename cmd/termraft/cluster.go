@@ -39,7 +39,7 @@ are down at once, the command exits with an error.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runCluster(command, &f) },
 	}
-	f.addTo(command, slog.LevelError) // The hosts warn about each other at every start and stop.
+	f.addTo(command, slog.LevelWarn)
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "termraft-data", "directory that holds each host's data directory")
 	flags.Uint16Var(&f.basePort, "base-port", 7100,

@@ -89,9 +89,11 @@ func (e *Engine) runLoop() {
 		input, isOpen = e.inbox.take()
 		now := e.GetTime()
 		e.dispatch(e.loop.Step(now, input))
+		end := e.GetTime()
+		e.Stats.BusyNanoseconds.Add(uint64(end - now))
 		if deadline := e.loop.GetDeadline(); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
-			timer.Reset(deadline - e.GetTime())
+			timer.Reset(deadline - end)
 		}
 	}
 }

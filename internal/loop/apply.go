@@ -27,6 +27,7 @@ type ApplyItem struct {
 // applier tracks what a replica's state machine has been given.
 type applier struct {
 	dispatched uint64
+	isAwaited  bool // the value of Group.IsApplyAwaited
 	// isWaiting says that a restore or a disk read is outstanding. Nothing is dispatched before retryAt either.
 	isWaiting bool
 	retryAt   time.Duration
@@ -43,6 +44,9 @@ type applier struct {
 
 // observeApplied releases what waited for the state machine.
 func (l *Loop) observeApplied(r *replica) {
+	if r.raft.Applied >= r.applier.dispatched {
+		return
+	}
 	applied := r.group.AppliedIndex.Load()
 	if applied == r.raft.Applied {
 		return
@@ -59,6 +63,20 @@ func (l *Loop) observeApplied(r *replica) {
 	r.reads.waiters.filter(r.keepWaiting)
 	if r.raft.IsHoldingMuchMemory() {
 		r.raft.Evict(applied)
+	}
+}
+
+// watchApply makes the apply worker report back if anything waits for it.
+func (l *Loop) watchApply(r *replica) {
+	a := &r.applier
+	isAwaited := r.raft.Applied < a.dispatched && (r.reads.waiters.getLength() > 0 || a.dispatched < r.raft.GetCommit() ||
+		r.raft.IsLeader() != r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory())
+	if isAwaited != a.isAwaited {
+		a.isAwaited = isAwaited
+		r.group.IsApplyAwaited.Store(isAwaited)
+		if isAwaited && r.group.AppliedIndex.Load() != r.raft.Applied {
+			l.markDirty(r) // the worker finished before it could see the flag
+		}
 	}
 }
 
@@ -104,7 +122,6 @@ func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
 	}
 	r.applier.dispatched += uint64(len(entries))
 	l.output.Applies = append(l.output.Applies, ApplyBatch{Group: r.group, Items: l.applyItems[start:]})
-	r.group.CommitIndex.Store(r.raft.GetCommit())
 }
 
 func (l *Loop) dispatchItem(r *replica, item ApplyItem) {
@@ -149,7 +166,6 @@ func (task *RestoreTask) handle(l *Loop) {
 	switch {
 	case task.Err == nil:
 		a.dispatched, a.isRestoreRequired, a.err, r.raft.RepairIndex = index, false, nil, 0
-		r.raft.Applied = 0 // makes observeApplied run, even if it has seen the index already
 		l.publishView(r, true)
 	case r.isCurrentSnapshot(&task.Snapshot):
 		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, task.Err), index)

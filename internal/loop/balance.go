@@ -33,6 +33,7 @@ type SetDraining struct {
 
 func (event SetDraining) handle(l *Loop) {
 	l.draining = event.Draining
+	l.stats.IsDraining.Store(l.draining)
 	l.tickDisk()
 	for _, r := range l.running {
 		if l.draining && r.raft.IsLeader() {

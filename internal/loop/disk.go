@@ -122,6 +122,7 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.writing = d.writing[:0]
 	l.stats.Syncs.Add(1)
+	l.stats.SyncLatency.record(l.environment.Now - d.startedAt)
 	if d.err != nil {
 		d.trustedAt = l.environment.Now + 2*l.environment.ElectionTimeout
 		l.setDiskError(nil)
@@ -205,7 +206,7 @@ func (event DeleteGroup) handle(l *Loop) {
 // GetReplica returns the protocol state of a stored group, or nil. It is for tests that drive the loop.
 func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 	if r := l.replicas[id]; r != nil {
-		return r.raft
+		return &r.raft
 	}
 	return nil
 }

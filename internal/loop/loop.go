@@ -26,6 +26,8 @@ type Config struct {
 	DisableBalancing bool
 	Random           *rand.Rand
 	Limits           Limits
+	// Ledger, if set, admits the calls. The loop lowers its limit while the host is congested.
+	Ledger *request.Ledger
 }
 
 // Limits holds the loop's sizes, in bytes.
@@ -112,15 +114,16 @@ type Loop struct {
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
 
-	peers    []*peer // by raft.Link.Index
-	history  history
-	disk     disk
-	timers   timers
-	reads    readScheduler
-	saves    saveScheduler
-	receives receiveScheduler
-	draining bool
-	stats    Stats
+	peers      []*peer // by raft.Link.Index
+	history    history
+	disk       disk
+	timers     timers
+	reads      readScheduler
+	saves      saveScheduler
+	receives   receiveScheduler
+	congestion congestion
+	draining   bool
+	stats      Stats
 
 	output     Output
 	applyItems []ApplyItem

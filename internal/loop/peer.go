@@ -148,6 +148,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		r.raft.HandleProbe(from, envelope)
 	case envelope.Kind != wire.KindHeartbeat:
 	case isForeign:
+		r.raft.RecordForeignLeader()
 		l.notify(Notice{
 			Level: slog.LevelWarn, Message: "a peer leads a different group with the same id", Group: r.id, Peer: from.Host,
 		})

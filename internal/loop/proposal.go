@@ -119,7 +119,7 @@ func (l *Loop) forwardProposals(r *replica) {
 	term, size := r.raft.GetTerm(), 0
 	sendEntries := func() {
 		if len(l.entries) > 0 {
-			raft.SendToLeader(r.raft, wire.LaneData, wire.Forward{Entries: l.entries})
+			raft.SendToLeader(&r.raft, wire.LaneData, wire.Forward{Entries: l.entries})
 			l.entries, size = Reuse(l.entries), 0
 		}
 	}
@@ -142,6 +142,7 @@ func (l *Loop) forwardProposals(r *replica) {
 
 // handleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
 func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
+	wire.CloneData(m.Entries)
 	for i := range m.Entries {
 		entry, reason := &m.Entries[i], wire.RejectionRetry
 		if r != nil {
@@ -204,6 +205,7 @@ func (l *Loop) resolveAttempts(r *replica) {
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
 		if a := l.findAttempt(r, entries[i].Origin); a != nil {
 			a.request.MarkCommitted(entries[i].Position())
+			l.recordCommitLatency(l.environment.Now - a.request.StartedAt)
 			p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
 			if a.request = nil; a == &p.attempts.getItems()[0] {
 				p.attempts.drop(1)

@@ -10,26 +10,28 @@ import (
 
 // replica is one stored group: its protocol state, and the calls and background work that depend on it.
 type replica struct {
-	id   wire.GroupID
-	raft *raft.Replica
+	id wire.GroupID
 	// group is the handle of the current run, or nil while the replica is stopped.
 	group *Group
 
 	// These flags say that the replica is in the corresponding list of the Loop.
 	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
 
-	proposals  proposals
-	reads      reads
-	operations queue[operation]
-	applier    applier
-	snapshots  snapshots
-	stored     storedState
+	raft            raft.Replica
+	published       urgentState
+	publishedCommit uint64
+	proposals       proposals
+	reads           reads
+	operations      queue[operation]
+	applier         applier
+	stored          storedState
+	snapshots       snapshots
 	// idleTicks counts the ticks since the last index changed.
 	idleTicks, lastIndexAtTick uint64
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
-	r := &replica{id: stored.ID, raft: raft.NewReplica(&l.environment, stored)}
+	r := &replica{id: stored.ID, raft: *raft.NewReplica(&l.environment, stored)}
 	l.replicas[r.id] = r
 	l.markDirty(r)
 	return r
@@ -44,7 +46,7 @@ func (event StartGroup) handle(l *Loop) {
 	if r == nil {
 		r = l.addReplica(&wire.StoredGroup{ID: group.ID})
 	}
-	r.group, group.replica = group, r
+	r.group, group.replica, r.publishedCommit = group, r, 0
 	r.applier = applier{lagSince: l.environment.Now}
 	r.raft.Start(group.InitialVoters)
 	l.running = append(l.running, r)
@@ -167,6 +169,7 @@ func (l *Loop) flushReplica(r *replica) {
 	}
 	l.confirmReads(r)
 	l.dispatchApply(r)
+	l.watchApply(r)
 	l.collectRequestedWork(r)
 	l.queueWrite(r)
 	l.watchTimers(r)

@@ -87,7 +87,7 @@ func (l *Loop) startReceives() {
 func (l *Loop) requestChunk(transfer *receive) {
 	transfer.requestedAt = l.environment.Now
 	transfer.requestCount++
-	raft.SendTo(transfer.replica.raft, transfer.source, 0, wire.LaneControl, wire.ChunkRequest{
+	raft.SendTo(&transfer.replica.raft, transfer.source, 0, wire.LaneControl, wire.ChunkRequest{
 		Index: transfer.snapshot.Position.Index, Offset: transfer.offset,
 	})
 }
@@ -186,7 +186,7 @@ func (task *WriteChunkTask) handle(l *Loop) {
 func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkRequest) {
 	current := r.raft.GetSnapshot()
 	if m.Index != current.Position.Index || m.Index == 0 || m.Offset > current.Size {
-		raft.SendTo(r.raft, from, 0, wire.LaneBulk, wire.Chunk{Index: m.Index, Offset: m.Offset, Missing: true})
+		raft.SendTo(&r.raft, from, 0, wire.LaneBulk, wire.Chunk{Index: m.Index, Offset: m.Offset, Missing: true})
 		return
 	}
 	r.snapshots.servedAt = l.environment.Now
@@ -214,7 +214,7 @@ func (task *ReadChunkTask) handle(l *Loop) {
 	if r == nil {
 		return
 	}
-	raft.SendTo(r.raft, task.receiver, 0, wire.LaneBulk, wire.Chunk{
+	raft.SendTo(&r.raft, task.receiver, 0, wire.LaneBulk, wire.Chunk{
 		Index: task.Snapshot.Position.Index, Offset: task.Offset, Missing: task.Err != nil, Data: task.Data,
 	})
 	if isDamage(task.Err) && r.isCurrentSnapshot(&task.Snapshot) {

@@ -19,6 +19,10 @@ type timers struct {
 	noticeAt time.Duration
 }
 
+// maxCommitNotices is the number of groups above which a round of commit notices is left out. No call waits for them,
+// and on a host that busy the next append or heartbeat carries the commit index at a fraction of the cost.
+const maxCommitNotices = 16
+
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
@@ -51,7 +55,9 @@ func (l *Loop) runTimers() {
 	if now >= t.noticeAt {
 		for _, r := range t.notices {
 			r.isNoticeQueued = false
-			r.raft.SendCommitNotices()
+			if len(t.notices) <= maxCommitNotices {
+				r.raft.SendCommitNotices()
+			}
 		}
 		t.notices, t.noticeAt = t.notices[:0], raft.Never
 	}
@@ -74,6 +80,7 @@ func (l *Loop) watchTimers(r *replica) {
 
 func (l *Loop) tick() {
 	l.tickDisk()
+	l.tickCongestion()
 	l.tickHistory()
 	l.dropStaleReads()
 	for _, r := range l.running {

@@ -22,6 +22,10 @@ type Group struct {
 	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
 	Redundant, JobsUnfit                     atomic.Bool
 
+	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
+	// handles the replica, which saves a step for most entries.
+	IsApplyAwaited atomic.Bool
+
 	view    atomic.Pointer[View]
 	replica *replica // owned by the loop; nil before the start and after the stop
 }
@@ -78,27 +82,47 @@ type Progress struct {
 var obstacleErrors = [...]error{
 	raft.ObstacleLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
 		"adopt the copied directories, or recover the group from the remaining replicas"),
+	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
+		"if the group was recovered without this host, delete this replica so that it can rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),
 	raft.ObstacleFormationVeto:     errors.New("the group exists on other hosts; waiting for its leader to add this one"),
+}
+
+// urgentState is the part of a State whose changes are published in the same step.
+type urgentState struct {
+	term                                               uint64
+	leader                                             wire.HostID
+	membership                                         *wire.Membership
+	isServing, isCampaigning, isRemoved, hasPromotable bool
+}
+
+func (r *replica) publishCommit() {
+	if commit := r.raft.GetCommit(); commit != r.publishedCommit {
+		r.publishedCommit = commit
+		r.group.CommitIndex.Store(commit)
+	}
 }
 
 // publishView replaces the group's view if its state has changed. Unless isThorough is set, it looks only at what must
 // be seen at once.
 func (l *Loop) publishView(r *replica, isThorough bool) {
-	group, p := r.group, r.raft
-	view := group.view.Load()
-	if commit := p.GetCommit(); commit != group.CommitIndex.Load() {
-		group.CommitIndex.Store(commit)
+	group, p := r.group, &r.raft
+	r.publishCommit()
+	// While a promotion is due, the job must see at once that it no longer is.
+	urgent := urgentState{
+		term: p.GetTerm(), leader: p.GetLeader(), membership: p.GetMembership(),
+		isServing: p.IsServingLeader(), isCampaigning: p.IsCampaigning(), isRemoved: p.IsRemoved(),
 	}
-	if !isThorough && view.Term == p.GetTerm() && view.Leader == p.GetLeader() && view.Membership == p.GetMembership() &&
-		view.IsServing == p.IsServingLeader() && view.IsCampaigning == p.IsCampaigning() && view.Removed == p.IsRemoved() &&
-		!view.HasPromotable {
+	if !isThorough && urgent == r.published {
 		return
 	}
+	urgent.hasPromotable = p.HasPromotable()
+	r.published = urgent
+	view := group.view.Load()
 	state := State{
-		Term: p.GetTerm(), Leader: p.GetLeader(), Membership: p.GetMembership(),
-		IsLeader: p.IsLeader(), IsServing: p.IsServingLeader(), IsCampaigning: p.IsCampaigning(),
-		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: p.IsRemoved(), HasPromotable: p.HasPromotable(),
+		Term: urgent.term, Leader: urgent.leader, Membership: urgent.membership,
+		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
+		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved, HasPromotable: urgent.hasPromotable,
 		MinAppVersion: l.computeMinAppVersion(r), Err: l.getApplyError(r),
 	}
 	if state.Err == nil {
@@ -151,39 +175,4 @@ func (l *Loop) computeMinAppVersion(r *replica) uint64 {
 		version = min(version, l.getPeer(link).state.AppVersion)
 	}
 	return version
-}
-
-// Stats holds the host's counters and gauges. Any goroutine may read them.
-type Stats struct {
-	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets atomic.Uint64
-	// MemoryBytes is the size of the entries in memory, and InflightBytes that of the unacknowledged appends.
-	Leaders, MemoryBytes, InflightBytes atomic.Int64
-	// Handovers counts, on a draining host, the leaderships that another replica could take over.
-	Handovers atomic.Int64
-	// IsWriting says that something has yet to become durable.
-	IsWriting atomic.Bool
-	DiskErr   atomic.Pointer[error]
-}
-
-// GetStats returns the host's statistics.
-func (l *Loop) GetStats() *Stats { return &l.stats }
-
-func (l *Loop) publishStats() {
-	e, s := &l.environment, &l.stats
-	s.Steps.Store(l.stepCount)
-	s.ElectionsWon.Store(e.ElectionsWon)
-	s.MemoryBytes.Store(int64(e.MemoryBytes))
-	s.IsWriting.Store(l.disk.isWriting)
-	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
-	hasTicked := l.timers.tickAt == e.Now+e.GetHeartbeatInterval()
-	if l.draining && (hasNewLeaderCount || hasTicked) {
-		l.countHandovers()
-	}
-	if hasTicked {
-		inflightBytes := 0
-		for _, link := range e.Links {
-			inflightBytes += link.InflightBytes
-		}
-		s.InflightBytes.Store(int64(inflightBytes))
-	}
 }

@@ -70,12 +70,14 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 		}
 		if entries[0].Index <= r.log.last {
 			r.log.truncate(entries[0].Index - 1)
+			r.refreshMembership()
 		}
+		wire.CloneData(entries)
 		for i := range entries {
-			entries[i].Data = r.log.copyData(entries[i].Data)
-			r.log.append(&entries[i])
+			if r.log.append(&entries[i]); entries[i].Kind == wire.EntryMembership {
+				r.refreshMembership()
+			}
 		}
-		r.refreshMembership()
 	}
 	f.verified = max(f.verified, m.Previous.Index+uint64(len(m.Entries)))
 	f.responseDue = true

@@ -161,8 +161,8 @@ func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
 	return wire.RejectionNone
 }
 
-// Propose appends an entry that CheckAdmission has allowed. A local proposal's Data must be immutable; that of one
-// forwarded by the host of from is copied.
+// Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable. from is the link to the
+// host that forwarded it, or nil.
 func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 	var origin *follower
 	if from != nil {
@@ -175,9 +175,6 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 			return reason
 		}
 	} else {
-		if from != nil {
-			entry.Data = r.log.copyData(entry.Data)
-		}
 		r.appendAsLeader(entry)
 	}
 	if origin != nil {

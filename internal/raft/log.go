@@ -7,8 +7,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-const maxArenaBytes = 64 << 10
-
 // log is a replica's view of its log. It knows the term of every entry after base, but holds only a suffix in memory.
 //
 //	base.Index <= (entries on disk only) < firstInMemory <= (tail) <= last
@@ -18,6 +16,7 @@ type log struct {
 
 	base       wire.Position
 	last       uint64
+	lastTerm   uint64             // getTerm(last)
 	termStarts []wire.Position    // the first entry of each term after base
 	history    []*wire.Membership // ascending; the first is the one in effect at the snapshot, or is empty
 
@@ -28,8 +27,6 @@ type log struct {
 	buffer    []wire.Entry // buffer[head:] is the tail
 	head      int
 	tailBytes int
-	// arena receives copies of Entry.Data. It is append-only, so truncation and eviction never overwrite a payload.
-	arena []byte
 	// appendedBytes is the total size of all entries ever appended. It drives snapshots.
 	appendedBytes uint64
 }
@@ -39,21 +36,30 @@ func newLog(environment *Environment, stored *wire.StoredGroup) log {
 	if membership == nil {
 		membership = &wire.Membership{}
 	}
-	return log{
+	l := log{
 		environment: environment, base: stored.Base, last: stored.LastIndex,
 		termStarts: slices.Clone(stored.TermStarts), history: append([]*wire.Membership{membership}, stored.Memberships...),
 		submitted: stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
 	}
+	l.lastTerm = l.findTerm(l.last)
+	return l
 }
 
 func (l *log) getFirstInMemory() uint64 { return l.last + 1 - uint64(len(l.buffer)-l.head) }
 
 func (l *log) getLastPosition() wire.Position {
-	return wire.Position{Index: l.last, Term: l.getTerm(l.last)}
+	return wire.Position{Index: l.last, Term: l.lastTerm}
 }
 
 // getTerm returns the term of the entry at index, which must be in [base.Index, last].
 func (l *log) getTerm(index uint64) uint64 {
+	if index == l.last {
+		return l.lastTerm
+	}
+	return l.findTerm(index)
+}
+
+func (l *log) findTerm(index uint64) uint64 {
 	count := len(l.termStarts)
 	if count > 0 && index < l.termStarts[count-1].Index {
 		count = l.countTermsUpTo(index)
@@ -100,19 +106,6 @@ func (l *log) getMembershipAt(index uint64) *wire.Membership {
 	return l.history[i]
 }
 
-// copyData returns an immutable copy of data. Arenas double while a group is busy, and are dropped when it is idle.
-func (l *log) copyData(data []byte) []byte {
-	if len(data) > cap(l.arena)-len(l.arena) {
-		if len(data) > maxArenaBytes/4 {
-			return slices.Clip(slices.Clone(data))
-		}
-		l.arena = make([]byte, 0, min(max(2*cap(l.arena), 2*len(data)), maxArenaBytes))
-	}
-	start := len(l.arena)
-	l.arena = append(l.arena, data...)
-	return l.arena[start:len(l.arena):len(l.arena)]
-}
-
 // append adds entry, whose index must be last+1 and whose Data must be immutable.
 func (l *log) append(entry *wire.Entry) {
 	if len(l.buffer) == cap(l.buffer) && l.head > len(l.buffer)/2 {
@@ -120,8 +113,8 @@ func (l *log) append(entry *wire.Entry) {
 		clear(l.buffer[count:])
 		l.buffer, l.head = l.buffer[:count], 0
 	}
-	if entry.Term != l.getTerm(l.last) {
-		l.termStarts = append(l.termStarts, entry.Position())
+	if entry.Term != l.lastTerm {
+		l.termStarts, l.lastTerm = append(l.termStarts, entry.Position()), entry.Term
 	}
 	l.buffer = append(l.buffer, *entry)
 	l.last++
@@ -142,6 +135,7 @@ func (l *log) truncate(last uint64) {
 	l.buffer = l.buffer[:len(l.buffer)-len(dropped)]
 	l.last, l.submitted, l.durable = last, min(l.submitted, last), min(l.durable, last)
 	l.termStarts = l.termStarts[:l.countTermsUpTo(last)]
+	l.lastTerm = l.findTerm(last)
 	for len(l.history) > 1 && l.getMembership().Position.Index > last {
 		l.history = l.history[:len(l.history)-1]
 	}
@@ -160,10 +154,10 @@ func (l *log) evict(index uint64) {
 	}
 }
 
-// shrink frees the buffers of a log that holds no entries in memory.
+// shrink frees the array of a log that holds no entries in memory.
 func (l *log) shrink() {
 	if len(l.buffer) == 0 {
-		l.buffer, l.arena = nil, nil
+		l.buffer = nil
 	}
 }
 
@@ -186,7 +180,7 @@ func (l *log) compact(index uint64) {
 func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
 	l.truncate(l.getFirstInMemory() - 1)
 	l.submitted, l.durable = min(l.submitted, commit), min(l.durable, commit)
-	l.base, l.last = snapshot.Position, snapshot.Position.Index
+	l.base, l.last, l.lastTerm = snapshot.Position, snapshot.Position.Index, snapshot.Position.Term
 	l.termStarts, l.history = nil, []*wire.Membership{snapshot.Membership}
 }
 

@@ -15,27 +15,24 @@ const Never = time.Duration(math.MaxInt64)
 //
 // It leads if leadership is set, campaigns if campaign is set, and follows otherwise.
 type Replica struct {
+	// The fields that every append touches come first: with thousands of groups, cache misses are the loop's main cost.
 	environment *Environment
 	group       wire.GroupID
+	lineage     uint64 // of membership
+	leadership  *leadership
+	campaign    *campaign
+	commit      uint64
+	// membership caches the log's latest membership.
+	membership *wire.Membership
 
 	state wire.HardState
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
 	stateDirty, stateWriting bool
+	removed                  bool
+	grant                    grant // a vote that waits for its write
+	following                following
+	timer                    electionTimer
 	log                      log
-	commit                   uint64
-	snapshot                 wire.Snapshot // the latest durable one
-
-	// membership caches the log's latest membership, and links the links to its other hosts.
-	membership *wire.Membership
-	links      []*Link
-
-	leadership *leadership
-	campaign   *campaign
-	following  following
-	timer      electionTimer
-	formation  formation
-	grant      grant // a vote that waits for its write
-	removed    bool
 
 	// Applied is the last index that the state machine has applied. The loop sets it.
 	Applied uint64
@@ -53,6 +50,10 @@ type Replica struct {
 	ConfirmedRead wire.ReadResponse
 	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
 	LogReads []LogRead
+
+	links     []*Link       // to the other hosts of membership
+	snapshot  wire.Snapshot // the latest durable one
+	formation formation
 }
 
 // NewReplica returns a stopped replica with the stored state. A replica without an id gets a new one.
@@ -165,6 +166,7 @@ func (r *Replica) refreshMembership() {
 		return
 	}
 	r.membership, r.links = r.log.getMembership(), r.links[:0]
+	r.lineage = r.membership.Lineage
 	for _, host := range r.membership.ListHosts() {
 		if host != r.environment.Host {
 			r.links = append(r.links, r.environment.GetLink(host))
@@ -178,7 +180,7 @@ func (r *Replica) refreshMembership() {
 // SendTo sends a message from r to the replica with id to, on the host of link.
 func SendTo[B wire.Body](r *Replica, link *Link, to wire.ReplicaID, lane wire.Lane, body B) {
 	envelope := wire.Envelope{
-		Group: r.group, Term: r.state.Term, From: r.state.Replica, To: to, Lineage: r.membership.Lineage,
+		Group: r.group, Term: r.state.Term, From: r.state.Replica, To: to, Lineage: r.lineage,
 	}
 	Send(r.environment, link, lane, &envelope, body)
 }

@@ -103,6 +103,7 @@ const (
 	ObstacleNone              Obstacle = iota
 	ObstacleLostMajority               // too many voters answer with replica ids that the membership does not list
 	ObstacleFormationMismatch          // another host was given different initial voters
+	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
 	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
 )
 
@@ -111,6 +112,8 @@ func (r *Replica) GetObstacle() Obstacle {
 	switch {
 	case r.GetLeader() != 0 || r.removed:
 		return ObstacleNone
+	case r.timer.foundForeignLeader:
+		return ObstacleForeignLeader
 	case r.timer.lostMajority:
 		return ObstacleLostMajority
 	case r.log.last == 0 && r.formation.mismatch:
@@ -120,3 +123,6 @@ func (r *Replica) GetObstacle() Obstacle {
 	}
 	return ObstacleNone
 }
+
+// RecordForeignLeader notes a heartbeat from the leader of another lineage.
+func (r *Replica) RecordForeignLeader() { r.timer.foundForeignLeader = r.GetLeader() == 0 }

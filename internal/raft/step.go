@@ -4,13 +4,13 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 
 // IsForeign reports whether a message comes from a different group that has the same GroupID.
 func (r *Replica) IsForeign(envelope *wire.Envelope) bool {
-	return envelope.Lineage != r.membership.Lineage && envelope.Lineage != 0 && r.membership.Lineage != 0
+	return envelope.Lineage != r.lineage && envelope.Lineage != 0 && r.lineage != 0
 }
 
 // Step processes one message that is not foreign. body is positioned at the message's body, and fails if that is
 // malformed.
 func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
-	if envelope.Lineage != 0 {
+	if envelope.Lineage != r.lineage {
 		r.formation.foundGroup = true
 	}
 	switch envelope.Kind {

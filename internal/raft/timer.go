@@ -19,6 +19,8 @@ type electionTimer struct {
 	awaited *Link
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool
+	// foundForeignLeader says that a host leads a group with this id and another lineage.
+	foundForeignLeader bool
 }
 
 // GetDeadline returns the time at which the loop must call HandleDeadline.

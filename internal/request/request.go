@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/budget"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -162,7 +161,7 @@ func (r *Request) Abort(cause error) {
 
 func (r *Request) finishAndUnlock() {
 	if r.account != nil {
-		r.account.add(-r.getSize())
+		r.account.release(r)
 	}
 	r.done.Store(true)
 	doneChannel, listener := r.doneChannel, r.listener
@@ -197,35 +196,4 @@ func (r *Request) SetListener(listener Listener) {
 	if isDone {
 		listener.HandleDone()
 	}
-}
-
-// Ledger counts the bytes of all requests of a host that have no result yet.
-type Ledger struct {
-	LimitBytes int
-	GroupCount atomic.Int64
-	Bytes      atomic.Int64
-}
-
-// Account counts one group's part of a Ledger.
-type Account struct {
-	Ledger *Ledger
-	bytes  atomic.Int64
-}
-
-// Charge counts a request that has not been submitted against the account until the request ends. It reports false,
-// and charges nothing, if the group has used up its share.
-func (a *Account) Charge(r *Request) bool {
-	size := r.getSize()
-	totalBytes, groupBytes := a.add(size)
-	groupCount := int(a.Ledger.GroupCount.Load())
-	if !budget.Fits(a.Ledger.LimitBytes, groupCount, int(totalBytes-size), int(groupBytes-size), int(size)) {
-		a.add(-size)
-		return false
-	}
-	r.account = a
-	return true
-}
-
-func (a *Account) add(size int64) (totalBytes, groupBytes int64) {
-	return a.Ledger.Bytes.Add(size), a.bytes.Add(size)
 }

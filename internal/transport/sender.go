@@ -115,11 +115,12 @@ func (s *sender) runConnections() {
 	maxDelay := t.config.Timeout / 10
 	var delay, silenceTimeout time.Duration
 	var lastLoss time.Time
+	connectedAt := time.Now()
 	for !s.retireIfUnused() {
 		connection, err := s.dialWithProbes()
 		if err != nil {
 			s.dropQueue()
-			s.reportDialFailure(err)
+			s.reportDialFailure(err, time.Since(connectedAt))
 			delay, silenceTimeout = min(max(2*delay, minRedialDelay), maxDelay), 0
 			s.waitForDelay(delay)
 			if !s.waitForDemand() {
@@ -144,10 +145,11 @@ func (s *sender) runConnections() {
 		// Redial at once, even with nothing to send, to learn whether the peer is down; but not in a busy loop.
 		s.waitForDelay(time.Until(lastLoss.Add(maxDelay)))
 		lastLoss = time.Now()
+		connectedAt = lastLoss
 	}
 }
 
-func (s *sender) reportDialFailure(err error) {
+func (s *sender) reportDialFailure(err error, downtime time.Duration) {
 	t := s.transport
 	switch {
 	case t.isClosing():
@@ -155,7 +157,9 @@ func (s *sender) reportDialFailure(err error) {
 		t.warnings.logWarning("dropped frames to a peer that has no address", s.peer)
 	case isDisconnect(err):
 		t.config.PeerDown(s.peer)
-		t.warnings.logWarning("peer is down", s.peer, "error", err)
+		if downtime >= 3*t.config.Timeout { // hosts that start or restart together are briefly down for each other
+			t.warnings.logWarning("peer is down", s.peer, "error", err)
+		}
 	case errors.Is(err, context.DeadlineExceeded):
 		t.warnings.logWarning("peer does not answer", s.peer, "error", err)
 	default:

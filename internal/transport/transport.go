@@ -214,3 +214,10 @@ func (t *Transport) runWatchdog() {
 		timer.Reset(interval)
 	}
 }
+
+// GetAddresses returns a copy of the address book.
+func (t *Transport) GetAddresses() map[wire.HostID]string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.addresses)
+}

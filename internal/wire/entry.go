@@ -1,5 +1,10 @@
 package wire
 
+import (
+"bytes"
+"slices"
+)
+
 // HostID identifies a host. Zero means none.
 type HostID uint64
 
@@ -143,4 +148,27 @@ func (d *Decoder) readScratchEntries() []Entry {
 	clear(d.entries)
 	d.entries = DecodeEntries(d, d.entries[:0])
 	return d.entries
+}
+
+// maxSharedBytes bounds the memory that one payload keeps alive besides its own.
+const maxSharedBytes = 16 << 10
+
+// CloneData replaces each Data with a copy. Neighbouring entries share an allocation, which is never written again.
+func CloneData(entries []Entry) {
+	for len(entries) > 0 {
+		count, size := 1, len(entries[0].Data)
+		for ; count < len(entries) && size+len(entries[count].Data) <= maxSharedBytes; count++ {
+			size += len(entries[count].Data)
+		}
+		if count == 1 {
+			entries[0].Data = slices.Clip(bytes.Clone(entries[0].Data)) // unlike make, this does not clear the memory first
+		} else {
+			buffer := make([]byte, size)
+			for i := range entries[:count] {
+				length := copy(buffer, entries[i].Data)
+				entries[i].Data, buffer = buffer[:length:length], buffer[length:]
+			}
+		}
+		entries = entries[count:]
+	}
 }

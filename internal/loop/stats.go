@@ -1,0 +1,62 @@
+package loop
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+// Stats holds the host's counters and gauges. Any goroutine may read them.
+type Stats struct {
+	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets atomic.Uint64
+	// BusyNanoseconds is the time spent in steps. The driver adds to it.
+	BusyNanoseconds atomic.Uint64
+	// CommitLatency runs from a call on this host to its commit, and SyncLatency from the start of a write to its end.
+	CommitLatency, SyncLatency Histogram
+	// MemoryBytes is the size of the entries in memory, and InflightBytes that of the unacknowledged appends.
+	Leaders, MemoryBytes, InflightBytes atomic.Int64
+	// Handovers counts, on a draining host, the leaderships that another replica could take over.
+	Handovers atomic.Int64
+	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
+	IsWriting, IsDraining atomic.Bool
+	DiskErr               atomic.Pointer[error]
+}
+
+// HistogramBucketCount is the number of buckets in a Histogram.
+const HistogramBucketCount = 25
+
+// Histogram counts durations. Bucket i holds those below 2^i microseconds that no lower bucket holds, and the last
+// bucket also holds all longer ones.
+type Histogram struct {
+	Buckets        [HistogramBucketCount]atomic.Uint64
+	SumNanoseconds atomic.Uint64
+}
+
+func (h *Histogram) record(duration time.Duration) {
+	duration = max(duration, 0)
+	h.Buckets[min(bits.Len64(uint64(duration/time.Microsecond)), HistogramBucketCount-1)].Add(1)
+	h.SumNanoseconds.Add(uint64(duration))
+}
+
+// GetStats returns the host's statistics.
+func (l *Loop) GetStats() *Stats { return &l.stats }
+
+func (l *Loop) publishStats() {
+	e, s := &l.environment, &l.stats
+	s.Steps.Store(l.stepCount)
+	s.ElectionsWon.Store(e.ElectionsWon)
+	s.MemoryBytes.Store(int64(e.MemoryBytes))
+	s.IsWriting.Store(l.disk.isWriting)
+	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
+	hasTicked := l.timers.tickAt == e.Now+e.GetHeartbeatInterval()
+	if l.draining && (hasNewLeaderCount || hasTicked) {
+		l.countHandovers()
+	}
+	if hasTicked {
+		inflightBytes := 0
+		for _, link := range e.Links {
+			inflightBytes += link.InflightBytes
+		}
+		s.InflightBytes.Store(int64(inflightBytes))
+	}
+}

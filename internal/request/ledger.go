@@ -1,0 +1,59 @@
+package request
+
+import (
+	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/budget"
+)
+
+// Ledger admits the requests of a host, and counts the bytes of those that have no result yet.
+type Ledger struct {
+	LimitBytes int
+	// CongestedLimitBytes, if not zero, also limits every group that already has a request in progress.
+	CongestedLimitBytes atomic.Int64
+	GroupCount          atomic.Int64
+	Bytes               atomic.Int64
+
+	// ReleasedBytes is the total size of the admitted requests that have ended, and Refusals counts the others.
+	ReleasedBytes, Refusals atomic.Uint64
+	// Outcomes counts the proposals that have ended after their admission, or were refused it, by Outcome.
+	Outcomes [Committed + 1]atomic.Uint64
+}
+
+// Account counts one group's part of a Ledger.
+type Account struct {
+	Ledger *Ledger
+	bytes  atomic.Int64
+}
+
+// Charge counts a request that has not been submitted against the account until the request ends. It reports false,
+// and charges nothing, if the group has used up its share.
+func (a *Account) Charge(r *Request) bool {
+	ledger, size := a.Ledger, r.getSize()
+	totalBytes, groupBytes := ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size
+	limit := ledger.LimitBytes
+	if congestedLimit := int(ledger.CongestedLimitBytes.Load()); congestedLimit != 0 && groupBytes > 0 {
+		limit = min(limit, congestedLimit)
+	}
+	if budget.Fits(limit, int(ledger.GroupCount.Load()), int(totalBytes), int(groupBytes), int(size)) {
+		r.account = a
+		return true
+	}
+	ledger.Bytes.Add(-size)
+	a.bytes.Add(-size)
+	ledger.Refusals.Add(1)
+	if r.Kind == KindPropose {
+		ledger.Outcomes[NotLeader].Add(1)
+	}
+	return false
+}
+
+func (a *Account) release(r *Request) {
+	size := r.getSize()
+	a.bytes.Add(-size)
+	a.Ledger.Bytes.Add(-size)
+	a.Ledger.ReleasedBytes.Add(uint64(size))
+	if r.Kind == KindPropose {
+		a.Ledger.Outcomes[r.result.Outcome].Add(1)
+	}
+}
