@@ -89,9 +89,9 @@ func (r *Replica) sampleOtherHosts() []*Link {
 	return links
 }
 
-// acceptFormation reports whether the replica may consider a candidate that has an empty log.
+// acceptFormation reports whether an empty replica may consider a candidate that is empty too.
 func (r *Replica) acceptFormation(hash uint64) bool {
-	if r.log.last > 0 || r.state.Tombstone {
+	if r.state.Tombstone {
 		return false
 	}
 	r.formation.mismatch = hash != r.formation.hash

@@ -19,7 +19,7 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
-	if m.Last.Index == 0 && !r.acceptFormation(m.Formation) || r.isSticky() && !m.Transfer {
+	if m.Last.Index == 0 && r.log.last == 0 && !r.acceptFormation(m.Formation) || r.isSticky() && !m.Transfer {
 		return false
 	}
 	if envelope.Term > r.state.Term {
