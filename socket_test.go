@@ -1,0 +1,250 @@
+package termraft_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/certs"
+)
+
+func listenOnLoopback(t *testing.T) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	return listener
+}
+
+func useRealDisk(config *termraft.Config, directory string) {
+	config.FS, config.DataDir = nil, filepath.Join(directory, fmt.Sprint(config.HostID))
+}
+
+// realCluster is three hosts with one group, on loopback sockets and the real filesystem. Each start takes a new port.
+type realCluster struct {
+	t         *testing.T
+	directory string
+	configure func(*termraft.Config)
+	logs      logBuffer
+	hosts     map[hostID]*termraft.Host
+	machines  map[hostID]*machine
+	addresses sync.Map // of the running hosts
+}
+
+func startRealCluster(t *testing.T, configure func(*termraft.Config)) *realCluster {
+	t.Parallel()
+	c := &realCluster{
+		t: t, directory: t.TempDir(), configure: configure,
+		hosts: make(map[hostID]*termraft.Host), machines: make(map[hostID]*machine),
+	}
+	for id := hostID(1); id <= 3; id++ {
+		c.startHost(id)
+	}
+	return c
+}
+
+func (c *realCluster) startHost(id hostID) {
+	config := newMinimalConfig()
+	config.HostID, config.Listener, config.Peers = id, listenOnLoopback(c.t), make(map[hostID]string)
+	config.ElectionTimeout, config.Logger = 300*time.Millisecond, slog.New(slog.NewTextHandler(&c.logs, nil))
+	useRealDisk(&config, c.directory)
+	// Only a running host's current address is dialed, since another process may own a port that was released.
+	config.Dial = func(ctx context.Context, peer hostID, address string) (net.Conn, error) {
+		if current, _ := c.addresses.Load(peer); current != address {
+			return nil, errInjected
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	address := config.Listener.Addr().String()
+	c.addresses.Store(id, address)
+	for peer, peerAddress := range c.addresses.Range {
+		config.Peers[peer.(hostID)] = peerAddress.(string)
+	}
+	if c.configure != nil {
+		c.configure(&config)
+	}
+	c.hosts[id], c.machines[id] = openHost(c.t, config), &machine{}
+	for _, host := range c.hosts {
+		requireNoError(c.t, host.SetPeerAddress(id, address))
+	}
+	_, err := c.hosts[id].StartGroup(termraft.GroupConfig{
+		ID: 1, InitialVoters: []hostID{1, 2, 3}, StateMachine: c.machines[id],
+	})
+	requireNoError(c.t, err)
+}
+
+func (c *realCluster) stopHost(id hostID) {
+	c.addresses.Delete(id)
+	requireNoError(c.t, c.hosts[id].Close())
+	delete(c.hosts, id)
+}
+
+func (c *realCluster) getReplica(id hostID) *termraft.Group {
+	group, _ := c.hosts[id].Group(1)
+	return group
+}
+
+func (c *realCluster) waitUntil(description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("timeout while waiting until %s; the hosts logged:\n%s", description, c.logs.String())
+		}
+	}
+}
+
+// commit commits an entry through host, and returns its index.
+func (c *realCluster) commit(host hostID) (index uint64) {
+	c.t.Helper()
+	c.waitUntil("an entry commits", func() bool {
+		result, err := c.getReplica(host).Propose(c.t.Context(), newPayload(0))
+		index = result.Index
+		return err == nil
+	})
+	return index
+}
+
+// expectCaughtUp checks that all running hosts vote and have applied the entry at index.
+func (c *realCluster) expectCaughtUp(index uint64) {
+	c.t.Helper()
+	for id, host := range c.hosts {
+		requireNoError(c.t, host.WaitReady(newTimeout(c.t, time.Minute)))
+		expectTrue(c.t, c.machines[id].getState().LastIndex >= index, "host %d lacks entry %d", id, index)
+	}
+}
+
+// copyDataDir replaces the directory of a stopped host with a file-by-file copy, and returns its path.
+func (c *realCluster) copyDataDir(id hostID) string {
+	path := filepath.Join(c.directory, fmt.Sprint(id))
+	requireNoError(c.t, os.Rename(path, path+".original"))
+	requireNoError(c.t, os.CopyFS(path, os.DirFS(path+".original")))
+	return path
+}
+
+func TestHostsMoveToNewAddresses(t *testing.T) {
+	c := startRealCluster(t, nil)
+	for id := hostID(1); id <= 3; id++ {
+		c.expectCaughtUp(c.commit(id))
+		c.stopHost(id)
+		index := c.commit(id%3 + 1)
+		c.startHost(id)
+		c.expectCaughtUp(index)
+		expectEqual(t, "identity resets", c.hosts[id].Stats().IdentityResets, 0)
+	}
+}
+
+func TestDefaultDialerWorksWithTheShortestElectionTimeout(t *testing.T) {
+	c := startRealCluster(t, func(config *termraft.Config) {
+		config.Dial, config.ElectionTimeout, config.FS = nil, 50*time.Millisecond, newMinimalConfig().FS
+	})
+	c.expectCaughtUp(c.commit(1))
+}
+
+func TestTLSBindsEachPeerToItsCertificate(t *testing.T) {
+	authority, err := certs.NewAuthority("test", 0)
+	requireNoError(t, err)
+	certifiedIDs := map[hostID]uint64{1: 1, 2: 2, 3: 3}
+	c := startRealCluster(t, func(config *termraft.Config) {
+		if id, hasCertificate := certifiedIDs[config.HostID]; hasCertificate {
+			keyPair, err := authority.IssueHost(id, certs.Options{})
+			requireNoError(t, err)
+			config.TLS, err = authority.NewTLSConfig(keyPair)
+			requireNoError(t, err)
+		}
+	})
+	c.expectCaughtUp(c.commit(1))
+	c.stopHost(3)
+	index := c.commit(1)
+	delete(certifiedIDs, 3)
+	c.startHost(3)
+	expectTrue(t, c.getReplica(3).ReadBarrier(t.Context()) != nil, "a host without a certificate has read")
+	c.waitUntil("the refusal is logged", func() bool { return containsAll(c.logs.String(), []string{"level=WARN"}) })
+	expectTrue(t, c.machines[3].getState().LastIndex < index, "a host without a certificate has received an entry")
+	c.stopHost(3)
+	certifiedIDs[3] = 3
+	c.startHost(3)
+	c.expectCaughtUp(index)
+}
+
+func TestCopiedDataDirRejoinsUnlessItIsAdopted(t *testing.T) {
+	c := startRealCluster(t, nil)
+	for id, isAdopted := range map[hostID]bool{2: false, 3: true} {
+		c.expectCaughtUp(c.commit(1))
+		c.stopHost(id)
+		if path := c.copyDataDir(id); isAdopted {
+			requireNoError(t, termraft.AdoptDataDir(path))
+		}
+		c.startHost(id)
+		c.expectCaughtUp(c.commit(id))
+		expectEqual(t, "identity is kept", c.hosts[id].Stats().IdentityResets == 0, isAdopted)
+	}
+	empty := t.TempDir()
+	expectMessage(t, termraft.AdoptDataDir(empty), empty)
+}
+
+func TestAdoptDataDirWorksAfterAStartWithoutQuorum(t *testing.T) {
+	c := startRealCluster(t, nil)
+	index := c.commit(1)
+	c.expectCaughtUp(index)
+	forEachHost := func(action func(hostID)) {
+		for id := hostID(1); id <= 3; id++ {
+			action(id)
+		}
+	}
+	paths := make(map[hostID]string)
+	forEachHost(c.stopHost)
+	forEachHost(func(id hostID) { paths[id] = c.copyDataDir(id) })
+	forEachHost(c.startHost)
+	c.waitUntil("the status asks for adoption", func() bool {
+		status := c.getReplica(1).Status()
+		return status.Recovering && status.Err != nil && containsAll(status.Err.Error(), []string{"adopt"})
+	})
+	forEachHost(c.stopHost)
+	forEachHost(func(id hostID) { requireNoError(t, termraft.AdoptDataDir(paths[id])) })
+	forEachHost(c.startHost)
+	c.expectCaughtUp(index)
+}
+
+// silentConn discards what is written once its cut has begun, for good, like a connection in retransmission backoff.
+type silentConn struct {
+	net.Conn
+	isCut    *atomic.Bool
+	isSilent atomic.Bool
+}
+
+func (c *silentConn) Write(data []byte) (int, error) {
+	if c.isCut.Load() || c.isSilent.Load() {
+		c.isSilent.Store(true)
+		return io.Discard.Write(data)
+	}
+	return c.Conn.Write(data)
+}
+
+// Every socket goes silent for ten election timeouts and never recovers. The hosts must replace them after the heal.
+func TestF20SilentSocketsAreReplaced(t *testing.T) {
+	var isCut atomic.Bool
+	c := startRealCluster(t, func(config *termraft.Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, peer hostID, address string) (net.Conn, error) {
+			conn, err := dial(ctx, peer, address)
+			if err != nil {
+				return nil, err
+			}
+			return &silentConn{Conn: conn, isCut: &isCut}, nil
+		}
+	})
+	c.expectCaughtUp(c.commit(1))
+	isCut.Store(true)
+	time.Sleep(3 * time.Second)
+	expectTrue(t, c.getReplica(1).ReadBarrier(t.Context()) != nil, "a read succeeded during the cut")
+	isCut.Store(false)
+	c.expectCaughtUp(c.commit(1))
+}
