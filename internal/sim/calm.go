@@ -15,24 +15,16 @@ const recoveryBound = 5 * time.Second
 // all its members must converge, and every queue and counter must return to empty.
 func (w *world) runCalmPhase() {
 	timeout := w.settings.electionTimeout
-	w.faults.isStopped, w.clients.isStopped = true, true
+	w.faults.isStopped, w.clients.isStopped, w.network.intercept = true, true, nil
 	w.runFor(max(0, w.faults.suspendedUntil-w.now))
 	w.healFaults()
-	w.runFor(w.getQuietTime() - w.now)
-	w.log("calm phase")
-	probes := make([][]*call, len(w.groups))
-	var stalled *groupRecord
-	if !w.runUntil(recoveryBound, func() bool {
-		stalled = nil
-		for i, g := range w.groups {
-			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && w.hasIntactMajority(g) {
-				stalled, probes[i] = g, w.probeLeader(g, probes[i])
-			}
-		}
-		return stalled == nil
-	}) {
-		w.fail("P4", "group %d commits nothing within %v", stalled.id, recoveryBound)
+	if w.settings.hasBareMajorityPhase {
+		w.runBareMajorityPhase()
+		w.healFaults()
 	}
+	w.log("calm phase")
+	w.runFor(w.getQuietTime() - w.now)
+	w.requireCommits(w.hasIntactMajority)
 	var problem string
 	if !w.runUntil(recoveryBound+20*timeout, func() bool {
 		problem = w.findUnsettled()
@@ -41,13 +33,59 @@ func (w *world) runCalmPhase() {
 		w.fail("P4", "the cluster does not settle: %s", problem)
 	}
 	w.checkFinalHistory()
-	w.runFor(0)
+}
+
+// runBareMajorityPhase kills or isolates as many hosts as it can without taking a majority from any group.
+func (w *world) runBareMajorityPhase() {
+	excluded := map[wire.HostID]bool{}
+	hasMajority := func(g *groupRecord) bool {
+		return g.getCommit() > 0 && w.hasMajority(g, func(voter wire.Member) bool {
+			return !excluded[voter.Host] && !w.hosts[voter.Host-1].hasFlippedBit && w.holdsReplica(g, voter)
+		})
+	}
+	lacksMajority := func(g *groupRecord) bool { return !hasMajority(g) }
+	groups := slices.DeleteFunc(slices.Clone(w.groups), lacksMajority)
+	for _, i := range w.random.Perm(len(w.hosts)) {
+		h := w.hosts[i]
+		if excluded[h.id] = true; slices.ContainsFunc(groups, lacksMajority) {
+			excluded[h.id] = false
+			continue
+		}
+		w.log("h%d is outside the bare majority", h.id)
+		w.count("excluded from the bare majority")
+		if w.drawChance(0.5) {
+			h.crash(true)
+		}
+		if h.process != nil || w.drawChance(0.5) {
+			h.isolate(time.Hour)
+		}
+	}
+	w.runFor(w.getQuietTime() - w.now)
+	w.requireCommits(func(g *groupRecord) bool { return slices.Contains(groups, g) && hasMajority(g) })
+}
+
+// requireCommits checks that each group commits a new proposal within recoveryBound, as long as isRequired holds.
+func (w *world) requireCommits(isRequired func(*groupRecord) bool) {
+	probes := make([][]*call, len(w.groups))
+	var stalled *groupRecord
+	if !w.runUntil(recoveryBound, func() bool {
+		stalled = nil
+		for i, g := range w.groups {
+			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && isRequired(g) {
+				stalled, probes[i] = g, w.probeLeader(g, probes[i])
+			}
+		}
+		return stalled == nil
+	}) {
+		w.fail("P4", "group %d commits nothing within %v", stalled.id, recoveryBound)
+	}
 }
 
 // probeLeader keeps one proposal in flight on the group's leader.
 func (w *world) probeLeader(g *groupRecord, probes []*call) []*call {
 	leader := w.findLeader(g)
-	if leader == nil || slices.ContainsFunc(probes, func(c *call) bool { return c.replica == leader && !c.request.IsDone() }) {
+	isInFlight := func(c *call) bool { return c.replica == leader && !c.request.IsDone() }
+	if leader == nil || slices.ContainsFunc(probes, isInFlight) {
 		return probes
 	}
 	return append(probes, leader.propose(0))
@@ -58,10 +96,18 @@ func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
 	return r == nil || r.getRaft() == nil || r.getRaft().GetHardState().Replica == voter.Replica
 }
 
-// hasIntactMajority reports whether P4 applies: every membership that may be in force has a majority that kept its
-// data. A tombstone also keeps a group from forming.
+// hasIntactMajority reports whether P4 applies to a group whose hosts are all reachable.
 func (w *world) hasIntactMajority(g *groupRecord) bool {
-	for _, h := range w.hosts {
+	return w.hasMajority(g, func(voter wire.Member) bool {
+		r := w.hosts[voter.Host-1].getReplica(g)
+		return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog)
+	})
+}
+
+// hasMajority reports whether every membership that may be in force has a majority that satisfies isAvailable.
+// A tombstone also keeps a group from forming.
+func (w *world) hasMajority(g *groupRecord, isAvailable func(wire.Member) bool) bool {
+	for _, h := range g.hosts {
 		r := h.getReplica(g)
 		if r == nil || r.getRaft() == nil {
 			continue
@@ -71,7 +117,7 @@ func (w *world) hasIntactMajority(g *groupRecord) bool {
 		}
 		for _, membership := range []*wire.Membership{g.membership, r.getRaft().GetMembership()} {
 			if len(membership.Voters) > 0 && membership.Position.Index >= g.membership.Position.Index &&
-				!hasQuorum(membership, func(voter wire.Member) bool { return w.holdsReplica(g, voter) }) {
+				!hasQuorum(membership, isAvailable) {
 				return false
 			}
 		}
@@ -90,7 +136,8 @@ func (w *world) findUnsettled() string {
 		}
 	}
 	for _, c := range w.clients.calls {
-		if p := c.replica.process; p.host.process == p && !c.request.IsDone() && (isIntact || c.request.Kind != request.KindSnapshot) {
+		p := c.replica.process
+		if p.host.process == p && !c.request.IsDone() && (isIntact || c.request.Kind != request.KindSnapshot) {
 			return fmt.Sprintf("call %d has no result", c.id)
 		}
 	}
@@ -108,14 +155,16 @@ func (w *world) findUnsettled() string {
 
 func (w *world) findUnsettledMember(g *groupRecord) string {
 	leader := w.findLeader(g)
-	if leader == nil || leader.getRaft().GetLastIndex() != g.getCommit() || g.membership.IsJoint() || len(g.membership.Learners) > 0 {
+	if leader == nil || leader.getRaft().GetLastIndex() != g.getCommit() ||
+		g.membership.IsJoint() || len(g.membership.Learners) > 0 {
 		return "no leader, an uncommitted entry or an unfinished membership change"
 	}
 	for _, voter := range g.membership.Voters {
 		r := w.hosts[voter.Host-1].getReplica(g)
 		if view := r.handle.GetView(); !w.holdsReplica(g, voter) || r.handle.AppliedIndex.Load() != g.getCommit() ||
 			view.Err != nil || view.Removed || view.Recovering || view.Leader != leader.process.host.id {
-			return fmt.Sprintf("host %d has applied %d of %d, with %+v", voter.Host, r.handle.AppliedIndex.Load(), g.getCommit(), view.State)
+			return fmt.Sprintf("host %d has applied %d of %d, with %+v",
+				voter.Host, r.handle.AppliedIndex.Load(), g.getCommit(), view.State)
 		}
 	}
 	return ""
@@ -123,7 +172,8 @@ func (w *world) findUnsettledMember(g *groupRecord) string {
 
 func (p *process) findLeak() string {
 	stats, uncommittedBytes, requestCount := p.loop.GetStats(), 0, 0
-	for _, r := range p.replicas {
+	for _, g := range p.host.groups {
+		r := p.host.getReplica(g)
 		requestCount += p.loop.CountRequests(r.handle)
 		// A host outside the group keeps the entries whose fate it never learned.
 		if protocol := r.getRaft(); protocol != nil && !r.record.membership.HasHost(p.host.id) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,6 +11,7 @@ import (
 type groupRecord struct {
 	id            wire.GroupID
 	initialVoters []wire.HostID
+	hosts         []*host // that start the group
 
 	leaders map[uint64]wire.HostID // by term
 	// committedTerms holds the term of each committed entry, by index - 1. membership is the one at its end.
@@ -19,9 +19,13 @@ type groupRecord struct {
 	membership     *wire.Membership
 	applied        map[uint64]appliedEntry // by index
 
-	// realCampaigns holds the campaigns that are not pre-votes, and votes what each replica granted in each term.
-	realCampaigns map[uint64]bool
-	votes         map[termKey]wire.ReplicaID
+	// entries holds a checksum of every entry that a leader has sent.
+	entries map[wire.Position]uint32
+
+	// campaigns holds the voters that have granted each campaign that is not a pre-vote, and votes what each replica
+	// granted in each term.
+	campaigns map[uint64][]wire.Member
+	votes     map[termKey]wire.ReplicaID
 	// durableVotes and durableIndexes hold what each replica has ever synced: its vote in a term, and its last index
 	// among the entries of a term.
 	durableVotes   map[termKey]wire.ReplicaID
@@ -38,12 +42,16 @@ type termKey struct {
 func newGroupRecord(w *world, id wire.GroupID) *groupRecord {
 	g := &groupRecord{
 		id: id, leaders: map[uint64]wire.HostID{}, membership: &wire.Membership{}, applied: map[uint64]appliedEntry{},
-		realCampaigns: map[uint64]bool{}, votes: map[termKey]wire.ReplicaID{},
+		entries: map[wire.Position]uint32{}, campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
 		durableVotes: map[termKey]wire.ReplicaID{}, durableIndexes: map[termKey]uint64{},
 		durableHosts: map[wire.HostID]bool{},
 	}
-	for i := range w.settings.voterCount {
-		g.initialVoters = append(g.initialVoters, wire.HostID((int(id)-1+i)%w.settings.hostCount+1))
+	s, stride := &w.settings, 1
+	if s.isSparse {
+		stride += int(id) % ((s.hostCount - 1) / s.voterCount)
+	}
+	for i := range s.voterCount {
+		g.initialVoters = append(g.initialVoters, wire.HostID((int(id)-1+i*stride)%s.hostCount+1))
 	}
 	slices.Sort(g.initialVoters)
 	return g
@@ -60,26 +68,18 @@ func getTermAt(protocol *raft.Replica, index uint64) uint64 {
 // HandleView implements loop.Driver. It checks each new leadership.
 func (r *replica) HandleView() {
 	w, g, id, view := r.process.host.world, r.record, r.process.host.id, r.handle.GetView()
-	w.log("h%d g%d view %+v %+v", id, g.id, view.State, *view.Membership)
+	if w.trace != nil {
+		w.log("h%d g%d view %+v %+v", id, g.id, view.State, *view.Membership)
+	}
 	if !view.IsLeader {
 		r.leadingTerm = 0
 		return
 	}
-	protocol := r.getRaft()
 	if r.leadingTerm != view.Term {
-		r.leadingTerm = view.Term
+		r.leadingTerm, r.electedAt = view.Term, w.now
 		w.count("election")
-		if earlier, exists := g.leaders[view.Term]; exists {
-			w.fail("election safety", "group %d term %d: host %d leads after host %d", g.id, view.Term, id, earlier)
-		}
-		g.leaders[view.Term] = id
-		if self := protocol.GetHardState().Replica; g.durableVotes[termKey{self, view.Term}] != self {
-			w.fail("durable vote", "group %d: host %d leads term %d before its own vote is synced", g.id, id, view.Term)
-		}
-		if commit := g.getCommit(); commit > protocol.GetBase().Index && g.committedTerms[commit-1] < view.Term &&
-			(commit > protocol.GetLastIndex() || getTermAt(protocol, commit) != g.committedTerms[commit-1]) {
-			w.fail("P2", "group %d: host %d leads term %d without committed entry %d", g.id, id, view.Term, commit)
-		}
+		r.checkElection()
+		w.fireTrigger(triggerElection, r.process.host)
 	}
 	if view.IsServing && r.servingTerm != view.Term {
 		r.servingTerm = view.Term
@@ -90,6 +90,83 @@ func (r *replica) HandleView() {
 	}
 }
 
+func (r *replica) checkElection() {
+	w, g, id, protocol, term := r.process.host.world, r.record, r.process.host.id, r.getRaft(), r.leadingTerm
+	if earlier, exists := g.leaders[term]; exists {
+		w.fail("election safety", "group %d term %d: host %d leads after host %d", g.id, term, id, earlier)
+	}
+	g.leaders[term] = id
+	self := wire.Member{Host: id, Replica: protocol.GetHardState().Replica}
+	if g.durableVotes[termKey{self.Replica, term}] != self.Replica {
+		w.fail("durable vote", "group %d: host %d leads term %d before its own vote is synced", g.id, id, term)
+	}
+	r.process.host.recordVote(g, self.Replica, term, self.Replica)
+	if commit := g.getCommit(); commit > protocol.GetBase().Index && g.committedTerms[commit-1] < term &&
+		(commit > protocol.GetLastIndex() || getTermAt(protocol, commit) != g.committedTerms[commit-1]) {
+		w.fail("P2", "group %d: host %d leads term %d without committed entry %d", g.id, id, term, commit)
+	}
+	hasGranted := func(voter wire.Member) bool {
+		return voter == self || slices.Contains(g.campaigns[r.campaign], voter) &&
+			g.votes[termKey{voter.Replica, term}] == self.Replica
+	}
+	membership := protocol.GetMembership()
+	if !hasQuorum(membership, hasGranted) {
+		w.fail("election quorum", "group %d: host %d leads term %d without a quorum of %+v",
+			g.id, id, term, *membership)
+	}
+	if membership.Position == (wire.Position{Index: 1, Term: term}) &&
+		(!slices.Equal(membership.ListHosts(), g.initialVoters) || g.getCommit() > 0) {
+		w.fail("formation", "group %d: host %d forms it with hosts %v, after %d committed entries",
+			g.id, id, membership.ListHosts(), g.getCommit())
+	}
+}
+
+// checkLeader checks a leader's new memberships, and that it steps down once it has lost contact with a quorum.
+func (r *replica) checkLeader() {
+	if r.leadingTerm == 0 {
+		return
+	}
+	p, membership := r.process, r.getRaft().GetMembership()
+	w := p.host.world
+	if membership != r.checkedMembership && membership.Position.Term == r.leadingTerm && membership.Position.Index > 1 {
+		r.checkedMembership = membership
+		r.checkMembershipChange(membership)
+		w.fireTrigger(triggerMembership, p.host)
+	}
+	cutoff := w.now - 2*w.settings.electionTimeout
+	if max(r.electedAt, p.resumedAt) < cutoff && !hasQuorum(membership, func(voter wire.Member) bool {
+		return voter.Host == p.host.id || p.receivedAt[voter.Host-1] >= cutoff
+	}) {
+		w.fail("check-quorum", "group %d: host %d leads after 2 election timeouts without a quorum",
+			r.record.id, p.host.id)
+	}
+}
+
+func (r *replica) checkMembershipChange(next *wire.Membership) {
+	w, protocol := r.process.host.world, r.getRaft()
+	previous := protocol.DescribeSnapshot(next.Position.Index - 1).Membership
+	isValid := slices.Equal(next.Voters, previous.Voters) && !next.IsJoint() ||
+		slices.Equal(next.Outgoing, previous.Voters) && !previous.IsJoint()
+	if !isValid || previous.Position.Index > protocol.GetCommit() || protocol.GetCommitTerm() != r.leadingTerm {
+		w.fail("membership change", "group %d: host %d appends %+v after %+v, at commit index %d of term %d",
+			r.record.id, r.process.host.id, *next, *previous, protocol.GetCommit(), protocol.GetCommitTerm())
+	}
+	for _, voter := range next.Voters {
+		if !previous.HasVoter(voter) && voter.Host != r.process.host.id && !r.record.hasDurableEntries(voter.Replica) {
+			w.fail("promotion", "group %d: host %d becomes a voter with an empty log", r.record.id, voter.Host)
+		}
+	}
+}
+
+func (g *groupRecord) hasDurableEntries(id wire.ReplicaID) bool {
+	for key, index := range g.durableIndexes {
+		if key.replica == id && index > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // checkCommit compares the replica's newly committed entries with the record, and extends the record.
 func (r *replica) checkCommit() {
 	w, g, protocol := r.process.host.world, r.record, r.getRaft()
@@ -97,25 +174,47 @@ func (r *replica) checkCommit() {
 		return
 	}
 	commit, previous := protocol.GetCommit(), g.getCommit()
+	if commit == r.checkedCommit {
+		return
+	}
 	for index := max(r.checkedCommit+1, protocol.GetBase().Index); index <= commit; index++ {
 		switch term := getTermAt(protocol, index); {
 		case index == g.getCommit()+1:
 			g.committedTerms = append(g.committedTerms, term)
 		case index > g.getCommit() || g.committedTerms[index-1] != term:
-			w.fail("P2", "group %d: host %d commits term %d at index %d, unlike another", g.id, r.process.host.id, term, index)
+			w.fail("P2", "group %d: host %d commits term %d at index %d, unlike another",
+				g.id, r.process.host.id, term, index)
 			return
 		}
 	}
 	r.checkedCommit = commit
-	if commit <= previous {
-		return
+	if commit > previous {
+		r.checkFirstCommit(commit, previous)
+		w.fireTrigger(triggerCommit, r.process.host)
 	}
+}
+
+// checkFirstCommit checks the replica that is the first to commit the entries after previous, up to commit.
+func (r *replica) checkFirstCommit(commit, previous uint64) {
+	w, g, id, protocol := r.process.host.world, r.record, r.process.host.id, r.getRaft()
 	g.membership = protocol.DescribeSnapshot(commit).Membership
 	term := g.committedTerms[commit-1]
-	isDurable := func(voter wire.Member) bool { return g.durableIndexes[termKey{voter.Replica, term}] >= commit }
-	if !hasQuorum(g.membership, isDurable) && !hasQuorum(protocol.GetMembership(), isDurable) {
-		w.fail("P2", "group %d: host %d commits index %d of term %d before a majority has synced it as the end of its log",
-			g.id, r.process.host.id, commit, term)
+	if protocol.GetTerm() != term || g.leaders[term] != id {
+		w.fail("commit rule", "group %d: host %d, in term %d, is the first to commit index %d of term %d",
+			g.id, id, protocol.GetTerm(), commit, term)
+	}
+	isDurableOnQuorum := func(membership *wire.Membership, index uint64) bool {
+		return hasQuorum(membership, func(voter wire.Member) bool {
+			return g.durableIndexes[termKey{voter.Replica, term}] >= index
+		})
+	}
+	isDurable := isDurableOnQuorum(g.membership, commit) || isDurableOnQuorum(protocol.GetMembership(), commit)
+	if index := g.membership.Position.Index; g.membership.IsJoint() && index > previous {
+		isDurable = isDurable && isDurableOnQuorum(g.membership, index)
+	}
+	if !isDurable {
+		w.fail("P2", "group %d: host %d commits index %d of term %d before a quorum has synced it",
+			g.id, id, commit, term)
 	}
 }
 
@@ -131,82 +230,4 @@ func hasQuorum(membership *wire.Membership, predicate func(wire.Member) bool) bo
 		return 2*count > len(voters)
 	}
 	return hasMajority(membership.Voters) && (len(membership.Outgoing) == 0 || hasMajority(membership.Outgoing))
-}
-
-// capturedState is the most that a write batch can hold about one replica.
-type capturedState struct {
-	record *groupRecord
-	state  wire.HardState
-	last   wire.Position
-}
-
-func (p *process) captureStates() []capturedState {
-	var states []capturedState
-	for _, record := range p.host.world.groups {
-		if protocol := p.loop.GetReplica(record.id); protocol != nil {
-			last := protocol.DescribeSnapshot(protocol.GetLastIndex()).Position
-			states = append(states, capturedState{record: record, state: protocol.GetHardState(), last: last})
-		}
-	}
-	return states
-}
-
-func captureStored(w *world, stored *wire.StoredGroup) capturedState {
-	last := wire.Position{Index: stored.LastIndex, Term: stored.Base.Term}
-	if count := len(stored.TermStarts); count > 0 {
-		last.Term = stored.TermStarts[count-1].Term
-	}
-	return capturedState{record: w.groups[stored.ID-1], state: stored.HardState, last: last}
-}
-
-func (p *process) recordDurable(states []capturedState) {
-	for _, captured := range states {
-		g := captured.record
-		if captured.last.Index > 0 && slices.Contains(g.initialVoters, p.host.id) {
-			g.durableHosts[p.host.id] = true
-		}
-		// Adoption gives a replica its previous id back, with all that it has stored since.
-		for _, id := range []wire.ReplicaID{captured.state.Replica, captured.state.PreviousReplica} {
-			g.durableVotes[termKey{id, captured.state.Term}] = captured.state.Vote
-			key := termKey{id, captured.last.Term}
-			g.durableIndexes[key] = max(g.durableIndexes[key], captured.last.Index)
-		}
-	}
-}
-
-// checkFrame checks the votes in an outgoing frame, and notes its watermarks.
-func (p *process) checkFrame(frame loop.Frame) {
-	w := p.host.world
-	if w.trace != nil {
-		w.traceFrame(p.host.id, frame)
-	}
-	info := forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
-		g := w.groups[envelope.Group-1]
-		switch envelope.Kind {
-		case wire.KindVoteRequest:
-			if m := wire.DecodeVoteRequest(body); !m.PreVote {
-				g.realCampaigns[m.Campaign] = true
-			}
-		case wire.KindVoteResponse:
-			if m := wire.DecodeVoteResponse(body); m.Granted && g.realCampaigns[m.Campaign] {
-				p.checkVote(g, envelope)
-			}
-		case wire.KindChunk:
-			w.count("snapshot chunk")
-		}
-	})
-	p.echoes[frame.Peer] = info.Echo
-	if info.Watermark.Boot != 0 {
-		p.watermark, p.isWatermarkCurrent = info.Watermark, !p.loop.GetStats().IsWriting.Load()
-	}
-}
-
-func (p *process) checkVote(g *groupRecord, envelope *wire.Envelope) {
-	w, key := p.host.world, termKey{envelope.From, envelope.Term}
-	if earlier, exists := g.votes[key]; exists && earlier != envelope.To {
-		w.fail("election safety", "group %d: host %d votes twice in term %d", g.id, p.host.id, envelope.Term)
-	}
-	if g.votes[key] = envelope.To; g.durableVotes[key] != envelope.To {
-		w.fail("durable vote", "group %d: host %d sends its vote of term %d before it is synced", g.id, p.host.id, envelope.Term)
-	}
 }

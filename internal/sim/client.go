@@ -21,11 +21,11 @@ type call struct {
 	id      uint64
 	replica *replica
 
-	startedAt, lostTimeAtStart time.Duration
-	commitAtStart              uint64
-	isCancelled                bool
-	appliedAt                  wire.Position
-	previousInBatch            *call
+	startedAt, endedAt, lostTimeAtStart time.Duration
+	commitAtStart                       uint64
+	isCancelled                         bool
+	appliedAt                           wire.Position
+	previousInBatch                     *call
 }
 
 func (w *world) startClients() {
@@ -48,7 +48,7 @@ func (w *world) drawReplica() *replica {
 	if leader := w.findLeader(g); leader != nil && w.drawChance(0.4) {
 		return leader
 	}
-	return pick(w.random, w.hosts...).getReplica(g)
+	return pick(w.random, g.hosts...).getReplica(g)
 }
 
 func (h *host) getReplica(g *groupRecord) *replica {
@@ -61,8 +61,9 @@ func (h *host) getReplica(g *groupRecord) *replica {
 // findLeader returns the replica that leads the highest term, or nil.
 func (w *world) findLeader(g *groupRecord) *replica {
 	var leader *replica
-	for _, h := range w.hosts {
-		if r := h.getReplica(g); r != nil && r.leadingTerm != 0 && (leader == nil || r.leadingTerm > leader.leadingTerm) {
+	for _, h := range g.hosts {
+		if r := h.getReplica(g); r != nil && r.leadingTerm != 0 &&
+			(leader == nil || r.leadingTerm > leader.leadingTerm) {
 			leader = r
 		}
 	}
@@ -105,7 +106,8 @@ func (r *replica) newCall(kind request.Kind) *call {
 func (r *replica) newProposal(fence uint64) *call {
 	w, c := r.process.host.world, r.newCall(request.KindPropose)
 	c.request.Fence = fence
-	c.request.Data = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, c.id), 1+w.random.IntN(w.settings.maxPayloadBytes/8))
+	repeatCount := 1 + w.random.IntN(w.settings.maxPayloadBytes/8)
+	c.request.Data = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, c.id), repeatCount)
 	return c
 }
 
@@ -142,7 +144,8 @@ func (r *replica) changeMembership(change wire.MembershipChange, fence uint64) *
 
 // promoteMembers stands in for the built-in job.
 func (r *replica) promoteMembers() {
-	if view := r.handle.GetView(); view.IsServing && view.HasPromotable && (r.promotion == nil || r.promotion.request.IsDone()) {
+	view := r.handle.GetView()
+	if view.IsServing && view.HasPromotable && (r.promotion == nil || r.promotion.request.IsDone()) {
 		r.process.host.world.count("promotion")
 		r.promotion = r.newCall(request.KindPropose)
 		call := &r.promotion.request
@@ -160,13 +163,19 @@ func (c *call) isCommitted() bool {
 	return c.request.IsDone() && c.request.GetResult().Outcome == request.Committed
 }
 
+var outcomeNames = [...]string{
+	request.Unknown: "unknown", request.NotLeader: "not leader", request.Committed: "committed",
+}
+
 // HandleDone implements request.Listener. It checks the result against the record.
 func (c *call) HandleDone() {
 	p, g, result := c.replica.process, c.replica.record, c.request.GetResult()
 	w := p.host.world
-	w.log("h%d g%d call %d kind %d: %+v", p.host.id, g.id, c.id, c.request.Kind, *result)
-	lostTime := p.lostTime - c.lostTimeAtStart
-	if elapsed := w.now - c.startedAt - lostTime; elapsed > 2*w.settings.electionTimeout && c.request.Kind != request.KindSnapshot {
+	if c.endedAt = w.now; w.trace != nil {
+		w.log("h%d g%d call %d kind %d: %+v", p.host.id, g.id, c.id, c.request.Kind, *result)
+	}
+	elapsed := w.now - c.startedAt - (p.lostTime - c.lostTimeAtStart)
+	if elapsed > 2*w.settings.electionTimeout && c.request.Kind != request.KindSnapshot {
 		w.fail("P1", "call %d took %v", c.id, elapsed)
 	}
 	if c.request.Kind == request.KindRead && result.Err == nil {
@@ -176,7 +185,7 @@ func (c *call) HandleDone() {
 	if !c.isCommand() {
 		return
 	}
-	w.count([...]string{request.Unknown: "unknown", request.NotLeader: "not leader", request.Committed: "committed"}[result.Outcome])
+	w.count(outcomeNames[result.Outcome])
 	c.checkOutcome()
 	if result.IsApplied && result.Value != g.applied[result.Index].chain {
 		w.fail("P1", "call %d got the value of another entry", c.id)
@@ -190,8 +199,10 @@ func (c *call) HandleDone() {
 func (c *call) checkRead() {
 	r := c.replica
 	w := r.process.host.world
-	if applied := r.handle.AppliedIndex.Load(); applied < c.commitAtStart || r.state.chain != r.record.applied[r.state.index].chain {
-		w.fail("P6", "read %d on host %d sees index %d, but %d was committed before it", c.id, r.process.host.id, applied, c.commitAtStart)
+	applied := r.handle.AppliedIndex.Load()
+	if applied < c.commitAtStart || r.state.chain != r.record.applied[r.state.index].chain {
+		w.fail("P6", "read %d on host %d sees index %d, but %d was committed before it",
+			c.id, r.process.host.id, applied, c.commitAtStart)
 	}
 }
 
@@ -214,7 +225,8 @@ func (c *call) checkOutcome() {
 func (w *world) checkFirstApply(g *groupRecord, position wire.Position, data []byte) {
 	decoder := wire.NewDecoder(data)
 	id := decoder.ReadFixed64()
-	if id >= uint64(len(w.clients.calls)) || !bytes.Equal(w.clients.calls[id].request.Data, data) || w.clients.calls[id].replica.record != g {
+	if id >= uint64(len(w.clients.calls)) || !bytes.Equal(w.clients.calls[id].request.Data, data) ||
+		w.clients.calls[id].replica.record != g {
 		w.fail("P2", "group %d applies data at %v that nobody proposed to it", g.id, position)
 		return
 	}

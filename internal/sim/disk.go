@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -25,7 +27,9 @@ type disk struct {
 
 	errorRate                           float64
 	errorUntil, stalledUntil, fullUntil time.Duration
-	writeCount                          int
+	// Until slowUntil, an operation takes up to slowDelay.
+	slowUntil, slowDelay time.Duration
+	writeCount           int
 }
 
 // replace installs memory, or an empty disk if that is nil.
@@ -81,7 +85,11 @@ func (h *host) finishCrashAtOperation() {
 // scheduleIO runs action after the disk's delay and after any stall.
 func (p *process) scheduleIO(action func()) {
 	w, d := p.host.world, &p.host.disk
-	p.schedule(w.drawDuration(w.settings.diskDelay), func() {
+	delay := w.settings.diskDelay
+	if w.now < d.slowUntil {
+		delay = d.slowDelay
+	}
+	p.schedule(w.drawDuration(delay), func() {
 		if w.now < d.stalledUntil {
 			p.schedule(min(d.stalledUntil-w.now, w.settings.electionTimeout/4), func() { p.scheduleIO(action) })
 		} else {
@@ -100,7 +108,9 @@ func (p *process) tryWrite(write loop.Write, states []capturedState) {
 	w := p.host.world
 	p.scheduleIO(func() {
 		err := p.storage.Log.Write(write.Batch)
-		w.log("h%d write %d: %v", p.host.id, write.Number, err)
+		if w.trace != nil {
+			w.log("h%d write %d: %v", p.host.id, write.Number, err)
+		}
 		if err == nil {
 			p.host.disk.writeCount++
 			p.recordDurable(states)
@@ -137,6 +147,9 @@ func (p *process) StartTask(task loop.Task) {
 	w := p.host.world
 	p.scheduleIO(func() {
 		p.storage.Run(task)
+		if read, isRead := task.(*loop.ReadEntriesTask); isRead && errors.Is(read.Err, wal.ErrCorrupt) {
+			read.Group.Driver.(*replica).hasDamagedLog = true
+		}
 		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostEvent(task) })
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -12,6 +13,7 @@ type faults struct {
 	isStopped bool
 	// suspendedUntil keeps the cluster healthy while a host compares its history with its peers'.
 	suspendedUntil time.Duration
+	triggeredCount int
 }
 
 // faultKind is one fault. It hits h, which is often a leader's host, for duration.
@@ -20,6 +22,9 @@ type faultKind struct {
 	isGraceful bool
 	inject     func(h *host, duration time.Duration)
 }
+
+// String implements fmt.Stringer.
+func (k faultKind) String() string { return k.name }
 
 var faultKinds = []faultKind{
 	{name: "step-down", isGraceful: true, inject: onReplica(injectStepDown)},
@@ -43,10 +48,12 @@ var faultKinds = []faultKind{
 			other.restart(true, h.world.drawDuration(duration))
 		}
 	}},
-	{name: "crash countdown", inject: func(h *host, _ time.Duration) { h.disk.crashCountdown = 1 + h.world.random.IntN(30) }},
+	{name: "crash countdown", inject: func(h *host, _ time.Duration) {
+		h.disk.crashCountdown = 1 + h.world.random.IntN(30)
+	}},
 	{name: "pause", inject: onProcess((*process).pause)},
 	{name: "clock jump", inject: onProcess(func(p *process, duration time.Duration) {
-		p.clockOffset += duration
+		p.clockOffset, p.resumedAt = p.clockOffset+duration, p.host.world.now
 		p.wake()
 	})},
 
@@ -55,14 +62,20 @@ var faultKinds = []faultKind{
 	{name: "one-way cut", inject: injectOneWayCut},
 	{name: "partial cut", inject: injectPartialCut},
 	{name: "flaky links", inject: injectFlakyLinks},
-	{name: "connection reset", inject: func(h *host, _ time.Duration) {
-		h.forEachRoute(func(out, in *route) { out.resetCount, in.resetCount = out.resetCount+1, in.resetCount+1 })
+	{name: "connection reset", inject: func(h *host, _ time.Duration) { h.resetConnections() }},
+	{name: "late duplicates", inject: func(h *host, duration time.Duration) {
+		until := h.world.now + duration
+		h.forEachRoute(func(out, in *route) { out.duplicateUntil, in.duplicateUntil = until, until })
 	}},
 
 	{name: "disk errors", inject: func(h *host, duration time.Duration) {
 		h.disk.errorUntil, h.disk.errorRate = h.world.now+duration, pick(h.world.random, 0.05, 0.3, 1)
 	}},
-	{name: "hung disk", inject: func(h *host, duration time.Duration) { h.disk.stalledUntil = h.world.now + duration }},
+	{name: "hung disk", inject: (*host).stallDisk},
+	{name: "slow disk", inject: func(h *host, duration time.Duration) {
+		h.disk.slowUntil, h.disk.slowDelay = h.world.now+3*duration,
+			h.world.drawDuration(h.world.settings.electionTimeout)
+	}},
 	{name: "full disk", inject: injectFullDisk},
 
 	{name: "wipe", inject: onForgetfulHost(injectWipe)},
@@ -79,26 +92,31 @@ func (w *world) startFaults() {
 		if w.faults.isStopped || len(s.faultKinds) == 0 {
 			return
 		}
-		if w.now >= w.faults.suspendedUntil {
-			kind, h := faultKinds[pick(w.random, s.faultKinds...)], pick(w.random, w.hosts...)
+		if w.canInjectFault() {
+			h := pick(w.random, w.hosts...)
 			if r := w.drawReplica(); r != nil {
 				h = r.process.host
 			}
-			duration := w.drawDuration(5 * s.electionTimeout)
-			w.log("fault: %s on h%d for %v", kind.name, h.id, duration)
-			w.count("fault: " + kind.name)
-			kind.inject(h, duration)
+			h.injectFault(pick(w.random, s.faultKinds...))
 		}
 		w.startFaults()
 	})
 }
 
+func (h *host) injectFault(kind faultKind) {
+	w := h.world
+	duration := w.drawDuration(5 * w.settings.electionTimeout)
+	w.log("fault: %s on h%d for %v", kind.name, h.id, duration)
+	w.count("fault: " + kind.name)
+	kind.inject(h, duration)
+}
+
 // healFaults ends every fault and restarts every host and group. Frames in flight still arrive.
 func (w *world) healFaults() {
+	w.healNetwork()
 	for _, h := range w.hosts {
-		h.forEachRoute(func(out, _ *route) { out.cutUntil, out.flakyUntil = 0, 0 })
 		d := &h.disk
-		d.crashCountdown, d.errorUntil, d.stalledUntil, d.fullUntil = 0, 0, 0, 0
+		d.crashCountdown, d.errorUntil, d.stalledUntil, d.fullUntil, d.slowUntil = 0, 0, 0, 0, 0
 		d.memory.SetCapacity(0)
 	}
 	for _, h := range w.hosts {
@@ -108,13 +126,21 @@ func (w *world) healFaults() {
 			continue
 		}
 		p.PostEvent(loop.SetDraining{})
-		for i, r := range p.replicas {
-			if r == nil {
-				p.startGroup(w.groups[i])
+		for _, g := range h.groups {
+			if r := h.getReplica(g); r == nil {
+				p.startGroup(g)
 			} else {
 				r.stuckUntil, r.state.failureCount = 0, 0
 				r.handle.JobsUnfit.Store(false)
 			}
+		}
+	}
+}
+
+func (w *world) healNetwork() {
+	for _, p := range w.network.routes {
+		if p != nil {
+			p.cutUntil, p.flakyUntil, p.duplicateUntil = 0, 0, 0
 		}
 	}
 }
@@ -126,11 +152,11 @@ func (w *world) getQuietTime() time.Duration {
 		if h.process != nil {
 			quietAt = max(quietAt, h.process.pausedUntil)
 		}
-		h.forEachRoute(func(out, _ *route) {
-			for _, arrivalAt := range out.arrivalAt {
-				quietAt = max(quietAt, arrivalAt)
-			}
-		})
+	}
+	for _, p := range w.network.routes {
+		if p != nil {
+			quietAt = max(quietAt, slices.Max(p.arrivalAt[:]))
+		}
 	}
 	return quietAt
 }
@@ -177,7 +203,9 @@ func injectDrain(p *process, duration time.Duration) {
 
 func injectMembershipChange(r *replica, _ time.Duration) {
 	w := r.process.host.world
-	change := wire.MembershipChange{Kind: pick(w.random, wire.ChangeAdd, wire.ChangeAdd, wire.ChangeRemove), Host: pick(w.random, w.hosts...).id}
+	change := wire.MembershipChange{
+		Kind: pick(w.random, wire.ChangeAdd, wire.ChangeAdd, wire.ChangeRemove), Host: pick(w.random, w.hosts...).id,
+	}
 	if change.Kind == wire.ChangeAdd && w.drawChance(0.5) {
 		change.Replaces = pick(w.random, w.hosts...).id
 	}
@@ -206,6 +234,13 @@ func (h *host) restart(isPowerLoss bool, downtime time.Duration) {
 
 func (p *process) pause(duration time.Duration) {
 	p.pausedUntil, p.lostTime = p.host.world.now+duration, p.lostTime+duration
+	p.resumedAt = p.pausedUntil
+}
+
+func (h *host) stallDisk(duration time.Duration) { h.disk.stalledUntil = h.world.now + duration }
+
+func (h *host) resetConnections() {
+	h.forEachRoute(func(out, in *route) { out.resetCount, in.resetCount = out.resetCount+1, in.resetCount+1 })
 }
 
 func (h *host) forEachRoute(visit func(out, in *route)) {

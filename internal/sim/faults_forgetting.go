@@ -38,7 +38,21 @@ func (h *host) replaceDisk(memory *vfs.Memory, downtime time.Duration) {
 	h.disk.replace(memory)
 }
 
-func injectWipe(h *host, duration time.Duration) { h.replaceDisk(nil, duration) }
+// revertDisk restarts the host on an older or empty disk. None of its replica ids may be used again.
+func (h *host) revertDisk(memory *vfs.Memory, downtime time.Duration) {
+	h.replaceDisk(memory, downtime)
+	h.resetConnections()
+	h.voidReplicaIDs()
+}
+
+func (h *host) voidReplicaIDs() {
+	clear(h.promises)
+	for id := range h.usedIDs {
+		h.usedIDs[id] = true
+	}
+}
+
+func injectWipe(h *host, duration time.Duration) { h.revertDisk(nil, duration) }
 
 func injectGroupDeletion(r *replica, duration time.Duration) {
 	if r.getRaft() != nil {
@@ -58,7 +72,7 @@ func (h *host) takeBackup() *vfs.Memory {
 func injectFileRestore(h *host, duration time.Duration) {
 	if backup := h.takeBackup(); backup != nil {
 		h.world.count("restored file by file")
-		h.replaceDisk(backup.CloneWithNewIdentity(), duration)
+		h.revertDisk(backup.CloneWithNewIdentity(), duration)
 	}
 }
 
@@ -102,7 +116,7 @@ func (h *host) hasWitness(image *vfs.Memory, isLost func(stored *wire.StoredHost
 	}
 	for i := range stored.Groups {
 		for _, id := range storage.GetLatestMembership(&stored.Groups[i]).ListHosts() {
-			if p := h.world.hosts[id-1].process; p != nil && id != h.id && isLost(&stored, p.echoes[h.id]) {
+			if p := h.world.hosts[id-1].process; p != nil && id != h.id && isLost(&stored, p.echoes[h.id-1]) {
 				return true
 			}
 		}
@@ -127,7 +141,7 @@ func injectRollback(h *host, _ time.Duration) {
 			echo.Generation == stored.State.Generation && echo.Sequence > stored.Sequence
 	}) && h.world.suspendFaults() {
 		h.world.count("rolled back")
-		h.replaceDisk(backup, 0)
+		h.revertDisk(backup, 0)
 	}
 }
 
@@ -146,7 +160,7 @@ func injectBitFlip(h *host, _ time.Duration) {
 	}
 	w.log("flipped a bit in %s", file)
 	w.count("flipped a bit")
-	h.hasForgotten = true
+	h.hasForgotten, h.hasFlippedBit = true, true
 	writeCount := h.disk.writeCount
 	// The host restarts while its witness is reachable, unless it has written another batch by then.
 	w.schedule(pick(w.random, 0, w.settings.electionTimeout/4), func() {

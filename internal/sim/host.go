@@ -18,12 +18,24 @@ import (
 type host struct {
 	world   *world
 	id      wire.HostID
+	groups  []*groupRecord // that the host starts
 	disk    disk
 	process *process // nil while down
 	// isSilent says that the machine is off, so that connections to it are not even refused.
 	isSilent bool
 	// hasForgotten says that the disk has been wiped, restored or damaged, so that new replica ids are justified.
 	hasForgotten bool
+	// hasFlippedBit says that stored data may be unreadable.
+	hasFlippedBit bool
+
+	// promises holds what the host has told its peers about its disk.
+	promises map[wire.GroupID]*promise
+	// usedIDs holds the replica ids that have voted or acknowledged, and maps those that have since lost data to true.
+	usedIDs map[wire.ReplicaID]bool
+
+	// inboundBytesPerSecond, if not zero, limits each lane into the host. The lane is busy until inboundBusyUntil.
+	inboundBytesPerSecond int
+	inboundBusyUntil      [wire.LaneCount]time.Duration
 }
 
 // process is one run of a host. It takes the part of the production engine.
@@ -34,18 +46,22 @@ type process struct {
 	ledger   request.Ledger
 	replicas []*replica // by GroupID - 1; nil while stopped
 
-	input           loop.Input
-	isStepScheduled bool
-	deadline        time.Duration
+	// input collects the next step's input, and stepInput is that of the current step.
+	input, stepInput loop.Input
+	isStepScheduled  bool
+	deadline         time.Duration
 
 	clockOffset time.Duration
 	pausedUntil time.Duration
-	// lostTime is the total of the pauses and clock jumps so far, which do not count against a call's bound.
+	// lostTime is the total of the pauses so far, which do not count against a call's bound.
 	lostTime time.Duration
+	// resumedAt is the end of the last pause or clock jump, and receivedAt holds the time of each peer's last frame.
+	resumedAt  time.Duration
+	receivedAt []time.Duration
 
 	isMaintaining bool
-	// echoes holds, by peer, the watermark that this process last echoed. watermark is the last one of its own.
-	echoes    map[wire.HostID]wire.Watermark
+	// echoes holds, by HostID - 1, the watermark that this process last echoed. watermark is the last one of its own.
+	echoes    []wire.Watermark
 	watermark wire.Watermark
 	// isWatermarkCurrent says that no write has been started since watermark was sent.
 	isWatermarkCurrent bool
@@ -63,12 +79,18 @@ type replica struct {
 	items      []loop.ApplyItem
 	stuckUntil time.Duration
 	promotion  *call
+	// hasDamagedLog says that a read has found synced entries damaged, so the replica has not kept its disk.
+	hasDamagedLog bool
 	// These say how far the checker has followed the commit index and the leaderships.
 	checkedCommit, leadingTerm, servingTerm uint64
+	checkedMembership                       *wire.Membership
+	electedAt                               time.Duration
+	// campaign is the id of the replica's last request for votes.
+	campaign uint64
 }
 
 func newHost(w *world, id wire.HostID) *host {
-	h := &host{world: w, id: id}
+	h := &host{world: w, id: id, promises: map[wire.GroupID]*promise{}, usedIDs: map[wire.ReplicaID]bool{}}
 	h.disk.replace(nil)
 	return h
 }
@@ -77,8 +99,9 @@ func (w *world) newRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Ui
 
 func (h *host) getLogOptions() wal.Options {
 	return wal.Options{
-		FS: h.getFS(), Directory: dataDirectory, ClusterID: "sim", HostID: h.id, SegmentBytes: h.world.settings.segmentBytes,
-		BlockBytes: sectorBytes, Random: h.world.newRandom(), Logger: slog.New(slog.DiscardHandler),
+		FS: h.getFS(), Directory: dataDirectory, ClusterID: "sim", HostID: h.id,
+		SegmentBytes: h.world.settings.segmentBytes, BlockBytes: sectorBytes,
+		Random: h.world.newRandom(), Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -99,20 +122,19 @@ func (h *host) start() {
 		return
 	}
 	w.log("h%d starts: loss %d, sequence %d", h.id, stored.Loss, stored.Sequence)
-	if stored.Loss != wire.LossNone && !h.hasForgotten {
-		w.fail("recovery", "host %d reports loss %d, but its disk has only crashed", h.id, stored.Loss)
+	h.checkRecovered(&stored)
+	if stored.Loss == wire.LossDamaged {
+		h.voidReplicaIDs()
 	}
 	p := &process{
-		host: h, storage: store, replicas: make([]*replica, s.groupCount), echoes: map[wire.HostID]wire.Watermark{},
+		host: h, storage: store, replicas: make([]*replica, s.groupCount),
+		echoes: make([]wire.Watermark, s.hostCount), receivedAt: make([]time.Duration, s.hostCount),
 		ledger: request.Ledger{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
 	}
-	p.ledger.GroupCount.Store(int64(s.groupCount))
+	p.ledger.GroupCount.Store(int64(len(h.groups)))
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
-		Random: w.newRandom(), Limits: s.limits,
-	}
-	for _, other := range w.hosts {
-		config.AddressBook = append(config.AddressBook, other.id)
+		Random: w.newRandom(), Limits: s.limits, AddressBook: w.addressBook,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
@@ -120,9 +142,10 @@ func (h *host) start() {
 	for i := range stored.Groups {
 		p.recordDurable([]capturedState{captureStored(w, &stored.Groups[i])})
 	}
-	for _, record := range w.groups {
+	for _, record := range h.groups {
 		p.startGroup(record)
 	}
+	w.fireTrigger(triggerStart, h)
 }
 
 // crash ends the process, if there is one. A power loss also drops unsynced writes.
@@ -141,16 +164,7 @@ func (p *process) getTime() time.Duration { return p.host.world.now + p.clockOff
 // schedule runs action after delay and after any pause, unless the process has ended by then.
 func (p *process) schedule(delay time.Duration, action func()) {
 	w := p.host.world
-	w.schedule(delay, func() {
-		switch {
-		case p.host.process != p:
-		case w.now < p.pausedUntil:
-			p.schedule(p.pausedUntil-w.now, action)
-		default:
-			action()
-			p.host.finishCrashAtOperation()
-		}
-	})
+	w.events.push(w.now+delay, p, action)
 }
 
 func (p *process) startGroup(record *groupRecord) {
@@ -203,9 +217,11 @@ func (p *process) wake() {
 
 func (p *process) step() {
 	w := p.host.world
-	input := p.input
-	p.input = loop.Input{}
-	output := p.loop.Step(p.getTime(), &input)
+	spare := &p.stepInput
+	spare.Events, spare.Applied = loop.Reuse(spare.Events), loop.Reuse(spare.Applied)
+	spare.Frames, spare.Submissions = loop.Reuse(spare.Frames), loop.Reuse(spare.Submissions)
+	p.input, p.stepInput = p.stepInput, p.input
+	output := p.loop.Step(p.getTime(), &p.stepInput)
 	if p.host.disk.crashImage != nil {
 		return
 	}
@@ -215,9 +231,10 @@ func (p *process) step() {
 	for _, group := range output.Changed {
 		group.Driver.HandleView()
 	}
-	for _, r := range p.replicas {
-		if r != nil {
+	for _, g := range p.host.groups {
+		if r := p.replicas[g.id-1]; r != nil {
 			r.checkCommit()
+			r.checkLeader()
 			r.promoteMembers()
 		}
 	}
@@ -266,6 +283,7 @@ func (r *replica) scheduleApply() {
 		r.machine.Run(items)
 		if slices.ContainsFunc(items, func(item loop.ApplyItem) bool { return item.Restore != nil }) {
 			w.count("restore")
+			w.fireTrigger(triggerRestore, r.process.host)
 		}
 	})
 }

@@ -9,18 +9,20 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// network holds one route for each ordered pair of hosts. Like the transport, it never duplicates a frame. Unlike it,
-// a faulty route may also reorder frames.
+// network holds one route for each ordered pair of hosts. Unlike the transport, a faulty route may also reorder frames
+// and duplicate them. It never duplicates a forwarded proposal, because the protocol relies on that.
 type network struct {
-	routes [][]route
+	hostCount int
+	routes    []*route // created on first use
 	// intercept, if set, sees each frame before it is sent, and returns false to take it out of the network.
 	intercept func(from wire.HostID, frame loop.Frame) bool
+	parser    frameParser
 }
 
 type route struct {
-	cutUntil, flakyUntil  time.Duration
-	lossRate, reorderRate float64
-	extraDelay            time.Duration
+	cutUntil, flakyUntil, duplicateUntil time.Duration
+	lossRate, reorderRate                float64
+	extraDelay                           time.Duration
 	// resetCount advances when the connections are reset, which loses the frames in flight.
 	resetCount int
 	// arrivalAt keeps each lane in order.
@@ -28,14 +30,16 @@ type route struct {
 }
 
 func newNetwork(hostCount int) network {
-	routes := make([][]route, hostCount)
-	for i := range routes {
-		routes[i] = make([]route, hostCount)
-	}
-	return network{routes: routes}
+	return network{hostCount: hostCount, routes: make([]*route, hostCount*hostCount)}
 }
 
-func (w *world) getRoute(from, to wire.HostID) *route { return &w.network.routes[from-1][to-1] }
+func (w *world) getRoute(from, to wire.HostID) *route {
+	slot := &w.network.routes[int(from-1)*w.network.hostCount+int(to-1)]
+	if *slot == nil {
+		*slot = &route{}
+	}
+	return *slot
+}
 
 func (w *world) send(sender *process, frame loop.Frame) {
 	frame.Data = slices.Clone(frame.Data)
@@ -56,25 +60,42 @@ func (w *world) transmit(from *host, frame loop.Frame) {
 	if isFlaky {
 		arrivalAt += w.drawDuration(p.extraDelay)
 	}
+	if rate := to.inboundBytesPerSecond; rate > 0 {
+		duration := time.Second * time.Duration(len(frame.Data)) / time.Duration(rate)
+		arrivalAt = max(arrivalAt, to.inboundBusyUntil[frame.Lane]) + duration
+		to.inboundBusyUntil[frame.Lane] = arrivalAt
+	}
 	if !isFlaky || !w.drawChance(p.reorderRate) {
 		arrivalAt = max(arrivalAt, p.arrivalAt[frame.Lane])
 		p.arrivalAt[frame.Lane] = arrivalAt
 	}
-	resetCount := p.resetCount
-	w.schedule(arrivalAt-w.now, func() {
-		receiver := to.process
-		switch {
+	w.scheduleArrival(from, frame, arrivalAt-w.now)
+	if w.now < p.duplicateUntil && w.drawChance(0.3) && !hasMessage(frame.Data, wire.KindForward) {
+		w.count("duplicate")
+		w.scheduleArrival(from, frame, arrivalAt-w.now+w.drawDuration(4*w.settings.electionTimeout))
+	}
+}
+
+func (w *world) scheduleArrival(from *host, frame loop.Frame, delay time.Duration) {
+	to, p := w.hosts[frame.Peer-1], w.getRoute(from.id, frame.Peer)
+	resetCount, received := p.resetCount, loop.Frame{Peer: from.id, Lane: frame.Lane, Data: frame.Data}
+	w.schedule(delay, func() {
+		switch receiver := to.process; {
 		case p.resetCount != resetCount:
 		case receiver == nil:
 			w.refuseConnection(from, to)
-		default:
+		case w.now <= receiver.pausedUntil+w.settings.networkDelay:
 			// A process that wakes from a pause may run its timers before it reads its sockets.
-			receiver.schedule(max(0, receiver.pausedUntil+w.settings.networkDelay-w.now), func() {
-				receiver.input.Frames = append(receiver.input.Frames, loop.Frame{Peer: from.id, Lane: frame.Lane, Data: frame.Data})
-				receiver.wake()
-			})
+			receiver.schedule(receiver.pausedUntil+w.settings.networkDelay-w.now, func() { receiver.receive(received) })
+		default:
+			receiver.receive(received)
 		}
 	})
+}
+
+func (p *process) receive(frame loop.Frame) {
+	p.input.Frames, p.receivedAt[frame.Peer-1] = append(p.input.Frames, frame), p.host.world.now
+	p.wake()
 }
 
 // refuseConnection tells dialer that target has no process, if a refusal can reach it.
@@ -86,17 +107,27 @@ func (w *world) refuseConnection(dialer, target *host) {
 	}
 }
 
-// forEachMessage decodes a frame that a host has sent.
-func forEachMessage(frame []byte, visit func(envelope *wire.Envelope, body *wire.Decoder)) wire.FrameInfo {
+// frameParser decodes frames that hosts have sent, and reuses its memory.
+type frameParser struct {
+	envelope wire.Envelope
+	body     wire.Decoder
+}
+
+func (f *frameParser) forEachMessage(frame []byte, visit func(*wire.Envelope, *wire.Decoder)) wire.FrameInfo {
 	info, messages, _ := wire.SplitFrame(frame)
 	decoder := wire.NewDecoder(messages)
-	var envelope wire.Envelope
-	var body wire.Decoder
 	for decoder.Len() > 0 {
-		body.Reset(wire.DecodeMessage(&decoder, &envelope))
-		visit(&envelope, &body)
+		f.body.Reset(wire.DecodeMessage(&decoder, &f.envelope))
+		visit(&f.envelope, &f.body)
 	}
 	return info
+}
+
+func hasMessage(frame []byte, kinds ...wire.MessageKind) (isFound bool) {
+	new(frameParser).forEachMessage(frame, func(envelope *wire.Envelope, _ *wire.Decoder) {
+		isFound = isFound || slices.Contains(kinds, envelope.Kind)
+	})
+	return isFound
 }
 
 func describeBody[B wire.Body](decode func(*wire.Decoder) B) func(*wire.Decoder) string {
@@ -107,9 +138,12 @@ func describeBody[B wire.Body](decode func(*wire.Decoder) B) func(*wire.Decoder)
 }
 
 var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
-	wire.KindVoteRequest: describeBody(wire.DecodeVoteRequest), wire.KindVoteResponse: describeBody(wire.DecodeVoteResponse),
-	wire.KindTimeoutNow: describeBody(wire.DecodeTimeoutNow), wire.KindIdentity: describeBody(wire.DecodeIdentity),
-	wire.KindProbeResponse: describeBody(wire.DecodeProbeResponse), wire.KindHeartbeat: describeBody(wire.DecodeHeartbeat),
+	wire.KindVoteRequest:       describeBody(wire.DecodeVoteRequest),
+	wire.KindVoteResponse:      describeBody(wire.DecodeVoteResponse),
+	wire.KindTimeoutNow:        describeBody(wire.DecodeTimeoutNow),
+	wire.KindIdentity:          describeBody(wire.DecodeIdentity),
+	wire.KindProbeResponse:     describeBody(wire.DecodeProbeResponse),
+	wire.KindHeartbeat:         describeBody(wire.DecodeHeartbeat),
 	wire.KindAppendResponse:    describeBody(wire.DecodeAppendResponse),
 	wire.KindAppendRejection:   describeBody(wire.DecodeAppendRejection),
 	wire.KindHeartbeatResponse: describeBody(wire.DecodeHeartbeatResponse),
@@ -119,12 +153,13 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindForwardRejection:  describeBody(wire.DecodeForwardRejection),
 	wire.KindAppend: func(d *wire.Decoder) string {
 		m := wire.DecodeAppend(d)
-		return fmt.Sprintf("Append{Epoch:%d Previous:%v Commit:%d Count:%d}", m.Epoch, m.Previous, m.Commit, len(m.Entries))
+		return fmt.Sprintf("Append{Epoch:%d Previous:%v Commit:%d Count:%d}",
+			m.Epoch, m.Previous, m.Commit, len(m.Entries))
 	},
 }
 
 func (w *world) traceFrame(from wire.HostID, frame loop.Frame) {
-	forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
+	w.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
 		text := fmt.Sprintf("kind %d", envelope.Kind)
 		if describe := bodyDescribers[envelope.Kind]; describe != nil {
 			text = describe(body)

@@ -2,4 +2,8 @@
 
 package sim
 
-const seedsPerCore = 500
+const (
+	seedsPerCore   = 600
+	maxScriptSeeds = 1000
+	fleetHostCount = 1000
+)

@@ -3,4 +3,8 @@
 package sim
 
 // The simulator has one goroutine, so the race detector only slows it down.
-const seedsPerCore = 10
+const (
+	seedsPerCore   = 10
+	maxScriptSeeds = 2
+	fleetHostCount = 100
+)

@@ -2,9 +2,17 @@ package sim
 
 import (
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
+
+// TuneGarbageCollector lets the heap grow to 1 GiB between collections. A run has a small live heap and allocates
+// constantly, so by default the collector would run almost continuously.
+func TuneGarbageCollector() {
+	debug.SetGCPercent(1600)
+	debug.SetMemoryLimit(1 << 30)
+}
 
 // RunSeeds runs count seeds from first on all cores, and passes each report to handle. Calls of handle do not overlap.
 // No further seed is started once handle has returned false.

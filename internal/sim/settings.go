@@ -15,6 +15,10 @@ type settings struct {
 	limits                            loop.Limits
 	segmentBytes, inlineBytes         int
 	disableBalancing                  bool
+	// isSparse starts each group on its initial voters only, instead of on every host.
+	isSparse bool
+	// auditRate is the probability that a vote or an acknowledgement is compared with what a power loss would leave.
+	auditRate float64
 
 	// These are the upper bounds of a healthy delay.
 	networkDelay, diskDelay, applyDelay time.Duration
@@ -24,7 +28,12 @@ type settings struct {
 	maxPayloadBytes, ballastBytes int
 
 	faultDuration, faultInterval time.Duration
-	faultKinds                   []int // indexes into faultKinds; a repeated one is drawn more often
+	// A fault kind that is listed several times is drawn more often.
+	faultKinds, triggeredFaultKinds []faultKind
+	// triggerRates holds, by trigger, the probability that it injects a fault.
+	triggerRates [triggerCount]float64
+	// hasBareMajorityPhase keeps as many hosts unreachable as P4 allows when the faults stop.
+	hasBareMajorityPhase bool
 	// isGraceful restricts the faults to planned handovers, under which every proposal must commit.
 	isGraceful bool
 }
@@ -33,8 +42,9 @@ type settings struct {
 func getDefaultSettings() settings {
 	return settings{
 		hostCount: 5, groupCount: 1, voterCount: 5, electionTimeout: time.Second,
-		limits: loop.GetDefaultLimits(256<<20, 64<<10), segmentBytes: 64 << 10, inlineBytes: 4 << 10, disableBalancing: true,
-		networkDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
+		limits: loop.GetDefaultLimits(256<<20, 64<<10), segmentBytes: 64 << 10, inlineBytes: 4 << 10,
+		disableBalancing: true,
+		networkDelay:     500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
 		callInterval: 50 * time.Millisecond, maxPayloadBytes: 128,
 	}
 }
@@ -48,16 +58,20 @@ func drawSettings(random *rand.Rand) settings {
 	s.hostCount, s.groupCount = pick(random, 3, 3, 4, 5, 5, 6), pick(random, 1, 1, 2, 3)
 	s.voterCount = min(s.hostCount, pick(random, 1, 2, 3, 3, 3, 3, 4, 5, 5, 5))
 	s.disableBalancing = random.IntN(2) == 0
-	s.networkDelay, s.diskDelay = timeout/pick[time.Duration](random, 1000, 100, 25), timeout/pick[time.Duration](random, 1000, 100, 15)
+	s.networkDelay = timeout / pick[time.Duration](random, 1000, 100, 25)
+	s.diskDelay = timeout / pick[time.Duration](random, 1000, 100, 15)
+	s.auditRate = pick(random, 0, 0.01, 0.05)
 	s.applyDelay = timeout / pick[time.Duration](random, 10000, 100, 20)
 	s.callInterval = timeout / pick[time.Duration](random, 2, 8, 20)
-	s.faultInterval = timeout * pick[time.Duration](random, 1, 3, 8) / 2
+	s.faultInterval = timeout * time.Duration(pick(random, 1, 3, 8)) / 2
 	s.maxPayloadBytes, s.ballastBytes = pick(random, 16, 200, 1000), pick(random, 0, 0, 300, 3000)
 	s.segmentBytes, s.inlineBytes = pick(random, 2048, 8192, 32768), pick(random, 16, 512, 4096)
 	s.limits.SnapshotLogBytes = pick(random, 100, 1000, 20000)
 	if s.isGraceful = random.IntN(12) == 0; s.isGraceful {
 		s.faultInterval /= 4
 	} else {
+		s.hasBareMajorityPhase = random.IntN(2) == 0
+		s.triggerRates, s.triggeredFaultKinds = drawTriggerRates(random), triggeredFaultKinds
 		s.limits = loop.Limits{
 			Limits: raft.Limits{
 				AppendBytes: pick(random, 1, 300, 4000), GroupWindowBytes: pick(random, 1, 1000, 50000),
@@ -71,14 +85,15 @@ func drawSettings(random *rand.Rand) settings {
 	if timeout > 50*time.Millisecond {
 		// One entry per round trip could not move a backlog within the 5 s of P4, whatever the protocol did.
 		l := &s.limits
-		l.AppendBytes, l.GroupWindowBytes, l.LinkWindowBytes = max(l.AppendBytes, 4000), max(l.GroupWindowBytes, 20000), max(l.LinkWindowBytes, 30000)
+		l.AppendBytes, l.GroupWindowBytes = max(l.AppendBytes, 4000), max(l.GroupWindowBytes, 20000)
+		l.LinkWindowBytes = max(l.LinkWindowBytes, 30000)
 	}
-	for i, kind := range faultKinds {
+	for _, kind := range faultKinds {
 		if s.isGraceful && kind.isGraceful {
-			s.faultKinds = append(s.faultKinds, i)
+			s.faultKinds = append(s.faultKinds, kind)
 		}
 		for count := pick(random, 0, 0, 0, 0, 1, 1, 3); count > 0 && !s.isGraceful; count-- {
-			s.faultKinds = append(s.faultKinds, i)
+			s.faultKinds = append(s.faultKinds, kind)
 		}
 	}
 	return s

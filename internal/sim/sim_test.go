@@ -6,7 +6,15 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Uint64("seeds", 0, "number of seeds for TestSeeds; the default depends on the number of cores")
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount = flag.Uint64("seeds", 0, "number of seeds for TestSeeds; the default depends on the number of cores")
+)
+
+func TestMain(m *testing.M) {
+	TuneGarbageCollector()
+	m.Run()
+}
 
 // TestSeeds runs a fixed range of seeds, and checks that they reach every fault kind and every slow path.
 func TestSeeds(t *testing.T) {
@@ -15,7 +23,7 @@ func TestSeeds(t *testing.T) {
 		count = uint64(max(200, seedsPerCore*runtime.GOMAXPROCS(0)))
 	}
 	totals := map[string]int{}
-	RunSeeds(1, count, func(seed uint64, report *Report) bool {
+	RunSeeds(*firstSeed, count, func(seed uint64, report *Report) bool {
 		for name, value := range report.Counts {
 			totals[name] += value
 		}
@@ -27,12 +35,16 @@ func TestSeeds(t *testing.T) {
 	expected := []string{
 		"committed", "not leader", "unknown", "read", "election", "promotion", "snapshot", "snapshot chunk", "restore",
 		"failed write", "crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
+		"duplicate", "audit", "excluded from the bare majority",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)
 	}
+	for _, trigger := range triggers {
+		expected = append(expected, "trigger: "+trigger.name)
+	}
 	for _, name := range expected {
-		if totals[name] == 0 && !t.Failed() {
+		if totals[name] == 0 && !t.Failed() && *seedCount == 0 {
 			t.Errorf("no seed reached %q", name)
 		}
 	}

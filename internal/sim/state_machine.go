@@ -72,7 +72,8 @@ func (m *stateMachine) Restore(reader io.Reader) error {
 	decoder, previous := wire.NewDecoder(payload), m.index
 	m.index, m.chain = decoder.ReadFixed64(), decoder.ReadFixed32()
 	if !bytes.Equal(payload, m.encode()) || m.chain != g.applied[m.index].chain || m.index < previous {
-		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d", g.id, h.id, m.index, previous)
+		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d",
+			g.id, h.id, m.index, previous)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,7 +20,7 @@ type Violation struct {
 }
 
 // Error implements error.
-func (v *Violation) Error() string { return fmt.Sprintf("%s at %v: %s", v.Rule, v.Time, v.Detail) }
+func (v *Violation) Error() string { return fmt.Sprintf("[%s] at %v: %s", v.Rule, v.Time, v.Detail) }
 
 // Report describes a finished run.
 type Report struct {
@@ -38,13 +37,13 @@ type world struct {
 	random   *rand.Rand
 	now      time.Duration
 	events   eventQueue
-	sequence uint64
 
-	hosts   []*host // by HostID - 1
-	groups  []*groupRecord
-	network network
-	clients clients
-	faults  faults
+	addressBook []wire.HostID
+	hosts       []*host // by HostID - 1
+	groups      []*groupRecord
+	network     network
+	clients     clients
+	faults      faults
 
 	report Report
 	trace  io.Writer
@@ -68,9 +67,19 @@ func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w.network = newNetwork(s.hostCount)
 	for i := range s.hostCount {
 		w.hosts = append(w.hosts, newHost(w, wire.HostID(i+1)))
+		w.addressBook = append(w.addressBook, wire.HostID(i+1))
 	}
 	for i := range s.groupCount {
-		w.groups = append(w.groups, newGroupRecord(w, wire.GroupID(i+1)))
+		g := newGroupRecord(w, wire.GroupID(i+1))
+		w.groups = append(w.groups, g)
+		hosts := w.addressBook
+		if s.isSparse {
+			hosts = g.initialVoters
+		}
+		for _, id := range hosts {
+			h := w.hosts[id-1]
+			h.groups, g.hosts = append(h.groups, g), append(g.hosts, h)
+		}
 	}
 	return w
 }
@@ -91,6 +100,7 @@ func (w *world) execute(script func()) (report Report) {
 		h.start()
 	}
 	script()
+	w.runFor(0)
 	return report
 }
 
@@ -110,22 +120,37 @@ func (w *world) log(format string, arguments ...any) {
 	}
 }
 
-func (w *world) schedule(delay time.Duration, action func()) {
-	w.sequence++
-	heap.Push(&w.events, &event{time: w.now + delay, sequence: w.sequence, action: action})
+func (w *world) schedule(delay time.Duration, action func()) { w.events.push(w.now+delay, nil, action) }
+
+// runEvent runs the next event, and reports false if none is due by end. It panics after a violation.
+func (w *world) runEvent(end time.Duration) bool {
+	if w.report.Err != nil {
+		panic(w.report.Err)
+	}
+	next, isDue := w.events.pop(end)
+	if !isDue {
+		w.now = end
+		return false
+	}
+	w.now = next.time
+	switch p := next.process; {
+	case p == nil:
+		next.action()
+	case p.host.process != p:
+	case w.now < p.pausedUntil:
+		p.schedule(p.pausedUntil-w.now, next.action)
+	default:
+		next.action()
+		p.host.finishCrashAtOperation()
+	}
+	return true
 }
 
 func (w *world) runFor(duration time.Duration) {
 	end := w.now + duration
-	for w.report.Err == nil && len(w.events) > 0 && w.events[0].time <= end {
-		next := heap.Pop(&w.events).(*event)
-		w.now = next.time
-		next.action()
+	for isRunning := true; isRunning; {
+		isRunning = w.runEvent(end)
 	}
-	if w.report.Err != nil {
-		panic(w.report.Err)
-	}
-	w.now = end
 }
 
 // runUntil runs until isDone returns true, and reports false if timeout passes first.
@@ -148,25 +173,3 @@ func (w *world) drawChance(probability float64) bool {
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
-
-type event struct {
-	time     time.Duration
-	sequence uint64
-	action   func()
-}
-
-type eventQueue []*event
-
-func (q eventQueue) Len() int       { return len(q) }
-func (q eventQueue) Swap(i, j int)  { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(item any) { *q = append(*q, item.(*event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || q[i].time == q[j].time && q[i].sequence < q[j].sequence
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}

@@ -18,6 +18,7 @@ func main() {
 	maxFailures := flag.Int("max-failures", 20, "stop after this many failed seeds")
 	trace := flag.Bool("trace", false, "replay the first seed and print every fault, message and result")
 	flag.Parse()
+	sim.TuneGarbageCollector()
 	if *trace {
 		output := bufio.NewWriter(os.Stdout)
 		report := sim.Run(*first, output)

@@ -1,0 +1,153 @@
+package main
+
+var defects = []defect{
+	// Durability.
+	{
+		"acknowledge before sync", "raft/follower.go",
+		"min(max(f.verified, r.commit), r.log.durable)", "max(f.verified, r.commit)",
+	},
+	{"leader counts its unsynced copy", "raft/leader.go", "return r.log.durable", "return r.log.last"},
+	{"vote before sync", "raft/follower.go", "if !r.isStateDurable() {", "if false {"},
+	{"lead before the own vote is synced", "raft/candidate.go", "r.isStateDurable() && r.hasWon()", "r.hasWon()"},
+	{
+		"truncation keeps the durable index", "raft/log.go",
+		"min(l.submitted, last), min(l.durable, last)", "min(l.submitted, last), min(l.durable, last+1)",
+	},
+	{
+		"stale completion covers later entries", "raft/storage.go",
+		"r.log.durable = false, r.log.submitted", "r.log.durable = false, r.log.last",
+	},
+	{
+		"truncation keeps the submitted index", "raft/log.go",
+		"min(l.submitted, last), min(l.durable, last)", "min(l.submitted, last+1), min(l.durable, last)",
+	},
+	{
+		"failed write counts as synced", "loop/disk.go",
+		"l.handleWriteFailure(event.Err)\n\t\treturn", "l.handleWriteFailure(event.Err)",
+	},
+	{"log is not synced", "wal/write.go", "return f.handle.Sync()", "return nil"},
+	{"log directory is not synced", "wal/directory.go", "return d.fs.SyncDirectory(d.path)", "return nil"},
+	{"snapshot file is not synced", "snapshot/writer.go", "return w.handle.Sync()", "return nil"},
+	{"snapshot directory is not synced", "snapshot/writer.go", "w.store.fs.SyncDirectory(w.store.directory), ", ""},
+
+	// Replication.
+	{
+		"commit an old term's entry by counting", "raft/leader.go",
+		"index <= r.commit || index < l.firstIndex", "index <= r.commit",
+	},
+	{"half of the voters is a majority", "raft/quorum.go", "values[(len(values)-1)/2]", "values[len(values)/2]"},
+	{"heartbeat commits an unverified log", "raft/follower.go", " && r.log.getTerm(r.log.last) == r.state.Term", ""},
+	{
+		"append ignores the previous term", "raft/follower.go",
+		"!r.log.contains(m.Previous)", "m.Previous.Index > r.log.last",
+	},
+	{
+		"acknowledgement of an old term counts", "raft/leader.go",
+		"f == nil || envelope.Term < r.state.Term", "f == nil",
+	},
+	{
+		"step-down leaks the link window", "raft/leader.go",
+		"r.leadership.followers {\n\t\tr.clearInflight(f)", "r.leadership.followers {\n\t\t_ = f",
+	},
+	{
+		"probing leaks the windows", "raft/replication.go",
+		"r.clearInflight(f)\n\tf.mode,", "f.inflight = nil\n\tf.mode,",
+	},
+	{"lost append is never detected", "raft/replication.go", "(isWaiting || f.behind) &&", "isWaiting && false &&"},
+
+	// Elections.
+	{
+		"two votes in one term", "raft/voter.go",
+		"if r.state.Vote != 0 &&",
+		"if r.state.Vote = 0; r.state.Vote != 0 &&",
+	},
+	{"vote for an older log", "raft/voter.go", "if r.log.getLastPosition().IsNewerThan(m.Last) {", "if false {"},
+	{"campaign id is ignored", "raft/candidate.go", "c == nil || m.Campaign != c.request.Campaign", "c == nil"},
+	{"newest log does not campaign", "raft/voter.go", "r.timer.obliged = true", "r.timer.obliged = false"},
+	{"no check-quorum", "raft/leader.go", "&& !r.hasRecentQuorum()", "&& false"},
+	{"no stickiness", "raft/voter.go", "r.isSticky() && !m.Transfer", "r.leadership != nil && !m.Transfer"},
+	{"no pre-vote", "raft/candidate.go", "r.campaign.request.PreVote && r.hasWon()", "r.campaign.request.PreVote"},
+	{"refused connection is ignored", "loop/peer.go", "r.raft.SuspectHost(p.link)", "_ = p"},
+	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},
+
+	// Proposals and reads.
+	{"skip the fence", "loop/replica.go", "case call.Fence != 0 && call.Fence != r.getLeaderTerm():", "case false:"},
+	{"fenced proposal is re-proposed", "loop/proposal.go", "case a.request.Fence != 0:", "case false:"},
+	{
+		"re-propose on truncation", "loop/proposal.go",
+		"commitTerm := r.raft.GetCommitTerm()",
+		"commitTerm := r.raft.DescribeSnapshot(r.raft.GetLastIndex()).Position.Term",
+	},
+	{"re-propose after a snapshot", "loop/proposal.go", "case a.isSkipped:", "case false:"},
+	{"forward is appended in any term", "raft/leader.go", "term != r.state.Term || ", ""},
+	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
+	{"deadline is too late", "loop/timer.go", "e.ElectionTimeout*7/4", "e.ElectionTimeout*2"},
+	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
+	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
+	{"read before the term's first commit", "raft/read.go", "if r.commit < l.firstIndex {", "if false {"},
+	{"old response confirms a later read", "loop/read.go", " && items[count].sequence <= response.ID.Sequence", ""},
+
+	// Membership.
+	{"joint quorum ignores the old voters", "raft/quorum.go", "if membership.IsJoint() {", "if false {"},
+	{"voters change without joint consensus", "raft/membership.go", "next.Outgoing = r.membership.Voters", ""},
+	{
+		"membership changes overlap", "raft/membership.go",
+		"max(r.leadership.firstIndex, r.membership.Position.Index)", "r.leadership.firstIndex",
+	},
+	{
+		"membership changes before the first commit", "raft/membership.go",
+		"max(r.leadership.firstIndex, r.membership.Position.Index)", "r.membership.Position.Index",
+	},
+	{"truncation keeps a membership", "raft/log.go", "l.getMembership().Position.Index > last {", "false {"},
+	{
+		"learner is promoted at once", "raft/membership.go",
+		"r.isCaughtUp(f) && f.match >= r.membership.Position.Index", "f.replica != 0",
+	},
+	{
+		"learner refuses to vote", "raft/voter.go",
+		"envelope.Term < r.state.Term || e.DiskFaulty",
+		"envelope.Term < r.state.Term || e.DiskFaulty || r.log.last > 0 && !r.isVoter()",
+	},
+	{
+		"candidate counts itself as a voter", "raft/candidate.go",
+		"return slices.Contains(granted, voter)",
+		"return slices.Contains(granted, voter) || voter.Host == r.environment.Host",
+	},
+	{
+		"progress is matched by host only", "raft/leader.go",
+		"if f := l.findVoter(voter); f != nil {", "if f := l.findFollower(voter.Host); f != nil {",
+	},
+	{
+		"formation needs only a majority", "raft/candidate.go",
+		"if r.log.last == 0 {\n\t\treturn !slices",
+		"if r.log.last == 0 {\n\t\treturn 2*len(granted) > len(r.formation.voters) || !slices",
+	},
+	{"formation ignores the veto", "raft/formation.go", "if m.HoldsGroup {", "if false {"},
+
+	// Disks that lose data.
+	{
+		"keep the replica id after a wipe", "raft/replica.go",
+		"r.ReplaceID(false)", "r.ReplaceID(false)\nr.state.Replica = wire.ReplicaID(environment.Host)",
+	},
+	{"rollback is ignored", "loop/history.go", "if !h.includes(echo) {", "if false {"},
+	{"no wait for witnesses at start", "loop/history.go", "return len(l.history.unverified) > 0", "return false"},
+	{"peer watermarks are not stored", "loop/history.go", "batch.PutPeerState(p.state)", ""},
+	{"copied directory keeps its ids", "loop/history.go", "case wire.LossCopied:", "case 99:"},
+	{"damaged directory keeps its ids", "loop/history.go", "case wire.LossDamaged:", "case 99:"},
+
+	// Snapshots.
+	{"install keeps a conflicting log", "raft/storage.go", "!r.log.contains(snapshot.Position)", "index > r.log.last"},
+	{
+		"install discards a matching log", "raft/storage.go",
+		"index > r.commit && !r.log.contains(snapshot.Position)", "index > r.commit",
+	},
+	{
+		"install counts as durable at once", "raft/log.go",
+		"min(l.submitted, commit), min(l.durable, commit)", "min(l.submitted, commit), snapshot.Position.Index",
+	},
+	{"transfer leaks its slots", "loop/snapshot_transfer.go", "l.receives.usedSlots -= transfer.slots", ""},
+	{
+		"compaction ignores a transfer", "loop/snapshot.go",
+		"(isOverdue || !isServing)", "(isOverdue || isServing || !isServing)",
+	},
+}

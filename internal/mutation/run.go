@@ -1,0 +1,104 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// defect replaces the only occurrence of original in file, which is relative to the directory internal.
+type defect struct{ name, file, original, replacement string }
+
+// apply returns the source of the defect's file with the defect in it.
+func (d *defect) apply(source string) (string, error) {
+	if count := strings.Count(source, d.original); count != 1 {
+		return "", fmt.Errorf("internal/%s has %d occurrences of %q, expected 1", d.file, count, d.original)
+	}
+	return strings.Replace(source, d.original, d.replacement, 1), nil
+}
+
+// writeOverlay writes the files for "go build -overlay" to directory, and returns the path of the index.
+func (d *defect) writeOverlay(directory string) (string, error) {
+	path := filepath.Join("internal", d.file)
+	source, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	mutated, err := d.apply(string(source))
+	if err != nil {
+		return "", err
+	}
+	sourcePath, indexPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	index, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
+	err = errors.Join(err, os.WriteFile(sourcePath, []byte(mutated), 0o600), os.WriteFile(indexPath, index, 0o600))
+	return indexPath, err
+}
+
+// listStages returns the arguments of each run of the test binary. The first seeds catch most defects at little cost.
+func listStages(seedCount int, seedsOnly bool) [][]string {
+	const quickSeedCount = 200
+	getSeedStage := func(first, count int) []string {
+		return []string{"-test.run=^TestSeeds$", "-first-seed=" + strconv.Itoa(first), "-seeds=" + strconv.Itoa(count)}
+	}
+	stages := [][]string{getSeedStage(1, min(seedCount, quickSeedCount))}
+	if !seedsOnly {
+		stages = append(stages, []string{"-test.skip=^Test(Seed|Scale)"})
+	}
+	if seedCount > quickSeedCount {
+		stages = append(stages, getSeedStage(1+quickSeedCount, seedCount-quickSeedCount))
+	}
+	return stages
+}
+
+// failure is the first violation that a test reported.
+type failure struct{ test, rule, detail string }
+
+var violationPattern = regexp.MustCompile(`--- FAIL: (\S+).*\n.*?(seed \d+): \[(.+?)\] at \S+: (.*)`)
+
+// parseFailure returns nil unless output reports a violation. A crash or a timeout of the test binary is not one.
+func parseFailure(output string) *failure {
+	match := violationPattern.FindStringSubmatch(output)
+	if match == nil {
+		return nil
+	}
+	test, _, _ := strings.Cut(strings.TrimPrefix(match[1], "Test"), "_")
+	return &failure{test: test + ", " + match[2], rule: match[3], detail: match[4]}
+}
+
+// runTests builds the simulator's tests, with d if that is not nil, and runs stages until one reports a violation.
+func runTests(d *defect, stages [][]string, threadCount int) (result *failure, err error) {
+	directory, err := os.MkdirTemp("", "termraft-mutation-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	binary := filepath.Join(directory, "sim.test")
+	arguments := []string{"test", "-c", "-vet=off", "-ldflags=-s -w", "-o", binary}
+	if d != nil {
+		overlay, err := d.writeOverlay(directory)
+		if err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, "-overlay", overlay)
+	}
+	if output, err := exec.Command("go", append(arguments, "./internal/sim")...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build: %w\n%s", err, output)
+	}
+	for _, stage := range stages {
+		command := exec.Command(binary, append([]string{"-test.failfast", "-test.timeout=10m"}, stage...)...)
+		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
+		if output, err := command.CombinedOutput(); err != nil {
+			if result = parseFailure(string(output)); result == nil {
+				return nil, fmt.Errorf("tests failed without a violation: %w\n%.2000s", err, output)
+			}
+			break
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// capturedState is the most that a write batch can hold about one replica.
+type capturedState struct {
+	record *groupRecord
+	state  wire.HardState
+	last   wire.Position
+}
+
+func (p *process) captureStates() []capturedState {
+	states := make([]capturedState, 0, len(p.host.groups))
+	for _, record := range p.host.groups {
+		if protocol := p.loop.GetReplica(record.id); protocol != nil {
+			last := protocol.DescribeSnapshot(protocol.GetLastIndex()).Position
+			states = append(states, capturedState{record: record, state: protocol.GetHardState(), last: last})
+		}
+	}
+	return states
+}
+
+func captureStored(w *world, stored *wire.StoredGroup) capturedState {
+	last := wire.Position{Index: stored.LastIndex, Term: getStoredTerm(stored, stored.LastIndex)}
+	return capturedState{record: w.groups[stored.ID-1], state: stored.HardState, last: last}
+}
+
+func getStoredTerm(stored *wire.StoredGroup, index uint64) uint64 {
+	for _, start := range slices.Backward(stored.TermStarts) {
+		if start.Index <= index {
+			return start.Term
+		}
+	}
+	return stored.Base.Term
+}
+
+func (p *process) recordDurable(states []capturedState) {
+	for _, captured := range states {
+		g := captured.record
+		if captured.last.Index > 0 && slices.Contains(g.initialVoters, p.host.id) {
+			g.durableHosts[p.host.id] = true
+		}
+		// Adoption gives a replica its previous id back, with all that it has stored since.
+		for _, id := range []wire.ReplicaID{captured.state.Replica, captured.state.PreviousReplica} {
+			if id != 0 {
+				g.durableVotes[termKey{id, captured.state.Term}] = captured.state.Vote
+				key := termKey{id, captured.last.Term}
+				g.durableIndexes[key] = max(g.durableIndexes[key], captured.last.Index)
+			}
+		}
+	}
+}
+
+// promise is what a replica's messages have claimed to be durable. vote and acknowledged belong to term.
+type promise struct {
+	replica, vote wire.ReplicaID
+	term          uint64
+	acknowledged  wire.Position // its Term is zero if the entry was compacted
+	// commit is the last acknowledged index that was known to be committed, which no later term may truncate.
+	commit uint64
+}
+
+// checkReplicaID checks that a replica which has lost data takes no part under its old id.
+func (h *host) checkReplicaID(g *groupRecord, id wire.ReplicaID) {
+	if hasLostData, exists := h.usedIDs[id]; !exists {
+		h.usedIDs[id] = false
+	} else if hasLostData {
+		h.world.fail("P5", "group %d: host %d uses replica id %x after it has lost data", g.id, h.id, id)
+	}
+}
+
+func (h *host) getPromise(g *groupRecord, id wire.ReplicaID, term uint64) *promise {
+	h.checkReplicaID(g, id)
+	p := h.promises[g.id]
+	if p == nil || p.replica != id {
+		p = &promise{replica: id}
+		h.promises[g.id] = p
+	}
+	if term > p.term {
+		*p = promise{replica: id, term: term, commit: p.commit}
+	}
+	return p
+}
+
+func (h *host) recordVote(g *groupRecord, id wire.ReplicaID, term uint64, candidate wire.ReplicaID) {
+	h.getPromise(g, id, term).vote = candidate
+	h.auditDisk()
+}
+
+func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, match uint64) {
+	p, protocol := h.getPromise(g, envelope.From, envelope.Term), h.process.loop.GetReplica(g.id)
+	if match > p.acknowledged.Index {
+		p.acknowledged, p.commit = wire.Position{Index: match}, max(p.commit, min(match, protocol.GetCommit()))
+		if match >= protocol.GetBase().Index {
+			p.acknowledged.Term = getTermAt(protocol, match)
+		}
+	}
+	h.auditDisk()
+}
+
+// auditDisk sometimes recovers a copy of the disk that has lost all unsynced changes, and checks the promises on it.
+func (h *host) auditDisk() {
+	w := h.world
+	if h.hasFlippedBit || !w.drawChance(w.settings.auditRate) {
+		return
+	}
+	w.count("audit")
+	image, options := h.disk.memory.Clone(), h.getLogOptions()
+	image.Crash(nil)
+	image.SetCapacity(0)
+	options.FS = image
+	store, stored, err := storage.Open(options, w.settings.inlineBytes)
+	if err != nil {
+		w.fail("recovery", "host %d would not start after a power loss: %v", h.id, err)
+		return
+	}
+	h.checkRecovered(&stored)
+	for i := range stored.Groups {
+		if group := &stored.Groups[i]; group.Snapshot.Position.Index > 0 && !h.hasForgotten {
+			if _, err := store.OpenSnapshot(group.ID, &group.Snapshot); err != nil {
+				w.fail("durability", "group %d: a power loss of host %d would lose its snapshot: %v",
+					group.ID, h.id, err)
+			}
+		}
+	}
+}
+
+// checkRecovered checks that the result of a recovery holds all that the host has promised.
+func (h *host) checkRecovered(stored *wire.StoredHost) {
+	w := h.world
+	if stored.Loss != wire.LossNone && !h.hasForgotten {
+		w.fail("recovery", "host %d reports loss %d, but its disk has only crashed", h.id, stored.Loss)
+	}
+	for _, g := range h.groups {
+		p, group := h.promises[g.id], &wire.StoredGroup{}
+		if i := slices.IndexFunc(stored.Groups, func(s wire.StoredGroup) bool { return s.ID == g.id }); i >= 0 {
+			group = &stored.Groups[i]
+		}
+		if p == nil || h.hasFlippedBit || h.hasForgotten && group.HardState.Replica != p.replica {
+			continue
+		}
+		if !p.isKeptBy(group) {
+			w.fail("durability", "group %d: host %d promised %+v, but recovers %+v and last index %d",
+				g.id, h.id, *p, group.HardState, group.LastIndex)
+		}
+	}
+}
+
+func (p *promise) isKeptBy(stored *wire.StoredGroup) bool {
+	state, last := stored.HardState, p.acknowledged
+	if state.Replica != p.replica || state.Term < p.term || stored.LastIndex < p.commit {
+		return false
+	}
+	return state.Term > p.term || (p.vote == 0 || state.Vote == p.vote) && stored.LastIndex >= last.Index &&
+		(last.Term == 0 || last.Index < stored.Base.Index || getStoredTerm(stored, last.Index) == last.Term)
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// checkFrame checks the messages of an outgoing frame, and notes its watermarks.
+func (p *process) checkFrame(frame loop.Frame) {
+	w := p.host.world
+	if w.trace != nil {
+		w.traceFrame(p.host.id, frame)
+	}
+	info := w.network.parser.forEachMessage(frame.Data, p.checkMessage)
+	p.echoes[frame.Peer-1] = info.Echo
+	if info.Watermark.Boot != 0 {
+		p.watermark, p.isWatermarkCurrent = info.Watermark, !p.loop.GetStats().IsWriting.Load()
+	}
+}
+
+func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
+	h, w := p.host, p.host.world
+	g := w.groups[envelope.Group-1]
+	switch envelope.Kind {
+	case wire.KindVoteRequest:
+		h.checkReplicaID(g, envelope.From)
+		m, r := wire.DecodeVoteRequest(body), h.getReplica(g)
+		if !m.PreVote && r != nil && r.campaign != m.Campaign {
+			r.campaign = m.Campaign
+			g.campaigns[m.Campaign] = []wire.Member{{Host: h.id, Replica: envelope.From}}
+			w.fireTrigger(triggerCampaign, h)
+		}
+	case wire.KindVoteResponse:
+		if m := wire.DecodeVoteResponse(body); m.Granted && g.campaigns[m.Campaign] != nil {
+			g.campaigns[m.Campaign] = append(g.campaigns[m.Campaign], wire.Member{Host: h.id, Replica: envelope.From})
+			p.checkVote(g, envelope)
+			w.fireTrigger(triggerVote, h)
+		}
+	case wire.KindAppend:
+		p.checkAppend(g, envelope, wire.DecodeAppend(body).Entries)
+	case wire.KindAppendResponse:
+		h.recordAcknowledgement(g, envelope, wire.DecodeAppendResponse(body).Match)
+	case wire.KindHeartbeatResponse:
+		h.checkReplicaID(g, envelope.From)
+	case wire.KindTimeoutNow:
+		w.fireTrigger(triggerTransfer, h)
+	case wire.KindChunk:
+		w.count("snapshot chunk")
+	case wire.KindChunkRequest:
+		w.fireTrigger(triggerChunk, h)
+	}
+}
+
+func (p *process) checkVote(g *groupRecord, envelope *wire.Envelope) {
+	w, id, key := p.host.world, p.host.id, termKey{envelope.From, envelope.Term}
+	if earlier, exists := g.votes[key]; exists && earlier != envelope.To {
+		w.fail("election safety", "group %d: host %d votes twice in term %d", g.id, id, envelope.Term)
+	}
+	if g.votes[key] = envelope.To; g.durableVotes[key] != envelope.To {
+		w.fail("durable vote", "group %d: host %d sends its vote of term %d before it is synced",
+			g.id, id, envelope.Term)
+	}
+	p.host.recordVote(g, envelope.From, envelope.Term, envelope.To)
+}
+
+// checkAppend checks that only a term's leader sends entries, and that an index and a term name one entry for ever.
+func (p *process) checkAppend(g *groupRecord, envelope *wire.Envelope, entries []wire.Entry) {
+	w := p.host.world
+	if g.leaders[envelope.Term] != p.host.id {
+		w.fail("log matching", "group %d: host %d appends in term %d without leading it",
+			g.id, p.host.id, envelope.Term)
+	}
+	for i := range entries {
+		entry := &entries[i]
+		checksum := wire.UpdateChecksum(uint32(entry.Origin.Sequence)<<2|uint32(entry.Kind), entry.Data)
+		if earlier, exists := g.entries[entry.Position()]; !exists {
+			g.entries[entry.Position()] = checksum
+		} else if earlier != checksum {
+			w.fail("log matching", "group %d: host %d sends a second entry at %v", g.id, p.host.id, entry.Position())
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// These scripts reproduce bugs that random seeds have found. A script outlasts a seed, whose schedule changes with
+// the code.
+
+// isolateFirstEntry returns the first leader's host once entry 1 is on its disk, and on no other host.
+func (s *script) isolateFirstEntry() *host {
+	lost := s.holdFrames(func(m message) bool { return m.Kind == wire.KindAppend })
+	s.waitUntil(5*electionTimeout, "entry 1", func() bool { return len(s.group.durableHosts) == 1 })
+	h := s.findLeader(s.group).process.host
+	h.crash(false)
+	lost.stop()
+	return h
+}
+
+// The only replica with a log took a new id. It refused the others' formation, and never campaigned itself.
+func TestRegression_SoleHolderOfTheFirstEntryHasANewID(t *testing.T) {
+	runFromStart(t, getScriptSettings(3), 3, func(s *script) {
+		h := s.isolateFirstEntry()
+		h.revertDisk(h.disk.memory.CloneWithNewIdentity(), 0)
+	})
+}
+
+// A restored disk brought back entry 1 of an abandoned formation, and the replica took its group for a foreign one.
+func TestRegression_UncommittedFormationIsReplaced(t *testing.T) {
+	runFromStart(t, getScriptSettings(3), 3, func(s *script) {
+		h := s.isolateFirstEntry()
+		backup := h.disk.memory.CloneWithNewIdentity()
+		injectWipe(h, 0)
+		s.runFor(0)
+		s.waitForConvergence()
+		h.revertDisk(backup, 0)
+	})
+}
