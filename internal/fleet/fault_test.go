@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
@@ -89,21 +88,15 @@ func TestFaultCasesCoverEveryKind(t *testing.T) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
-	// The runs mostly wait, so more of them overlap than -parallel allows on a small machine.
-	var runs sync.WaitGroup
-	slots := make(chan struct{}, 5)
+	// The 2 ET bound holds only for a process that gets CPU time. So no other test overlaps these runs, and -parallel
+	// limits them to one for each core.
 	for _, test := range faultCases {
-		runs.Go(func() {
-			slots <- struct{}{}
-			defer func() { <-slots }()
-			t.Run(test.name, test.runAndCheck)
-		})
+		t.Run(test.name, test.runAndCheck)
 	}
-	runs.Wait()
 }
 
 func (c faultCase) runAndCheck(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	options := newOptions(parseScenario(t, formatScenario(4, c.fields)), directory, t.Output())
 	summary, err := RunLocal(t.Context(), options)

@@ -83,6 +83,10 @@ func RunMachine(ctx context.Context, options Options, membership Membership) (*r
 	m.nameRun(fmt.Sprintf("%d-%d", membership.BasePort, membership.StartAt.UnixMilli()))
 	summary, err := m.run(ctx, membership.StartAt)
 	if err != nil {
+		if ctx.Err() != nil {
+			err = fmt.Errorf("%w; repeat the command to resume, or delete %s and %s", err, m.dataDirectory,
+				m.historyDirectory)
+		}
 		return nil, err
 	}
 	// The history is the only source of the summary, so it is deleted after the summary is stored.

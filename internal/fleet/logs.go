@@ -11,12 +11,12 @@ import (
 
 const (
 	// The limits of the part of each log that is kept. A fleet's outputs are collected from many machines.
-	localLogBytes, fleetLogBytes = 4 << 20, 4 << 10
-	crashLogBytes                = 64 << 10
-	crashExcerptBytes            = 600
+	localLogBytes, fleetLogBytes = 4 << 20, 2 << 10
+	// A crash log starts crashContextBytes before the crash, and the report quotes crashExcerptBytes of it.
+	fleetCrashLogBytes, crashContextBytes, crashExcerptBytes = 12 << 10, 2 << 10, 600
 )
 
-var crashStartPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|Error: )`)
+var crashStartPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: |WARNING: DATA RACE|Error: )`)
 
 func (m *machine) getLogPath(name string) string {
 	return filepath.Join(m.historyDirectory, "logs", name+".log")
@@ -35,13 +35,17 @@ func readFileTail(path string, byteCount int64) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(file, max(info.Size()-byteCount, 0), byteCount))
 }
 
-// reportCrash fails the run, and keeps the end of the process's standard error in the output directory.
+// reportCrash fails the run, and keeps the crash from the process's standard error in the output directory.
 func (m *machine) reportCrash(name string, state *os.ProcessState) {
 	path := filepath.Join(m.OutputDirectory, "logs", name+".crash.log")
-	log, err := readFileTail(m.getLogPath(name), crashLogBytes)
-	excerpt := log[max(len(log)-crashExcerptBytes, 0):]
+	log, err := readFileTail(m.getLogPath(name), localLogBytes)
+	start := max(len(log)-crashExcerptBytes, 0)
 	if match := crashStartPattern.FindIndex(log); match != nil {
-		excerpt = log[match[0]:min(match[0]+crashExcerptBytes, len(log))]
+		start = match[0]
+	}
+	excerpt := log[start:min(start+crashExcerptBytes, len(log))]
+	if log = log[max(start-crashContextBytes, 0):]; m.count > 1 {
+		log = log[:min(len(log), fleetCrashLogBytes)]
 	}
 	if err = errors.Join(err, os.WriteFile(path, log, 0o600)); err != nil {
 		path = err.Error()

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,9 +17,8 @@ import (
 // ends that wait on time. A busy process polls descriptors rarely, but checks its timers whenever it schedules a
 // goroutine; the read deadline covers that case.
 type preciseTimer struct {
-	descriptor int
-	file       *os.File
-	buffer     [8]byte
+	file   *os.File
+	poller syscall.RawConn
 }
 
 func newPreciseTimer() (*preciseTimer, error) {
@@ -25,25 +26,38 @@ func newPreciseTimer() (*preciseTimer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	return &preciseTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}, nil
+	file := os.NewFile(uintptr(descriptor), "timerfd")
+	poller, err := file.SyscallConn()
+	return &preciseTimer{file: file, poller: poller}, err
 }
 
 func (t *preciseTimer) sleepUntil(deadline time.Time) error {
-	remaining := time.Until(deadline)
-	if remaining <= 0 {
-		return nil
-	}
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}
-	if err := unix.TimerfdSettime(t.descriptor, 0, &setting, nil); err != nil {
-		return fmt.Errorf("set timerfd: %w", err)
-	}
 	if err := t.file.SetReadDeadline(deadline); err != nil {
 		return err
 	}
-	if _, err := t.file.Read(t.buffer[:]); !errors.Is(err, os.ErrDeadlineExceeded) {
+	var errno syscall.Errno
+	isArmed := false
+	err := t.poller.Read(func(descriptor uintptr) (isDone bool) {
+		remaining := time.Until(deadline)
+		if isArmed || remaining <= 0 {
+			return true
+		}
+		// An ordinary system call would wake the runtime's monitor thread. Arming also clears the previous expiry, so
+		// the descriptor is never read.
+		setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(remaining))}
+		_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0,
+			uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+		isArmed = true
+		return errno != 0
+	})
+	switch {
+	case errno != 0:
+		return fmt.Errorf("set timerfd: %w", errno)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil
+	default:
 		return err
 	}
-	return nil
 }
 
 func (t *preciseTimer) close() { _ = t.file.Close() }

@@ -118,6 +118,9 @@ func Parse(data []byte) (*Scenario, error) {
 			line := 1 + bytes.Count(data[:syntaxError.Offset], []byte("\n"))
 			return nil, fmt.Errorf("line %d is not valid UTF-8 JSON: %w", line, err)
 		}
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, errors.New("the file ends before the scenario's closing brace")
+		}
 		return nil, fmt.Errorf("decode scenario: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {

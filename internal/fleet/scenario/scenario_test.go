@@ -49,6 +49,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"phases": []`, "phases is empty"},
 		{"\n\n\"seed\": 1,", "line 3"},
 		{`"seed": 1} {"seed": 2`, "after the scenario's closing brace"},
+		{`"faults": [{"at_s": 1`, "ends before the scenario's closing brace"},
 		{phase(`"rate": -5`), "phases[0].rate is -5"},
 		{phase(`"duration_s": 0`), "phases[0].duration_s is 0"},
 		{phase(`"arrival": "random"`), `phases[0].arrival is "random"`},
