@@ -1,11 +1,75 @@
 package termraft
 
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// HostInfo is the part of a host's configuration that monitoring needs.
+type HostInfo struct {
+	ClusterID       string
+	ElectionTimeout time.Duration
+	AppVersion      uint64
+	// Peers is a copy of the address book, with the changes of [Host.SetPeerAddress].
+	Peers map[HostID]string
+}
+
+// Info returns the host's current settings.
+func (h *Host) Info() HostInfo {
+	info := HostInfo{
+		ClusterID: h.config.ClusterID, ElectionTimeout: h.config.ElectionTimeout, AppVersion: h.config.AppVersion,
+		Peers: make(map[HostID]string),
+	}
+	for id, address := range h.engine.Transport.GetAddresses() {
+		info.Peers[HostID(id)] = address
+	}
+	return info
+}
+
+// Histogram is a distribution of durations.
+type Histogram struct {
+	Count uint64
+	Sum   time.Duration
+	// Buckets has bounds that double from one microsecond. Longer durations than the last appear only in Count and Sum.
+	Buckets [loop.HistogramBucketCount - 1]HistogramBucket
+}
+
+// HistogramBucket counts all durations below UpperBound, including those of lower buckets.
+type HistogramBucket struct {
+	UpperBound      time.Duration
+	CumulativeCount uint64
+}
+
+func readHistogram(source *loop.Histogram) Histogram {
+	histogram := Histogram{Sum: time.Duration(source.SumNanoseconds.Load())}
+	for i := range source.Buckets {
+		if histogram.Count += source.Buckets[i].Load(); i < len(histogram.Buckets) {
+			histogram.Buckets[i] = HistogramBucket{UpperBound: time.Microsecond << i, CumulativeCount: histogram.Count}
+		}
+	}
+	return histogram
+}
+
 // Stats holds a host's counters, which start at zero in [Open], and its gauges.
 type Stats struct {
 	// Groups counts the running replicas, and Leaders those that lead.
 	Groups, Leaders int
 	// LeaderChanges counts the elections that this host has won.
 	LeaderChanges uint64
+	// Draining says that [Host.Drain] is in effect.
+	Draining bool
+
+	// Committed, NotLeader and Unknown count, by outcome, the valid proposals made on this host. Refused counts the
+	// calls that this host did not admit, with [ErrOverloaded].
+	Committed, NotLeader, Unknown, Refused uint64
+	// CommitLatency runs from a proposal on this host to its commit. SyncLatency is the time to write and sync a batch.
+	CommitLatency, SyncLatency Histogram
+	// LoopBusyTime is the time that the event loop has spent working. It is saturated if this rises as fast as the clock.
+	LoopBusyTime time.Duration
+	// Congested says that the host admits less than [Config].MaxPendingBytes, because it cannot keep up.
+	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
 	// DiskBytes is the size of the write-ahead log.
@@ -33,6 +97,11 @@ func (h *Host) Stats() Stats {
 		PendingBytes: h.ledger.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
+		Committed: h.ledger.Outcomes[request.Committed].Load(), NotLeader: h.ledger.Outcomes[request.NotLeader].Load(),
+		Unknown: h.ledger.Outcomes[request.Unknown].Load(), Refused: h.ledger.Refusals.Load(),
+		CommitLatency: readHistogram(&s.CommitLatency), SyncLatency: readHistogram(&s.SyncLatency),
+		LoopBusyTime: time.Duration(s.BusyNanoseconds.Load()), Draining: s.IsDraining.Load(),
+		Congested:      h.ledger.CongestedLimitBytes.Load() != 0,
 		IdentityResets: s.IdentityResets.Load(),
 		StuckJobs:      int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,

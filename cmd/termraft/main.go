@@ -27,5 +27,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
 	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newRestoreCommand(), newCertsCommand())
+	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
 	return root
 }

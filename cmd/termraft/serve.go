@@ -110,6 +110,7 @@ func (s *servedHost) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool)
 func (s *servedHost) newHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", s.service.NewHTTPHandler())
+	s.mountAdminHandlers(mux)
 	if s.flags.insecureRemoteClients {
 		return access.ProtectWith(access.CheckOrigin, mux)
 	}

@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// Action names a change. It is the last element of the change's path.
+type Action string
+
+// The actions.
+const (
+	ActionTransfer       Action = "transfer"
+	ActionStepDown       Action = "step-down"
+	ActionAddMember      Action = "add-member"
+	ActionRemoveMember   Action = "remove-member"
+	ActionReplaceMember  Action = "replace-member"
+	ActionSnapshot       Action = "snapshot"
+	ActionDeleteGroup    Action = "delete-group"
+	ActionSetPeerAddress Action = "set-peer-address"
+	ActionDrain          Action = "drain"
+	ActionUndrain        Action = "undrain"
+)
+
+// parametersByAction lists each action's parameters other than "timeout".
+var parametersByAction = map[Action][]string{
+	ActionTransfer:       {"groups", "host"},
+	ActionStepDown:       {"groups"},
+	ActionAddMember:      {"groups", "host", "wait"},
+	ActionRemoveMember:   {"groups", "host", "wait"},
+	ActionReplaceMember:  {"groups", "host", "replacement", "wait"},
+	ActionSnapshot:       {"groups"},
+	ActionDeleteGroup:    {"groups", "force"},
+	ActionSetPeerAddress: {"host", "address"},
+	ActionDrain:          {},
+	ActionUndrain:        {},
+}
+
+const defaultChangeTimeout = time.Minute
+
+// change is a parsed request.
+type change struct {
+	action            Action
+	groups            []termraft.GroupID
+	isAllGroups       bool
+	host, replacement termraft.HostID
+	address           string
+	shouldWait, force bool
+	timeout           time.Duration
+}
+
+func parseChange(request *http.Request, action Action, extraNames ...string) (*change, error) {
+	names, isKnown := parametersByAction[action]
+	if !isKnown {
+		return nil, fmt.Errorf("%w: action %q is unknown", errInvalidRequest, action)
+	}
+	p := parseParameters(request, slices.Concat(names, extraNames, []string{"timeout"})...)
+	c := &change{
+		action: action, address: p.getString("address"), shouldWait: p.getBool("wait"), force: p.getBool("force"),
+		timeout: p.getTimeout(defaultChangeTimeout),
+	}
+	if c.groups, c.isAllGroups = p.getGroups(); slices.Contains(names, "groups") && c.groups == nil && !c.isAllGroups {
+		p.rejectValue("groups", `"all" or group ids`)
+	}
+	if c.force && c.isAllGroups {
+		p.rejectValue("groups", "group ids, because force is true")
+	}
+	if slices.Contains(names, "host") {
+		c.host = p.getRequiredHost("host")
+	}
+	if action == ActionReplaceMember {
+		if c.replacement = p.getRequiredHost("replacement"); c.replacement == c.host {
+			p.rejectValue("replacement", "another id than that of parameter host")
+		}
+	}
+	return c, p.err
+}
+
+func (h *handler) newChangeHandler(action Action) handlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		result, err := h.runRequest(request, action)
+		if err != nil {
+			return err
+		}
+		writeJSON(writer, result.getStatusCode(), result)
+		return nil
+	}
+}
+
+func (r *ChangeResult) getStatusCode() int {
+	if len(r.Failures) > 0 {
+		return http.StatusConflict
+	}
+	return http.StatusOK
+}
+
+// runRequest parses, runs and logs a change.
+func (h *handler) runRequest(request *http.Request, action Action, extraNames ...string) (*ChangeResult, error) {
+	c, err := parseChange(request, action, extraNames...)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), c.timeout)
+	defer cancel()
+	result := &ChangeResult{HostID: h.host.ID(), Action: action, Succeeded: []termraft.GroupID{}, Failures: []Failure{}}
+	err = h.runChange(ctx, c, result)
+	if err == nil && len(result.Failures) > 0 {
+		h.logChange(request, action, errors.New(result.Failures[0].Error))
+	} else {
+		h.logChange(request, action, err)
+	}
+	return result, err
+}
+
+func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult) error {
+	switch c.action {
+	case ActionSetPeerAddress:
+		if err := h.host.SetPeerAddress(c.host, c.address); err != nil {
+			return fmt.Errorf("%w: %w", errInvalidRequest, err)
+		}
+	case ActionDrain:
+		if err := h.host.Drain(ctx); err != nil {
+			return fmt.Errorf("host %d is draining and has not handed over every leadership: %w", h.host.ID(), err)
+		}
+	case ActionUndrain:
+		h.host.Undrain()
+		return waitUntil(ctx, time.Millisecond, func() bool { return !h.host.Stats().Draining })
+	default:
+		return h.changeGroups(ctx, c, result)
+	}
+	return nil
+}
+
+func waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
+	for !isDone() {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

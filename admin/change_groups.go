@@ -1,0 +1,180 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health"
+)
+
+const (
+	// maxConcurrentChanges bounds the groups whose change is in progress.
+	maxConcurrentChanges = 256
+	completionInterval   = 50 * time.Millisecond
+)
+
+var errIncomplete = errors.New("the change is committed and has not completed; " +
+	"a new member must be running, and every member needs its address")
+
+// target is a group that a change applies to. group is nil if it is stored and not running.
+type target struct {
+	id    termraft.GroupID
+	group *termraft.Group
+	err   error
+}
+
+func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeResult) error {
+	targets, err := h.selectTargets(c)
+	if err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentChanges)
+	for _, t := range targets {
+		tasks.Go(func() error {
+			t.err = h.changeGroup(ctx, c, t)
+			return nil
+		})
+	}
+	_ = tasks.Wait() // each target holds its own error
+	if c.shouldWait {
+		incomplete := slices.Clone(targets)
+		_ = waitUntil(ctx, completionInterval, func() bool { // a timeout leaves targets in incomplete
+			incomplete = slices.DeleteFunc(incomplete, func(t *target) bool {
+				return t.err != nil || c.isComplete(new(t.group.Status()), h.host.ID())
+			})
+			return len(incomplete) == 0
+		})
+		for _, t := range incomplete {
+			t.err = errIncomplete
+		}
+	}
+	result.addTargets(targets)
+	return nil
+}
+
+// addTargets merges the failures whose messages differ only in the group id.
+func (r *ChangeResult) addTargets(targets []*target) {
+	indexByMessage := map[string]int{}
+	for _, t := range targets {
+		if t.err == nil {
+			r.Succeeded = append(r.Succeeded, t.id)
+			continue
+		}
+		message := strings.ReplaceAll(formatError(t.err), fmt.Sprint("group ", t.id), "the group")
+		index, isKnown := indexByMessage[message]
+		if !isKnown {
+			index, indexByMessage[message] = len(r.Failures), len(r.Failures)
+			isPending := errors.Is(t.err, errIncomplete) || errors.Is(t.err, termraft.ErrOutcomeUnknown) ||
+				errors.Is(t.err, termraft.ErrApplyTimeout)
+			r.Failures = append(r.Failures, Failure{Error: message, Pending: isPending})
+		}
+		r.Failures[index].Groups = append(r.Failures[index].Groups, t.id)
+	}
+}
+
+func (h *handler) findGroups(ids []termraft.GroupID) (targets []*target, err error) {
+	for _, id := range ids {
+		group, isRunning := h.host.Group(id)
+		if !isRunning {
+			return nil, fmt.Errorf("%w: group %d is not running on host %d", errNotFound, id, h.host.ID())
+		}
+		targets = append(targets, &target{id: id, group: group})
+	}
+	return targets, nil
+}
+
+func (h *handler) selectTargets(c *change) (targets []*target, err error) {
+	switch {
+	case c.isAllGroups:
+		for _, group := range h.host.Groups() {
+			if c.isApplicable(new(group.Status()), h.host.ID()) {
+				targets = append(targets, &target{id: group.ID(), group: group})
+			}
+		}
+		return targets, nil
+	case c.action != ActionDeleteGroup:
+		return h.findGroups(c.groups)
+	}
+	stored := h.host.StoredGroups()
+	for _, id := range c.groups {
+		if _, isStored := slices.BinarySearch(stored, id); !isStored {
+			return nil, fmt.Errorf("%w: group %d has no data on host %d", errNotFound, id, h.host.ID())
+		}
+		group, _ := h.host.Group(id)
+		targets = append(targets, &target{id: id, group: group})
+	}
+	return targets, nil
+}
+
+// isApplicable reports whether "groups=all" includes the group.
+func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) bool {
+	if c.action == ActionDeleteGroup || status.Removed {
+		return c.action == ActionDeleteGroup && status.Removed
+	}
+	member, isMember := health.FindMember(status, c.host)
+	// A replica without entries does not know its members, so it must try the change rather than omit the group.
+	mayBeMember := isMember || len(status.Members) == 0
+	switch c.action {
+	case ActionTransfer:
+		return member.Voter && status.Leader != c.host
+	case ActionStepDown:
+		return status.Leader == self
+	case ActionAddMember:
+		return !c.isComplete(status, self)
+	case ActionRemoveMember, ActionReplaceMember:
+		return mayBeMember
+	}
+	return true
+}
+
+// isComplete reports whether a committed change of members has finished, including the promotion of a new member.
+func (c *change) isComplete(status *termraft.Status, self termraft.HostID) bool {
+	if status.Removed {
+		return c.action != ActionAddMember && c.host == self
+	}
+	member, isMember := health.FindMember(status, c.host)
+	if c.action == ActionAddMember {
+		return member.Voter && !status.ChangingMembers
+	}
+	replacement, _ := health.FindMember(status, c.replacement)
+	return !isMember && (c.action == ActionRemoveMember || replacement.Voter) && !status.ChangingMembers
+}
+
+func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err error) {
+	switch c.action {
+	case ActionTransfer:
+		return t.group.TransferLeadership(ctx, c.host)
+	case ActionStepDown:
+		if leader := t.group.Status().Leader; leader != h.host.ID() {
+			return fmt.Errorf("host %d does not lead the group; it knows host %d as the leader", h.host.ID(), leader)
+		}
+		return t.group.StepDown(ctx)
+	case ActionAddMember:
+		return t.group.AddMember(ctx, c.host)
+	case ActionRemoveMember:
+		err = t.group.RemoveMember(ctx, c.host)
+	case ActionReplaceMember:
+		err = t.group.ReplaceMember(ctx, c.host, c.replacement)
+	case ActionSnapshot:
+		_, err = t.group.Snapshot(ctx)
+		return err
+	default:
+		if !c.force && (t.group == nil || !t.group.Status().Removed) {
+			return fmt.Errorf("host %d may still be a member; remove it from the group first, or set force", h.host.ID())
+		}
+		return h.host.DeleteGroup(ctx, t.id)
+	}
+	// A host that removes itself can learn of its removal before it has applied the change.
+	if c.action == ActionRemoveMember && c.host == h.host.ID() && t.group.Status().Removed {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const formMediaType = "application/x-www-form-urlencoded"
+
+// parameters reads the query and the form body of a request, and keeps the first error. An empty value is absent.
+type parameters struct {
+	values url.Values
+	err    error
+}
+
+// parseParameters refuses every name that is not allowed, so that a misspelled parameter cannot widen a change.
+func parseParameters(request *http.Request, allowedNames ...string) *parameters {
+	err := request.ParseForm()
+	p := &parameters{values: request.Form}
+	if err != nil {
+		p.recordError(err)
+	}
+	contentType := request.Header.Get("Content-Type")
+	if mediaType, _, _ := mime.ParseMediaType(contentType); request.ContentLength != 0 && mediaType != formMediaType {
+		p.recordError(fmt.Errorf("header Content-Type is %q, expected %s", contentType, formMediaType))
+	}
+	for name, values := range p.values {
+		if len(values) > 1 {
+			p.recordError(fmt.Errorf("parameter %q is given %d times, expected once", name, len(values)))
+		}
+		if !slices.Contains(allowedNames, name) {
+			p.recordError(fmt.Errorf("parameter %q is unknown, expected one of %v", name, allowedNames))
+		}
+	}
+	return p
+}
+
+func (p *parameters) recordError(err error) {
+	p.err = cmp.Or(p.err, fmt.Errorf("%w: %w", errInvalidRequest, err))
+}
+
+func (p *parameters) rejectValue(name, expected string) {
+	p.recordError(fmt.Errorf("parameter %s is %q, expected %s", name, p.values.Get(name), expected))
+}
+
+func (p *parameters) getString(name string) string { return strings.TrimSpace(p.values.Get(name)) }
+
+func (p *parameters) getBool(name string) bool {
+	value, err := strconv.ParseBool(cmp.Or(p.getString(name), "false"))
+	if err != nil {
+		p.rejectValue(name, "true or false")
+	}
+	return value
+}
+
+func (p *parameters) getUint(name string, defaultValue uint64) uint64 {
+	if p.getString(name) == "" {
+		return defaultValue
+	}
+	value, err := strconv.ParseUint(p.getString(name), 10, 64)
+	if err != nil {
+		p.rejectValue(name, "a non-negative integer")
+	}
+	return value
+}
+
+func (p *parameters) getRequiredHost(name string) termraft.HostID {
+	id, err := strconv.ParseUint(p.getString(name), 10, 64)
+	if err != nil || id == 0 {
+		p.rejectValue(name, "a positive host id")
+	}
+	return termraft.HostID(id)
+}
+
+func (p *parameters) getTimeout(defaultValue time.Duration) time.Duration {
+	timeout, err := time.ParseDuration(cmp.Or(p.getString("timeout"), defaultValue.String()))
+	if err != nil || timeout <= 0 {
+		p.rejectValue("timeout", "a positive duration such as 30s")
+	}
+	return timeout
+}
+
+// getGroups reads "groups", which is "all" or a comma-separated list. The ids are ascending and distinct.
+func (p *parameters) getGroups() (ids []termraft.GroupID, isAll bool) {
+	text := p.getString("groups")
+	if text == "" || text == "all" {
+		return nil, text == "all"
+	}
+	for field := range strings.SplitSeq(text, ",") {
+		id, err := strconv.ParseUint(strings.TrimSpace(field), 10, 64)
+		if err != nil || id == 0 {
+			p.rejectValue("groups", `"all" or positive group ids separated by commas`)
+			return nil, false
+		}
+		ids = append(ids, termraft.GroupID(id))
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), false
+}

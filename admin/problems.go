@@ -1,0 +1,171 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health"
+)
+
+// ProblemKind classifies a problem.
+type ProblemKind string
+
+// The kinds of problems.
+const (
+	ProblemDisk           ProblemKind = "disk"
+	ProblemLeaderless     ProblemKind = "leaderless"
+	ProblemReplicaError   ProblemKind = "replica_error"
+	ProblemAtRisk         ProblemKind = "at_risk"
+	ProblemUnreachable    ProblemKind = "unreachable"
+	ProblemMissingAddress ProblemKind = "missing_address"
+	ProblemJobStuck       ProblemKind = "job_stuck"
+	ProblemJobFailing     ProblemKind = "job_failing"
+	ProblemRecovering     ProblemKind = "recovering"
+	ProblemLagging        ProblemKind = "lagging"
+	ProblemDraining       ProblemKind = "draining"
+	ProblemLearner        ProblemKind = "learner"
+	ProblemRemoved        ProblemKind = "removed"
+	ProblemStopped        ProblemKind = "stopped"
+)
+
+type problemClass struct {
+	kind     ProblemKind
+	severity Severity
+	advice   string
+}
+
+// problemClasses is in the order of presentation.
+var problemClasses = []problemClass{
+	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
+	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
+	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
+	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
+	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},
+	{ProblemMissingAddress, SeverityWarning, "Set the address here, and add it to this host's configuration."},
+	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
+	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
+	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host until then."},
+	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},
+	{ProblemDraining, SeverityInfo, "Undrain the host, or restart it, to let it lead again."},
+	{ProblemLearner, SeverityInfo, "The leader promotes a learner once it has caught up."},
+	{ProblemRemoved, SeverityInfo, "Delete the replicas to free their disk space."},
+	{ProblemStopped, SeverityInfo, "The embedding program has not started these groups, or has stopped them."},
+}
+
+func findProblemClass(kind ProblemKind) int {
+	return slices.IndexFunc(problemClasses, func(class problemClass) bool { return class.kind == kind })
+}
+
+const (
+	// laggingEntryCount is the lag from which a member is a problem.
+	laggingEntryCount = 10_000
+	// jobFailureWindow is how long a job's failure is reported as a problem.
+	jobFailureWindow = time.Minute
+	// maxSummariesPerKind bounds the problems of one kind, whose summaries may contain text that differs by group.
+	maxSummariesPerKind = 10
+	maxSampleGroups     = 10
+	maxSummaryRunes     = 200
+)
+
+// finding is a problem of one group, or of the host.
+type finding struct {
+	kind    ProblemKind
+	summary string
+	cause   error
+}
+
+// diagnoseReplica returns the problems of one replica.
+func (b *statusBuilder) diagnoseReplica(replica *health.Replica, jobs []termraft.JobStatus) (findings []finding) {
+	addFinding := func(isPresent bool, kind ProblemKind, summary string) {
+		if isPresent {
+			findings = append(findings, finding{kind: kind, summary: summary})
+		}
+	}
+	if replica.Removed {
+		return []finding{{kind: ProblemRemoved, summary: "This host was removed and still holds the data"}}
+	}
+	addFinding(replica.IsLeaderless(), ProblemLeaderless, "No leader is known, so nothing commits through this host")
+	if err := replica.Err; err != nil && !errors.Is(err, b.diskErr) {
+		firstLine, _, _ := strings.Cut(err.Error(), "\n")
+		summary := fmt.Sprintf("The replica does not serve or lead: %.*s", maxSummaryRunes, firstLine)
+		findings = append(findings, finding{kind: ProblemReplicaError, summary: summary, cause: err})
+	}
+	addFinding(replica.IsAtRisk(), ProblemAtRisk, "One more failure would leave no majority")
+	addFinding(replica.Recovering, ProblemRecovering, "This host's data was lost, damaged, rolled back or copied")
+	addFinding(replica.ApplyLag >= laggingEntryCount, ProblemLagging, "This host's state machine is behind its log")
+	for i, member := range replica.Members {
+		addMemberFinding := func(isPresent bool, kind ProblemKind, predicate string) {
+			if isPresent {
+				addFinding(true, kind, fmt.Sprintf("Host %d %s", member.HostID, predicate))
+			}
+		}
+		if replica.Peers != nil {
+			addMemberFinding(replica.Peers[i].IsUnreachable, ProblemUnreachable, "does not answer this leader")
+			addMemberFinding(replica.Peers[i].Lag >= laggingEntryCount, ProblemLagging, "is behind this leader's log")
+		}
+		isAddressMissing := member.HostID != b.status.HostID && b.getHost(member.HostID).Address == ""
+		addMemberFinding(isAddressMissing, ProblemMissingAddress, "is a member and has no address on this host")
+		addMemberFinding(!member.Voter, ProblemLearner, "is a learner")
+	}
+	for _, job := range jobs {
+		if job.State == termraft.JobStuck {
+			addFinding(true, ProblemJobStuck, fmt.Sprintf("Job %q ignores its cancellation", job.Name))
+		}
+		if job.Err != nil && b.status.Time.Sub(job.FailedAt) < jobFailureWindow {
+			summary := fmt.Sprintf("Job %q has failed in the last minute", job.Name)
+			findings = append(findings, finding{kind: ProblemJobFailing, summary: summary, cause: job.Err})
+		}
+	}
+	return findings
+}
+
+// problemSet merges the findings that have the same summary.
+type problemSet map[ProblemKind][]Problem
+
+// addFinding records a finding of a group, or of the host if group is zero. Groups come in ascending order.
+func (s problemSet) addFinding(f finding, group termraft.GroupID) {
+	problems := s[f.kind]
+	index := slices.IndexFunc(problems, func(problem Problem) bool { return problem.Summary == f.summary })
+	if index < 0 {
+		if index = min(len(problems), maxSummariesPerKind); index == len(problems) {
+			class := problemClasses[findProblemClass(f.kind)]
+			problem := Problem{Kind: f.kind, Severity: class.severity, Summary: f.summary, Advice: class.advice}
+			if index == maxSummariesPerKind {
+				problem.Summary = fmt.Sprintf("Further problems of kind %s", f.kind)
+			} else if detail := formatError(f.cause); !strings.HasSuffix(f.summary, detail) {
+				problem.Detail = detail
+			}
+			problems = append(problems, problem)
+			s[f.kind] = problems
+		}
+	}
+	if problem := &problems[index]; group != 0 {
+		if problem.GroupCount++; len(problem.SampleGroups) < maxSampleGroups {
+			problem.SampleGroups = append(problem.SampleGroups, group)
+		}
+	}
+}
+
+func (s problemSet) listProblems() []Problem {
+	problems := []Problem{}
+	for _, class := range problemClasses {
+		slices.SortStableFunc(s[class.kind], func(a, b Problem) int { return cmp.Compare(b.GroupCount, a.GroupCount) })
+		problems = append(problems, s[class.kind]...)
+	}
+	return problems
+}
+
+// maxErrorRunes bounds an error in a response, which may hold a stack or any text of the embedding program.
+const maxErrorRunes = 4000
+
+func formatError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.*s", maxErrorRunes, err.Error())
+}

@@ -1,0 +1,205 @@
+package admin
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health"
+)
+
+const defaultGroupLimit = 50
+
+// query selects the groups that a Status lists. Its other parts always cover all groups.
+type query struct {
+	groups         []termraft.GroupID // ascending
+	member, leader termraft.HostID
+	problem        ProblemKind
+	offset, limit  uint64
+}
+
+func parseQuery(request *http.Request, extraNames ...string) (query, error) {
+	p := parseParameters(request, append(extraNames, "groups", "member", "leader", "problem", "offset", "limit")...)
+	q := query{
+		member: termraft.HostID(p.getUint("member", 0)), leader: termraft.HostID(p.getUint("leader", 0)),
+		problem: ProblemKind(p.getString("problem")),
+		offset:  p.getUint("offset", 0), limit: p.getUint("limit", defaultGroupLimit),
+	}
+	q.groups, _ = p.getGroups()
+	if q.problem != "" && findProblemClass(q.problem) < 0 {
+		p.rejectValue("problem", "the kind of a problem, such as leaderless")
+	}
+	return q, p.err
+}
+
+func (q *query) matchGroup(row *groupRow) bool {
+	_, isListed := slices.BinarySearch(q.groups, row.id)
+	_, isMember := health.FindMember(&row.replica.Status, q.member)
+	return (q.groups == nil || isListed) && (q.member == 0 || isMember) &&
+		(q.leader == 0 || q.leader == row.replica.Leader) && (q.problem == "" || slices.Contains(row.problems, q.problem))
+}
+
+// groupRow is one group before paging, which converts only the rows that it keeps.
+type groupRow struct {
+	id       termraft.GroupID
+	replica  health.Replica
+	jobs     []termraft.JobStatus
+	problems []ProblemKind
+	rank     int // the position of its most severe problem in problemClasses
+}
+
+func (r *groupRow) getLag() uint64 { return max(r.replica.ApplyLag, r.replica.GetReplicationLag()) }
+
+type statusBuilder struct {
+	status          Status
+	electionTimeout time.Duration
+	diskErr         error
+	problems        problemSet
+	hosts           map[termraft.HostID]*Host
+	jobs            map[string]*JobSummary
+}
+
+// buildStatus reads the published state of every group once. It lists the groups that have problems first.
+func buildStatus(host *termraft.Host, q query) *Status {
+	b := newStatusBuilder(host)
+	var rows []*groupRow
+	for _, group := range host.Groups() {
+		if row := b.addGroup(group); q.matchGroup(row) {
+			rows = append(rows, row)
+		}
+	}
+	for _, id := range host.StoredGroups() {
+		if _, isRunning := host.Group(id); !isRunning {
+			b.problems.addFinding(finding{kind: ProblemStopped, summary: "The group has data here and is not running"}, id)
+		}
+	}
+	slices.SortFunc(rows, func(a, b *groupRow) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
+	status := &b.status
+	status.MatchCount = len(rows)
+	rows = rows[min(q.offset, uint64(len(rows))):]
+	for _, row := range rows[:min(q.limit, uint64(len(rows)))] {
+		status.Groups = append(status.Groups, convertGroup(row))
+	}
+	for _, id := range slices.Sorted(maps.Keys(b.hosts)) {
+		status.Hosts = append(status.Hosts, *b.hosts[id])
+	}
+	for _, name := range slices.Sorted(maps.Keys(b.jobs)) {
+		status.Jobs = append(status.Jobs, *b.jobs[name])
+	}
+	status.Problems = b.problems.listProblems()
+	status.Healthy = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityInfo
+	return status
+}
+
+func newStatusBuilder(host *termraft.Host) *statusBuilder {
+	info, stats := host.Info(), host.Stats()
+	b := &statusBuilder{
+		status: Status{
+			ClusterID: info.ClusterID, HostID: host.ID(), AppVersion: info.AppVersion, Time: time.Now().UTC(),
+			Draining: stats.Draining, DiskBytes: stats.DiskBytes, Jobs: []JobSummary{}, Groups: []Group{},
+		},
+		electionTimeout: info.ElectionTimeout, diskErr: stats.DiskErr,
+		problems: problemSet{}, hosts: map[termraft.HostID]*Host{}, jobs: map[string]*JobSummary{},
+	}
+	for id, address := range info.Peers {
+		b.getHost(id).Address = address
+	}
+	b.getHost(host.ID()).State = "self"
+	if stats.DiskErr != nil {
+		b.problems.addFinding(finding{ProblemDisk, "Writes to this host's disk fail or stall", stats.DiskErr}, 0)
+	}
+	if stats.Draining {
+		b.problems.addFinding(finding{kind: ProblemDraining, summary: "This host is drained and avoids leadership"}, 0)
+	}
+	return b
+}
+
+func (b *statusBuilder) getHost(id termraft.HostID) *Host {
+	if b.hosts[id] == nil {
+		b.hosts[id] = &Host{ID: id, State: "unknown"}
+	}
+	return b.hosts[id]
+}
+
+func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
+	row := &groupRow{
+		id: group.ID(), replica: health.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
+		rank: len(problemClasses),
+	}
+	for _, f := range b.diagnoseReplica(&row.replica, row.jobs) {
+		b.problems.addFinding(f, row.id)
+		if row.rank = min(row.rank, findProblemClass(f.kind)); !slices.Contains(row.problems, f.kind) {
+			row.problems = append(row.problems, f.kind)
+		}
+	}
+	b.status.GroupCount++
+	if row.replica.Role == termraft.Leader {
+		b.status.LeaderCount++
+	}
+	if !row.replica.Removed {
+		b.status.MaxLag = max(b.status.MaxLag, row.getLag())
+		b.countMembers(&row.replica)
+	}
+	for _, job := range row.jobs {
+		if b.jobs[job.Name] == nil {
+			b.jobs[job.Name] = &JobSummary{Name: job.Name, States: map[termraft.JobState]int{}}
+		}
+		b.jobs[job.Name].States[job.State]++
+		b.jobs[job.Name].Failures += job.Failures
+	}
+	return row
+}
+
+func (b *statusBuilder) countMembers(replica *health.Replica) {
+	for i, member := range replica.Members {
+		host := b.getHost(member.HostID)
+		if member.Voter {
+			host.VoterCount++
+		} else {
+			host.LearnerCount++
+		}
+		if member.HostID == replica.Leader {
+			host.LeaderCount++
+		}
+		var peer health.Peer
+		if replica.Peers != nil {
+			peer = replica.Peers[i]
+		}
+		host.MaxLag = max(host.MaxLag, peer.Lag)
+		switch {
+		case member.HostID == b.status.HostID:
+		case b.status.Time.Sub(member.LastContact) <= b.electionTimeout:
+			host.State = "reachable"
+		case peer.IsUnreachable && host.State == "unknown":
+			host.State = "unreachable"
+		}
+	}
+}
+
+func convertGroup(row *groupRow) Group {
+	replica := &row.replica
+	group := Group{
+		ID: row.id, Role: replica.Role.String(), Leader: replica.Leader, Term: replica.Term,
+		CommitIndex: replica.CommitIndex, AppliedIndex: replica.AppliedIndex, Lag: row.getLag(),
+		Members: make([]Member, len(replica.Members)), Problems: row.problems, Error: formatError(replica.Err),
+	}
+	if replica.Removed {
+		group.Role = "removed"
+	}
+	for i, member := range replica.Members {
+		group.Members[i] = Member{HostID: member.HostID, Voter: member.Voter, Replaces: member.Replaces}
+	}
+	for i, peer := range replica.Peers {
+		group.Members[i].Lag, group.Members[i].Unreachable = peer.Lag, peer.IsUnreachable
+	}
+	for _, job := range row.jobs {
+		group.Jobs = append(group.Jobs, Job{
+			Name: job.Name, State: job.State, Term: job.Term, StartedAt: job.StartedAt,
+			Failures: job.Failures, FailedAt: job.FailedAt, Error: formatError(job.Err),
+		})
+	}
+	return group
+}

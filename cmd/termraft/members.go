@@ -1,0 +1,158 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
+)
+
+func newMembersCommand() *cobra.Command {
+	var flags adminFlags
+	command := &cobra.Command{
+		Use:   "members",
+		Short: "List and change the members of groups, and the addresses of hosts",
+		Long: `List and change the members of groups, and the addresses of hosts.
+
+A host acts on the groups that it runs. If no host runs every group, list all running hosts in
+--address, separated by commas.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	flags.addTo(command, 5*time.Minute)
+	command.AddCommand(
+		newMemberChangeCommand(&flags, admin.ActionAddMember, 1, &cobra.Command{
+			Use:   "add HOST_ID",
+			Short: "Add a host to groups",
+			Long: `Add a host to groups as a learner, and wait until it has caught up and votes.
+The host must be running, and every member needs its address; see "termraft members set-address".`,
+			Example: "  termraft members add 6 --group 1,2",
+		}),
+		newMemberChangeCommand(&flags, admin.ActionRemoveMember, 1, &cobra.Command{
+			Use:   "remove HOST_ID",
+			Short: "Remove a host from groups",
+			Long: `Remove a host from groups. A group refuses if its remaining voters lack a healthy majority.
+The host keeps its data until "termraft members prune".`,
+			Example: "  termraft members remove 3 --all-groups",
+		}),
+		newMemberChangeCommand(&flags, admin.ActionReplaceMember, 2, &cobra.Command{
+			Use:   "replace OLD_HOST_ID NEW_HOST_ID",
+			Short: "Replace a host in groups",
+			Long: `Add the new host as a learner, and wait until it has caught up and replaced the old one, which may
+be down. The new host must be running, and every member needs its address; see
+"termraft members set-address". The leaders finish a replacement even if this command ends.`,
+			Example: "  termraft members replace 3 6 --all-groups",
+		}),
+		newMembersListCommand(&flags), newSetAddressCommand(&flags), newPruneCommand(&flags),
+	)
+	for _, child := range command.Commands() {
+		child.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	return command
+}
+
+func parseHostID(text string) (termraft.HostID, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("the host ID is %q, expected a positive integer", text)
+	}
+	return termraft.HostID(id), nil
+}
+
+func newMemberChangeCommand(
+	flags *adminFlags, action admin.Action, argumentCount int, command *cobra.Command,
+) *cobra.Command {
+	var selection groupSelection
+	selection.addTo(command)
+	noWait := command.Flags().Bool("no-wait", false, "return once the change is committed, before a new member votes")
+	command.Long += "\n\n" + changeExitCodes
+	command.Args = cobra.ExactArgs(argumentCount)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		first, firstErr := parseHostID(arguments[0])
+		last, lastErr := parseHostID(arguments[argumentCount-1])
+		if firstErr != nil {
+			return firstErr
+		} else if lastErr != nil {
+			return lastErr
+		}
+		change := groupChange{
+			flags: flags, selection: &selection, action: action,
+			parameters: url.Values{"host": {fmt.Sprint(first)}, "wait": {fmt.Sprint(!*noWait)}},
+		}
+		if action != admin.ActionAddMember {
+			change.leaving = first
+		}
+		if action != admin.ActionRemoveMember {
+			change.joining = last
+		}
+		if action == admin.ActionReplaceMember {
+			change.parameters.Set("replacement", fmt.Sprint(last))
+		}
+		return change.execute(command)
+	}
+	return command
+}
+
+func newPruneCommand(flags *adminFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "prune",
+		Short: "Delete the data of the groups from which a host was removed",
+		Long: "Delete, on the hosts of --address, the replicas that were removed from their groups.\n\n" +
+			changeExitCodes,
+		Example: "  termraft members prune --address 127.0.0.1:7103",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			change := groupChange{
+				flags: flags, selection: &groupSelection{isAll: true}, action: admin.ActionDeleteGroup,
+				parameters: url.Values{},
+			}
+			return change.execute(command)
+		},
+	}
+}
+
+func newSetAddressCommand(flags *adminFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "set-address HOST_ID HOST:PORT",
+		Short: "Tell running hosts the peer address of a new or moved host",
+		Long: `Tell the hosts of --address the peer address of a new or moved host.
+
+Addresses are each host's own setting and are not stored: list every running host in --address, and
+update their --peers for the next start. If that changes the set of IDs in --peers, add --join too.
+
+Exit codes: 0 set on every host, 1 error on at least one.`,
+		Example: "  termraft members set-address 6 10.0.0.6:7301 --address node1:7101,node2:7101,node4:7101",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runSetAddress(command, flags, arguments[0], arguments[1])
+		},
+	}
+}
+
+func runSetAddress(command *cobra.Command, flags *adminFlags, idText, address string) error {
+	id, idErr := parseHostID(idText)
+	clients, err := flags.newClients()
+	if err := errors.Join(idErr, err); err != nil {
+		return err
+	}
+	report := changeReport{Results: []*admin.ChangeResult{}}
+	for _, client := range clients {
+		parameters := url.Values{"host": {fmt.Sprint(id)}, "address": {address}}
+		result, changeErr := client.runChange(command.Context(), admin.ActionSetPeerAddress, parameters, 0)
+		if err = errors.Join(err, changeErr); changeErr == nil {
+			report.Results = append(report.Results, result)
+		}
+	}
+	return errors.Join(err, flags.printResult(command, report, func(output *strings.Builder) {
+		for _, result := range report.Results {
+			fmt.Fprintf(output, "host %d: the address of host %d is %s until the next restart\n", result.HostID, id, address)
+		}
+	}))
+}

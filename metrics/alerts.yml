@@ -1,0 +1,118 @@
+# Example Prometheus alerts. Adjust the thresholds to your service, and add an alert on the `up` metric of its job.
+groups:
+  - name: termraft
+    rules:
+      - alert: TermraftGroupsLeaderless
+        expr: termraft_leaderless_groups > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups have no leader on {{ $labels.instance }}"
+          description: A majority of the voters must run and reach each other.
+      - alert: TermraftGroupsAtRisk
+        expr: termraft_at_risk_groups > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups led by {{ $labels.instance }} would not survive one more failure"
+          description: Stop no other host. Restart or replace the unreachable ones.
+      - alert: TermraftDiskFaulty
+        expr: termraft_disk_faulty == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes fail or stall on {{ $labels.instance }}"
+          description: Free space or repair the disk. The host then rejoins without a restart.
+      - alert: TermraftReplicasFailing
+        expr: termraft_failing_groups > 0 unless termraft_disk_faulty == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas do not serve or lead on {{ $labels.instance }}"
+          description: The status page and the log have the error.
+      - alert: TermraftGroupsDegraded
+        expr: termraft_degraded_groups > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups led by {{ $labels.instance }} have an unreachable voter"
+          description: The status page names the host.
+      - alert: TermraftUnknownOutcomes
+        expr: >-
+          rate(termraft_proposals_total{outcome="unknown"}[5m])
+          / ignoring (outcome) sum without (outcome) (rate(termraft_proposals_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the proposals on {{ $labels.instance }} end with an unknown outcome"
+          description: Check leaderless groups, sync latency and loop saturation.
+      - alert: TermraftOverloaded
+        expr: rate(termraft_proposals_refused_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses proposals because of overload"
+          description: Check apply lag, sync latency and loop saturation, or reduce the load.
+      - alert: TermraftCommitsSlow
+        expr: histogram_quantile(0.99, rate(termraft_commit_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit latency on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: Compare it with the sync latency of every member.
+      - alert: TermraftSyncsSlow
+        expr: histogram_quantile(0.99, rate(termraft_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 sync latency on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          description: Check what else uses the disk.
+      - alert: TermraftLoopSaturated
+        expr: rate(termraft_loop_busy_seconds_total[5m]) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} is busy over 90% of the time"
+          description: If commit latency is rising too, spread the groups over more hosts.
+      - alert: TermraftLeadersUnstable
+        expr: increase(termraft_leader_changes_total[10m]) / (termraft_groups > 0) > 3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has won over three elections for each group in 10 minutes"
+          description: Check the network, process pauses and failing jobs.
+      - alert: TermraftReplicasLagging
+        expr: termraft_max_replication_lag_entries > 10000 or termraft_max_apply_lag_entries > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica known to {{ $labels.instance }} is {{ $value }} entries behind"
+          description: The status page names the host and the groups.
+      - alert: TermraftReplicasRecovering
+        expr: termraft_recovering_groups > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have lost data and do not vote yet"
+          description: Stop no other host until they have caught up.
+      - alert: TermraftJobsStuck
+        expr: termraft_stuck_jobs > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} leader jobs on {{ $labels.instance }} ignore their cancellation"
+          description: The log has their stacks.
+      - alert: TermraftJobsFailing
+        expr: increase(termraft_job_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leader jobs keep failing on {{ $labels.instance }}"
+          description: The status page and the log have the error.
+      - alert: TermraftLeftDrained
+        expr: termraft_draining == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been drained for an hour"
+          description: A drained host blocks the safe-to-stop check of others. Undrain it.

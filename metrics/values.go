@@ -1,0 +1,82 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health"
+)
+
+const (
+	proposalsName      = "proposals_total"
+	commitDurationName = "commit_duration_seconds"
+	syncDurationName   = "sync_duration_seconds"
+)
+
+// value is the definition and the current number of a counter or a gauge.
+type value struct {
+	name, help string
+	kind       prometheus.ValueType
+	number     float64
+}
+
+type number interface{ int | int64 | uint64 | float64 }
+
+func newCounter[T number](name string, current T, help string) value {
+	return value{name: name, help: help, kind: prometheus.CounterValue, number: float64(current)}
+}
+
+func newGauge[T number](name string, current T, help string) value {
+	return value{name: name, help: help, kind: prometheus.GaugeValue, number: float64(current)}
+}
+
+func listHostValues(s *hostSample) []value {
+	return []value{
+		newCounter("proposals_refused_total", s.Refused, "Calls that this host did not admit because of overload."),
+		newGauge("congested", convertBool(s.Congested), "1 while the host limits admission because it cannot keep up."),
+		newGauge("pending_bytes", s.PendingBytes, "Size of the calls in progress."),
+		newCounter("loop_busy_seconds_total", s.LoopBusyTime.Seconds(), "Time that the event loop has spent working."),
+		newCounter("loop_steps_total", s.LoopSteps, "Batches of events that the event loop has handled."),
+
+		newGauge("groups", s.Groups, "Running replicas."),
+		newGauge("leaders", s.Leaders, "Replicas that lead their group."),
+		newCounter("leader_changes_total", s.LeaderChanges, "Elections that this host has won, including transfers."),
+		newGauge("draining", convertBool(s.Draining), "1 while the host is drained."),
+		newGauge("leaderless_groups", s.leaderless, "Replicas that know no leader."),
+		newGauge("degraded_groups", s.degraded, "Groups led here that have an unreachable voter."),
+		newGauge("at_risk_groups", s.atRisk, "Degraded groups in which one more failure would leave no majority."),
+		newGauge("recovering_groups", s.recovering, "Replicas that lost data and do not vote until they catch up."),
+		newGauge("failing_groups", s.failing, "Replicas that do not serve or lead because of an error."),
+		newGauge("max_apply_lag_entries", s.maxApplyLag, "Most committed entries that a replica has yet to apply."),
+		newGauge("max_replication_lag_entries", s.maxReplicationLag,
+			"Most committed entries that a reachable member of a group led here lacks."),
+
+		newGauge("stuck_jobs", s.StuckJobs, "Leader jobs that ignore their cancellation."),
+		newCounter("job_failures_total", s.JobFailures, "Runs of leader jobs that have failed."),
+
+		newGauge("disk_faulty", convertBool(s.DiskErr != nil), "1 while writes fail or stall."),
+		newGauge("log_disk_bytes", s.DiskBytes, "Size of the write-ahead log's files."),
+		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
+		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
+		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
+		newCounter("identity_resets_total", s.IdentityResets,
+			"Times that the host found its data lost, damaged, rolled back or copied."),
+
+		newGauge("connected_peers", s.ConnectedPeers, "Peers to which this host has a connection."),
+		newCounter("network_sent_bytes_total", s.BytesSent, "Bytes sent to peers, without TLS overhead."),
+		newCounter("network_received_bytes_total", s.BytesReceived, "Bytes received from peers, without TLS overhead."),
+		newCounter("network_dropped_frames_total", s.FramesDropped, "Frames that could not be sent to a peer."),
+	}
+}
+
+func listGroupValues(r *health.Replica) []value {
+	return []value{
+		newGauge("group_is_leader", convertBool(r.Role == termraft.Leader), "1 if this replica leads."),
+		newGauge("group_has_leader", convertBool(r.Leader != 0), "1 if this replica knows a leader."),
+		newGauge("group_term", r.Term, "The replica's term."),
+		newGauge("group_commit_index", r.CommitIndex, "The replica's commit index."),
+		newGauge("group_apply_lag_entries", r.ApplyLag, "Committed entries that the replica has yet to apply."),
+		newGauge("group_replication_lag_entries", r.GetReplicationLag(),
+			"Most committed entries that a reachable member lacks; 0 on a follower."),
+	}
+}
