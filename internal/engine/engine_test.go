@@ -1,0 +1,136 @@
+package engine
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startEngine starts a host without groups, and calls beforeStart once its directory is open.
+func startEngine(t *testing.T, fs vfs.FS, handler slog.Handler, beforeStart func()) *Engine {
+	random := rand.New(rand.NewPCG(1, 1))
+	options := wal.Options{FS: fs, Directory: "/data", ClusterID: "test", HostID: 1, Random: random}
+	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
+	requireNoError(t, err)
+	listener, err := memnet.New().Listen("host1")
+	requireNoError(t, err)
+	beforeStart()
+	e, err := Start(Config{
+		Loop: loop.Config{
+			Host: 1, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(2, 2)),
+			Limits: loop.GetDefaultLimits(1<<20, 1<<10),
+		},
+		Transport: transport.Config{
+			ClusterID: "test", HostID: 1, Listener: listener, InsecurePlaintext: true, Timeout: time.Second,
+			MaxFrameBytes: 1 << 20, MaxQueueBytes: 1 << 20,
+		},
+		Storage: store, Stored: &stored, Logger: slog.New(handler), SnapshotBytesPerSecond: 1000,
+	})
+	requireNoError(t, err)
+	return e
+}
+
+func closeEngine(t *testing.T, e *Engine) { requireNoError(t, e.Close(time.Second, func() {})) }
+
+func TestFailedWriteIsRetriedUntilTheDiskRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		e := startEngine(t, vfs.WithFaults(vfs.NewMemory(), func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationWrite && isFailing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}), slog.DiscardHandler, func() { isFailing.Store(true) })
+		time.Sleep(time.Minute)
+		if err := e.Stats.DiskErr.Load(); err == nil || *err == nil || e.Stats.Syncs.Load() != 0 {
+			t.Errorf("a failing disk has no error, or %d syncs", e.Stats.Syncs.Load())
+		}
+		isFailing.Store(false)
+		time.Sleep(time.Second)
+		if err := *e.Stats.DiskErr.Load(); err != nil || e.Stats.Syncs.Load() != 1 {
+			t.Errorf("a repaired disk has error %v and %d syncs", err, e.Stats.Syncs.Load())
+		}
+		closeEngine(t, e)
+		if e.PostCommand(loop.SetDraining{}) {
+			t.Error("a closed engine accepts a command")
+		}
+	})
+}
+
+func TestLoggerLimitsEachMessageAndCountsTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		e := startEngine(t, vfs.NewMemory(), slog.NewTextHandler(&output, nil), func() {})
+		for range 100 {
+			e.Log(loop.Notice{Message: "storm", Group: 4, Peer: 5, Err: syscall.EIO})
+		}
+		e.Log(loop.Notice{Message: "rare"})
+		time.Sleep(noticeWindow)
+		e.Log(loop.Notice{Message: "storm"})
+		closeEngine(t, e)
+		for text, expected := range map[string]int{
+			`msg=storm group=4 peer=5 error="input/output error"`: 5, "msg=rare": 1, "msg=storm suppressed_before=95": 1,
+		} {
+			if count := strings.Count(output.String(), text); count != expected {
+				t.Errorf("%q occurs %d times, expected %d, in:\n%s", text, count, expected, &output)
+			}
+		}
+	})
+}
+
+func TestThrottleSavesNoBandwidthWhileIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
+		defer closeEngine(t, e)
+		time.Sleep(time.Minute)
+		startedAt := time.Now()
+		for range 11 {
+			e.Storage.Throttle(500)
+		}
+		if elapsed := time.Since(startedAt); elapsed < 4900*time.Millisecond || elapsed > 5*time.Second {
+			t.Errorf("5,000 bytes took %v at 1,000 bytes a second", elapsed)
+		}
+	})
+}
+
+func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b inbox
+		b.initialize()
+		b.postFrame(2, wire.LaneData, make([]byte, maxInboxFrameBytes))
+		go b.postFrame(2, wire.LaneData, []byte("entries"))
+		synctest.Wait()
+		heartbeat := []byte("heartbeat")
+		b.postFrame(2, wire.LaneControl, heartbeat)
+		clear(heartbeat)
+		if input, _ := b.take(); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
+			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat", len(input.Frames))
+		}
+		synctest.Wait()
+		b.close()
+		if input, isOpen := b.take(); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
+			t.Errorf("the last input is %+v, and isOpen is %t", input, isOpen)
+		}
+	})
+}
