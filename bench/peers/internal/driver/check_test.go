@@ -34,7 +34,7 @@ func (p *replicaPair) commitRequest(request load.Request) {
 	p.local.Acknowledge(request, p.local.GetTime())
 }
 
-// runReplicaPair runs about 500 proposals of host 0 through submit, and returns the report and the result of the checks.
+// runReplicaPair passes about 500 proposals of host 0 to submit, and returns the report and the checks' result.
 func runReplicaPair(t *testing.T, readsPerWrite float64, submit func(*replicaPair, load.Request)) (load.Report, error) {
 	t.Helper()
 	config := load.Config{

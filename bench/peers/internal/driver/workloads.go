@@ -36,7 +36,7 @@ type Workload struct {
 // ListWorkloads returns all workloads.
 func ListWorkloads() []Workload {
 	all := []string{"termraft", "etcd", "dragonboat", "hashicorp", "floor"}
-	// hashicorp/raft needs more than 20,000 descriptors per host for 3,000 groups.
+	// hashicorp/raft, with its own files and connections for each group, is not run with 3,000 groups by default.
 	scalable := []string{"termraft", "etcd", "dragonboat", "floor"}
 	forwarding := []string{"termraft", "etcd", "dragonboat"}
 	define := func(name, description string, systems []string, steps procedure, modify func(*load.Config)) Workload {
