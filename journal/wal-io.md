@@ -59,9 +59,11 @@ attempts, in ns a record (`BenchmarkApplyFrame`, three alternating runs):
 
 | Variant | 300 groups | 30,000 groups |
 |---|---|---|
-| Map lookup, then append a 12-byte extent (kept) | 77-83 | 177-216 |
-| Last index cached in the group, to save a cache miss | 81-94 | 168-210 |
+| Map lookup, then append a 12-byte extent | 77-83 | 177-216 |
+| Last index cached in the group, to save a cache miss (kept) | 81-94 | 168-210 |
 | That, plus a pass that looks up 32 groups ahead | 109-119 | 226-248 |
 
-The first is within the noise and the second is slower. The remaining option is to report durability before the index is
-updated, which would need a split `Write`.
+The lookahead is slower. The cached index looked like noise here and was at first dropped, wrongly: in `BenchmarkWrite`
+with 30,000 groups it cut the CPU of a batch in all three pairs of runs (826 to 594, 1,037 to 869, and 1,079 to 1,058 µs).
+The table of the whole write path predates it. The remaining option is to report durability before the index is updated,
+which would need a split `Write`.

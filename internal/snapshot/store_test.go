@@ -224,7 +224,8 @@ func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
 	_, err = io.Copy(io.Discard, reader)
 	requireNoError(t, errors.Join(err, reader.Close()))
 
-	requireNoError(t, errors.Join(store.Verify(testGroup, writeSnapshot(t, store, 2, data)), store.Remove(testGroup, 2)))
+	requireNoError(t, store.Verify(testGroup, writeSnapshot(t, store, 2, data)))
+	requireNoError(t, store.Remove(testGroup, 2))
 	if requireFiles(t, store); truncationCount != 1 {
 		t.Fatalf("Remove truncated %d times, expected 1", truncationCount)
 	}

@@ -156,7 +156,7 @@ func (g *groupIndex) resolveHistory() recoveredGroup {
 	}
 	resolved := &result.index
 	resolved.extents, resolved.firstIndex, resolved.base, resolved.history = extents, base.Index+1, base, nil
-	resolved.commitIndex = result.stored.CommitIndex
+	resolved.lastIndex, resolved.commitIndex = lastIndex, result.stored.CommitIndex
 	result.stored.LogBytes = (lastIndex - snapshot.Index) * wire.EntryOverheadBytes
 	for _, live := range extents[resolved.searchExtents(snapshot.Index+1):] {
 		result.stored.LogBytes += uint64(live.location.getSize())

@@ -39,15 +39,16 @@ type extent struct {
 
 // groupIndex is the durable state of one group.
 type groupIndex struct {
-	id           wire.GroupID
-	extents      []extent
-	firstIndex   uint64 // of the first entry in extents, if there is one
-	commitIndex  uint64
-	history      *groupHistory // nil except during recovery
-	base         wire.Position
-	snapshot     location
-	hardState    wire.HardState
-	stateOrdinal uint16 // the oldest segment on which hardState, base and commitIndex depend
+	extents []extent
+	// The first and last entry in extents, if there is one. lastIndex saves every append a cache miss.
+	firstIndex, lastIndex uint64
+	commitIndex           uint64
+	base                  wire.Position
+	id                    wire.GroupID
+	history               *groupHistory // nil except during recovery
+	snapshot              location
+	hardState             wire.HardState
+	stateOrdinal          uint16 // the oldest segment on which hardState, base and commitIndex depend
 }
 
 func (g *groupIndex) getLastIndex(position int) uint64 {
@@ -218,22 +219,22 @@ func (x *index) applyEntries(group *groupIndex, relocated bool, decoder *wire.De
 
 // appendExtent drops the entries from index first on, and adds the entries from first to last.
 func (x *index) appendExtent(group *groupIndex, first, last uint64, stored location) {
-	if count := len(group.extents); count > 0 && group.getFirstIndex(count) != first {
+	if len(group.extents) > 0 && first != group.lastIndex+1 {
 		keptCount := 0 // also if first would leave a hole, which recovery then reports
-		if first > group.firstIndex && first < group.getFirstIndex(count) {
+		if first > group.firstIndex && first <= group.lastIndex {
 			keptCount = group.searchExtents(first-1) + 1
 			group.extents[keptCount-1].lastIndex = uint32(first - 1)
 		}
 		x.releaseExtents(group.extents[keptCount:])
 		group.extents = group.extents[:keptCount]
 	}
-	if last <= group.base.Index {
+	if last <= group.base.Index { // then no extent is left
 		return
 	}
 	if len(group.extents) == 0 {
 		group.firstIndex = max(first, group.base.Index+1)
 	}
-	group.extents = append(group.extents, extent{lastIndex: uint32(last), location: stored})
+	group.extents, group.lastIndex = append(group.extents, extent{lastIndex: uint32(last), location: stored}), last
 	x.addLiveBytes(stored.ordinal, stored.getSize())
 }
 

@@ -75,7 +75,8 @@ func TestFramesOfDivergedHistoriesAreNotCombined(t *testing.T) {
 			batch.PutHardState(1, wire.HardState{Term: term, Vote: wire.ReplicaID(i)})
 			requireNoError(t, log.Write(&batch))
 		}
-		path = filepath.Join(testDirectory, formatSegmentName(log.index.segments[len(log.index.segments)-1].file.number))
+		newest := log.index.getSegment(log.index.getNewestOrdinal())
+		path = filepath.Join(testDirectory, formatSegmentName(newest.file.number))
 		requireNoError(t, log.Close())
 	}
 	overwriteFile(t, memory, path, readFiles(t, disks[1], testDirectory)[path])
