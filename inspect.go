@@ -131,7 +131,8 @@ func describeReplica(group *wire.StoredGroup) ReplicaReport {
 	}
 	report.Last = Position{Index: group.LastIndex, Term: report.getTerm(group.LastIndex)}
 	for _, learner := range membership.Learners {
-		report.Learners = append(report.Learners, MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
+		report.Learners = append(report.Learners,
+			MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
 	}
 	return report
 }

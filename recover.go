@@ -80,6 +80,9 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // by themselves once they run with empty data directories. A lost host that returns with its old directory keeps its
 // data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
+//
+// If a peer later proves that this disk was rolled back at block level, and the recovery kept some of its groups, all
+// its replicas take new ids to protect those groups, and the recovery must be repeated.
 func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
 	plan, recovery, err := options.buildPlan()
 	if err == nil && len(recovery.Promotions)+len(recovery.Discards) > 0 {

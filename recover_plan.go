@@ -85,7 +85,8 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 	}
 	plan.Source, plan.SourceLast, plan.SourceCommitIndex = source.host.HostID, source.Last, source.CommitIndex
 	if plan.Source == p.hostID {
-		plan.Action, p.recovery.Promotions[wire.GroupID(current.Group)] = RecoveryPromote, buildPromotion(source, candidates)
+		plan.Action = RecoveryPromote
+		p.recovery.Promotions[wire.GroupID(current.Group)] = buildPromotion(source, candidates)
 	} else {
 		plan.Action, p.recovery.Discards[wire.GroupID(current.Group)] = RecoveryDiscard, true
 	}
@@ -152,7 +153,9 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 		return newest, fmt.Errorf("no survivor has a readable snapshot; delete the group or restore a backup: %s",
 			newest.SnapshotError)
 	}
-	committed := slices.MaxFunc(readable, func(a, b survivingReplica) int { return cmp.Compare(a.CommitIndex, b.CommitIndex) })
+	committed := slices.MaxFunc(readable, func(a, b survivingReplica) int {
+		return cmp.Compare(a.CommitIndex, b.CommitIndex)
+	})
 	index := committed.CommitIndex
 	return selectNewest(slices.DeleteFunc(readable, func(r survivingReplica) bool {
 		return r.Last.Index < index || r.getTerm(index) != committed.getTerm(index)

@@ -3,7 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +43,7 @@ func runAdopt(command *cobra.Command, flags *offlineFlags) error {
 	if report.Condition == termraft.ConditionDamaged {
 		return attentionError{errors.New("the directory is damaged, so its replicas still catch up before they vote")}
 	}
-	return flags.printResult(command, report, func(output io.Writer) {
+	return flags.printResult(command, report, func(output *strings.Builder) {
 		fmt.Fprintf(output, "Adopted %s as host %d of cluster %q, with %d groups.\n",
 			flags.dataDirectory, report.HostID, report.ClusterID, len(report.Replicas))
 	})

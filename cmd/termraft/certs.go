@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -186,7 +185,7 @@ func (f *certsFlags) printCertificates(command *cobra.Command, names []string) (
 	if err != nil {
 		return nil, err
 	}
-	return subjects, f.printResult(command, subjects, func(output io.Writer) {
+	return subjects, f.printResult(command, subjects, func(output *strings.Builder) {
 		fmt.Fprintln(output, "CERTIFICATE\tCLUSTER\tEXPIRES\tNAMES")
 		for _, subject := range subjects {
 			fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", subject.Path, subject.ClusterID, subject.ExpiresAt.Format(time.RFC3339),

@@ -80,7 +80,8 @@ func readSubjects(directory string, names []string) ([]certificateSubject, error
 			return nil, err
 		}
 		for _, entry := range entries {
-			if name, found := strings.CutSuffix(entry.Name(), ".crt"); found && !strings.HasPrefix(name, temporaryNamePrefix) {
+			name, found := strings.CutSuffix(entry.Name(), ".crt")
+			if found && !strings.HasPrefix(name, temporaryNamePrefix) {
 				names = append(names, name)
 			}
 		}

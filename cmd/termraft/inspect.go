@@ -2,8 +2,8 @@ package main
 
 import (
 	"fmt"
-	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +33,8 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 	if err != nil {
 		return err
 	}
-	if err := flags.printResult(command, report, func(output io.Writer) { printDataDirReport(output, &report) }); err != nil {
+	err = flags.printResult(command, report, func(output *strings.Builder) { printDataDirReport(output, &report) })
+	if err != nil {
 		return err
 	}
 	if report.Condition != termraft.ConditionIntact {
@@ -48,7 +49,7 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 	return nil
 }
 
-func printDataDirReport(output io.Writer, report *termraft.DataDirReport) {
+func printDataDirReport(output *strings.Builder, report *termraft.DataDirReport) {
 	fmt.Fprintf(output, "Host %d of cluster %q: %s, format version %d, %d groups, %d bytes of log files\n",
 		report.HostID, report.ClusterID, report.Condition, report.FormatVersion, len(report.Replicas), report.LogBytes)
 	for _, finding := range report.Findings {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"text/tabwriter"
 
@@ -41,16 +40,18 @@ func (f *outputFlags) addTo(command *cobra.Command) {
 	command.PersistentFlags().BoolVar(&f.isJSON, "json", false, "print the result as JSON")
 }
 
-// printResult prints result as JSON, or calls printText with a writer that aligns tab-separated columns.
-func (f *outputFlags) printResult(command *cobra.Command, result any, printText func(output io.Writer)) error {
+// printResult prints result as JSON, or what printText writes, with its tab-separated columns aligned.
+func (f *outputFlags) printResult(command *cobra.Command, result any, printText func(output *strings.Builder)) error {
 	if f.isJSON {
 		encoder := json.NewEncoder(command.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(result)
 	}
+	var text strings.Builder
+	printText(&text)
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-	printText(table)
-	return table.Flush()
+	_, err := table.Write([]byte(text.String()))
+	return errors.Join(err, table.Flush())
 }
 
 // offlineFlags are the flags of every command that works on the data directory of a stopped host.

@@ -4,8 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -82,7 +82,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 		Changed bool `json:"changed"`
 		termraft.RecoveryPlan
 	}{hasChanges && flags.isConfirmed, plan}
-	err = flags.printResult(command, result, func(output io.Writer) {
+	err = flags.printResult(command, result, func(output *strings.Builder) {
 		printRecoveryPlan(output, &plan)
 		if result.Changed {
 			fmt.Fprintln(output, "Recovered. Start the survivors, then the lost hosts with empty data directories.")
@@ -94,7 +94,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	return err
 }
 
-func printRecoveryPlan(output io.Writer, plan *termraft.RecoveryPlan) {
+func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 	fmt.Fprintln(output, "GROUP\tVOTERS\tCOMMIT\tLAST\tLAST TERM\tACTION\tSOURCE\tMAY BE LOST")
 	for i := range plan.Groups {
 		group, replica := &plan.Groups[i], &plan.Groups[i].Replica
@@ -102,13 +102,14 @@ func printRecoveryPlan(output io.Writer, plan *termraft.RecoveryPlan) {
 		if group.Action != termraft.RecoveryKeep {
 			consequence = fmt.Sprintf("host %d\tentries after %d", group.Source, group.SourceLast.Index)
 			if group.SourceCommitIndex < group.SourceLast.Index {
-				consequence += fmt.Sprintf(" (commits those after %d, unconfirmed)", group.SourceCommitIndex)
+				consequence += fmt.Sprintf(" (and commits %d not known to be committed)",
+					group.SourceLast.Index-group.SourceCommitIndex)
 			}
 		}
 		fmt.Fprintf(output, "%d\t%s\t%d\t%d\t%d\t%s\t%s\n", replica.Group, formatStoredMembers(replica.Voters),
 			replica.CommitIndex, replica.Last.Index, replica.Last.Term, group.Action, consequence)
 	}
-	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d.\n", plan.HostID, plan.Condition,
-		plan.CountActions(termraft.RecoveryPromote), plan.CountActions(termraft.RecoveryDiscard),
-		plan.CountActions(termraft.RecoveryKeep))
+	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d.\n",
+		plan.HostID, plan.Condition, plan.CountActions(termraft.RecoveryPromote),
+		plan.CountActions(termraft.RecoveryDiscard), plan.CountActions(termraft.RecoveryKeep))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,7 +78,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 	if err != nil {
 		return err
 	}
-	return flags.printResult(command, groups, func(output io.Writer) {
+	return flags.printResult(command, groups, func(output *strings.Builder) {
 		printBackupGroups(output, groups)
 		fmt.Fprintf(output, "\nRestored %d groups into %s, as host %d of cluster %q.\n",
 			len(groups), flags.dataDirectory, flags.hostID, flags.clusterID)
@@ -91,7 +92,7 @@ func verifyBackups(command *cobra.Command, flags *restoreFlags, paths []string, 
 			return fmt.Errorf("%s: %w", paths[i], err)
 		}
 	}
-	return flags.printResult(command, infos, func(output io.Writer) {
+	return flags.printResult(command, infos, func(output *strings.Builder) {
 		for i, info := range infos {
 			fmt.Fprintf(output, "%s is valid: %d groups from host %d of cluster %q, at %s\n",
 				paths[i], len(info.Groups), info.HostID, info.ClusterID, info.CreatedAt.Format(time.RFC3339))
@@ -100,7 +101,7 @@ func verifyBackups(command *cobra.Command, flags *restoreFlags, paths []string, 
 	})
 }
 
-func printBackupGroups(output io.Writer, groups []termraft.BackupGroup) {
+func printBackupGroups(output *strings.Builder, groups []termraft.BackupGroup) {
 	fmt.Fprintln(output, "GROUP\tINDEX\tTERM\tBYTES\tVOTERS")
 	for _, group := range groups {
 		fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%v\n", group.ID, group.Index, group.Term, group.Bytes, group.Voters)

@@ -108,7 +108,8 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 		return nil, fmt.Errorf("%w: it starts with %q, expected %q", ErrInvalidBackup, magic, backupMagic)
 	}
 	if version := binary.LittleEndian.Uint32(prefix[len(backupMagic):]); version != backupVersion {
-		return nil, fmt.Errorf("the backup has format version %d, but this build reads only version %d", version, backupVersion)
+		return nil, fmt.Errorf("the backup has format version %d, but this build reads only version %d",
+			version, backupVersion)
 	}
 	kind, body, err := r.readRecord()
 	if err != nil {
@@ -146,7 +147,7 @@ func (r *BackupReader) readRecord() (backupRecordKind, []byte, error) {
 	}
 	kind, size := backupRecordKind(prefix[0]), binary.LittleEndian.Uint32(prefix[1:])
 	if size > maxRecordBodyBytes {
-		return 0, nil, r.newDamageError(fmt.Sprintf("a record has %d bytes, above the limit of %d", size, maxRecordBodyBytes))
+		return 0, nil, r.newDamageError(fmt.Sprintf("a record has %d bytes, more than %d", size, maxRecordBodyBytes))
 	}
 	r.checksum = wire.UpdateChecksum(r.checksum, prefix)
 	body, err := r.readBytes(int(size) + 4)

@@ -79,8 +79,8 @@ func (w *recoveryWriter) writeChanges() error {
 	return w.flushBatch()
 }
 
+// flushBatch keeps the sequence. A higher one would count for the last boot, and hide a rollback of as many batches.
 func (w *recoveryWriter) flushBatch() error {
-	w.stored.Sequence++
 	w.batch.SetSequence(w.stored.Sequence)
 	err := w.log.Write(&w.batch)
 	w.batch.Reset()
@@ -90,15 +90,13 @@ func (w *recoveryWriter) flushBatch() error {
 // encodeHostChanges keeps rollback detection from replacing the ids of the promoted replicas, and makes it replace
 // those of the lost hosts.
 func (w *recoveryWriter) encodeHostChanges() {
-	state := w.stored.State
-	if len(w.recovery.Promotions) > 0 {
-		state.Generation += RecoveryIncrement // voids the watermarks that peers hold
-	} else if w.stored.Loss == wire.LossDamaged {
-		state.Generation++
-	}
-	// The host state acknowledges a pending loss, so this batch must replace the ids that the next start would have.
-	w.batch.PutHostState(state)
-	if w.stored.Loss != wire.LossNone {
+	// A higher generation voids the watermarks that peers hold, which is safe only if no replica keeps its id. The host
+	// state also acknowledges a pending loss, after which the next start would no longer replace the ids.
+	changeCount := len(w.recovery.Promotions) + len(w.recovery.Discards)
+	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
+		state := w.stored.State
+		state.Generation += RecoveryIncrement
+		w.batch.PutHostState(state)
 		for i := range w.stored.Groups {
 			hardState := w.stored.Groups[i].HardState
 			hardState.Replica, hardState.PreviousReplica = wire.ReplicaID(w.drawID()), 0

@@ -1,0 +1,64 @@
+# Recovering a lost majority, and backups
+
+## Problem
+
+A group without a majority waits for ever. Forcing it on from a survivor creates a second history, and the old members
+may come back with the first one, which can be longer.
+
+## Keeping the two histories apart
+
+| Option | Result |
+|---|---|
+| Shrink the membership and keep the lineage | Rejected. A follower skips entries up to its own commit index, so a returning member would keep a divergent prefix without any error |
+| A new lineage only | Not enough. The old members are foreign, but two of three elect a leader among themselves: with the fence removed, the test's returning hosts commit a proposal |
+| Old members delete their log when they meet the new lineage | Rejected. It may be the only copy of acknowledged entries, and they can win an election before the first heartbeat arrives |
+| A new lineage, and a watermark for each lost host that it never reached | Chosen. The handshake precedes all Raft messages, and makes the host take new replica ids durably. It keeps its data. No new message was needed |
+
+The fence covers a whole host, so `--lost` does too, and there is no filter by group: a second run for other groups
+would fence hosts that had rejoined the first ones. Old members that reach no survivor cannot be stopped by any design.
+
+The new lineage is also written into the stored snapshot and every stored membership entry. A learner takes its lineage
+from the last membership that it holds, and would reject the rest of the log after receiving an old one. The first tests
+passed without the rewriting of entries, because each log fitted into one append.
+
+## Several survivors
+
+| Option | Result |
+|---|---|
+| Recover one host and wipe the others | Rejected. The newest log is on a different host for each group |
+| Keep all survivors as voters and hold an election | Rejected. With three survivors, two can elect a log that lacks what the third has committed |
+| Exchange `inspect` reports, and let every survivor compute the same plan | Chosen. A missing or outdated report is refused, so two survivors cannot both promote one group |
+
+The highest last term alone is the wrong criterion: that log can contradict an entry that another survivor knows to be
+committed. The source must first contain the highest known commit position. The cost of a single source is that new
+entries have one copy until the first learner is promoted.
+
+## Rollback detection
+
+A survivor that is itself a copy, or was rolled back, would take new ids at its next start and undo the recovery.
+The first version always raised the host's generation, which voids the watermarks that peers hold. That also switched
+detection off for the groups that the recovery kept, whose old ids could then vote with a log that had forgotten
+entries. Now the generation rises only if no replica keeps its id. Otherwise a proven rollback costs a second recovery.
+
+The first version also advanced the log's sequence with its own batch. That batch counted for the last boot, and hid a
+rollback of exactly one batch; the test for the case above failed in some runs and exposed it.
+
+## Backup and restore
+
+A backup is a read barrier, a snapshot, and the stored snapshot's bytes, for each group. Groups have no common order,
+so there is no cut across them. The checksums are chained and an end record is required; the test truncates a backup at
+every length and flips every bit.
+
+| Option for restore | Result |
+|---|---|
+| Restore one host as the only voter, and let the others join | Rejected. Running the command on every host, as other systems require, would give several independent leaders |
+| Derive the lineage and the replica ids from the new cluster id, the snapshot and the voters | Chosen. Hosts with the same input agree without communicating, hosts with other input are foreign, and an omitted minority catches up |
+
+The cluster id must change, so the transport refuses the original hosts. Large payloads are staged as files, and one
+atomic batch then stores all groups.
+
+## Checks
+
+Recovery and restore each lose power at every filesystem operation in turn. Each of these defects, applied alone, fails
+a test: no fence; no higher generation; a higher generation although a group is kept; a pending loss that is not
+acknowledged; the old lineage in entries; the old lineage in the snapshot; choosing the source without the commit index.
