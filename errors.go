@@ -40,7 +40,7 @@ var (
 )
 
 var permanentCauses = [...]error{
-	ErrTermEnded, ErrTooLarge, ErrClosed, ErrRemoved, ErrInvalidChange, ErrHalted,
+	ErrTermEnded, ErrTooLarge, ErrClosed, ErrRemoved, ErrInvalidChange, ErrHalted, ErrInvalidSession,
 	context.Canceled, context.DeadlineExceeded,
 }
 

@@ -17,6 +17,9 @@ func (h *Host) WaitReady(ctx context.Context) error {
 		groups = filterUnready(ctx, groups)
 		return len(groups) == 0
 	})
+	if err == nil && h.isClosed.Load() {
+		return ErrClosed
+	}
 	if err != nil && len(groups) > 0 {
 		err = fmt.Errorf("termraft: %d groups are not ready, such as group %d: %w",
 			len(groups), groups[0].ID(), errors.Join(err, groups[0].Status().Err))
@@ -60,8 +63,11 @@ func (h *Host) CheckSafeToStop(ctx context.Context) error {
 			}
 		}
 		elapsed := time.Since(startedAt)
-		return elapsed >= timeout || len(unsafeIDs) == 0 && elapsed >= timeout/4
+		return elapsed >= timeout || len(unsafeIDs) == 0 && elapsed >= timeout/2
 	})
+	if err == nil && h.isClosed.Load() {
+		return ErrClosed
+	}
 	if err == nil && len(unsafeIDs) > 0 {
 		err = fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
 			len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])

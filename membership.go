@@ -1,6 +1,7 @@
 package termraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +20,8 @@ func (g *Group) AddMember(ctx context.Context, id HostID) error {
 }
 
 // RemoveMember removes the replica on host id. The removal waits, and times out, while the remaining voters lack a
-// healthy majority. The removed replica keeps its data until [Host.DeleteGroup].
+// healthy majority. Once the call has returned nil, the group no longer needs that host, whose replica keeps its data
+// until [Host.DeleteGroup].
 func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 	return g.changeMembership(ctx, g.newChange(wire.ChangeRemove, 0, id))
 }
@@ -70,27 +72,34 @@ func (g *Group) newChange(kind wire.ChangeKind, fence uint64, hosts ...HostID) *
 }
 
 // changeMembership proposes a change. A change of voters is certain once its joint membership has committed, but the
-// call uses its remaining time to see that left, so that the status shows the new members.
+// old voters are needed until the next membership has too, so the call waits for that.
 func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 	result, err := g.call(ctx, future)
 	if err != nil {
 		return err
 	}
-	engine := g.host.engine
-	deadline := time.After(future.request.StartedAt + g.host.config.ElectionTimeout*7/4 - engine.GetTime())
-	for {
+	h := g.host
+	deadline := future.request.StartedAt + h.config.ElectionTimeout*7/4
+	var cause error
+	err = h.waitUntil(ctx, time.Millisecond, func() bool {
 		view := g.handle.GetView()
-		if !view.Membership.IsJoint() || view.Membership.Position.Index != result.Index || view.Removed || view.Stopped {
-			return nil
+		switch index := view.Membership.Position.Index; {
+		case view.Removed || index < result.Index: // the latter: the change was in effect already
+		case view.Membership.IsJoint() && index > result.Index: // a later change has begun
+		case !view.Membership.IsJoint() && g.handle.CommitIndex.Load() >= index && g.handle.GetView() == view:
+		case view.Stopped:
+			cause = ErrClosed
+		case h.engine.GetTime() >= deadline:
+			cause = ErrTimeout
+		default:
+			return false
 		}
-		select {
-		case <-view.Superseded:
-		case <-deadline:
-			return nil
-		case <-ctx.Done():
-			return nil
-		}
+		return true
+	})
+	if err = cmp.Or(err, cause); err != nil {
+		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, err)
 	}
+	return nil
 }
 
 // promoteMembers is the built-in job that turns caught-up learners, and replicas that have taken a new id, into voters.

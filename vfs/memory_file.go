@@ -18,8 +18,13 @@ func (i *fileImage) setSize(size int64) {
 
 func (i *fileImage) writeAt(data []byte, offset int64) {
 	end := offset + int64(len(data))
+	if end > int64(cap(i.data)) {
+		// Growing by a quarter, as append does, would copy a preallocated file dozens of times.
+		i.data = append(make([]byte, 0, max(end, min(i.size, 16*end), 2*int64(cap(i.data)))), i.data...)
+	}
 	if missingBytes := end - int64(len(i.data)); missingBytes > 0 {
-		i.data = append(i.data, make([]byte, missingBytes)...)
+		i.data = i.data[:end]
+		clear(i.data[end-missingBytes:])
 	}
 	copy(i.data[offset:], data)
 	i.size = max(i.size, end)

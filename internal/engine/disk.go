@@ -10,7 +10,6 @@ import (
 
 // runWriter writes each batch until it succeeds, and reports every try.
 func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
-	defer close(maintenanceDue)
 	timeout := e.config.Loop.ElectionTimeout
 	for write := range e.writes {
 		for backoff := timeout / 32; ; backoff = min(2*backoff, timeout/2) {
@@ -32,11 +31,21 @@ func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 	}
 }
 
-// runMaintenance prepares and collects log segments, off the commit path.
+// runMaintenance prepares and collects log segments, off the commit path. The log also has periodic work.
 func (e *Engine) runMaintenance(due <-chan struct{}) {
 	log := e.Storage.Log
-	for range due {
-		for log.NeedsMaintenance() && !e.isStopping() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		isPeriodic := false
+		select {
+		case <-due:
+		case <-ticker.C:
+			isPeriodic = true
+		case <-e.stopping:
+			return
+		}
+		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
 			err := log.Maintain()
 			if groups := log.TakeDamagedGroups(); len(groups) > 0 {
 				e.PostEvent(loop.GroupsDamaged{Groups: groups})

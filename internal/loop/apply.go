@@ -188,8 +188,9 @@ func (event Halted) handle(l *Loop) {
 }
 
 var (
-	errApplyStuck = errors.New("the state machine is more than one election timeout behind the commit index")
-	errJobStuck   = errors.New("a leader job is stuck or keeps failing")
+	errApplyStuck    = errors.New("the state machine is more than one election timeout behind the commit index")
+	errLogUnreadable = errors.New("entries that the group needs from this replica are damaged")
+	errJobStuck      = errors.New("a leader job is stuck or keeps failing")
 )
 
 // tickApply decides whether the replica is fit to lead.
@@ -209,6 +210,8 @@ func (l *Loop) getApplyError(r *replica) error {
 		return a.err
 	case r.raft.Applied < a.lagIndex && l.environment.Now-a.lagSince >= l.environment.ElectionTimeout:
 		return errApplyStuck
+	case l.environment.Now < r.raft.AbstainUntil:
+		return errLogUnreadable
 	case r.group.JobsUnfit.Load():
 		return errJobStuck
 	}

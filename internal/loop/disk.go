@@ -190,6 +190,12 @@ func (event DeleteGroup) handle(l *Loop) {
 		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
 		return
 	}
+	l.deleteData(r, event.Request)
+}
+
+// deleteData turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
+func (l *Loop) deleteData(r *replica, call *request.Request) {
+	l.abandonReceive(r)
 	s, files := &r.stored, []uint64{r.raft.GetSnapshot().File}
 	for _, stored := range []*storedSnapshot{s.pending, s.writing} {
 		if stored != nil {
@@ -197,7 +203,7 @@ func (event DeleteGroup) handle(l *Loop) {
 		}
 	}
 	s.pending, s.writing, s.hasNewBase = nil, nil, false
-	s.deletions = append(s.deletions, deletion{request: event.Request, files: files})
+	s.deletions = append(s.deletions, deletion{request: call, files: files})
 	r.raft.Delete()
 	r.snapshots, r.proposals = snapshots{isQueued: r.snapshots.isQueued}, proposals{}
 	l.markDirty(r)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -17,6 +18,10 @@ type peer struct {
 	boot      wire.BootID
 	sequence  uint64 // of the latest frame
 	refusedAt time.Duration
+	// chunkShift scales the snapshot chunks requested from the peer. The latest one was requested at chunkRequestedAt,
+	// and arrived at chunkAt.
+	chunkShift                int
+	chunkRequestedAt, chunkAt time.Duration
 	// isChecked says that this boot has compared the peer's echo with its history.
 	isChecked bool
 	// These flags ask for a frame on the control lane, even one without messages.
@@ -25,7 +30,7 @@ type peer struct {
 
 func (l *Loop) getPeer(link *raft.Link) *peer {
 	for _, added := range l.environment.Links[len(l.peers):] {
-		l.peers = append(l.peers, &peer{link: added, state: wire.PeerState{Host: added.Host}})
+		l.peers = append(l.peers, &peer{link: added, state: wire.PeerState{Host: added.Host}, chunkShift: initialChunkShift})
 	}
 	return l.peers[link.Index]
 }
@@ -147,6 +152,14 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind == wire.KindProbe && !isForeign:
 		r.raft.HandleProbe(from, envelope)
 	case envelope.Kind != wire.KindHeartbeat:
+	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
+		// A formation that never committed has left its first entry here, and the group has since formed again.
+		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 {
+			l.abortRequests(r, request.ErrSkipped)
+			r.raft.Stop()
+			l.deleteData(r, &request.Request{})
+			r.raft.Start(r.group.InitialVoters)
+		}
 	case isForeign:
 		r.raft.RecordForeignLeader()
 		l.notify(Notice{

@@ -19,6 +19,8 @@ const (
 	largeReceiveSlots = 6
 	// maxChunkRequests is how often one chunk is requested, an election timeout apart, before the transfer is dropped.
 	maxChunkRequests = 4
+	// A chunk has Limits.ChunkBytes divided by a power of two, which starts at initialChunkShift for each peer.
+	initialChunkShift, maxChunkShift = 5, 7
 )
 
 // receive is one incoming snapshot.
@@ -31,6 +33,7 @@ type receive struct {
 	offset       uint64
 	requestedAt  time.Duration
 	requestCount int
+	chunkShift   int // of the last request
 	isWriting    bool
 	writer       *snapshot.Writer
 }
@@ -87,9 +90,22 @@ func (l *Loop) startReceives() {
 func (l *Loop) requestChunk(transfer *receive) {
 	transfer.requestedAt = l.environment.Now
 	transfer.requestCount++
+	transfer.chunkShift = l.getPeer(transfer.source).chunkShift
 	raft.SendTo(&transfer.replica.raft, transfer.source, 0, wire.LaneControl, wire.ChunkRequest{
 		Index: transfer.snapshot.Position.Index, Offset: transfer.offset,
+		MaxBytes: uint64(l.config.Limits.ChunkBytes >> transfer.chunkShift),
 	})
+}
+
+// adaptChunkSize keeps a chunk's round trip below the election timeout, whatever the link's bandwidth is.
+func (l *Loop) adaptChunkSize(transfer *receive) {
+	e, p := &l.environment, l.getPeer(transfer.source)
+	switch elapsed := e.Now - transfer.requestedAt; {
+	case elapsed < e.ElectionTimeout*45/100 && transfer.requestCount == 1 && transfer.offset < transfer.snapshot.Size:
+		p.chunkShift = max(transfer.chunkShift-1, 0)
+	case elapsed > e.ElectionTimeout*9/10:
+		p.chunkShift = min(transfer.chunkShift+1, maxChunkShift)
+	}
 }
 
 func (l *Loop) tickReceive(r *replica) {
@@ -97,11 +113,15 @@ func (l *Loop) tickReceive(r *replica) {
 	if transfer == nil || transfer.isWriting {
 		return
 	}
-	isLate := transfer.slots > 0 && e.Now-transfer.requestedAt >= e.ElectionTimeout
+	// The lane is shared, so a chunk is overdue only once those that were requested before it have stopped arriving.
+	source := l.getPeer(transfer.source)
+	isLate := transfer.slots > 0 && e.Now-transfer.requestedAt >= e.ElectionTimeout &&
+		(e.Now-source.chunkAt >= e.ElectionTimeout || source.chunkRequestedAt > transfer.requestedAt)
 	isObsolete := transfer.snapshot.Position.Index <= r.raft.GetCommit() && r.raft.RepairIndex == 0
 	if transfer.source.Down || isObsolete || isLate && transfer.requestCount >= maxChunkRequests {
 		l.abandonReceive(r)
 	} else if isLate {
+		l.adaptChunkSize(transfer)
 		l.requestChunk(transfer)
 	}
 }
@@ -129,7 +149,10 @@ func (l *Loop) handleChunk(r *replica, from *raft.Link, m wire.Chunk) {
 		l.abandonReceive(r)
 		return
 	}
+	source := l.getPeer(from)
+	source.chunkAt, source.chunkRequestedAt = l.environment.Now, transfer.requestedAt
 	transfer.offset += uint64(len(m.Data))
+	l.adaptChunkSize(transfer)
 	transfer.isWriting, transfer.requestCount = true, 0
 	l.startTask(&WriteChunkTask{
 		Group: r.id, Snapshot: transfer.snapshot, Data: slices.Clone(m.Data),
@@ -192,7 +215,8 @@ func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkReque
 	r.snapshots.servedAt = l.environment.Now
 	r.raft.RecordProgress(from.Host)
 	l.queueRead(&ReadChunkTask{
-		Group: r.group, Snapshot: *current, Offset: m.Offset, MaxBytes: l.config.Limits.ChunkBytes, receiver: from,
+		Group: r.group, Snapshot: *current, Offset: m.Offset, receiver: from,
+		MaxBytes: int(max(1, min(m.MaxBytes, uint64(l.config.Limits.ChunkBytes)))),
 	})
 }
 

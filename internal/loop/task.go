@@ -99,7 +99,9 @@ func (task *ReadEntriesTask) handle(l *Loop) {
 	if isAwaited && isDamage(task.Err) {
 		l.handleDamage(r, task.Err)
 		if !r.raft.IsServingLeader() {
-			r.raft.Resign() // it cannot snapshot the entries either, so another replica must supply them
+			// It cannot snapshot the entries either, so another replica must lead and supply them.
+			r.raft.Resign()
+			r.raft.AbstainUntil = l.environment.Now + l.environment.ElectionTimeout
 		}
 	}
 }

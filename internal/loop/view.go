@@ -82,6 +82,8 @@ type Progress struct {
 var obstacleErrors = [...]error{
 	raft.ObstacleLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
 		"adopt the copied directories, or recover the group from the remaining replicas"),
+	raft.ObstacleUnaccepted: errors.New("this replica has lost or copied its data, and the other voters elect no leader; " +
+		"if a majority has, adopt the copied directories or recover the group"),
 	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
 		"if the group was recovered without this host, delete this replica so that it can rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),

@@ -41,6 +41,9 @@ type Replica struct {
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
 	RepairIndex uint64
 
+	// AbstainUntil keeps the replica from campaigning, because it could not replicate its log. The loop sets it.
+	AbstainUntil time.Duration
+
 	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
 	Offer       *wire.Snapshot
 	OfferSource *Link

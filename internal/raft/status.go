@@ -103,6 +103,7 @@ const (
 	ObstacleNone              Obstacle = iota
 	ObstacleLostMajority               // too many voters answer with replica ids that the membership does not list
 	ObstacleFormationMismatch          // another host was given different initial voters
+	ObstacleUnaccepted                 // the replica has a new id, and there is no leader to accept it
 	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
 	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
 )
@@ -116,6 +117,9 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleForeignLeader
 	case r.timer.lostMajority:
 		return ObstacleLostMajority
+	case r.timer.leaderlessSince != 0 && r.environment.Now-r.timer.leaderlessSince > 3*r.environment.ElectionTimeout &&
+		r.IsRecovering():
+		return ObstacleUnaccepted
 	case r.log.last == 0 && r.formation.mismatch:
 		return ObstacleFormationMismatch
 	case r.log.last == 0 && r.state.Tombstone:

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -9,6 +10,8 @@ import (
 // electionTimer decides when a replica that does not lead acts next. It is reset whenever a leader is found.
 type electionTimer struct {
 	deadline time.Duration
+	// leaderlessSince is when the replica started or lost its last leader.
+	leaderlessSince time.Duration
 	// failedCampaigns counts the campaigns since the last known leader. It scales the backoff.
 	failedCampaigns uint
 	// yielded says that the replica has postponed its campaign for another candidate since it last started one.
@@ -49,12 +52,13 @@ func (r *Replica) attemptElection() {
 	if !r.removed && (r.campaign != nil || !r.isVoter()) {
 		r.sendProbes(r.links)
 	}
-	if (r.timer.obliged || r.isVoter() && !r.removed) && !e.DiskFaulty {
+	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil
+	if (r.timer.obliged || r.isVoter() && !r.removed) && !isUnable {
 		r.startPreVote()
 		return
 	}
 	r.campaign, r.timer.deadline = nil, e.Now+e.ElectionTimeout
-	if e.DiskFaulty {
+	if isUnable {
 		r.timer.deadline = e.Now + e.GetHeartbeatInterval()
 	}
 }
@@ -70,6 +74,7 @@ func (r *Replica) SuspectHost(link *Link) {
 // expireLeader clears stickiness and schedules a campaign.
 func (r *Replica) expireLeader() {
 	e := r.environment
+	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
 	if r.log.last > 0 && r.isVoter() && !r.canServe() {
 		r.timer.deadline += e.ElectionTimeout / 2

@@ -1,8 +1,8 @@
 package wire
 
 import (
-"bytes"
-"slices"
+	"bytes"
+	"slices"
 )
 
 // HostID identifies a host. Zero means none.

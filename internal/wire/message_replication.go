@@ -159,8 +159,9 @@ func DecodeSnapshotOffer(d *Decoder) SnapshotOffer {
 
 // ChunkRequest asks for the part of a snapshot's payload that starts at Offset.
 type ChunkRequest struct {
-	Index  uint64 // of the snapshot
-	Offset uint64
+	Index    uint64 // of the snapshot
+	Offset   uint64
+	MaxBytes uint64
 }
 
 // Kind implements Body.
@@ -169,12 +170,13 @@ func (ChunkRequest) Kind() MessageKind { return KindChunkRequest }
 // AppendTo implements Body.
 func (m ChunkRequest) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Index)
-	return AppendUvarint(buffer, m.Offset)
+	buffer = AppendUvarint(buffer, m.Offset)
+	return AppendUvarint(buffer, m.MaxBytes)
 }
 
 // DecodeChunkRequest reads the body of a KindChunkRequest message.
 func DecodeChunkRequest(d *Decoder) ChunkRequest {
-	return ChunkRequest{Index: d.ReadUvarint(), Offset: d.ReadUvarint()}
+	return ChunkRequest{Index: d.ReadUvarint(), Offset: d.ReadUvarint(), MaxBytes: d.ReadUvarint()}
 }
 
 // Chunk answers a ChunkRequest.
