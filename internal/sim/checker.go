@@ -76,7 +76,7 @@ func (r *replica) HandleView() {
 		return
 	}
 	if r.leadingTerm != view.Term {
-		r.leadingTerm, r.electedAt = view.Term, w.now
+		r.leadingTerm, r.electedAt, r.acknowledged = view.Term, w.now, map[wire.HostID]uint64{}
 		w.count("election")
 		r.checkElection()
 		w.fireTrigger(triggerElection, r.process.host)
@@ -121,7 +121,24 @@ func (r *replica) checkElection() {
 	}
 }
 
-// checkLeader checks a leader's new memberships, and that it steps down once it has lost contact with a quorum.
+// checkLog checks that only committed entries are compacted, and that the membership's entry is still in the log.
+func (r *replica) checkLog() {
+	protocol := r.getRaft()
+	if protocol == nil {
+		return
+	}
+	if protocol.GetCommit() < protocol.GetBase().Index {
+		r.process.host.world.fail("P2", "group %d: host %d has compacted past its commit index",
+			r.record.id, r.process.host.id)
+	}
+	if position := protocol.GetMembership().Position; position.Index > protocol.GetLastIndex() ||
+		position.Index > protocol.GetBase().Index && getTermAt(protocol, position.Index) != position.Term {
+		r.process.host.world.fail("membership change", "group %d: host %d uses the truncated membership at %v",
+			r.record.id, r.process.host.id, position)
+	}
+}
+
+// checkLeader checks a leader's memberships and progress, and that it steps down once it has lost its quorum.
 func (r *replica) checkLeader() {
 	if r.leadingTerm == 0 {
 		return
@@ -132,6 +149,15 @@ func (r *replica) checkLeader() {
 		r.checkedMembership = membership
 		r.checkMembershipChange(membership)
 		w.fireTrigger(triggerMembership, p.host)
+	}
+	durableIndex, _ := r.getRaft().GetProgress(p.host.id)
+	p.host.recordDurableIndex(r.record, durableIndex)
+	for _, voter := range membership.Voters {
+		if match, _ := r.getRaft().GetProgress(voter.Host); voter.Host != p.host.id &&
+			match > r.acknowledged[voter.Host] {
+			w.fail("progress", "group %d: host %d counts index %d for host %d without its acknowledgement in term %d",
+				r.record.id, p.host.id, match, voter.Host, r.leadingTerm)
+		}
 	}
 	cutoff := w.now - 2*w.settings.electionTimeout
 	if max(r.electedAt, p.resumedAt) < cutoff && !hasQuorum(membership, func(voter wire.Member) bool {

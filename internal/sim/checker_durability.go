@@ -42,9 +42,6 @@ func getStoredTerm(stored *wire.StoredGroup, index uint64) uint64 {
 func (p *process) recordDurable(states []capturedState) {
 	for _, captured := range states {
 		g := captured.record
-		if captured.last.Index > 0 && slices.Contains(g.initialVoters, p.host.id) {
-			g.durableHosts[p.host.id] = true
-		}
 		// Adoption gives a replica its previous id back, with all that it has stored since.
 		for _, id := range []wire.ReplicaID{captured.state.Replica, captured.state.PreviousReplica} {
 			if id != 0 {
@@ -94,6 +91,12 @@ func (h *host) recordVote(g *groupRecord, id wire.ReplicaID, term uint64, candid
 
 func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, match uint64) {
 	p, protocol := h.getPromise(g, envelope.From, envelope.Term), h.process.loop.GetReplica(g.id)
+	h.recordDurableIndex(g, match)
+	if id := g.leaders[envelope.Term]; id != 0 {
+		if leader := h.world.hosts[id-1].getReplica(g); leader != nil && leader.leadingTerm == envelope.Term {
+			leader.acknowledged[h.id] = max(leader.acknowledged[h.id], match)
+		}
+	}
 	if match > p.acknowledged.Index {
 		p.acknowledged, p.commit = wire.Position{Index: match}, max(p.commit, min(match, protocol.GetCommit()))
 		if match >= protocol.GetBase().Index {
@@ -101,6 +104,12 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 		}
 	}
 	h.auditDisk()
+}
+
+func (h *host) recordDurableIndex(g *groupRecord, index uint64) {
+	if index > 0 && slices.Contains(g.initialVoters, h.id) {
+		g.durableHosts[h.id] = true
+	}
 }
 
 // auditDisk sometimes recovers a copy of the disk that has lost all unsynced changes, and checks the promises on it.

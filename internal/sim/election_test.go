@@ -159,3 +159,19 @@ func TestNewestLogWinsFromAnyRole(t *testing.T) {
 		s.requireCommits(func(*groupRecord) bool { return true })
 	})
 }
+
+// An acknowledgement of a leader's earlier term arrives after it has been elected again.
+func TestOldTermAcknowledgementDoesNotCount(t *testing.T) {
+	runScript(t, getScriptSettings(3), 3, func(s *script) {
+		late := s.holdFrames(func(m message) bool { return m.sender == 3 && m.Kind == wire.KindAppendResponse })
+		s.commitEntries(1, 5)
+		s.waitUntil(electionTimeout, "the acknowledgement", func() bool { return len(late.frames) > 0 })
+		s.cutRoutes(3, 1, 2)
+		s.transferLeadership(2)
+		s.transferLeadership(1)
+		s.deliverFrames(late.stop().frames...)
+		s.runFor(time.Millisecond)
+		match, _ := s.getRaft(1).GetProgress(3)
+		s.require(match == 0, "host 1 counts index %d for host 3", match)
+	})
+}

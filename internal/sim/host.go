@@ -87,6 +87,8 @@ type replica struct {
 	electedAt                               time.Duration
 	// campaign is the id of the replica's last request for votes.
 	campaign uint64
+	// acknowledged holds the last index that each follower has acknowledged in leadingTerm.
+	acknowledged map[wire.HostID]uint64
 }
 
 func newHost(w *world, id wire.HostID) *host {
@@ -134,7 +136,7 @@ func (h *host) start() {
 	p.ledger.GroupCount.Store(int64(len(h.groups)))
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
-		Random: w.newRandom(), Limits: s.limits, AddressBook: w.addressBook,
+		Random: w.newRandom(), Limits: s.limits, AddressBook: w.addressBook, Ledger: &p.ledger,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
@@ -234,6 +236,7 @@ func (p *process) step() {
 	for _, g := range p.host.groups {
 		if r := p.replicas[g.id-1]; r != nil {
 			r.checkCommit()
+			r.checkLog()
 			r.checkLeader()
 			r.promoteMembers()
 		}

@@ -270,7 +270,8 @@ func TestF31_HungLeaderHandsOver(t *testing.T) {
 		for range 10 {
 			injectStepDown(s.waitForLeader(electionTimeout, 0), 0)
 			s.requireAlways(electionTimeout, "the stalled host does not lead, and its memory is bounded", func() bool {
-				return !s.getRaft(1).IsLeader() && s.getStats(1).MemoryBytes.Load() <= int64(settings.limits.MemoryBytes)
+				memoryBytes := int(s.getStats(1).MemoryBytes.Load())
+				return !s.getRaft(1).IsLeader() && memoryBytes <= settings.limits.MemoryBytes
 			})
 			s.commitEntries(2, 1)
 		}
