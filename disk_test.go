@@ -157,6 +157,8 @@ func (c *fixture) expectNoMajorityWithoutLeader() {
 	c.StartHost(1)
 	c.expectRecovery(2)
 	c.waitForVoters(1, 2, 3)
+	// Until host 2 is ready, the majority may still count its predecessor, and host 1 would be a second failure.
+	requireNoError(c.t, c.GetHost(2).WaitReady(newTimeout(c.t, recoveryBound)))
 	c.CrashHost(1)
 	c.expectRecovery(2)
 	expectEqual(c.t, "entry count", c.GetStateMachine(2, 1).getState().EntryCount, expected+2)
@@ -166,7 +168,7 @@ func (c *fixture) expectNoMajorityWithoutLeader() {
 // write and vote with the shortened log.
 func TestF28DamagedLogDoesNotVote(t *testing.T) {
 	runCases(t, options{}, map[string]int{"early record": 10, "last record": 0},
-		func(t *testing.T, c *fixture, laterCount int) {
+		func(_ *testing.T, c *fixture, laterCount int) {
 			c.setLeader(1)
 			c.CrashHost(3)
 			payload := newPayload(0)
@@ -185,7 +187,7 @@ func TestF28DamagedLogDoesNotVote(t *testing.T) {
 
 // The last synced record is damaged at once, so that it looks like a torn write. A peer's knowledge must expose it.
 func TestF28DamageToTheLastBatchIsExposedByAPeer(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{}, func(_ *testing.T, c *fixture) {
 		c.setLeader(1)
 		c.CrashHost(3)
 		payload := newPayload(0)
@@ -222,7 +224,7 @@ func TestF28DamagedSnapshotIsNeverRestoredOrSent(t *testing.T) {
 func TestF29WipedOrRestoredReplicaDoesNotVote(t *testing.T) {
 	runCases(t, options{}, map[string]func(*vfs.Memory) *vfs.Memory{
 		"wiped": func(*vfs.Memory) *vfs.Memory { return vfs.NewMemory() }, "restored": (*vfs.Memory).CloneWithNewIdentity,
-	}, func(t *testing.T, c *fixture, copyDisk func(*vfs.Memory) *vfs.Memory) {
+	}, func(_ *testing.T, c *fixture, copyDisk func(*vfs.Memory) *vfs.Memory) {
 		c.setLeader(1)
 		disk := copyDisk(c.GetDisk(2))
 		c.CrashHost(3)
@@ -301,7 +303,7 @@ func TestF30FullLeaderHandsOverAndRejoins(t *testing.T) {
 
 // Space runs out while a snapshot is received. The host must start on what is left, and finish once space is freed.
 func TestF30DiskFillsDuringASnapshotTransfer(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{}, func(_ *testing.T, c *fixture) {
 		c.setLeader(1)
 		c.CrashHost(3)
 		c.compactLog(8 << 20)

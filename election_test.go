@@ -289,7 +289,7 @@ func TestF19LeaderWithoutQuorumReleasesItsFollowers(t *testing.T) {
 				c.CutOneWay(from, to)
 			}
 		},
-	}, func(t *testing.T, c *fixture, cut func(c *fixture, from, to hostID)) {
+	}, func(_ *testing.T, c *fixture, cut func(c *fixture, from, to hostID)) {
 		c.setLeader(1)
 		term := c.getTerm(1)
 		for _, from := range c.GetHostIDs() {

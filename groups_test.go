@@ -1,21 +1,20 @@
 package termraft_test
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // 300 idle groups must cost a few network writes for each pair of hosts, and no disk write.
 func TestF32IdleCostGrowsWithHostPairs(t *testing.T) {
 	var writeCount atomic.Int64
-	o := options{groupCount: 300, configure: interceptWrites(func(hostID, hostID, int) { writeCount.Add(1) })}
+	o := options{groupCount: 300, configure: interceptWrites(func(hostID, []byte) { writeCount.Add(1) })}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
 		c.waitForLeaders()
 		time.Sleep(2 * electionTimeout)
@@ -125,38 +124,44 @@ func TestF35SlowFollowerStaysWithinTheMemoryLimit(t *testing.T) {
 	})
 }
 
-// A host returns behind in 100 groups, each of which needs a snapshot, over a link of 4 MiB/s. Transfers must be capped
+// A host returns behind in 200 groups, each of which needs a snapshot, over a link of 1 MiB/s. Transfers must be capped
 // and not repeated, every group must catch up, and no group may hold an election.
 func TestF36ReturningHostCatchesUpWithoutElections(t *testing.T) {
-	const groupCount, snapshotBytes = 100, 300 << 10
-	runCluster(t, options{groupCount: groupCount, configure: limitBandwidth(3, 4<<20)}, func(t *testing.T, c *fixture) {
+	const groupCount, largeCount, largeBytes = 200, 30, 260 << 10
+	// Runs of zeros are the snapshots' padding, which tells their bytes from the rest of the traffic.
+	var sentBytes atomic.Int64
+	limitLink, countPadding := limitBandwidth(3, 1<<20), interceptWrites(func(to hostID, data []byte) {
+		if to == 3 {
+			sentBytes.Add(int64(128 * bytes.Count(data, padding[:128])))
+		}
+	})
+	runCluster(t, options{groupCount: groupCount, configure: func(config *termraft.Config) {
+		config.SnapshotLogBytes = 1000
+		countPadding(config)
+		limitLink(config)
+	}}, func(t *testing.T, c *fixture) {
 		c.waitForLeaders()
 		c.StopHost(3)
-		for _, group := range c.GetHost(1).Groups() {
-			group.ProposeAsync(newPaddingCommand(snapshotBytes))
-			group.ProposeAsync(newPayload(termraft.DefaultSnapshotLogBytes))
+		for i, group := range c.GetHost(1).Groups() {
+			if i < largeCount {
+				group.ProposeAsync(newPaddingCommand(largeBytes))
+			}
+			group.ProposeAsync(newPayload(1000))
 		}
 		time.Sleep(6 * electionTimeout)
-		var openCount, largestCount atomic.Int64
-		c.SetDiskHook(3, func(operation vfs.Operation, path string) error {
-			if operation == vfs.OperationCreate && strings.Contains(path, "snapshot-") {
-				openCount.Add(1)
-			}
-			return nil
-		})
+		var largestCount int
 		electionCount := c.countElections()
 		c.StartHost(3)
 		l := c.startLoad(1)
 		c.WaitUntil("every group has received its snapshot", func() bool {
-			receivedCount := int64(c.GetHost(3).Stats().SnapshotsReceived)
-			largestCount.Store(max(largestCount.Load(), openCount.Load()-receivedCount))
-			return receivedCount >= groupCount
+			// The bytes that belong to no finished snapshot belong to the transfers in progress.
+			largestCount = max(largestCount, int(sentBytes.Load()/largeBytes)-len(c.listFiles(3, "snapshots")))
+			return c.GetHost(3).Stats().SnapshotsReceived >= groupCount
 		})
 		requireNoError(t, c.GetHost(3).WaitReady(newTimeout(t, recoveryBound)))
 		l.finishWithoutErrors(3, electionTimeout/10)
-		expectTrue(t, largestCount.Load() <= 16, "%d transfers ran at once", largestCount.Load())
-		receivedBytes := c.GetHost(3).Stats().BytesReceived
-		expectTrue(t, receivedBytes < groupCount*snapshotBytes*5/4, "host 3 received %d bytes", receivedBytes)
+		expectTrue(t, largestCount <= 16, "%d snapshots' bytes were in transfer at once", largestCount)
+		expectTrue(t, sentBytes.Load() < largeCount*largeBytes*5/4, "%d snapshot bytes were sent", sentBytes.Load())
 		expectEqual(t, "elections", c.countElections(), electionCount)
 	})
 }

@@ -114,28 +114,28 @@ func (l *load) finishWithoutErrors(host hostID, maxLatency time.Duration) {
 
 // interceptWrites returns a configuration step that calls beforeWrite ahead of each write to a dialed connection, which
 // is the direction that frames take.
-func interceptWrites(beforeWrite func(from, to hostID, size int)) func(*termraft.Config) {
+func interceptWrites(beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
 	return func(config *termraft.Config) {
-		dial, from := config.Dial, config.HostID
+		dial := config.Dial
 		config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
 			conn, err := dial(ctx, to, address)
 			if err != nil {
 				return nil, err
 			}
-			return interceptedConn{conn, func(size int) { beforeWrite(from, to, size) }}, nil
+			return interceptedConn{conn, func(data []byte) { beforeWrite(to, data) }}, nil
 		}
 	}
 }
 
 type interceptedConn struct {
 	net.Conn
-	beforeWrite func(size int)
+	beforeWrite func(data []byte)
 }
 
 // Write passes data on in segments, so that connections share a limited link as they do under TCP.
 func (c interceptedConn) Write(data []byte) (written int, err error) {
 	for segment := range slices.Chunk(data, 32<<10) {
-		c.beforeWrite(len(segment))
+		c.beforeWrite(segment)
 		count, err := c.Conn.Write(segment)
 		if written += count; err != nil {
 			return written, err
@@ -148,10 +148,10 @@ func (c interceptedConn) Write(data []byte) (written int, err error) {
 func limitBandwidth(host hostID, bytesPerSecond int) func(*termraft.Config) {
 	var mutex sync.Mutex
 	var freeAt time.Time
-	return interceptWrites(func(_, to hostID, size int) {
+	return interceptWrites(func(to hostID, data []byte) {
 		if to == host {
 			mutex.Lock()
-			delay := max(time.Until(freeAt), 0) + time.Duration(size)*time.Second/time.Duration(bytesPerSecond)
+			delay := max(time.Until(freeAt), 0) + time.Duration(len(data))*time.Second/time.Duration(bytesPerSecond)
 			freeAt = time.Now().Add(delay)
 			mutex.Unlock()
 			time.Sleep(delay)
@@ -160,4 +160,4 @@ func limitBandwidth(host hostID, bytesPerSecond int) func(*termraft.Config) {
 }
 
 // addLatency is a configuration step that makes each write take a millisecond, so that faults meet messages in flight.
-var addLatency = interceptWrites(func(hostID, hostID, int) { time.Sleep(time.Millisecond) })
+var addLatency = interceptWrites(func(hostID, []byte) { time.Sleep(time.Millisecond) })

@@ -81,6 +81,8 @@ type machine struct {
 	state state
 }
 
+var padding [8 << 20]byte
+
 const paddingFormat = "pad %d"
 
 func newPaddingCommand(size int) []byte { return fmt.Appendf(nil, paddingFormat, size) }
@@ -135,7 +137,7 @@ func (m *machine) Restore(reader io.Reader) error {
 	if err := errors.Join(m.runHook(stepRestore), binary.Read(reader, binary.LittleEndian, &restored)); err != nil {
 		return err
 	}
-	actual, expected := crc32.NewIEEE(), crc32.ChecksumIEEE(make([]byte, restored.PaddingBytes))
+	actual, expected := crc32.NewIEEE(), crc32.ChecksumIEEE(padding[:restored.PaddingBytes])
 	if _, err := io.Copy(actual, reader); err != nil {
 		return err
 	}
@@ -158,7 +160,7 @@ func (v view) WriteTo(writer io.Writer) (int64, error) {
 	if err := errors.Join(binary.Write(writer, binary.LittleEndian, v.state), v.machine.runHook(stepWrite)); err != nil {
 		return 0, err
 	}
-	count, err := writer.Write(make([]byte, v.state.PaddingBytes))
+	count, err := writer.Write(padding[:v.state.PaddingBytes])
 	return int64(binary.Size(v.state) + count), err
 }
 

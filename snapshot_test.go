@@ -229,7 +229,7 @@ func (c *fixture) crashAtOperation(host hostID, n int64, prepare func(), isFinis
 // A follower loses power before each disk operation of a snapshot install in turn. It must start unaided with the old
 // state or the new one, keep its identity, and catch up.
 func TestF25CrashAtEveryStepOfASnapshotInstall(t *testing.T) {
-	runCases(t, options{seed: 25}, map[string]int{"small": 100, "large": 1<<20 + 100},
+	runCases(t, options{seed: 25}, map[string]int{"in the log": 100, "in a file": 260 << 10},
 		func(t *testing.T, c *fixture, size int) {
 			c.setLeader(1)
 			for n, isReached := int64(1), true; isReached; n++ {
@@ -253,9 +253,9 @@ func TestF25CrashAtEveryStepOfASnapshotInstall(t *testing.T) {
 // A transfer takes 16 s, while the log outgrows the snapshot every 4 s. The follower must not chase newer snapshots.
 func TestF26SlowTransferOutlastsSeveralSnapshots(t *testing.T) {
 	var isSlow atomic.Bool
-	o := options{configure: interceptWrites(func(_, to hostID, size int) {
+	o := options{configure: interceptWrites(func(to hostID, data []byte) {
 		if to == 3 && isSlow.Load() {
-			time.Sleep(time.Duration(size) * time.Second / (128 << 10))
+			time.Sleep(time.Duration(len(data)) * time.Second / (128 << 10))
 		}
 	})}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
@@ -278,7 +278,7 @@ func TestF26SlowTransferOutlastsSeveralSnapshots(t *testing.T) {
 
 // The receiver's disk hangs during a transfer. The leader must abandon it and go on taking snapshots.
 func TestF26StuckTransferDoesNotBlockCompaction(t *testing.T) {
-	runCluster(t, options{configure: limitBandwidth(3, 1<<20)}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{configure: limitBandwidth(3, 1<<20)}, func(_ *testing.T, c *fixture) {
 		c.setLeader(1)
 		c.CrashHost(3)
 		c.compactLog(1<<20 + 100)

@@ -106,7 +106,7 @@ func TestCrashHostDropsUnsyncedData(t *testing.T) {
 }
 
 func TestFillDiskReportsItsCause(t *testing.T) {
-	runCluster(t, func(t *testing.T, cluster *counterCluster) {
+	runCluster(t, func(_ *testing.T, cluster *counterCluster) {
 		cluster.SetLeader(1, 1)
 		cluster.FillDisk(2)
 		cluster.Propose(1, nil)

@@ -82,9 +82,9 @@ func TestStuckRunIsReportedAfterThreeTimeouts(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		r.setTerm(2)
-		time.Sleep(3*time.Second - 1)
+		time.Sleep(3*time.Second - time.Nanosecond)
 		expectStuck(0)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		expectStuck(1)
 		if report, _ := r.lastReport.Load().(string); !strings.Contains(report, "supervisor_test.go") {
 			t.Errorf("the report lacks the job's stack: %s", report)
