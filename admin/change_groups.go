@@ -130,7 +130,9 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 	case ActionAddMember:
 		return !c.isComplete(status, self)
 	case ActionRemoveMember, ActionReplaceMember:
-		return mayBeMember
+		// An earlier request may have left a change that no longer lists c.host and is not yet committed.
+		_, hasReplacement := health.FindMember(status, c.replacement)
+		return mayBeMember || status.ChangingMembers && (hasReplacement || c.action == ActionRemoveMember)
 	}
 	return true
 }

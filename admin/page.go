@@ -117,6 +117,16 @@ func (*page) ListJobStates() []termraft.JobState {
 	}
 }
 
+// CountRunningJobs counts the jobs in state JobRunning.
+func (*page) CountRunningJobs(jobs []Job) (count int) {
+	for _, job := range jobs {
+		if job.State == termraft.JobRunning {
+			count++
+		}
+	}
+	return count
+}
+
 // SampleGroups returns the first few of ids.
 func (*page) SampleGroups(ids []termraft.GroupID) []termraft.GroupID {
 	return ids[:min(len(ids), maxSampleGroups)]

@@ -95,7 +95,7 @@ func (b *statusBuilder) diagnoseReplica(replica *health.Replica, jobs []termraft
 		summary := fmt.Sprintf("The replica does not serve or lead: %.*s", maxSummaryRunes, firstLine)
 		findings = append(findings, finding{kind: ProblemReplicaError, summary: summary, cause: err})
 	}
-	addFinding(replica.IsAtRisk(), ProblemAtRisk, "One more failure would leave no majority")
+	addFinding(replica.IsAtRisk(), ProblemAtRisk, "Groups led by this host would not survive one more failure")
 	addFinding(replica.Recovering, ProblemRecovering, "This host's data was lost, damaged, rolled back or copied")
 	addFinding(replica.ApplyLag >= laggingEntryCount, ProblemLagging, "This host's state machine is behind its log")
 	for i, member := range replica.Members {

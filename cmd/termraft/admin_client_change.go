@@ -120,11 +120,9 @@ func (c *groupChange) sendRequests(ctx context.Context, clients []*adminClient, 
 	}
 	for _, id := range c.selection.ids {
 		var result *admin.ChangeResult
-		var notFoundErr error
 		for _, client := range clients {
 			attempt, err := sendRequest(client, fmt.Sprint(id))
 			if answer, ok := errors.AsType[*responseError](err); ok && answer.statusCode == http.StatusNotFound {
-				notFoundErr = errors.Join(notFoundErr, err)
 				continue
 			} else if err != nil {
 				return err
@@ -135,7 +133,7 @@ func (c *groupChange) sendRequests(ctx context.Context, clients []*adminClient, 
 			}
 		}
 		if result == nil {
-			return notFoundErr
+			return newGroupNotFoundError(id)
 		}
 		report.Results = append(report.Results, result)
 	}

@@ -102,11 +102,15 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	return errors.Join(flags.printResult(command, report, report.printText), err, checkGroupsFound(report.Hosts, flags.groups))
 }
 
+func newGroupNotFoundError(id uint) error {
+	return fmt.Errorf("group %d is not running on a host of --address", id)
+}
+
 func checkGroupsFound(statuses []*admin.Status, ids []uint) error {
 	for _, id := range ids {
 		isGroup := func(group admin.Group) bool { return group.ID == termraft.GroupID(id) }
 		if !slices.ContainsFunc(statuses, func(s *admin.Status) bool { return slices.ContainsFunc(s.Groups, isGroup) }) {
-			return fmt.Errorf("group %d is not running on a host of --address", id)
+			return newGroupNotFoundError(id)
 		}
 	}
 	return nil

@@ -1,0 +1,204 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/memnet"
+)
+
+func fetchStatus(t testing.TB, host *termraft.Host, query string) Status {
+	t.Helper()
+	return expectJSON[Status](t, host, http.MethodGet, "/api/status?"+query, http.StatusOK)
+}
+
+// formatProblems returns each problem as KIND:GROUP_COUNT.
+func formatProblems(status *Status) string {
+	var texts []string
+	for _, problem := range status.Problems {
+		texts = append(texts, fmt.Sprintf("%s:%d", problem.Kind, problem.GroupCount))
+	}
+	return strings.Join(texts, " ")
+}
+
+func waitForProblems(t *testing.T, cluster *healthtest.Cluster, id termraft.HostID, expected string) Status {
+	t.Helper()
+	return waitForHostProblems(t, cluster.GetHost(id), expected)
+}
+
+func waitForHostProblems(t *testing.T, host *termraft.Host, expected string) Status {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		status := fetchStatus(t, host, "")
+		expectBody(t, host, http.MethodGet, "/", http.StatusOK)
+		if formatProblems(&status) == expected {
+			return status
+		} else if time.Now().After(deadline) {
+			t.Fatalf("host %d has the problems %+v, expected %q", host.ID(), status.Problems, expected)
+		}
+	}
+}
+
+func TestStatusExplainsLostHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := healthtest.StartCluster(t, 3, 12)
+		if status := waitForProblems(t, cluster, 1, ""); !status.Healthy || status.LeaderCount != 12 {
+			t.Fatalf("the status is %+v, expected a healthy leader of 12 groups", status)
+		}
+		cluster.CrashHost(3)
+		status := waitForProblems(t, cluster, 1, "at_risk:12 unreachable:12")
+		if problem := status.Problems[1]; status.Healthy || !strings.Contains(problem.Summary, "Host 3") ||
+			len(problem.SampleGroups) != maxSampleGroups {
+			t.Fatalf("Healthy is %v with the problem %+v", status.Healthy, problem)
+		}
+		if states := status.Hosts[0].State + status.Hosts[1].State + status.Hosts[2].State; states != "selfreachableunreachable" {
+			t.Fatalf("the hosts are %+v", status.Hosts)
+		}
+		cluster.CrashHost(2)
+		waitForProblems(t, cluster, 1, "leaderless:12")
+		cluster.StartHost(2)
+		cluster.StartHost(3)
+		waitForProblems(t, cluster, 1, "")
+	})
+}
+
+func TestNewLeaderReportsNoProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster.SetLeader(1, 2)
+		for range 200 {
+			if status := fetchStatus(t, cluster.GetHost(2), ""); len(status.Problems) > 0 {
+				t.Fatalf("the new leader reports %+v", status.Problems)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+func TestStatusExplainsFullDiskAndLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster.FillDisk(3)
+		for range laggingEntryCount {
+			cluster.GetGroup(1, 1).ProposeAsync([]byte("entry"))
+		}
+		status := waitForProblems(t, cluster, 1, "lagging:1")
+		if status.Hosts[2].MaxLag != laggingEntryCount || status.Hosts[1].MaxLag != 0 {
+			t.Fatalf("the hosts are %+v, expected a lag of %d on host 3 only", status.Hosts, laggingEntryCount)
+		}
+		if problem := fetchStatus(t, cluster.GetHost(3), "").Problems[0]; problem.Kind != ProblemDisk ||
+			!strings.Contains(problem.Detail, "no space") {
+			t.Fatalf("the first problem is %+v, expected the full disk", problem)
+		}
+		cluster.RepairDisk(3)
+		waitForProblems(t, cluster, 3, "")
+		waitForProblems(t, cluster, 1, "")
+	})
+}
+
+func startMemoryHost(t *testing.T, groupCount int, jobs ...termraft.Job) *termraft.Host {
+	listener, err := memnet.New().Listen("host1.invalid:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := termraft.Config{ClusterID: "test", Listener: listener, InsecurePlaintext: true}
+	return healthtest.StartSingleHost(t, config, groupCount, jobs...)
+}
+
+func TestStatusFollowsJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stuckJob, release := healthtest.NewStuckJob("stuck", errors.New("the cause"))
+		defer release()
+		host := startMemoryHost(t, 1, stuckJob,
+			termraft.Job{Name: "done", Run: func(context.Context, *termraft.Term) error { return nil }})
+		expectStates := func(expected string) {
+			t.Helper()
+			synctest.Wait()
+			var states []string
+			for _, job := range fetchStatus(t, host, "").Groups[0].Jobs[1:] {
+				states = append(states, job.Name+":"+string(job.State))
+			}
+			if actual := strings.Join(states, " "); actual != expected {
+				t.Fatalf("the jobs are %s, expected %s", actual, expected)
+			}
+		}
+		expectStates("stuck:stopping done:done")
+		term, _ := host.Groups()[0].CurrentTerm()
+		term.Go("child", func(context.Context) error { time.Sleep(time.Second); return nil })
+		expectStates("stuck:stopping done:done child:running")
+		waitForHostProblems(t, host, "replica_error:1 job_stuck:1")
+		expectStates("stuck:stuck done:done")
+		release()
+		expectStates("stuck:restarting done:done")
+		if problem := waitForHostProblems(t, host, "job_failing:1").Problems[0]; !strings.Contains(problem.Detail, "the cause") {
+			t.Fatalf("the problem is %+v, expected the job's error", problem)
+		}
+		group := host.Groups()[0]
+		if err := group.Stop(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		for _, job := range group.Jobs() {
+			if job.State != termraft.JobIdle {
+				t.Errorf("job %q is %s after the stop, expected idle", job.Name, job.State)
+			}
+		}
+		waitForHostProblems(t, host, "stopped:1")
+		expectFailure(t, host, "delete-group?groups=1", "[1]", false)
+		expectSuccess(t, host, "delete-group?groups=1&force=true", "[1]")
+		waitForHostProblems(t, host, "")
+	})
+}
+
+func TestGroupsAreFilteredAndPagedWithProblemsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := startMemoryHost(t, 120, termraft.Job{Name: "job", Run: func(_ context.Context, term *termraft.Term) error {
+			if term.Group().ID() == 77 {
+				return errors.New("failure")
+			}
+			return nil
+		}})
+		waitForHostProblems(t, host, "job_failing:1")
+		for query, expected := range map[string]string{
+			"limit=3": "120 [77 1 2]", "limit=3&offset=118": "120 [119 120]", "offset=999": "120 []",
+			"problem=job_failing": "1 [77]", "groups=9,3,999": "2 [3 9]", "member=2": "0 []", "leader=1&limit=0": "120 []",
+		} {
+			status := fetchStatus(t, host, query)
+			var ids []termraft.GroupID
+			for _, group := range status.Groups {
+				ids = append(ids, group.ID)
+			}
+			if actual := fmt.Sprint(status.MatchCount, ids); actual != expected {
+				t.Errorf("%s gave %s, expected %s", query, actual, expected)
+			}
+		}
+	})
+}
+
+func TestProblemsOfOneKindAreBounded(t *testing.T) {
+	set := problemSet{}
+	for group := range termraft.GroupID(1000) {
+		set.addFinding(finding{kind: ProblemReplicaError, summary: fmt.Sprint("error ", group)}, group+1)
+	}
+	if problems := set.listProblems(); len(problems) != maxSummariesPerKind+1 || problems[0].GroupCount != 1000-maxSummariesPerKind {
+		t.Fatalf("the problems are %+v", problems)
+	}
+}
+
+func BenchmarkStatusOf30000Groups(b *testing.B) {
+	host := healthtest.StartSingleHost(b, termraft.Config{ClusterID: "test"}, 30_000)
+	for name, target := range map[string]string{"page": "/", "json": "/api/status", "all": "/api/status?limit=30000"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(float64(len(expectBody(b, host, http.MethodGet, target, http.StatusOK))), "body-bytes")
+			}
+		})
+	}
+}
