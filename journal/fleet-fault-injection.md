@@ -47,4 +47,4 @@ they also have a parent-death signal.
   for `WaitReady`, as a service behind a readiness probe does.
 - A spare host's sample before the load has no replicas, and made its new goroutines look like a leak. It has none now.
 - Five runs at once under the race detector, with two more tests, saturated two cores and made calls take up to 2.1 ET:
-  the library's timers leave 0.15 ET for scheduling. The checker's limit is unchanged; the tests now run one fleet a core.
+  the library's deadline leaves 0.15 ET for scheduling. The checker's limit is unchanged; the tests now run one fleet a core.

@@ -38,6 +38,9 @@ which a busy process checks more often than it polls descriptors: it saves about
 
 ## Wrong guesses
 
+- A bound on the queue of failed requests was expected to prevent a retry storm. The whole queue was resent every 20 ms,
+  so an overloaded fleet made 13.0 million calls for 4.8 million requests, and the retries took 13% of a host's CPU time.
+  Retries now also have a rate limit.
 - A wake-up was expected to cost 5 to 10 µs. The first version cost 65 µs on this VM. Replacing two ordinary system calls
   by one raw call halved that; the likely cause is that an ordinary call wakes the runtime's monitor thread.
 - The choice of timer was expected to matter most inside the hosts. There its cost is below the noise, and `time.Sleep`

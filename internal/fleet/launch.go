@@ -13,8 +13,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/history"
 )
 
-// The sizing of the client processes: one for each clientRate operations a second, with coresPerClient cores to spare.
-const clientRate, coresPerClient = 30_000, 4
+// The sizing of the client processes: one for each clientRate operations a second, as far as the cores allow.
+const clientRate, minClientCores, maxClientCores = 30_000, 2, 4
 
 // listCorePools returns the cores of each local host, followed by those of the clients. Empty means not pinned.
 func (m *machine) listCorePools() ([][]int, error) {
@@ -77,10 +77,10 @@ func (m *machine) createClientSupervisors(base node.Config) {
 	cores := m.corePools[len(m.hosts)]
 	coreCount := runtime.NumCPU() - m.CoresPerHost*len(m.hosts)
 	rate := m.Scenario.GetPeakRate() * float64(len(m.drivenGroups)) / float64(m.Scenario.Groups)
-	clientCount := min(max(1, min(int(math.Ceil(rate/clientRate)), coreCount/coresPerClient)), len(m.drivenGroups))
+	clientCount := min(max(1, min(int(math.Ceil(rate/clientRate)), coreCount/minClientCores)), len(m.drivenGroups))
 	for client := range clientCount {
 		l := launch{name: fmt.Sprintf("client-%d", client), config: base, cores: cores}
-		l.maxProcs = min(max(coreCount, 1), coresPerClient)
+		l.maxProcs = min(max(coreCount/clientCount, 1), maxClientCores)
 		var groups []int
 		for position := client; position < len(m.drivenGroups); position += clientCount {
 			groups = append(groups, m.drivenGroups[position])

@@ -12,11 +12,13 @@ import (
 )
 
 const (
-	// maxRetryQueueLength bounds the failed operations that wait for a retry; further ones are abandoned. It keeps an
-	// overload from multiplying itself.
-	maxRetryQueueLength = 1 << 14
-	// retryInterval is the time for which failed operations collect before they are sent again.
+	// maxRetryQueueLength bounds the failed operations that wait for a retry; others are abandoned. With maxRetryRate,
+	// it keeps an overload from multiplying itself.
+	maxRetryQueueLength    = 1 << 14
+	maxRetainedBatchLength = 1 << 14
+	// Failed operations collect for retryInterval before they are sent again, at maxRetryRate a second at most.
 	retryInterval = 20 * time.Millisecond
+	maxRetryRate  = 40_000
 )
 
 // embeddedSender calls the library in the host's own process. Proposals on a follower are forwarded by the library.
@@ -77,6 +79,10 @@ func (s *embeddedSender) receiveCompletions(ctx context.Context) {
 				s.driver.releaseOperation(op, reply.Err == nil)
 			}
 		}
+		// The buffer of a backlog would otherwise count as growth of the host's heap.
+		if clear(batch); cap(batch) > maxRetainedBatchLength {
+			batch = nil
+		}
 	}
 }
 
@@ -135,6 +141,10 @@ func (s *embeddedSender) sendRetries(ctx context.Context) {
 			resend(first)
 			for range queuedCount {
 				resend(<-s.retries)
+			}
+			select {
+			case <-time.After(time.Duration(queuedCount)*time.Second/maxRetryRate - retryInterval):
+			case <-ctx.Done():
 			}
 		}
 	}
