@@ -81,7 +81,8 @@ var defects = []defect{
 	{"re-propose after a snapshot", "loop/proposal.go", "case a.isSkipped:", "case false:"},
 	{"forward is appended in any term", "raft/leader.go", "term != r.state.Term || ", ""},
 	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
-	{"deadline is too late", "loop/timer.go", "e.ElectionTimeout*7/4", "e.ElectionTimeout*2"},
+	{"deadline is too late", "loop/timer.go", "expiredBefore := e.Now -",
+		"expiredBefore := e.Now - e.ElectionTimeout/2 -"},
 	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
 	{"read before the term's first commit", "raft/read.go", "if r.commit < l.firstIndex {", "if false {"},
@@ -139,15 +140,12 @@ var defects = []defect{
 	{"install keeps a conflicting log", "raft/storage.go", "!r.log.contains(snapshot.Position)", "index > r.log.last"},
 	{
 		"install discards a matching log", "raft/storage.go",
-		"index > r.commit && !r.log.contains(snapshot.Position)", "index > r.commit",
+		"index > r.commit && !r.log.contains(snapshot.Position)", "index > r.log.base.Index",
 	},
 	{
 		"install counts as durable at once", "raft/log.go",
 		"min(l.submitted, commit), min(l.durable, commit)", "min(l.submitted, commit), snapshot.Position.Index",
 	},
 	{"transfer leaks its slots", "loop/snapshot_transfer.go", "l.receives.usedSlots -= transfer.slots", ""},
-	{
-		"compaction ignores a transfer", "loop/snapshot.go",
-		"(isOverdue || !isServing)", "(isOverdue || isServing || !isServing)",
-	},
+	{"stuck transfer blocks compaction", "loop/snapshot.go", "isOverdue := logBytes >", "isOverdue := 0 >"},
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,7 +15,6 @@ const recoveryBound = 5 * time.Second
 // runCalmPhase stops all faults. Every group that kept a majority of its disks must then commit within recoveryBound,
 // all its members must converge, and every queue and counter must return to empty.
 func (w *world) runCalmPhase() {
-	timeout := w.settings.electionTimeout
 	w.faults.isStopped, w.clients.isStopped, w.network.intercept = true, true, nil
 	w.runFor(max(0, w.faults.suspendedUntil-w.now))
 	w.healFaults()
@@ -25,14 +25,41 @@ func (w *world) runCalmPhase() {
 	w.log("calm phase")
 	w.runFor(w.getQuietTime() - w.now)
 	w.requireCommits(w.hasIntactMajority)
+	w.requireConvergence()
+	w.requireService()
+	w.requireConvergence()
+	w.checkFinalHistory()
+}
+
+// requireService checks that every voter of a converged group serves a read and a proposal.
+func (w *world) requireService() {
+	groups := slices.DeleteFunc(slices.Clone(w.groups), func(g *groupRecord) bool { return !w.hasIntactMajority(g) })
+	for i := 0; len(groups) > 0; i++ {
+		groups = slices.DeleteFunc(groups, func(g *groupRecord) bool { return i >= len(g.membership.Voters) })
+		var calls []*call
+		for _, g := range groups {
+			r := w.hosts[g.membership.Voters[i].Host-1].getReplica(g)
+			calls = append(calls, r.submit(r.newCall(request.KindRead)), r.propose(0))
+		}
+		for _, c := range calls {
+			if !w.runUntil(2*w.settings.electionTimeout, c.request.IsDone) {
+				w.fail("P1", "call %d has no result", c.id)
+			} else if err := c.request.GetResult().Err; err != nil && !errors.Is(err, request.ErrOverloaded) {
+				w.fail("P4", "group %d: call %d fails on converged host %d: %v", c.replica.record.id, c.id,
+					c.replica.process.host.id, err)
+			}
+		}
+	}
+}
+
+func (w *world) requireConvergence() {
 	var problem string
-	if !w.runUntil(recoveryBound+20*timeout, func() bool {
+	if !w.runUntil(recoveryBound+20*w.settings.electionTimeout, func() bool {
 		problem = w.findUnsettled()
 		return problem == ""
 	}) {
 		w.fail("P4", "the cluster does not settle: %s", problem)
 	}
-	w.checkFinalHistory()
 }
 
 // runBareMajorityPhase kills or isolates as many hosts as it can without taking a majority from any group.

@@ -38,6 +38,7 @@ var faultKinds = []faultKind{
 	{name: "stuck apply", inject: onReplica(func(r *replica, duration time.Duration) {
 		r.stuckUntil = r.process.host.world.now + duration
 	})},
+	{name: "apply panic", inject: onReplica(func(r *replica, _ time.Duration) { r.state.shouldPanic = true })},
 	{name: "stuck job", inject: onReplica(injectStuckJob)},
 	{name: "state machine error", inject: onReplica(func(r *replica, _ time.Duration) { r.state.failureCount = 1 })},
 
@@ -128,6 +129,9 @@ func (w *world) healFaults() {
 		p.PostEvent(loop.SetDraining{})
 		for _, g := range h.groups {
 			if r := h.getReplica(g); r == nil {
+				p.startGroup(g)
+			} else if r.state.shouldPanic {
+				p.stopGroup(r)
 				p.startGroup(g)
 			} else {
 				r.stuckUntil, r.state.failureCount = 0, 0

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -62,6 +64,25 @@ func TestF24_LateSnapshotKeepsLaterEntries(t *testing.T) {
 			return s.getLastIndex(3) == s.getLastIndex(2)
 		})
 		s.require(s.getStats(3).SnapshotsReceived.Load() == 1, "the late snapshot was not stored")
+	})
+}
+
+// A forwarded proposal commits, but its host sees only a snapshot of a later term. It must not propose it again.
+func TestF08_SnapshotLeavesAProposalUnknown(t *testing.T) {
+	runScript(t, getSnapshotSettings(), 3, func(s *script) {
+		lost := s.holdFrames(func(m message) bool { return m.receiver == 3 })
+		proposal := s.getReplica(3).propose(0)
+		s.waitUntil(electionTimeout, "the commit", func() bool { return proposal.appliedAt.Index != 0 })
+		s.transferLeadership(2)
+		s.waitForSuccess(s.submitCall(2, request.KindSnapshot))
+		// Only a clock jump lets the leader compact within the proposal's deadline.
+		s.runFor(electionTimeout / 5)
+		s.getHost(2).process.clockOffset += 3 * electionTimeout
+		s.waitUntil(electionTimeout, "compaction", func() bool { return s.getRaft(2).GetBase().Index > 0 })
+		lost.stop()
+		s.waitForResults(proposal)
+		result := proposal.getResult()
+		s.require(result.Outcome == request.Unknown && errors.Is(result.Err, request.ErrSkipped), "it got %+v", *result)
 	})
 }
 

@@ -16,6 +16,8 @@ type stateMachine struct {
 	chain   uint32
 	// failureCount is the number of Snapshot and Restore calls that are still to fail.
 	failureCount int
+	// shouldPanic makes the next Apply halt the replica, until the group is restarted.
+	shouldPanic bool
 }
 
 type appliedEntry struct {
@@ -28,6 +30,9 @@ var errInjected = errors.New("injected state machine failure")
 // Apply implements apply.StateMachine.
 func (m *stateMachine) Apply(position wire.Position, data []byte) any {
 	h, g := m.replica.process.host, m.replica.record
+	if m.shouldPanic {
+		panic(errInjected)
+	}
 	if position.Index <= m.index {
 		h.world.fail("P2", "group %d: host %d applies index %d after %d", g.id, h.id, position.Index, m.index)
 	}
