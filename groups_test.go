@@ -60,12 +60,13 @@ func TestF34IdleGroupsDoNotPinTheLog(t *testing.T) {
 	const groupCount = 10
 	runCluster(t, options{groupCount: groupCount, seed: 34}, func(t *testing.T, c *fixture) {
 		c.waitForLeaders()
-		leader, payload := c.setLeader(1), make([]byte, 256<<10)
+		leader := c.setLeader(1)
 		var largestBytes [2]int64
 		for i := range 1200 {
-			copy(payload, newPayload(0))
-			_, err := leader.Propose(t.Context(), payload)
-			requireNoError(t, err)
+			for range 10 {
+				_, err := leader.Propose(t.Context(), newPayload(25<<10))
+				requireNoError(t, err)
+			}
 			time.Sleep(100 * time.Millisecond)
 			if i%40 == 0 {
 				c.Propose(2, newPayload(0))
@@ -96,7 +97,7 @@ func (c *fixture) avoidLeadershipOn(host hostID) {
 }
 
 // A follower's disk or state machines are far slower than the writes to 20 groups. Memory must stay within the host's
-// limit everywhere, the majority must keep its latency, and the follower must catch up afterwards.
+// limit everywhere, the majority must keep its latency and not flood the follower, which must catch up afterwards.
 func TestF35SlowFollowerStaysWithinTheMemoryLimit(t *testing.T) {
 	const groupCount, limitBytes = 20, 4 << 20
 	o := options{groupCount: groupCount, configure: func(config *termraft.Config) { config.MaxPendingBytes = limitBytes }}
@@ -119,6 +120,8 @@ func TestF35SlowFollowerStaysWithinTheMemoryLimit(t *testing.T) {
 			c.expectMemoryWithin(limitBytes)
 		}
 		l.finishWithoutErrors(1, electionTimeout/10)
+		proposedBytes, receivedBytes := uint64(len(l.calls))<<14, c.GetHost(3).Stats().BytesReceived
+		expectTrue(t, receivedBytes <= 2*proposedBytes, "the follower received %d bytes of %d", receivedBytes, proposedBytes)
 		setDelay(c, 0)
 		requireNoError(t, c.GetHost(3).WaitReady(newTimeout(t, 30*time.Second)))
 	})

@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"context"
+	"iter"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,86 +22,78 @@ func measureHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// A host loses and regains leadership 1,000 times, while its job keeps asking for the membership and for barriers and a
-// status watcher never reads. Nothing may block the host: calls of ended terms return, the late watcher sees the new
-// term although the role is the same, and no goroutine is left behind.
-func TestF01LeadershipFlapsWhileAJobCallsTheLibrary(t *testing.T) {
-	for name, isRealTime := range clocks {
-		t.Run(name, func(t *testing.T) {
-			var runCount, runningCount atomic.Int64
-			o := withJob(func(ctx context.Context, term *termraft.Term) error {
-				runCount.Add(1)
-				runningCount.Add(1)
-				defer runningCount.Add(-1)
-				for {
-					expectEqual(t, "member count", len(term.Status().Members), 3)
-					// The context of these calls is never done: the end of the term alone must end them.
-					if err := term.Barrier(context.WithoutCancel(ctx)); err != nil {
-						return err
-					}
-					_ = term.Group().ReadBarrier(ctx) // either result is valid during a flap
-					time.Sleep(500 * time.Microsecond)
-				}
-			})
-			o.isRealTime = isRealTime
-			runClusterAlone(t, o, func(t *testing.T, c *fixture) { flapLeadership(t, c, &runCount, &runningCount) })
-		})
+// flappingJob keeps asking for the membership and for barriers.
+type flappingJob struct {
+	t                      *testing.T
+	runCount, runningCount atomic.Int64
+}
+
+func (j *flappingJob) run(ctx context.Context, term *termraft.Term) error {
+	j.runCount.Add(1)
+	j.runningCount.Add(1)
+	defer j.runningCount.Add(-1)
+	for {
+		expectEqual(j.t, "member count", len(term.Status().Members), 3)
+		// The context of this call is never done: the end of the term alone must end it.
+		if err := term.Barrier(context.WithoutCancel(ctx)); err != nil {
+			return err
+		}
+		_ = term.Group().ReadBarrier(ctx) // either result is valid during a flap
+		time.Sleep(5 * time.Millisecond)
 	}
 }
 
-func flapLeadership(t *testing.T, c *fixture, runCount, runningCount *atomic.Int64) {
-	const flapCount = 1000
-	replica := c.setLeader(1)
-	wait, open := newGate(t)
-	statuses := make(chan termraft.Status, 2)
-	go func() {
-		for status := range replica.Watch(t.Context()) {
-			if statuses <- status; len(statuses) == 2 {
-				return
-			}
-			wait()
+// A host loses and regains leadership 1,000 times, while its job keeps calling the library and a status watcher never
+// reads. Nothing may block the host: calls of ended terms return, and the late watcher sees the new term although the
+// role is the same.
+func TestF01LeadershipFlapsWhileAJobCallsTheLibrary(t *testing.T) {
+	job := &flappingJob{t: t}
+	o := withJob(job.run)
+	o.isRealTime = true
+	runCluster(t, o, func(_ *testing.T, c *fixture) { c.flapLeadership(job, 1000) })
+}
+
+// The same flaps take under 300 ms each, and leave no goroutine and no memory behind. The test measures the whole
+// process, so it runs alone, and on real disks.
+func TestF01FlapsLeaveNothingBehind(t *testing.T) {
+	job, directory := &flappingJob{t: t}, t.TempDir()
+	o := withJob(job.run)
+	o.configure = func(config *termraft.Config) { useRealDisk(config, directory) }
+	runClusterAlone(t, o, func(t *testing.T, c *fixture) {
+		measureAfterFlaps := func(count int) (heapBytes int64, goroutineCount int) {
+			c.flapLeadership(job, count)
+			c.leaders.Clear()
+			time.Sleep(electionTimeout)
+			return measureHeapBytes(), runtime.NumGoroutine()
 		}
-	}()
-	c.WaitUntil("the watcher has started", func() bool { return len(statuses) == 1 })
-	goroutineCount := runtime.NumGoroutine()
+		heapBefore, goroutinesBefore := measureAfterFlaps(100)
+		heapAfter, goroutinesAfter := measureAfterFlaps(1000)
+		expectTrue(t, heapAfter-heapBefore < 512<<10, "the heap grew from %d to %d bytes", heapBefore, heapAfter)
+		const idleWorkerCount = 3 * 4
+		expectTrue(t, goroutinesAfter <= goroutinesBefore+idleWorkerCount,
+			"the goroutine count grew from %d to %d", goroutinesBefore, goroutinesAfter)
+	})
+}
+
+func (c *fixture) flapLeadership(job *flappingJob, flapCount int) {
+	t, replica := c.t, c.setLeader(1)
+	readStatus, stopWatching := iter.Pull(replica.Watch(t.Context()))
+	defer stopWatching()
+	first, _ := readStatus()
+	runsBefore := job.runCount.Load()
 	for range flapCount {
 		startedAt := time.Now()
 		c.FlapLeader(1)
 		c.expectWithin("a flap", startedAt, 300*time.Millisecond)
 	}
-	c.WaitUntil("one job runs, and the goroutine count is back", func() bool {
-		return runningCount.Load() == 1 && runtime.NumGoroutine() <= goroutineCount+12 // each host keeps 4 idle workers
-	})
-	expectTrue(t, runCount.Load() >= flapCount, "the job ran %d times, expected at least %d", runCount.Load(), flapCount)
-	open()
-	c.WaitUntil("the watcher has read again", func() bool { return len(statuses) == 2 })
-	first, late := <-statuses, <-statuses
+	c.WaitUntil("one job runs", func() bool { return job.runningCount.Load() == 1 })
+	runCount := job.runCount.Load() - runsBefore
+	expectTrue(t, runCount >= int64(flapCount), "the job ran %d times in %d flaps", runCount, flapCount)
+	c.SetLeader(1, 1)
+	late, _ := readStatus()
 	expectEqual(t, "late role", late.Role, termraft.Leader)
-	expectTrue(t, late.Term >= first.Term+2*flapCount, "terms are %d and %d", first.Term, late.Term)
+	expectTrue(t, late.Term >= first.Term+2*uint64(flapCount), "terms are %d and %d", first.Term, late.Term)
 	c.expectRecovery(1)
-}
-
-// 1,000 flaps must leave nothing on the heap. The disks are real, since an in-memory one would be part of the heap.
-func TestF01HeapStaysFlatOverFlaps(t *testing.T) {
-	o := withJob(func(ctx context.Context, _ *termraft.Term) error {
-		<-ctx.Done()
-		return nil
-	})
-	directory := t.TempDir()
-	o.configure = func(config *termraft.Config) { useRealDisk(config, directory) }
-	runClusterAlone(t, o, func(t *testing.T, c *fixture) {
-		measureAfterFlaps := func(count int) int64 {
-			for range count {
-				c.FlapLeader(1)
-			}
-			c.leaders.Clear()
-			time.Sleep(5 * electionTimeout)
-			return measureHeapBytes()
-		}
-		before := measureAfterFlaps(100)
-		growth := measureAfterFlaps(1000) - before
-		expectTrue(t, growth < 512<<10, "the heap grew by %d bytes over 1,000 flaps", growth)
-	})
 }
 
 // The leader steps down again and again while eight goroutines propose, fenced and not, and 10,000 entries wait behind
