@@ -81,7 +81,7 @@ var defects = []defect{
 	{"re-propose after a snapshot", "loop/proposal.go", "case a.isSkipped:", "case false:"},
 	{"forward is appended in any term", "raft/leader.go", "term != r.state.Term || ", ""},
 	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
-	{"deadline is too late", "loop/timer.go", "expiredBefore := e.Now -",
+	{"deadline is too late", "loop/housekeeping.go", "expiredBefore := e.Now -",
 		"expiredBefore := e.Now - e.ElectionTimeout/2 -"},
 	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
