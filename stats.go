@@ -66,7 +66,7 @@ type Stats struct {
 	Committed, NotLeader, Unknown, Refused uint64
 	// CommitLatency runs from a proposal on this host to its commit. SyncLatency is the time to write and sync a batch.
 	CommitLatency, SyncLatency Histogram
-	// LoopBusyTime is the time that the event loop has spent working. It is saturated if this rises as fast as the clock.
+	// LoopBusyTime is the event loop's working time. The loop is saturated if it rises as fast as the clock.
 	LoopBusyTime time.Duration
 	// Congested says that the host admits less than [Config].MaxPendingBytes, because it cannot keep up.
 	Congested bool

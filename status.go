@@ -154,8 +154,8 @@ type JobStatus struct {
 	Err      error
 }
 
-// Jobs returns the status of the built-in job, of the configured jobs, and of the children that [Term.Go] supervises
-// by themselves. It waits for no job.
+// Jobs returns the status of the configured jobs, in order, then of the built-in job and of the children that [Term.Go]
+// supervises by themselves, while those run. It waits for no job.
 func (g *Group) Jobs() []JobStatus {
 	statuses := g.supervisor.ListStatuses()
 	jobs := make([]JobStatus, len(statuses))

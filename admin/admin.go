@@ -64,8 +64,8 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		header := writer.Header()
 		header.Set("Cache-Control", "no-store")
 		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Content-Security-Policy",
-			"default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
+		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; "+
+			"form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
 		mux.ServeHTTP(writer, request)
 	})
 }
@@ -105,7 +105,7 @@ func (h *handler) serveStatus(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	writeJSON(writer, http.StatusOK, buildStatus(h.host, query))
+	writeJSON(writer, http.StatusOK, buildStatus(request.Context(), h.host, query))
 	return nil
 }
 

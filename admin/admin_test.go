@@ -124,7 +124,8 @@ func TestInvalidRequestsNameTheParameter(t *testing.T) {
 			"POST /?action=restart":                                  "restart",
 		} {
 			method, target, _ := strings.Cut(line, " ")
-			if body := expectBody(t, host, method, target, http.StatusBadRequest); !bytes.Contains(body, []byte(expected)) {
+			body := expectBody(t, host, method, target, http.StatusBadRequest)
+			if !bytes.Contains(body, []byte(expected)) {
 				t.Errorf("%s gave %s, expected %s", line, body, expected)
 			}
 		}
@@ -144,7 +145,8 @@ func TestChecksAndBackupFollowTheMajority(t *testing.T) {
 		cluster := healthtest.StartCluster(t, 3, 2)
 		host := cluster.GetHost(1)
 		expectBackup := func(target string, expectedGroupCount int) {
-			info, err := termraft.VerifyBackup(bytes.NewReader(expectBody(t, host, http.MethodPost, target, http.StatusOK)))
+			body := expectBody(t, host, http.MethodPost, target, http.StatusOK)
+			info, err := termraft.VerifyBackup(bytes.NewReader(body))
 			if err != nil || len(info.Groups) != expectedGroupCount {
 				t.Fatalf("%s gave %+v and %v, expected %d groups", target, info, err, expectedGroupCount)
 			}

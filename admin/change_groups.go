@@ -170,7 +170,7 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 		return err
 	default:
 		if !c.force && (t.group == nil || !t.group.Status().Removed) {
-			return fmt.Errorf("host %d may still be a member; remove it from the group first, or set force", h.host.ID())
+			return fmt.Errorf("host %d may still be a member; remove it first, or set force", h.host.ID())
 		}
 		return h.host.DeleteGroup(ctx, t.id)
 	}

@@ -21,14 +21,17 @@ func expectSuccess(t *testing.T, host *termraft.Host, target, expectedGroups str
 func expectFailure(t *testing.T, host *termraft.Host, target, expectedGroups string, expectedPending bool) {
 	t.Helper()
 	failures := expectJSON[ChangeResult](t, host, http.MethodPost, "/api/"+target, http.StatusConflict).Failures
-	if len(failures) != 1 || fmt.Sprint(failures[0].Groups) != expectedGroups || failures[0].Pending != expectedPending {
-		t.Fatalf("%s gave %+v, expected one failure in %s with Pending %v", target, failures, expectedGroups, expectedPending)
+	if len(failures) != 1 || fmt.Sprint(failures[0].Groups) != expectedGroups ||
+		failures[0].Pending != expectedPending {
+		t.Fatalf("%s gave %+v, expected one failure in %s with Pending %v",
+			target, failures, expectedGroups, expectedPending)
 	}
 }
 
 func expectMembers(t *testing.T, host *termraft.Host, group int, expected string) {
 	t.Helper()
-	if members := fmt.Sprint(fetchStatus(t, host, fmt.Sprint("groups=", group)).Groups[0].Members); members != expected {
+	members := fmt.Sprint(fetchStatus(t, host, fmt.Sprint("groups=", group)).Groups[0].Members)
+	if members != expected {
 		t.Fatalf("group %d has members %s, expected %s", group, members, expected)
 	}
 }

@@ -35,9 +35,9 @@ func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) e
 	p := &page{Query: request.URL.Query(), query: q}
 	if err != nil {
 		p = &page{Error: err.Error(), query: query{limit: defaultGroupLimit}}
-		return h.renderPage(writer, getStatusCode(err), p)
+		return h.renderPage(writer, request, getStatusCode(err), p)
 	}
-	return h.renderPage(writer, http.StatusOK, p)
+	return h.renderPage(writer, request, http.StatusOK, p)
 }
 
 func (h *handler) servePageChange(writer http.ResponseWriter, request *http.Request) error {
@@ -48,14 +48,14 @@ func (h *handler) servePageChange(writer http.ResponseWriter, request *http.Requ
 	result, err := h.runRequest(request, Action(request.Form.Get("action")), "action")
 	if err != nil {
 		p.Error = err.Error()
-		return h.renderPage(writer, getStatusCode(err), p)
+		return h.renderPage(writer, request, getStatusCode(err), p)
 	}
 	p.Result = result
-	return h.renderPage(writer, result.getStatusCode(), p)
+	return h.renderPage(writer, request, result.getStatusCode(), p)
 }
 
-func (h *handler) renderPage(writer http.ResponseWriter, statusCode int, p *page) error {
-	p.Status = buildStatus(h.host, p.query)
+func (h *handler) renderPage(writer http.ResponseWriter, request *http.Request, statusCode int, p *page) error {
+	p.Status = buildStatus(request.Context(), h.host, p.query)
 	var body bytes.Buffer
 	if err := pageTemplate.Execute(&body, p); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
 )
 
 // ProblemKind classifies a problem.
@@ -49,7 +48,7 @@ var problemClasses = []problemClass{
 	{ProblemMissingAddress, SeverityWarning, "Set the address here, and add it to this host's configuration."},
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
-	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host until then."},
+	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host."},
 	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},
 	{ProblemDraining, SeverityInfo, "Undrain the host, or restart it, to let it lead again."},
 	{ProblemLearner, SeverityInfo, "The leader promotes a learner once it has caught up."},
@@ -80,7 +79,8 @@ type finding struct {
 }
 
 // diagnoseReplica returns the problems of one replica.
-func (b *statusBuilder) diagnoseReplica(replica *health.Replica, jobs []termraft.JobStatus) (findings []finding) {
+func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
+	replica := &row.replica
 	addFinding := func(isPresent bool, kind ProblemKind, summary string) {
 		if isPresent {
 			findings = append(findings, finding{kind: kind, summary: summary})
@@ -89,7 +89,8 @@ func (b *statusBuilder) diagnoseReplica(replica *health.Replica, jobs []termraft
 	if replica.Removed {
 		return []finding{{kind: ProblemRemoved, summary: "This host was removed and still holds the data"}}
 	}
-	addFinding(replica.IsLeaderless(), ProblemLeaderless, "No leader is known, so nothing commits through this host")
+	addFinding(replica.IsLeaderless() && b.wasLeaderless[row.id], ProblemLeaderless,
+		"No leader is known, so nothing commits through this host")
 	if err := replica.Err; err != nil && !errors.Is(err, b.diskErr) {
 		firstLine, _, _ := strings.Cut(err.Error(), "\n")
 		summary := fmt.Sprintf("The replica does not serve or lead: %.*s", maxSummaryRunes, firstLine)
@@ -112,7 +113,7 @@ func (b *statusBuilder) diagnoseReplica(replica *health.Replica, jobs []termraft
 		addMemberFinding(isAddressMissing, ProblemMissingAddress, "is a member and has no address on this host")
 		addMemberFinding(!member.Voter, ProblemLearner, "is a learner")
 	}
-	for _, job := range jobs {
+	for _, job := range row.jobs {
 		if job.State == termraft.JobStuck {
 			addFinding(true, ProblemJobStuck, fmt.Sprintf("Job %q ignores its cancellation", job.Name))
 		}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -39,7 +40,8 @@ func (q *query) matchGroup(row *groupRow) bool {
 	_, isListed := slices.BinarySearch(q.groups, row.id)
 	_, isMember := health.FindMember(&row.replica.Status, q.member)
 	return (q.groups == nil || isListed) && (q.member == 0 || isMember) &&
-		(q.leader == 0 || q.leader == row.replica.Leader) && (q.problem == "" || slices.Contains(row.problems, q.problem))
+		(q.leader == 0 || q.leader == row.replica.Leader) &&
+		(q.problem == "" || slices.Contains(row.problems, q.problem))
 }
 
 // groupRow is one group before paging, which converts only the rows that it keeps.
@@ -60,23 +62,29 @@ type statusBuilder struct {
 	problems        problemSet
 	hosts           map[termraft.HostID]*Host
 	jobs            map[string]*JobSummary
+	wasLeaderless   map[termraft.GroupID]bool
 }
 
-// buildStatus reads the published state of every group once. It lists the groups that have problems first.
-func buildStatus(host *termraft.Host, q query) *Status {
+// buildStatus reads the published state of every group. It lists the groups that have problems first.
+func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
+	groups := host.Groups()
+	wasLeaderless := findLeaderless(ctx, groups, host.Info().ElectionTimeout/2)
 	b := newStatusBuilder(host)
+	b.wasLeaderless = wasLeaderless
 	var rows []*groupRow
-	for _, group := range host.Groups() {
+	for _, group := range groups {
 		if row := b.addGroup(group); q.matchGroup(row) {
 			rows = append(rows, row)
 		}
 	}
 	for _, id := range host.StoredGroups() {
 		if _, isRunning := host.Group(id); !isRunning {
-			b.problems.addFinding(finding{kind: ProblemStopped, summary: "The group has data here and is not running"}, id)
+			b.problems.addFinding(finding{kind: ProblemStopped, summary: "The group is stored and not running"}, id)
 		}
 	}
-	slices.SortFunc(rows, func(a, b *groupRow) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
+	slices.SortFunc(rows, func(a, b *groupRow) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
+	})
 	status := &b.status
 	status.MatchCount = len(rows)
 	rows = rows[min(q.offset, uint64(len(rows))):]
@@ -92,6 +100,25 @@ func buildStatus(host *termraft.Host, q query) *Status {
 	status.Problems = b.problems.listProblems()
 	status.Healthy = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityInfo
 	return status
+}
+
+// findLeaderless returns the groups that know no leader for the whole duration. Among thousands of groups some are
+// often in the middle of a handover, which is no problem.
+func findLeaderless(ctx context.Context, groups []*termraft.Group, duration time.Duration) map[termraft.GroupID]bool {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	groups = slices.Clone(groups)
+	_ = waitUntil(ctx, duration/10, func() bool { // a timeout leaves the result in groups
+		groups = slices.DeleteFunc(groups, func(group *termraft.Group) bool {
+			return !(&health.Replica{Status: group.Status()}).IsLeaderless()
+		})
+		return len(groups) == 0
+	})
+	ids := make(map[termraft.GroupID]bool, len(groups))
+	for _, group := range groups {
+		ids[group.ID()] = true
+	}
+	return ids
 }
 
 func newStatusBuilder(host *termraft.Host) *statusBuilder {
@@ -129,7 +156,7 @@ func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
 		id: group.ID(), replica: health.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
 		rank: len(problemClasses),
 	}
-	for _, f := range b.diagnoseReplica(&row.replica, row.jobs) {
+	for _, f := range b.diagnoseReplica(row) {
 		b.problems.addFinding(f, row.id)
 		if row.rank = min(row.rank, findProblemClass(f.kind)); !slices.Contains(row.problems, f.kind) {
 			row.problems = append(row.problems, f.kind)

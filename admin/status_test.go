@@ -13,6 +13,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 func fetchStatus(t testing.TB, host *termraft.Host, query string) Status {
@@ -59,7 +60,7 @@ func TestStatusExplainsLostHosts(t *testing.T) {
 			len(problem.SampleGroups) != maxSampleGroups {
 			t.Fatalf("Healthy is %v with the problem %+v", status.Healthy, problem)
 		}
-		if states := status.Hosts[0].State + status.Hosts[1].State + status.Hosts[2].State; states != "selfreachableunreachable" {
+		if h := status.Hosts; h[0].State != "self" || h[1].State != "reachable" || h[2].State != "unreachable" {
 			t.Fatalf("the hosts are %+v", status.Hosts)
 		}
 		cluster.CrashHost(2)
@@ -79,6 +80,33 @@ func TestNewLeaderReportsNoProblem(t *testing.T) {
 				t.Fatalf("the new leader reports %+v", status.Problems)
 			}
 			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+func TestShortElectionIsNoProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := healthtest.StartCluster(t, 3, 1)
+		for _, id := range cluster.GetHostIDs() {
+			cluster.SetDiskHook(id, func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
+					time.Sleep(50 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		stepDownErr := make(chan error)
+		go func() { stepDownErr <- cluster.GetGroup(1, 1).StepDown(t.Context()) }()
+		for status := range cluster.GetGroup(1, 1).Watch(t.Context()) {
+			if status.Leader == 0 {
+				break
+			}
+		}
+		if status := fetchStatus(t, cluster.GetHost(1), ""); !status.Healthy {
+			t.Errorf("the host reports %+v during a handover", status.Problems)
+		}
+		if err := <-stepDownErr; err != nil {
+			t.Fatal(err)
 		}
 	})
 }
@@ -123,7 +151,7 @@ func TestStatusFollowsJobs(t *testing.T) {
 			t.Helper()
 			synctest.Wait()
 			var states []string
-			for _, job := range fetchStatus(t, host, "").Groups[0].Jobs[1:] {
+			for _, job := range fetchStatus(t, host, "").Groups[0].Jobs {
 				states = append(states, job.Name+":"+string(job.State))
 			}
 			if actual := strings.Join(states, " "); actual != expected {
@@ -138,7 +166,8 @@ func TestStatusFollowsJobs(t *testing.T) {
 		expectStates("stuck:stuck done:done")
 		release()
 		expectStates("stuck:restarting done:done")
-		if problem := waitForHostProblems(t, host, "job_failing:1").Problems[0]; !strings.Contains(problem.Detail, "the cause") {
+		problem := waitForHostProblems(t, host, "job_failing:1").Problems[0]
+		if !strings.Contains(problem.Detail, "the cause") {
 			t.Fatalf("the problem is %+v, expected the job's error", problem)
 		}
 		group := host.Groups()[0]
@@ -159,16 +188,18 @@ func TestStatusFollowsJobs(t *testing.T) {
 
 func TestGroupsAreFilteredAndPagedWithProblemsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := startMemoryHost(t, 120, termraft.Job{Name: "job", Run: func(_ context.Context, term *termraft.Term) error {
+		job := termraft.Job{Name: "job", Run: func(_ context.Context, term *termraft.Term) error {
 			if term.Group().ID() == 77 {
 				return errors.New("failure")
 			}
 			return nil
-		}})
+		}}
+		host := startMemoryHost(t, 120, job)
 		waitForHostProblems(t, host, "job_failing:1")
 		for query, expected := range map[string]string{
 			"limit=3": "120 [77 1 2]", "limit=3&offset=118": "120 [119 120]", "offset=999": "120 []",
-			"problem=job_failing": "1 [77]", "groups=9,3,999": "2 [3 9]", "member=2": "0 []", "leader=1&limit=0": "120 []",
+			"problem=job_failing": "1 [77]", "groups=9,3,999": "2 [3 9]", "member=2": "0 []",
+			"leader=1&limit=0": "120 []",
 		} {
 			status := fetchStatus(t, host, query)
 			var ids []termraft.GroupID
@@ -187,7 +218,8 @@ func TestProblemsOfOneKindAreBounded(t *testing.T) {
 	for group := range termraft.GroupID(1000) {
 		set.addFinding(finding{kind: ProblemReplicaError, summary: fmt.Sprint("error ", group)}, group+1)
 	}
-	if problems := set.listProblems(); len(problems) != maxSummariesPerKind+1 || problems[0].GroupCount != 1000-maxSummariesPerKind {
+	problems := set.listProblems()
+	if len(problems) != maxSummariesPerKind+1 || problems[0].GroupCount != 1000-maxSummariesPerKind {
 		t.Fatalf("the problems are %+v", problems)
 	}
 }

@@ -68,8 +68,9 @@ func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 		expectValues(t, host, map[string]float64{
 			"groups": 2, "leaders": 2, "leaderless_groups": 0, "degraded_groups": 0, "disk_faulty": 0,
 			"proposals_total/committed": 5, "proposals_total/unknown": 0, "commit_duration_seconds": 5,
-			"max_replication_lag_entries": 5, "group_replication_lag_entries/1": 5, "group_replication_lag_entries/2": 0,
-			"group_is_leader/2": 1, "group_commit_index/1": float64(group.Status().CommitIndex), "connected_peers": 2,
+			"max_replication_lag_entries": 5, "group_replication_lag_entries/1": 5,
+			"group_replication_lag_entries/2": 0,
+			"group_is_leader/2":               1, "group_commit_index/1": float64(group.Status().CommitIndex), "connected_peers": 2,
 		})
 		expectValues(t, cluster.GetHost(3), map[string]float64{"disk_faulty": 1, "failing_groups": 2, "leaders": 0})
 		cluster.CrashHost(3)
@@ -83,7 +84,8 @@ func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		expectValues(t, host, map[string]float64{
-			"leaderless_groups": 2, "group_has_leader/1": 0, "proposals_total/unknown": 1, "proposals_total/not_leader": 1,
+			"leaderless_groups": 2, "group_has_leader/1": 0,
+			"proposals_total/unknown": 1, "proposals_total/not_leader": 1,
 		})
 		cluster.RepairDisk(3)
 		cluster.StartHost(2)
@@ -107,7 +109,8 @@ func TestCommitLatencyFallsInItsBucket(t *testing.T) {
 		cluster.Propose(1, nil)
 		stats := cluster.GetHost(1).Stats()
 		for _, bucket := range stats.CommitLatency.Buckets {
-			if expected := convertBool(bucket.UpperBound > stats.CommitLatency.Sum); bucket.CumulativeCount != uint64(expected) {
+			expected := convertBool(bucket.UpperBound > stats.CommitLatency.Sum)
+			if bucket.CumulativeCount != uint64(expected) {
 				t.Errorf("the bucket is %+v after one commit of %v", bucket, stats.CommitLatency.Sum)
 			}
 		}
@@ -143,8 +146,10 @@ func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 		t.Errorf("PerGroup gives %d series, expected %d", count, baseCount+6*200)
 	}
 	registry := prometheus.NewPedanticRegistry()
-	checkError(t, registry.Register(NewCollector(small, Options{PerGroup: true, Labels: prometheus.Labels{"host": "1"}})))
-	checkError(t, registry.Register(NewCollector(large, Options{PerGroup: true, Labels: prometheus.Labels{"host": "2"}})))
+	for label, host := range map[string]*termraft.Host{"small": small, "large": large} {
+		options := Options{PerGroup: true, Labels: prometheus.Labels{"host": label}}
+		checkError(t, registry.Register(NewCollector(host, options)))
+	}
 	if problems, err := testutil.GatherAndLint(registry); err != nil || len(problems) > 0 {
 		t.Errorf("the linter gave %v and %v", problems, err)
 	}

@@ -114,7 +114,7 @@ func TestOperatorPagesChangesAndSeesProblems(t *testing.T) {
 func TestUsersTextStaysText(t *testing.T) {
 	job := termraft.Job{Name: markup, Run: func(context.Context, *termraft.Term) error { return errors.New(markup) }}
 	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: markup}, 1, job)
-	for host.Groups()[0].Jobs()[1].Failures == 0 {
+	for host.Groups()[0].Jobs()[0].Failures == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b := startBrowser(t, host)

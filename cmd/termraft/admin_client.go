@@ -84,7 +84,8 @@ func (f *adminFlags) newClients() (clients []*adminClient, err error) {
 		scheme = "https://"
 	}
 	httpClient := &http.Client{
-		Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	for _, address := range f.addresses {
 		text := strings.TrimSpace(address)

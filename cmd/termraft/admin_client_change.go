@@ -16,7 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/admin"
 )
 
-const changeExitCodes = `Exit codes: 0 done, 1 error, 3 failed or still pending in some group. Repeating the command is safe.`
+const changeExitCodes = `Exit codes: 0 done, 1 error, 3 failed or pending in some group. Repeating it is safe.`
 
 // groupSelection is the choice between --group and --all-groups.
 type groupSelection struct {

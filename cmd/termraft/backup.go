@@ -55,7 +55,9 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 	defer cancel()
 	var info termraft.BackupInfo
 	err = createFileAtomically(path, func(file io.Writer) error {
-		parameters := url.Values{"groups": {joinValues(flags.groups, ",")}, "allow_stale": {fmt.Sprint(flags.allowStale)}}
+		parameters := url.Values{
+			"groups": {joinValues(flags.groups, ",")}, "allow_stale": {fmt.Sprint(flags.allowStale)},
+		}
 		response, err := client.sendRequest(ctx, http.MethodPost, "backup", parameters, "application/octet-stream")
 		if err != nil {
 			return err
@@ -63,7 +65,9 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 		info, err = termraft.VerifyBackup(io.TeeReader(response.Body, file))
 		return errors.Join(err, response.Body.Close())
 	})
-	if err != nil {
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the backup did not finish within --timeout %v: %w", flags.timeout, err)
+	} else if err != nil {
 		return err
 	}
 	return flags.printResult(command, info, func(output *strings.Builder) {

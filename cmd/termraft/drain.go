@@ -87,7 +87,9 @@ func runDrain(command *cobra.Command, flags *drainFlags) error {
 	if statusErr != nil {
 		return errors.Join(err, statusErr)
 	}
-	report := drainReport{HostID: status.HostID, Draining: status.Draining, LeaderCount: status.LeaderCount, OK: err == nil}
+	report := drainReport{
+		HostID: status.HostID, Draining: status.Draining, LeaderCount: status.LeaderCount, OK: err == nil,
+	}
 	if err != nil {
 		report.Reason, verdict = err.Error(), "NOT "+verdict
 	}
@@ -96,7 +98,8 @@ func runDrain(command *cobra.Command, flags *drainFlags) error {
 		if report.Draining {
 			state = "drained"
 		}
-		fmt.Fprintf(output, "Host %d is %s. It is %s and leads %d groups.\n", report.HostID, verdict, state, report.LeaderCount)
+		fmt.Fprintf(output, "Host %d is %s. It is %s and leads %d groups.\n",
+			report.HostID, verdict, state, report.LeaderCount)
 	}))
 }
 

@@ -152,7 +152,8 @@ func runSetAddress(command *cobra.Command, flags *adminFlags, idText, address st
 	}
 	return errors.Join(err, flags.printResult(command, report, func(output *strings.Builder) {
 		for _, result := range report.Results {
-			fmt.Fprintf(output, "host %d: the address of host %d is %s until the next restart\n", result.HostID, id, address)
+			fmt.Fprintf(output, "host %d: the address of host %d is %s until the next restart\n",
+				result.HostID, id, address)
 		}
 	}))
 }

@@ -34,7 +34,9 @@ func newMembersListCommand(flags *adminFlags) *cobra.Command {
 Exit codes: 0 listed, 1 error.`,
 		Example: "  termraft members list --group 7\n  termraft members list --member 3 --json",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runMembersList(command, flags, groups, member) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runMembersList(command, flags, groups, member)
+		},
 	}
 	addGroupFlag(command, &groups, "only these group `IDs`")
 	command.Flags().Uint64Var(&member, "member", 0, "only the groups of which the host with this `ID` is a member")

@@ -185,7 +185,9 @@ func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 		t.Fatalf("only %d tasks were acknowledged", len(c.acknowledged))
 	}
 	for _, path := range c.acknowledged {
-		waitUntil(t, path+" exists", func() bool { return callAnyHost(t.Context(), ports[:maxRunbookHostID], "GET", path) })
+		waitUntil(t, path+" exists", func() bool {
+			return callAnyHost(t.Context(), ports[:maxRunbookHostID], http.MethodGet, path)
+		})
 	}
 	t.Logf("%d acknowledged tasks exist", len(c.acknowledged))
 }
@@ -212,7 +214,8 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 	runCommand(1, "all-groups", "members remove 3", second)
 	runCommand(1, "this command takes one", "drain", all...)
 	runOfflineCommand(t, 0, "ready\nhealthy", "__complete", "status", "--wait", "")
-	if body := expectResponse(t, http.DefaultClient, "GET", second+"/metrics", "", 200); !strings.Contains(body, "termraft_groups 3") {
+	body := expectResponse(t, http.DefaultClient, "GET", second+"/metrics", "", 200)
+	if !strings.Contains(body, "termraft_groups 3") {
 		t.Fatalf("the metrics lack termraft_groups 3:\n%s", body)
 	}
 
@@ -224,6 +227,7 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 	runCommand(1, "already exists", "backup "+path, second)
 	runOfflineCommand(t, 0, "", "restore", "--verify", path)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(info.Groups) != 3 {
-		t.Fatalf("the backup has %d groups in the files %v (error: %v), expected 3 in one", len(info.Groups), entries, err)
+		t.Fatalf("the backup has %d groups in the files %v (error: %v), expected 3 in one",
+			len(info.Groups), entries, err)
 	}
 }

@@ -99,7 +99,8 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	if flags.waitFor != "ready" && !report.Healthy {
 		err = attentionError{errors.New("a host is unhealthy or does not answer")}
 	}
-	return errors.Join(flags.printResult(command, report, report.printText), err, checkGroupsFound(report.Hosts, flags.groups))
+	err = errors.Join(err, checkGroupsFound(report.Hosts, flags.groups))
+	return errors.Join(flags.printResult(command, report, report.printText), err)
 }
 
 func newGroupNotFoundError(id uint) error {
@@ -109,7 +110,8 @@ func newGroupNotFoundError(id uint) error {
 func checkGroupsFound(statuses []*admin.Status, ids []uint) error {
 	for _, id := range ids {
 		isGroup := func(group admin.Group) bool { return group.ID == termraft.GroupID(id) }
-		if !slices.ContainsFunc(statuses, func(s *admin.Status) bool { return slices.ContainsFunc(s.Groups, isGroup) }) {
+		hasGroup := func(status *admin.Status) bool { return slices.ContainsFunc(status.Groups, isGroup) }
+		if !slices.ContainsFunc(statuses, hasGroup) {
 			return newGroupNotFoundError(id)
 		}
 	}
@@ -126,8 +128,8 @@ func (r *statusReport) printText(output *strings.Builder) {
 	fmt.Fprintln(output, "HOST\tCLUSTER\tSTATE\tGROUPS\tLEADS\tMAX LAG\tJOBS\tLOG MiB\tVERSION\tUNREACHABLE")
 	for _, status := range r.Hosts {
 		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\t%d\t%d\t%s\n", status.HostID, sanitizeText(status.ClusterID),
-			describeHostState(status), status.GroupCount, status.LeaderCount, status.MaxLag, formatJobCounts(status.Jobs),
-			status.DiskBytes>>20, status.AppVersion, formatUnreachableHosts(status.Hosts))
+			describeHostState(status), status.GroupCount, status.LeaderCount, status.MaxLag,
+			formatJobCounts(status.Jobs), status.DiskBytes>>20, status.AppVersion, formatUnreachableHosts(status.Hosts))
 	}
 	r.printReplicas(output)
 }

@@ -29,7 +29,9 @@ list the leader. To keep leadership off a host, use "termraft drain".
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, _ []string) error {
-			change := groupChange{flags: &flags, selection: &selection, action: admin.ActionStepDown, parameters: url.Values{}}
+			change := groupChange{
+				flags: &flags, selection: &selection, action: admin.ActionStepDown, parameters: url.Values{},
+			}
 			if !shouldStepDown {
 				change.action = admin.ActionTransfer
 				change.parameters.Set("host", fmt.Sprint(target))

@@ -169,7 +169,8 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 		case <-time.After(timeout / 32 << min(failureCount, 7)):
 		}
 		s.recordFailure(status, err)
-		s.config.Replica.HandleFailure("leader job failed", fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
+		s.config.Replica.HandleFailure("leader job failed",
+			fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
 		if failureCount >= maxFailures {
 			s.addUnfit(1)
 			time.AfterFunc(stuckTimeouts*timeout, func() { s.addUnfit(-1) })

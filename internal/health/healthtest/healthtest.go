@@ -61,7 +61,9 @@ func StartSingleHost(t testing.TB, config termraft.Config, groupCount int, jobs 
 		}
 	})
 	for id := range termraft.GroupID(groupCount) {
-		config := termraft.GroupConfig{ID: id + 1, InitialVoters: []termraft.HostID{1}, StateMachine: Machine{}, Jobs: jobs}
+		config := termraft.GroupConfig{
+			ID: id + 1, InitialVoters: []termraft.HostID{1}, StateMachine: Machine{}, Jobs: jobs,
+		}
 		if _, err := host.StartGroup(config); err != nil {
 			t.Fatal(err)
 		}
