@@ -1,0 +1,166 @@
+package loop_test
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// generator makes up frames whose ids, terms and indexes are close to the replica's, so that they get past its first
+// checks, but which follow no protocol. A peer's replica id is its host id.
+type generator struct {
+	random   *rand.Rand
+	replica  *raft.Replica
+	sequence uint64
+
+	// These come from the replica's own messages.
+	campaign, epoch uint64
+	attempt         wire.AttemptID
+	chunkRequest    wire.ChunkRequest
+}
+
+// snapshotPayload is long enough to be stored in a file.
+var snapshotPayload = make([]byte, 30)
+
+func (g *generator) observeMessage(kind wire.MessageKind, body *wire.Decoder) {
+	switch kind {
+	case wire.KindVoteRequest:
+		g.campaign = wire.DecodeVoteRequest(body).Campaign
+	case wire.KindAppend:
+		g.epoch = wire.DecodeAppend(body).Epoch
+	case wire.KindChunkRequest:
+		g.chunkRequest = wire.DecodeChunkRequest(body)
+	case wire.KindReadRequest:
+		g.attempt = wire.DecodeReadRequest(body).ID
+	case wire.KindForward:
+		g.attempt = wire.DecodeForward(body).Entries[0].Origin
+	}
+}
+
+// drawNear returns value most of the time, otherwise a neighbour, and rarely an extreme.
+func (g *generator) drawNear(value uint64) uint64 {
+	switch choice := g.random.IntN(1000); {
+	case choice < 3:
+		return ^g.random.Uint64N(2)
+	case choice < 10:
+		return 0
+	case choice < 100:
+		return value - min(value, g.random.Uint64N(4))
+	case choice < 200:
+		return value + g.random.Uint64N(4)
+	}
+	return value
+}
+
+func (g *generator) drawBool() bool { return g.random.IntN(2) == 0 }
+
+func (g *generator) drawHost() wire.HostID { return wire.HostID(g.random.IntN(5)) }
+
+func (g *generator) drawPosition() wire.Position {
+	index, term := g.drawNear(g.replica.GetLastIndex()), g.replica.GetTerm()
+	if index >= g.replica.GetBase().Index && index <= g.replica.GetLastIndex() {
+		term = g.replica.DescribeSnapshot(index).Position.Term
+	}
+	return wire.Position{Index: index, Term: g.drawNear(term)}
+}
+
+func (g *generator) drawMembership(position wire.Position) *wire.Membership {
+	m := &wire.Membership{Position: position, Lineage: max(g.replica.GetMembership().Lineage, 1), Voters: []wire.Member{
+		{Host: 1, Replica: g.replica.GetHardState().Replica}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
+	}}
+	switch g.random.IntN(12) {
+	case 0:
+		m.Outgoing, m.Voters = m.Voters, m.Voters[g.random.IntN(4):]
+	case 1:
+		m.Voters = m.Voters[:g.random.IntN(3)]
+	case 2:
+		m.Voters[g.random.IntN(3)].Host = g.drawHost()
+	case 3:
+		m.Learners = []wire.Learner{{Host: g.drawHost(), Replaces: g.drawHost()}}
+	}
+	return m
+}
+
+func (g *generator) drawAppend(term uint64) wire.Append {
+	m := wire.Append{Previous: g.drawPosition(), Commit: g.drawNear(g.replica.GetLastIndex())}
+	for i := range g.random.Uint64N(4) {
+		entry := wire.Entry{Index: m.Previous.Index + 1 + i, Term: g.drawNear(term), Origin: g.attempt}
+		if entry.Index == 1 || g.random.IntN(8) == 0 {
+			entry.Kind, entry.Data = wire.EntryMembership, g.drawMembership(entry.Position()).AppendTo(nil)
+		}
+		m.Entries = append(m.Entries, entry)
+	}
+	return m
+}
+
+func (g *generator) drawBody(term uint64) wire.Body {
+	last := g.drawNear(g.replica.GetLastIndex())
+	offered := wire.Position{Index: last + g.random.Uint64N(3), Term: g.drawNear(term)}
+	change := wire.MembershipChange{Kind: wire.ChangeKind(g.random.IntN(5)), Host: g.drawHost(), Replaces: g.drawHost()}
+	bodies := []wire.Body{
+		g.drawAppend(term), g.drawAppend(term),
+		wire.Heartbeat{Commit: last, Round: g.drawNear(1), ForRead: g.drawBool()},
+		wire.CommitNotice{Commit: last},
+		wire.TimeoutNow{Last: g.drawPosition()},
+		wire.ReadResponse{ID: g.attempt, Index: last},
+		wire.SnapshotOffer{Snapshot: wire.Snapshot{
+			Position: offered, Membership: g.drawMembership(offered),
+			Size: g.drawNear(uint64(len(snapshotPayload))), Checksum: wire.UpdateChecksum(0, snapshotPayload),
+		}},
+		wire.VoteRequest{PreVote: g.drawBool(), Transfer: g.drawBool(), Last: g.drawPosition()},
+		wire.Resignation{}, wire.Probe{},
+		wire.ProbeResponse{HoldsGroup: g.drawBool(), RemovedAt: g.drawPosition()},
+		wire.Identity{Expected: wire.ReplicaID(g.drawHost())},
+		wire.ForwardRejection{Attempt: g.attempt, Reason: wire.RejectionReason(g.random.IntN(5))},
+		wire.Chunk{Index: g.chunkRequest.Index, Offset: g.chunkRequest.Offset, Data: snapshotPayload},
+		// The rest concerns a candidate or a leader.
+		wire.VoteResponse{Campaign: g.campaign, Granted: g.random.IntN(5) > 0},
+		wire.AppendResponse{Match: last}, wire.AppendResponse{Match: last},
+		wire.AppendRejection{Epoch: g.epoch, Hint: g.drawPosition(), Busy: g.drawBool()},
+		wire.HeartbeatResponse{Round: g.drawNear(1), RepairIndex: g.drawNear(0), Behind: g.drawBool()},
+		wire.ReadRequest{ID: g.attempt},
+		wire.TransferRequest{Target: g.drawHost()},
+		wire.ChunkRequest{Index: g.drawNear(g.replica.GetSnapshot().Position.Index), Offset: g.drawNear(0)},
+		wire.Forward{Entries: []wire.Entry{{Kind: wire.EntryKind(g.random.IntN(3)), Data: change.AppendTo(nil)}}},
+	}
+	if (g.replica.IsLeader() || g.replica.IsCampaigning()) && g.random.IntN(8) > 0 {
+		bodies = bodies[slices.IndexFunc(bodies, func(b wire.Body) bool { return b.Kind() == wire.KindVoteResponse }):]
+	}
+	return bodies[g.random.IntN(len(bodies))]
+}
+
+func (g *generator) generateFrame() loop.Frame {
+	peer := wire.HostID(2 + g.random.IntN(21)/10)
+	var messages []byte
+	for range 1 + g.random.IntN(3) {
+		envelope := wire.Envelope{
+			Group: groupID, Term: g.replica.GetTerm(), From: wire.ReplicaID(peer), To: g.replica.GetHardState().Replica,
+			Lineage: g.replica.GetMembership().Lineage,
+		}
+		if g.random.IntN(4) == 0 {
+			envelope.Term, envelope.Lineage = g.drawNear(envelope.Term), g.drawNear(envelope.Lineage)
+		}
+		messages = wire.AppendMessage(messages, &envelope, g.drawBody(envelope.Term))
+	}
+	g.sequence++
+	info := wire.FrameInfo{Boot: wire.BootID(peer), Sequence: g.sequence, Heartbeat: g.random.IntN(10) == 0}
+	return loop.Frame{Peer: peer, Data: wire.FinishFrame(messages, &info)}
+}
+
+func (g *generator) mutateFrame(frame []byte) []byte {
+	offset := g.random.IntN(len(frame))
+	switch g.random.IntN(5) {
+	case 0:
+		return frame[:offset]
+	case 1:
+		return slices.Replace(frame, offset, offset+1, wire.AppendUvarint(nil, g.random.Uint64()>>g.random.IntN(64))...)
+	case 2:
+		frame[offset] = byte(g.random.Uint32())
+	default:
+		frame[offset] ^= 1 << g.random.IntN(8)
+	}
+	return frame
+}
