@@ -114,4 +114,7 @@ func TestSetPeerAddressRefusesInvalidInput(t *testing.T) {
 	expectMessage(t, host.SetPeerAddress(0, "127.0.0.1:0"), "host id is 0")
 	expectMessage(t, host.SetPeerAddress(2, "no port"), "host 2", `"no port"`)
 	expectMessage(t, host.SetPeerAddress(2, "b.invalid:1"), "b.invalid:1", "TLS")
+	info := host.Info()
+	expectTrue(t, info.ClusterID == "test" && info.ElectionTimeout == electionTimeout && info.Peers[2] == "",
+		"info is %+v", info)
 }

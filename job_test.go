@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -92,6 +93,9 @@ func TestStuckJobIsReportedAndItsGroupIsHandedOver(t *testing.T) {
 		c.expectLog("level=WARN", "sleeper", "job_test.go")
 		expectMessage(t, c.getStatus(1).Err, "job is stuck")
 		expectEqual(t, "StuckJobs", c.GetHost(1).Stats().StuckJobs, 1)
+		jobs := c.getReplica(1).Jobs()
+		expectEqual(t, "jobs", fmt.Sprintln(jobs[1].Name, jobs[1].State, jobs[2].Name, jobs[2].State),
+			fmt.Sprintln("sleeper", termraft.JobStuck, "other", termraft.JobIdle))
 		expectEqual(t, "runs of the stuck job", stuckRunCount.Load(), 1)
 		expectEqual(t, "runs of the other job", otherRunCount.Load()-otherRunsBefore, 3)
 		l.finishWithoutErrors(1, electionTimeout/2)
