@@ -125,7 +125,7 @@ func newSetAddressCommand(flags *adminFlags) *cobra.Command {
 		Long: `Tell the hosts of --address the peer address of a new or moved host.
 
 Addresses are each host's own setting and are not stored: list every running host in --address, and
-update their --peers for the next start. If that changes the set of IDs in --peers, add --join too.
+update their --peers for the next start.
 
 Exit codes: 0 set on every host, 1 error on at least one.`,
 		Example: "  termraft members set-address 6 10.0.0.6:7301 --address node1:7101,node2:7101,node4:7101",

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -141,8 +142,13 @@ func (c *runbookCluster) replaceHost(old, replacement int) {
 
 func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 	t.Parallel()
-	ports, err := findClusterAddresses(t.Context(), 0)
-	checkError(t, err)
+	// The ports stay unbound for seconds, so they must lie below the range from which the kernel assigns ports.
+	var ports []string
+	waitUntil(t, "a range of ports is free", func() bool {
+		var err error
+		ports, err = findClusterAddresses(t.Context(), 20_000+rand.IntN(12_000))
+		return err == nil
+	})
 	c := &runbookCluster{
 		t: t, directory: t.TempDir(), ports: ports, peers: map[int]string{}, processes: map[int]*backgroundProcess{},
 	}
@@ -165,21 +171,23 @@ func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 	c.runCommand(3, "does not answer", "status", 1, 3)
 	c.runCommand(3, "NOT safe to stop", "drain --check", 1)
 	c.replaceHost(3, 5)
-	c.replaceHost(4, 6)
-	waitUntil(t, "host 4 has deleted its replicas", func() bool {
-		c.runCommand(0, "", "members prune", 4)
-		return strings.Contains(string(c.runCommand(0, "", "status --wait ready --json", 4)), `"group_count": 0`)
+	c.replaceHost(2, 6)
+	waitUntil(t, "host 2 has deleted its replicas", func() bool {
+		c.runCommand(0, "", "members prune", 2)
+		return strings.Contains(string(c.runCommand(0, "", "status --wait ready --json", 2)), `"group_count": 0`)
 	})
-	c.stopHost(4, syscall.SIGTERM)
+	c.stopHost(2, syscall.SIGTERM)
 	stopLoad()
 	load.Wait()
 
 	for id := range c.peers {
 		c.stopHost(id, syscall.SIGKILL)
 	}
-	for id := range c.peers {
-		c.startHost(id, "--join")
-	}
+	// The original hosts keep their flags, although the ids in --peers have changed.
+	c.startHost(1)
+	c.startHost(4)
+	c.startHost(5, "--join")
+	c.startHost(6, "--join")
 	c.runCommand(0, "", "status --wait healthy")
 	if len(c.acknowledged) < runbookGroupCount {
 		t.Fatalf("only %d tasks were acknowledged", len(c.acknowledged))

@@ -29,6 +29,8 @@ type servedHost struct {
 	logger  *slog.Logger
 	host    *termraft.Host
 	service *scheduler.Service
+	// initialHosts holds the hosts of the placement.
+	initialHosts []termraft.HostID
 	// groupsStarted is set once host and service are set and the groups of the placement have their initial voters.
 	groupsStarted atomic.Bool
 }
@@ -80,7 +82,10 @@ func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
 	for _, id := range s.host.StoredGroups() {
 		initialVoters[id] = nil
 	}
-	placement := scheduler.NewRingPlacement(hosts, s.flags.replicaCount)
+	if s.initialHosts, err = readInitialHosts(s.flags.dataDirectory, hosts); err != nil {
+		return err
+	}
+	placement := scheduler.NewRingPlacement(s.initialHosts, s.flags.replicaCount)
 	for id := termraft.GroupID(1); id <= termraft.GroupID(s.flags.groupCount) && !s.flags.join; id++ {
 		if voters := placement(id); slices.Contains(voters, s.host.ID()) {
 			initialVoters[id] = voters
@@ -159,6 +164,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	}
 	group.Go(func() error {
 		if err := s.host.WaitReady(ctx); err == nil {
+			s.storeInitialHosts()
 			_, _ = fmt.Fprintf(output, "host %d is ready with %d groups: HTTP on %s, pipelined protocol on %s\n",
 				s.host.ID(), len(s.host.Groups()), httpListener.Addr(), clientListener.Addr())
 		} else if ctx.Err() == nil {
