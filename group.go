@@ -22,6 +22,9 @@ type Group struct {
 	mailbox    *apply.Mailbox
 	supervisor *job.Supervisor
 
+	// promotionTerm is the last term in which the promotion job was started. The loop's goroutine owns it.
+	promotionTerm uint64
+
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
 	machineDone, done chan struct{}
@@ -42,7 +45,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine}, Storage: h.engine.Storage, Sink: h.engine,
 	})
 	var jobs []job.Job
-	for _, spec := range append([]Job{{Name: "termraft member promotion", Run: promoteMembers}}, config.Jobs...) {
+	for _, spec := range config.Jobs {
 		jobs = append(jobs, job.Job{Name: spec.Name, Run: func(run *job.Run) error {
 			return spec.Run(run.Context, &Term{group: g, run: run})
 		}})
@@ -123,7 +126,10 @@ type groupDriver Group
 func (d *groupDriver) EnqueueApply(items []loop.ApplyItem) { d.mailbox.Enqueue(items) }
 
 // HandleView implements loop.Driver.
-func (d *groupDriver) HandleView() { d.supervisor.Refresh() }
+func (d *groupDriver) HandleView() {
+	d.supervisor.Refresh()
+	(*Group)(d).startPromotion()
+}
 
 // GetServingTerm implements job.Replica.
 func (d *groupDriver) GetServingTerm() uint64 {

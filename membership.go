@@ -102,6 +102,16 @@ func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 	return nil
 }
 
+// startPromotion starts the promotion job when a term first needs it. Most terms never do.
+func (g *Group) startPromotion() {
+	if view := g.handle.GetView(); view.HasPromotable && view.Term != g.promotionTerm {
+		if term, isServing := g.CurrentTerm(); isServing {
+			g.promotionTerm = term.Number()
+			term.Go("termraft member promotion", func(ctx context.Context) error { return promoteMembers(ctx, term) })
+		}
+	}
+}
+
 // promoteMembers is the built-in job that turns caught-up learners, and replicas that have taken a new id, into voters.
 func promoteMembers(ctx context.Context, term *Term) error {
 	for ctx.Err() == nil {

@@ -42,7 +42,7 @@ type Member struct {
 	// Replaces is the voter that this learner's promotion will remove, or zero.
 	Replaces HostID
 	// MatchIndex is the last entry known to be on the member's disk, and LastContact the time of its last message.
-	// Both are up to one heartbeat interval old, and only the leader knows them for all members.
+	// Only the leader knows them for all members, and refreshes them once per heartbeat interval.
 	MatchIndex  uint64
 	LastContact time.Time
 }

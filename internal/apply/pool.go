@@ -9,9 +9,8 @@ import (
 const (
 	// maxIdleWorkers bounds the goroutines that a burst or a blocked state machine leaves behind.
 	maxIdleWorkers = 4
-	// maxIdleItems bounds the capacity of a buffer that is kept for reuse, and maxIdleBuffers their number.
-	maxIdleItems   = 4096
-	maxIdleBuffers = 256
+	// maxIdleItems bounds the total capacity of the buffers that are kept for reuse.
+	maxIdleItems = 16 << 10
 )
 
 // Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
@@ -25,6 +24,7 @@ type Pool struct {
 	wake        chan struct{}
 	isClosed    bool
 	idleBuffers [][]loop.ApplyItem
+	idleItems   int
 }
 
 // NewPool returns a pool that has no goroutines yet.
@@ -51,7 +51,7 @@ func (m *Mailbox) Enqueue(items []loop.ApplyItem) {
 	defer p.mutex.Unlock()
 	if count := len(p.idleBuffers); m.items == nil && count > 0 {
 		m.items, p.idleBuffers[count-1] = p.idleBuffers[count-1], nil
-		p.idleBuffers = p.idleBuffers[:count-1]
+		p.idleBuffers, p.idleItems = p.idleBuffers[:count-1], p.idleItems-cap(m.items)
 	}
 	m.items = append(m.items, items...)
 	if !m.isScheduled {
@@ -126,8 +126,8 @@ func (p *Pool) runFirst() {
 	m.machine.Run(items)
 	clear(items)
 	p.mutex.Lock()
-	if cap(items) <= maxIdleItems && len(p.idleBuffers) < maxIdleBuffers {
-		p.idleBuffers = append(p.idleBuffers, items[:0])
+	if p.idleItems+cap(items) <= maxIdleItems {
+		p.idleBuffers, p.idleItems = append(p.idleBuffers, items[:0]), p.idleItems+cap(items)
 	}
 	if m.isScheduled = m.items != nil; m.isScheduled {
 		p.push(m)

@@ -11,9 +11,16 @@ import (
 // runWriter writes each batch until it succeeds, and reports every try.
 func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 	timeout := e.config.Loop.ElectionTimeout
+	var meanDuration time.Duration
 	for write := range e.writes {
 		for backoff := timeout / 32; ; backoff = min(2*backoff, timeout/2) {
+			startedAt := e.GetTime()
+			if meanDuration < maxHoldTime {
+				e.inbox.holdSubmissions(startedAt + maxHoldTime)
+			}
 			err := e.Storage.Log.Write(write.Batch)
+			meanDuration += (e.GetTime() - startedAt - meanDuration) / 8
+			e.inbox.holdSubmissions(0)
 			e.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
 			if e.Storage.Log.NeedsMaintenance() {
 				select {

@@ -56,6 +56,7 @@ func Start(config Config) (*Engine, error) {
 		stopping: make(chan struct{}), loopDone: make(chan struct{}), logDone: make(chan struct{}),
 	}
 	e.inbox.initialize()
+	e.inbox.getTime = e.GetTime
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,7 +23,16 @@ type inbox struct {
 	isSignaled bool
 	isClosed   bool
 	wake       chan struct{}
+
+	// holdUntil, if not zero, keeps submissions back until that time or until the write in flight has completed.
+	// They could not be stored any earlier, and then share their frames with the acknowledgements of that write, which
+	// halves the packets. Any later input releases overdue ones, so no timer is needed. See journal/pacing.md.
+	holdUntil time.Duration
+	getTime   func() time.Duration
 }
+
+// maxHoldTime bounds how long submissions wait for a write. A disk that is slower than this holds none back.
+const maxHoldTime = time.Millisecond
 
 type inputBuffer struct {
 	input loop.Input
@@ -67,6 +77,9 @@ func (b *inbox) take() (input *loop.Input, isOpen bool) {
 	defer b.mutex.Unlock()
 	taken := b.filling
 	b.filling, b.isSignaled = spare, b.isClosed
+	if b.holdUntil != 0 && !b.isClosed && b.getTime() < b.holdUntil {
+		spare.input.Submissions, taken.input.Submissions = taken.input.Submissions, spare.input.Submissions
+	}
 	if len(taken.arena) >= maxInboxFrameBytes {
 		b.hasSpace.Broadcast()
 	}
@@ -113,7 +126,26 @@ func post[T any](b *inbox, item T, selectList func(*loop.Input) *[]T) bool {
 
 // Submit passes a call to the loop, and reports false if the loop has ended.
 func (e *Engine) Submit(submission loop.Submission) bool {
-	return post(&e.inbox, submission, func(input *loop.Input) *[]loop.Submission { return &input.Submissions })
+	b := &e.inbox
+	b.mutex.Lock()
+	if b.isClosed {
+		b.mutex.Unlock()
+		return false
+	}
+	input := &b.filling.input
+	input.Submissions = append(input.Submissions, submission)
+	if submission.Request.StartedAt < b.holdUntil {
+		b.mutex.Unlock()
+	} else {
+		b.signalAndUnlock()
+	}
+	return true
+}
+
+func (b *inbox) holdSubmissions(until time.Duration) {
+	b.mutex.Lock()
+	b.holdUntil = until
+	b.mutex.Unlock()
 }
 
 // PostCommand passes event to the loop, and reports false if the loop has ended.

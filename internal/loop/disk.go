@@ -176,6 +176,9 @@ func (l *Loop) tickDisk() {
 func (l *Loop) setDiskError(err error) {
 	l.disk.err, l.environment.DiskFaulty = err, err != nil
 	l.stats.DiskErr.Store(&err)
+	for _, r := range l.running {
+		r.isIdle = false
+	}
 }
 
 // DeleteGroup drops the data of a group that is not running and leaves a tombstone. Request ends once that is durable.

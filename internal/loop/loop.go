@@ -114,16 +114,17 @@ type Loop struct {
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
 
-	peers      []*peer // by raft.Link.Index
-	history    history
-	disk       disk
-	timers     timers
-	reads      readScheduler
-	saves      saveScheduler
-	receives   receiveScheduler
-	congestion congestion
-	draining   bool
-	stats      Stats
+	peers        []*peer // by raft.Link.Index
+	history      history
+	disk         disk
+	timers       timers
+	reads        readScheduler
+	saves        saveScheduler
+	receives     receiveScheduler
+	congestion   congestion
+	housekeeping housekeeping
+	draining     bool
+	stats        Stats
 
 	output     Output
 	applyItems []ApplyItem
@@ -191,7 +192,7 @@ func (l *Loop) beginStep(now time.Duration) {
 }
 
 // maxReusedElements bounds the capacity that a burst leaves behind in a reused slice.
-const maxReusedElements = 16 << 10
+const maxReusedElements = 4 << 10
 
 // Reuse empties elements and drops their references.
 func Reuse[T any](elements []T) []T {
@@ -206,7 +207,7 @@ func (l *Loop) notify(notice Notice) { l.output.Notices = append(l.output.Notice
 
 func (l *Loop) markDirty(r *replica) {
 	if !r.isDirty {
-		r.isDirty = true
+		r.isDirty, r.isIdle = true, false
 		l.dirty = append(l.dirty, r)
 	}
 }

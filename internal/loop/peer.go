@@ -2,6 +2,7 @@ package loop
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -22,6 +23,8 @@ type peer struct {
 	// and arrived at chunkAt.
 	chunkShift                int
 	chunkRequestedAt, chunkAt time.Duration
+	// peakFrameBytes is the size of each lane's largest frame since the last tick.
+	peakFrameBytes [wire.LaneCount]int
 	// isChecked says that this boot has compared the peer's echo with its history.
 	isChecked bool
 	// These flags ask for a frame on the control lane, even one without messages.
@@ -99,6 +102,11 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	}
 	e.FrameSequence = info.Sequence
 	l.checkEcho(p, info.Echo)
+	if info.AppVersion != p.state.AppVersion {
+		for _, r := range l.running {
+			r.isIdle = false
+		}
+	}
 	l.recordPeerState(p, info)
 }
 
@@ -125,7 +133,6 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		l.handleUndeliverable(r, from)
 		return
 	}
-	l.markDirty(r)
 	switch envelope.Kind {
 	case wire.KindForward:
 		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) { l.handleForward(r, from, m) })
@@ -136,8 +143,11 @@ func (l *Loop) handleMessage(from *raft.Link) {
 	case wire.KindChunk:
 		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.handleChunk(r, from, m) })
 	default:
-		r.raft.Step(from, envelope, body)
+		if !r.raft.Step(from, envelope, body) {
+			return
+		}
 	}
+	l.markDirty(r)
 }
 
 // handleUndeliverable answers for a group that cannot take the current message. r is nil if it is not stored.
@@ -182,7 +192,7 @@ func (l *Loop) finishFrames() {
 		for lane := range wire.LaneCount {
 			info.Heartbeat, info.Hello = false, false
 			for _, messages := range link.Full[lane] {
-				l.emitFrame(link, lane, messages, &info)
+				e.SpareBuffers = append(e.SpareBuffers, l.emitFrame(link, lane, messages, &info))
 			}
 			link.Full[lane] = nil
 			isControl := lane == wire.LaneControl
@@ -198,26 +208,31 @@ func (l *Loop) finishFrames() {
 
 func (l *Loop) emitFrame(link *raft.Link, lane wire.Lane, messages []byte, info *wire.FrameInfo) []byte {
 	data := wire.FinishFrame(messages, info)
+	p := l.peers[link.Index]
+	p.peakFrameBytes[lane] = max(p.peakFrameBytes[lane], len(data))
 	l.output.Frames = append(l.output.Frames, Frame{Peer: link.Host, Lane: lane, Data: data})
 	return data
 }
 
-// maxIdleBufferBytes bounds the frame buffer that a link keeps from one tick to the next.
-const maxIdleBufferBytes = 256 << 10
+// maxIdleBufferBytes bounds the frame buffer that a lane keeps once its frames have become small.
+const maxIdleBufferBytes = 64 << 10
 
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'
 // ticks, which have added their heartbeats.
 func (l *Loop) tickPeers() {
 	e := &l.environment
 	for _, link := range e.Links {
+		p := l.getPeer(link)
 		if link.SharedAt == e.Now {
-			l.getPeer(link).isHeartbeatDue = true
+			p.isHeartbeatDue = true
 			e.Enqueue(link)
 		}
 		for lane, buffer := range link.Buffers {
-			if len(buffer) == 0 && cap(buffer) > maxIdleBufferBytes {
+			if len(buffer) == 0 && cap(buffer) > max(maxIdleBufferBytes, 16*p.peakFrameBytes[lane]) {
 				link.Buffers[lane] = nil
 			}
+			p.peakFrameBytes[lane] = 0
 		}
 	}
+	e.SpareBuffers = slices.Delete(e.SpareBuffers, len(e.SpareBuffers)*3/4, len(e.SpareBuffers))
 }

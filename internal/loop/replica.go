@@ -16,6 +16,8 @@ type replica struct {
 
 	// These flags say that the replica is in the corresponding list of the Loop.
 	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
+	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
+	isIdle, publishedRedundant bool
 
 	raft            raft.Replica
 	published       urgentState
@@ -26,8 +28,6 @@ type replica struct {
 	applier         applier
 	stored          storedState
 	snapshots       snapshots
-	// idleTicks counts the ticks since the last index changed.
-	idleTicks, lastIndexAtTick uint64
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -46,7 +46,7 @@ func (event StartGroup) handle(l *Loop) {
 	if r == nil {
 		r = l.addReplica(&wire.StoredGroup{ID: group.ID})
 	}
-	r.group, group.replica, r.publishedCommit = group, r, 0
+	r.group, group.replica, r.publishedCommit, r.publishedRedundant = group, r, 0, false
 	r.applier = applier{lagSince: l.environment.Now}
 	r.raft.Start(group.InitialVoters)
 	l.running = append(l.running, r)
@@ -90,14 +90,16 @@ func (r *replica) filterRequests(keep func(*request.Request) bool) {
 
 // CountRequests returns the number of calls that the loop holds for group. It is for tests that drive the loop.
 func (l *Loop) CountRequests(group *Group) int {
-	count := 0
-	if r := group.replica; r != nil {
-		r.filterRequests(func(*request.Request) bool {
-			count++
-			return true
-		})
+	if group.replica == nil {
+		return 0
 	}
-	return count
+	return group.replica.countRequests()
+}
+
+func (r *replica) countRequests() int {
+	p := &r.proposals
+	return p.pending.getLength() + p.attempts.getLength() + p.committed.getLength() +
+		r.reads.unconfirmed.getLength() + r.reads.waiters.getLength() + r.operations.getLength()
 }
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.

@@ -49,7 +49,8 @@ func (l *Loop) tickSnapshots(r *replica) {
 		s.compactIndex, s.compactAt = current.Position.Index, e.Now+2*e.ElectionTimeout
 	}
 	isServing := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
-	if s.compactIndex != 0 && e.Now >= s.compactAt && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
+	if s.compactIndex != 0 && e.Now >= s.compactAt &&
+		(isOverdue || r.raft.CanCompact(s.compactIndex)) {
 		l.compact(r, s.compactIndex)
 	}
 	isDue := logBytes >= max(uint64(l.config.Limits.SnapshotLogBytes), 2*current.Size)
@@ -60,7 +61,8 @@ func (l *Loop) tickSnapshots(r *replica) {
 
 func (l *Loop) compact(r *replica, index uint64) {
 	r.snapshots.compactIndex = 0
-	if index > r.raft.GetBase().Index {
+	// A leader's commit index can lag a snapshot that it received as a follower.
+	if index > r.raft.GetBase().Index && index <= r.raft.GetCommit() {
 		r.raft.Compact(index)
 		r.stored.hasNewBase = true
 	}

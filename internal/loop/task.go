@@ -109,7 +109,7 @@ func (task *ReadEntriesTask) handle(l *Loop) {
 // handleDamage replaces a replica's unreadable log or snapshot with a new snapshot of its state machine.
 func (l *Loop) handleDamage(r *replica, err error) {
 	if s := &r.snapshots; !s.isDamaged {
-		s.isDamaged = true
+		s.isDamaged, r.isIdle = true, false
 		l.notify(Notice{Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err})
 	}
 }

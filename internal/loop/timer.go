@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
 // timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its tick.
@@ -26,6 +25,9 @@ const maxCommitNotices = 16
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
+	if l.housekeeping.waiting.getLength() > 0 {
+		return l.environment.Now
+	}
 	if l.isVerifying() {
 		return t.tickAt
 	}
@@ -38,6 +40,7 @@ func (l *Loop) runTimers() {
 		t.tickAt = now + l.environment.GetHeartbeatInterval()
 		l.tick()
 	}
+	l.runHousekeeping()
 	if now >= t.electionAt && !l.isVerifying() {
 		t.electionAt = raft.Never
 		t.elections = slices.DeleteFunc(t.elections, func(r *replica) bool {
@@ -63,15 +66,21 @@ func (l *Loop) runTimers() {
 	}
 }
 
-// watchTimers adds r to the timers that it needs before the next tick.
-func (l *Loop) watchTimers(r *replica) {
-	t, e := &l.timers, &l.environment
+// watchElection adds r to the election timer if its deadline precedes the next tick.
+func (l *Loop) watchElection(r *replica) {
+	t := &l.timers
 	if deadline := r.raft.GetDeadline(); deadline < t.tickAt {
 		t.electionAt = min(t.electionAt, deadline)
 		if !r.isElectionWatched {
 			r.isElectionWatched, t.elections = true, append(t.elections, r)
 		}
 	}
+}
+
+// watchTimers adds r to the timers that it needs before the next tick.
+func (l *Loop) watchTimers(r *replica) {
+	t, e := &l.timers, &l.environment
+	l.watchElection(r)
 	if !r.isNoticeQueued && r.raft.HasCommitNotices() {
 		r.isNoticeQueued, t.notices = true, append(t.notices, r)
 		t.noticeAt = min(t.noticeAt, e.Now+e.ElectionTimeout/200)
@@ -83,55 +92,15 @@ func (l *Loop) tick() {
 	l.tickCongestion()
 	l.tickHistory()
 	l.dropStaleReads()
+	l.finishHousekeeping()
 	for _, r := range l.running {
-		l.tickReplica(r)
+		if r.raft.Tick() {
+			l.markDirty(r)
+		} else {
+			l.watchElection(r)
+		}
+		l.queueHousekeeping(r)
 	}
 	l.tickPeers()
 	l.rebalance()
-}
-
-// idleTicksBeforeShrink is how long a replica keeps its empty buffers.
-const idleTicksBeforeShrink = 20
-
-func (l *Loop) tickReplica(r *replica) {
-	l.observeApplied(r)
-	l.tickApply(r)
-	r.raft.Tick()
-	l.tickRequests(r)
-	r.raft.Evict(r.raft.Applied)
-	l.tickSnapshots(r)
-	l.tickReceive(r)
-	if last := r.raft.GetLastIndex(); last != r.lastIndexAtTick {
-		r.lastIndexAtTick, r.idleTicks = last, 0
-	} else if r.idleTicks++; r.idleTicks%idleTicksBeforeShrink == 0 {
-		r.raft.Shrink()
-		r.proposals.pending.shrink()
-		r.proposals.attempts.shrink()
-		r.proposals.committed.shrink()
-		r.reads.unconfirmed.shrink()
-		r.reads.waiters.shrink()
-	}
-	l.publishView(r, true)
-	l.markDirty(r)
-}
-
-// tickRequests enforces the deadline, drops cancelled calls, and lets rejected and lost requests be sent again.
-// A call ends at the first tick after 1.75 election timeouts, which leaves the scheduler 0.15 of slack.
-func (l *Loop) tickRequests(r *replica) {
-	e := &l.environment
-	expiredBefore := e.Now - e.ElectionTimeout*7/4
-	r.filterRequests(func(call *request.Request) bool {
-		if call.StartedAt <= expiredBefore && call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot {
-			call.Abort(request.ErrTimeout)
-		}
-		return !call.IsDone()
-	})
-	pending, operations := r.proposals.pending.getItems(), r.operations.getItems()
-	for i := range pending {
-		pending[i].rejectedTerm = 0
-	}
-	for i := range operations {
-		operations[i].requestedTerm = 0
-	}
-	l.tickReads(r)
 }

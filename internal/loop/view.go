@@ -72,7 +72,7 @@ type View struct {
 	Superseded chan struct{}
 }
 
-// Progress is what a replica knows about one member. It is updated at each tick.
+// Progress is what a replica knows about one member. It is updated by housekeeping.
 type Progress struct {
 	Host       wire.HostID
 	MatchIndex atomic.Uint64
@@ -137,11 +137,20 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		state.Err = l.disk.err
 	}
 	if state != view.State {
-		view = l.replaceView(group, state)
+		l.replaceView(group, state)
 	}
+	r.publishProgress()
+	if redundant := p.IsRedundant(); redundant != r.publishedRedundant {
+		r.publishedRedundant = redundant
+		group.Redundant.Store(redundant)
+	}
+}
+
+func (r *replica) publishProgress() {
+	view := r.group.view.Load()
 	for i := range view.Progress {
 		progress := &view.Progress[i]
-		match, contactAt := p.GetProgress(progress.Host)
+		match, contactAt := r.raft.GetProgress(progress.Host)
 		if match != progress.MatchIndex.Load() {
 			progress.MatchIndex.Store(match)
 		}
@@ -149,12 +158,9 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 			progress.ContactAt.Store(int64(contactAt))
 		}
 	}
-	if redundant := p.IsRedundant(); redundant != group.Redundant.Load() {
-		group.Redundant.Store(redundant)
-	}
 }
 
-func (l *Loop) replaceView(group *Group, state State) *View {
+func (l *Loop) replaceView(group *Group, state State) {
 	previous := group.view.Load()
 	view := &View{State: state, Progress: previous.Progress, Superseded: make(chan struct{})}
 	if state.Membership != previous.Membership {
@@ -167,7 +173,6 @@ func (l *Loop) replaceView(group *Group, state State) *View {
 	group.view.Store(view)
 	close(previous.Superseded)
 	l.output.Changed = append(l.output.Changed, group)
-	return view
 }
 
 // computeMinAppVersion counts a member that has never been heard from as version zero.

@@ -7,6 +7,7 @@ package raft
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/budget"
@@ -48,6 +49,8 @@ type Environment struct {
 
 	// Links holds every link in creation order, and Outgoing those that have a frame to send.
 	Links, Outgoing []*Link
+	// SpareBuffers holds the buffers of the full frames of earlier steps.
+	SpareBuffers [][]byte
 	// Unblocked lists the groups that waited for a link's window and need a Flush.
 	Unblocked []wire.GroupID
 
@@ -115,6 +118,9 @@ func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wir
 	if len(link.Buffers[lane]) >= e.Limits.FrameBytes {
 		link.Full[lane] = append(link.Full[lane], link.Buffers[lane])
 		link.Buffers[lane] = nil
+		if count := len(e.SpareBuffers); count > 0 {
+			link.Buffers[lane], e.SpareBuffers = e.SpareBuffers[count-1][:0], slices.Delete(e.SpareBuffers, count-1, count)
+		}
 	}
 	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)
 	e.Enqueue(link)

@@ -17,6 +17,8 @@ type following struct {
 	verified, acknowledged uint64
 	// responseDue says that the leader expects an AppendResponse even if acknowledged does not advance.
 	responseDue bool
+	// refusedBytes is the size of the last append, if that exceeded the memory limit.
+	refusedBytes int
 
 	leaderCommit, leaderCommitAtTick uint64
 	// synchronized says that the log has the entries that the leader had committed recently.
@@ -61,13 +63,21 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	for len(entries) > 0 && (entries[0].Index <= r.commit || r.log.contains(entries[0].Position())) {
 		entries = entries[1:]
 	}
+	if len(entries) > 0 && entries[0].Index <= f.verified {
+		return false
+	}
+	// A probe is refused as long as the append before it would be, or the leader would send its whole window again.
 	if len(entries) > 0 {
-		if !r.hasMemoryForAppend(entries) {
-			r.rejectAppend(m, true)
-			r.followCommit(m.Commit)
-			f.synchronized = false
-			return true
-		}
+		f.refusedBytes = sumSizes(entries)
+	}
+	if f.refusedBytes > 0 && !r.hasMemoryForAppend(f.refusedBytes) {
+		r.rejectAppend(m, true)
+		r.followCommit(m.Commit)
+		f.synchronized = false
+		return true
+	}
+	f.refusedBytes = 0
+	if len(entries) > 0 {
 		if entries[0].Index <= r.log.last {
 			r.log.truncate(entries[0].Index - 1)
 			r.refreshMembership()
@@ -105,8 +115,8 @@ func (r *Replica) isWellFormed(m *wire.Append) bool {
 
 // hasMemoryForAppend applies the memory limit. A replica that can free nothing by waiting is exempt: its entries are
 // uncommitted, and may stay so until it accepts an entry of the leader's term.
-func (r *Replica) hasMemoryForAppend(entries []wire.Entry) bool {
-	return r.environment.hasMemoryFor(r.log.tailBytes, sumSizes(entries)) ||
+func (r *Replica) hasMemoryForAppend(size int) bool {
+	return r.environment.hasMemoryFor(r.log.tailBytes, size) ||
 		r.Applied >= r.commit && r.log.durable == r.log.last
 }
 
@@ -146,8 +156,15 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	})
 }
 
-func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) {
+// maxIndex is beyond any real log, and leaves room for arithmetic.
+const maxIndex = 1 << 62
+
+// handleSnapshotOffer reports false if the message is one that no correct leader sends.
+func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	position := m.Snapshot.Position
+	if position.Index == 0 || position.Index >= maxIndex || position.Term == 0 || position.Term > r.state.Term {
+		return false
+	}
 	isCovered := position.Index <= r.commit || r.log.contains(position)
 	if isCovered {
 		r.following.verified, r.following.responseDue = max(r.following.verified, position.Index), true
@@ -156,6 +173,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) {
 	if !isCovered || r.RepairIndex != 0 && position.Index >= r.RepairIndex {
 		r.Offer, r.OfferSource = &m.Snapshot, r.following.leader
 	}
+	return true
 }
 
 func (r *Replica) tickFollower() {

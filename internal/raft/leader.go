@@ -23,6 +23,8 @@ type leadership struct {
 	reads    readQueue
 	transfer transfer
 	pinned   bool // a caller chose this leader
+	// isRedundant says that the other voters were a healthy majority at the last tick.
+	isRedundant bool
 }
 
 func (l *leadership) findFollower(host wire.HostID) *follower {
@@ -265,6 +267,7 @@ func (r *Replica) tickLeader() {
 		}
 	}
 	hasSpareVoter := healthyCount-1 > len(r.membership.Voters)/2 && !r.membership.IsJoint()
+	l.isRedundant = hasSpareVoter || r.hasHealthyQuorum(r.membership, e.Host)
 	for _, f := range l.followers {
 		redundant := hasSpareVoter || r.hasHealthyQuorum(r.membership, f.link.Host)
 		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{

@@ -142,3 +142,10 @@ func (r *Replica) appendMembership(membership wire.Membership, origin wire.Attem
 		f.awaitedCommit = r.log.last
 	}
 }
+
+// HasUnpromotedMember reports whether the replica leads a group in which some host does not vote yet.
+func (r *Replica) HasUnpromotedMember() bool {
+	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		return !r.membership.HasVoter(wire.Member{Host: f.link.Host, Replica: f.replica})
+	})
+}

@@ -110,8 +110,8 @@ func (r *Replica) ReplaceID(adoptable bool) {
 	r.state.Replica, r.stateDirty = wire.ReplicaID(r.environment.DrawID()), true
 }
 
-// Tick runs once per heartbeat interval.
-func (r *Replica) Tick() {
+// Tick runs once per heartbeat interval. It reports whether a Flush is due.
+func (r *Replica) Tick() bool {
 	for _, link := range r.links {
 		link.SharedAt = r.environment.Now
 	}
@@ -120,6 +120,17 @@ func (r *Replica) Tick() {
 	} else {
 		r.tickFollower()
 	}
+	return !r.isSteady()
+}
+
+// isSteady reports whether the replica is in a state in which heartbeats and their responses give Flush nothing to do.
+func (r *Replica) isSteady() bool {
+	l := r.leadership
+	if l == nil {
+		return r.following.leader != nil
+	}
+	return len(l.reads.pending) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
+		!slices.ContainsFunc(l.followers, func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) })
 }
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.

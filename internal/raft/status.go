@@ -75,7 +75,7 @@ func (r *Replica) IsServingLeader() bool {
 // IsRedundant reports whether the group has a healthy majority without this replica, as far as its leader knows.
 func (r *Replica) IsRedundant() bool {
 	if r.leadership != nil {
-		return r.hasHealthyQuorum(r.membership, r.environment.Host)
+		return r.leadership.isRedundant
 	}
 	return r.following.leader != nil && r.following.redundant
 }

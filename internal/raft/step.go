@@ -8,8 +8,20 @@ func (r *Replica) IsForeign(envelope *wire.Envelope) bool {
 }
 
 // Step processes one message that is not foreign. body is positioned at the message's body, and fails if that is
-// malformed.
-func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
+// malformed. Step reports whether a Flush is due, which saves most of the cost of an idle group.
+func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) bool {
+	if envelope.Kind != wire.KindHeartbeat && envelope.Kind != wire.KindHeartbeatResponse {
+		r.step(from, envelope, body)
+		return true
+	}
+	term, commit, before := r.state.Term, r.commit, r.following
+	r.step(from, envelope, body)
+	after := &r.following
+	return term != r.state.Term || commit != r.commit || !r.isSteady() || before.leader != after.leader ||
+		before.verified != after.verified || before.synchronized != after.synchronized
+}
+
+func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
 	if envelope.Lineage != r.lineage {
 		r.formation.foundGroup = true
 	}
@@ -65,7 +77,9 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 	case wire.KindCommitNotice:
 		wire.Dispatch(body, wire.DecodeCommitNotice, func(m wire.CommitNotice) { r.followCommit(m.Commit) })
 	case wire.KindSnapshotOffer:
-		wire.Dispatch(body, wire.DecodeSnapshotOffer, r.handleSnapshotOffer)
+		if m := wire.DecodeSnapshotOffer(body); body.Err() == nil && !r.handleSnapshotOffer(m) {
+			body.Fail()
+		}
 	case wire.KindTimeoutNow:
 		wire.Dispatch(body, wire.DecodeTimeoutNow, r.handleTimeoutNow)
 	case wire.KindReadResponse:

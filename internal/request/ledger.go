@@ -33,6 +33,9 @@ func (a *Account) Charge(r *Request) bool {
 	totalBytes, groupBytes := ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size
 	limit := ledger.LimitBytes
 	if congestedLimit := int(ledger.CongestedLimitBytes.Load()); congestedLimit != 0 && groupBytes > 0 {
+		if r.Fence != 0 {
+			congestedLimit *= 2 // leader jobs must get their work done while clients are being refused
+		}
 		limit = min(limit, congestedLimit)
 	}
 	if budget.Fits(limit, int(ledger.GroupCount.Load()), int(totalBytes), int(groupBytes), int(size)) {
