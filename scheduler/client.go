@@ -91,7 +91,9 @@ type Client struct {
 	endpoints     map[termraft.HostID]*endpoint
 	routes        map[termraft.GroupID]*route
 	connections   map[*clientConnection]struct{}
-	retryTimers   map[*call]*time.Timer
+	retries       retryQueue
+	retryTimer    *time.Timer // fires when the first of retries is due
+	blockedRoutes []*route    // those with blocked calls
 	inFlightCount int
 	lastAttemptID uint64
 	callbacks     []callback // run by unlockAndRunCallbacks
@@ -122,13 +124,13 @@ func NewClient(config ClientConfig) (*Client, error) {
 	}
 	client := &Client{
 		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
-		connections: map[*clientConnection]struct{}{}, retryTimers: map[*call]*time.Timer{},
+		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
 	}
 	for host, address := range config.Addresses {
 		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
-	client.goroutines.Go(client.monitorConnections)
+	client.goroutines.Go(client.runTimers)
 	return client, nil
 }
 
@@ -140,9 +142,7 @@ func (c *Client) Close() error {
 	for connection := range c.connections {
 		c.failConnection(connection, ErrClientClosed)
 	}
-	for call := range c.retryTimers {
-		c.failCall(call, ErrClientClosed)
-	}
+	c.failWaitingCalls()
 	c.unlockAndRunCallbacks()
 	c.goroutines.Wait()
 	return nil

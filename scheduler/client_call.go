@@ -1,9 +1,7 @@
 package scheduler
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -20,6 +18,9 @@ type call struct {
 	attemptCount     int
 	outstandingCount int
 	isDone           bool
+	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
+	retryAt  time.Time
+	excluded *endpoint
 	// What the failed attempts showed: Committed outranks Unknown, which outranks NotLeader.
 	outcome     termraft.Outcome
 	index, term uint64
@@ -69,7 +70,7 @@ func (c *Client) startCall(request Request, done func(Response)) *call {
 	if err := c.admitCall(started); err != nil {
 		c.failCall(started, err)
 	} else {
-		c.sendAttempt(started, c.chooseEndpoint(started, nil), started.startedAt)
+		c.dispatchCall(started, nil, started.startedAt)
 	}
 	return started
 }
@@ -143,40 +144,11 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 	}
 }
 
-// retryCall tries each healthy replica without delay. After that, and after any overload, it backs off exponentially.
-func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
-	if c.ctx.Err() != nil {
-		c.failCall(call, ErrClientClosed)
-		return
-	}
-	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
-	if remaining <= 0 || isPermanent(call.lastErr) {
-		c.failCall(call, nil)
-		return
-	}
-	delay := c.config.ElectionTimeout / 200
-	if errors.Is(call.lastErr, termraft.ErrOverloaded) {
-		// Another replica would forward the request to the same leader.
-		delay, failed = c.config.ElectionTimeout/20, nil
-	} else if call.attemptCount < len(call.route.replicas) {
-		if target := c.findHealthyEndpoint(call, failed); target != nil {
-			c.sendAttempt(call, target, now)
-			return
-		}
-	}
-	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
-	c.retryTimers[call] = time.AfterFunc(min(delay/2+rand.N(delay/2), remaining), func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if !call.isDone {
-			delete(c.retryTimers, call)
-			c.sendAttempt(call, c.chooseEndpoint(call, failed), time.Now())
-		}
-	})
-}
-
 // failCall ends call with cause, or with the error of its last attempt if cause is nil.
 func (c *Client) failCall(call *call, cause error) {
+	if call.isDone {
+		return
+	}
 	if call.outstandingCount > 0 && call.outcome == termraft.NotLeader {
 		call.outcome = termraft.Unknown
 	}
@@ -203,10 +175,6 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 	}
 	call.isDone = true
 	c.inFlightCount--
-	if timer := c.retryTimers[call]; timer != nil {
-		timer.Stop()
-		delete(c.retryTimers, call)
-	}
 	c.callbacks = append(c.callbacks,
 		callback{done: call.done, attempt: Attempt{Reply: *reply, Request: call.request, Number: call.attemptCount}})
 }

@@ -71,6 +71,9 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	} else if reply.Err != nil {
 		return fmt.Errorf("handshake: %w", reply.Err)
 	}
+	c.mutex.Lock()
+	connection.isEstablished, connection.endpoint.dialErr = true, nil
+	c.mutex.Unlock()
 	c.goroutines.Go(func() { c.reportFailure(connection, c.writeRequests(ctx, connection, conn)) })
 	return c.readReplies(connection, frames)
 }
@@ -96,7 +99,6 @@ func (c *Client) writeRequests(ctx context.Context, connection *clientConnection
 		case <-connection.wakeWriter:
 		}
 		c.mutex.Lock()
-		connection.isEstablished = true
 		buffer, connection.sendBuffer = connection.sendBuffer, buffer
 		c.mutex.Unlock()
 		var err error
@@ -166,16 +168,19 @@ func (c *Client) reportFailure(connection *clientConnection, cause error) {
 // failConnection closes connection and ends its attempts in the order in which they were sent. It is idempotent.
 func (c *Client) failConnection(connection *clientConnection, cause error) {
 	now := time.Now()
-	connection.cancel()
-	delete(c.connections, connection)
-	c.detachConnection(connection, now)
+	target, attempts := connection.endpoint, connection.attempts
+	cause = fmt.Errorf("host %d at %s: %w", target.host, target.address, cause)
 	outcome := termraft.NotLeader
 	if connection.isEstablished {
 		outcome = termraft.Unknown
+	} else if connection.isCurrent() {
+		target.dialErr = cause
 	}
-	target, attempts := connection.endpoint, connection.attempts
+	connection.cancel()
+	delete(c.connections, connection)
+	c.detachConnection(connection, now)
 	connection.attempts, connection.sendBuffer = nil, nil
-	reply := wireReply{Reply: newFailure(outcome, fmt.Errorf("host %d at %s: %w", target.host, target.address, cause))}
+	reply := wireReply{Reply: newFailure(outcome, cause)}
 	for _, id := range slices.Sorted(maps.Keys(attempts)) {
 		c.endAttempt(target, attempts[id], &reply, false, now)
 	}

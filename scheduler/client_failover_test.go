@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -173,4 +174,53 @@ func TestMaxInFlightCancellationAndClose(t *testing.T) {
 		expectFailure(responses[0], termraft.Unknown, ErrClientClosed)
 		expectFailure(client.Do(t.Context(), mockRequest), termraft.NotLeader, ErrClientClosed)
 	})
+}
+
+func TestOutageOfAllHostsCostsNoAttempts(t *testing.T) {
+	const requestCount = 1000
+	synctest.Test(t, func(t *testing.T) {
+		client, log, dialCount := newMockClient(t, ClientConfig{RetryTimeout: 2 * time.Second}, commitRequest, commitRequest)
+		restartAt, dial := time.Now().Add(5*time.Second), client.config.Dial
+		client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+			if time.Now().Before(restartAt) {
+				dialCount.Add(1)
+				return nil, syscall.ECONNREFUSED
+			}
+			return dial(ctx, host, address)
+		}
+		for range 2 {
+			response := client.Do(t.Context(), mockRequest)
+			if response.Outcome != termraft.NotLeader || !errors.Is(response.Err, syscall.ECONNREFUSED) {
+				t.Fatalf("outcome %v with error %v, expected NotLeader with ECONNREFUSED", response.Outcome, response.Err)
+			}
+		}
+		responses := make(chan Response, requestCount)
+		for range requestCount {
+			client.Send(mockRequest, func(response Response) { responses <- response })
+		}
+		for range requestCount {
+			checkError(t, (<-responses).Err)
+		}
+		attemptCount, delay := log.countAttempts(func(Attempt) bool { return true }), time.Since(restartAt)
+		if attemptCount != requestCount+2 || dialCount.Load() > 210 || delay > 200*time.Millisecond {
+			t.Fatalf("%d attempts, %d dials and a delay of %v after the restart, expected %d, at most 210 and at most 200ms",
+				attemptCount, dialCount.Load(), delay, requestCount+2)
+		}
+	})
+}
+
+func TestCloseEndsWaitingCalls(t *testing.T) {
+	for _, host := range []mockHost{nil, failRequest(termraft.NotLeader, termraft.ErrOverloaded)} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _, _ := newMockClient(t, ClientConfig{}, host)
+			responses := make(chan Response, 1)
+			client.Send(mockRequest, func(response Response) { responses <- response })
+			time.Sleep(time.Second)
+			synctest.Wait()
+			checkError(t, client.Close())
+			if response := <-responses; response.Outcome != termraft.NotLeader || !errors.Is(response.Err, ErrClientClosed) {
+				t.Fatalf("outcome %v with error %v, expected NotLeader with ErrClientClosed", response.Outcome, response.Err)
+			}
+		})
+	}
 }

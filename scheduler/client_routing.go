@@ -28,6 +28,8 @@ type endpoint struct {
 	isHealthy     bool
 	isProbing     bool
 	nextContactAt time.Time // earliest time of the next dial or probe
+	// dialErr is the error of the latest dial or handshake. While it is set, the host receives only probes.
+	dialErr error
 }
 
 // route is the client's view of one group.
@@ -35,6 +37,8 @@ type route struct {
 	replicas []*endpoint
 	leader   *endpoint // nil if not known
 	cursor   int       // index in replicas of the next round-robin choice
+	// blocked holds the calls that found no replica that accepts connections, in order of arrival.
+	blocked []*call
 }
 
 func (r *route) getNextReplica() *endpoint {
@@ -74,12 +78,18 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply) {
 	}
 }
 
-// chooseEndpoint prefers a healthy replica other than excluded, and otherwise returns any replica.
+// chooseEndpoint prefers a healthy replica other than excluded, and otherwise returns any replica that accepts
+// connections. It returns nil if there is none.
 func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
 	if target := c.findHealthyEndpoint(call, excluded); target != nil {
 		return target
 	}
-	return call.route.getNextReplica()
+	for range call.route.replicas {
+		if replica := call.route.getNextReplica(); replica.dialErr == nil {
+			return replica
+		}
+	}
+	return nil
 }
 
 // findHealthyEndpoint returns the leader, or else the next replica, that is healthy and not excluded, or nil. Any
@@ -115,7 +125,7 @@ func (c *Client) getMonitorInterval() time.Duration {
 	return c.config.ElectionTimeout / checksPerElectionTimeout
 }
 
-func (c *Client) monitorConnections() {
+func (c *Client) runTimers() {
 	ticker := time.NewTicker(c.getMonitorInterval())
 	defer ticker.Stop()
 	for {
@@ -124,6 +134,9 @@ func (c *Client) monitorConnections() {
 			return
 		case <-ticker.C:
 			c.checkConnections()
+			c.checkBlockedRoutes()
+		case <-c.retryTimer.C:
+			c.sendDueRetries()
 		}
 	}
 }

@@ -1,0 +1,135 @@
+package scheduler
+
+import (
+	"container/heap"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// maxRetriesPerLock bounds the time for which a backlog of retries blocks Send and the handling of replies.
+const maxRetriesPerLock = 256
+
+// retryQueue is a heap of calls by retryAt. A call that ends meanwhile stays in it until it is due.
+type retryQueue []*call
+
+func (q retryQueue) Len() int           { return len(q) }
+func (q retryQueue) Less(i, j int) bool { return q[i].retryAt.Before(q[j].retryAt) }
+func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+
+func (q *retryQueue) Push(element any) {
+	added, _ := element.(*call)
+	*q = append(*q, added)
+}
+
+func (q *retryQueue) Pop() any {
+	last := len(*q) - 1
+	removed := (*q)[last]
+	*q = slices.Delete(*q, last, last+1)
+	return removed
+}
+
+// dispatchCall starts an attempt, or blocks call until a replica accepts connections. A blocked call costs nothing, so
+// the cost of an outage does not depend on the number of calls that wait for its end.
+func (c *Client) dispatchCall(call *call, excluded *endpoint, now time.Time) {
+	if target := c.chooseEndpoint(call, excluded); target != nil {
+		c.sendAttempt(call, target, now)
+		return
+	}
+	route := call.route
+	if call.lastErr == nil {
+		call.lastErr = route.replicas[0].dialErr
+	}
+	if len(route.blocked) == 0 {
+		c.blockedRoutes = append(c.blockedRoutes, route)
+	}
+	route.blocked = append(route.blocked, call)
+}
+
+// retryCall tries each healthy replica without delay. After that, and after any overload, it backs off exponentially.
+func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
+	if c.ctx.Err() != nil {
+		c.failCall(call, ErrClientClosed)
+		return
+	}
+	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
+	if remaining <= 0 || isPermanent(call.lastErr) {
+		c.failCall(call, nil)
+		return
+	}
+	delay := c.config.ElectionTimeout / 200
+	if errors.Is(call.lastErr, termraft.ErrOverloaded) {
+		// Another replica would forward the request to the same leader.
+		delay, failed = c.config.ElectionTimeout/20, nil
+	} else if call.attemptCount < len(call.route.replicas) {
+		if target := c.findHealthyEndpoint(call, failed); target != nil {
+			c.sendAttempt(call, target, now)
+			return
+		}
+	}
+	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
+	call.excluded = failed
+	c.scheduleRetry(call, now.Add(min(delay/2+rand.N(delay/2), remaining)))
+}
+
+func (c *Client) scheduleRetry(call *call, retryAt time.Time) {
+	call.retryAt = retryAt
+	if heap.Push(&c.retries, call); c.retries[0] == call {
+		c.retryTimer.Reset(time.Until(retryAt))
+	}
+}
+
+func (c *Client) sendDueRetries() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	now := time.Now()
+	for count := 0; count < maxRetriesPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
+		if due, _ := heap.Pop(&c.retries).(*call); !due.isDone {
+			c.dispatchCall(due, due.excluded, now)
+		}
+	}
+	if len(c.retries) == 0 {
+		c.retries = nil
+	} else {
+		c.retryTimer.Reset(c.retries[0].retryAt.Sub(now))
+	}
+}
+
+// checkBlockedRoutes probes the replicas of the routes with blocked calls. It ends the calls whose RetryTimeout has
+// elapsed, and releases the others once a replica accepts connections.
+func (c *Client) checkBlockedRoutes() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	now := time.Now()
+	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool {
+		isReachable := c.chooseEndpoint(route.blocked[0], nil) != nil
+		for len(route.blocked) > 0 {
+			switch first := route.blocked[0]; {
+			case first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout:
+				c.failCall(first, nil)
+			case isReachable:
+				// The jitter interleaves the groups, so that each has a commit before the backlog of another is sent.
+				c.scheduleRetry(first, now.Add(rand.N(c.getMonitorInterval())))
+			default:
+				return false
+			}
+			route.blocked[0], route.blocked = nil, route.blocked[1:]
+		}
+		route.blocked = nil
+		return true
+	})
+}
+
+// failWaitingCalls ends the calls that wait for a retry or for a connection.
+func (c *Client) failWaitingCalls() {
+	for _, route := range c.blockedRoutes {
+		c.retries, route.blocked = append(c.retries, route.blocked...), nil
+	}
+	for _, waiting := range c.retries {
+		c.failCall(waiting, ErrClientClosed)
+	}
+	c.retries, c.blockedRoutes = nil, nil
+}
