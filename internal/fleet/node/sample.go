@@ -116,12 +116,14 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	metrics.Read(values)
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	stats := h.raft.Stats()
 	sample := &report.Sample{
 		Host: h.Host, Life: h.Life, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: countDescriptors(),
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(&usage),
-		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
+		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(stats.LeaderChanges),
+		Peers: int64(stats.ConnectedPeers),
 	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
