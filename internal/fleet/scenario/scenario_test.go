@@ -92,8 +92,8 @@ func TestParseAcceptsZeroFieldsAndAByteOrderMark(t *testing.T) {
 
 func TestScenarioFilesAreValid(t *testing.T) {
 	remainingKinds := slices.Clone(Kinds)
-	err := filepath.WalkDir("../../../scenarios", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	err := filepath.WalkDir("../../../scenarios", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".json" {
 			return err
 		}
 		s, err := ReadFile(path)
