@@ -35,7 +35,7 @@ func (m *Memory) UsedBytes() int64 {
 func (m *Memory) countUsedBytes() (usedBytes int64) {
 	for _, directory := range m.directories {
 		for _, inode := range directory.files {
-			usedBytes += int64(len(inode.cache.data))
+			usedBytes += inode.cache.usedBytes
 		}
 	}
 	return usedBytes
@@ -63,8 +63,10 @@ func (m *Memory) FlipBit(path string, bitIndex int64) error {
 	}
 	for _, image := range []*fileImage{&inode.cache, &inode.disk} {
 		if offset < image.size {
-			image.writeAt(nil, offset+1)
-			image.data[offset] ^= 1 << (bitIndex % 8)
+			var content [1]byte
+			image.readAt(content[:], offset)
+			content[0] ^= 1 << (bitIndex % 8)
+			image.writeAt(content[:], offset)
 		}
 	}
 	return nil
@@ -123,7 +125,7 @@ func (n *memoryInode) resolveCrash(sectorBytes int64, shouldKeep func() bool) {
 			}
 		}
 	}
-	n.cache = fileImage{data: append(n.cache.data[:0], n.disk.data...), size: n.disk.size}
+	n.cache = n.disk.clone()
 	n.dirtyRanges, n.smallestSize = nil, n.disk.size
 }
 
@@ -176,7 +178,7 @@ func (c inodeClones) cloneInode(inode *memoryInode) *memoryInode {
 		return clone
 	}
 	clone := *inode
-	clone.cache.data, clone.disk.data = slices.Clone(inode.cache.data), slices.Clone(inode.disk.data)
+	clone.cache, clone.disk = inode.cache.clone(), inode.disk.clone()
 	clone.dirtyRanges = slices.Clone(inode.dirtyRanges)
 	c[inode] = &clone
 	return &clone

@@ -6,30 +6,6 @@ import (
 	"syscall"
 )
 
-// fileImage is the content of a file. The bytes from len(data) to size are zero and occupy no space.
-type fileImage struct {
-	data []byte
-	size int64
-}
-
-func (i *fileImage) setSize(size int64) {
-	i.data, i.size = i.data[:min(size, int64(len(i.data)))], size
-}
-
-func (i *fileImage) writeAt(data []byte, offset int64) {
-	end := offset + int64(len(data))
-	if end > int64(cap(i.data)) {
-		// Growing by a quarter, as append does, would copy a preallocated file dozens of times.
-		i.data = append(make([]byte, 0, max(end, min(i.size, 16*end), 2*int64(cap(i.data)))), i.data...)
-	}
-	if missingBytes := end - int64(len(i.data)); missingBytes > 0 {
-		i.data = i.data[:end]
-		clear(i.data[end-missingBytes:])
-	}
-	copy(i.data[offset:], data)
-	i.size = max(i.size, end)
-}
-
 type byteRange struct{ start, end int64 }
 
 type memoryInode struct {
@@ -46,8 +22,8 @@ func (n *memoryInode) assignIdentity(time int64) {
 
 // writeBack copies a range from the cache to the disk, without changing the size on disk.
 func (n *memoryInode) writeBack(start, end int64) {
-	if end = min(end, int64(len(n.cache.data)), n.disk.size); start < end {
-		n.disk.writeAt(n.cache.data[start:end], start)
+	if end = min(end, n.cache.usedBytes, n.disk.size); start < end {
+		n.disk.copyRange(&n.cache, start, end)
 	}
 }
 
@@ -87,8 +63,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	cache := &f.inode.cache
 	count := int(min(int64(len(buffer)), max(cache.size-offset, 0)))
-	copiedCount := copy(buffer[:count], cache.data[min(offset, int64(len(cache.data))):])
-	clear(buffer[copiedCount:count])
+	cache.readAt(buffer[:count], offset)
 	if count < len(buffer) {
 		return count, io.EOF
 	}
@@ -104,7 +79,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 	}
 	inode := f.inode
 	if f.memory.capacityBytes > 0 {
-		endLimit := int64(len(inode.cache.data)) + max(f.memory.capacityBytes-f.memory.countUsedBytes(), 0)
+		endLimit := inode.cache.usedBytes + max(f.memory.capacityBytes-f.memory.countUsedBytes(), 0)
 		if offset+int64(len(data)) > endLimit {
 			data, err = data[:max(endLimit-offset, 0)], newPathError(string(OperationWrite), f.path, syscall.ENOSPC)
 		}
