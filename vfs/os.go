@@ -58,7 +58,7 @@ func (o osFS) MakeDirectory(path string) error {
 }
 
 func (osFS) ListDirectory(path string) ([]string, error) {
-	entries, err := os.ReadDir(path)
+	entries, err := os.ReadDir(filepath.Clean(path))
 	if err != nil {
 		return nil, err
 	}

@@ -2,21 +2,30 @@ package vfs
 
 import (
 	"errors"
+	"io/fs"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
+// Sync holds a reference to the descriptor, so that a concurrent Close cannot pass its number on to another file.
 func (f osFile) Sync() error {
-	for {
-		err := unix.Fdatasync(int(f.Fd()))
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, unix.EINTR) {
-			return newPathError("fdatasync", f.Name(), err)
-		}
+	var syncErr error
+	raw, err := f.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			for syncErr = unix.EINTR; errors.Is(syncErr, unix.EINTR); {
+				syncErr = unix.Fdatasync(int(descriptor))
+			}
+		})
 	}
+	if err != nil { // only a closed file has no descriptor
+		syncErr = fs.ErrClosed
+	}
+	if syncErr != nil {
+		return newPathError("fdatasync", f.Name(), syncErr)
+	}
+	return nil
 }
 
 func (osFS) Stat(path string) (FileInfo, error) {
@@ -32,8 +41,30 @@ func (osFS) Stat(path string) (FileInfo, error) {
 	}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.BirthTime = convertTimestamp(status.Btime)
+	} else if !info.IsDirectory {
+		generation, err := readInodeGeneration(path)
+		if err != nil {
+			return FileInfo{}, newPathError("read inode generation of", path, err)
+		}
+		info.Identity.BirthTime = int64(generation)
 	}
 	return info, nil
+}
+
+// getVersionRequest is FS_IOC_GETVERSION, which differs from FS_IOC_GETFLAGS in its type byte alone.
+const getVersionRequest = unix.FS_IOC_GETFLAGS&^0xff00 | 'v'<<8
+
+// readInodeGeneration returns the number that changes whenever an inode is reused, or zero if the filesystem has none.
+func readInodeGeneration(path string) (uint32, error) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	generation, err := unix.IoctlGetInt(descriptor, getVersionRequest)
+	if errors.Is(err, unix.ENOTTY) || errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EINVAL) {
+		generation, err = 0, nil
+	}
+	return uint32(generation), errors.Join(err, unix.Close(descriptor))
 }
 
 func convertTimestamp(timestamp unix.StatxTimestamp) int64 {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"syscall"
 )
 
 // ErrLocked reports that a directory is already locked.
@@ -52,8 +54,9 @@ type File interface {
 
 // Identity distinguishes a file from its copies. A reboot, remount, rename, chown or chmod does not change it.
 type Identity struct {
-	Inode     uint64
-	BirthTime int64 // nanoseconds; zero if the filesystem does not record it
+	Inode uint64
+	// BirthTime is in nanoseconds. If the filesystem does not record it, it holds the inode's generation number, or zero.
+	BirthTime int64
 }
 
 // FileInfo describes a file or directory.
@@ -64,13 +67,26 @@ type FileInfo struct {
 	IsDirectory      bool
 }
 
+// IsDataLoss reports whether an error from opening or reading a file means that the data is gone. A bad sector gives
+// EIO, and so does a failed checksum of the filesystem's own.
+func IsDataLoss(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) }
+
+// SyncFile makes the content of the existing file at path durable. It opens the file for writing.
+func SyncFile(filesystem FS, path string) error {
+	file, err := filesystem.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
 // ReadFile returns the content of the file at path.
-func ReadFile(fs FS, path string) ([]byte, error) {
-	info, err := fs.Stat(path)
+func ReadFile(filesystem FS, path string) ([]byte, error) {
+	info, err := filesystem.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	file, err := fs.OpenReadOnly(path)
+	file, err := filesystem.OpenReadOnly(path)
 	if err != nil {
 		return nil, err
 	}

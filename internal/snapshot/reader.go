@@ -23,10 +23,13 @@ type blockFile struct {
 	snapshot wire.Snapshot
 }
 
-// wrapReadError classifies a missing or short file as ErrCorrupt.
+// wrapReadError classifies a missing, short or unreadable file as ErrCorrupt.
 func wrapReadError(path string, err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
-		return fmt.Errorf("%w: %s is missing or too short", ErrCorrupt, path)
+	if errors.Is(err, io.EOF) { // not wrapped, or a state machine could take it for the end of the payload
+		return fmt.Errorf("%w: %s is too short", ErrCorrupt, path)
+	}
+	if vfs.IsDataLoss(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
 }

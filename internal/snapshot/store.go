@@ -16,7 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// ErrCorrupt reports a snapshot file that is missing, is too short or fails a checksum.
+// ErrCorrupt reports a snapshot file that is missing, is too short, has a bad sector or fails a checksum.
 var ErrCorrupt = errors.New("snapshot file is corrupt")
 
 const (
@@ -53,6 +53,24 @@ func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGrou
 		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)
 	}
 	return s, nil
+}
+
+// SyncFiles makes the snapshot files in dataDirectory durable, which a tool that copied them probably did not.
+func SyncFiles(filesystem vfs.FS, dataDirectory string) error {
+	directory := filepath.Join(dataDirectory, directoryName)
+	names, err := filesystem.ListDirectory(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if err == nil && strings.HasPrefix(name, filePrefix) {
+			err = vfs.SyncFile(filesystem, filepath.Join(directory, name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return filesystem.SyncDirectory(directory)
 }
 
 func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bool) error {

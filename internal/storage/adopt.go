@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -11,6 +12,10 @@ import (
 // Adopt declares a copied directory to be the current one. If a host has already started on the copy and taken new
 // replica ids, each replica that its group has not accepted yet gets its old id back.
 func Adopt(options wal.Options) error {
+	// This comes first, because no later start knows that the files are copies.
+	if err := snapshot.SyncFiles(options.FS, options.Directory); err != nil {
+		return err
+	}
 	if err := wal.Adopt(options.FS, options.Directory); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ type Recovery struct {
 
 // Recover stores recovery. After a crash, each group is either unchanged or completely changed.
 func Recover(options wal.Options, recovery *Recovery) error {
-	log, stored, err := wal.Open(options)
+	log, stored, err := openLog(options)
 	if err != nil {
 		return err
 	}

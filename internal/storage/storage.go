@@ -28,7 +28,7 @@ type Storage struct {
 
 // Open recovers the directory that options names.
 func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, error) {
-	log, stored, err := wal.Open(options)
+	log, stored, err := openLog(options)
 	if err != nil {
 		return nil, stored, err
 	}
@@ -37,6 +37,17 @@ func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, erro
 		return nil, stored, errors.Join(err, log.Close())
 	}
 	return &Storage{Log: log, snapshots: snapshots, inlineBytes: inlineBytes}, stored, nil
+}
+
+// openLog opens the write-ahead log. After a loss the files may be fresh copies, so it also syncs the snapshot files.
+func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
+	log, stored, err := wal.Open(options)
+	if err == nil && stored.Loss != wire.LossNone {
+		if err = snapshot.SyncFiles(options.FS, options.Directory); err != nil {
+			return nil, stored, errors.Join(err, log.Close())
+		}
+	}
+	return log, stored, err
 }
 
 // Run carries out task and fills in its result.

@@ -92,14 +92,12 @@ func (l *directoryListing) getOldestMarker() progressMarker {
 	return l.markers[0]
 }
 
-// createFile creates, initializes and syncs a file. After an error it removes the file.
-func (d directory) createFile(
-	name string, initialize func(vfs.File, vfs.FileInfo) error,
-) (vfs.File, vfs.FileInfo, error) {
+// createFile creates, initializes, syncs and closes a file. After an error it removes the file.
+func (d directory) createFile(name string, initialize func(vfs.File, vfs.FileInfo) error) (vfs.FileInfo, error) {
 	path := d.joinPath(name)
 	file, err := d.fs.Create(path)
 	if err != nil {
-		return nil, vfs.FileInfo{}, err
+		return vfs.FileInfo{}, err
 	}
 	info, err := d.fs.Stat(path)
 	if err == nil {
@@ -108,26 +106,29 @@ func (d directory) createFile(
 	if err == nil {
 		err = file.Sync()
 	}
-	if err != nil {
-		return nil, vfs.FileInfo{}, errors.Join(err, file.Close(), d.fs.Remove(path))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return vfs.FileInfo{}, errors.Join(err, d.fs.Remove(path))
 	}
-	return file, info, nil
+	return info, nil
+}
+
+// syncAndStat describes a file that another program may have created without syncing it. The file is first opened for
+// writing, because an overlay filesystem then copies it from its lower layer, which changes its identity.
+func (d directory) syncAndStat(name string) (vfs.FileInfo, error) {
+	if err := vfs.SyncFile(d.fs, d.joinPath(name)); err != nil {
+		return vfs.FileInfo{}, err
+	}
+	return d.fs.Stat(d.joinPath(name))
 }
 
 // recordMarkerIdentity stores the identity of the oldest marker in m. It creates a marker if there is none.
-func (d directory) recordMarkerIdentity(listing *directoryListing, m *metadata) error {
-	name := listing.getOldestMarker().formatName()
-	if len(listing.markers) == 0 {
-		file, _, err := d.createFile(name, func(vfs.File, vfs.FileInfo) error { return nil })
-		if err != nil {
-			return err
-		}
-		if err = file.Close(); err != nil {
-			return err
-		}
+func (d directory) recordMarkerIdentity(listing *directoryListing, m *metadata) (err error) {
+	var info vfs.FileInfo
+	if name := listing.getOldestMarker().formatName(); len(listing.markers) > 0 {
+		info, err = d.syncAndStat(name)
+	} else if info, err = d.createFile(name, func(vfs.File, vfs.FileInfo) error { return nil }); err == nil {
 		listing.markers = []progressMarker{{}}
 	}
-	info, err := d.fs.Stat(d.joinPath(name))
 	m.markerIdentity, m.markerTime = info.Identity, info.ModificationTime
 	return err
 }

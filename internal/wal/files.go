@@ -85,13 +85,14 @@ func (l *Log) discardFile(file *segmentFile) {
 func (l *Log) addFile(size int64) (*segmentFile, error) {
 	if l.unlistedFile == nil {
 		l.lastFileNumber++
-		handle, info, err := l.directory.createFile(formatSegmentName(l.lastFileNumber),
-			func(file vfs.File, _ vfs.FileInfo) error { return file.Truncate(size) })
+		name := formatSegmentName(l.lastFileNumber)
+		info, err := l.directory.createFile(name, func(file vfs.File, _ vfs.FileInfo) error { return file.Truncate(size) })
 		if err != nil {
 			return nil, err
 		}
 		l.unlistedFile = &segmentFile{
-			handle: handle, fileRecord: fileRecord{number: l.lastFileNumber, size: size, identity: info.Identity},
+			handle:     l.handles.newHandle(l.directory.joinPath(name)),
+			fileRecord: fileRecord{number: l.lastFileNumber, size: size, identity: info.Identity},
 		}
 	}
 	// After an error the metadata on disk may list the file, so it is kept for the next attempt.

@@ -18,7 +18,7 @@ import (
 var (
 	// ErrUnavailable reports entries or a snapshot that are compacted, truncated or absent.
 	ErrUnavailable = errors.New("not in the write-ahead log")
-	// ErrCorrupt reports stored data that failed its checksum or is malformed.
+	// ErrCorrupt reports stored data that failed its checksum, is malformed, or is lost to the filesystem.
 	ErrCorrupt = errors.New("write-ahead log is corrupt")
 
 	errClosed = errors.New("write-ahead log is closed")
@@ -50,7 +50,7 @@ type Options struct {
 // segmentFile is a file that holds one segment after another.
 type segmentFile struct {
 	fileRecord
-	handle      vfs.File
+	handle      *cachedHandle
 	filledBytes int64 // length of the prefix that has been written at least once
 	busy        bool  // a spare on which Maintain is doing I/O
 	failed      bool  // a write or sync failed, so the file is never written again
@@ -72,6 +72,7 @@ type segment struct {
 type Log struct {
 	directory                directory
 	lock                     io.Closer
+	handles                  *handleCache
 	logger                   *slog.Logger
 	segmentBytes, blockBytes int64
 	logID                    uint64

@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 const (
@@ -59,8 +61,8 @@ func (l *Log) NeedsMaintenance() bool {
 // Maintain does one bounded step of background work: it reads live records for Write to relocate, prepares or deletes
 // a spare file, and advances the progress marker. An error leaves the log usable.
 //
-// A call while NeedsMaintenance is false brings the marker up to date and deletes one surplus file, so a periodic
-// call suits a host that writes little.
+// A call while NeedsMaintenance is false brings the marker up to date, deletes one surplus file and closes unused
+// files, so a periodic call suits a host that writes little.
 func (l *Log) Maintain() error {
 	l.maintainMutex.Lock()
 	defer l.maintainMutex.Unlock()
@@ -78,6 +80,9 @@ func (l *Log) Maintain() error {
 	}
 	l.mutex.Unlock()
 
+	if isIdleCall {
+		l.handles.evictFiles(idleOpenFiles)
+	}
 	err := errors.Join(l.runRelocationStep(), l.maintainFileList(), l.prepareSpare())
 	if advancesMarker {
 		err = errors.Join(err, l.advanceMarker())
@@ -146,10 +151,7 @@ func (l *Log) prepareSpare() error {
 
 // extendSpare records the new size before any frame depends on it, so that recovery notices a truncated file.
 func (l *Log) extendSpare(spare *segmentFile, size int64) error {
-	if err := spare.handle.Truncate(size); err != nil {
-		return err
-	}
-	if err := spare.handle.Sync(); err != nil {
+	if err := spare.handle.changeAndSync(func(file vfs.File) error { return file.Truncate(size) }); err != nil {
 		return err
 	}
 	l.metadataMutex.Lock()

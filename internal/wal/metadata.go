@@ -101,15 +101,12 @@ func (d directory) writeMetadata(m metadata) error {
 	if err := d.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	file, _, err := d.createFile(temporaryMetadataName, func(file vfs.File, info vfs.FileInfo) error {
+	_, err := d.createFile(temporaryMetadataName, func(file vfs.File, info vfs.FileInfo) error {
 		m.identity = info.Identity
 		_, err := file.WriteAt(m.encode(), 0)
 		return err
 	})
 	if err != nil {
-		return err
-	}
-	if err = file.Close(); err != nil {
 		return err
 	}
 	// The files that m lists must be durable before m is.

@@ -40,7 +40,7 @@ func runOffline(filesystem vfs.FS, path string, run func(*recovery) error) error
 func Inspect(filesystem vfs.FS, directory string) (Description, error) {
 	var description Description
 	err := runOffline(filesystem, directory, func(r *recovery) error {
-		if err := r.recoverLog(filesystem.OpenReadOnly); err != nil {
+		if err := r.recoverLog(&handleCache{openFile: filesystem.OpenReadOnly}); err != nil {
 			return err
 		}
 		description = Description{
@@ -75,7 +75,10 @@ func (r *recovery) adoptFiles() error {
 		return fmt.Errorf("%w: %s", ErrCorrupt, r.findings[0])
 	}
 	for i := range r.metadata.files {
-		if err := r.directory.adoptFile(&r.metadata.files[i]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		record := &r.metadata.files[i]
+		if info, err := r.directory.syncAndStat(formatSegmentName(record.number)); err == nil {
+			record.identity = info.Identity
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -89,19 +92,4 @@ func (r *recovery) adoptFiles() error {
 		return err
 	}
 	return r.directory.removeExtraMarkers(&r.listing)
-}
-
-// adoptFile also syncs the file, because the tool that copied it probably did not.
-func (d directory) adoptFile(record *fileRecord) error {
-	path := d.joinPath(formatSegmentName(record.number))
-	info, err := d.fs.Stat(path)
-	if err != nil {
-		return err
-	}
-	record.identity = info.Identity
-	file, err := d.fs.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 var errNoLog = errors.New("it holds no write-ahead log")
@@ -57,6 +58,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
 		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
+		handles: &handleCache{openFile: options.FS.Open},
 	}
 	r := &recovery{directory: l.directory}
 	host, err := l.initialize(r, options)
@@ -105,7 +107,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	if err = r.prepareMetadata(options); err != nil {
 		return host, err
 	}
-	if err = r.recoverLog(l.directory.fs.Open); err != nil {
+	if err = r.recoverLog(l.handles); err != nil {
 		return host, err
 	}
 	host = r.buildStoredHost()
@@ -161,7 +163,7 @@ func (l *Log) resumeLog(r *recovery) error {
 	}
 	if r.detectedLoss != wire.LossNone {
 		for _, file := range l.files { // the tool that copied them probably did not sync them
-			if err := file.handle.Sync(); err != nil {
+			if err := file.handle.useFile(vfs.File.Sync); err != nil {
 				return err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 const (
@@ -67,6 +68,9 @@ func (r *recordReader) fillWindow(position int) error {
 	r.window, r.windowSegment, r.windowOffset = r.window[:count], first.segment, start
 	if errors.Is(err, io.EOF) { // the size in a location is rounded up
 		return nil
+	}
+	if vfs.IsDataLoss(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
 }

@@ -64,10 +64,10 @@ func (r *recovery) loadMetadata() (err error) {
 }
 
 // recoverLog follows loadMetadata. The caller closes r.files, also after an error.
-func (r *recovery) recoverLog(openFile func(path string) (vfs.File, error)) error {
+func (r *recovery) recoverLog(handles *handleCache) error {
 	r.index = index{groups: map[wire.GroupID]*groupIndex{}, recovering: true}
 	r.groups = map[wire.GroupID]recoveredGroup{}
-	if err := r.openFiles(openFile); err != nil {
+	if err := r.openFiles(handles); err != nil {
 		return err
 	}
 	if err := r.checkMetadataAndMarker(); err != nil {
@@ -89,7 +89,7 @@ func (r *recovery) recoverLog(openFile func(path string) (vfs.File, error)) erro
 	return nil
 }
 
-func (r *recovery) openFiles(openFile func(path string) (vfs.File, error)) error {
+func (r *recovery) openFiles(handles *handleCache) error {
 	records := r.metadata.files
 	if !r.hasMetadata {
 		for _, number := range r.listing.fileNumbers {
@@ -98,7 +98,15 @@ func (r *recovery) openFiles(openFile func(path string) (vfs.File, error)) error
 	}
 	for _, record := range records {
 		name := formatSegmentName(record.number)
-		info, err := r.directory.fs.Stat(r.directory.joinPath(name))
+		handle := handles.newHandle(r.directory.joinPath(name))
+		var info vfs.FileInfo
+		err := handle.useFile(func(vfs.File) (err error) { // opening first, as in syncAndStat
+			info, err = r.directory.fs.Stat(handle.path)
+			return err
+		})
+		if err != nil {
+			err = errors.Join(err, handle.Close())
+		}
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			r.reportLoss(wire.LossDamaged, "%s is missing", name)
@@ -109,10 +117,6 @@ func (r *recovery) openFiles(openFile func(path string) (vfs.File, error)) error
 			r.reportLoss(wire.LossDamaged, "%s has %d bytes, expected at least %d", name, info.Size, record.size)
 		case r.hasMetadata && info.Identity != record.identity:
 			r.reportLoss(wire.LossCopied, "%s is a copy", name)
-		}
-		handle, err := openFile(r.directory.joinPath(name))
-		if err != nil {
-			return err
 		}
 		r.files = append(r.files, &segmentFile{handle: handle, fileRecord: fileRecord{
 			number: record.number, size: min(info.Size, math.MaxUint32), identity: info.Identity,

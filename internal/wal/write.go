@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // Write stores the batch atomically, with one write and one sync. After an error the batch may or may not be durable;
@@ -108,10 +109,10 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 }
 
 func (f *segmentFile) writeAndSync(data []byte, offset int64) error {
-	if _, err := f.handle.WriteAt(data, offset); err != nil {
+	return f.handle.changeAndSync(func(file vfs.File) error {
+		_, err := file.WriteAt(data, offset)
 		return err
-	}
-	return f.handle.Sync()
+	})
 }
 
 // commitFrame makes a written frame the last one. It does not apply the frame's records.
