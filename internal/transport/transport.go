@@ -40,7 +40,7 @@ type route struct {
 type Transport struct {
 	config    Config
 	serverTLS *tls.Config
-	warnings  warningLog
+	warnings  *warningLog
 
 	closing    chan struct{}   // closed when the flush begins
 	ctx        context.Context // done when the flush has ended
@@ -68,7 +68,7 @@ func New(config Config) (*Transport, error) {
 	}
 	config.setDefaults()
 	t := &Transport{
-		config: config, warnings: warningLog{logger: config.Logger}, closing: make(chan struct{}),
+		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
 		addresses: map[wire.HostID]string{}, senders: map[route]*sender{},
 		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
 	}
@@ -155,7 +155,7 @@ func (t *Transport) Stats() Stats {
 }
 
 // Close closes the listener, flushes queued frames for at most 250 ms, closes every connection, and waits for every
-// goroutine. It may be called repeatedly.
+// goroutine but one that is blocked in the logger. It may be called repeatedly.
 func (t *Transport) Close() {
 	t.mutex.Lock()
 	isFirstCall := !t.isClosing()
@@ -174,6 +174,9 @@ func (t *Transport) Close() {
 	}
 	t.senderWait.Wait()
 	t.otherWait.Wait()
+	if isFirstCall {
+		t.warnings.closeLog()
+	}
 }
 
 func (t *Transport) isClosing() bool {
