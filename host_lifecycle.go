@@ -77,13 +77,16 @@ func (h *Host) CheckSafeToStop(ctx context.Context) error {
 
 // Drain hands over every leadership that another voter can take, and makes the host avoid leadership until
 // [Host.Undrain]. Its replicas still vote, replicate and forward proposals. If ctx is done first, draining continues.
+// If Undrain is called first, Drain returns nil.
 func (h *Host) Drain(ctx context.Context) error {
 	done := make(chan struct{})
 	if !h.engine.PostCommand(loop.SetDraining{Draining: true, Done: done}) {
 		return ErrClosed
 	}
 	<-done
-	return h.waitUntil(ctx, time.Millisecond, func() bool { return h.engine.Stats.Handovers.Load() == 0 })
+	return h.waitUntil(ctx, time.Millisecond, func() bool {
+		return h.engine.Stats.Handovers.Load() == 0 || !h.engine.Stats.IsDraining.Load()
+	})
 }
 
 // Undrain lets the host lead again.

@@ -224,3 +224,23 @@ func TestCloseEndsWaitingCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfAnOutageIsSentAsTheHostAnswers(t *testing.T) {
+	const requestCount = 3 * maxBacklogAttempts
+	synctest.Test(t, func(t *testing.T) {
+		var receivedCount atomic.Int64
+		hosts := []mockHost{nil}
+		client, _, _ := newMockClient(t, ClientConfig{}, hosts...)
+		for range requestCount {
+			client.Send(mockRequest, func(Response) {})
+			synctest.Wait()
+		}
+		client.mutex.Lock()
+		hosts[0] = func(net.Conn, wireReply) { receivedCount.Add(1) }
+		client.mutex.Unlock()
+		time.Sleep(time.Second)
+		if receivedCount.Load() != maxBacklogAttempts {
+			t.Fatalf("a host that does not answer got %d requests, expected %d", receivedCount.Load(), maxBacklogAttempts)
+		}
+	})
+}

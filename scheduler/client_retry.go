@@ -10,8 +10,13 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// maxRetriesPerLock bounds the time for which a backlog of retries blocks Send and the handling of replies.
-const maxRetriesPerLock = 256
+const (
+	// maxRetriesPerLock bounds the time for which a backlog of retries blocks Send and the handling of replies.
+	maxRetriesPerLock = 256
+	// maxBacklogAttempts is the number of pending attempts from which a host gets no blocked call. Sent at once, the
+	// backlog of an outage would time out on the restarted hosts and be sent again.
+	maxBacklogAttempts = 4096
+)
 
 // retryQueue is a heap of calls by retryAt. A call that ends meanwhile stays in it until it is due.
 type retryQueue []*call
@@ -71,14 +76,10 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		}
 	}
 	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
-	call.excluded = failed
-	c.scheduleRetry(call, now.Add(min(delay/2+rand.N(delay/2), remaining)))
-}
-
-func (c *Client) scheduleRetry(call *call, retryAt time.Time) {
-	call.retryAt = retryAt
+	delay = min(delay/2+rand.N(delay/2), remaining)
+	call.retryAt, call.excluded = now.Add(delay), failed
 	if heap.Push(&c.retries, call); c.retries[0] == call {
-		c.retryTimer.Reset(time.Until(retryAt))
+		c.retryTimer.Reset(delay)
 	}
 }
 
@@ -98,29 +99,37 @@ func (c *Client) sendDueRetries() {
 	}
 }
 
-// checkBlockedRoutes probes the replicas of the routes with blocked calls. It ends the calls whose RetryTimeout has
-// elapsed, and releases the others once a replica accepts connections.
+// checkBlockedRoutes probes the replicas of the routes with blocked calls, and releases calls as fast as the hosts
+// answer. It takes the routes in turn, so that each group has a commit before the backlog of another is sent.
 func (c *Client) checkBlockedRoutes() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	now := time.Now()
-	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool {
-		isReachable := c.chooseEndpoint(route.blocked[0], nil) != nil
-		for len(route.blocked) > 0 {
-			switch first := route.blocked[0]; {
-			case first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout:
-				c.failCall(first, nil)
-			case isReachable:
-				// The jitter interleaves the groups, so that each has a commit before the backlog of another is sent.
-				c.scheduleRetry(first, now.Add(rand.N(c.getMonitorInterval())))
-			default:
-				return false
-			}
-			route.blocked[0], route.blocked = nil, route.blocked[1:]
-		}
+	for routes := slices.Clone(c.blockedRoutes); len(routes) > 0; {
+		routes = slices.DeleteFunc(routes, func(route *route) bool { return !c.releaseBlockedCall(route, now) })
+	}
+	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool { return route.blocked == nil })
+}
+
+// releaseBlockedCall sends the first blocked call of route, or ends it if its RetryTimeout has elapsed. It reports
+// whether it did either.
+func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
+	if len(route.blocked) == 0 {
 		route.blocked = nil
-		return true
-	})
+		return false
+	}
+	first := route.blocked[0]
+	if first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout {
+		c.failCall(first, nil)
+	} else {
+		target := c.chooseEndpoint(first, nil)
+		if target == nil || target.connection != nil && len(target.connection.attempts) >= maxBacklogAttempts {
+			return false
+		}
+		c.sendAttempt(first, target, now)
+	}
+	route.blocked[0], route.blocked = nil, route.blocked[1:]
+	return true
 }
 
 // failWaitingCalls ends the calls that wait for a retry or for a connection.
