@@ -67,3 +67,19 @@ The lookahead is slower. The cached index looked like noise here and was at firs
 with 30,000 groups it cut the CPU of a batch in all three pairs of runs (826 to 594, 1,037 to 869, and 1,079 to 1,058 µs).
 The table of the whole write path predates it. The remaining option is to report durability before the index is updated,
 which would need a split `Write`.
+
+## Descriptors
+
+Each segment file held a descriptor, so a host went from 34 to 160 under load, and a log of 20 GiB would have needed
+1,280. The files are now opened on demand and kept in a least-recently-used cache. `BenchmarkReadEntries`, which reads
+one group's entries from a log of 500 batches, in ns an entry (three alternating runs for each cache size):
+
+| Cache | Dense group | Sparse group |
+|---|---|---|
+| None: all files open | 435-498 | 1,239-1,355 |
+| 8 files | 470-488 | 1,846-2,186 |
+| 32 files, cut to 4 by the periodic `Maintain` (kept) | 457-507 | 1,346-1,670 |
+
+Wrong guess: that 8 files suffice because at most six goroutines use the log. A scan over more files than the cache
+holds misses on every one. `Write` is unchanged within the noise: p50 139-164 µs before and 136-150 µs after for 15
+entries a batch, and 789-956 µs and 882-979 µs for 1,000.

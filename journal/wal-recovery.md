@@ -32,6 +32,13 @@ renames in a power loss to hide a rollback of one file by more than two marker i
 writes had p50 186-218 µs against 185-215 µs, and p99 461-1234 µs against 468-1159 µs (three alternating runs; the
 longest write was 30 ms in one run with the sync, and about 5 ms in the other five).
 
+## File identity on other filesystems
+
+Two assumptions failed on real mounts. On ext4 with 128-byte inodes there is no birth time, and an outdated `cp -a`
+restore that was given the same inode numbers passed as intact; the inode generation now stands in. On overlayfs the
+first open for writing copies a file up and changes its birth time, so an adoption was followed by two starts that
+reported a copy; files are now opened before their identity is read.
+
 ## Rewriting the last batch at start
 
 Rewriting it in place would touch synced blocks. It is copied into a new segment instead, which is the same path as the
