@@ -1,0 +1,84 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+const recoveryLimit = 5 * time.Second
+
+// The growth that is attributed to connections, to the runtime and to log tails, and not to a leak.
+const (
+	goroutineAllowance = 30
+	threadAllowance    = 16
+	heapAllowanceBytes = 8 << 20
+)
+
+// checkRecovery verifies that a proposal made after each Healed event commits within recoveryLimit.
+func (g *group) checkRecovery(id uint64) {
+	for _, healed := range g.byKind[record.Healed] {
+		g.Counts["recoveries of a group"]++
+		index := slices.IndexFunc(g.events, func(event *record.Event) bool {
+			return event.Start >= healed.Time && event.Outcome == record.Committed
+		})
+		if index < 0 {
+			g.addViolation("P4 recovery", fmt.Sprintf("group %d never committed again", id), healed)
+			continue
+		}
+		duration := g.events[index].Time - healed.Time
+		g.raiseMaximum("time from healing to a commit, ms", duration.Seconds()*1000)
+		if duration > recoveryLimit {
+			g.addViolation("P4 recovery", fmt.Sprintf("the first commit took %v", duration), healed, g.events[index])
+		}
+	}
+}
+
+func (c *checker) checkGrowth() {
+	for _, event := range c.byKind[record.Growth] {
+		goroutines, threads := event.After.Goroutines-event.Before.Goroutines, event.After.Threads-event.Before.Threads
+		heapBytes := event.After.HeapBytes - event.Before.HeapBytes
+		c.raiseMaximum("growth in goroutines", float64(goroutines))
+		c.raiseMaximum("growth in threads", float64(threads))
+		c.raiseMaximum("growth in heap, KiB", float64(heapBytes>>10))
+		if goroutines > goroutineAllowance || threads > threadAllowance || heapBytes > heapAllowanceBytes {
+			c.addViolation("P4 growth", "the process grew during the step-downs", event)
+		}
+	}
+}
+
+// checkQuorumWindows verifies that no call succeeded while its host had no quorum of durable, valid voters.
+func (c *checker) checkQuorumWindows() {
+	for _, window := range c.byKind[record.NoQuorum] {
+		for _, call := range c.byKind[record.End] {
+			if call.Host != window.Host || call.Group != window.Group ||
+				call.Start < window.Start || call.Time > window.Time {
+				continue
+			}
+			c.Counts["calls without a quorum"]++
+			// Voters with stalled disks may still confirm a read.
+			if call.Outcome == record.Committed || isSuccessfulRead(call) && window.Rule != "P2 sync" {
+				c.addViolation(window.Rule, "a call succeeded without a quorum", window, call)
+			}
+		}
+	}
+}
+
+// checkIdentityResets verifies that a host reports lost data only if it lost some since the cluster last settled.
+func (c *checker) checkIdentityResets() {
+	for _, reset := range c.byKind[record.IdentityReset] {
+		var settledTime time.Duration
+		for _, settled := range c.byKind[record.Settled] {
+			if settled.Time < reset.Start {
+				settledTime = settled.Time
+			}
+		}
+		if !slices.ContainsFunc(c.byKind[record.DataLoss], func(loss *record.Event) bool {
+			return loss.Host == reset.Host && loss.Time > settledTime && loss.Time < reset.Time
+		}) {
+			c.addViolation("P5 false loss", "the host gave up its votes although its disk was intact", reset)
+		}
+	}
+}

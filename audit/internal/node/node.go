@@ -1,0 +1,167 @@
+//go:build linux
+
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+type node struct {
+	Config
+	writer   *record.Writer
+	host     *termraft.Host
+	disk     *disk
+	network  *network
+	replicas map[termraft.GroupID]*replica
+
+	applyGate, jobGate gate
+	lastID             atomic.Uint64
+	payloadLimit       atomic.Int64
+}
+
+// Run serves the controller's commands until input ends.
+func Run(input io.Reader, output io.Writer) error {
+	n := &node{replicas: map[termraft.GroupID]*replica{}}
+	decoder := json.NewDecoder(input)
+	if err := decoder.Decode(&n.Config); err != nil {
+		return fmt.Errorf("read Config: %w", err)
+	}
+	if err := n.openHost(); err != nil {
+		return err
+	}
+	var outputMutex sync.Mutex
+	for encoder := json.NewEncoder(output); decoder.More(); {
+		var command Command
+		if err := decoder.Decode(&command); err != nil {
+			return fmt.Errorf("read Command: %w", err)
+		}
+		go func() {
+			reply := Reply{ID: command.ID}
+			if err := n.executeCommand(command, &reply); err != nil {
+				reply.Error = err.Error()
+			}
+			outputMutex.Lock()
+			defer outputMutex.Unlock()
+			_ = encoder.Encode(reply) // fails only if the controller has exited, which also ends input
+		}()
+	}
+	return nil
+}
+
+func (n *node) openHost() (err error) {
+	if n.writer, err = record.NewWriter(n.RecordPath); err != nil {
+		return err
+	}
+	startTime := record.GetTime()
+	go n.monitorStalls()
+	n.lastID.Store(n.Boot << 32)
+	n.payloadLimit.Store(int64(n.MaxPayloadBytes))
+	n.disk, n.network = newDisk(n.LinkDirectory), &network{links: n.Links}
+	if n.LosePowerAtOpen {
+		n.disk.schedulePowerLoss(rand.IntN(16), time.Millisecond)
+	}
+	n.host, err = termraft.Open(termraft.Config{
+		ClusterID: "audit", HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
+		ElectionTimeout: n.ElectionTimeout, MaxEntryBytes: record.MaxEntryBytes, MaxPendingBytes: n.MaxPendingBytes,
+		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
+		FS: n.disk, Dial: n.network.dialPeer,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})),
+	})
+	if err != nil {
+		return err
+	}
+	for id, voters := range n.InitialVoters {
+		if n.replicas[id], err = n.startReplica(id, voters); err != nil {
+			return err
+		}
+	}
+	go func() {
+		for n.host.Stats().IdentityResets == 0 {
+			time.Sleep(20 * time.Millisecond)
+		}
+		n.writeEvent(record.Event{Kind: record.IdentityReset, Start: startTime})
+	}()
+	return nil
+}
+
+func (n *node) writeEvent(event record.Event) {
+	event.Host, event.Boot = uint64(n.Host), n.Boot
+	if event.Time == 0 {
+		event.Time = record.GetTime()
+	}
+	n.writer.Write(event)
+}
+
+func (n *node) executeCommand(command Command, reply *Reply) (err error) {
+	r := n.replicas[command.Group]
+	switch command.Action {
+	case GetStatus:
+		reply.Status = r.group.Status()
+		err, reply.Status.Err = reply.Status.Err, nil
+	case GetResources:
+		reply.Resources = measureResources()
+	case SetLinks:
+		n.network.setLinks(command.Links)
+	case SetMaxPayload:
+		n.payloadLimit.Store(int64(command.Bytes))
+	case StallDisk:
+		n.disk.syncGate.setBlocked(command.IsEnabled)
+	case FailDisk:
+		n.disk.setFailing(command.IsEnabled)
+	case BlockApply:
+		n.applyGate.setBlocked(command.IsEnabled)
+	case BlockJobs:
+		n.jobGate.setBlocked(command.IsEnabled)
+	case LosePower:
+		n.disk.schedulePowerLoss(rand.IntN(3), rand.N(n.ElectionTimeout/4))
+	case TakeSnapshot:
+		ctx, cancel := context.WithTimeout(context.Background(), n.ElectionTimeout)
+		defer cancel()
+		_, err = r.group.Snapshot(ctx)
+	default:
+		err = r.executeOperation(command, reply)
+	}
+	return err
+}
+
+// measureResources returns the minimum of several samples, which excludes short-lived goroutines and buffers.
+func measureResources() (minimum record.Resources) {
+	for i := range 5 {
+		time.Sleep(40 * time.Millisecond)
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		goroutines, heapBytes := runtime.NumGoroutine(), int(memory.HeapAlloc)
+		if i > 0 {
+			goroutines, heapBytes = min(goroutines, minimum.Goroutines), min(heapBytes, minimum.HeapBytes)
+		}
+		minimum = record.Resources{Goroutines: goroutines, HeapBytes: heapBytes}
+	}
+	minimum.Threads = pprof.Lookup("threadcreate").Count()
+	return minimum
+}
+
+// gate blocks its callers while a fault lasts.
+type gate struct{ isBlocked atomic.Bool }
+
+func (g *gate) setBlocked(isBlocked bool) { g.isBlocked.Store(isBlocked) }
+
+func (g *gate) waitUntilOpen() {
+	for g.isBlocked.Load() {
+		time.Sleep(2 * time.Millisecond)
+	}
+}

@@ -1,0 +1,78 @@
+//go:build linux
+
+// Package node is the audit's host process: a termraft host with a state machine, clients, leader jobs and injectable
+// faults. It reads a Config and then Commands from standard input, and writes Replies to standard output.
+package node
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+// Settings are the same for all hosts of a run.
+type Settings struct {
+	ElectionTimeout        time.Duration
+	Peers                  map[termraft.HostID]string
+	InitialVoters          map[termraft.GroupID][]termraft.HostID
+	SnapshotPaddingBytes   int
+	SnapshotLogBytes       int
+	MaxPendingBytes        int
+	MaxPayloadBytes        int
+	DisableLeaderBalancing bool
+	// CallInterval is the mean pause of a client or a job between two calls.
+	CallInterval time.Duration
+}
+
+// Config configures one process.
+type Config struct {
+	Settings
+	Host termraft.HostID
+	Boot uint64
+	// LinkDirectory is an empty directory on the filesystem of DataDirectory, for the power loss model.
+	DataDirectory, LinkDirectory, RecordPath string
+	Links                                    Links
+	// LosePowerAtOpen makes the power fail during or just after termraft.Open.
+	LosePowerAtOpen bool
+}
+
+// Action names a Command that is not a single library call.
+type Action string
+
+// The actions. Those that inject a lasting fault take Command.IsEnabled.
+const (
+	GetStatus     Action = "get status"
+	GetResources  Action = "get resources"
+	SetLinks      Action = "set links"
+	SetMaxPayload Action = "set max payload" // to Command.Bytes; zero suspends the clients
+	StallDisk     Action = "stall disk"
+	FailDisk      Action = "fail disk"
+	BlockApply    Action = "block apply"
+	BlockJobs     Action = "block jobs"
+	LosePower     Action = "lose power"
+	TakeSnapshot  Action = "take snapshot"
+)
+
+// Command is a request of the controller. It has either an Action or an Operation.
+type Command struct {
+	ID                  uint64
+	Action              Action
+	Operation           record.Operation
+	Group               termraft.GroupID
+	Target, Replacement termraft.HostID
+	Client              termraft.ClientID
+	Sequence, Entry     uint64
+	Bytes               int
+	IsEnabled           bool
+	Links               Links
+}
+
+// Reply answers the Command with the same ID.
+type Reply struct {
+	ID        uint64
+	Error     string
+	Client    termraft.ClientID
+	Status    termraft.Status // without Err, which is in Error
+	Resources record.Resources
+}

@@ -1,0 +1,209 @@
+//go:build linux
+
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+const clientsPerReplica = 3
+
+// replica is one group's state machine, clients and leader job on this host.
+type replica struct {
+	machine
+	group        *termraft.Group
+	previousTerm atomic.Pointer[termraft.Term]
+}
+
+func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (r *replica, err error) {
+	r = &replica{machine: machine{node: n, groupID: id}}
+	if !slices.Contains(voters, n.Host) {
+		voters = nil
+	}
+	r.group, err = n.host.StartGroup(termraft.GroupConfig{
+		ID: id, InitialVoters: voters, StateMachine: &r.machine, Jobs: []termraft.Job{{Name: "audit", Run: r.runJob}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	for range clientsPerReplica {
+		go r.runClient()
+	}
+	return r, nil
+}
+
+// newProposal draws a size: mostly small, sometimes up to sizeLimit, and rarely just over MaxEntryBytes.
+func (r *replica) newProposal(operation record.Operation, sizeLimit int) record.Event {
+	size := rand.IntN(200)
+	switch draw := rand.IntN(2000); {
+	case draw == 0:
+		size = sizeLimit
+	case draw == 1 && sizeLimit == record.MaxEntryBytes:
+		size = sizeLimit + 1
+	case draw < 60:
+		size = rand.IntN(sizeLimit>>rand.IntN(10) + 1)
+	}
+	return record.Event{Operation: operation, Entry: r.node.lastID.Add(1), Bytes: size}
+}
+
+// drawContext returns a context that is usually unlimited, and otherwise done already or about to expire.
+func (r *replica) drawContext() (context.Context, context.CancelFunc) {
+	switch rand.IntN(20) {
+	case 0:
+		return context.WithTimeout(context.Background(), 0)
+	case 1, 2:
+		return context.WithTimeout(context.Background(), rand.N(r.node.ElectionTimeout>>rand.IntN(12)))
+	}
+	return context.WithCancel(context.Background())
+}
+
+func (r *replica) runClient() {
+	for {
+		time.Sleep(rand.N(2 * r.node.CallInterval))
+		if sizeLimit := int(r.node.payloadLimit.Load()); sizeLimit > 0 {
+			r.makeClientCall(sizeLimit)
+		}
+	}
+}
+
+func (r *replica) makeClientCall(sizeLimit int) {
+	ctx, cancel := r.drawContext()
+	defer cancel()
+	switch draw := rand.IntN(20); {
+	case draw < 9:
+		call := r.newProposal(record.Propose, sizeLimit)
+		call.IsExpired = ctx.Err() != nil
+		_ = r.recordProposal(call, func(payload []byte) (termraft.Result, error) {
+			return r.group.Propose(ctx, payload)
+		})
+	case draw < 11:
+		r.proposePipeline(nil, sizeLimit)
+	case draw < 12:
+		if term, isLeader := r.group.CurrentTerm(); isLeader {
+			r.proposeFenced(ctx, term, sizeLimit)
+		}
+	case draw < 18:
+		_ = r.recordCall(record.Event{Operation: record.ReadBarrier}, func() error { return r.group.ReadBarrier(ctx) })
+	default:
+		_ = r.recordCall(record.Event{Operation: record.ReadBarrierAsync}, func() error {
+			_, err := r.group.ReadBarrierAsync().Wait()
+			return err
+		})
+	}
+}
+
+func setFence(call *record.Event, term *termraft.Term) {
+	call.Fence, call.IsExpired = term.Number(), term.Context().Err() != nil
+}
+
+// proposePipeline makes several asynchronous proposals, through term unless it is nil, and waits for all of them.
+func (r *replica) proposePipeline(term *termraft.Term, sizeLimit int) {
+	// All events are written before the first call and after the last result, so that no write adds to a duration.
+	calls, payloads := make([]record.Event, 1+rand.IntN(8)), [][]byte{}
+	proposeAsync := r.group.ProposeAsync
+	for i := range calls {
+		calls[i] = r.newProposal(record.ProposeAsync, sizeLimit)
+		if term != nil {
+			calls[i].Operation, proposeAsync = record.TermProposeAsync, term.ProposeAsync
+			setFence(&calls[i], term)
+			if i > 0 {
+				calls[i].Predecessor = calls[i-1].Entry
+			}
+		}
+		calls[i], payloads = r.beginCall(calls[i]), append(payloads, newPayload(calls[i].Entry, calls[i].Bytes))
+	}
+	queue := termraft.NewCompletionQueue[int]()
+	for i, payload := range payloads {
+		calls[i].Start = record.GetTime()
+		queue.Add(proposeAsync(payload), i)
+		clear(payload)
+	}
+	var completions []termraft.Completion[int]
+	for len(completions) < len(calls) {
+		received, _ := queue.Receive(context.Background(), nil) // fails only through its context
+		for _, completion := range received {
+			calls[completion.Tag].Time = record.GetTime()
+		}
+		completions = append(completions, received...)
+	}
+	for _, completion := range completions {
+		r.endCall(calls[completion.Tag], completion.Result, completion.Err)
+	}
+}
+
+func (r *replica) proposeFenced(ctx context.Context, term *termraft.Term, sizeLimit int) {
+	call := r.newProposal(record.TermPropose, sizeLimit)
+	setFence(&call, term)
+	_ = r.recordProposal(call, func(payload []byte) (termraft.Result, error) { return term.Propose(ctx, payload) })
+}
+
+func (r *replica) proposeBatch(ctx context.Context, term *termraft.Term, sizeLimit int) {
+	calls, payloads := make([]record.Event, 2+rand.IntN(6)), [][]byte{}
+	for i := range calls {
+		calls[i] = r.newProposal(record.TermProposeBatch, sizeLimit)
+		setFence(&calls[i], term)
+		if i > 0 {
+			calls[i].Predecessor = calls[i-1].Entry
+		}
+		calls[i], payloads = r.beginCall(calls[i]), append(payloads, newPayload(calls[i].Entry, calls[i].Bytes))
+	}
+	start := record.GetTime()
+	results, err := term.ProposeBatch(ctx, payloads)
+	end := record.GetTime()
+	for i, call := range calls {
+		call.Start, call.Time = start, end
+		r.endCall(call, results[i], err)
+		clear(payloads[i])
+	}
+}
+
+func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
+	current := r.getState()
+	event := record.Event{Group: uint64(r.groupID), Term: term.Number(), Count: current.Count, Digest: current.Digest}
+	event.Kind = record.JobStart
+	r.node.writeEvent(event)
+	event.Kind = record.JobEnd
+	defer r.node.writeEvent(event)
+	if previous := r.previousTerm.Swap(term); previous != nil {
+		r.proposeFenced(context.Background(), previous, 0)
+	}
+	// The last iteration runs after the cancellation, and no call uses ctx, so only the fence protects the calls.
+	for isLast := false; !isLast; {
+		r.node.jobGate.waitUntilOpen()
+		select {
+		case <-ctx.Done():
+			isLast = true
+		case <-time.After(rand.N(2 * r.node.CallInterval)):
+		}
+		r.makeJobCall(term)
+		if rand.IntN(500) == 0 {
+			return errors.New("injected job failure")
+		}
+	}
+	return nil
+}
+
+func (r *replica) makeJobCall(term *termraft.Term) {
+	ctx, cancel := r.drawContext()
+	defer cancel()
+	switch sizeLimit := int(r.node.payloadLimit.Load()); rand.IntN(5) {
+	case 0:
+		r.proposePipeline(term, sizeLimit)
+	case 1:
+		r.proposeBatch(ctx, term, sizeLimit)
+	case 2:
+		call := record.Event{Operation: record.TermBarrier}
+		setFence(&call, term)
+		_ = r.recordCall(call, func() error { return term.Barrier(ctx) })
+	default:
+		r.proposeFenced(ctx, term, sizeLimit)
+	}
+}

@@ -1,0 +1,165 @@
+// Package record defines the events that the audit's processes write and that its checker reads.
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// Kind is the type of an Event.
+type Kind string
+
+// The kinds that a host writes.
+const (
+	Begin         Kind = "begin"          // a call is about to be made
+	End           Kind = "end"            // a call that was made at Start has returned
+	Apply         Kind = "apply"          // the state machine has applied Entry
+	Restore       Kind = "restore"        // the state machine has loaded a snapshot
+	JobStart      Kind = "job start"      // a job of Term has started
+	JobEnd        Kind = "job end"        // that job is about to return
+	Stall         Kind = "stall"          // the process or one of its threads did not run from Start to Time
+	Tick          Kind = "tick"           // every Stall before Time has been recorded
+	IdentityReset Kind = "identity reset" // the host, started at Start, has reported lost data
+)
+
+// The kinds that the controller writes. A host writes Defect too.
+const (
+	Defect   Kind = "defect"    // a direct observation, Text, that violates Rule
+	Fault    Kind = "fault"     // the fault named in Text has begun
+	Pause    Kind = "pause"     // Boot was stopped by a signal from Start to Time
+	DataLoss Kind = "data loss" // the disk of Host was wiped, replaced or damaged
+	NoQuorum Kind = "no quorum" // Host could not reach a valid quorum of Group from Start to Time
+	Healed   Kind = "healed"    // a majority of every group is running and connected
+	Settled  Kind = "settled"   // every member is a voter and has applied what was committed before Start
+	Growth   Kind = "growth"    // Host used Before and After around Count step-downs
+)
+
+// Operation is the library method of a call.
+type Operation string
+
+// The operations.
+const (
+	Propose          Operation = "Propose"
+	ProposeAsync     Operation = "ProposeAsync"
+	ProposeOnce      Operation = "ProposeOnce"
+	TermPropose      Operation = "Term.Propose"
+	TermProposeAsync Operation = "Term.ProposeAsync"
+	TermProposeBatch Operation = "Term.ProposeBatch"
+	TermBarrier      Operation = "Term.Barrier"
+	ReadBarrier      Operation = "ReadBarrier"
+	ReadBarrierAsync Operation = "ReadBarrierAsync"
+	RegisterClient   Operation = "RegisterClient"
+	AddMember        Operation = "AddMember"
+	RemoveMember     Operation = "RemoveMember"
+	ReplaceMember    Operation = "ReplaceMember"
+	StepDown         Operation = "StepDown"
+	Transfer         Operation = "TransferLeadership"
+	Close            Operation = "Close"
+)
+
+// The values of Event.Outcome.
+const (
+	Committed = "committed"
+	NotLeader = "not leader"
+	Unknown   = "unknown"
+)
+
+// ErrorClass is the set of the library's sentinel errors that an error wraps.
+type ErrorClass uint8
+
+// The error classes.
+const (
+	ClassNotLeader ErrorClass = 1 << iota
+	ClassUnknown
+	ClassApplyTimeout
+	ClassValueUnavailable
+	ClassTooLarge
+	ClassSessionLost // ErrClientEvicted or ErrSequenceReused
+	ClassRetryable   // IsRetryable returned true
+)
+
+// MaxEntryBytes is the Config.MaxEntryBytes of every host.
+const MaxEntryBytes = 1 << 20
+
+// Resources is what a process uses.
+type Resources struct{ Goroutines, Threads, HeapBytes int }
+
+// Event is one line of a record. Times are those of the system's monotonic clock, which all processes share.
+type Event struct {
+	Kind  Kind
+	Time  time.Duration
+	Start time.Duration `json:",omitzero"`
+	// Boot numbers the processes of a run, from 1.
+	Host, Boot, Group uint64 `json:",omitzero"`
+
+	Call      uint64    `json:",omitzero"`
+	Operation Operation `json:",omitzero"`
+	// Entry is the unique id in a proposal's payload. Only the calls of one ProposeOnce sequence number share one.
+	Entry uint64 `json:",omitzero"`
+	Bytes int    `json:",omitzero"`
+	// Fence is the number of the Term through which the call was made.
+	Fence uint64 `json:",omitzero"`
+	// Predecessor is the Entry that was passed to the same Term just before, in one batch or pipeline.
+	Predecessor uint64 `json:",omitzero"`
+	// IsExpired says that the call's context, or that of its Term, was done before the call.
+	IsExpired bool       `json:",omitzero"`
+	Outcome   string     `json:",omitzero"`
+	Class     ErrorClass `json:",omitzero"`
+	// Value is Result.Value: the Count that Apply returned.
+	Index, Term, Value uint64 `json:",omitzero"`
+	// Count and Digest are the local state: the number of applied entries, and a hash of their sequence.
+	Count, Digest uint64 `json:",omitzero"`
+
+	Before, After Resources `json:",omitzero"`
+	Rule          string    `json:",omitzero"`
+	// Text is the error of a call, or a description.
+	Text string `json:",omitzero"`
+}
+
+// String returns the event as it appears in a record.
+func (e *Event) String() string {
+	line, _ := json.Marshal(e) // an Event has no field that can fail to encode
+	return string(line)
+}
+
+// Writer appends events to a file without buffering, so that they survive a kill. It is safe for concurrent use.
+type Writer struct{ file *os.File }
+
+// NewWriter creates the file at path.
+func NewWriter(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o600)
+	return &Writer{file: file}, err
+}
+
+// Write appends event. It panics on an error, because an incomplete record proves nothing.
+func (w *Writer) Write(event Event) {
+	if _, err := w.file.WriteString(event.String() + "\n"); err != nil {
+		panic(err)
+	}
+}
+
+// Close closes the file.
+func (w *Writer) Close() error { return w.file.Close() }
+
+// ReadFile returns the events in the file at path, except for a last one that a kill has truncated.
+func ReadFile(path string) ([]*Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var events []*Event
+	for decoder := json.NewDecoder(file); ; {
+		event := new(Event)
+		if err := decoder.Decode(event); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: event %d: %w", path, len(events)+1, err)
+		}
+		events = append(events, event)
+	}
+}

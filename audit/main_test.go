@@ -1,0 +1,34 @@
+//go:build linux
+
+package main
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestMain(m *testing.M) {
+	runHostIfRequested()
+	os.Exit(m.Run())
+}
+
+// TestAuditFindsNoViolation uses a new seed in every run. A failed seed keeps its record, and the error names it.
+func TestAuditFindsNoViolation(t *testing.T) {
+	report, err := runAudit(options{
+		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1, duration: 8 * time.Second,
+		electionTimeout: 300 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
+	}, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{
+		"proposal outcomes: committed", "successful reads", "terms with a job", "recoveries of a group",
+		"faults: power loss", "calls: ProposeOnce",
+	} {
+		if report.Counts[name] == 0 {
+			t.Errorf("Counts[%q] is 0", name)
+		}
+	}
+}

@@ -1,0 +1,241 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/check"
+	"github.com/lorimer-scheduling/termraft/audit/internal/node"
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+func drawSettings(seed uint64, o options) node.Settings {
+	random := rand.New(rand.NewPCG(seed, 1))
+	settings := node.Settings{
+		ElectionTimeout: cmp.Or(o.electionTimeout,
+			drawMilliseconds(random, 50, 75, 100, 150, 200, 300, 500, 1000)),
+		CallInterval:           cmp.Or(o.callInterval, drawMilliseconds(random, 10, 25, 50)),
+		SnapshotPaddingBytes:   drawElement(random, 0, 0, 20<<10, 300<<10, 1500<<10),
+		SnapshotLogBytes:       drawElement(random, 4<<10, 0, 0, 16<<20),
+		MaxPendingBytes:        drawElement(random, 4<<20, 0, 0),
+		MaxPayloadBytes:        drawElement(random, 4<<10, 64<<10, record.MaxEntryBytes, record.MaxEntryBytes),
+		DisableLeaderBalancing: random.IntN(3) == 0,
+		Peers:                  map[termraft.HostID]string{},
+		InitialVoters:          map[termraft.GroupID][]termraft.HostID{fullGroup: {1, 2, 3, 4, 5}},
+	}
+	for id := range termraft.GroupID(2 + random.IntN(3)) {
+		var voters []termraft.HostID
+		for _, index := range random.Perm(hostCount)[:drawElement(random, 3, 3, 4, 5)] {
+			voters = append(voters, termraft.HostID(index+1))
+		}
+		slices.Sort(voters)
+		settings.InitialVoters[fullGroup+1+id] = voters
+	}
+	return settings
+}
+
+// runSeed runs one cluster in directory and checks its record. The report is never nil.
+func runSeed(seed uint64, settings node.Settings, duration time.Duration, directory string) (*check.Report, error) {
+	if err := recordRun(seed, settings, duration, directory); err != nil && !errors.Is(err, errViolation) {
+		return check.NewReport(), err
+	}
+	entries, err := os.ReadDir(directory)
+	var events []*record.Event
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".jsonl" {
+			fileEvents, readErr := record.ReadFile(filepath.Join(directory, entry.Name()))
+			events, err = append(events, fileEvents...), errors.Join(err, readErr)
+		}
+	}
+	return check.Check(events, settings.ElectionTimeout, len(settings.InitialVoters)), err
+}
+
+func recordRun(seed uint64, settings node.Settings, duration time.Duration, directory string) (err error) {
+	c := &cluster{Settings: settings, directory: directory, voters: maps.Clone(settings.InitialVoters)}
+	c.ctx, c.abort = context.WithCancelCause(context.Background())
+	defer c.abort(nil)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	if c.writer, err = record.NewWriter(filepath.Join(directory, "controller.jsonl")); err != nil {
+		return err
+	}
+	defer func() { _ = c.writer.Close() }()
+	for id := termraft.HostID(1); id <= hostCount; id++ {
+		address, socket, err := reserveAddress()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = socket.Close() }()
+		c.Peers[id] = address
+		prefix := filepath.Join(directory, fmt.Sprintf("host%d", id))
+		c.hosts = append(c.hosts, &host{id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links"})
+	}
+	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
+	if c.ctx.Err() == nil {
+		c.runRounds(rand.New(rand.NewPCG(seed, 2)), duration)
+	}
+	for _, h := range c.hosts {
+		if p := h.process.Load(); p != nil {
+			p.killAndWait()
+		}
+	}
+	return context.Cause(c.ctx)
+}
+
+// runRounds ends with a power loss of all hosts, after which every member must serve the whole log.
+func (c *cluster) runRounds(random *rand.Rand, duration time.Duration) {
+	c.waitUntilSettled()
+	clientCtx, stopClients := context.WithCancel(c.ctx)
+	var clients sync.WaitGroup
+	for _, group := range c.getGroups() {
+		clientRandom := forkRandom(random)
+		clients.Go(func() { c.runSessionClient(clientCtx, clientRandom, group) })
+	}
+	for deadline := time.Now().Add(duration); c.ctx.Err() == nil && time.Now().Before(deadline); {
+		c.runRound(forkRandom(random))
+	}
+	if c.ctx.Err() == nil {
+		c.losePowerEverywhere(random)
+		c.waitForCommits(nil)
+		c.waitUntilSettled()
+	}
+	stopClients()
+	clients.Wait()
+}
+
+// runRound injects up to four faults at once, ends them, and waits for the cluster to recover.
+func (c *cluster) runRound(random *rand.Rand) {
+	if random.IntN(25) == 0 {
+		c.measureGrowth(random)
+		return
+	}
+	var faults []fault
+	for range 1 + random.IntN(3) {
+		faults = append(faults, drawElement(random, transientFaults...))
+	}
+	// One host may lose its data or stay unreachable, because a group of three must keep a majority.
+	var absent *host
+	reconnectAbsent := func() {}
+	switch random.IntN(5) {
+	case 0, 1:
+		faults = append(faults[1:], c.prepareDataLoss(random))
+	case 2:
+		hosts := c.shuffleHosts(random)
+		absent, reconnectAbsent = hosts[0], c.partitionHosts(random, hosts[:1], hosts[1:])
+		c.recordFault("isolation that outlasts the recovery", absent)
+	}
+	var injections, membershipChange sync.WaitGroup
+	if changeRandom := forkRandom(random); random.IntN(3) == 0 {
+		membershipChange.Go(func() { c.changeMembership(changeRandom) })
+	}
+	for _, inject := range faults {
+		faultRandom := forkRandom(random)
+		injections.Go(func() {
+			c.sleepUpTo(faultRandom, 1)
+			inject(c, faultRandom)
+		})
+	}
+	injections.Wait()
+	c.waitForCommits(absent)
+	reconnectAbsent()
+	membershipChange.Wait()
+	c.waitUntilSettled()
+}
+
+// sleepUpTo sleeps for a random time of up to timeoutCount election timeouts.
+func (c *cluster) sleepUpTo(random *rand.Rand, timeoutCount float64) {
+	time.Sleep(time.Duration(random.Float64() * timeoutCount * float64(c.ElectionTimeout)))
+}
+
+// waitForCommits declares the faults ended, and injects none until every group has committed a new proposal.
+func (c *cluster) waitForCommits(absent *host) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.writeEvent(record.Event{Kind: record.Healed})
+	runConcurrently(c.getGroups(), func(group termraft.GroupID) {
+		c.retryUntilSuccess("P4 recovery", func() error {
+			members := slices.DeleteFunc(c.getMembers(group), func(h *host) bool { return h == absent })
+			return c.makeCall(members[rand.IntN(len(members))], record.Propose, group)
+		})
+	})
+}
+
+func (c *cluster) makeCall(h *host, operation record.Operation, group termraft.GroupID) error {
+	if _, err := c.sendCommand(h, node.Command{Operation: operation, Group: group}); err != nil {
+		return fmt.Errorf("host %d, group %d, %s: %w", h.id, group, operation, err)
+	}
+	return nil
+}
+
+// waitUntilSettled waits until every expected member writes, reads and reports the expected voters.
+func (c *cluster) waitUntilSettled() {
+	start := record.GetTime()
+	runConcurrently(c.getGroups(), func(group termraft.GroupID) {
+		members := c.getMembers(group)
+		runConcurrently(members, func(h *host) {
+			c.retryUntilSuccess("catch-up", func() error {
+				return errors.Join(c.makeCall(h, record.Propose, group), c.makeCall(h, record.ReadBarrier, group),
+					c.checkStatus(h, group, members))
+			})
+		})
+	})
+	if c.ctx.Err() == nil {
+		c.writeEvent(record.Event{Kind: record.Settled, Start: start})
+	}
+}
+
+func (c *cluster) checkStatus(h *host, group termraft.GroupID, members []*host) error {
+	reply, err := c.sendCommand(h, node.Command{Action: node.GetStatus, Group: group})
+	status := reply.Status
+	isExpectedVoter := func(member termraft.Member, expected *host) bool {
+		return member.Voter && member.HostID == expected.id
+	}
+	if err != nil || status.Recovering || status.Removed || status.ChangingMembers || status.Role == termraft.Learner ||
+		!slices.EqualFunc(status.Members, members, isExpectedVoter) {
+		return errors.Join(fmt.Errorf("host %d, group %d: unexpected status %+v", h.id, group, status), err)
+	}
+	return nil
+}
+
+// runSessionClient sends each ProposeOnce to two hosts at once, and repeats it until one of them succeeds.
+func (c *cluster) runSessionClient(ctx context.Context, random *rand.Rand, group termraft.GroupID) {
+	command := node.Command{Operation: record.ProposeOnce, Group: group, Sequence: 1}
+	for ; ctx.Err() == nil; time.Sleep(c.CallInterval) {
+		members := c.getMembers(group)
+		if command.Client == 0 {
+			register := node.Command{Operation: record.RegisterClient, Group: group}
+			if reply, err := c.sendCommand(drawElement(random, members...), register); err == nil {
+				command.Client = reply.Client
+			}
+			continue
+		}
+		command.Entry, command.Bytes = uint64(group)<<24|command.Sequence, int(command.Sequence%300)
+		results := make(chan error, 2)
+		for range cap(results) {
+			go func(p *process, command node.Command) {
+				_, err := p.sendCommand(command)
+				results <- err
+			}(drawElement(random, members...).process.Load(), command)
+		}
+		for range cap(results) {
+			if <-results == nil {
+				command.Sequence++
+				break
+			}
+		}
+	}
+}
