@@ -193,7 +193,8 @@ func expectArchivedState(t *testing.T, host *termraft.Host, root string) {
 		_, err = group.Propose(t.Context(), []byte("new;"))
 		requireNoError(t, err)
 		actual, expected := stateMachine.getText(), strings.Join(archivedEntries[id], "")+"new;"
-		expectTrue(t, actual == expected, "group %d holds %d bytes, %.60q, expected %d", id, len(actual), actual, len(expected))
+		expectTrue(t, actual == expected,
+			"group %d holds %d bytes, %.60q, expected %d", id, len(actual), actual, len(expected))
 	}
 }
 

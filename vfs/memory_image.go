@@ -9,8 +9,8 @@ const pageBytes = 4096
 
 var zeroPage [pageBytes]byte
 
-// fileImage is the content of a file. Its pages are immutable, so that a sync, a crash and a clone share them instead of
-// copying. A page may be shorter than pageBytes, and the bytes that it lacks are zero.
+// fileImage is the content of a file. Its pages are immutable, so that a sync, a crash and a clone share them instead
+// of copying. A page may be shorter than pageBytes, and the bytes that it lacks are zero.
 type fileImage struct {
 	pages [][]byte
 	// usedBytes is the end of the last write. The bytes from there to size are zero and occupy no space.

@@ -21,7 +21,8 @@ func TestBlockedLoggerDelaysNeitherRedialNorClose(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		output := make(blockedWriter)
 		defer close(output)
-		sender := startHost(t, network, 1, func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(output, nil)) })
+		logger := slog.New(slog.NewTextHandler(output, nil))
+		sender := startHost(t, network, 1, func(config *Config) { config.Logger = logger })
 		sender.sendHeartbeats(4*testTimeout, "dropped") // long enough for the warning that the peer is down
 		time.Sleep(testTimeout)
 		receiver := startHost(t, network, 2)
