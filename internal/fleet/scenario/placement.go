@@ -31,6 +31,8 @@ type Placement struct {
 	replacements     []Replacement
 	machineCount     int
 	hostMachineCount int
+	// hasExternalFault is indexed by machine.
+	hasExternalFault []bool
 }
 
 // NewPlacement places the scenario on machineCount machines. With more than one machine, it refuses a scenario in
@@ -47,6 +49,12 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 		}
 		if len(scenario.LoadMachines) > 0 && slices.Max(scenario.LoadMachines) >= machineCount {
 			return nil, fmt.Errorf("load_machines is %v: there are %d machines", scenario.LoadMachines, machineCount)
+		}
+	}
+	p.hasExternalFault = make([]bool, p.hostMachineCount)
+	for _, fault := range scenario.Faults {
+		for _, host := range fault.Hosts {
+			p.hasExternalFault[p.GetMachine(host)] = p.hasExternalFault[p.GetMachine(host)] || fault.IsExternal
 		}
 	}
 	for group := range scenario.Groups {
@@ -153,7 +161,10 @@ func (p *Placement) GetDriver(group int) int {
 	case len(s.LoadMachines) > 0:
 		return s.LoadMachines[group%len(s.LoadMachines)]
 	default:
-		return p.GetMachine(group % s.Hosts)
+		// An external fault stops or disconnects a machine's clients too, which then observe nothing.
+		replicas := p.ListReplicas(group)
+		isUnaffected := func(host int) bool { return !p.hasExternalFault[p.GetMachine(host)] }
+		return p.GetMachine(replicas[max(0, slices.IndexFunc(replicas, isUnaffected))])
 	}
 }
 

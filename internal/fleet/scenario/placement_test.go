@@ -78,6 +78,19 @@ func TestLoadRunsOnTheSelectedMachines(t *testing.T) {
 	}
 }
 
+func TestLoadAvoidsMachinesWithExternalFaults(t *testing.T) {
+	placement, err := NewPlacement(mustParseFields(t, `"hosts": 5, "replicas": 2, "faults": [
+		{"kind": "kill", "hosts": [1, 2], "external": true}, {"kind": "kill", "hosts": [4]}]`), 5)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for group, expected := range []int{0, 1, 3, 3, 4} {
+		if driver := placement.GetDriver(group); driver != expected {
+			t.Errorf("the driver of group %d is machine %d, expected %d", group, driver, expected)
+		}
+	}
+}
+
 func TestPlacementRefusesImpossibleFleets(t *testing.T) {
 	for fields, expected := range map[string]string{
 		`"hosts": 7`:           "hosts is 7: two replicas of group 3 would share a machine",
