@@ -116,14 +116,14 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	metrics.Read(values)
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
-	stats := h.raft.Stats()
+	descriptorCount, socketCount := countDescriptors()
 	sample := &report.Sample{
 		Host: h.Host, Life: h.Life, Time: history.Now(), Stage: stage,
-		Goroutines: int64(runtime.NumGoroutine()), Descriptors: countDescriptors(),
+		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(&usage),
-		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(stats.LeaderChanges),
-		Peers: int64(stats.ConnectedPeers),
+		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
+		PlannedSockets: min(socketCount, int64(socketsPerPeer*(len(h.AddressBook)-1))),
 	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
@@ -133,14 +133,22 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	return sample
 }
 
-func countDescriptors() int64 {
+// socketsPerPeer counts the control lane and the data lane, in both directions.
+const socketsPerPeer = 4
+
+func countDescriptors() (descriptorCount, socketCount int64) {
 	directory, err := os.Open("/dev/fd")
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	defer func() { _ = directory.Close() }()
 	names, _ := directory.Readdirnames(0)
-	return int64(len(names))
+	for _, name := range names {
+		if info, err := os.Stat("/dev/fd/" + name); err == nil && info.Mode()&fs.ModeSocket != 0 {
+			socketCount++
+		}
+	}
+	return int64(len(names)), socketCount
 }
 
 // measureDiskUse returns the allocated bytes of the files under directory. It skips those that are deleted meanwhile.

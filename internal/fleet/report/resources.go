@@ -32,7 +32,8 @@ type Sample struct {
 	DiskBytes                        int64
 	RSSBytes                         int64 // the peak so far
 	Leaders                          int64 // the groups that the host leads
-	Peers                            int64 // the distinct peers to which the host has a connection
+	// PlannedSockets counts the open sockets, but no more than a connection on each route to and from each peer.
+	PlannedSockets int64
 
 	CPU           time.Duration // since the process started
 	LeaderChanges int64         // elections won since the process started
@@ -63,26 +64,23 @@ func (s Sample) getUsage() Usage {
 const minGrowthPhase = time.Minute
 
 // growthLimit is how much one resource of a host may grow between two comparable samples: growthPercent of the earlier
-// value, plus a constant, plus perLeader for each additional group that the host leads, plus perPeer for each
-// additional peer. Two followers connect only when one of them first needs the other, such as in an election.
+// value, plus a constant, plus perLeader for each additional group that the host leads, plus perSocket for each
+// additional planned socket. Two hosts open their data lane only once one leads a group that the other follows.
 type growthLimit struct {
 	name                   string
 	getValue               func(Sample) int64
 	idleSlack, loadedSlack int64 // negative: not compared
-	perLeader, perPeer     int64
+	perLeader, perSocket   int64
 }
 
 const growthPercent = 10
 
-// connectionsPerPeer counts the control lane and the data lane, in both directions.
-const connectionsPerPeer = 4
-
 var growthLimits = []growthLimit{
 	// A leader runs jobs and their supervisor. Each end of a connection has a reader and a writer.
-	{"goroutines", func(s Sample) int64 { return s.Goroutines }, 16, 16, 8, 2 * connectionsPerPeer},
+	{"goroutines", func(s Sample) int64 { return s.Goroutines }, 16, 16, 8, 2},
 	// The runtime starts up to one thread for each core, and one for each blocked system call, and never ends them.
 	{"threads", func(s Sample) int64 { return s.Threads }, 16 + int64(runtime.NumCPU()), 16, 0, 0},
-	{"descriptors", func(s Sample) int64 { return s.Descriptors }, 16, 16, 0, connectionsPerPeer},
+	{"descriptors", func(s Sample) int64 { return s.Descriptors }, 16, 16, 0, 1},
 	// Load fills the log's tail in memory and the buffer pools, which the sample before the load lacks.
 	{"heap bytes", func(s Sample) int64 { return s.HeapBytes }, 64 << 20, 16 << 20, 0, 0},
 	// Load adds log segments until recycling begins, so idle samples are not comparable.
@@ -203,7 +201,7 @@ func (s *summarizer) checkGrowth(rule history.Rule, limit growthLimit, slack int
 	s.Findings[rule].Checked++
 	base := limit.getValue(earlier)
 	allowed := base + base*growthPercent/100 + slack + limit.perLeader*max(0, later.Leaders-earlier.Leaders) +
-		limit.perPeer*max(0, later.Peers-earlier.Peers)
+		limit.perSocket*max(0, later.PlannedSockets-earlier.PlannedSockets)
 	if value := limit.getValue(later); value > allowed {
 		s.Findings.AddViolation(rule, "host %d: %s grew from %d at %.0f s to %d at %.0f s; the limit is %d", later.Host,
 			limit.name, base, earlier.Time.Sub(s.run.Start).Seconds(), value, later.Time.Sub(s.run.Start).Seconds(),
