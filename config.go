@@ -72,7 +72,7 @@ type Config struct {
 	// MaxEntryBytes limits one proposal. A larger one fails with [ErrTooLarge].
 	MaxEntryBytes int
 	// MaxPendingBytes limits the data that is proposed but not yet applied, and is shared fairly among the groups.
-	// Beyond it, proposals fail with [ErrOverloaded]. It must be at least twice MaxEntryBytes.
+	// Beyond it, proposals fail with [ErrOverloaded]. It must be at least twice MaxEntryBytes, and at most 768 MiB.
 	MaxPendingBytes int
 	// SnapshotLogBytes is the least growth of a group's log between two snapshots. A snapshot also waits until the log
 	// has grown by twice the size of the previous one, and for two election timeouts after it.
@@ -97,7 +97,8 @@ func (c *Config) applyDefaults() {
 	}
 }
 
-const minMaxPendingBytes = 64 << 10
+// The upper bound keeps all pending entries within one batch of the write-ahead log.
+const minMaxPendingBytes, maxMaxPendingBytes = 64 << 10, 768 << 20
 
 func (c *Config) validate() error {
 	switch {
@@ -114,6 +115,8 @@ func (c *Config) validate() error {
 			c.MaxPendingBytes, minMaxPendingBytes, c.MaxEntryBytes)
 	case c.MaxEntryBytes < 0 || c.MaxEntryBytes > maxMaxEntryBytes:
 		return fmt.Errorf("Config.MaxEntryBytes is %d; it must be between 1 and %d", c.MaxEntryBytes, maxMaxEntryBytes)
+	case c.MaxPendingBytes > maxMaxPendingBytes:
+		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at most %d", c.MaxPendingBytes, maxMaxPendingBytes)
 	case c.SnapshotLogBytes < 0:
 		return fmt.Errorf("Config.SnapshotLogBytes is %d; it must not be negative", c.SnapshotLogBytes)
 	case c.SnapshotBytesPerSecond < 0:
@@ -145,6 +148,10 @@ type GroupConfig struct {
 	ID GroupID
 	// InitialVoters is used only to form the group, which needs all of them running with the same list. It is empty on
 	// a host that joins later through [Group.AddMember].
+	//
+	// If every initial voter has an empty disk, and no other member answers within an election timeout, nothing
+	// distinguishes the start from the first one, and they form a second group. A group that began with one voter
+	// needs only one lost disk for that, so empty this list once such a group has grown.
 	InitialVoters []HostID
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
 	StateMachine StateMachine

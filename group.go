@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/job"
@@ -21,9 +22,11 @@ type Group struct {
 	account    request.Account
 	mailbox    *apply.Mailbox
 	supervisor *job.Supervisor
+	// refusal is the result of every ProposeAsync that congestion refuses, so that overload costs no allocation.
+	refusal Future
 
-	// promotionTerm is the last term in which the promotion job was started. The loop's goroutine owns it.
-	promotionTerm uint64
+	// promotionTerm is the term whose promotion job is running, or zero.
+	promotionTerm atomic.Uint64
 
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
@@ -40,6 +43,8 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters), account: request.Account{Ledger: &h.ledger},
 		machineDone: make(chan struct{}), done: make(chan struct{}),
 	}
+	g.refusal.group = g
+	g.refusal.request.Abort(ErrOverloaded)
 	g.handle.Driver = (*groupDriver)(g)
 	g.mailbox = h.pool.NewMailbox(&apply.Machine{
 		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine}, Storage: h.engine.Storage, Sink: h.engine,

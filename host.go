@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,12 @@ func Open(config Config) (*Host, error) {
 func openHost(config *Config) (*Host, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
+	}
+	if config.FS == vfs.OS() { // files are opened by name at run time, after any os.Chdir
+		var err error
+		if config.DataDir, err = filepath.Abs(config.DataDir); err != nil {
+			return nil, fmt.Errorf("Config.DataDir: %w", err)
+		}
 	}
 	options := newLogOptions(config.FS, config.DataDir)
 	options.ClusterID, options.HostID, options.Logger = config.ClusterID, wire.HostID(config.HostID), config.Logger

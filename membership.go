@@ -102,35 +102,31 @@ func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 	return nil
 }
 
-// startPromotion starts the promotion job when a term first needs it. Most terms never do.
+// startPromotion starts the promotion job if a member is ready for it. Most terms never need it.
 func (g *Group) startPromotion() {
-	if view := g.handle.GetView(); view.HasPromotable && view.Term != g.promotionTerm {
-		if term, isServing := g.CurrentTerm(); isServing {
-			g.promotionTerm = term.Number()
-			term.Go("termraft member promotion", func(ctx context.Context) error { return promoteMembers(ctx, term) })
-		}
+	if !g.handle.GetView().HasPromotable {
+		return
+	}
+	if term, isServing := g.CurrentTerm(); isServing && g.promotionTerm.Swap(term.Number()) != term.Number() {
+		term.Go("termraft member promotion", func(ctx context.Context) error {
+			promoteMembers(ctx, term)
+			// A member that became ready meanwhile has started no job.
+			g.promotionTerm.CompareAndSwap(term.Number(), 0)
+			g.startPromotion()
+			return nil
+		})
 	}
 }
 
 // promoteMembers is the built-in job that turns caught-up learners, and replicas that have taken a new id, into voters.
-func promoteMembers(ctx context.Context, term *Term) error {
-	for ctx.Err() == nil {
-		view := term.group.handle.GetView()
-		if view.HasPromotable {
-			if err := term.changeMembership(ctx, wire.ChangePromote); err == nil || errors.Is(err, ErrTimeout) {
-				continue
-			}
+func promoteMembers(ctx context.Context, term *Term) {
+	for ctx.Err() == nil && term.group.handle.GetView().HasPromotable {
+		if err := term.changeMembership(ctx, wire.ChangePromote); err != nil && !errors.Is(err, ErrTimeout) {
 			// The group is overloaded or closing.
 			select {
 			case <-time.After(term.group.host.config.ElectionTimeout / 10):
 			case <-ctx.Done():
 			}
-			continue
-		}
-		select {
-		case <-view.Superseded:
-		case <-ctx.Done():
 		}
 	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -37,8 +38,9 @@ type Machine struct {
 	Storage      *storage.Storage
 	Sink         Sink
 
-	sessions session.Table
-	haltErr  error
+	sessions  session.Table
+	haltErr   error
+	openViews sync.WaitGroup
 }
 
 // Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped.
@@ -55,7 +57,9 @@ func (m *Machine) Run(items []loop.ApplyItem) {
 		}
 		items = items[count:]
 	}
-	m.Sink.PostApplied(m.Group)
+	if m.Group.IsApplyAwaited.Load() {
+		m.Sink.PostApplied(m.Group)
+	}
 }
 
 // applyEntries applies the entries at the start of items, and returns how many it has consumed.
@@ -114,6 +118,18 @@ func (m *Machine) applySessionEntry(item *loop.ApplyItem) error {
 	return nil
 }
 
+// countedView lets a group's stop wait until user code has finished with a snapshot.
+type countedView struct {
+	session.View
+	open *sync.WaitGroup
+}
+
+// Close implements io.Closer.
+func (v countedView) Close() error {
+	defer v.open.Done()
+	return v.View.Close()
+}
+
 func (m *Machine) capture(task *loop.SaveSnapshotTask) {
 	if task.Err = m.haltErr; task.Err == nil {
 		task.Err = guard.Call(func() (err error) {
@@ -126,7 +142,8 @@ func (m *Machine) capture(task *loop.SaveSnapshotTask) {
 	if task.Err != nil {
 		m.Sink.PostEvent(task)
 	} else {
-		task.View = session.View{Header: m.sessions.EncodeHeader(), State: task.View}
+		m.openViews.Add(1)
+		task.View = countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: task.View}, open: &m.openViews}
 		m.Sink.StartTask(task)
 	}
 }

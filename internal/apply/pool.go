@@ -9,8 +9,8 @@ import (
 const (
 	// maxIdleWorkers bounds the goroutines that a burst or a blocked state machine leaves behind.
 	maxIdleWorkers = 4
-	// maxIdleItems bounds the total capacity of the buffers that are kept for reuse.
-	maxIdleItems = 16 << 10
+	// Items are queued in blocks of one size, so that any block can serve any group. maxIdleBlocks are kept for reuse.
+	blockItems, maxIdleBlocks = 16, 2048
 )
 
 // Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
@@ -19,23 +19,38 @@ type Pool struct {
 	mutex       sync.Mutex
 	first, last *Mailbox // machines that have items and no worker
 	// hasSeeker says that a worker will look at the queue without running user code first.
-	hasSeeker   bool
-	idleCount   int
-	wake        chan struct{}
-	isClosed    bool
-	idleBuffers [][]loop.ApplyItem
-	idleItems   int
+	hasSeeker      bool
+	idleCount      int
+	wake           chan struct{}
+	isClosed       bool
+	idleBlocks     *block
+	idleBlockCount int
 }
 
 // NewPool returns a pool that has no goroutines yet.
 func NewPool() *Pool { return &Pool{wake: make(chan struct{}, 1)} }
+
+type block struct {
+	count int
+	next  *block
+	items [blockItems]loop.ApplyItem
+}
+
+func (p *Pool) takeBlock() *block {
+	b := p.idleBlocks
+	if b == nil {
+		return new(block)
+	}
+	p.idleBlocks, p.idleBlockCount, b.next = b.next, p.idleBlockCount-1, nil
+	return b
+}
 
 // Mailbox queues the items of one machine.
 type Mailbox struct {
 	pool    *Pool
 	machine *Machine
 
-	items       []loop.ApplyItem
+	first, last *block
 	isScheduled bool // queued or running
 	next        *Mailbox
 	drained     chan struct{}
@@ -49,11 +64,20 @@ func (m *Mailbox) Enqueue(items []loop.ApplyItem) {
 	p := m.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if count := len(p.idleBuffers); m.items == nil && count > 0 {
-		m.items, p.idleBuffers[count-1] = p.idleBuffers[count-1], nil
-		p.idleBuffers, p.idleItems = p.idleBuffers[:count-1], p.idleItems-cap(m.items)
+	if m.drained != nil {
+		return // the step that stopped the group had already produced these entries
 	}
-	m.items = append(m.items, items...)
+	for len(items) > 0 {
+		if m.first == nil {
+			m.first = p.takeBlock()
+			m.last = m.first
+		} else if m.last.count == blockItems {
+			m.last.next = p.takeBlock()
+			m.last = m.last.next
+		}
+		count := copy(m.last.items[m.last.count:], items)
+		m.last.count, items = m.last.count+count, items[count:]
+	}
 	if !m.isScheduled {
 		m.isScheduled = true
 		p.push(m)
@@ -61,7 +85,7 @@ func (m *Mailbox) Enqueue(items []loop.ApplyItem) {
 	}
 }
 
-// WaitDrained blocks until the machine has run every item. Nothing may be enqueued meanwhile.
+// WaitDrained blocks until the machine has run every item, and its snapshot view is closed. Later items are dropped.
 func (m *Mailbox) WaitDrained() {
 	m.pool.mutex.Lock()
 	drained := make(chan struct{})
@@ -70,6 +94,7 @@ func (m *Mailbox) WaitDrained() {
 	}
 	m.pool.mutex.Unlock()
 	<-drained
+	m.machine.openViews.Wait()
 }
 
 func (p *Pool) push(m *Mailbox) {
@@ -119,17 +144,21 @@ func (p *Pool) runWorker() {
 // runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
 func (p *Pool) runFirst() {
 	m := p.first
-	items := m.items
-	p.first, m.next, m.items = m.next, nil, nil
+	blocks := m.first
+	p.first, m.next, m.first, m.last = m.next, nil, nil, nil
 	p.ensureSeeker()
 	p.mutex.Unlock()
-	m.machine.Run(items)
-	clear(items)
-	p.mutex.Lock()
-	if p.idleItems+cap(items) <= maxIdleItems {
-		p.idleBuffers, p.idleItems = append(p.idleBuffers, items[:0]), p.idleItems+cap(items)
+	for b := blocks; b != nil; b = b.next {
+		m.machine.Run(b.items[:b.count])
+		clear(b.items[:b.count])
 	}
-	if m.isScheduled = m.items != nil; m.isScheduled {
+	p.mutex.Lock()
+	for blocks != nil && p.idleBlockCount < maxIdleBlocks {
+		b := blocks
+		blocks, b.next, b.count = b.next, p.idleBlocks, 0
+		p.idleBlocks, p.idleBlockCount = b, p.idleBlockCount+1
+	}
+	if m.isScheduled = m.first != nil; m.isScheduled {
 		p.push(m)
 	} else if m.drained != nil {
 		close(m.drained)

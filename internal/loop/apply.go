@@ -66,10 +66,20 @@ func (l *Loop) observeApplied(r *replica) {
 	}
 }
 
+// maxDeferredEntries bounds the entries that a saturated host lets pile up before it applies them.
+const maxDeferredEntries = 64
+
+// canDeferApply reports whether r's committed entries may wait for the next housekeeping. With thousands of groups,
+// reaching a state machine costs far more than applying an entry.
+func (l *Loop) canDeferApply(r *replica) bool {
+	return l.environment.IsSaturated && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
+		r.raft.CanForward() && r.countRequests() == 0 && !r.raft.IsHoldingMuchMemory()
+}
+
 // watchApply makes the apply worker report back if anything waits for it.
 func (l *Loop) watchApply(r *replica) {
 	a := &r.applier
-	isAwaited := r.raft.Applied < a.dispatched && (r.reads.waiters.getLength() > 0 || a.dispatched < r.raft.GetCommit() ||
+	isAwaited := r.raft.Applied < a.dispatched && (r.reads.waiters.getLength() > 0 || a.dispatched+1 < r.raft.GetFirstInMemory() ||
 		r.raft.IsLeader() != r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory())
 	if isAwaited != a.isAwaited {
 		a.isAwaited = isAwaited
@@ -166,6 +176,7 @@ func (task *RestoreTask) handle(l *Loop) {
 	switch {
 	case task.Err == nil:
 		a.dispatched, a.isRestoreRequired, a.err, r.raft.RepairIndex = index, false, nil, 0
+		l.observeApplied(r)
 		l.publishView(r, true)
 	case r.isCurrentSnapshot(&task.Snapshot):
 		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, task.Err), index)

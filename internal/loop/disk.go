@@ -132,7 +132,9 @@ func (event WriteResult) handle(l *Loop) {
 
 func (l *Loop) handleWritten(r *replica) {
 	s := &r.stored
-	r.raft.HandleWritten()
+	if !r.raft.HandleWritten() && s.writing == nil && s.writingDeletions == nil && !r.raft.IsHoldingMuchMemory() {
+		return
+	}
 	for _, deletion := range s.writingDeletions {
 		for _, file := range deletion.files {
 			l.removeSnapshotFile(r.id, file)

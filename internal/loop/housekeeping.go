@@ -62,7 +62,10 @@ func (l *Loop) serveHousekeeping(count int) {
 func (l *Loop) tickReplica(r *replica) {
 	l.observeApplied(r)
 	l.tickApply(r)
+	l.resolveAttempts(r)
+	l.dispatchApply(r)
 	l.tickRequests(r)
+	r.raft.SendDeferred()
 	r.raft.Evict(r.raft.Applied)
 	l.tickSnapshots(r)
 	l.tickReceive(r)
@@ -80,7 +83,7 @@ func (l *Loop) tickReplica(r *replica) {
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	p, s, last := &r.raft, &r.snapshots, r.raft.GetLastIndex()
 	return !r.isDirty && r.countRequests() == 0 && p.Applied == last && p.GetFirstInMemory() > last && !p.Unfit &&
-		p.GetLeader() != 0 && !p.HasUnpromotedMember() && l.disk.err == nil && !r.stored.hasNewBase &&
+		p.GetLeader() != 0 && !p.HasUnpromotedMember() && !p.HasUnsentEntries() && l.disk.err == nil && !r.stored.hasNewBase &&
 		s.compactIndex == 0 && s.receive == nil && !s.isRequested && !s.isDamaged && l.environment.Now >= s.retryAt
 }
 
@@ -96,9 +99,13 @@ func (r *replica) shrink() {
 
 // tickRequests enforces the deadline, drops cancelled calls, and lets rejected and lost requests be sent again.
 // A call ends at the first housekeeping after 1.7 election timeouts, which leaves the scheduler 0.175 of slack.
+// A host that is short of CPU time needs more slack, and ends it after 1.4.
 func (l *Loop) tickRequests(r *replica) {
 	e := &l.environment
 	expiredBefore := e.Now - e.ElectionTimeout*17/10
+	if l.congestion.isActive || e.IsSaturated {
+		expiredBefore = e.Now - e.ElectionTimeout*14/10
+	}
 	r.filterRequests(func(call *request.Request) bool {
 		if call.StartedAt <= expiredBefore && call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot {
 			call.Abort(request.ErrTimeout)

@@ -122,15 +122,18 @@ type Loop struct {
 	saves        saveScheduler
 	receives     receiveScheduler
 	congestion   congestion
+	slowness     slowness
+	saturation   saturation
 	housekeeping housekeeping
 	draining     bool
 	stats        Stats
 
-	output     Output
-	applyItems []ApplyItem
-	entries    []wire.Entry // scratch space
-	envelope   wire.Envelope
-	decoder    wire.Decoder
+	output         Output
+	applyItems     []ApplyItem
+	peakApplyItems int          // since the last tick
+	entries        []wire.Entry // scratch space
+	envelope       wire.Envelope
+	decoder        wire.Decoder
 }
 
 // New returns the loop of a host that has recovered stored. now is a positive monotonic time.
@@ -188,7 +191,8 @@ func (l *Loop) beginStep(now time.Duration) {
 	}
 	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
 	o.Changed, o.UnknownGroups, o.Write = Reuse(o.Changed), o.UnknownGroups[:0], Write{}
-	l.applyItems = Reuse(l.applyItems)
+	clear(l.applyItems)
+	l.peakApplyItems, l.applyItems = max(l.peakApplyItems, len(l.applyItems)), l.applyItems[:0]
 }
 
 // maxReusedElements bounds the capacity that a burst leaves behind in a reused slice.

@@ -19,6 +19,7 @@ type peer struct {
 	boot      wire.BootID
 	sequence  uint64 // of the latest frame
 	refusedAt time.Duration
+	timing    peerTiming
 	// chunkShift scales the snapshot chunks requested from the peer. The latest one was requested at chunkRequestedAt,
 	// and arrived at chunkAt.
 	chunkShift                int
@@ -86,6 +87,7 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 			l.suspectPeer(p)
 		}
 		p.boot, p.sequence, link.HeartbeatSequence, link.Down = info.Boot, 0, 0, false
+		p.timing, link.Slow = peerTiming{}, false
 	}
 	if e.Now-p.refusedAt >= e.GetHeartbeatInterval()/2 {
 		link.Down = false
@@ -101,6 +103,7 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 		e.Enqueue(link)
 	}
 	e.FrameSequence = info.Sequence
+	l.handleTiming(p, &info.Timing)
 	l.checkEcho(p, info.Echo)
 	if info.AppVersion != p.state.AppVersion {
 		for _, r := range l.running {
@@ -207,8 +210,9 @@ func (l *Loop) finishFrames() {
 }
 
 func (l *Loop) emitFrame(link *raft.Link, lane wire.Lane, messages []byte, info *wire.FrameInfo) []byte {
-	data := wire.FinishFrame(messages, info)
 	p := l.peers[link.Index]
+	info.Timing = l.takeTiming(p, lane)
+	data := wire.FinishFrame(messages, info)
 	p.peakFrameBytes[lane] = max(p.peakFrameBytes[lane], len(data))
 	l.output.Frames = append(l.output.Frames, Frame{Peer: link.Host, Lane: lane, Data: data})
 	return data

@@ -77,6 +77,20 @@ func (l *Loop) abortRequests(r *replica, cause error) {
 	})
 }
 
+// abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
+func (l *Loop) abortAfterRemoval(r *replica) {
+	e, p := &l.environment, &r.proposals
+	abort := func(call *request.Request) bool {
+		call.Abort(request.ErrRemoved)
+		return false
+	}
+	p.pending.filter(func(item *pendingProposal) bool { return abort(item.request) })
+	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	p.attempts.filter(func(item *attempt) bool {
+		return item.request != nil && (e.Now-item.request.StartedAt < e.GetHeartbeatInterval() || abort(item.request))
+	})
+}
+
 // filterRequests drops the waiting calls for which keep returns false.
 func (r *replica) filterRequests(keep func(*request.Request) bool) {
 	p := &r.proposals
@@ -156,7 +170,9 @@ func (l *Loop) flushReplica(r *replica) {
 		l.queueWrite(r)
 		return
 	}
-	l.observeApplied(r)
+	if a := &r.applier; a.isAwaited || r.proposals.committed.getLength() > 0 {
+		l.observeApplied(r)
+	}
 	l.dispatchProposals(r)
 	l.dispatchReads(r)
 	l.advanceOperations(r)
@@ -170,7 +186,12 @@ func (l *Loop) flushReplica(r *replica) {
 		l.resolveAttempts(r)
 	}
 	l.confirmReads(r)
-	l.dispatchApply(r)
+	if r.raft.IsRemoved() {
+		l.abortAfterRemoval(r)
+	}
+	if !l.canDeferApply(r) {
+		l.dispatchApply(r)
+	}
 	l.watchApply(r)
 	l.collectRequestedWork(r)
 	l.queueWrite(r)

@@ -130,8 +130,8 @@ func (task *SaveSnapshotTask) handle(l *Loop) {
 	}
 	switch {
 	case task.Err != nil:
-		l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: task.Group.ID, Err: task.Err})
 		if r != nil {
+			l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: task.Group.ID, Err: task.Err})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
 			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", task.Snapshot.Position.Index, task.Err))
 		}

@@ -90,6 +90,7 @@ func (l *Loop) watchTimers(r *replica) {
 func (l *Loop) tick() {
 	l.tickDisk()
 	l.tickCongestion()
+	l.tickSaturation()
 	l.tickHistory()
 	l.dropStaleReads()
 	l.finishHousekeeping()
@@ -101,6 +102,11 @@ func (l *Loop) tick() {
 		}
 		l.queueHousekeeping(r)
 	}
+	l.tickSlowness()
 	l.tickPeers()
+	if cap(l.applyItems) > max(maxReusedElements, 16*l.peakApplyItems) && len(l.applyItems) == 0 {
+		l.applyItems = nil
+	}
+	l.peakApplyItems = 0
 	l.rebalance()
 }

@@ -40,6 +40,11 @@ type Environment struct {
 	FrameSequence uint64
 	// Draining and DiskFaulty make every replica avoid leadership.
 	Draining, DiskFaulty bool
+	// Slow makes every replica prefer a leader on another host.
+	Slow bool
+
+	// IsSaturated says that the loop is short of CPU time, so that work which no call waits for is done in batches.
+	IsSaturated bool
 
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int
@@ -89,6 +94,8 @@ type Link struct {
 	// Down is set while the peer refuses connections. Unavailable and LeaderCount come from its latest frame.
 	Down, Unavailable bool
 	LeaderCount       int
+	// Slow is the peer's Environment.Slow.
+	Slow bool
 	// HeartbeatSequence is the FrameInfo.Sequence of the peer's latest heartbeat frame.
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last tick at which a running replica had the peer in its membership.

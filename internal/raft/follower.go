@@ -24,6 +24,11 @@ type following struct {
 	// synchronized says that the log has the entries that the leader had committed recently.
 	synchronized bool
 	redundant    bool
+	// isKeepingUp says that the log is less than half an election timeout behind, as it is on a slow link. lagIndex is
+	// the leader's commit index at lagSince.
+	isKeepingUp bool
+	lagIndex    uint64
+	lagSince    time.Duration
 }
 
 // acceptLeader reports whether a message comes from the leader of the current or a later term, and follows it if so.
@@ -125,7 +130,7 @@ func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
 	if !busy {
 		hint = r.log.findPossibleMatch(m.Previous)
 	}
-	r.following.synchronized = false
+	r.following.synchronized, r.following.isKeepingUp = false, false
 	SendToLeader(r, wire.LaneData, wire.AppendRejection{Epoch: m.Epoch, Hint: hint, Busy: busy})
 }
 
@@ -182,6 +187,14 @@ func (r *Replica) tickFollower() {
 		f.synchronized = false
 	}
 	f.leaderCommitAtTick = f.leaderCommit
+	now := r.environment.Now
+	isOverdue := now-f.lagSince > r.environment.ElectionTimeout/2
+	if f.verified >= f.lagIndex {
+		f.isKeepingUp = !isOverdue && f.lagIndex != 0 && f.refusedBytes == 0
+		f.lagIndex, f.lagSince = f.leaderCommit, now
+	} else if isOverdue {
+		f.isKeepingUp = false
+	}
 	if f.leader != nil && f.leader.HeartbeatSequence > f.frameSequence {
 		// The leader's host has since listed the groups that it leads, and this one was absent.
 		r.expireLeader()

@@ -16,6 +16,7 @@ type leadership struct {
 	// committedMembership is the membership at the commit index when followers was last refreshed.
 	committedMembership *wire.Membership
 
+	voterCount   int // of the latest membership
 	matchChanged bool
 	// commitAtTick is the commit index at the previous tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
@@ -91,6 +92,8 @@ func (r *Replica) Resign() {
 func (r *Replica) refreshFollowers() {
 	e, l := r.environment, r.leadership
 	l.committedMembership, l.matchChanged = r.log.getMembershipAt(r.commit), true
+	l.voterCount = len(r.membership.Voters)
+	r.endDeferral()
 	hosts := append(r.membership.ListHosts(), l.committedMembership.ListHosts()...)
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
 		if slices.Contains(hosts, f.link.Host) {
@@ -152,7 +155,7 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 // CheckAdmission returns the reason why the replica cannot append size bytes as the leader of term, if there is one.
 func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
 	switch {
-	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.timeoutSent:
+	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.isHolding:
 		return wire.RejectionRetry
 	case !r.environment.hasMemoryFor(r.log.tailBytes, size):
 		r.log.evict(r.Applied)
@@ -168,7 +171,8 @@ func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
 func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 	var origin *follower
 	if from != nil {
-		if origin = r.leadership.findFollower(from.Host); origin == nil {
+		origin = r.leadership.findFollower(from.Host)
+		if origin == nil || r.leadership.committedMembership != r.membership && !r.membership.HasHost(from.Host) {
 			return wire.RejectionRetry // a host that gets no entries could never see the result
 		}
 	}
@@ -197,13 +201,34 @@ func (r *Replica) flushLeader() {
 		r.advanceCommit()
 	}
 	for _, f := range l.followers {
-		r.replicate(f)
+		if !r.canDefer(f) {
+			r.replicate(f)
+		}
 		if f.sentCommit < min(r.commit, f.awaitedCommit) {
 			r.sendCommitNotice(f)
 		}
 	}
 	r.flushReads()
 	r.advanceTransfer()
+}
+
+// recordMatch notes that some voter has reached index, and reports whether that may advance the commit index.
+func (r *Replica) recordMatch(index uint64) bool {
+	l := r.leadership
+	if index <= r.commit {
+		return false
+	}
+	aheadCount := 0
+	if r.log.durable > r.commit {
+		aheadCount++
+	}
+	for _, f := range l.followers {
+		if f.match > r.commit {
+			aheadCount++
+		}
+	}
+	l.matchChanged = l.matchChanged || aheadCount > l.voterCount/2
+	return l.matchChanged
 }
 
 func (r *Replica) advanceCommit() {
@@ -246,7 +271,7 @@ func (r *Replica) SendCommitNotices() {
 }
 
 func (r *Replica) needsCommitNotice(f *follower) bool {
-	return f.sentCommit < r.commit && f.mode == modeReplicate
+	return f.sentCommit < r.commit && f.mode == modeReplicate && !f.isDeferred
 }
 
 func (r *Replica) sendCommitNotice(f *follower) {
@@ -278,6 +303,7 @@ func (r *Replica) tickLeader() {
 	if !r.canServe() {
 		r.StepDown()
 	}
+	r.selectDeferredFollowers()
 	l.commitAtTick = r.commit
 }
 

@@ -25,8 +25,13 @@ type follower struct {
 	epoch         uint64
 	inflight      []inflightAppend
 	inflightBytes int
+	// withheldBytes narrows the window after the follower has hit its memory limit. Acknowledgements widen it again.
+	withheldBytes int
 	// paused suppresses probes and offers until the next tick. reading says that a LogRead is outstanding.
 	paused, reading bool
+	// isDeferred says that the entries after dueIndex are sent in batches.
+	isDeferred bool
+	dueIndex   uint64
 
 	// sentCommit is the last commit index sent on the data lane. awaitedCommit is the one that the host waits for.
 	sentCommit, awaitedCommit uint64
@@ -84,7 +89,7 @@ func (r *Replica) replicate(f *follower) {
 
 func (r *Replica) sendEntries(f *follower) {
 	limits := &r.environment.Limits
-	for f.next <= r.log.last && f.inflightBytes < limits.GroupWindowBytes && !f.reading {
+	for f.next <= r.log.last && f.inflightBytes+f.withheldBytes < limits.GroupWindowBytes && !f.reading {
 		if f.link.InflightBytes >= limits.LinkWindowBytes {
 			if !f.paused {
 				f.paused, f.link.blocked = true, append(f.link.blocked, r.group)
@@ -174,14 +179,17 @@ func (r *Replica) startProbing(f *follower, index uint64) {
 	f.epoch++
 }
 
-func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) {
+// handleAppendResponse reports whether a Flush is due.
+func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool {
 	if m.Match > r.log.last {
-		return
+		return false
 	}
 	if m.Match > f.match {
-		f.match, f.progressAt, r.leadership.matchChanged = m.Match, r.environment.Now, true
+		f.match, f.progressAt = m.Match, r.environment.Now
 	}
+	inflightBytes := f.inflightBytes
 	r.releaseInflight(f, m.Match)
+	f.withheldBytes = max(0, f.withheldBytes-(inflightBytes-f.inflightBytes))
 	switch {
 	case f.mode == modeReplicate:
 		if m.Match >= f.next {
@@ -190,6 +198,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) {
 	case f.mode == modeProbe && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
 		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
 	}
+	return r.recordMatch(m.Match) || f.next <= r.log.last && !r.canDefer(f) || r.leadership.transfer.deadline != 0
 }
 
 func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
@@ -198,8 +207,12 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	}
 	index := r.log.findPossibleMatch(m.Hint).Index
 	r.startProbing(f, index)
+	r.endDeferral()
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
 	f.match, f.paused = min(f.match, index), m.Busy
+	if m.Busy {
+		f.withheldBytes = r.environment.Limits.GroupWindowBytes - 1
+	}
 }
 
 // tickReplication recovers from lost messages, and frees the windows that an unreachable follower holds.

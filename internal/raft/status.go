@@ -65,7 +65,9 @@ func (r *Replica) GetLeader() wire.HostID {
 }
 
 // CanForward reports whether the replica follows a leader closely enough to see the result of a forwarded proposal.
-func (r *Replica) CanForward() bool { return r.following.leader != nil && r.following.synchronized }
+func (r *Replica) CanForward() bool {
+	return r.following.leader != nil && (r.following.synchronized || r.following.isKeepingUp)
+}
 
 // IsServingLeader reports whether the replica leads and has applied the first entry of its term.
 func (r *Replica) IsServingLeader() bool {

@@ -8,8 +8,13 @@ func (r *Replica) IsForeign(envelope *wire.Envelope) bool {
 }
 
 // Step processes one message that is not foreign. body is positioned at the message's body, and fails if that is
-// malformed. Step reports whether a Flush is due, which saves most of the cost of an idle group.
+// malformed. Step reports whether a Flush is due, which most heartbeats and acknowledgements do not need.
 func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) bool {
+	if envelope.Kind == wire.KindAppendResponse && envelope.To == r.state.Replica && r.leadership != nil {
+		f := r.acceptFollower(from, envelope)
+		m := wire.DecodeAppendResponse(body)
+		return f == nil || body.Err() != nil || r.handleAppendResponse(f, m)
+	}
 	if envelope.Kind != wire.KindHeartbeat && envelope.Kind != wire.KindHeartbeatResponse {
 		r.step(from, envelope, body)
 		return true
@@ -56,8 +61,8 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		if r.acceptLeader(from, envelope) {
 			r.stepFollower(envelope.Kind, body)
 		}
-	case wire.KindAppendResponse, wire.KindAppendRejection, wire.KindHeartbeatResponse, wire.KindReadRequest,
-		wire.KindTransferRequest:
+	case wire.KindAppendResponse: // to a replica that no longer leads
+	case wire.KindAppendRejection, wire.KindHeartbeatResponse, wire.KindReadRequest, wire.KindTransferRequest:
 		if follower := r.acceptFollower(from, envelope); follower != nil {
 			r.stepLeader(follower, envelope.Kind, body)
 		}
@@ -89,8 +94,6 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 
 func (r *Replica) stepLeader(f *follower, kind wire.MessageKind, body *wire.Decoder) {
 	switch kind {
-	case wire.KindAppendResponse:
-		wire.Dispatch(body, wire.DecodeAppendResponse, func(m wire.AppendResponse) { r.handleAppendResponse(f, m) })
 	case wire.KindAppendRejection:
 		wire.Dispatch(body, wire.DecodeAppendRejection, func(m wire.AppendRejection) { r.handleAppendRejection(f, m) })
 	case wire.KindHeartbeatResponse:

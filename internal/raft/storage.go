@@ -24,12 +24,17 @@ func (r *Replica) TakeWrite() Write {
 	return write
 }
 
-// HandleWritten records that the result of the last TakeWrite is durable.
-func (r *Replica) HandleWritten() {
+// HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
+func (r *Replica) HandleWritten() bool {
 	r.stateWriting, r.log.durable = false, r.log.submitted
 	if r.leadership != nil {
-		r.leadership.matchChanged = true
+		return r.recordMatch(r.log.durable)
 	}
+	if r.following.leader == nil {
+		return true
+	}
+	r.flushFollower()
+	return false
 }
 
 // GetEntries returns the entries from first to the end of the log, or nil if first is not in memory.
@@ -47,7 +52,8 @@ func (r *Replica) GetFirstInMemory() uint64 { return r.log.getFirstInMemory() }
 // Evict drops the durable entries up to index from memory. While memory is plentiful, a leader keeps those that it
 // has yet to send to a responsive follower.
 func (r *Replica) Evict(index uint64) {
-	if r.leadership != nil && !r.IsHoldingMuchMemory() {
+	limit := r.environment.Limits.MemoryBytes
+	if r.leadership != nil && r.log.tailBytes < limit/8 && r.environment.MemoryBytes < limit/2 {
 		for _, f := range r.leadership.followers {
 			if f.mode != modeSnapshot && r.isResponsive(f) {
 				index = min(index, f.next-1)

@@ -3,8 +3,6 @@ package raft
 import (
 	"cmp"
 	"time"
-
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // electionTimer decides when a replica that does not lead acts next. It is reset whenever a leader is found.
@@ -90,7 +88,7 @@ func (r *Replica) computeStagger() time.Duration {
 	}
 	rank := 0
 	for _, link := range r.links {
-		if link != r.following.leader && !link.Down && !link.Unavailable && r.isOutrankedBy(link.Host) &&
+		if link != r.following.leader && !link.Down && !link.Unavailable && r.isOutrankedBy(link) &&
 			findHost(r.membership.Voters, link.Host) >= 0 {
 			rank++
 		}
@@ -100,9 +98,13 @@ func (r *Replica) computeStagger() time.Duration {
 
 func (r *Replica) getStaggerStep() time.Duration { return r.environment.ElectionTimeout / 64 }
 
-func (r *Replica) isOutrankedBy(host wire.HostID) bool {
+// isOutrankedBy reports whether the replica on the host of link campaigns before this one. Slow hosts come last.
+func (r *Replica) isOutrankedBy(link *Link) bool {
+	if link.Slow != r.environment.Slow {
+		return !link.Slow
+	}
 	seed := mixBits(uint64(r.group)) + r.state.Term
-	return mixBits(mixBits(seed)+uint64(host)) < mixBits(mixBits(seed)+uint64(r.environment.Host))
+	return mixBits(mixBits(seed)+uint64(link.Host)) < mixBits(mixBits(seed)+uint64(r.environment.Host))
 }
 
 // mixBits is a bijective hash of value.

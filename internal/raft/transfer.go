@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ type transfer struct {
 	target      wire.HostID   // zero selects the best follower
 	pinned      bool
 	timeoutSent bool
+	isHolding   bool // no proposal is admitted
 }
 
 // StepDown starts a transfer to the best follower, if the replica leads and has no transfer in progress.
@@ -33,17 +35,19 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 	}
 }
 
-// Rebalance starts a transfer if a follower's host leads at least two groups fewer than this one, and reports whether
-// it did. It leaves alone a leadership that is recent or that a caller chose.
-func (r *Replica) Rebalance() bool {
+// Rebalance starts a transfer if this host is slow, or if a follower's host leads at least two groups fewer than
+// leaderCount, and reports whether it did. It leaves alone a leadership that a caller chose, and on a host that is not
+// slow one that is recent.
+func (r *Replica) Rebalance(leaderCount int) bool {
 	e, l := r.environment, r.leadership
-	if l == nil || l.pinned || l.transfer.deadline != 0 || e.Now-l.startedAt < 3*e.ElectionTimeout {
+	if l == nil || l.pinned || l.transfer.deadline != 0 || !e.Slow && e.Now-l.startedAt < 3*e.ElectionTimeout {
 		return false
 	}
 	successor := r.selectSuccessor()
-	if successor == nil || successor.link.LeaderCount+1 >= e.LeaderCount {
+	if successor == nil || successor.link.Slow || !e.Slow && successor.link.LeaderCount+1 >= leaderCount {
 		return false
 	}
+	successor.link.LeaderCount++
 	r.startTransfer(successor.link.Host, false)
 	return true
 }
@@ -70,7 +74,9 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	target := l.findFollower(t.target)
-	if r.environment.Now >= t.deadline || t.target != 0 && (target == nil || target.link.Down) {
+	// A target that has begun to drain ignores TimeoutNow.
+	if r.environment.Now >= t.deadline ||
+		t.target != 0 && (target == nil || target.link.Down || t.timeoutSent && !r.isEligible(target)) {
 		*t = transfer{}
 		return
 	}
@@ -80,8 +86,17 @@ func (r *Replica) advanceTransfer() {
 	if t.target == 0 {
 		target = r.selectSuccessor()
 	}
-	if target != nil && r.isEligible(target) && r.isCaughtUp(target) && target.next > r.log.last {
-		r.sendTimeoutNow(target)
+	if target == nil || !r.isEligible(target) || !r.isCaughtUp(target) || target.next <= r.log.last {
+		return
+	}
+	// No successor replicates to a removed leader, so it must see the result of all its proposals first.
+	isRemoved := !r.membership.HasHost(r.environment.Host)
+	if t.isHolding = true; isRemoved && r.commit < r.log.last {
+		return
+	}
+	if r.sendTimeoutNow(target); isRemoved {
+		r.endLeadership()
+		r.removed = true
 	}
 }
 
@@ -89,8 +104,10 @@ func (r *Replica) advanceTransfer() {
 // campaign stores those entries together with its term.
 func (r *Replica) sendTimeoutNow(target *follower) {
 	e, t := r.environment, &r.leadership.transfer
+	if t.target == 0 {
+		target.link.LeaderCount++
+	}
 	t.target, t.timeoutSent, t.deadline = target.link.Host, true, e.Now+e.ElectionTimeout/2
-	target.link.LeaderCount++
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
 		Last: r.log.getLastPosition(), Pinned: t.pinned,
 	})
@@ -101,21 +118,27 @@ func (r *Replica) isEligible(f *follower) bool {
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
-// selectSuccessor returns the caught-up voter whose host leads the fewest groups, or nil. A voter that has missed a
-// heartbeat is chosen last, because a transfer to a failed host holds proposals until it times out.
-func (r *Replica) selectSuccessor() *follower {
-	isRecent := func(f *follower) bool {
-		return r.environment.Now-f.contactAt < 3*r.environment.GetHeartbeatInterval()/2
-	}
-	var best *follower
+// selectSuccessor returns the caught-up voter whose host leads the fewest groups, or nil. A slow host is chosen later.
+// A late voter is chosen last, because a transfer to a failed host holds proposals until it times out.
+func (r *Replica) selectSuccessor() (best *follower) {
+	bestRank := 0
 	for _, f := range r.leadership.followers {
-		if !r.isEligible(f) || !r.isCaughtUp(f) {
-			continue
+		rank := 0
+		if r.isLate(f) {
+			rank = 2
+		} else if f.link.Slow {
+			rank = 1
 		}
-		if best == nil || isRecent(f) && !isRecent(best) ||
-			isRecent(f) == isRecent(best) && f.link.LeaderCount < best.link.LeaderCount {
-			best = f
+		if r.isEligible(f) && r.isCaughtUp(f) &&
+			(best == nil || cmp.Or(rank-bestRank, cmp.Compare(f.link.LeaderCount, best.link.LeaderCount)) < 0) {
+			best, bestRank = f, rank
 		}
 	}
 	return best
+}
+
+// isLate reports whether f has missed a heartbeat, or has left an append unanswered for a fifth of that interval.
+func (r *Replica) isLate(f *follower) bool {
+	now, interval := r.environment.Now, r.environment.GetHeartbeatInterval()
+	return now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5
 }

@@ -77,7 +77,7 @@ func (r *Replica) yieldTo(candidate *Link, m *wire.VoteRequest) {
 		r.yieldFormation(candidate)
 		return
 	}
-	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate.Host)
+	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate)
 	if r.timer.yielded || c != nil && (!c.request.PreVote || !isBetter) {
 		return
 	}

@@ -29,26 +29,42 @@ type Account struct {
 // Charge counts a request that has not been submitted against the account until the request ends. It reports false,
 // and charges nothing, if the group has used up its share.
 func (a *Account) Charge(r *Request) bool {
-	ledger, size := a.Ledger, r.getSize()
-	totalBytes, groupBytes := ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size
-	limit := ledger.LimitBytes
-	if congestedLimit := int(ledger.CongestedLimitBytes.Load()); congestedLimit != 0 && groupBytes > 0 {
-		if r.Fence != 0 {
+	size := r.getSize()
+	if a.fits(a.Ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size, size, r.Fence != 0) {
+		r.account = a
+		return true
+	}
+	a.Ledger.Bytes.Add(-size)
+	a.bytes.Add(-size)
+	a.countRefusal(r.Kind)
+	return false
+}
+
+// RefuseEarly reports whether congestion rules out an unfenced request, before anything has been allocated for it.
+func (a *Account) RefuseEarly(kind Kind, data []byte) bool {
+	if a.Ledger.CongestedLimitBytes.Load() == 0 || a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false) {
+		return false
+	}
+	a.countRefusal(kind)
+	return true
+}
+
+func (a *Account) fits(totalBytes, groupBytes, size int64, isFenced bool) bool {
+	limit := a.Ledger.LimitBytes
+	if congestedLimit := int(a.Ledger.CongestedLimitBytes.Load()); congestedLimit != 0 && groupBytes > 0 {
+		if isFenced {
 			congestedLimit *= 2 // leader jobs must get their work done while clients are being refused
 		}
 		limit = min(limit, congestedLimit)
 	}
-	if budget.Fits(limit, int(ledger.GroupCount.Load()), int(totalBytes), int(groupBytes), int(size)) {
-		r.account = a
-		return true
+	return budget.Fits(limit, int(a.Ledger.GroupCount.Load()), int(totalBytes), int(groupBytes), int(size))
+}
+
+func (a *Account) countRefusal(kind Kind) {
+	a.Ledger.Refusals.Add(1)
+	if kind == KindPropose {
+		a.Ledger.Outcomes[NotLeader].Add(1)
 	}
-	ledger.Bytes.Add(-size)
-	a.bytes.Add(-size)
-	ledger.Refusals.Add(1)
-	if r.Kind == KindPropose {
-		ledger.Outcomes[NotLeader].Add(1)
-	}
-	return false
 }
 
 func (a *Account) release(r *Request) {

@@ -191,7 +191,9 @@ func (r *Request) GetDoneChannel() <-chan struct{} {
 func (r *Request) SetListener(listener Listener) {
 	r.mutex.Lock()
 	isDone := r.done.Load()
-	r.listener = listener
+	if !isDone {
+		r.listener = listener
+	}
 	r.mutex.Unlock()
 	if isDone {
 		listener.HandleDone()

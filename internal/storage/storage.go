@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -105,16 +106,18 @@ func (s *Storage) OpenSnapshot(group wire.GroupID, description *wire.Snapshot) (
 type throttledWriter struct {
 	storage      *Storage
 	writer       *snapshot.Writer
+	group        *loop.Group // if set, its stop ends the writing
 	pendingBytes int
 	err          error
 }
 
 func (w *throttledWriter) Write(data []byte) (int, error) {
-	if w.err != nil {
-		return 0, w.err
-	}
 	count := 0
 	for len(data) > 0 && w.err == nil {
+		if w.group != nil && w.group.GetView().Stopped {
+			w.err = request.ErrClosed
+			break
+		}
 		part := data[:min(len(data), DefaultInlineBytes)]
 		if w.pendingBytes += len(part); w.pendingBytes > DefaultInlineBytes && w.storage.Throttle != nil {
 			w.storage.Throttle(w.pendingBytes)
@@ -128,7 +131,9 @@ func (w *throttledWriter) Write(data []byte) (int, error) {
 }
 
 func (s *Storage) saveSnapshot(task *loop.SaveSnapshotTask) error {
-	writer := &throttledWriter{storage: s, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes)}
+	writer := &throttledWriter{
+		storage: s, group: task.Group, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes),
+	}
 	err := guard.Call(func() error {
 		_, err := task.View.WriteTo(writer)
 		return err

@@ -44,6 +44,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 	switch value.Kind() {
 	case reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)
+	case reflect.Int64:
+		value.SetInt(random.Int64())
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(random, value.Elem())

@@ -21,6 +21,8 @@ type FrameInfo struct {
 	Hello bool
 	// Unavailable says that the sender is draining or has a faulty disk, and must not be given leadership.
 	Unavailable bool
+	// Timing is zero in all but one frame of a heartbeat interval.
+	Timing Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.
@@ -29,6 +31,7 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
 	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Unavailable)
+	frame = info.Timing.appendTo(frame)
 	return append(frame, byte(len(frame)-len(messages)))
 }
 
@@ -44,7 +47,7 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
 		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
 		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(),
-		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(),
+		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), Timing: decodeTiming(&d),
 	}
 	return info, frame[:start], d.Err()
 }

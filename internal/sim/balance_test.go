@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// getBalancedSettings returns five hosts that rebalance groupCount groups.
+func getBalancedSettings(groupCount int) settings {
+	s := getManyGroupsSettings(5, groupCount)
+	s.disableBalancing = false
+	return s
+}
+
+func (s *script) delayRoutes(h *host, duration time.Duration) {
+	h.forEachRoute(func(out, in *route) {
+		for _, p := range []*route{out, in} {
+			p.flakyUntil, p.extraDelay = s.now+duration, 60*time.Millisecond
+		}
+	})
+}
+
+func (s *script) delayDisk(h *host, duration time.Duration) {
+	h.disk.slowUntil, h.disk.slowDelay = s.now+duration, 60*time.Millisecond
+}
+
+type delayFault func(s *script, h *host, duration time.Duration)
+
+var delayFaults = map[string]delayFault{"links": (*script).delayRoutes, "disk": (*script).delayDisk}
+
+func TestSlowHostHandsOverUntilItRecovers(t *testing.T) {
+	const faultDuration = 8 * electionTimeout
+	runVariants(t, getBalancedSettings(15), 3, delayFaults, func(s *script, inject delayFault) {
+		var calls []*call
+		s.startProposals(&calls, func(*host) bool { return true })
+		leaderCount := &s.getStats(2).Leaders
+		s.require(leaderCount.Load() > 0, "host 2 leads no group")
+		inject(s, s.getHost(2), faultDuration)
+		endAt := s.now + faultDuration
+		s.waitUntil(3*electionTimeout, "the handovers", func() bool { return leaderCount.Load() == 0 })
+		s.requireAlways(endAt-s.now, "host 2 leads no group", func() bool { return leaderCount.Load() == 0 })
+		s.waitUntil(6*electionTimeout, "the return of leaders", func() bool { return leaderCount.Load() >= 2 })
+		s.waitForSuccess(calls...)
+	})
+}
+
+func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
+	runVariants(t, getBalancedSettings(15), 3, delayFaults, func(s *script, inject delayFault) {
+		s.startClients()
+		s.runFor(5 * electionTimeout)
+		electionCount := s.getElectionCount()
+		for _, h := range s.hosts {
+			inject(s, h, 5*electionTimeout)
+		}
+		s.requireAlways(7*electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
+	})
+}
+
+// The last leader count of a silent host must not make the others exchange leaders for ever.
+func TestBalancingEndsWhileAHostIsSilent(t *testing.T) {
+	runScript(t, getBalancedSettings(300), 1, func(s *script) {
+		s.cutRoutes(2, s.addressBook...)
+		s.runFor(4 * electionTimeout)
+		electionCount := s.getElectionCount()
+		s.requireAlways(2*electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
+	})
+}
+
+func TestRemovalDecidesEveryCallPromptly(t *testing.T) {
+	variants := map[string]wire.HostID{"leader": 1, "follower": 2}
+	runVariants(t, getScriptSettings(5), 20, variants, func(s *script, removed wire.HostID) {
+		var calls []*call
+		s.startProposals(&calls, func(h *host) bool { return h.id == removed })
+		s.runFor(s.drawDuration(electionTimeout / 5))
+		s.waitForSuccess(s.changeMember(3, wire.ChangeRemove, removed))
+		s.runFor(electionTimeout / 2)
+		s.waitForResults(calls...)
+		for _, c := range calls {
+			result, elapsed := c.getResult(), c.endedAt-c.startedAt
+			s.require(result.Outcome != request.Unknown && elapsed < electionTimeout/4,
+				"call %d ended after %v with %+v", c.id, elapsed, *result)
+		}
+	})
+}
+
+// The leader learns that its successor has begun to drain only after it has sent TimeoutNow.
+func TestTransferToADrainingHostHoldsNoProposal(t *testing.T) {
+	runScript(t, getScriptSettings(2), 10, func(s *script) {
+		s.runFor(electionTimeout / 5)
+		injectStepDown(s.getReplica(1), 0)
+		injectDrain(s.getHost(2).process, electionTimeout)
+		s.runFor(5 * time.Millisecond)
+		c := s.getReplica(1).propose(0)
+		s.waitForSuccess(c)
+		s.require(c.endedAt-c.startedAt < electionTimeout/20, "call %d took %v", c.id, c.endedAt-c.startedAt)
+	})
+}
+
+func TestStepDownAvoidsAHostThatHasJustGoneSilent(t *testing.T) {
+	runScript(t, getScriptSettings(5), 10, func(s *script) {
+		s.cutRoutes(2, s.addressBook...)
+		s.commitEntries(1, 1)
+		s.runFor(electionTimeout / 25)
+		injectStepDown(s.getReplica(1), 0)
+		s.runFor(5 * time.Millisecond)
+		c := s.getReplica(1).propose(0)
+		s.waitForSuccess(c)
+		s.require(c.endedAt-c.startedAt < electionTimeout/20, "call %d took %v", c.id, c.endedAt-c.startedAt)
+	})
+}
