@@ -28,8 +28,13 @@ var transientFaults = []fault{
 	(*cluster).forceSnapshots,
 	(*cluster).runStepDownStorm,
 	(*cluster).runStepDownStorm,
-	func(c *cluster, random *rand.Rand) { c.enableTemporarily(random, c.drawHosts(random), node.BlockApply) },
-	func(c *cluster, random *rand.Rand) { c.enableTemporarily(random, c.drawHosts(random), node.BlockJobs) },
+	newTemporaryFault(node.BlockApply),
+	newTemporaryFault(node.BlockJobs),
+	newTemporaryFault(node.Drain),
+}
+
+func newTemporaryFault(action node.Action) fault {
+	return func(c *cluster, random *rand.Rand) { c.enableTemporarily(random, c.drawHosts(random), action) }
 }
 
 // drawHosts returns a minority of the hosts more often than a majority.

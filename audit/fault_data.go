@@ -21,28 +21,25 @@ func (c *cluster) prepareDataLoss(random *rand.Rand) fault {
 		return func(c *cluster, random *rand.Rand) { c.damageHost(random, victim) }
 	}
 	replaceData := func() error { return os.RemoveAll(victim.dataDirectory) }
-	if name != "wiped disk" {
-		var backup image
-		c.runWhilePaused(victim, func() {
-			var err error
-			backup, err = captureImage(victim.dataDirectory, victim.dataDirectory+"-image")
-			c.abortOnError(err)
-		})
-		keepsIdentity := name == "rolled-back disk"
-		if keepsIdentity {
-			c.createWitnesses(victim)
-		}
-		replaceData = func() error { return backup.restoreFiles(victim.dataDirectory, keepsIdentity) }
+	if name == "rolled-back disk" {
+		backup := c.captureHostImage(victim)
+		c.createWitnesses(victim)
+		replaceData = func() error { return backup.restoreFiles(victim.dataDirectory, true) }
 	}
 	return func(c *cluster, random *rand.Rand) {
-		defer c.lockHosts(victim)()
 		// In the worst case the victim commits with a bare majority, and then meets only the hosts that missed that.
-		isWorstCase, heal := random.IntN(2) == 0, func() {}
+		isWorstCase, heal := random.IntN(3) > 0, func() {}
 		lagging, current := hosts[1:3], hosts[3:]
 		if isWorstCase {
 			heal = c.partitionHosts(random, lagging, append([]*host{victim}, current...))
-			time.Sleep(2 * c.ElectionTimeout)
 		}
+		// The lagging hosts are no witnesses of this backup's age, so the victim must notice the restore by itself.
+		if name == "restored disk" {
+			backup := c.captureHostImage(victim)
+			replaceData = func() error { return backup.restoreFiles(victim.dataDirectory, false) }
+		}
+		time.Sleep(2 * c.ElectionTimeout)
+		defer c.lockHosts(victim)()
 		drawElement(random, c.killHost, c.losePower)(victim)
 		c.recordDataLoss(name, victim, replaceData())
 		if isWorstCase {
@@ -65,23 +62,64 @@ func (c *cluster) recordDataLoss(name string, h *host, err error) {
 // createWitnesses makes every peer store a later state of h than any image of it. A rollback without a witness is
 // undetectable, and the promises exclude it.
 func (c *cluster) createWitnesses(h *host) {
-	transfer := node.Command{Operation: record.Transfer, Group: fullGroup, Target: h.id}
 	for range 2 {
-		c.retryUntilSuccess("catch-up", func() error {
-			_, err := c.sendCommand(h, transfer)
-			return errors.Join(err, c.makeCall(h, record.Propose, fullGroup))
-		})
+		c.leadAndCommit(h)
 		time.Sleep(c.ElectionTimeout / 4)
 		c.waitUntilSettled()
 	}
 }
 
-// damageHost damages a file after a clean Close. After a crash, damage to the last batch would need a witness.
+// leadAndCommit makes h the leader of fullGroup, and commits an entry there.
+func (c *cluster) leadAndCommit(h *host) {
+	c.retryUntilSuccess("catch-up", func() error {
+		_, err := c.sendCommand(h, node.Command{Operation: record.Transfer, Group: fullGroup, Target: h.id})
+		return errors.Join(err, c.makeCall(h, record.Propose, fullGroup))
+	})
+}
+
+func (c *cluster) captureHostImage(h *host) (backup image) {
+	c.runWhilePaused(h, func() {
+		var err error
+		backup, err = captureImage(h.dataDirectory, h.dataDirectory+"-image")
+		c.abortOnError(err)
+	})
+	return backup
+}
+
+// damageHost damages a file of a running or closed host. The clean Close keeps the damage from looking like a torn
+// tail, and the restart finds it before a later round damages another host.
 func (c *cluster) damageHost(random *rand.Rand, h *host) {
+	damage := drawElement(random, "bit flip", "zeroed block", "truncation", "removal")
+	isLive := damage != "truncation" && damage != "removal" && random.IntN(2) == 0
+	if isLive {
+		c.runWhilePaused(h, func() {
+			c.recordDataLoss("damaged file of a running host: "+damage, h, damageFile(random, h.dataDirectory, damage))
+		})
+		c.sleepUpTo(random, 4)
+	}
 	defer c.lockHosts(h)()
-	if c.closeHost(h) == nil {
-		description, err := damageFile(random, h.dataDirectory)
-		c.recordDataLoss("damaged file ("+description+")", h, err)
+	if c.closeHost(h) == nil && !isLive {
+		c.recordDataLoss("damaged file: "+damage, h, damageFile(random, h.dataDirectory, damage))
 	}
 	c.restartHost(random, h)
+}
+
+// loseDataWithFewWitnesses causes a loss that only two peers can reveal, while the other two lag and would form a
+// majority with the victim. The witnesses must stay reachable, so no other fault may overlap.
+func (c *cluster) loseDataWithFewWitnesses(random *rand.Rand) {
+	hosts := c.shuffleHosts(random)
+	victim := hosts[0]
+	heal := c.partitionHosts(random, hosts[3:], hosts[:3])
+	name, loseData := "erased last batch", func() error { return eraseLastFrame(victim.dataDirectory) }
+	if random.IntN(2) == 0 {
+		backup := c.captureHostImage(victim)
+		name = "rolled-back disk with two witnesses"
+		loseData = func() error { return backup.restoreFiles(victim.dataDirectory, true) }
+	}
+	c.leadAndCommit(victim)
+	c.sleepUpTo(random, 2)
+	c.killHost(victim)
+	c.recordDataLoss(name, victim, loseData())
+	heal()
+	c.startHost(victim, false)
 }

@@ -4,8 +4,8 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -73,35 +73,76 @@ func (files image) restoreFiles(directory string, keepsIdentity bool) error {
 	return errors.Join(errs...)
 }
 
-// damageFile removes, truncates or corrupts a random file in directory, and describes the damage.
-func damageFile(random *rand.Rand, directory string) (description string, err error) {
+// blockBytes is the alignment of the log's frames; see docs/disk-format.md.
+const blockBytes = 4096
+
+func overwriteBytes(path string, data []byte, offset int) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, int64(offset))
+	return errors.Join(err, file.Close())
+}
+
+// damageFile applies damage, which is "bit flip", "zeroed block", "truncation" or "removal", to a random file.
+func damageFile(random *rand.Rand, directory, damage string) error {
 	paths, err := listFiles(directory)
 	if err != nil {
-		return "", err
+		return err
 	}
-	path := drawElement(random, paths...)
-	fileKind, _, _ := strings.Cut(filepath.Base(path), "-")
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	usedBytes := len(bytes.TrimRight(content, "\x00"))
-	damage := drawElement(random, "bit flip", "bit flip", "zeroed block", "truncation", "removal")
-	if usedBytes == 0 || damage == "removal" {
-		return fileKind + ", removal", os.Remove(path)
-	}
-	offset := random.IntN(usedBytes)
-	switch damage {
-	case "bit flip":
+	for {
+		path := drawElement(random, paths...)
+		if damage == "removal" {
+			return os.Remove(path)
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		usedBytes := len(bytes.TrimRight(content, "\x00"))
+		if usedBytes == 0 {
+			continue
+		}
 		// Most of a log of small batches is padding.
+		offset := random.IntN(usedBytes)
 		for content[offset] == 0 {
 			offset++
 		}
-		content[offset] ^= 1 << random.IntN(8)
-	case "zeroed block":
-		clear(content[offset&^4095 : min(len(content), offset&^4095+4096)])
-	default:
-		content = content[:offset]
+		switch start := offset - offset%blockBytes; damage {
+		case "bit flip":
+			return overwriteBytes(path, []byte{content[offset] ^ 1<<random.IntN(8)}, offset)
+		case "zeroed block":
+			return overwriteBytes(path, make([]byte, min(blockBytes, len(content)-start)), start)
+		default:
+			return os.Truncate(path, int64(offset))
+		}
 	}
-	return fmt.Sprintf("%s, %s", fileKind, damage), os.WriteFile(path, content, 0o600)
+}
+
+// eraseLastFrame zeroes the header of the newest frame of the log, which then looks like a torn tail.
+func eraseLastFrame(directory string) error {
+	const logIDBytes, frameNumberOffset, headerBytes = 8, 16, 64
+	paths, err := listFiles(directory)
+	if err != nil {
+		return err
+	}
+	lastPath, lastOffset, lastFrame := "", 0, uint64(0)
+	for _, path := range paths {
+		if !strings.HasPrefix(filepath.Base(path), "segment-") {
+			continue
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		for offset := 0; offset+headerBytes <= len(content); offset += blockBytes {
+			frame := binary.LittleEndian.Uint64(content[offset+frameNumberOffset:])
+			isHeader := binary.LittleEndian.Uint64(content) != 0 && bytes.HasPrefix(content[offset:], content[:logIDBytes])
+			if isHeader && frame > lastFrame {
+				lastPath, lastOffset, lastFrame = path, offset, frame
+			}
+		}
+	}
+	return overwriteBytes(lastPath, make([]byte, headerBytes), lastOffset)
 }

@@ -118,8 +118,14 @@ func (c *cluster) runRounds(random *rand.Rand, duration time.Duration) {
 
 // runRound injects up to four faults at once, ends them, and waits for the cluster to recover.
 func (c *cluster) runRound(random *rand.Rand) {
-	if random.IntN(25) == 0 {
+	switch draw := random.IntN(30); {
+	case draw == 0:
 		c.measureGrowth(random)
+		return
+	case draw <= 3:
+		c.loseDataWithFewWitnesses(random)
+		c.waitForCommits(nil)
+		c.waitUntilSettled()
 		return
 	}
 	var faults []fault

@@ -108,6 +108,8 @@ func (n *node) writeEvent(event record.Event) {
 
 func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	r := n.replicas[command.Group]
+	ctx, cancel := context.WithTimeout(context.Background(), n.ElectionTimeout)
+	defer cancel()
 	switch command.Action {
 	case GetStatus:
 		reply.Status = r.group.Status()
@@ -128,9 +130,12 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		n.jobGate.setBlocked(command.IsEnabled)
 	case LosePower:
 		n.disk.schedulePowerLoss(rand.IntN(3), rand.N(n.ElectionTimeout/4))
+	case Drain:
+		if command.IsEnabled {
+			return n.host.Drain(ctx)
+		}
+		n.host.Undrain()
 	case TakeSnapshot:
-		ctx, cancel := context.WithTimeout(context.Background(), n.ElectionTimeout)
-		defer cancel()
 		_, err = r.group.Snapshot(ctx)
 	default:
 		err = r.executeOperation(command, reply)

@@ -50,6 +50,7 @@ const (
 	FailDisk      Action = "fail disk"
 	BlockApply    Action = "block apply"
 	BlockJobs     Action = "block jobs"
+	Drain         Action = "drain"
 	LosePower     Action = "lose power"
 	TakeSnapshot  Action = "take snapshot"
 )
