@@ -89,12 +89,38 @@ func (e *Engine) runLoop() {
 		var input *loop.Input
 		input, isOpen = e.inbox.take()
 		now := e.GetTime()
-		e.dispatch(e.loop.Step(now, input))
+		e.runSteps(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))
 		if deadline := e.loop.GetDeadline(); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
 			timer.Reset(deadline - end)
+		}
+	}
+}
+
+// A step takes at most about this much input. Nothing leaves before a step ends, so one long step would hold the
+// acknowledgements of a finished write, and the deadlines, behind everything that arrived with it.
+const (
+	maxStepFrameBytes  = 64 << 10
+	maxStepSubmissions = 256
+)
+
+// runSteps processes input in order of urgency: completions, then frames, then new calls.
+func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
+	frames, submissions := input.Frames, input.Submissions
+	for part := (loop.Input{Events: input.Events, Applied: input.Applied}); ; now, part = e.GetTime(), (loop.Input{}) {
+		count := 0
+		for size := 0; count < len(frames) && size < maxStepFrameBytes; count++ {
+			size += len(frames[count].Data)
+		}
+		if part.Frames, frames = frames[:count], frames[count:]; len(frames) == 0 {
+			count = min(len(submissions), maxStepSubmissions)
+			part.Submissions, submissions = submissions[:count], submissions[count:]
+		}
+		e.dispatch(e.loop.Step(now, &part))
+		if len(frames) == 0 && len(submissions) == 0 {
+			return
 		}
 	}
 }

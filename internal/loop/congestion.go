@@ -53,7 +53,7 @@ type saturation struct {
 	tickedAt        time.Duration
 }
 
-// tickSaturation switches batching on above 45% and off below 20%. Batching itself lowers the share by up to half.
+// tickSaturation switches batching on above 45% and off below 20%. Batching itself lowers the share.
 func (l *Loop) tickSaturation() {
 	s, e, busyNanoseconds := &l.saturation, &l.environment, l.stats.BusyNanoseconds.Load()
 	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)

@@ -65,7 +65,6 @@ func (l *Loop) tickReplica(r *replica) {
 	l.resolveAttempts(r)
 	l.dispatchApply(r)
 	l.tickRequests(r)
-	r.raft.SendDeferred()
 	r.raft.Evict(r.raft.Applied)
 	l.tickSnapshots(r)
 	l.tickReceive(r)
@@ -83,7 +82,7 @@ func (l *Loop) tickReplica(r *replica) {
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	p, s, last := &r.raft, &r.snapshots, r.raft.GetLastIndex()
 	return !r.isDirty && r.countRequests() == 0 && p.Applied == last && p.GetFirstInMemory() > last && !p.Unfit &&
-		p.GetLeader() != 0 && !p.HasUnpromotedMember() && !p.HasUnsentEntries() && l.disk.err == nil && !r.stored.hasNewBase &&
+		p.GetLeader() != 0 && !p.HasUnpromotedMember() && l.disk.err == nil && !r.stored.hasNewBase &&
 		s.compactIndex == 0 && s.receive == nil && !s.isRequested && !s.isDamaged && l.environment.Now >= s.retryAt
 }
 

@@ -93,7 +93,6 @@ func (r *Replica) refreshFollowers() {
 	e, l := r.environment, r.leadership
 	l.committedMembership, l.matchChanged = r.log.getMembershipAt(r.commit), true
 	l.voterCount = len(r.membership.Voters)
-	r.endDeferral()
 	hosts := append(r.membership.ListHosts(), l.committedMembership.ListHosts()...)
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
 		if slices.Contains(hosts, f.link.Host) {
@@ -201,9 +200,7 @@ func (r *Replica) flushLeader() {
 		r.advanceCommit()
 	}
 	for _, f := range l.followers {
-		if !r.canDefer(f) {
-			r.replicate(f)
-		}
+		r.replicate(f)
 		if f.sentCommit < min(r.commit, f.awaitedCommit) {
 			r.sendCommitNotice(f)
 		}
@@ -271,7 +268,7 @@ func (r *Replica) SendCommitNotices() {
 }
 
 func (r *Replica) needsCommitNotice(f *follower) bool {
-	return f.sentCommit < r.commit && f.mode == modeReplicate && !f.isDeferred
+	return f.sentCommit < r.commit && f.mode == modeReplicate
 }
 
 func (r *Replica) sendCommitNotice(f *follower) {
@@ -303,7 +300,6 @@ func (r *Replica) tickLeader() {
 	if !r.canServe() {
 		r.StepDown()
 	}
-	r.selectDeferredFollowers()
 	l.commitAtTick = r.commit
 }
 

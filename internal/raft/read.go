@@ -72,9 +72,6 @@ func (r *Replica) flushReads() {
 		read := &q.pending[count]
 		response := wire.ReadResponse{ID: read.id, Index: r.commit}
 		if f := read.requester; f != nil {
-			if slices.Contains(l.followers, f) { // it may have been removed since it asked
-				r.replicate(f)
-			}
 			SendTo(r, f.link, f.replica, wire.LaneData, response)
 		} else {
 			r.ConfirmedRead = response

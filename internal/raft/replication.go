@@ -29,9 +29,6 @@ type follower struct {
 	withheldBytes int
 	// paused suppresses probes and offers until the next tick. reading says that a LogRead is outstanding.
 	paused, reading bool
-	// isDeferred says that the entries after dueIndex are sent in batches.
-	isDeferred bool
-	dueIndex   uint64
 
 	// sentCommit is the last commit index sent on the data lane. awaitedCommit is the one that the host waits for.
 	sentCommit, awaitedCommit uint64
@@ -198,7 +195,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 	case f.mode == modeProbe && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
 		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
 	}
-	return r.recordMatch(m.Match) || f.next <= r.log.last && !r.canDefer(f) || r.leadership.transfer.deadline != 0
+	return r.recordMatch(m.Match) || f.next <= r.log.last || r.leadership.transfer.deadline != 0
 }
 
 func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
@@ -207,7 +204,6 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	}
 	index := r.log.findPossibleMatch(m.Hint).Index
 	r.startProbing(f, index)
-	r.endDeferral()
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
 	f.match, f.paused = min(f.match, index), m.Busy
 	if m.Busy {
