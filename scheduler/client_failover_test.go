@@ -244,3 +244,41 @@ func TestBacklogOfAnOutageIsSentAsTheHostAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestProposalOnASlowFormerLeaderMovesToTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requestCount := 0
+		// Host 1 never answers its first request. It answers the others, and names host 2 as the leader of testGroup.
+		slowHost := func(conn net.Conn, reply wireReply) {
+			if requestCount++; requestCount > 1 {
+				reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7, Code: CodeOK}, 1
+				if requestCount == 2 {
+					reply.leader = 2
+				}
+				_, _ = conn.Write(appendReply(nil, &reply))
+			}
+		}
+		client, _, _ := newMockClient(t, ClientConfig{}, slowHost, func(conn net.Conn, reply wireReply) {
+			reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 8, Code: CodeOK}, 2
+			_, _ = conn.Write(appendReply(nil, &reply))
+		})
+		responses := make(chan Response, 1)
+		client.Send(mockRequest, func(response Response) { responses <- response })
+		client.mutex.Lock()
+		client.routes[testGroup].leader = client.endpoints[1]
+		client.mutex.Unlock()
+		checkError(t, client.Do(t.Context(), mockRequest).Err)
+		for range 50 {
+			time.Sleep(10 * time.Millisecond)
+			checkError(t, client.Do(t.Context(), Request{Group: testGroup + 1, Command: mockRequest.Command}).Err)
+		}
+		select {
+		case response := <-responses:
+			if response.Err != nil || response.Index != 8 || response.AttemptCount != 2 {
+				t.Fatalf("%+v, expected the success of attempt 2 on host 2", response)
+			}
+		default:
+			t.Fatal("the proposal still waits on host 1 after half an election timeout")
+		}
+	})
+}

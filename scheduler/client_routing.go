@@ -128,13 +128,16 @@ func (c *Client) getMonitorInterval() time.Duration {
 func (c *Client) runTimers() {
 	ticker := time.NewTicker(c.getMonitorInterval())
 	defer ticker.Stop()
-	for {
+	for checkCount := 0; ; {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
 			c.checkConnections()
 			c.checkBlockedRoutes()
+			if checkCount++; checkCount%stalledCheckLimit == 0 {
+				c.followLeaderChanges()
+			}
 		case <-c.retryTimer.C:
 			c.sendDueRetries()
 		}
@@ -178,6 +181,27 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 		}
 		if target := c.findHealthyEndpoint(call, connection.endpoint); target != nil {
 			c.sendAttempt(call, target, now)
+		}
+	}
+}
+
+// followLeaderChanges sends a proposal that has waited for long on a follower to the leader too, once. A host with slow
+// links or a slow state machine hands over its groups, but it completes enough requests to stay healthy.
+func (c *Client) followLeaderChanges() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	now := time.Now()
+	sentBefore := now.Add(-stalledCheckLimit * c.getMonitorInterval())
+	for connection := range c.connections {
+		for _, attempt := range connection.attempts {
+			call := attempt.call
+			if attempt.sentAt.After(sentBefore) || call.request.Operation != OperationPropose || call.isDone ||
+				call.attemptCount > 1 || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+				continue
+			}
+			if leader := call.route.leader; leader != nil && leader != connection.endpoint && leader.isHealthy {
+				c.sendAttempt(call, leader, now)
+			}
 		}
 	}
 }

@@ -62,8 +62,13 @@ func (r *Replica) attemptElection() {
 }
 
 // SuspectHost expires the election timer if the replica is waiting for the host of link. Pre-vote makes a wrong
-// suspicion harmless.
+// suspicion harmless. A leader does not hand over to that host before it has answered a heartbeat again.
 func (r *Replica) SuspectHost(link *Link) {
+	if r.leadership != nil {
+		if f := r.leadership.findFollower(link.Host); f != nil {
+			f.unfit = true
+		}
+	}
 	if r.following.leader == link || r.timer.awaited == link {
 		r.expireLeader()
 	}

@@ -74,9 +74,9 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	target := l.findFollower(t.target)
-	// A target that has begun to drain ignores TimeoutNow.
-	if r.environment.Now >= t.deadline ||
-		t.target != 0 && (target == nil || target.link.Down || t.timeoutSent && !r.isEligible(target)) {
+	// A target that has begun to drain, has restarted or has rejected an append ignores TimeoutNow.
+	if r.environment.Now >= t.deadline || t.target != 0 && (target == nil || target.link.Down) ||
+		t.timeoutSent && (!r.isEligible(target) || target.mode != modeReplicate) {
 		*t = transfer{}
 		return
 	}
@@ -137,8 +137,9 @@ func (r *Replica) selectSuccessor() (best *follower) {
 	return best
 }
 
-// isLate reports whether f has missed a heartbeat, or has left an append unanswered for a fifth of that interval.
+// isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a fifth
+// of the heartbeat interval.
 func (r *Replica) isLate(f *follower) bool {
 	now, interval := r.environment.Now, r.environment.GetHeartbeatInterval()
-	return now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5
+	return f.behind || now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5
 }

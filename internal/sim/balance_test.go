@@ -111,3 +111,19 @@ func TestStepDownAvoidsAHostThatHasJustGoneSilent(t *testing.T) {
 		s.require(c.endedAt-c.startedAt < electionTimeout/20, "call %d took %v", c.id, c.endedAt-c.startedAt)
 	})
 }
+
+// A host that restarts within a tick leads no group and looks caught up, but it has lost the frames of its downtime.
+func TestStepDownAvoidsAHostThatHasJustRestarted(t *testing.T) {
+	runScript(t, getScriptSettings(3), 20, func(s *script) {
+		s.runFor(electionTimeout/5 + s.drawDuration(electionTimeout/10))
+		s.getHost(2).crash(false)
+		s.commitEntries(1, 1)
+		s.getHost(2).start()
+		s.runFor(s.drawDuration(5 * time.Millisecond))
+		injectStepDown(s.getReplica(1), 0)
+		s.runFor(time.Millisecond)
+		c := s.getReplica(1).propose(0)
+		s.waitForSuccess(c)
+		s.require(c.endedAt-c.startedAt < electionTimeout/20, "call %d took %v", c.id, c.endedAt-c.startedAt)
+	})
+}
