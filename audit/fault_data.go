@@ -6,16 +6,26 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
-// prepareDataLoss returns a fault that makes one host lose synced data. It needs a settled cluster.
-func (c *cluster) prepareDataLoss(random *rand.Rand) fault {
+// canLoseBoth reports whether every group keeps a majority without a and b.
+func (c *cluster) canLoseBoth(a, b *host) bool {
+	return !slices.ContainsFunc(c.getGroups(), func(group termraft.GroupID) bool {
+		members := c.getMembers(group)
+		return len(members) < hostCount && slices.Contains(members, a) && slices.Contains(members, b)
+	})
+}
+
+// prepareDataLoss returns a fault that makes victim lose synced data. It needs a settled cluster.
+func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host) fault {
 	hosts := c.shuffleHosts(random)
-	victim := hosts[0]
+	hosts[slices.Index(hosts, victim)], hosts[0] = hosts[0], victim
 	name := drawElement(random, "wiped disk", "restored disk", "rolled-back disk", "damaged file")
 	if name == "damaged file" {
 		return func(c *cluster, random *rand.Rand) { c.damageHost(random, victim) }
@@ -49,6 +59,12 @@ func (c *cluster) prepareDataLoss(random *rand.Rand) fault {
 		c.restartHost(random, victim)
 		if isWorstCase {
 			c.recordNoQuorum(random, "P5 vote", hosts[:3])
+		}
+		for random.IntN(4) == 0 {
+			c.sleepUpTo(random, 0.5)
+			c.killHost(victim)
+			c.recordDataLoss("wiped disk while catching up", victim, os.RemoveAll(victim.dataDirectory))
+			c.restartHost(random, victim)
 		}
 	}
 }

@@ -132,19 +132,23 @@ func (c *cluster) runRound(random *rand.Rand) {
 	for range 1 + random.IntN(3) {
 		faults = append(faults, drawElement(random, transientFaults...))
 	}
-	// One host may lose its data or stay unreachable, because a group of three must keep a majority.
+	// Hosts lose their data or stay unreachable only as far as every group keeps a majority.
+	hosts, changesMembership := c.shuffleHosts(random), random.IntN(3) == 0
 	var absent *host
 	reconnectAbsent := func() {}
 	switch random.IntN(5) {
 	case 0, 1:
-		faults = append(faults[1:], c.prepareDataLoss(random))
+		faults = append(faults[1:], c.prepareDataLoss(random, hosts[0]))
+		if !changesMembership && c.canLoseBoth(hosts[0], hosts[1]) {
+			c.recordFault("data loss on two hosts", hosts[1])
+			faults = append(faults, c.prepareDataLoss(random, hosts[1]))
+		}
 	case 2:
-		hosts := c.shuffleHosts(random)
 		absent, reconnectAbsent = hosts[0], c.partitionHosts(random, hosts[:1], hosts[1:])
 		c.recordFault("isolation that outlasts the recovery", absent)
 	}
 	var injections, membershipChange sync.WaitGroup
-	if changeRandom := forkRandom(random); random.IntN(3) == 0 {
+	if changeRandom := forkRandom(random); changesMembership {
 		membershipChange.Go(func() { c.changeMembership(changeRandom) })
 	}
 	for _, inject := range faults {

@@ -12,6 +12,12 @@ import (
 // startWindow is how long after the recorded start of a call a stall can still precede the library's own timestamp.
 const startWindow = 5 * time.Millisecond
 
+// The names in Report.Counts of the time for which hosts existed, and of the part in which a thread was stalled.
+const (
+	ProcessMilliseconds = "process time, ms"
+	StalledMilliseconds = "process time with a stalled thread, ms"
+)
+
 type interval struct{ start, end time.Duration }
 
 // mergeIntervals returns the union of the events' intervals, by boot.
@@ -41,6 +47,19 @@ func sumStalls(stalls []interval, call interval, countFrom time.Duration) (sum t
 	return sum
 }
 
+// measureStarvation reports the share of the run that could excuse a late call, and so how strict the check was.
+func (c *checker) measureStarvation() {
+	lifetimes := map[uint64]interval{}
+	for _, tick := range c.byKind[record.Tick] {
+		lifetimes[tick.Boot] = interval{cmp.Or(lifetimes[tick.Boot].start, tick.Time), tick.Time}
+	}
+	stalls := mergeIntervals(c.byKind[record.Stall])
+	for boot, lifetime := range lifetimes {
+		c.Counts[ProcessMilliseconds] += int((lifetime.end - lifetime.start).Milliseconds())
+		c.Counts[StalledMilliseconds] += int(sumStalls(stalls[boot], lifetime, lifetime.start).Milliseconds())
+	}
+}
+
 // checkDurations verifies the time bound of every call, including those that never returned.
 func (c *checker) checkDurations() {
 	pauses := mergeIntervals(c.byKind[record.Pause])
@@ -49,6 +68,7 @@ func (c *checker) checkDurations() {
 	for _, tick := range c.byKind[record.Tick] {
 		lastTicks[tick.Boot] = tick.Time
 	}
+	c.measureStarvation()
 	calls := map[uint64]*record.Event{}
 	for _, event := range slices.Concat(c.byKind[record.Begin], c.byKind[record.End]) {
 		calls[event.Call] = event
