@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"strings"
@@ -101,6 +102,15 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 
 // findClusterAddresses returns the HTTP, pipelined and peer addresses, in that order, after checking that all are free.
 func findClusterAddresses(ctx context.Context, basePort int) (addresses []string, err error) {
+	// A released port in the kernel's ephemeral range can be reassigned at any moment, so basePort 0 selects lower ones.
+	if basePort == 0 {
+		for range 100 {
+			if addresses, err = findClusterAddresses(ctx, 20_000+rand.IntN(12_000)); err == nil {
+				break
+			}
+		}
+		return addresses, err
+	}
 	var listeners []net.Listener
 	defer func() {
 		for _, listener := range listeners {
@@ -108,10 +118,7 @@ func findClusterAddresses(ctx context.Context, basePort int) (addresses []string
 		}
 	}()
 	for index := range 3 * clusterHostCount {
-		port := 0
-		if basePort != 0 {
-			port = basePort + index/clusterHostCount*clusterPortStride + index%clusterHostCount + 1
-		}
+		port := basePort + index/clusterHostCount*clusterPortStride + index%clusterHostCount + 1
 		listener, err := listenForClients(ctx, fmt.Sprint("127.0.0.1:", port), nil)
 		if err != nil {
 			return nil, err

@@ -42,10 +42,10 @@ and serves, and avoids leadership until --undo or a restart.
 
 Exit codes: 0 safe to stop (with --undo: ready), 1 error, 3 not safe to stop (not ready). After 3
 the host is left as it was found, unless --force is set.`,
-		Example: `  termraft drain --address node2:7101 && ssh node2 systemctl restart termraft
-  termraft status --address node2:7101 --wait ready
-  termraft drain --address node2:7101 --check
-  termraft drain --address node2:7101 --undo`,
+		Example: `  termraft drain --address beta:7101 && ssh beta systemctl restart termraft
+  termraft status --address beta:7101 --wait ready
+  termraft drain --address beta:7101 --check
+  termraft drain --address beta:7101 --undo`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(command *cobra.Command, _ []string) error { return runDrain(command, &f) },

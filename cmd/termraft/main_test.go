@@ -1,11 +1,12 @@
 package main
 
 import (
-	"context"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -26,8 +27,30 @@ func newTermraftCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
 	checkError(t, err)
 	command := exec.CommandContext(t.Context(), executable, arguments...)
-	command.Env = append(os.Environ(), runMainVariable+"=1")
+	command.Env = getChildEnvironment()
 	return command
+}
+
+// getChildEnvironment selects main in the test binary, and disables the race detector's sleep of 1 s at exit.
+func getChildEnvironment() []string {
+	return append(os.Environ(), runMainVariable+"=1", "GORACE=atexit_sleep_ms=0")
+}
+
+var (
+	// firstReservedPort lies below the range of --base-port=0, and differs between concurrent test processes.
+	firstReservedPort = 10_000 + 3*clusterPortStride*rand.IntN(32)
+	reservationCount  atomic.Int64
+)
+
+// reserveAddresses returns 15 free addresses that no other test of this process gets, however long they stay unbound.
+func reserveAddresses(t *testing.T) (addresses []string) {
+	waitUntil(t, "a range of ports is free", func() bool {
+		offset := int(reservationCount.Add(1)) * clusterHostCount % clusterPortStride
+		var err error
+		addresses, err = findClusterAddresses(t.Context(), firstReservedPort+offset)
+		return err == nil
+	})
+	return addresses
 }
 
 func checkError(t *testing.T, err error) {
@@ -39,10 +62,8 @@ func checkError(t *testing.T, err error) {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for ; !condition(); time.Sleep(10 * time.Millisecond) {
-		if ctx.Err() != nil {
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
 			t.Fatalf("timed out waiting until %s", description)
 		}
 	}
@@ -59,7 +80,11 @@ type backgroundProcess struct {
 }
 
 func startBackgroundProcess(t *testing.T, arguments ...string) *backgroundProcess {
-	p := &backgroundProcess{t: t, command: newTermraftCommand(t, arguments...), exited: make(chan struct{})}
+	return startProcess(t, newTermraftCommand(t, arguments...))
+}
+
+func startProcess(t *testing.T, command *exec.Cmd) *backgroundProcess {
+	p := &backgroundProcess{t: t, command: command, exited: make(chan struct{})}
 	p.command.Stdout, p.command.Stderr = p, p
 	checkError(t, p.command.Start())
 	go func() {
@@ -68,7 +93,7 @@ func startBackgroundProcess(t *testing.T, arguments ...string) *backgroundProces
 	}()
 	t.Cleanup(func() {
 		if <-p.exited; t.Failed() {
-			t.Logf("output of %v:\n%s", arguments, p.getOutput())
+			t.Logf("output of %v:\n%s", command.Args, p.getOutput())
 		}
 	})
 	return p

@@ -128,7 +128,7 @@ Addresses are each host's own setting and are not stored: list every running hos
 update their --peers for the next start.
 
 Exit codes: 0 set on every host, 1 error on at least one.`,
-		Example: "  termraft members set-address 6 10.0.0.6:7301 --address node1:7101,node2:7101,node4:7101",
+		Example: "  termraft members set-address 6 10.0.0.6:7301 --address alpha:7101,beta:7101,delta:7101",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runSetAddress(command, flags, arguments[0], arguments[1])

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -142,13 +141,7 @@ func (c *runbookCluster) replaceHost(old, replacement int) {
 
 func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 	t.Parallel()
-	// The ports stay unbound for seconds, so they must lie below the range from which the kernel assigns ports.
-	var ports []string
-	waitUntil(t, "a range of ports is free", func() bool {
-		var err error
-		ports, err = findClusterAddresses(t.Context(), 20_000+rand.IntN(12_000))
-		return err == nil
-	})
+	ports := reserveAddresses(t)
 	c := &runbookCluster{
 		t: t, directory: t.TempDir(), ports: ports, peers: map[int]string{}, processes: map[int]*backgroundProcess{},
 	}
@@ -189,6 +182,13 @@ func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 	c.startHost(5, "--join")
 	c.startHost(6, "--join")
 	c.runCommand(0, "", "status --wait healthy")
+	// Without its directory, host 4 derives another placement from --peers, with groups of which it is no member.
+	c.stopHost(4, syscall.SIGKILL)
+	checkError(t, os.RemoveAll(filepath.Join(c.directory, "4")))
+	c.startHost(4)
+	c.runCommand(0, "", "status --wait healthy")
+	c.runCommand(0, "", "status --wait ready")
+	c.expectGroupCount(4, runbookGroupCount*3/4)
 	if len(c.acknowledged) < runbookGroupCount {
 		t.Fatalf("only %d tasks were acknowledged", len(c.acknowledged))
 	}

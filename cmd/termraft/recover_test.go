@@ -40,8 +40,7 @@ type servedCluster struct {
 }
 
 func newServedCluster(t *testing.T, clusterID string, hostCount int) *servedCluster {
-	addresses, err := findClusterAddresses(t.Context(), 0)
-	checkError(t, err)
+	addresses := reserveAddresses(t)
 	var peers []string
 	for i, address := range addresses[:hostCount] {
 		peers = append(peers, fmt.Sprintf("%d=%s", i+1, address))

@@ -109,8 +109,7 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 
 func TestServeJoinsGroupWhenAdded(t *testing.T) {
 	t.Parallel()
-	addresses, err := findClusterAddresses(t.Context(), 0)
-	checkError(t, err)
+	addresses := reserveAddresses(t)
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: "test", HostID: 1, DataDir: t.TempDir(),
 		Peers: map[termraft.HostID]string{1: addresses[0], 2: addresses[1]},

@@ -40,7 +40,7 @@ With "--wait ready", 0 means ready, and 3 means not ready within --timeout.`,
 		Example: `  termraft status
   termraft status --address 127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103
   termraft status --group 7 --json
-  termraft status --address node2:7101 --wait ready --timeout 5m`,
+  termraft status --address beta:7101 --wait ready --timeout 5m`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(command *cobra.Command, _ []string) error { return runStatus(command, &f) },
