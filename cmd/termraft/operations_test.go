@@ -1,0 +1,254 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/markdown"
+)
+
+var machineNames = []string{"alpha", "beta", "gamma", "delta", "epsilon"}
+
+// manualScenarios lists steps that follow the first start. A step is a heading of docs/operations.md, "$ COMMAND", or a
+// bound of the interval whose writes the manual allows to be lost.
+var manualScenarios = map[string][]string{
+	"certificates": {"Renew certificates", "Replace the authority", "Rolling upgrade", "Replace a host"},
+	"disks": {
+		"Lost disk", "Moved directory", "$ ssh gamma systemctl kill termraft",
+		"$ export TERMRAFT_ADDRESS=alpha:7101,beta:7101", "Replace a host",
+	},
+	"one survivor": {
+		beginLoss, "$ termraft status --wait ready", "$ for m in beta gamma; do ssh $m systemctl kill termraft; done",
+		endLoss, "One survivor", "Move to a new address",
+	},
+	"several survivors": {
+		"Add hosts", beginLoss, "$ termraft status --wait ready",
+		"$ for m in gamma delta epsilon; do ssh $m systemctl kill termraft; done", endLoss, "Several survivors",
+	},
+	"backup": {
+		beginLoss, "Backup", "$ for m in alpha beta gamma; do ssh $m systemctl kill termraft; done", endLoss, "Restore",
+	},
+}
+
+const (
+	beginLoss        = "begin loss"
+	endLoss          = "end loss"
+	manualGroupCount = 30
+	writerCount      = 4
+)
+
+func TestOperationsManualLosesNoAcknowledgedTask(t *testing.T) {
+	t.Parallel()
+	page, err := markdown.ReadPage("../../docs/operations.md")
+	checkError(t, err)
+	runbooks := map[string]string{}
+	for _, block := range page.Blocks {
+		runbooks[block.Heading] += block.Code
+	}
+	coveredSteps := []string{"Set up a cluster", "First start"}
+	for name, steps := range manualScenarios {
+		coveredSteps = append(coveredSteps, steps...)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runManualScenario(t, runbooks, steps)
+		})
+	}
+	for heading := range runbooks {
+		if !slices.Contains(coveredSteps, heading) {
+			t.Errorf("no scenario runs the runbook %q", heading)
+		}
+	}
+}
+
+func runManualScenario(t *testing.T, runbooks map[string]string, steps []string) {
+	directory, addresses := t.TempDir(), reserveAddresses(t)
+	shell := startOperatorShell(t, directory, addresses)
+	shell.runScript(runbooks["Set up a cluster"] + runbooks["First start"])
+	load := &taskLoad{certificateDirectory: filepath.Join(directory, "pki"), addresses: addresses[:len(machineNames)]}
+	ctx, stopLoad := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopLoad()
+	for range writerCount {
+		writers.Go(func() { load.submitTasks(ctx) })
+	}
+	// A task may be lost if it was acknowledged after the first lossStart tasks, and submitted no later than lossEnd.
+	lossStart, lossEnd := math.MaxInt, int64(0)
+	for index, step := range steps {
+		if step == endLoss {
+			lossEnd = load.lastTask.Load()
+			continue
+		}
+		// No task can commit between the loss of a majority and its repair.
+		if index == 0 || steps[index-1] != endLoss {
+			load.waitForProgress(t, step)
+		}
+		switch command, isCommand := strings.CutPrefix(step, "$ "); {
+		case step == beginLoss:
+			lossStart = len(load.getAcknowledged())
+		case isCommand:
+			shell.runScript(command)
+		default:
+			shell.runScript(runbooks[step])
+		}
+	}
+	load.waitForProgress(t, "the end")
+	stopLoad()
+	writers.Wait()
+
+	client, acknowledged := load.newClient(), load.getAcknowledged()
+	defer client.CloseIdleConnections()
+	var readers errgroup.Group
+	readers.SetLimit(writerCount)
+	for index, task := range acknowledged {
+		if index < lossStart || task > lossEnd {
+			readers.Go(func() error { return load.callAnyHost(t.Context(), client, http.MethodGet, task) })
+		}
+	}
+	checkError(t, readers.Wait())
+	t.Logf("%d of %d tasks were acknowledged", len(acknowledged), load.lastTask.Load())
+}
+
+// operatorShell is one `bash -e` process, in which runbooks share their variables.
+type operatorShell struct {
+	*backgroundProcess
+	input       io.Writer
+	scriptCount int
+}
+
+func startOperatorShell(t *testing.T, directory string, addresses []string) *operatorShell {
+	var addressScript strings.Builder
+	for index, name := range machineNames {
+		checkError(t, os.MkdirAll(filepath.Join(directory, name, "etc/termraft"), 0o700))
+		for kind, port := range []int{7101, 7201, 7301} {
+			fmt.Fprintf(&addressScript, "s/%s:%d/%s/g;", name, port, addresses[kind*len(machineNames)+index])
+		}
+	}
+	executable, err := os.Executable()
+	checkError(t, err)
+	definitions, err := os.ReadFile("testdata/machines.sh")
+	checkError(t, err)
+	hostInput, hostInputWriter, err := os.Pipe()
+	checkError(t, err)
+	command := exec.CommandContext(t.Context(), "bash", "-e")
+	command.Dir, command.ExtraFiles = directory, []*os.File{hostInput}
+	command.Env = append(getChildEnvironment(),
+		"TERMRAFT_BINARY="+executable, "MACHINE_ROOT="+directory, "ADDRESS_SCRIPT="+addressScript.String())
+	input, err := command.StdinPipe()
+	checkError(t, err)
+	shell := &operatorShell{backgroundProcess: startProcess(t, command), input: input}
+	checkError(t, hostInput.Close())
+	t.Cleanup(func() {
+		checkError(t, hostInputWriter.Close())
+		for _, name := range machineNames {
+			waitUntil(t, name+" has stopped", func() bool {
+				_, startErr := os.Stat(filepath.Join(directory, name, "pid"))
+				_, exitErr := os.Stat(filepath.Join(directory, name, "exited"))
+				return startErr != nil || exitErr == nil
+			})
+			if log, err := os.ReadFile(filepath.Join(directory, name, "log")); err == nil && t.Failed() {
+				t.Logf("log of %s:\n%s", name, log)
+			}
+		}
+	})
+	shell.runScript(string(definitions))
+	return shell
+}
+
+func (s *operatorShell) runScript(script string) {
+	s.t.Helper()
+	s.scriptCount++
+	marker := fmt.Sprintf("script %d has ended", s.scriptCount)
+	_, err := fmt.Fprintf(s.input, "{ :\n%s\n} </dev/null\necho %s\n", script, marker)
+	checkError(s.t, err)
+	// Every command of a runbook has its own timeout.
+	for !strings.Contains(s.getOutput(), marker) {
+		select {
+		case <-s.exited:
+			s.t.Fatalf("this script failed:\n%s", script)
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// taskLoad submits tasks over HTTPS with the operator's current certificate.
+type taskLoad struct {
+	certificateDirectory string
+	addresses            []string
+	lastTask             atomic.Int64
+	mutex                sync.Mutex
+	acknowledged         []int64
+}
+
+func (l *taskLoad) newClient() *http.Client {
+	// The files are invalid while a runbook replaces them. Calls then fail, until the next client.
+	config, _ := certs.LoadTLSConfig(certs.LocateFiles(l.certificateDirectory, "operator"))
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: writerCount}}
+}
+
+func (l *taskLoad) submitTasks(ctx context.Context) {
+	for ctx.Err() == nil {
+		client := l.newClient()
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			task := l.lastTask.Add(1)
+			if l.callAnyHost(ctx, client, http.MethodPut, task) != nil {
+				break
+			}
+			l.mutex.Lock()
+			l.acknowledged = append(l.acknowledged, task)
+			l.mutex.Unlock()
+		}
+		client.CloseIdleConnections()
+	}
+}
+
+// callAnyHost tries the hosts, starting at one that depends on task, until one answers with 200. A host that knows that
+// the task does not exist ends the search.
+func (l *taskLoad) callAnyHost(ctx context.Context, client *http.Client, method string, task int64) (err error) {
+	for offset := range l.addresses {
+		address := l.addresses[(int(task/manualGroupCount)+offset)%len(l.addresses)]
+		url := fmt.Sprintf("https://%s/v1/groups/%d/tasks/task-%d", address, 1+task%manualGroupCount, task)
+		request, _ := http.NewRequestWithContext(ctx, method, url, nil)
+		var response *http.Response
+		if response, err = client.Do(request); err != nil {
+			continue
+		}
+		body, readErr := io.ReadAll(response.Body)
+		if err = cmp.Or(readErr, response.Body.Close()); response.StatusCode == http.StatusOK {
+			return nil
+		}
+		err = cmp.Or(err, fmt.Errorf("%s %s: %s: %s", method, url, response.Status, body))
+		if strings.Contains(string(body), "task_not_found") {
+			break
+		}
+	}
+	return err
+}
+
+func (l *taskLoad) getAcknowledged() []int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.acknowledged
+}
+
+func (l *taskLoad) waitForProgress(t *testing.T, nextStep string) {
+	expectedCount := len(l.getAcknowledged()) + manualGroupCount
+	waitUntil(t, "tasks commit before "+nextStep, func() bool { return len(l.getAcknowledged()) >= expectedCount })
+}

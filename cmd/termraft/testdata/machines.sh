@@ -1,0 +1,45 @@
+# Local equivalents of the commands in docs/operations.md. A machine is the directory $MACHINE_ROOT/NAME, and
+# $ADDRESS_SCRIPT is a sed script that maps each NAME:PORT to a loopback address.
+
+run_termraft() { # PREFIX ARGUMENT...: PREFIX is "command" or "exec"
+	local prefix=$1 argument arguments=()
+	shift
+	while IFS= read -r argument; do arguments+=("$argument"); done < <(printf '%s\n' "$@" | map_paths | map_addresses)
+	TERMRAFT_ADDRESS=$(map_addresses <<<"$TERMRAFT_ADDRESS") $prefix "$TERMRAFT_BINARY" "${arguments[@]}"
+}
+
+map_addresses() { sed "$ADDRESS_SCRIPT"; }
+
+# On a machine, absolute paths become relative to its directory.
+map_paths() { sed -E 's#(^|=)/(etc|var)/#\1\2/#'; }
+
+termraft() { run_termraft command "$@"; }
+
+ssh() ( # MACHINE COMMAND...
+	cd "$MACHINE_ROOT/$1"
+	shift
+	$(printf '%s\n' "$@" | map_paths)
+)
+
+scp() { # FILE... MACHINE:DIRECTORY
+	local target=${!#}
+	cp "${@:1:$#-1}" "$MACHINE_ROOT/${target%%:*}/${target#*:}"
+}
+
+# Descriptor 3 is a pipe from the test, so no host outlives it.
+systemctl() { # start|stop|restart|kill termraft
+	if [[ $1 != start && -f pid ]]; then
+		kill "-$([[ $1 == kill ]] && echo KILL || echo TERM)" "$(cat pid)"
+		until [[ -f exited ]]; do sleep 0.02; done
+		rm pid exited
+	fi
+	if [[ $1 == start || $1 == restart ]]; then
+		(
+			run_termraft exec serve --stop-on-stdin-close $(cat etc/termraft/flags) <&3 &
+			echo $! >pid
+			wait $! || true
+			touch exited
+		) >>log 2>&1 &
+		until [[ -s pid ]]; do sleep 0.02; done
+	fi
+}

@@ -1,0 +1,163 @@
+package docs_test
+
+// The pages show parts of this file. The functions named _ are only compiled.
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/metrics"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+// README.md
+func _(ctx context.Context, id termraft.HostID, machine termraft.StateMachine) error {
+	host, err := termraft.Open(termraft.Config{
+		ClusterID: "example", HostID: id, DataDir: fmt.Sprint("data/host-", id),
+		Peers: map[termraft.HostID]string{1: "127.0.0.1:7401", 2: "127.0.0.1:7402", 3: "127.0.0.1:7403"},
+	})
+	if err != nil {
+		return err
+	}
+	group, err := host.StartGroup(termraft.GroupConfig{
+		ID: 1, InitialVoters: []termraft.HostID{1, 2, 3},
+		StateMachine: machine, // Apply, Snapshot and Restore
+		Jobs: []termraft.Job{{Name: "announce", Run: func(ctx context.Context, term *termraft.Term) error {
+			_, err := term.Propose(ctx, []byte("new leader")) // appended in this term, or never
+			return err
+		}}},
+	})
+	if err != nil {
+		return err
+	}
+	result, err := group.Propose(ctx, []byte("command")) // on any replica
+	fmt.Println(result.Outcome, result.Value, err)
+	return host.Close()
+}
+
+// getting-started.md
+func _(ctx context.Context, group *termraft.Group, sequence uint64, command []byte) (termraft.Result, error) {
+	client, err := group.RegisterClient(ctx, 1) // once; 1 is the number of calls in flight
+	if err != nil {
+		return termraft.Result{}, err
+	}
+	for ; ; time.Sleep(50 * time.Millisecond) { // sequence is 1 for the first command, 2 for the next, ...
+		result, err := group.ProposeOnce(ctx, client, sequence, command)
+		isTransient := errors.Is(err, termraft.ErrTimeout) || termraft.IsRetryable(err)
+		if result.Outcome == termraft.Committed || !isTransient {
+			return result, err
+		}
+	}
+}
+
+// leader-jobs.md
+func _(ctx context.Context, term *termraft.Term, database *sql.DB, worker, task string) error {
+	_, err := database.ExecContext(ctx,
+		"UPDATE tasks SET worker = $1, term = $2 WHERE id = $3 AND term <= $2", worker, term.Number(), task)
+	return err
+}
+
+// leader-jobs.md
+func _(ctx context.Context, group *termraft.Group, command []byte) (termraft.Result, error) {
+	term, isLeader := group.CurrentTerm()
+	if !isLeader {
+		return termraft.Result{Outcome: termraft.NotLeader, Leader: group.Status().Leader}, termraft.ErrNotLeader
+	}
+	return term.Propose(ctx, command)
+}
+
+// leader-jobs.md
+func _(ctx context.Context, term *termraft.Term) error {
+	for term.MinAppVersion() < 2 {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	_, err := term.Propose(ctx, []byte("enable version 2"))
+	return err
+}
+
+// observability.md
+func _(host *termraft.Host, mux *http.ServeMux) {
+	prometheus.MustRegister(metrics.NewCollector(host, metrics.Options{}))
+	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{})))
+}
+
+// security.md
+func _() error {
+	authority, err := certs.NewAuthority("production", 0) // 0: valid for 10 years
+	if err != nil {
+		return err
+	}
+	host, hostErr := authority.IssueHost(1, certs.Options{Names: []string{"alpha.example.com"}}) // valid for 1 year
+	operator, operatorErr := authority.IssueClient("operator", 0)
+	if err := errors.Join(hostErr, operatorErr); err != nil {
+		return err
+	}
+	return errors.Join(
+		authority.WriteFiles("pki"),                     // ca.crt, ca.key
+		host.WriteFiles("pki", certs.FormatHostName(1)), // host-1.crt, host-1.key
+		operator.WriteFiles("pki", "operator"),
+	)
+}
+
+// security.md
+func _(config *termraft.Config) (err error) {
+	config.TLS, err = certs.LoadTLSConfig(certs.LocateFiles("pki", "host-1"))
+	return err
+}
+
+// counter adds up the lengths of its entries.
+type counter struct{ total atomic.Int64 }
+
+func newCounter() *counter { return &counter{} }
+
+func (c *counter) Apply(entry termraft.Entry) any { return c.total.Add(int64(len(entry.Data))) }
+
+func (c *counter) Snapshot() (io.WriterTo, error) {
+	return strings.NewReader(strconv.FormatInt(c.total.Load(), 10)), nil
+}
+
+func (c *counter) Restore(reader io.Reader) error {
+	var total int64
+	_, err := fmt.Fscan(reader, &total)
+	c.total.Store(total)
+	return err
+}
+
+// testing-your-service.md
+func TestCounterSurvivesFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[*counter]{NewStateMachine: newCounter})
+		cluster.Propose(1, []byte("abc"))
+
+		cluster.FlapLeader(1)
+		leader := cluster.WaitForLeader(1)
+		cluster.IsolateHost(leader)
+		cluster.Propose(1, []byte("de")) // waits for the next leader
+		cluster.HealNetwork()
+		cluster.RestartHost(leader)
+
+		cluster.WaitForReplicas(1)
+		if total := cluster.GetStateMachine(leader, 1).total.Load(); total != 5 {
+			t.Errorf("total is %d, expected 5", total)
+		}
+	})
+}
