@@ -123,7 +123,7 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(&usage),
 		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
-		PlannedSockets: min(socketCount, int64(socketsPerPeer*(len(h.AddressBook)-1))),
+		PlannedSockets: min(socketCount, h.countPlannedSockets()),
 	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
@@ -133,8 +133,19 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	return sample
 }
 
-// socketsPerPeer counts the control lane and the data lane, in both directions.
-const socketsPerPeer = 4
+// countPlannedSockets counts the control and data lanes to and from each peer, the listeners, and one connection from
+// each machine that sends load to the host's groups.
+func (h *host) countPlannedSockets() int64 {
+	count := 4*(len(h.AddressBook)-1) + 1
+	if h.server != nil {
+		drivers := map[int]bool{}
+		for _, group := range h.groups {
+			drivers[h.placement.GetDriver(group)] = true
+		}
+		count += 1 + len(drivers)
+	}
+	return int64(count)
+}
 
 func countDescriptors() (descriptorCount, socketCount int64) {
 	directory, err := os.Open("/dev/fd")

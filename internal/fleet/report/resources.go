@@ -32,7 +32,7 @@ type Sample struct {
 	DiskBytes                        int64
 	RSSBytes                         int64 // the peak so far
 	Leaders                          int64 // the groups that the host leads
-	// PlannedSockets counts the open sockets, but no more than a connection on each route to and from each peer.
+	// PlannedSockets counts the open sockets, but no more than the placement calls for.
 	PlannedSockets int64
 
 	CPU           time.Duration // since the process started
