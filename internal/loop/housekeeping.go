@@ -24,7 +24,8 @@ type housekeeping struct {
 
 func (l *Loop) queueHousekeeping(r *replica) {
 	h := &l.housekeeping
-	if !r.isIdle || (h.tickCount+uint64(r.id))%idleTickInterval == 0 || r.raft.IsRedundant() != r.publishedRedundant {
+	if !r.isIdle || (h.tickCount+uint64(r.id))%idleTickInterval < uint64(l.environment.TicksPerRound) ||
+		r.raft.IsRedundant() != r.publishedRedundant {
 		h.waiting.push(r)
 		h.totalCount++
 	} else if r.raft.IsLeader() {

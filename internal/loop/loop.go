@@ -26,6 +26,8 @@ type Config struct {
 	DisableBalancing bool
 	Random           *rand.Rand
 	Limits           Limits
+	// GroupsPerTick, if not zero, is the group count from which a round of heartbeats takes one more tick.
+	GroupsPerTick int
 	// Ledger, if set, admits the calls. The loop lowers its limit while the host is congested.
 	Ledger *request.Ledger
 }
@@ -109,7 +111,7 @@ type Loop struct {
 	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
 	stepCount, attemptCount uint64
 
-	// replicas holds every stored group, running the started ones in the order of their start, and dirty those that
+	// replicas holds every stored group, running the started ones, and dirty those that
 	// the current step must flush.
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
@@ -141,7 +143,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l := &Loop{config: config, replicas: make(map[wire.GroupID]*replica, len(stored.Groups))}
 	l.environment = raft.Environment{
 		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
-		Random: config.Random, AddressBook: config.AddressBook, Now: now,
+		Random: config.Random, AddressBook: config.AddressBook, Now: now, TicksPerRound: 1,
 	}
 	l.boot = wire.BootID(l.environment.DrawID())
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never}

@@ -96,7 +96,7 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 		p.sequence, link.Unavailable, link.LeaderCount = info.Sequence, info.Unavailable, int(info.LeaderCount)
 	}
 	if info.Heartbeat {
-		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence)
+		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
 	}
 	if info.Hello {
 		p.isReplyDue = true
@@ -200,6 +200,9 @@ func (l *Loop) finishFrames() {
 			link.Full[lane] = nil
 			isControl := lane == wire.LaneControl
 			info.Heartbeat, info.Hello = isControl && p.isHeartbeatDue, isControl && p.isHelloDue
+			if info.RoundSteps = 0; info.Heartbeat {
+				info.RoundSteps = l.stepCount - l.getRoundStart().step
+			}
 			if len(link.Buffers[lane]) > 0 || info.Heartbeat || info.Hello || isControl && p.isReplyDue {
 				link.Buffers[lane] = l.emitFrame(link, lane, link.Buffers[lane], &info)[:0]
 			}
@@ -227,7 +230,7 @@ func (l *Loop) tickPeers() {
 	e := &l.environment
 	for _, link := range e.Links {
 		p := l.getPeer(link)
-		if link.SharedAt == e.Now {
+		if l.isShared(link) {
 			p.isHeartbeatDue = true
 			e.Enqueue(link)
 		}

@@ -1,8 +1,6 @@
 package loop
 
 import (
-	"slices"
-
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -28,6 +26,7 @@ type replica struct {
 	applier         applier
 	stored          storedState
 	snapshots       snapshots
+	runningIndex    int // in Loop.running
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -49,7 +48,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.group, group.replica, r.publishedCommit, r.publishedRedundant = group, r, 0, false
 	r.applier = applier{lagSince: l.environment.Now}
 	r.raft.Start(group.InitialVoters)
-	l.running = append(l.running, r)
+	r.runningIndex, l.running = len(l.running), append(l.running, r)
 	l.environment.GroupCount = len(l.running)
 	l.markDirty(r)
 	l.publishView(r, true)
@@ -64,7 +63,9 @@ func (l *Loop) stopReplica(r *replica) {
 	r.snapshots.isSaving, r.snapshots.isRequested = false, false
 	group := r.group
 	r.group, group.replica = nil, nil
-	l.running = slices.DeleteFunc(l.running, func(other *replica) bool { return other == r })
+	last := l.running[len(l.running)-1]
+	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
+	l.running = l.running[:len(l.running)-1]
 	l.environment.GroupCount = len(l.running)
 	l.replaceView(group, State{Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true})
 	l.markDirty(r)

@@ -13,13 +13,16 @@ import (
 // measures its delay and compares it with its peers'. The measure does not depend on leadership, so a host that has
 // handed over its groups knows when it has recovered. See journal/churn-slow-hosts.md.
 const (
-	// A delay is an outlier if it exceeds slowDelayFactor times the peers' median by slowDelayMargin.
+	// A delay is an outlier if it exceeds slowDelayFactor times the peers' median by a hundredth of the election
+	// timeout, and at least by slowDelayMargin.
 	slowDelayFactor = 3
 	slowDelayMargin = 5 * time.Millisecond
 	// minSlowDuration keeps scheduling stalls from moving leaders at short election timeouts.
 	minSlowDuration = 500 * time.Millisecond
-	// slowHoldFactor times the duration that makes a host slow is the time for which it stays so.
+	// slowHoldFactor times the duration that makes a host slow is the time for which it stays so. If leading is what
+	// makes it slow, it relapses. So the time doubles with each relapse within maxSlowHold, up to that value.
 	slowHoldFactor = 6
+	maxSlowHold    = time.Minute
 )
 
 // slowness is the host's judgement of its own delay.
@@ -27,6 +30,7 @@ type slowness struct {
 	delay time.Duration
 	// outlierDuration grows while delay is an outlier, and shrinks while it is not.
 	outlierDuration, slowUntil time.Duration
+	holdDuration               time.Duration
 	syncCount, syncNanoseconds uint64 // the totals at the previous tick
 	roundTrips, peerDelays     []time.Duration
 }
@@ -68,7 +72,7 @@ func (l *Loop) takeTiming(p *peer, lane wire.Lane) (timing wire.Timing) {
 // isActive reports whether p shares a group with this host and has sent a Timing within timeout. It is valid in a tick.
 func (l *Loop) isActive(p *peer, timeout time.Duration) bool {
 	now := l.environment.Now
-	return p.link.SharedAt == now && !p.link.Down && p.timing.receivedAt != 0 && now-p.timing.receivedAt < timeout
+	return p.link.SharedAt >= now-timeout && !p.link.Down && p.timing.receivedAt != 0 && now-p.timing.receivedAt < timeout
 }
 
 func (l *Loop) tickSlowness() {
@@ -94,7 +98,8 @@ func (l *Loop) tickSlowness() {
 	// Under overload, each host that handed over would make the next one slow. So a saturated host keeps its groups, and
 	// so does one that finds a quarter of its peers slow already.
 	mayHandOver := !l.config.DisableBalancing && (e.Slow || !e.IsSaturated && 4*slowPeerCount < len(s.peerDelays))
-	l.judgeSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+slowDelayMargin, peerDelay)
+	margin := max(slowDelayMargin, e.ElectionTimeout/100)
+	l.judgeSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+margin, peerDelay)
 }
 
 // measureWriteDelay returns the mean duration of the writes since the last tick, or the age of the current one if that
@@ -118,7 +123,13 @@ func (l *Loop) judgeSlowness(isOutlier bool, peerDelay time.Duration) {
 	if !isOutlier {
 		s.outlierDuration = max(s.outlierDuration-e.GetHeartbeatInterval(), 0)
 	} else if s.outlierDuration = min(s.outlierDuration+e.GetHeartbeatInterval(), limit); s.outlierDuration == limit {
-		s.slowUntil = e.Now + slowHoldFactor*limit
+		if e.Now-s.slowUntil > maxSlowHold {
+			s.holdDuration = 0
+		}
+		if !e.Slow {
+			s.holdDuration = max(slowHoldFactor*limit, min(2*s.holdDuration, maxSlowHold))
+		}
+		s.slowUntil = e.Now + s.holdDuration
 	}
 	wasSlow := e.Slow
 	if e.Slow = e.Now < s.slowUntil; e.Slow && !wasSlow {

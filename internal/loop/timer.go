@@ -1,7 +1,7 @@
 package loop
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -10,9 +10,13 @@ import (
 // timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its tick.
 type timers struct {
 	tickAt time.Duration
-	// elections lists the replicas whose election deadline precedes the next tick.
-	elections  []*replica
+	// elections lists the replicas whose election deadline precedes their next Tick.
+	elections  queue[*replica]
 	electionAt time.Duration
+	// electionCredit is the time up to which election timers have been paid for, at electionInterval each.
+	electionCredit time.Duration
+	// ticks holds the most recent ticks, latest first.
+	ticks [maxTicksPerRound]tickRecord
 	// notices lists the leaders that owe a follower the commit index.
 	notices  []*replica
 	noticeAt time.Duration
@@ -42,18 +46,7 @@ func (l *Loop) runTimers() {
 	}
 	l.runHousekeeping()
 	if now >= t.electionAt && !l.isVerifying() {
-		t.electionAt = raft.Never
-		t.elections = slices.DeleteFunc(t.elections, func(r *replica) bool {
-			if deadline := r.raft.GetDeadline(); deadline > now && deadline < t.tickAt {
-				t.electionAt = min(t.electionAt, deadline)
-				return false
-			} else if deadline <= now {
-				r.raft.HandleDeadline()
-				l.markDirty(r)
-			}
-			r.isElectionWatched = false
-			return true
-		})
+		l.runElectionTimers()
 	}
 	if now >= t.noticeAt {
 		for _, r := range t.notices {
@@ -66,13 +59,42 @@ func (l *Loop) runTimers() {
 	}
 }
 
-// watchElection adds r to the election timer if its deadline precedes the next tick.
+// A host runs election timers at a bounded rate, after a burst. Unbounded, the campaigns of tens of thousands of groups
+// delay the heartbeats of those that have already won, which then campaign again.
+const (
+	electionInterval = 200 * time.Microsecond
+	electionBurst    = 2048 * electionInterval
+)
+
+// runElectionTimers serves the expired timers in turn.
+func (l *Loop) runElectionTimers() {
+	t, now := &l.timers, l.environment.Now
+	t.electionAt, t.electionCredit = raft.Never, max(t.electionCredit, now-electionBurst)
+	for range t.elections.getLength() {
+		if t.electionCredit >= now {
+			t.electionAt = now + 16*electionInterval
+			return
+		}
+		r := t.elections.getItems()[0]
+		t.elections.drop(1)
+		if r.isElectionWatched = false; r.raft.GetDeadline() > now {
+			l.watchElection(r)
+			continue
+		}
+		t.electionCredit += electionInterval
+		r.raft.HandleDeadline()
+		l.markDirty(r)
+	}
+}
+
+// watchElection adds r to the election timer if its deadline may precede its next Tick.
 func (l *Loop) watchElection(r *replica) {
-	t := &l.timers
-	if deadline := r.raft.GetDeadline(); deadline < t.tickAt {
+	t, e := &l.timers, &l.environment
+	if deadline := r.raft.GetDeadline(); deadline < t.tickAt+e.GetRoundInterval()-e.GetHeartbeatInterval() {
 		t.electionAt = min(t.electionAt, deadline)
 		if !r.isElectionWatched {
-			r.isElectionWatched, t.elections = true, append(t.elections, r)
+			r.isElectionWatched = true
+			t.elections.push(r)
 		}
 	}
 }
@@ -87,20 +109,49 @@ func (l *Loop) watchTimers(r *replica) {
 	}
 }
 
+// A host with many groups serves a share of them at each tick, so that a round of heartbeats takes up to
+// maxTicksPerRound ticks. At 30,000 groups, one round per tick would take a whole core.
+const (
+	defaultGroupsPerTick = 2500
+	maxTicksPerRound     = 3
+)
+
+type tickRecord struct {
+	time time.Duration
+	step uint64
+}
+
+// getRoundStart returns the earliest of the recent ticks that together have served every replica.
+func (l *Loop) getRoundStart() tickRecord { return l.timers.ticks[l.environment.TicksPerRound-1] }
+
+// isShared reports whether a running replica has the host of link in its membership.
+func (l *Loop) isShared(link *raft.Link) bool {
+	return link.SharedAt != 0 && link.SharedAt >= l.getRoundStart().time
+}
+
 func (l *Loop) tick() {
+	t, e := &l.timers, &l.environment
+	copy(t.ticks[1:], t.ticks[:])
+	t.ticks[0] = tickRecord{time: e.Now, step: l.stepCount}
+	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
 	l.tickDisk()
 	l.tickCongestion()
 	l.tickSaturation()
 	l.tickHistory()
 	l.dropStaleReads()
 	l.finishHousekeeping()
-	for _, r := range l.running {
-		if r.raft.Tick() {
-			l.markDirty(r)
-		} else {
-			l.watchElection(r)
+	for i, r := range l.running {
+		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
+		if isDue {
+			if r.raft.Tick() {
+				l.markDirty(r)
+			} else {
+				l.watchElection(r)
+			}
 		}
-		l.queueHousekeeping(r)
+		if isDue || !r.isIdle {
+			l.queueHousekeeping(r)
+		}
 	}
 	l.tickSlowness()
 	l.tickPeers()

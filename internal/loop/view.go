@@ -84,6 +84,8 @@ var obstacleErrors = [...]error{
 		"adopt the copied directories, or recover the group from the remaining replicas"),
 	raft.ObstacleUnaccepted: errors.New("this replica has lost or copied its data, and the other voters elect no leader; " +
 		"if a majority has, adopt the copied directories or recover the group"),
+	raft.ObstacleEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
+		"the status of the replicas that have data says whether the group has lost its majority"),
 	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
 		"if the group was recovered without this host, delete this replica so that it can rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),

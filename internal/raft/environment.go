@@ -32,6 +32,9 @@ type Environment struct {
 	// AddressBook lists the known hosts in ascending order. Formation probes a sample of them.
 	AddressBook []wire.HostID
 
+	// TicksPerRound is the number of heartbeat intervals between two calls of one replica's Tick.
+	TicksPerRound int
+
 	// Now is the monotonic time of the current loop step.
 	Now time.Duration
 	// ResumeAt suspends timeouts after a process pause, until the sockets have been read.
@@ -62,7 +65,12 @@ type Environment struct {
 	linksByHost map[wire.HostID]*Link
 }
 
-// GetHeartbeatInterval returns the time between two calls of Replica.Tick.
+// GetRoundInterval returns the time between two calls of one replica's Tick.
+func (e *Environment) GetRoundInterval() time.Duration {
+	return e.GetHeartbeatInterval() * time.Duration(e.TicksPerRound)
+}
+
+// GetHeartbeatInterval returns the time between two heartbeat frames to one peer.
 func (e *Environment) GetHeartbeatInterval() time.Duration { return e.ElectionTimeout / 10 }
 
 // GetLink returns the link to host, and creates it on first use.
@@ -96,7 +104,7 @@ type Link struct {
 	LeaderCount       int
 	// Slow is the peer's Environment.Slow.
 	Slow bool
-	// HeartbeatSequence is the FrameInfo.Sequence of the peer's latest heartbeat frame.
+	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last tick at which a running replica had the peer in its membership.
 	SharedAt time.Duration

@@ -62,6 +62,10 @@ func (r *Replica) attemptFormation() {
 		r.timer.deadline = e.Now + e.ElectionTimeout
 		return
 	}
+	if f.foundGroup {
+		// InitialVoters may be outdated, and no leader contacts a host that is not a member.
+		r.sendProbes(r.listOtherInitialVoters())
+	}
 	if f.probeDeadline == 0 {
 		f.unanswered, f.probeDeadline = r.sampleOtherHosts(), e.Now+e.ElectionTimeout
 	}
@@ -73,6 +77,15 @@ func (r *Replica) attemptFormation() {
 	// A campaign that fails asks again: the hosts that were silent may be reachable by then.
 	f.unanswered, f.probeDeadline = nil, 0
 	r.startPreVote()
+}
+
+func (r *Replica) listOtherInitialVoters() (links []*Link) {
+	for _, voter := range r.formation.voters {
+		if voter.Host != r.environment.Host {
+			links = append(links, r.environment.GetLink(voter.Host))
+		}
+	}
+	return links
 }
 
 // sampleOtherHosts returns the hosts that follow this one in the address book. All groups of a host draw nearly the
@@ -115,7 +128,7 @@ func (r *Replica) sendProbes(links []*Link) {
 func (r *Replica) HandleProbe(from *Link, envelope *wire.Envelope) {
 	response := wire.ProbeResponse{HoldsGroup: r.log.last > 0 || r.state.Tombstone}
 	committed := r.log.getMembershipAt(r.commit)
-	if envelope.Lineage != 0 && !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
+	if !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
 		response.RemovedAt = committed.Position
 	}
 	SendTo(r, from, envelope.From, wire.LaneControl, response)
@@ -125,6 +138,10 @@ func (r *Replica) handleProbeResponse(from *Link, m wire.ProbeResponse) {
 	if r.log.last > 0 {
 		r.handleRemoval(m.RemovedAt)
 		return
+	}
+	if m.RemovedAt.Index != 0 && r.following.leader == nil {
+		r.state.Tombstone, r.stateDirty = true, true
+		r.handleRemoval(m.RemovedAt)
 	}
 	f := &r.formation
 	i := slices.Index(f.unanswered, from)

@@ -110,7 +110,7 @@ func (r *Replica) ReplaceID(adoptable bool) {
 	r.state.Replica, r.stateDirty = wire.ReplicaID(r.environment.DrawID()), true
 }
 
-// Tick runs once per heartbeat interval. It reports whether a Flush is due.
+// Tick runs once per round of heartbeats. It reports whether a Flush is due.
 func (r *Replica) Tick() bool {
 	for _, link := range r.links {
 		link.SharedAt = r.environment.Now

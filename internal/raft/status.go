@@ -106,6 +106,7 @@ const (
 	ObstacleLostMajority               // too many voters answer with replica ids that the membership does not list
 	ObstacleFormationMismatch          // another host was given different initial voters
 	ObstacleUnaccepted                 // the replica has a new id, and there is no leader to accept it
+	ObstacleEmpty                      // the replica has no entries, others have, and there is no leader to send them
 	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
 	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
 )
@@ -121,6 +122,9 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleLostMajority
 	case r.timer.leaderlessSince != 0 && r.environment.Now-r.timer.leaderlessSince > 3*r.environment.ElectionTimeout &&
 		r.IsRecovering():
+		if r.log.last == 0 {
+			return ObstacleEmpty
+		}
 		return ObstacleUnaccepted
 	case r.log.last == 0 && r.formation.mismatch:
 		return ObstacleFormationMismatch

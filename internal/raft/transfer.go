@@ -140,6 +140,6 @@ func (r *Replica) selectSuccessor() (best *follower) {
 // isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a fifth
 // of the heartbeat interval.
 func (r *Replica) isLate(f *follower) bool {
-	now, interval := r.environment.Now, r.environment.GetHeartbeatInterval()
+	now, interval := r.environment.Now, r.environment.GetRoundInterval()
 	return f.behind || now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5
 }

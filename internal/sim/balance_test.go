@@ -127,3 +127,20 @@ func TestStepDownAvoidsAHostThatHasJustRestarted(t *testing.T) {
 		s.require(c.endedAt-c.startedAt < electionTimeout/20, "call %d took %v", c.id, c.endedAt-c.startedAt)
 	})
 }
+
+func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 1, func(s *script) {
+		s.startClients()
+		leaderCount := &s.getStats(2).Leaders
+		var delays []time.Duration
+		for range 3 {
+			s.delayRoutes(s.getHost(2), 3*electionTimeout)
+			s.runFor(3 * electionTimeout)
+			s.require(leaderCount.Load() == 0, "host 2 leads %d groups", leaderCount.Load())
+			endedAt := s.now
+			s.waitUntil(20*electionTimeout, "the return of leaders", func() bool { return leaderCount.Load() >= 2 })
+			delays = append(delays, s.now-endedAt)
+		}
+		s.require(delays[2] > 3*delays[0], "the leaders returned after %v", delays)
+	})
+}

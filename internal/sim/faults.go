@@ -33,6 +33,9 @@ var faultKinds = []faultKind{
 	{name: "explicit snapshot", isGraceful: true, inject: onReplica(func(r *replica, _ time.Duration) {
 		r.submit(r.newCall(request.KindSnapshot))
 	})},
+	{name: "saturated loop", isGraceful: true, inject: onProcess(func(p *process, duration time.Duration) {
+		p.saturatedUntil = p.host.world.now + duration
+	})},
 	{name: "membership change", inject: onReplica(injectMembershipChange)},
 	{name: "group restart", inject: onReplica(injectGroupRestart)},
 	{name: "stuck apply", inject: onReplica(func(r *replica, duration time.Duration) {

@@ -53,6 +53,8 @@ type process struct {
 
 	clockOffset time.Duration
 	pausedUntil time.Duration
+	// Until saturatedUntil, the process tells its loop that each step took a whole heartbeat interval.
+	saturatedUntil time.Duration
 	// lostTime is the total of the pauses so far, which do not count against a call's bound.
 	lostTime time.Duration
 	// resumedAt is the end of the last pause or clock jump, and receivedAt holds the time of each peer's last frame.
@@ -137,6 +139,7 @@ func (h *host) start() {
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
 		Random: w.newRandom(), Limits: s.limits, AddressBook: w.addressBook, Ledger: &p.ledger,
+		GroupsPerTick: s.groupsPerTick,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
@@ -223,6 +226,9 @@ func (p *process) step() {
 	spare.Events, spare.Applied = loop.Reuse(spare.Events), loop.Reuse(spare.Applied)
 	spare.Frames, spare.Submissions = loop.Reuse(spare.Frames), loop.Reuse(spare.Submissions)
 	p.input, p.stepInput = p.stepInput, p.input
+	if w.now < p.saturatedUntil {
+		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
+	}
 	output := p.loop.Step(p.getTime(), &p.stepInput)
 	if p.host.disk.crashImage != nil {
 		return

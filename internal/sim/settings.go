@@ -14,6 +14,7 @@ type settings struct {
 	electionTimeout                   time.Duration
 	limits                            loop.Limits
 	segmentBytes, inlineBytes         int
+	groupsPerTick                     int
 	disableBalancing                  bool
 	// isSparse starts each group on its initial voters only, instead of on every host.
 	isSparse bool
@@ -57,6 +58,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.electionTimeout, s.faultDuration = timeout, time.Duration(8+random.IntN(16))*timeout
 	s.hostCount, s.groupCount = pick(random, 3, 3, 4, 5, 5, 6), pick(random, 1, 1, 2, 3)
 	s.voterCount = min(s.hostCount, pick(random, 1, 2, 3, 3, 3, 3, 4, 5, 5, 5))
+	s.groupsPerTick = pick(random, 0, 0, 0, 1)
 	s.disableBalancing = random.IntN(2) == 0
 	s.networkDelay = timeout / pick[time.Duration](random, 1000, 100, 25)
 	s.diskDelay = timeout / pick[time.Duration](random, 1000, 100, 15)

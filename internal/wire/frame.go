@@ -17,6 +17,8 @@ type FrameInfo struct {
 	LeaderCount uint64
 	// Heartbeat marks a frame that completes the list of the groups that the sender leads and the recipient is in.
 	Heartbeat bool
+	// RoundSteps is how far before Sequence that list began.
+	RoundSteps uint64
 	// Hello asks for a frame in reply.
 	Hello bool
 	// Unavailable says that the sender is draining or has a faulty disk, and must not be given leadership.
@@ -30,6 +32,7 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame := AppendUvarint(AppendFixed64(messages, info.Boot), info.Sequence)
 	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
 	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
+	frame = AppendUvarint(frame, info.RoundSteps)
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Unavailable)
 	frame = info.Timing.appendTo(frame)
 	return append(frame, byte(len(frame)-len(messages)))
@@ -46,7 +49,7 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	info := FrameInfo{
 		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
 		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
-		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(),
+		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
 		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), Timing: decodeTiming(&d),
 	}
 	return info, frame[:start], d.Err()
