@@ -33,7 +33,7 @@ func (l *Loop) tickCongestion() {
 	releasedBytes, refusals := ledger.ReleasedBytes.Load(), ledger.Refusals.Load()
 	target := min(max(e.ElectionTimeout/20, 2*c.baseLatency), e.ElectionTimeout/4)
 	hasCommits := c.minLatency != raft.Never
-	c.isActive = hasCommits && c.minLatency > target || c.isActive && refusals != c.refusals
+	c.isActive = hasCommits && c.minLatency > max(target, e.ElectionTimeout/8) || c.isActive && refusals != c.refusals
 	if hasCommits && refusals == c.refusals {
 		c.baseLatency = min(c.minLatency, c.baseLatency+e.ElectionTimeout/200)
 	}

@@ -197,8 +197,8 @@ func (l *Loop) beginStep(now time.Duration) {
 	l.peakApplyItems, l.applyItems = max(l.peakApplyItems, len(l.applyItems)), l.applyItems[:0]
 }
 
-// maxReusedElements bounds the capacity that a burst leaves behind in a reused slice.
-const maxReusedElements = 4 << 10
+// A burst leaves at most this capacity behind in a reused slice. Apply items are large, so they have a lower bound.
+const maxReusedElements, maxReusedApplyItems = 64 << 10, 4 << 10
 
 // Reuse empties elements and drops their references.
 func Reuse[T any](elements []T) []T {

@@ -2,7 +2,6 @@ package loop
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -227,7 +226,7 @@ const maxIdleBufferBytes = 64 << 10
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'
 // ticks, which have added their heartbeats.
 func (l *Loop) tickPeers() {
-	e := &l.environment
+	e, hadFullFrame := &l.environment, false
 	for _, link := range e.Links {
 		p := l.getPeer(link)
 		if l.isShared(link) {
@@ -238,8 +237,11 @@ func (l *Loop) tickPeers() {
 			if len(buffer) == 0 && cap(buffer) > max(maxIdleBufferBytes, 16*p.peakFrameBytes[lane]) {
 				link.Buffers[lane] = nil
 			}
+			hadFullFrame = hadFullFrame || p.peakFrameBytes[lane] >= e.Limits.FrameBytes
 			p.peakFrameBytes[lane] = 0
 		}
 	}
-	e.SpareBuffers = slices.Delete(e.SpareBuffers, len(e.SpareBuffers)*3/4, len(e.SpareBuffers))
+	if !hadFullFrame {
+		e.SpareBuffers = nil
+	}
 }

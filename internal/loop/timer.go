@@ -155,7 +155,7 @@ func (l *Loop) tick() {
 	}
 	l.tickSlowness()
 	l.tickPeers()
-	if cap(l.applyItems) > max(maxReusedElements, 16*l.peakApplyItems) && len(l.applyItems) == 0 {
+	if cap(l.applyItems) > max(maxReusedApplyItems, 16*l.peakApplyItems) && len(l.applyItems) == 0 {
 		l.applyItems = nil
 	}
 	l.peakApplyItems = 0
