@@ -20,6 +20,7 @@ func TestStopDuringReplay(t *testing.T) {
 			group, err := host.StartGroup(termraft.GroupConfig{ID: 1, StateMachine: &machine{}})
 			requireNoError(t, err)
 			for startedAt := time.Now(); time.Since(startedAt) < time.Duration(i%200)*time.Microsecond; {
+				continue // a sleep cannot be this short
 			}
 			requireNoError(t, group.Stop(t.Context()))
 		}
@@ -37,7 +38,7 @@ func TestStopWaitsForSnapshotWriter(t *testing.T) {
 			time.Sleep(electionTimeout / 2)
 			return nil
 		})
-		go replica.Snapshot(t.Context())
+		go func() { _, _ = replica.Snapshot(t.Context()) }() // Stop may end the call with an error
 		c.WaitUntil("WriteTo runs", isWriting.Load)
 		requireNoError(t, replica.Stop(t.Context()))
 		expectTrue(t, !isWriting.Load(), "Stop returned while WriteTo was running")
