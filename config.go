@@ -125,7 +125,8 @@ func (c *Config) validate() error {
 	case c.Listener != nil && c.ListenAddr != "":
 		return fmt.Errorf("Config.ListenAddr is %q, but Config.Listener is set too", c.ListenAddr)
 	case c.Listener == nil && c.ListenAddr == "" && c.Peers[c.HostID] == "":
-		return fmt.Errorf("Config.Peers has no address for this host (%d), and ListenAddr and Listener are unset", c.HostID)
+		return fmt.Errorf("Config.Peers has no address for this host (%d), and ListenAddr and Listener are unset",
+			c.HostID)
 	}
 	mustBeLoopback := c.TLS == nil && !c.InsecurePlaintext
 	if c.ListenAddr != "" {
@@ -188,8 +189,8 @@ type StateMachine interface {
 	// Apply applies one committed proposal, and must be deterministic. Its result becomes [Result].Value on the
 	// proposing host. A panic halts this replica at this entry.
 	Apply(entry Entry) any
-	// Snapshot returns a point-in-time view, and should be cheap. Its WriteTo runs concurrently with Apply and Restore.
-	// It is closed afterwards if it is an [io.Closer].
+	// Snapshot returns a point-in-time view, and should be cheap. Its WriteTo runs concurrently with Apply and
+	// Restore. It is closed afterwards if it is an [io.Closer].
 	Snapshot() (io.WriterTo, error)
 	// Restore replaces the whole state with what a view's WriteTo wrote, on this or another host. After an error the
 	// replica serves nothing until a retry has succeeded.
@@ -200,6 +201,7 @@ type StateMachine interface {
 type Entry struct {
 	// Index ascends, with gaps where the log holds the library's own entries.
 	Index, Term uint64
-	// Data must not be modified. It stays valid, but may share a buffer with other entries: clone what is kept for long.
+	// Data must not be modified. It stays valid, but may share a buffer with other entries: clone what is kept
+	// for long.
 	Data []byte
 }

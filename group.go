@@ -47,7 +47,8 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	g.refusal.request.Abort(ErrOverloaded)
 	g.handle.Driver = (*groupDriver)(g)
 	g.mailbox = h.pool.NewMailbox(&apply.Machine{
-		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine}, Storage: h.engine.Storage, Sink: h.engine,
+		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine},
+		Storage: h.engine.Storage, Sink: h.engine,
 	})
 	var jobs []job.Job
 	for _, spec := range config.Jobs {
@@ -69,7 +70,8 @@ func (g *Group) ID() GroupID { return GroupID(g.handle.ID) }
 // [ErrNotLeader] if this replica does not lead. Proposals made meanwhile wait and commit.
 func (g *Group) StepDown(ctx context.Context) error {
 	future, view := g.newFuture(request.KindStepDown), g.handle.GetView()
-	if future.request.Fence = view.Term; !view.IsLeader {
+	future.request.Fence = view.Term
+	if !view.IsLeader {
 		future.request.Abort(ErrTermEnded)
 	}
 	_, err := g.call(ctx, future)
@@ -80,7 +82,8 @@ func (g *Group) StepDown(ctx context.Context) error {
 // [Group.Propose]. Leader balancing does not undo it.
 func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
 	future := g.newFuture(request.KindTransfer)
-	if future.request.Argument = uint64(target); target == 0 {
+	future.request.Argument = uint64(target)
+	if target == 0 {
 		future.request.Abort(fmt.Errorf("%w: target is 0", ErrInvalidChange))
 	}
 	_, err := g.call(ctx, future)

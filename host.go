@@ -77,7 +77,8 @@ func openHost(config *Config) (*Host, error) {
 	}
 	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
 	if config.Listener == nil {
-		if config.Listener, err = net.Listen("tcp", cmp.Or(config.ListenAddr, config.Peers[config.HostID])); err != nil {
+		config.Listener, err = net.Listen("tcp", cmp.Or(config.ListenAddr, config.Peers[config.HostID]))
+		if err != nil {
 			return nil, errors.Join(err, store.Log.Close())
 		}
 	}

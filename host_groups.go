@@ -27,7 +27,8 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 		return nil, fmt.Errorf("termraft: start group %d: %w", config.ID, ErrClosed)
 	}
 	if h.groups[config.ID] != nil {
-		return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but that group is running or has not finished stopping", config.ID)
+		return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but that group is running or has not finished stopping",
+			config.ID)
 	}
 	h.groups[config.ID], h.stored[config.ID] = group, false
 	h.ledger.GroupCount.Add(1)
@@ -133,7 +134,8 @@ func (h *Host) startUnknownGroup(id GroupID) error {
 	if !shouldStart {
 		return nil
 	}
-	if config.ID = cmp.Or(config.ID, id); config.ID != id {
+	config.ID = cmp.Or(config.ID, id)
+	if config.ID != id {
 		return fmt.Errorf("GroupConfig.ID is %d, but the call was for group %d", config.ID, id)
 	}
 	_, err := h.StartGroup(config)

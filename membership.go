@@ -51,12 +51,14 @@ func (t *Term) changeMembership(ctx context.Context, kind wire.ChangeKind, hosts
 	return t.group.changeMembership(ctx, t.checkActive(t.group.newChange(kind, t.Number(), hosts...)))
 }
 
-// newChange returns the proposal of a change whose Host and Replaces are hosts.
+// newChange returns the proposal of a change. hosts holds its Host and then its Replaces, as far as kind uses them.
+// fence is zero or the only term in which the change may be appended.
 func (g *Group) newChange(kind wire.ChangeKind, fence uint64, hosts ...HostID) *Future {
 	var ids [2]wire.HostID
 	var err error
 	for i, host := range hosts {
-		if ids[i] = wire.HostID(host); host == 0 {
+		ids[i] = wire.HostID(host)
+		if host == 0 {
 			err = fmt.Errorf("%w: host id is 0", ErrInvalidChange)
 		}
 	}
@@ -96,7 +98,8 @@ func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 		}
 		return true
 	})
-	if err = cmp.Or(err, cause); err != nil {
+	err = cmp.Or(err, cause)
+	if err != nil {
 		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, err)
 	}
 	return nil

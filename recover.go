@@ -143,7 +143,8 @@ func (o *RecoveryOptions) validate(own *DataDirReport) error {
 		}
 	}
 	if !slices.Contains(survivors, own.HostID) {
-		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)", survivors, own.HostID)
+		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)",
+			survivors, own.HostID)
 	}
 	return nil
 }

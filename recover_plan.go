@@ -148,7 +148,9 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 				"pass the reports of all survivors, or declare host %[1]d lost", member.HostID)
 		}
 	}
-	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool { return r.SnapshotError != "" })
+	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool {
+		return r.SnapshotError != ""
+	})
 	if len(readable) == 0 {
 		return newest, fmt.Errorf("no survivor has a readable snapshot; delete the group or restore a backup: %s",
 			newest.SnapshotError)

@@ -45,7 +45,8 @@ type HistogramBucket struct {
 func readHistogram(source *loop.Histogram) Histogram {
 	histogram := Histogram{Sum: time.Duration(source.SumNanoseconds.Load())}
 	for i := range source.Buckets {
-		if histogram.Count += source.Buckets[i].Load(); i < len(histogram.Buckets) {
+		histogram.Count += source.Buckets[i].Load()
+		if i < len(histogram.Buckets) {
 			histogram.Buckets[i] = HistogramBucket{UpperBound: time.Microsecond << i, CumulativeCount: histogram.Count}
 		}
 	}

@@ -42,7 +42,7 @@ type Member struct {
 	// Replaces is the voter that this learner's promotion will remove, or zero.
 	Replaces HostID
 	// MatchIndex is the last entry known to be on the member's disk, and LastContact the time of its last message.
-	// Only the leader knows them for all members, and refreshes them once per heartbeat interval.
+	// Only the leader knows them for all members, and refreshes them once per round of heartbeats.
 	MatchIndex  uint64
 	LastContact time.Time
 }
@@ -110,7 +110,11 @@ func (g *Group) Watch(ctx context.Context) iter.Seq[Status] {
 			view := g.handle.GetView()
 			state := view.State
 			state.HasPromotable, state.MinAppVersion = false, 0
-			if (isFirst || state != previous) && !yield(g.buildStatus(view)) || view.Stopped {
+			hasChanged := isFirst || state != previous
+			if hasChanged && !yield(g.buildStatus(view)) {
+				return
+			}
+			if view.Stopped {
 				return
 			}
 			previous = state

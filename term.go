@@ -100,7 +100,8 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 		size += request.GetSize(data)
 	}
 	if limit := g.host.config.MaxPendingBytes / 4; size > limit && len(batch) > 1 {
-		refusal = fmt.Errorf("%w: the batch takes %d bytes, over a quarter of Config.MaxPendingBytes (%d)", ErrTooLarge, size, limit)
+		refusal = fmt.Errorf("%w: the batch takes %d bytes, over a quarter of Config.MaxPendingBytes (%d)",
+			ErrTooLarge, size, limit)
 	}
 	for i, data := range batch {
 		futures[i] = t.newProposal(wire.EntryCommand, data)
@@ -121,7 +122,8 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 			future.request.Abort(refusal)
 		}
 		var err error
-		if results[i], err = future.waitContext(ctx); firstErr == nil {
+		results[i], err = future.waitContext(ctx)
+		if firstErr == nil {
 			firstErr = err
 		}
 	}

@@ -63,7 +63,9 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 		}
 	}}
 	machine, capture := newMachine(r), &loop.SaveSnapshotTask{}
-	machine.Run([]loop.ApplyItem{newItem(1, wire.EntryCommand), newItem(2, wire.EntryCommand), newItem(3, wire.EntryNoop)})
+	machine.Run([]loop.ApplyItem{
+		newItem(1, wire.EntryCommand), newItem(2, wire.EntryCommand), newItem(3, wire.EntryNoop),
+	})
 	machine.Run([]loop.ApplyItem{newItem(4, wire.EntryCommand), {Capture: capture}})
 	if halted, _ := r.events[0].(loop.Halted); halted.Err == nil || !strings.Contains(halted.Err.Error(), "entry 2") {
 		t.Errorf("first event is %+v, expected a halt at entry 2", r.events[0])
@@ -105,7 +107,8 @@ func TestPoolKeepsOrderWhileOtherMachinesBlock(t *testing.T) {
 		expectDrained := func(firstIndex int) {
 			for i := firstIndex; i < len(recorders); i += 2 {
 				mailboxes[i].WaitDrained()
-				if indexes := recorders[i].indexes; len(slices.Compact(indexes)) != entryCount || !slices.IsSorted(indexes) {
+				indexes := recorders[i].indexes
+				if len(slices.Compact(indexes)) != entryCount || !slices.IsSorted(indexes) {
 					t.Errorf("machine %d applied %v", i, indexes)
 				}
 			}

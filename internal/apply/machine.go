@@ -130,34 +130,49 @@ func (v countedView) Close() error {
 	return v.View.Close()
 }
 
+// capture starts the task that writes a snapshot, or posts it back with the error.
 func (m *Machine) capture(task *loop.SaveSnapshotTask) {
-	if task.Err = m.haltErr; task.Err == nil {
-		task.Err = guard.Call(func() (err error) {
-			if task.View, err = m.StateMachine.Snapshot(); err == nil && task.View == nil {
-				return errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
-			}
-			return err
-		})
-	}
+	task.View, task.Err = m.openView()
 	if task.Err != nil {
 		m.Sink.PostEvent(task)
 	} else {
-		m.openViews.Add(1)
-		task.View = countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: task.View}, open: &m.openViews}
 		m.Sink.StartTask(task)
 	}
+}
+
+// openView returns a point-in-time view of the sessions and the state machine. The caller must close it.
+func (m *Machine) openView() (io.WriterTo, error) {
+	if m.haltErr != nil {
+		return nil, m.haltErr
+	}
+	var state io.WriterTo
+	err := guard.Call(func() (err error) {
+		state, err = m.StateMachine.Snapshot()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if state == nil {
+		return nil, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
+	}
+	m.openViews.Add(1)
+	return countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: state}, open: &m.openViews}, nil
 }
 
 func (m *Machine) restore(task *loop.RestoreTask) {
 	defer m.Sink.PostEvent(task)
 	reader, err := m.Storage.OpenSnapshot(m.Group.ID, &task.Snapshot)
-	if task.Err = err; err != nil {
+	if err != nil {
+		task.Err = err
 		return
 	}
-	if err = m.sessions.ReadHeader(reader); err == nil {
+	err = m.sessions.ReadHeader(reader)
+	if err == nil {
 		err = guard.Call(func() error { return m.StateMachine.Restore(reader) })
 	}
-	if task.Err = errors.Join(err, reader.Close()); task.Err == nil {
+	task.Err = errors.Join(err, reader.Close())
+	if task.Err == nil {
 		m.Group.RestoredIndex.Store(task.Snapshot.Position.Index)
 		m.Group.AppliedIndex.Store(task.Snapshot.Position.Index)
 	}

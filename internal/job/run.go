@@ -72,7 +72,8 @@ func (r *Run) execute(function func() error) {
 			r.err = err
 			r.cancel(err)
 		}
-		if r.goroutineCount--; r.goroutineCount == 0 {
+		r.goroutineCount--
+		if r.goroutineCount == 0 {
 			close(r.done)
 		}
 	}()

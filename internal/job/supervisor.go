@@ -119,7 +119,8 @@ func (s *Supervisor) GetDetachedRun() *Run {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The status can show a term an instant before the engine calls Refresh.
-	if s.refresh(); s.current == nil {
+	s.refresh()
+	if s.current == nil {
 		return nil
 	}
 	return &Run{Leadership: s.current, Context: s.current.context, supervisor: s}
@@ -160,7 +161,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 			failureCount = 0
 		}
 		failureCount++
-		// A call can fail an instant before the context is cancelled, so the backoff comes before the verdict.
+		// A call can fail an instant before the context is cancelled, so the failure is recorded after the backoff.
 		select {
 		case <-leadership.context.Done():
 			if !errors.Is(err, guard.ErrPanic) {

@@ -154,7 +154,8 @@ func (r *BackupReader) readRecord() (backupRecordKind, []byte, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if r.checksum = wire.UpdateChecksum(r.checksum, body[:size]); r.checksum != binary.LittleEndian.Uint32(body[size:]) {
+	r.checksum = wire.UpdateChecksum(r.checksum, body[:size])
+	if r.checksum != binary.LittleEndian.Uint32(body[size:]) {
 		return 0, nil, r.newDamageError("a record failed its checksum")
 	}
 	return kind, body[:size], nil

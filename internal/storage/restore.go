@@ -116,7 +116,8 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 				return err
 			}
 		}
-		if r.groups[id] = group; !group.Snapshot.Membership.HasHost(r.options.HostID) {
+		r.groups[id] = group
+		if !group.Snapshot.Membership.HasHost(r.options.HostID) {
 			return reader.CopyPayload(io.Discard, description)
 		}
 		return r.storePayload(group, reader)
@@ -142,7 +143,8 @@ func (r *restorer) storePayload(group *RestoredGroup, reader *BackupReader) (err
 }
 
 func (r *restorer) removePayload(group *RestoredGroup) error {
-	if r.inlineBytes -= len(group.inline); group.Snapshot.File == 0 {
+	r.inlineBytes -= len(group.inline)
+	if group.Snapshot.File == 0 {
 		return nil
 	}
 	return r.snapshots.Remove(group.ID, group.Snapshot.File)

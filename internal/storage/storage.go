@@ -73,7 +73,8 @@ func (s *Storage) Run(task loop.Task) {
 
 func (s *Storage) readInline(group wire.GroupID, expected *wire.Snapshot) ([]byte, error) {
 	stored, payload, err := s.Log.ReadSnapshot(group)
-	if err == nil && (stored.Position != expected.Position || stored.Checksum != expected.Checksum || stored.File != 0) {
+	isExpected := stored.Position == expected.Position && stored.Checksum == expected.Checksum && stored.File == 0
+	if err == nil && !isExpected {
 		return nil, fmt.Errorf("snapshot at index %d: %w", expected.Position.Index, wal.ErrUnavailable)
 	}
 	return payload, err
@@ -119,7 +120,8 @@ func (w *throttledWriter) Write(data []byte) (int, error) {
 			break
 		}
 		part := data[:min(len(data), DefaultInlineBytes)]
-		if w.pendingBytes += len(part); w.pendingBytes > DefaultInlineBytes && w.storage.Throttle != nil {
+		w.pendingBytes += len(part)
+		if w.pendingBytes > DefaultInlineBytes && w.storage.Throttle != nil {
 			w.storage.Throttle(w.pendingBytes)
 			w.pendingBytes = 0
 		}

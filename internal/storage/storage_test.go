@@ -67,7 +67,9 @@ func (s *testStorage) saveView(view io.WriterTo) *loop.SaveSnapshotTask {
 }
 
 // receiveSnapshot copies a snapshot from source in chunks, and passes each through alter.
-func (s *testStorage) receiveSnapshot(source *testStorage, sent wire.Snapshot, alter func([]byte)) *loop.WriteChunkTask {
+func (s *testStorage) receiveSnapshot(
+	source *testStorage, sent wire.Snapshot, alter func([]byte),
+) *loop.WriteChunkTask {
 	write := &loop.WriteChunkTask{Group: 1, Snapshot: sent}
 	write.Snapshot.File = 88
 	for offset := uint64(0); !write.IsLast && write.Err == nil; {
@@ -100,7 +102,8 @@ func TestSnapshotIsSavedTransferredAndRead(t *testing.T) {
 		target.requireNoError(err)
 		actual, err := io.ReadAll(reader)
 		target.requireNoError(errors.Join(err, reader.Close()))
-		if files := target.listSnapshotFiles(); !bytes.Equal(actual, content) || (len(files) > 0) != (size > testInlineBytes) {
+		files := target.listSnapshotFiles()
+		if !bytes.Equal(actual, content) || (len(files) > 0) != (size > testInlineBytes) {
 			t.Errorf("a snapshot of %d bytes reads back as %d bytes, from files %v", size, len(actual), files)
 		}
 	}

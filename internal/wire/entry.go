@@ -161,7 +161,8 @@ func CloneData(entries []Entry) {
 			size += len(entries[count].Data)
 		}
 		if count == 1 {
-			entries[0].Data = slices.Clip(bytes.Clone(entries[0].Data)) // unlike make, this does not clear the memory first
+			// Unlike make, bytes.Clone does not clear the memory first.
+			entries[0].Data = slices.Clip(bytes.Clone(entries[0].Data))
 		} else {
 			buffer := make([]byte, size)
 			for i := range entries[:count] {

@@ -6,7 +6,7 @@ type RejectionReason uint64
 // The rejection reasons.
 const (
 	RejectionNone       RejectionReason = iota
-	RejectionRetry                      // no leader in that term, a transfer, or another membership change: propose again later
+	RejectionRetry                      // not the term's leader, or a transfer or membership change is in progress
 	RejectionOverloaded                 // the group's backlog is at its limit
 	RejectionInvalid                    // the membership change is impossible
 )
