@@ -8,7 +8,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 )
 
-// runWriter writes each batch until it succeeds, and reports every try.
+// runWriter writes each batch until it succeeds, and reports every try. While the moving average of the write
+// duration is below maxHoldTime, submissions are held during each write.
 func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 	timeout := e.config.Loop.ElectionTimeout
 	var meanDuration time.Duration

@@ -50,6 +50,7 @@ type Engine struct {
 
 // Start starts a host. If it succeeds, the engine owns config.Storage.
 func Start(config Config) (*Engine, error) {
+	// startedAt lies in the past, so that subtracting a timeout from GetTime gives a positive time too.
 	e := &Engine{
 		Storage: config.Storage, config: config, startedAt: time.Now().Add(-time.Hour),
 		writes: make(chan loop.Write, 1), notices: make(chan loop.Notice, maxQueuedNotices),
@@ -106,23 +107,33 @@ const (
 	maxStepSubmissions = 256
 )
 
-// runSteps processes input in order of urgency: completions, then frames, then new calls.
+// runSteps processes input in as many steps as its size requires.
 func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
-	frames, submissions := input.Frames, input.Submissions
-	for part := (loop.Input{Events: input.Events, Applied: input.Applied}); ; now, part = e.GetTime(), (loop.Input{}) {
-		count := 0
-		for size := 0; count < len(frames) && size < maxStepFrameBytes; count++ {
-			size += len(frames[count].Data)
-		}
-		if part.Frames, frames = frames[:count], frames[count:]; len(frames) == 0 {
-			count = min(len(submissions), maxStepSubmissions)
-			part.Submissions, submissions = submissions[:count], submissions[count:]
-		}
+	remaining := *input
+	for {
+		part := takeStepInput(&remaining)
 		e.dispatch(e.loop.Step(now, &part))
-		if len(frames) == 0 && len(submissions) == 0 {
+		if len(remaining.Frames) == 0 && len(remaining.Submissions) == 0 {
 			return
 		}
+		now = e.GetTime()
 	}
+}
+
+// takeStepInput removes one step's input from remaining, in order of urgency: completions, frames, then new calls.
+func takeStepInput(remaining *loop.Input) loop.Input {
+	frames, submissions := remaining.Frames, remaining.Submissions
+	frameCount, submissionCount := 0, 0
+	for size := 0; frameCount < len(frames) && size < maxStepFrameBytes; frameCount++ {
+		size += len(frames[frameCount].Data)
+	}
+	if frameCount == len(frames) {
+		submissionCount = min(len(submissions), maxStepSubmissions)
+	}
+	part := *remaining
+	part.Frames, part.Submissions = frames[:frameCount], submissions[:submissionCount]
+	*remaining = loop.Input{Frames: frames[frameCount:], Submissions: submissions[submissionCount:]}
+	return part
 }
 
 // dispatch hands the output of a step to the goroutines that carry it out. Nothing here blocks.
@@ -178,6 +189,7 @@ func (e *Engine) Close(timeout time.Duration, waitForGroups func()) error {
 	case err := <-result:
 		return err
 	case <-time.After(timeout):
-		return errors.New("a state machine, the disk or the logger is stuck; the data directory stays locked until it returns")
+		return errors.New("a state machine, the disk or the logger is stuck; " +
+			"the data directory stays locked until it returns")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -16,7 +17,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -90,7 +90,9 @@ func TestLoggerLimitsEachMessageAndCountsTheRest(t *testing.T) {
 		e.Log(loop.Notice{Message: "storm"})
 		closeEngine(t, e)
 		for text, expected := range map[string]int{
-			`msg=storm group=4 peer=5 error="input/output error"`: 5, "msg=rare": 1, "msg=storm suppressed_before=95": 1,
+			`msg=storm group=4 peer=5 error="input/output error"`: 5,
+			"msg=rare":                       1,
+			"msg=storm suppressed_before=95": 1,
 		} {
 			if count := strings.Count(output.String(), text); count != expected {
 				t.Errorf("%q occurs %d times, expected %d, in:\n%s", text, count, expected, &output)
@@ -114,23 +116,32 @@ func TestThrottleSavesNoBandwidthWhileIdle(t *testing.T) {
 	})
 }
 
-func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var b inbox
-		b.initialize()
-		b.postFrame(2, wire.LaneData, make([]byte, maxInboxFrameBytes))
-		go b.postFrame(2, wire.LaneData, []byte("entries"))
-		synctest.Wait()
-		heartbeat := []byte("heartbeat")
-		b.postFrame(2, wire.LaneControl, heartbeat)
-		clear(heartbeat)
-		if input, _ := b.take(); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
-			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat", len(input.Frames))
+func TestStepInputIsBoundedAndOrderedByUrgency(t *testing.T) {
+	remaining := loop.Input{
+		Events: []loop.Event{loop.PeerDown{}}, Applied: make([]*loop.Group, 2),
+		Submissions: make([]loop.Submission, 2*maxStepSubmissions+1),
+	}
+	for _, size := range []int{10 * maxStepFrameBytes, maxStepFrameBytes - 1, 1, 1} {
+		remaining.Frames = append(remaining.Frames, loop.Frame{Data: make([]byte, size)})
+	}
+	for i := range remaining.Submissions {
+		remaining.Submissions[i].Group = &loop.Group{}
+	}
+	expectedSubmissions := slices.Clone(remaining.Submissions)
+	var submissions []loop.Submission
+	type counts struct{ events, applied, frames, submissions int }
+	for step, expected := range []counts{
+		{events: 1, applied: 2, frames: 1}, {frames: 2}, {frames: 1, submissions: maxStepSubmissions},
+		{submissions: maxStepSubmissions}, {submissions: 1}, {},
+	} {
+		part := takeStepInput(&remaining)
+		submissions = append(submissions, part.Submissions...)
+		actual := counts{len(part.Events), len(part.Applied), len(part.Frames), len(part.Submissions)}
+		if actual != expected {
+			t.Errorf("step %d has the input %+v, expected %+v", step, actual, expected)
 		}
-		synctest.Wait()
-		b.close()
-		if input, isOpen := b.take(); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
-			t.Errorf("the last input is %+v, and isOpen is %t", input, isOpen)
-		}
-	})
+	}
+	if !slices.Equal(submissions, expectedSubmissions) {
+		t.Error("the steps have reordered the submissions")
+	}
 }

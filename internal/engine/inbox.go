@@ -13,7 +13,7 @@ import (
 const maxInboxFrameBytes = 4 << 20
 
 // inbox collects the loop's input. Submissions are bounded by admission, frames by backpressure, and completions by
-// the work that the loop has started, so posting never waits for anything but frames' space.
+// the work that the loop has started, so only postFrame ever waits for space.
 type inbox struct {
 	mutex    sync.Mutex
 	hasSpace sync.Cond
@@ -78,6 +78,7 @@ func (b *inbox) take() (input *loop.Input, isOpen bool) {
 	taken := b.filling
 	b.filling, b.isSignaled = spare, b.isClosed
 	if b.holdUntil != 0 && !b.isClosed && b.getTime() < b.holdUntil {
+		// The held submissions move to the buffer that fills next, ahead of the later ones.
 		spare.input.Submissions, taken.input.Submissions = taken.input.Submissions, spare.input.Submissions
 	}
 	if len(taken.arena) >= maxInboxFrameBytes {
@@ -90,7 +91,8 @@ func (buffer *inputBuffer) reset() {
 	input := &buffer.input
 	input.Events, input.Applied = loop.Reuse(input.Events), loop.Reuse(input.Applied)
 	input.Frames, input.Submissions = loop.Reuse(input.Frames), loop.Reuse(input.Submissions)
-	if buffer.arena = buffer.arena[:0]; cap(buffer.arena) > 2*maxInboxFrameBytes {
+	buffer.arena = buffer.arena[:0]
+	if cap(buffer.arena) > 2*maxInboxFrameBytes {
 		buffer.arena = nil
 	}
 }
@@ -107,7 +109,8 @@ func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
 	if buffer := b.filling; !b.isClosed {
 		start := len(buffer.arena)
 		buffer.arena = append(buffer.arena, data...)
-		buffer.input.Frames = append(buffer.input.Frames, loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:]})
+		frame := loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:]}
+		buffer.input.Frames = append(buffer.input.Frames, frame)
 	}
 	b.signalAndUnlock()
 }
@@ -135,13 +138,14 @@ func (e *Engine) Submit(submission loop.Submission) bool {
 	input := &b.filling.input
 	input.Submissions = append(input.Submissions, submission)
 	if submission.Request.StartedAt < b.holdUntil {
-		b.mutex.Unlock()
+		b.mutex.Unlock() // the result of the write in flight wakes the loop
 	} else {
 		b.signalAndUnlock()
 	}
 	return true
 }
 
+// holdSubmissions sets holdUntil. Zero ends the hold, and the caller must then post an event to wake the loop.
 func (b *inbox) holdSubmissions(until time.Duration) {
 	b.mutex.Lock()
 	b.holdUntil = until

@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b inbox
+		b.initialize()
+		b.postFrame(2, wire.LaneData, make([]byte, maxInboxFrameBytes))
+		go b.postFrame(2, wire.LaneData, []byte("entries"))
+		synctest.Wait()
+		heartbeat := []byte("heartbeat")
+		b.postFrame(2, wire.LaneControl, heartbeat)
+		clear(heartbeat)
+		if input, _ := b.take(); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
+			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat",
+				len(input.Frames))
+		}
+		synctest.Wait()
+		b.close()
+		if input, isOpen := b.take(); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
+			t.Errorf("the last input is %+v, and isOpen is %t", input, isOpen)
+		}
+	})
+}
+
+func TestHeldSubmissionsAreReleasedInOrder(t *testing.T) {
+	for name, release := range map[string]func(e *Engine){
+		"the write completes": func(e *Engine) {
+			e.inbox.holdSubmissions(0)
+			e.PostEvent(loop.WriteResult{})
+		},
+		"the hold time passes": func(e *Engine) {
+			time.Sleep(maxHoldTime)
+			e.inbox.wakeLoop()
+		},
+		"the engine closes": func(e *Engine) { e.inbox.close() },
+	} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { checkRelease(t, release) }) })
+	}
+}
+
+// checkRelease submits calls during a hold, and expects all of them in the first input after release.
+func checkRelease(t *testing.T, release func(e *Engine)) {
+	e := &Engine{startedAt: time.Now()}
+	e.inbox.initialize()
+	e.inbox.getTime = e.GetTime
+	e.inbox.holdSubmissions(e.GetTime() + maxHoldTime)
+	var expected []loop.Submission
+	for range 3 {
+		submission := loop.Submission{Request: &request.Request{StartedAt: e.GetTime()}}
+		expected = append(expected, submission)
+		e.Submit(submission)
+		if len(e.inbox.wake) != 0 {
+			t.Fatal("a held submission has woken the loop")
+		}
+		e.inbox.postFrame(2, wire.LaneData, []byte("entries"))
+		if input, _ := e.inbox.take(); len(input.Frames) != 1 || len(input.Submissions) != 0 {
+			t.Fatalf("the input during the hold is %+v, expected only the frame", input)
+		}
+	}
+	release(e)
+	if input, _ := e.inbox.take(); !slices.Equal(input.Submissions, expected) {
+		t.Errorf("the released submissions are %v, expected %v", input.Submissions, expected)
+	}
+}
