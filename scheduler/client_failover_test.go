@@ -282,3 +282,17 @@ func TestProposalOnASlowFormerLeaderMovesToTheLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestLateChecksAreDiscounted(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{time.Second: 8, 3 * time.Second: 2} {
+		now := time.Now()
+		checks := checkCounter{interval: time.Second, previousAt: now}
+		for range 8 {
+			now = now.Add(delay)
+			checks.countCheck(now)
+		}
+		if checks.count != expectedCount {
+			t.Errorf("%d of 8 checks that were %v apart counted, expected %d", checks.count, delay, expectedCount)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
 	// answers every request within two election timeouts.
 	silentCheckLimit = 3 * checksPerElectionTimeout
+	// lateChecksPerCheck is the number of late checks that count as one.
+	lateChecksPerCheck = 4
 )
 
 // endpoint is the client's view of one host.
@@ -125,18 +127,43 @@ func (c *Client) getMonitorInterval() time.Duration {
 	return c.config.ElectionTimeout / checksPerElectionTimeout
 }
 
+// checkCounter discounts late checks. A client that is short of CPU time has not read its replies, and would add to its
+// own load by sending the requests again.
+type checkCounter struct {
+	interval         time.Duration
+	previousAt       time.Time
+	count, lateCount int
+}
+
+// countCheck reports whether the check at time now counts. Some late ones do, so that a failed host is still detected.
+func (k *checkCounter) countCheck(now time.Time) bool {
+	isLate := now.Sub(k.previousAt) > 2*k.interval
+	k.previousAt = now
+	if isLate {
+		k.lateCount++
+		if k.lateCount%lateChecksPerCheck != 0 {
+			return false
+		}
+	}
+	k.count++
+	return true
+}
+
 func (c *Client) runTimers() {
 	ticker := time.NewTicker(c.getMonitorInterval())
 	defer ticker.Stop()
-	for checkCount := 0; ; {
+	checks := checkCounter{interval: c.getMonitorInterval(), previousAt: time.Now()}
+	for {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
-			c.checkConnections()
 			c.checkBlockedRoutes()
-			if checkCount++; checkCount%stalledCheckLimit == 0 {
-				c.followLeaderChanges()
+			if checks.countCheck(time.Now()) {
+				c.checkConnections()
+				if checks.count%stalledCheckLimit == 0 {
+					c.followLeaderChanges()
+				}
 			}
 		case <-c.retryTimer.C:
 			c.sendDueRetries()
