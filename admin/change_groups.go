@@ -174,8 +174,10 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 		}
 		return h.host.DeleteGroup(ctx, t.id)
 	}
-	// A host that removes itself can learn of its removal before it has applied the change.
-	if c.action == ActionRemoveMember && c.host == h.host.ID() && t.group.Status().Removed {
+	// A host that removes itself can learn of its removal before it has applied the change. And "groups=all" can select a
+	// replica that has yet to learn that a request to another host has replaced it.
+	isRemoved := errors.Is(err, termraft.ErrRemoved) || t.group.Status().Removed
+	if isRemoved && c.host == h.host.ID() && (c.action == ActionRemoveMember || c.isAllGroups) {
 		return nil
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
@@ -119,5 +120,16 @@ func TestMissingAddressIsReportedUntilItIsSet(t *testing.T) {
 		waitForProblems(t, cluster, 2, "learner:1")
 		expectSuccess(t, cluster.GetHost(2), "remove-member?groups=all&host=9&wait=true", "[1]")
 		waitForProblems(t, cluster, 2, "")
+	})
+}
+
+func TestReplacementSucceedsOnHostThatHasNotLearnedOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := healthtest.StartCluster(t, 4, 1)
+		cluster.SetLeader(1, 1)
+		cluster.IsolateHost(3)
+		expectSuccess(t, cluster.GetHost(1), "replace-member?groups=all&host=3&replacement=4&wait=true", "[1]")
+		time.AfterFunc(cluster.GetHost(3).Info().ElectionTimeout/10, cluster.HealNetwork)
+		expectSuccess(t, cluster.GetHost(3), "replace-member?groups=all&host=3&replacement=4&wait=true", "[1]")
 	})
 }
