@@ -169,7 +169,8 @@ func (c *GroupConfig) validate() error {
 	}
 	for i, voter := range c.InitialVoters {
 		if voter == 0 || slices.Contains(c.InitialVoters[:i], voter) {
-			return fmt.Errorf("GroupConfig.InitialVoters is %v; host ids must be positive and distinct", c.InitialVoters)
+			return fmt.Errorf("GroupConfig.InitialVoters is %v; host ids must be positive and distinct",
+				c.InitialVoters)
 		}
 	}
 	for i, job := range c.Jobs {

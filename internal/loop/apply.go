@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -26,8 +25,8 @@ type ApplyItem struct {
 
 // applier tracks what a replica's state machine has been given.
 type applier struct {
-	dispatched uint64
-	isAwaited  bool // the value of Group.IsApplyAwaited
+	dispatched uint64 // the last index that it has been given
+	isAwaited  bool   // the value of Group.IsApplyAwaited
 	// isWaiting says that a restore or a disk read is outstanding. Nothing is dispatched before retryAt either.
 	isWaiting bool
 	retryAt   time.Duration
@@ -60,13 +59,13 @@ func (l *Loop) observeApplied(r *replica) {
 		}
 	}
 	r.proposals.committed.drop(count)
-	r.reads.waiters.filter(r.keepWaiting)
+	r.reads.waiters.filter(r.completeUnlessWaiting)
 	if r.raft.IsHoldingMuchMemory() {
 		r.raft.Evict(applied)
 	}
 }
 
-// maxDeferredEntries bounds the entries that a saturated host lets pile up before it applies them.
+// maxDeferredEntries bounds the entries that a saturated host accumulates before it applies them.
 const maxDeferredEntries = 64
 
 // canDeferApply reports whether r's committed entries may wait for the next housekeeping. With thousands of groups,
@@ -79,8 +78,7 @@ func (l *Loop) canDeferApply(r *replica) bool {
 // watchApply makes the apply worker report back if anything waits for it.
 func (l *Loop) watchApply(r *replica) {
 	a := &r.applier
-	isAwaited := r.raft.Applied < a.dispatched && (r.reads.waiters.getLength() > 0 || a.dispatched+1 < r.raft.GetFirstInMemory() ||
-		r.raft.IsLeader() != r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory())
+	isAwaited := r.raft.Applied < a.dispatched && r.needsApplyProgress()
 	if isAwaited != a.isAwaited {
 		a.isAwaited = isAwaited
 		r.group.IsApplyAwaited.Store(isAwaited)
@@ -88,6 +86,12 @@ func (l *Loop) watchApply(r *replica) {
 			l.markDirty(r) // the worker finished before it could see the flag
 		}
 	}
+}
+
+// needsApplyProgress reports whether a read, the next disk read, the term's jobs or an eviction waits for an apply.
+func (r *replica) needsApplyProgress() bool {
+	return r.reads.waiters.getLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory()
 }
 
 // dispatchApply hands the state machine the next committed entries: from memory, as a snapshot, or from disk.
@@ -111,22 +115,24 @@ func (l *Loop) dispatchApply(r *replica) {
 		return
 	}
 	l.queueRead(&ReadEntriesTask{
-		Group: r.group, First: next, Last: min(commit, r.raft.GetFirstInMemory()-1), MaxBytes: l.config.Limits.AppendBytes,
+		Group: r.group, First: next, Last: min(commit, r.raft.GetFirstInMemory()-1),
+		MaxBytes: l.config.Limits.AppendBytes,
 	})
 }
 
+// dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
 func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
 	waiters := r.proposals.committed.getItems()
-	w := len(waiters)
-	for w > 0 && waiters[w-1].index >= entries[0].Index {
-		w--
+	nextWaiter := len(waiters)
+	for nextWaiter > 0 && waiters[nextWaiter-1].index >= entries[0].Index {
+		nextWaiter--
 	}
 	start := len(l.applyItems)
 	for i := range entries {
 		item := ApplyItem{Entry: entries[i]}
-		if w < len(waiters) && waiters[w].index == item.Entry.Index {
-			item.Request = waiters[w].request
-			w++
+		if nextWaiter < len(waiters) && waiters[nextWaiter].index == item.Entry.Index {
+			item.Request = waiters[nextWaiter].request
+			nextWaiter++
 		}
 		l.applyItems = append(l.applyItems, item)
 	}
@@ -196,35 +202,4 @@ func (event Halted) handle(l *Loop) {
 		l.publishView(r, true)
 		l.abortRequests(r, r.applier.haltErr)
 	}
-}
-
-var (
-	errApplyStuck    = errors.New("the state machine is more than one election timeout behind the commit index")
-	errLogUnreadable = errors.New("entries that the group needs from this replica are damaged")
-	errJobStuck      = errors.New("a leader job is stuck or keeps failing")
-)
-
-// tickApply decides whether the replica is fit to lead.
-func (l *Loop) tickApply(r *replica) {
-	a, e := &r.applier, &l.environment
-	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
-		a.lagIndex, a.lagSince = r.raft.GetCommit(), e.Now
-	}
-	r.raft.Unfit = l.getApplyError(r) != nil
-}
-
-func (l *Loop) getApplyError(r *replica) error {
-	switch a := &r.applier; {
-	case a.haltErr != nil:
-		return a.haltErr
-	case a.err != nil:
-		return a.err
-	case r.raft.Applied < a.lagIndex && l.environment.Now-a.lagSince >= l.environment.ElectionTimeout:
-		return errApplyStuck
-	case l.environment.Now < r.raft.AbstainUntil:
-		return errLogUnreadable
-	case r.group.JobsUnfit.Load():
-		return errJobStuck
-	}
-	return nil
 }

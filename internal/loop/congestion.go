@@ -25,6 +25,7 @@ func (l *Loop) recordCommitLatency(latency time.Duration) {
 	l.congestion.minLatency = min(l.congestion.minLatency, latency)
 }
 
+// tickCongestion sets the ledger's limit from the commits and refusals since the previous tick.
 func (l *Loop) tickCongestion() {
 	c, e, ledger := &l.congestion, &l.environment, l.config.Ledger
 	if ledger == nil {
@@ -32,31 +33,19 @@ func (l *Loop) tickCongestion() {
 	}
 	releasedBytes, refusals := ledger.ReleasedBytes.Load(), ledger.Refusals.Load()
 	target := min(max(e.ElectionTimeout/20, 2*c.baseLatency), e.ElectionTimeout/4)
-	hasCommits := c.minLatency != raft.Never
-	c.isActive = hasCommits && c.minLatency > max(target, e.ElectionTimeout/8) || c.isActive && refusals != c.refusals
-	if hasCommits && refusals == c.refusals {
+	hasCommits, hasRefusals := c.minLatency != raft.Never, refusals != c.refusals
+	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8)
+	c.isActive = isSlow || c.isActive && hasRefusals
+	if hasCommits && !hasRefusals {
+		// The base falls at once and rises slowly, so that it follows a slow network but not a growing queue.
 		c.baseLatency = min(c.minLatency, c.baseLatency+e.ElectionTimeout/200)
 	}
 	limit := int64(0)
 	if c.isActive {
 		rate := float64(releasedBytes-c.releasedBytes) / (e.Now - c.tickedAt).Seconds()
-		// A single group may use three eighths of a limit.
+		// The factor of two is there because budget.Fits gives a single group three eighths of the limit.
 		limit = max(int64(2*rate*target.Seconds()), int64(e.Limits.GroupWindowBytes))
 	}
 	ledger.CongestedLimitBytes.Store(limit)
 	c.minLatency, c.releasedBytes, c.refusals, c.tickedAt = raft.Never, releasedBytes, refusals, e.Now
-}
-
-// saturation tracks the share of time that the loop spends in steps.
-type saturation struct {
-	busyNanoseconds uint64
-	tickedAt        time.Duration
-}
-
-// tickSaturation switches batching on above 45% and off below 20%. Batching itself lowers the share.
-func (l *Loop) tickSaturation() {
-	s, e, busyNanoseconds := &l.saturation, &l.environment, l.stats.BusyNanoseconds.Load()
-	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)
-	e.IsSaturated = share > 0.45 || e.IsSaturated && share > 0.2
-	*s = saturation{busyNanoseconds: busyNanoseconds, tickedAt: e.Now}
 }

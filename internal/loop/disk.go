@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -57,9 +56,11 @@ func (l *Loop) queueWrite(r *replica) {
 	}
 }
 
+// startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d, h := &l.disk, &l.history
-	if d.isWriting || d.waiting.getLength() == 0 && !h.isDirty && !h.isPeerWriteDue {
+	isDue := d.waiting.getLength() > 0 || h.isDirty || h.isPeerWriteDue
+	if d.isWriting || !isDue {
 		return
 	}
 	d.batch.Reset()
@@ -79,7 +80,8 @@ func (l *Loop) startWrite() {
 func (r *replica) encodeWrite(batch *wal.Batch) {
 	s, write := &r.stored, r.raft.TakeWrite()
 	s.writing, s.pending = s.pending, nil
-	if s.writingDeletions, s.deletions = s.deletions, nil; s.writingDeletions != nil {
+	s.writingDeletions, s.deletions = s.deletions, nil
+	if s.writingDeletions != nil {
 		batch.DeleteGroup(r.id)
 	}
 	if write.HasState {
@@ -132,7 +134,8 @@ func (event WriteResult) handle(l *Loop) {
 
 func (l *Loop) handleWritten(r *replica) {
 	s := &r.stored
-	if !r.raft.HandleWritten() && s.writing == nil && s.writingDeletions == nil && !r.raft.IsHoldingMuchMemory() {
+	isFlushDue := r.raft.HandleWritten()
+	if !isFlushDue && s.writing == nil && s.writingDeletions == nil && !r.raft.IsHoldingMuchMemory() {
 		return
 	}
 	for _, deletion := range s.writingDeletions {
@@ -181,43 +184,4 @@ func (l *Loop) setDiskError(err error) {
 	for _, r := range l.running {
 		r.isIdle = false
 	}
-}
-
-// DeleteGroup drops the data of a group that is not running and leaves a tombstone. Request ends once that is durable.
-type DeleteGroup struct {
-	ID      wire.GroupID
-	Request *request.Request
-}
-
-func (event DeleteGroup) handle(l *Loop) {
-	r := l.replicas[event.ID]
-	if r == nil {
-		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
-		return
-	}
-	l.deleteData(r, event.Request)
-}
-
-// deleteData turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
-func (l *Loop) deleteData(r *replica, call *request.Request) {
-	l.abandonReceive(r)
-	s, files := &r.stored, []uint64{r.raft.GetSnapshot().File}
-	for _, stored := range []*storedSnapshot{s.pending, s.writing} {
-		if stored != nil {
-			files = append(files, stored.snapshot.File)
-		}
-	}
-	s.pending, s.writing, s.hasNewBase = nil, nil, false
-	s.deletions = append(s.deletions, deletion{request: call, files: files})
-	r.raft.Delete()
-	r.snapshots, r.proposals = snapshots{isQueued: r.snapshots.isQueued}, proposals{}
-	l.markDirty(r)
-}
-
-// GetReplica returns the protocol state of a stored group, or nil. It is for tests that drive the loop.
-func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
-	if r := l.replicas[id]; r != nil {
-		return &r.raft
-	}
-	return nil
 }

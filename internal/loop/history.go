@@ -74,7 +74,8 @@ func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
 	h := &l.history
 	if !h.includes(echo) {
 		if !h.hasNewIDs || echo.Boot == l.boot {
-			l.replaceIDs(false, p.link.Host, "a peer has seen data that this disk lacks; replicas rejoin as new members")
+			l.replaceIDs(false, p.link.Host,
+				"a peer has seen data that this disk lacks; replicas rejoin as new members")
 		}
 		// All watermarks of lower generations are void from here on.
 		h.state.Generation, h.isDirty = max(h.state.Generation, echo.Generation)+1, true
@@ -85,6 +86,7 @@ func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
 	}
 }
 
+// includes reports whether the disk holds everything that watermark vouches for, or whether watermark is void.
 func (h *history) includes(watermark wire.Watermark) bool {
 	if watermark.Boot == 0 || watermark.Generation != h.state.Generation {
 		return watermark.Boot == 0 || watermark.Generation < h.state.Generation
@@ -131,8 +133,9 @@ func (l *Loop) getWatermark(p *peer) wire.Watermark {
 func (l *Loop) recordPeerState(p *peer, info *wire.FrameInfo) {
 	state := p.state
 	state.AppVersion = info.AppVersion
-	if next, last := info.Watermark, state.Watermark; next.Boot != 0 &&
-		(next.Generation > last.Generation || next.Generation == last.Generation && next.Sequence >= last.Sequence) {
+	next, last := info.Watermark, state.Watermark
+	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
+	if next.Boot != 0 && !isOlder {
 		state.Watermark = next
 	}
 	if state != p.state {
@@ -146,7 +149,8 @@ func (l *Loop) recordPeerState(p *peer, info *wire.FrameInfo) {
 
 func (l *Loop) encodeHistory(batch *wal.Batch) {
 	h := &l.history
-	if h.isWriting, h.isDirty = h.isDirty, false; h.isWriting {
+	h.isWriting, h.isDirty = h.isDirty, false
+	if h.isWriting {
 		batch.PutHostState(h.state)
 	}
 	if batch.Len() > 0 {

@@ -1,10 +1,6 @@
 package loop
 
-import (
-	"time"
-
-	"github.com/lorimer-scheduling/termraft/internal/request"
-)
+import "time"
 
 const (
 	// housekeepingPerStep is the least number of replicas that one step serves.
@@ -22,10 +18,12 @@ type housekeeping struct {
 	tickCount  uint64
 }
 
+// queueHousekeeping queues r, unless it is idle and not due.
 func (l *Loop) queueHousekeeping(r *replica) {
 	h := &l.housekeeping
-	if !r.isIdle || (h.tickCount+uint64(r.id))%idleTickInterval < uint64(l.environment.TicksPerRound) ||
-		r.raft.IsRedundant() != r.publishedRedundant {
+	// An idle replica gets here once per round, so exactly once in any TicksPerRound consecutive ticks.
+	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(l.environment.TicksPerRound)
+	if !r.isIdle || isDue || r.raft.IsRedundant() != r.publishedRedundant {
 		h.waiting.push(r)
 		h.totalCount++
 	} else if r.raft.IsLeader() {
@@ -33,14 +31,15 @@ func (l *Loop) queueHousekeeping(r *replica) {
 	}
 }
 
-// finishHousekeeping completes the previous tick's work and begins the next.
-func (l *Loop) finishHousekeeping() {
+// restartHousekeeping completes the previous tick's work and begins the next.
+func (l *Loop) restartHousekeeping() {
 	h := &l.housekeeping
 	l.serveHousekeeping(h.waiting.getLength())
 	h.totalCount, h.startedAt = 0, l.environment.Now
 	h.tickCount++
 }
 
+// runHousekeeping serves the current step's share of the queue.
 func (l *Loop) runHousekeeping() {
 	h, e := &l.housekeeping, &l.environment
 	if waitingCount := h.waiting.getLength(); waitingCount > 0 {
@@ -54,24 +53,27 @@ func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
 	for _, r := range waiting.getItems()[:count] {
 		if r.group != nil {
-			l.tickReplica(r)
+			l.maintainReplica(r)
 		}
 	}
 	waiting.drop(count)
 }
 
-func (l *Loop) tickReplica(r *replica) {
+// maintainReplica is the housekeeping of one running replica.
+func (l *Loop) maintainReplica(r *replica) {
 	l.observeApplied(r)
-	l.tickApply(r)
+	l.updateFitness(r)
 	l.resolveAttempts(r)
 	l.dispatchApply(r)
-	l.tickRequests(r)
+	l.expireRequests(r)
+	l.enableRetries(r)
 	r.raft.Evict(r.raft.Applied)
-	l.tickSnapshots(r)
-	l.tickReceive(r)
+	l.maintainSnapshots(r)
+	l.maintainReceive(r)
 	l.publishView(r, true)
 	wasIdle := r.isIdle
-	if r.isIdle = l.hasNothingInProgress(r); !r.isIdle {
+	r.isIdle = l.hasNothingInProgress(r)
+	if !r.isIdle {
 		l.markDirty(r)
 	} else if wasIdle {
 		r.shrink()
@@ -81,10 +83,12 @@ func (l *Loop) tickReplica(r *replica) {
 // hasNothingInProgress reports whether only a message, a call or a completion can give r work. Each of those marks it
 // dirty, which ends its idleness.
 func (l *Loop) hasNothingInProgress(r *replica) bool {
-	p, s, last := &r.raft, &r.snapshots, r.raft.GetLastIndex()
-	return !r.isDirty && r.countRequests() == 0 && p.Applied == last && p.GetFirstInMemory() > last && !p.Unfit &&
-		p.GetLeader() != 0 && !p.HasUnpromotedMember() && l.disk.err == nil && !r.stored.hasNewBase &&
-		s.compactIndex == 0 && s.receive == nil && !s.isRequested && !s.isDamaged && l.environment.Now >= s.retryAt
+	last := r.raft.GetLastIndex()
+	if r.isDirty || r.countRequests() > 0 || r.raft.Applied != last || r.raft.GetFirstInMemory() <= last {
+		return false
+	}
+	isHealthy := !r.raft.Unfit && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
+	return isHealthy && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
 }
 
 // shrink frees the buffers of an idle replica.
@@ -95,29 +99,4 @@ func (r *replica) shrink() {
 	r.proposals.committed.shrink()
 	r.reads.unconfirmed.shrink()
 	r.reads.waiters.shrink()
-}
-
-// tickRequests enforces the deadline, drops cancelled calls, and lets rejected and lost requests be sent again.
-// A call ends at the first housekeeping after 1.7 election timeouts, which leaves the scheduler 0.175 of slack.
-// A host that is short of CPU time needs more slack, and ends it after 1.4.
-func (l *Loop) tickRequests(r *replica) {
-	e := &l.environment
-	expiredBefore := e.Now - e.ElectionTimeout*17/10
-	if l.congestion.isActive || e.IsSaturated {
-		expiredBefore = e.Now - e.ElectionTimeout*14/10
-	}
-	r.filterRequests(func(call *request.Request) bool {
-		if call.StartedAt <= expiredBefore && call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot {
-			call.Abort(request.ErrTimeout)
-		}
-		return !call.IsDone()
-	})
-	pending, operations := r.proposals.pending.getItems(), r.operations.getItems()
-	for i := range pending {
-		pending[i].rejectedTerm = 0
-	}
-	for i := range operations {
-		operations[i].requestedTerm = 0
-	}
-	l.tickReads(r)
 }

@@ -2,6 +2,13 @@
 //
 // The package is pure. A driver collects an Input, calls Loop.Step on one goroutine, and carries out the Output. Step
 // does no I/O, runs no user code and never blocks, so the production runtime and the simulator drive the same code.
+//
+// A proposal passes through handleSubmission (submission.go), dispatchProposals and resolveAttempts (proposal.go), and
+// dispatchApply (apply.go). flushReplica (replica.go) calls the last three in that order.
+//
+// Periodic work has three levels. A tick (timer.go) is the host's heartbeat interval. A round is the one to three ticks
+// in which every replica sends its heartbeats. Housekeeping (housekeeping.go) serves a busy replica after every tick,
+// and an idle one less often.
 package loop
 
 import (
@@ -26,7 +33,7 @@ type Config struct {
 	DisableBalancing bool
 	Random           *rand.Rand
 	Limits           Limits
-	// GroupsPerTick, if not zero, is the group count from which a round of heartbeats takes one more tick.
+	// GroupsPerTick is the group count for which a round of heartbeats takes one more tick. Zero selects the default.
 	GroupsPerTick int
 	// Ledger, if set, admits the calls. The loop lowers its limit while the host is congested.
 	Ledger *request.Ledger
@@ -111,8 +118,7 @@ type Loop struct {
 	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
 	stepCount, attemptCount uint64
 
-	// replicas holds every stored group, running the started ones, and dirty those that
-	// the current step must flush.
+	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
 
@@ -184,6 +190,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 func (l *Loop) beginStep(now time.Duration) {
 	e, o := &l.environment, &l.output
 	if now-e.Now > e.ElectionTimeout/2 {
+		// The process was paused, so the peers' silence means nothing until their frames have been read.
 		e.ResumeAt = now + 2*e.GetHeartbeatInterval()
 	}
 	e.Now = now
@@ -209,6 +216,14 @@ func Reuse[T any](elements []T) []T {
 	return elements[:0]
 }
 
+// shrinkApplyItems frees the array of apply items if no step since the last tick has needed a sixteenth of it.
+func (l *Loop) shrinkApplyItems() {
+	if cap(l.applyItems) > max(maxReusedApplyItems, 16*l.peakApplyItems) && len(l.applyItems) == 0 {
+		l.applyItems = nil
+	}
+	l.peakApplyItems = 0
+}
+
 func (l *Loop) notify(notice Notice) { l.output.Notices = append(l.output.Notices, notice) }
 
 func (l *Loop) markDirty(r *replica) {
@@ -218,6 +233,7 @@ func (l *Loop) markDirty(r *replica) {
 	}
 }
 
+// flushReplicas flushes the dirty replicas, including those that a flush makes dirty or unblocks.
 func (l *Loop) flushReplicas() {
 	e := &l.environment
 	for i := 0; i < len(l.dirty) || len(e.Unblocked) > 0; i++ {

@@ -13,18 +13,18 @@ type operation struct {
 	request *request.Request
 	// index is the least index of the snapshot.
 	index uint64
-	// requestedTerm is the term whose leader was last asked for the transfer. Each tick clears it.
+	// requestedTerm is the term whose leader was last asked for the transfer. Housekeeping clears it.
 	requestedTerm uint64
 }
 
 func (l *Loop) addOperation(r *replica, call *request.Request) {
-	membership := r.raft.GetMembership()
-	isVoter := func(voter wire.Member) bool { return voter.Host == wire.HostID(call.Argument) }
+	voters := r.raft.GetMembership().Voters
+	isTarget := func(voter wire.Member) bool { return voter.Host == wire.HostID(call.Argument) }
 	isOtherVoter := func(voter wire.Member) bool { return voter.Host != l.config.Host }
 	switch {
-	case call.Kind == request.KindStepDown && !slices.ContainsFunc(membership.Voters, isOtherVoter):
+	case call.Kind == request.KindStepDown && !slices.ContainsFunc(voters, isOtherVoter):
 		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, r.id))
-	case call.Kind == request.KindTransfer && len(membership.Voters) > 0 && !slices.ContainsFunc(membership.Voters, isVoter):
+	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
 		r.operations.push(operation{request: call, index: r.group.AppliedIndex.Load()})
@@ -59,7 +59,8 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 			return true
 		}
 	default:
-		if position = r.raft.GetSnapshot().Position; position.Index < o.index {
+		position = r.raft.GetSnapshot().Position
+		if position.Index < o.index {
 			if s := &r.snapshots; !s.isSaving && !r.stored.hasSnapshot() {
 				s.isRequested = true
 				l.scheduleSnapshot(r)

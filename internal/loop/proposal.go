@@ -22,7 +22,8 @@ type proposals struct {
 
 type pendingProposal struct {
 	request *request.Request
-	// rejectedTerm is the term whose leader rejected the last attempt. It is not asked again before the next tick.
+	// rejectedTerm is the term whose leader rejected the last attempt. It is not asked again before the next
+	// housekeeping.
 	rejectedTerm uint64
 }
 
@@ -55,6 +56,7 @@ func (l *Loop) dispatchProposals(r *replica) {
 	switch {
 	case p.pending.getLength() == 0:
 	case r.raft.IsLeader():
+		// A transfer holds all proposals, so one check saves a pass over the queue.
 		if r.raft.CheckAdmission(p.leaderTerm, 0) != wire.RejectionRetry {
 			p.pending.filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
 		}
@@ -81,7 +83,8 @@ func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
 		}
 		for _, member := range batch {
 			entry := l.newEntry(member)
-			if reason = r.raft.Propose(&entry, nil); reason == wire.RejectionNone {
+			reason = r.raft.Propose(&entry, nil)
+			if reason == wire.RejectionNone {
 				r.proposals.attempts.push(attempt{request: member, sequence: entry.Origin.Sequence, term: term})
 			} else {
 				member.RejectAttempt() // a membership change, which is never in a batch
@@ -131,7 +134,8 @@ func (l *Loop) forwardProposals(r *replica) {
 			entry := l.newEntry(item.request)
 			l.entries = append(l.entries, entry)
 			r.proposals.attempts.push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})
-			if size += entry.Size(); size >= l.config.Limits.AppendBytes {
+			size += entry.Size()
+			if size >= l.config.Limits.AppendBytes {
 				sendEntries()
 			}
 		}
@@ -146,7 +150,8 @@ func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
 	for i := range m.Entries {
 		entry, reason := &m.Entries[i], wire.RejectionRetry
 		if r != nil {
-			if reason = r.raft.CheckAdmission(l.envelope.Term, entry.Size()); reason == wire.RejectionNone {
+			reason = r.raft.CheckAdmission(l.envelope.Term, entry.Size())
+			if reason == wire.RejectionNone {
 				reason = r.raft.Propose(entry, from)
 			}
 		}
@@ -162,6 +167,7 @@ func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
 		call := a.request
 		a.request = nil
 		call.RejectAttempt()
+		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
 			r.proposals.pending.push(pendingProposal{request: call, rejectedTerm: a.term})
 		}
@@ -184,8 +190,7 @@ func (l *Loop) findAttempt(r *replica, id wire.AttemptID) *attempt {
 	return &attempts[i]
 }
 
-// resolveAttempts searches the newly committed entries for this host's attempts. An attempt that is absent from all
-// entries up to one of a later term can never commit, so its proposal may be attempted again.
+// resolveAttempts gives this host's attempts the results that the newly committed entries prove.
 func (l *Loop) resolveAttempts(r *replica) {
 	p, commit := &r.proposals, r.raft.GetCommit()
 	first := p.examined + 1
@@ -196,22 +201,36 @@ func (l *Loop) resolveAttempts(r *replica) {
 	commitTerm := r.raft.GetCommitTerm()
 	if firstInMemory := r.raft.GetFirstInMemory(); first < firstInMemory {
 		first = firstInMemory
-		attempts := p.attempts.getItems()
-		for i := range attempts {
-			attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= commitTerm
-		}
+		p.markSkipped(commitTerm)
 	}
 	entries := r.raft.GetEntries(first)
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
-		if a := l.findAttempt(r, entries[i].Origin); a != nil {
-			a.request.MarkCommitted(entries[i].Position())
-			l.recordCommitLatency(l.environment.Now - a.request.StartedAt)
-			p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
-			if a.request = nil; a == &p.attempts.getItems()[0] {
-				p.attempts.drop(1)
-			}
+		a := l.findAttempt(r, entries[i].Origin)
+		if a == nil {
+			continue
+		}
+		a.request.MarkCommitted(entries[i].Position())
+		l.recordCommitLatency(l.environment.Now - a.request.StartedAt)
+		p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
+		a.request = nil
+		if a == &p.attempts.getItems()[0] {
+			p.attempts.drop(1) // so that findAttempt finds the next one without a search
 		}
 	}
+	p.dropLostAttempts(commitTerm)
+}
+
+// markSkipped flags the attempts that may be among the committed entries up to commitTerm, which are not in memory.
+func (p *proposals) markSkipped(commitTerm uint64) {
+	attempts := p.attempts.getItems()
+	for i := range attempts {
+		attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= commitTerm
+	}
+}
+
+// dropLostAttempts removes the attempts of terms before commitTerm. One that is absent from all entries up to one of a
+// later term can never commit, so its proposal is pending again, unless it is fenced or may have been skipped.
+func (p *proposals) dropLostAttempts(commitTerm uint64) {
 	for p.attempts.getLength() > 0 {
 		a := p.attempts.getItems()[0]
 		if a.request != nil && a.term >= commitTerm {

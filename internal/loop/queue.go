@@ -23,7 +23,8 @@ func (q *queue[T]) push(item T) {
 // drop removes the count oldest elements.
 func (q *queue[T]) drop(count int) {
 	clear(q.buffer[q.head : q.head+count])
-	if q.head += count; q.head == len(q.buffer) {
+	q.head += count
+	if q.head == len(q.buffer) {
 		q.buffer, q.head = q.buffer[:0], 0
 	}
 }

@@ -11,8 +11,9 @@ type reads struct {
 	waiters     queue[indexWaiter]
 	// term is the term of the last read request. Zero makes the next flush send one again.
 	term uint64
-	// sequenceAtTick is the last attempt sequence at the previous tick. A request up to it is presumed lost.
-	sequenceAtTick uint64
+	// sequenceAtHousekeeping is the last attempt sequence at the previous housekeeping. A request up to it that is
+	// still unanswered is presumed lost.
+	sequenceAtHousekeeping uint64
 }
 
 // unconfirmedRead waits for a read index. The answer to any request that was sent after the read arrived serves it.
@@ -24,9 +25,11 @@ type unconfirmedRead struct {
 // dispatchReads sends one request for all reads that have none, or whose request may have been lost.
 func (l *Loop) dispatchReads(r *replica) {
 	items := r.reads.unconfirmed.getItems()
-	if len(items) == 0 || r.raft.GetLeader() == 0 ||
-		items[len(items)-1].sequence != 0 && r.reads.term == r.raft.GetTerm() {
+	if len(items) == 0 || r.raft.GetLeader() == 0 {
 		return
+	}
+	if items[len(items)-1].sequence != 0 && r.reads.term == r.raft.GetTerm() {
+		return // every read has a request in this term
 	}
 	id := l.newAttemptID()
 	for i := len(items) - 1; i >= 0 && items[i].sequence == 0; i-- {
@@ -36,6 +39,7 @@ func (l *Loop) dispatchReads(r *replica) {
 	r.raft.RequestRead(id)
 }
 
+// confirmReads makes the reads that the latest response serves wait for its index.
 func (l *Loop) confirmReads(r *replica) {
 	response := r.raft.ConfirmedRead
 	if response.ID.Boot != l.boot {
@@ -49,21 +53,23 @@ func (l *Loop) confirmReads(r *replica) {
 	r.reads.unconfirmed.drop(count)
 }
 
-func (l *Loop) tickReads(r *replica) {
-	if items := r.reads.unconfirmed.getItems(); len(items) > 0 && items[0].sequence <= r.reads.sequenceAtTick {
+func (l *Loop) detectLostReads(r *replica) {
+	items := r.reads.unconfirmed.getItems()
+	if len(items) > 0 && items[0].sequence <= r.reads.sequenceAtHousekeeping {
 		r.reads.term = 0
 	}
-	r.reads.sequenceAtTick = l.attemptCount
+	r.reads.sequenceAtHousekeeping = l.attemptCount
 }
 
 // awaitIndex completes call once index is applied.
 func (r *replica) awaitIndex(call *request.Request, index uint64) {
-	if waiter := (indexWaiter{request: call, index: index}); r.keepWaiting(&waiter) {
+	if waiter := (indexWaiter{request: call, index: index}); r.completeUnlessWaiting(&waiter) {
 		r.reads.waiters.push(waiter)
 	}
 }
 
-func (r *replica) keepWaiting(waiter *indexWaiter) bool {
+// completeUnlessWaiting completes the call if its index is applied. It reports whether the call is still waiting.
+func (r *replica) completeUnlessWaiting(waiter *indexWaiter) bool {
 	if waiter.index > r.raft.Applied || r.applier.isRestoreRequired {
 		return true
 	}

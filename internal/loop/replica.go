@@ -15,7 +15,9 @@ type replica struct {
 	// These flags say that the replica is in the corresponding list of the Loop.
 	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
-	isIdle, publishedRedundant bool
+	isIdle bool
+	// publishedRedundant, published and publishedCommit are the values that were last stored in group.
+	publishedRedundant bool
 
 	raft            raft.Replica
 	published       urgentState
@@ -54,8 +56,8 @@ func (event StartGroup) handle(l *Loop) {
 	l.publishView(r, true)
 }
 
-// stopReplica ends every call on a running replica. Its handle is dead from here on, so completions of the work that
-// it has started are ignored.
+// stopReplica ends every call on a running replica. Its handle is detached from here on, so completions of the work
+// that it has started are ignored.
 func (l *Loop) stopReplica(r *replica) {
 	r.raft.Stop()
 	l.abortRequests(r, request.ErrClosed)
@@ -67,92 +69,10 @@ func (l *Loop) stopReplica(r *replica) {
 	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
 	l.running = l.running[:len(l.running)-1]
 	l.environment.GroupCount = len(l.running)
-	l.replaceView(group, State{Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true})
-	l.markDirty(r)
-}
-
-func (l *Loop) abortRequests(r *replica, cause error) {
-	r.filterRequests(func(call *request.Request) bool {
-		call.Abort(cause)
-		return false
+	l.replaceView(group, State{
+		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,
 	})
-}
-
-// abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
-func (l *Loop) abortAfterRemoval(r *replica) {
-	e, p := &l.environment, &r.proposals
-	abort := func(call *request.Request) bool {
-		call.Abort(request.ErrRemoved)
-		return false
-	}
-	p.pending.filter(func(item *pendingProposal) bool { return abort(item.request) })
-	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return abort(item.request) })
-	p.attempts.filter(func(item *attempt) bool {
-		return item.request != nil && (e.Now-item.request.StartedAt < e.GetHeartbeatInterval() || abort(item.request))
-	})
-}
-
-// filterRequests drops the waiting calls for which keep returns false.
-func (r *replica) filterRequests(keep func(*request.Request) bool) {
-	p := &r.proposals
-	p.pending.filter(func(item *pendingProposal) bool { return keep(item.request) })
-	p.attempts.filter(func(item *attempt) bool { return item.request != nil && keep(item.request) })
-	p.committed.filter(func(item *indexWaiter) bool { return keep(item.request) })
-	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return keep(item.request) })
-	r.reads.waiters.filter(func(item *indexWaiter) bool { return keep(item.request) })
-	r.operations.filter(func(item *operation) bool { return keep(item.request) })
-}
-
-// CountRequests returns the number of calls that the loop holds for group. It is for tests that drive the loop.
-func (l *Loop) CountRequests(group *Group) int {
-	if group.replica == nil {
-		return 0
-	}
-	return group.replica.countRequests()
-}
-
-func (r *replica) countRequests() int {
-	p := &r.proposals
-	return p.pending.getLength() + p.attempts.getLength() + p.committed.getLength() +
-		r.reads.unconfirmed.getLength() + r.reads.waiters.getLength() + r.operations.getLength()
-}
-
-// handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
-func (l *Loop) handleSubmission(submission Submission) {
-	r, call := submission.Group.replica, submission.Request
-	switch {
-	case r == nil:
-		call.Abort(request.ErrClosed)
-		return
-	case call.Kind == request.KindStop:
-		l.stopReplica(r)
-		call.Complete(wire.Position{}, nil, nil)
-		return
-	case call.Fence != 0 && call.Fence != r.getLeaderTerm():
-		call.Abort(request.ErrTermEnded)
-		return
-	}
 	l.markDirty(r)
-	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer {
-		l.addOperation(r, call)
-		return
-	}
-	switch {
-	case r.applier.haltErr != nil:
-		call.Abort(r.applier.haltErr)
-	case call.Kind == request.KindWaitApplied:
-		r.awaitIndex(call, call.Argument)
-	case call.Kind == request.KindSnapshot:
-		l.addOperation(r, call)
-	case r.raft.IsRemoved():
-		call.Abort(request.ErrRemoved)
-	case call.Kind == request.KindRead:
-		r.reads.unconfirmed.push(unconfirmedRead{request: call})
-	case l.disk.err != nil && !r.raft.CanForward() && !r.raft.IsLeader():
-		call.Abort(l.disk.err)
-	default:
-		r.proposals.pending.push(pendingProposal{request: call})
-	}
 }
 
 // getLeaderTerm returns the term that the replica leads, or zero.
@@ -171,7 +91,7 @@ func (l *Loop) flushReplica(r *replica) {
 		l.queueWrite(r)
 		return
 	}
-	if a := &r.applier; a.isAwaited || r.proposals.committed.getLength() > 0 {
+	if r.applier.isAwaited || r.proposals.committed.getLength() > 0 {
 		l.observeApplied(r)
 	}
 	l.dispatchProposals(r)
@@ -179,7 +99,8 @@ func (l *Loop) flushReplica(r *replica) {
 	l.advanceOperations(r)
 	r.raft.Flush()
 	l.resolveAttempts(r)
-	if r.proposals.pending.getLength() > 0 || r.reads.unconfirmed.getLength() > 0 && r.reads.term != r.raft.GetTerm() {
+	hasUnsentReads := r.reads.unconfirmed.getLength() > 0 && r.reads.term != r.raft.GetTerm()
+	if r.proposals.pending.getLength() > 0 || hasUnsentReads {
 		// The flush may have won an election, or proved that an attempt can be repeated.
 		l.dispatchProposals(r)
 		l.dispatchReads(r)
@@ -204,7 +125,8 @@ func (l *Loop) flushReplica(r *replica) {
 func (l *Loop) collectRequestedWork(r *replica) {
 	for _, read := range r.raft.LogReads {
 		l.queueRead(&ReadEntriesTask{
-			Group: r.group, First: read.First, Last: read.Last, MaxBytes: l.config.Limits.AppendBytes, forFollower: read,
+			Group: r.group, First: read.First, Last: read.Last, MaxBytes: l.config.Limits.AppendBytes,
+			forFollower: read,
 		})
 	}
 	r.raft.LogReads = r.raft.LogReads[:0]

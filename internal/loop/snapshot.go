@@ -31,13 +31,18 @@ type snapshots struct {
 	receive  *receive
 }
 
+// hasWork reports whether a compaction, a transfer, a snapshot or a retry is outstanding at the time now.
+func (s *snapshots) hasWork(now time.Duration) bool {
+	return s.compactIndex != 0 || s.receive != nil || s.isRequested || s.isDamaged || now < s.retryAt
+}
+
 type saveScheduler struct {
 	waiting queue[*replica]
 	active  []*SaveSnapshotTask
 }
 
-// tickSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
-func (l *Loop) tickSnapshots(r *replica) {
+// maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
+func (l *Loop) maintainSnapshots(r *replica) {
 	s, e, current := &r.snapshots, &l.environment, r.raft.GetSnapshot()
 	if r.stored.hasSnapshot() {
 		return
@@ -48,13 +53,14 @@ func (l *Loop) tickSnapshots(r *replica) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex, s.compactAt = current.Position.Index, e.Now+2*e.ElectionTimeout
 	}
-	isServing := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
-	if s.compactIndex != 0 && e.Now >= s.compactAt &&
-		(isOverdue || r.raft.CanCompact(s.compactIndex)) {
+	if s.compactIndex != 0 && e.Now >= s.compactAt && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
 		l.compact(r, s.compactIndex)
 	}
-	isDue := logBytes >= max(uint64(l.config.Limits.SnapshotLogBytes), 2*current.Size)
-	if isDue && s.compactIndex == 0 && (isOverdue || !isServing) || s.isRequested || s.isDamaged {
+	// A new snapshot would restart the transfer of a peer that is fetching the current one.
+	isBeingFetched := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
+	hasGrown := logBytes >= max(uint64(l.config.Limits.SnapshotLogBytes), 2*current.Size)
+	isDue := hasGrown && s.compactIndex == 0 && (isOverdue || !isBeingFetched)
+	if isDue || s.isRequested || s.isDamaged {
 		l.scheduleSnapshot(r)
 	}
 }
@@ -77,8 +83,9 @@ func (l *Loop) scheduleSnapshot(r *replica) {
 
 func (l *Loop) canSnapshot(r *replica) bool {
 	s, a, index := &r.snapshots, &r.applier, r.raft.GetSnapshot().Position.Index
+	hasStateToSave := a.dispatched > index || s.isDamaged && a.dispatched == index && index > 0
 	return r.group != nil && !s.isSaving && !r.stored.hasSnapshot() && l.environment.Now >= s.retryAt &&
-		a.haltErr == nil && !a.isRestoreRequired && (a.dispatched > index || s.isDamaged && a.dispatched == index && index > 0)
+		a.haltErr == nil && !a.isRestoreRequired && hasStateToSave
 }
 
 func (l *Loop) startSaves() {
@@ -140,7 +147,9 @@ func (task *SaveSnapshotTask) handle(l *Loop) {
 	default:
 		l.stats.SnapshotsSaved.Add(1)
 		r.snapshots.appendedBytes = task.appendedBytes
-		r.stored.pending = &storedSnapshot{snapshot: task.Snapshot, inline: task.Inline, repairsDamage: task.repairsDamage}
+		r.stored.pending = &storedSnapshot{
+			snapshot: task.Snapshot, inline: task.Inline, repairsDamage: task.repairsDamage,
+		}
 	}
 }
 

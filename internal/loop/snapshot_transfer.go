@@ -108,7 +108,7 @@ func (l *Loop) adaptChunkSize(transfer *receive) {
 	}
 }
 
-func (l *Loop) tickReceive(r *replica) {
+func (l *Loop) maintainReceive(r *replica) {
 	transfer, e := r.snapshots.receive, &l.environment
 	if transfer == nil || transfer.isWriting {
 		return

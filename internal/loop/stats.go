@@ -48,7 +48,7 @@ func (l *Loop) publishStats() {
 	s.MemoryBytes.Store(int64(e.MemoryBytes))
 	s.IsWriting.Store(l.disk.isWriting)
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
-	hasTicked := l.timers.tickAt == e.Now+e.GetHeartbeatInterval()
+	hasTicked := l.timers.ticks[0].time == e.Now
 	if l.draining && (hasNewLeaderCount || hasTicked) {
 		l.countHandovers()
 	}

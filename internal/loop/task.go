@@ -99,7 +99,7 @@ func (task *ReadEntriesTask) handle(l *Loop) {
 	if isAwaited && isDamage(task.Err) {
 		l.handleDamage(r, task.Err)
 		if !r.raft.IsServingLeader() {
-			// It cannot snapshot the entries either, so another replica must lead and supply them.
+			// It has not applied the entries, so it cannot snapshot them: another replica must lead and supply them.
 			r.raft.Resign()
 			r.raft.AbstainUntil = l.environment.Now + l.environment.ElectionTimeout
 		}
@@ -110,7 +110,9 @@ func (task *ReadEntriesTask) handle(l *Loop) {
 func (l *Loop) handleDamage(r *replica, err error) {
 	if s := &r.snapshots; !s.isDamaged {
 		s.isDamaged, r.isIdle = true, false
-		l.notify(Notice{Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err})
+		l.notify(Notice{
+			Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err,
+		})
 	}
 }
 
@@ -136,7 +138,9 @@ type DiscardSnapshotTask struct {
 
 func (task *DiscardSnapshotTask) handle(l *Loop) {
 	if task.Err != nil {
-		l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: task.Group, Err: task.Err})
+		l.notify(Notice{
+			Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: task.Group, Err: task.Err,
+		})
 	}
 }
 
@@ -144,11 +148,4 @@ func (l *Loop) removeSnapshotFile(group wire.GroupID, file uint64) {
 	if file != 0 {
 		l.startTask(&DiscardSnapshotTask{Group: group, File: file})
 	}
-}
-
-// CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot. It is
-// for tests that drive the loop.
-func (l *Loop) CountBackgroundWork() int {
-	return l.reads.waiting.getLength() + l.reads.activeCount + l.saves.waiting.getLength() + len(l.saves.active) +
-		l.receives.waiting.getLength() + l.receives.usedSlots + l.disk.waiting.getLength() + len(l.disk.writing)
 }

@@ -7,14 +7,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
-// timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its tick.
+// timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its Tick.
 type timers struct {
 	tickAt time.Duration
 	// elections lists the replicas whose election deadline precedes their next Tick.
 	elections  queue[*replica]
 	electionAt time.Duration
-	// electionCredit is the time up to which election timers have been paid for, at electionInterval each.
-	electionCredit time.Duration
+	// electionsChargedUntil advances by electionInterval for each timer that runs. None runs while it is in the
+	// future, which limits their rate.
+	electionsChargedUntil time.Duration
 	// ticks holds the most recent ticks, latest first.
 	ticks [maxTicksPerRound]tickRecord
 	// notices lists the leaders that owe a follower the commit index.
@@ -49,14 +50,19 @@ func (l *Loop) runTimers() {
 		l.runElectionTimers()
 	}
 	if now >= t.noticeAt {
-		for _, r := range t.notices {
-			r.isNoticeQueued = false
-			if len(t.notices) <= maxCommitNotices {
-				r.raft.SendCommitNotices()
-			}
-		}
-		t.notices, t.noticeAt = t.notices[:0], raft.Never
+		l.sendCommitNotices()
 	}
+}
+
+func (l *Loop) sendCommitNotices() {
+	t := &l.timers
+	for _, r := range t.notices {
+		r.isNoticeQueued = false
+		if len(t.notices) <= maxCommitNotices {
+			r.raft.SendCommitNotices()
+		}
+	}
+	t.notices, t.noticeAt = t.notices[:0], raft.Never
 }
 
 // A host runs election timers at a bounded rate, after a burst. Unbounded, the campaigns of tens of thousands of groups
@@ -69,19 +75,20 @@ const (
 // runElectionTimers serves the expired timers in turn.
 func (l *Loop) runElectionTimers() {
 	t, now := &l.timers, l.environment.Now
-	t.electionAt, t.electionCredit = raft.Never, max(t.electionCredit, now-electionBurst)
+	t.electionAt, t.electionsChargedUntil = raft.Never, max(t.electionsChargedUntil, now-electionBurst)
 	for range t.elections.getLength() {
-		if t.electionCredit >= now {
+		if t.electionsChargedUntil >= now {
 			t.electionAt = now + 16*electionInterval
 			return
 		}
 		r := t.elections.getItems()[0]
 		t.elections.drop(1)
-		if r.isElectionWatched = false; r.raft.GetDeadline() > now {
+		r.isElectionWatched = false
+		if r.raft.GetDeadline() > now {
 			l.watchElection(r)
 			continue
 		}
-		t.electionCredit += electionInterval
+		t.electionsChargedUntil += electionInterval
 		r.raft.HandleDeadline()
 		l.markDirty(r)
 	}
@@ -90,7 +97,8 @@ func (l *Loop) runElectionTimers() {
 // watchElection adds r to the election timer if its deadline may precede its next Tick.
 func (l *Loop) watchElection(r *replica) {
 	t, e := &l.timers, &l.environment
-	if deadline := r.raft.GetDeadline(); deadline < t.tickAt+e.GetRoundInterval()-e.GetHeartbeatInterval() {
+	lastTickOfRound := t.tickAt + e.GetRoundInterval() - e.GetHeartbeatInterval()
+	if deadline := r.raft.GetDeadline(); deadline < lastTickOfRound {
 		t.electionAt = min(t.electionAt, deadline)
 		if !r.isElectionWatched {
 			r.isElectionWatched = true
@@ -129,6 +137,7 @@ func (l *Loop) isShared(link *raft.Link) bool {
 	return link.SharedAt != 0 && link.SharedAt >= l.getRoundStart().time
 }
 
+// tick does the host's periodic work, runs Tick on this tick's share of the replicas, and queues their housekeeping.
 func (l *Loop) tick() {
 	t, e := &l.timers, &l.environment
 	copy(t.ticks[1:], t.ticks[:])
@@ -139,7 +148,7 @@ func (l *Loop) tick() {
 	l.tickSaturation()
 	l.tickHistory()
 	l.dropStaleReads()
-	l.finishHousekeeping()
+	l.restartHousekeeping()
 	for i, r := range l.running {
 		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
 		if isDue {
@@ -155,9 +164,6 @@ func (l *Loop) tick() {
 	}
 	l.tickSlowness()
 	l.tickPeers()
-	if cap(l.applyItems) > max(maxReusedApplyItems, 16*l.peakApplyItems) && len(l.applyItems) == 0 {
-		l.applyItems = nil
-	}
-	l.peakApplyItems = 0
+	l.shrinkApplyItems()
 	l.rebalance()
 }

@@ -56,7 +56,7 @@ type State struct {
 	// IsServing says that the replica leads and has applied the first entry of Term, so that its jobs may run.
 	IsLeader, IsServing, IsCampaigning bool
 
-	// The remaining fields may be up to one tick old.
+	// The remaining fields may be as old as the last housekeeping.
 	IsVoter, Recovering, Removed, Stopped bool
 	// HasPromotable says that a ChangePromote would have an effect.
 	HasPromotable bool
@@ -82,14 +82,16 @@ type Progress struct {
 var obstacleErrors = [...]error{
 	raft.ObstacleLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
 		"adopt the copied directories, or recover the group from the remaining replicas"),
-	raft.ObstacleUnaccepted: errors.New("this replica has lost or copied its data, and the other voters elect no leader; " +
+	raft.ObstacleUnaccepted: errors.New("this replica has lost or copied its data, " +
+		"and the other voters elect no leader; " +
 		"if a majority has, adopt the copied directories or recover the group"),
 	raft.ObstacleEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
 		"the status of the replicas that have data says whether the group has lost its majority"),
 	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
 		"if the group was recovered without this host, delete this replica so that it can rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),
-	raft.ObstacleFormationVeto:     errors.New("the group exists on other hosts; waiting for its leader to add this one"),
+	raft.ObstacleFormationVeto: errors.New("the group exists on other hosts; " +
+		"waiting for its leader to add this one"),
 }
 
 // urgentState is the part of a State whose changes are published in the same step.
@@ -112,7 +114,6 @@ func (r *replica) publishCommit() {
 func (l *Loop) publishView(r *replica, isThorough bool) {
 	group, p := r.group, &r.raft
 	r.publishCommit()
-	// While a promotion is due, the job must see at once that it no longer is.
 	urgent := urgentState{
 		term: p.GetTerm(), leader: p.GetLeader(), membership: p.GetMembership(),
 		isServing: p.IsServingLeader(), isCampaigning: p.IsCampaigning(), isRemoved: p.IsRemoved(),
@@ -120,14 +121,16 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 	if !isThorough && urgent == r.published {
 		return
 	}
+	// Set after the comparison, so that every flush checks again while it is true: the promotion job must see at once
+	// that it has become false.
 	urgent.hasPromotable = p.HasPromotable()
 	r.published = urgent
 	view := group.view.Load()
 	state := State{
 		Term: urgent.term, Leader: urgent.leader, Membership: urgent.membership,
 		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
-		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved, HasPromotable: urgent.hasPromotable,
-		MinAppVersion: l.computeMinAppVersion(r), Err: l.getApplyError(r),
+		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved,
+		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
 	}
 	if state.Err == nil {
 		state.Err = obstacleErrors[p.GetObstacle()]

@@ -6,7 +6,7 @@ var defects = []defect{
 		"acknowledge before sync", "raft/follower.go",
 		"min(max(f.verified, r.commit), r.log.durable)", "max(f.verified, r.commit)",
 	},
-	{"leader counts its unsynced copy", "raft/leader.go", "return r.log.durable", "return r.log.last"},
+	{"leader counts its unsynced copy", "raft/commit.go", "return r.log.durable", "return r.log.last"},
 	{"vote before sync", "raft/follower.go", "if !r.isStateDurable() {", "if false {"},
 	{"lead before the own vote is synced", "raft/candidate.go", "r.isStateDurable() && r.hasWon()", "r.hasWon()"},
 	{
@@ -32,7 +32,7 @@ var defects = []defect{
 
 	// Replication.
 	{
-		"commit an old term's entry by counting", "raft/leader.go",
+		"commit an old term's entry by counting", "raft/commit.go",
 		"index <= r.commit || index < l.firstIndex", "index <= r.commit",
 	},
 	{"half of the voters is a majority", "raft/quorum.go", "values[(len(values)-1)/2]", "values[len(values)/2]"},
@@ -71,7 +71,7 @@ var defects = []defect{
 	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},
 
 	// Proposals and reads.
-	{"skip the fence", "loop/replica.go", "case call.Fence != 0 && call.Fence != r.getLeaderTerm():", "case false:"},
+	{"skip the fence", "loop/submission.go", "case call.Fence != 0 && call.Fence != r.getLeaderTerm():", "case false:"},
 	{"fenced proposal is re-proposed", "loop/proposal.go", "case a.request.Fence != 0:", "case false:"},
 	{
 		"re-propose on truncation", "loop/proposal.go",
@@ -79,9 +79,9 @@ var defects = []defect{
 		"commitTerm := r.raft.DescribeSnapshot(r.raft.GetLastIndex()).Position.Term",
 	},
 	{"re-propose after a snapshot", "loop/proposal.go", "case a.isSkipped:", "case false:"},
-	{"forward is appended in any term", "raft/leader.go", "term != r.state.Term || ", ""},
+	{"forward is appended in any term", "raft/commit.go", "term != r.state.Term || ", ""},
 	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
-	{"deadline is too late", "loop/housekeeping.go", "expiredBefore := e.Now -",
+	{"deadline is too late", "loop/submission.go", "expiredBefore := e.Now -",
 		"expiredBefore := e.Now - e.ElectionTimeout/2 -"},
 	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
@@ -115,7 +115,7 @@ var defects = []defect{
 		"return slices.Contains(granted, voter) || voter.Host == r.environment.Host",
 	},
 	{
-		"progress is matched by host only", "raft/leader.go",
+		"progress is matched by host only", "raft/commit.go",
 		"if f := l.findVoter(voter); f != nil {", "if f := l.findFollower(voter.Host); f != nil {",
 	},
 	{

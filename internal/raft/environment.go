@@ -106,7 +106,7 @@ type Link struct {
 	Slow bool
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
-	// SharedAt is the time of the last tick at which a running replica had the peer in its membership.
+	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
 	SharedAt time.Duration
 
 	// Buffers holds the messages of the open frame of each lane, and Full the frames before those.
@@ -134,7 +134,8 @@ func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wir
 		link.Full[lane] = append(link.Full[lane], link.Buffers[lane])
 		link.Buffers[lane] = nil
 		if count := len(e.SpareBuffers); count > 0 {
-			link.Buffers[lane], e.SpareBuffers = e.SpareBuffers[count-1][:0], slices.Delete(e.SpareBuffers, count-1, count)
+			link.Buffers[lane] = e.SpareBuffers[count-1][:0]
+			e.SpareBuffers = slices.Delete(e.SpareBuffers, count-1, count)
 		}
 	}
 	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)

@@ -89,7 +89,8 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 		}
 		wire.CloneData(entries)
 		for i := range entries {
-			if r.log.append(&entries[i]); entries[i].Kind == wire.EntryMembership {
+			r.log.append(&entries[i])
+			if entries[i].Kind == wire.EntryMembership {
 				r.refreshMembership()
 			}
 		}

@@ -16,15 +16,15 @@ type leadership struct {
 	// committedMembership is the membership at the commit index when followers was last refreshed.
 	committedMembership *wire.Membership
 
-	voterCount   int // of the latest membership
-	matchChanged bool
-	// commitAtTick is the commit index at the previous tick. A follower that has reached it counts as caught up.
+	voterCount   int  // of the latest membership
+	matchChanged bool // the next Flush must recompute the commit index
+	// commitAtTick is the commit index at the previous Tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
 
 	reads    readQueue
 	transfer transfer
 	pinned   bool // a caller chose this leader
-	// isRedundant says that the other voters were a healthy majority at the last tick.
+	// isRedundant says that the other voters were a healthy majority at the last Tick.
 	isRedundant bool
 }
 
@@ -100,7 +100,9 @@ func (r *Replica) refreshFollowers() {
 		}
 		r.clearInflight(f)
 		r.sendCommitNotice(f)
-		SendTo(r, f.link, f.replica, wire.LaneData, wire.ProbeResponse{HoldsGroup: true, RemovedAt: r.membership.Position})
+		SendTo(r, f.link, f.replica, wire.LaneData, wire.ProbeResponse{
+			HoldsGroup: true, RemovedAt: r.membership.Position,
+		})
 		return true
 	})
 	for _, host := range hosts {
@@ -146,136 +148,13 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		r.startProbing(f, r.log.last)
 		now := r.environment.Now
 		*f = follower{
-			link: f.link, replica: actual, mode: modeProbe, next: f.next, epoch: f.epoch, contactAt: now, progressAt: now,
+			link: f.link, replica: actual, mode: modeProbe, next: f.next, epoch: f.epoch,
+			contactAt: now, progressAt: now,
 		}
 	}
 }
 
-// CheckAdmission returns the reason why the replica cannot append size bytes as the leader of term, if there is one.
-func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
-	switch {
-	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.isHolding:
-		return wire.RejectionRetry
-	case !r.environment.hasMemoryFor(r.log.tailBytes, size):
-		r.log.evict(r.Applied)
-		if !r.environment.hasMemoryFor(r.log.tailBytes, size) {
-			return wire.RejectionOverloaded
-		}
-	}
-	return wire.RejectionNone
-}
-
-// Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable. from is the link to the
-// host that forwarded it, or nil.
-func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
-	var origin *follower
-	if from != nil {
-		origin = r.leadership.findFollower(from.Host)
-		if origin == nil || r.leadership.committedMembership != r.membership && !r.membership.HasHost(from.Host) {
-			return wire.RejectionRetry // a host that gets no entries could never see the result
-		}
-	}
-	if entry.Kind == wire.EntryMembership {
-		if reason := r.proposeChange(entry); reason != wire.RejectionNone {
-			return reason
-		}
-	} else {
-		r.appendAsLeader(entry)
-	}
-	if origin != nil {
-		origin.awaitedCommit = r.log.last
-	}
-	return wire.RejectionNone
-}
-
-func (r *Replica) appendAsLeader(entry *wire.Entry) {
-	entry.Index, entry.Term = r.log.last+1, r.state.Term
-	r.log.append(entry)
-}
-
-func (r *Replica) flushLeader() {
-	l := r.leadership
-	if l.matchChanged {
-		l.matchChanged = false
-		r.advanceCommit()
-	}
-	for _, f := range l.followers {
-		r.replicate(f)
-		if f.sentCommit < min(r.commit, f.awaitedCommit) {
-			r.sendCommitNotice(f)
-		}
-	}
-	r.flushReads()
-	r.advanceTransfer()
-}
-
-// recordMatch notes that some voter has reached index, and reports whether that may advance the commit index.
-func (r *Replica) recordMatch(index uint64) bool {
-	l := r.leadership
-	if index <= r.commit {
-		return false
-	}
-	aheadCount := 0
-	if r.log.durable > r.commit {
-		aheadCount++
-	}
-	for _, f := range l.followers {
-		if f.match > r.commit {
-			aheadCount++
-		}
-	}
-	l.matchChanged = l.matchChanged || aheadCount > l.voterCount/2
-	return l.matchChanged
-}
-
-func (r *Replica) advanceCommit() {
-	l := r.leadership
-	index := computeQuorumValue(r.membership, func(voter wire.Member) uint64 {
-		if voter == r.getSelf() {
-			return r.log.durable
-		}
-		if f := l.findVoter(voter); f != nil {
-			return f.match
-		}
-		return 0
-	})
-	// An entry of an earlier term can be on a majority and still be replaced, so it commits only through a later one.
-	if index <= r.commit || index < l.firstIndex {
-		return
-	}
-	r.commit = index
-	if l.committedMembership != r.membership && r.membership.Position.Index <= index {
-		r.refreshFollowers()
-	}
-	r.leaveJointMembership()
-}
-
-// HasCommitNotices reports whether a follower has not been sent the commit index. Followers that wait for a forwarded
-// proposal get it at once. The others get it with the next append, or from SendCommitNotices.
-func (r *Replica) HasCommitNotices() bool {
-	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, r.needsCommitNotice)
-}
-
-// SendCommitNotices sends the commit index to every follower that has not been sent it.
-func (r *Replica) SendCommitNotices() {
-	if r.leadership != nil {
-		for _, f := range r.leadership.followers {
-			if r.needsCommitNotice(f) {
-				r.sendCommitNotice(f)
-			}
-		}
-	}
-}
-
-func (r *Replica) needsCommitNotice(f *follower) bool {
-	return f.sentCommit < r.commit && f.mode == modeReplicate
-}
-
-func (r *Replica) sendCommitNotice(f *follower) {
-	f.sentCommit = r.commit
-	SendTo(r, f.link, f.replica, wire.LaneData, wire.CommitNotice{Commit: r.commit})
-}
-
+// tickLeader applies check-quorum, sends the heartbeats, and steps down if another replica should lead.
 func (r *Replica) tickLeader() {
 	e, l := r.environment, r.leadership
 	if e.Now-l.startedAt >= e.ElectionTimeout && e.Now >= e.ResumeAt && !r.hasRecentQuorum() {
@@ -313,7 +192,9 @@ func (r *Replica) hasRecentQuorum() bool {
 
 // hasHealthyQuorum reports whether a quorum of membership, not counting the host excluded, is ready to commit.
 func (r *Replica) hasHealthyQuorum(membership *wire.Membership, excluded wire.HostID) bool {
-	return hasQuorum(membership, func(voter wire.Member) bool { return voter.Host != excluded && r.isHealthyVoter(voter) })
+	return hasQuorum(membership, func(voter wire.Member) bool {
+		return voter.Host != excluded && r.isHealthyVoter(voter)
+	})
 }
 
 func (r *Replica) isHealthyVoter(voter wire.Member) bool {

@@ -38,8 +38,9 @@ func newLog(environment *Environment, stored *wire.StoredGroup) log {
 	}
 	l := log{
 		environment: environment, base: stored.Base, last: stored.LastIndex,
-		termStarts: slices.Clone(stored.TermStarts), history: append([]*wire.Membership{membership}, stored.Memberships...),
-		submitted: stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
+		termStarts: slices.Clone(stored.TermStarts),
+		history:    append([]*wire.Membership{membership}, stored.Memberships...),
+		submitted:  stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
 	}
 	l.lastTerm = l.findTerm(l.last)
 	return l
@@ -149,7 +150,8 @@ func (l *log) evict(index uint64) {
 	}
 	count := int(index + 1 - first)
 	l.release(l.buffer[l.head : l.head+count])
-	if l.head += count; l.head == len(l.buffer) {
+	l.head += count
+	if l.head == len(l.buffer) {
 		l.buffer, l.head = l.buffer[:0], 0
 	}
 }

@@ -36,7 +36,8 @@ type Replica struct {
 
 	// Applied is the last index that the state machine has applied. The loop sets it.
 	Applied uint64
-	// Unfit says that the state machine or a job is stuck, so that the replica should not lead. The loop sets it.
+	// Unfit says that the state machine, a job or the log has a fault, so the replica should not lead.
+	// The loop sets it.
 	Unfit bool
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
 	RepairIndex uint64
@@ -129,8 +130,9 @@ func (r *Replica) isSteady() bool {
 	if l == nil {
 		return r.following.leader != nil
 	}
+	needsProbeOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
 	return len(l.reads.pending) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
-		!slices.ContainsFunc(l.followers, func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) })
+		!slices.ContainsFunc(l.followers, needsProbeOrOffer)
 }
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.

@@ -10,8 +10,8 @@ type replicationMode uint8
 
 const (
 	modeReplicate replicationMode = iota // send entries as far as the windows allow
-	modeProbe                            // send one empty append per tick until the logs are known to match
-	modeSnapshot                         // offer the snapshot once per tick until the follower has installed it
+	modeProbe                            // send one empty append per Tick until the logs are known to match
+	modeSnapshot                         // offer the snapshot once per Tick until the follower has installed it
 )
 
 // follower is the leader's record of one other host.
@@ -27,7 +27,8 @@ type follower struct {
 	inflightBytes int
 	// withheldBytes narrows the window after the follower has hit its memory limit. Acknowledgements widen it again.
 	withheldBytes int
-	// paused suppresses probes and offers until the next tick. reading says that a LogRead is outstanding.
+	// paused suppresses probes and offers until the next Tick. In modeReplicate it says that the group is in
+	// Link.blocked. reading says that a LogRead is outstanding.
 	paused, reading bool
 
 	// sentCommit is the last commit index sent on the data lane. awaitedCommit is the one that the host waits for.
@@ -111,7 +112,8 @@ func (r *Replica) findLogReader(read LogRead) *follower {
 	if r.leadership == nil || read.Term != r.state.Term {
 		return nil
 	}
-	if f := r.leadership.findFollower(read.Host); f != nil && f.reading && f.epoch == read.Epoch && f.next == read.First {
+	f := r.leadership.findFollower(read.Host)
+	if f != nil && f.reading && f.epoch == read.Epoch && f.next == read.First {
 		return f
 	}
 	return nil

@@ -10,6 +10,7 @@ func (r *Replica) IsForeign(envelope *wire.Envelope) bool {
 // Step processes one message that is not foreign. body is positioned at the message's body, and fails if that is
 // malformed. Step reports whether a Flush is due, which most heartbeats and acknowledgements do not need.
 func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) bool {
+	// Acknowledgements are the most frequent message, so they bypass the dispatch.
 	if envelope.Kind == wire.KindAppendResponse && envelope.To == r.state.Replica && r.leadership != nil {
 		f := r.acceptFollower(from, envelope)
 		m := wire.DecodeAppendResponse(body)
@@ -51,7 +52,9 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	case wire.KindVoteRequest:
 		wire.Dispatch(body, wire.DecodeVoteRequest, func(m wire.VoteRequest) { r.handleVoteRequest(from, envelope, m) })
 	case wire.KindVoteResponse:
-		wire.Dispatch(body, wire.DecodeVoteResponse, func(m wire.VoteResponse) { r.handleVoteResponse(from, envelope, m) })
+		wire.Dispatch(body, wire.DecodeVoteResponse, func(m wire.VoteResponse) {
+			r.handleVoteResponse(from, envelope, m)
+		})
 	case wire.KindResignation:
 		if envelope.Term == r.state.Term {
 			r.SuspectHost(from)
@@ -97,7 +100,9 @@ func (r *Replica) stepLeader(f *follower, kind wire.MessageKind, body *wire.Deco
 	case wire.KindAppendRejection:
 		wire.Dispatch(body, wire.DecodeAppendRejection, func(m wire.AppendRejection) { r.handleAppendRejection(f, m) })
 	case wire.KindHeartbeatResponse:
-		wire.Dispatch(body, wire.DecodeHeartbeatResponse, func(m wire.HeartbeatResponse) { r.handleHeartbeatResponse(f, m) })
+		wire.Dispatch(body, wire.DecodeHeartbeatResponse, func(m wire.HeartbeatResponse) {
+			r.handleHeartbeatResponse(f, m)
+		})
 	case wire.KindReadRequest:
 		wire.Dispatch(body, wire.DecodeReadRequest, func(m wire.ReadRequest) { r.queueRead(f, m.ID) })
 	case wire.KindTransferRequest:

@@ -63,7 +63,7 @@ func (r *Replica) Evict(index uint64) {
 	r.log.evict(index)
 }
 
-// IsHoldingMuchMemory reports whether entries should be evicted as soon as possible, not at the next tick.
+// IsHoldingMuchMemory reports whether entries should be evicted as soon as possible, not at the next housekeeping.
 func (r *Replica) IsHoldingMuchMemory() bool {
 	e := r.environment
 	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > e.Limits.MemoryBytes/8
@@ -108,7 +108,8 @@ func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
 func (r *Replica) CanCompact(index uint64) bool {
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			if f.match < index && r.isResponsive(f) && r.environment.Now-f.progressAt < 5*r.environment.ElectionTimeout {
+			hasProgressed := r.environment.Now-f.progressAt < 5*r.environment.ElectionTimeout
+			if f.match < index && r.isResponsive(f) && hasProgressed {
 				return false
 			}
 		}

@@ -1,0 +1,35 @@
+package loop
+
+import "errors"
+
+var (
+	errApplyStuck    = errors.New("the state machine is more than one election timeout behind the commit index")
+	errLogUnreadable = errors.New("entries that the group needs from this replica are damaged")
+	errJobStuck      = errors.New("a leader job is stuck or keeps failing")
+)
+
+// updateFitness decides whether the replica is fit to lead.
+func (l *Loop) updateFitness(r *replica) {
+	a, e := &r.applier, &l.environment
+	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
+		a.lagIndex, a.lagSince = r.raft.GetCommit(), e.Now
+	}
+	r.raft.Unfit = l.getFitnessError(r) != nil
+}
+
+// getFitnessError returns why the replica is unfit to lead, or nil.
+func (l *Loop) getFitnessError(r *replica) error {
+	switch a := &r.applier; {
+	case a.haltErr != nil:
+		return a.haltErr
+	case a.err != nil:
+		return a.err
+	case r.raft.Applied < a.lagIndex && l.environment.Now-a.lagSince >= l.environment.ElectionTimeout:
+		return errApplyStuck
+	case l.environment.Now < r.raft.AbstainUntil:
+		return errLogUnreadable
+	case r.group.JobsUnfit.Load():
+		return errJobStuck
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package loop
+
+import (
+	"log/slog"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func (l *Loop) handleFrame(frame *Frame) {
+	p := l.getPeer(l.environment.GetLink(frame.Peer))
+	info, messages, err := wire.SplitFrame(frame.Data)
+	if err == nil {
+		l.handleFrameInfo(p, &info)
+		err = l.handleMessages(p.link, messages)
+	}
+	if err != nil {
+		l.notify(Notice{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
+	}
+	if p.link.Down {
+		l.suspectPeer(p) // the frame left before the process ended, and must not make its leaderships look alive
+	}
+}
+
+// handleFrameInfo updates what the host knows about p from the host-level part of a frame.
+func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
+	e, link := &l.environment, p.link
+	if info.Boot != p.boot {
+		if p.boot != 0 {
+			l.suspectPeer(p)
+		}
+		p.boot, p.sequence, link.HeartbeatSequence, link.Down = info.Boot, 0, 0, false
+		p.timing, link.Slow = peerTiming{}, false
+	}
+	if e.Now-p.refusedAt >= e.GetHeartbeatInterval()/2 {
+		link.Down = false
+	}
+	if info.Sequence > p.sequence {
+		p.sequence, link.Unavailable, link.LeaderCount = info.Sequence, info.Unavailable, int(info.LeaderCount)
+	}
+	if info.Heartbeat {
+		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
+	}
+	if info.Hello {
+		p.isReplyDue = true
+		e.Enqueue(link)
+	}
+	e.FrameSequence = info.Sequence
+	l.handleTiming(p, &info.Timing)
+	l.checkEcho(p, info.Echo)
+	if info.AppVersion != p.state.AppVersion {
+		for _, r := range l.running {
+			r.isIdle = false // so that housekeeping publishes the new MinAppVersion
+		}
+	}
+	l.recordPeerState(p, info)
+}
+
+func (l *Loop) handleMessages(from *raft.Link, messages []byte) error {
+	frame := wire.NewDecoder(messages)
+	for frame.Len() > 0 {
+		l.decoder.Reset(wire.DecodeMessage(&frame, &l.envelope))
+		if err := frame.Err(); err != nil {
+			return err
+		}
+		l.handleMessage(from)
+		if err := l.decoder.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// handleMessage processes the message in l.envelope and l.decoder.
+func (l *Loop) handleMessage(from *raft.Link) {
+	envelope, body := &l.envelope, &l.decoder
+	r := l.replicas[envelope.Group]
+	if r == nil || r.group == nil || r.raft.IsForeign(envelope) || l.isVerifying() {
+		l.handleUndeliverable(r, from)
+		return
+	}
+	switch envelope.Kind {
+	case wire.KindForward:
+		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) { l.handleForward(r, from, m) })
+	case wire.KindForwardRejection:
+		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {
+			l.handleForwardRejection(r, m)
+		})
+	case wire.KindChunkRequest:
+		wire.Dispatch(body, wire.DecodeChunkRequest, func(m wire.ChunkRequest) { l.handleChunkRequest(r, from, m) })
+	case wire.KindChunk:
+		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.handleChunk(r, from, m) })
+	default:
+		if !r.raft.Step(from, envelope, body) {
+			return
+		}
+	}
+	l.markDirty(r)
+}
+
+// handleUndeliverable answers for a group that cannot take the current message. r is nil if it is not stored.
+func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
+	envelope := &l.envelope
+	isForeign := r != nil && r.raft.IsForeign(envelope)
+	switch {
+	case envelope.Kind == wire.KindForward:
+		wire.Dispatch(&l.decoder, wire.DecodeForward, func(m wire.Forward) { l.handleForward(nil, from, m) })
+	case envelope.Kind == wire.KindProbe && r == nil:
+		raft.Send(&l.environment, from, wire.LaneControl, &wire.Envelope{Group: envelope.Group}, wire.ProbeResponse{})
+	case envelope.Kind == wire.KindProbe && !isForeign:
+		r.raft.HandleProbe(from, envelope)
+	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
+	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
+		// A formation that never committed has left its first entry here, and the group has since formed again.
+		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 {
+			l.abortRequests(r, request.ErrSkipped)
+			r.raft.Stop()
+			l.deleteData(r, &request.Request{})
+			r.raft.Start(r.group.InitialVoters)
+		}
+	case isForeign:
+		r.raft.RecordForeignLeader()
+		l.notify(Notice{
+			Level: slog.LevelWarn, Message: "a peer leads a different group with the same id",
+			Group: r.id, Peer: from.Host,
+		})
+	case r == nil || r.group == nil:
+		l.output.UnknownGroups = append(l.output.UnknownGroups, envelope.Group)
+	}
+}

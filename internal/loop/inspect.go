@@ -1,0 +1,30 @@
+package loop
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The methods in this file are for tests that drive the loop, such as the simulator.
+
+// CountRequests returns the number of calls that the loop holds for group.
+func (l *Loop) CountRequests(group *Group) int {
+	if group.replica == nil {
+		return 0
+	}
+	return group.replica.countRequests()
+}
+
+// GetReplica returns the protocol state of a stored group, or nil.
+func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
+	if r := l.replicas[id]; r != nil {
+		return &r.raft
+	}
+	return nil
+}
+
+// CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot.
+func (l *Loop) CountBackgroundWork() int {
+	return l.reads.waiting.getLength() + l.reads.activeCount + l.saves.waiting.getLength() + len(l.saves.active) +
+		l.receives.waiting.getLength() + l.receives.usedSlots + l.disk.waiting.getLength() + len(l.disk.writing)
+}

@@ -1,0 +1,18 @@
+package loop
+
+import "time"
+
+// saturation tracks the share of time that the loop spends in steps.
+type saturation struct {
+	busyNanoseconds uint64
+	tickedAt        time.Duration
+}
+
+// tickSaturation sets Environment.IsSaturated above a share of 45%, and clears it below 20%. The gap is wide, because
+// the batching that the flag enables lowers the share.
+func (l *Loop) tickSaturation() {
+	s, e, busyNanoseconds := &l.saturation, &l.environment, l.stats.BusyNanoseconds.Load()
+	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)
+	e.IsSaturated = share > 0.45 || e.IsSaturated && share > 0.2
+	*s = saturation{busyNanoseconds: busyNanoseconds, tickedAt: e.Now}
+}

@@ -1,0 +1,116 @@
+package loop
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
+func (l *Loop) handleSubmission(submission Submission) {
+	r, call := submission.Group.replica, submission.Request
+	switch {
+	case r == nil:
+		call.Abort(request.ErrClosed)
+		return
+	case call.Kind == request.KindStop:
+		l.stopReplica(r)
+		call.Complete(wire.Position{}, nil, nil)
+		return
+	case call.Fence != 0 && call.Fence != r.getLeaderTerm():
+		call.Abort(request.ErrTermEnded)
+		return
+	}
+	l.markDirty(r)
+	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer {
+		l.addOperation(r, call)
+		return
+	}
+	switch {
+	case r.applier.haltErr != nil:
+		call.Abort(r.applier.haltErr)
+	case call.Kind == request.KindWaitApplied:
+		r.awaitIndex(call, call.Argument)
+	case call.Kind == request.KindSnapshot:
+		l.addOperation(r, call)
+	case r.raft.IsRemoved():
+		call.Abort(request.ErrRemoved)
+	case call.Kind == request.KindRead:
+		r.reads.unconfirmed.push(unconfirmedRead{request: call})
+	case l.disk.err != nil && !r.raft.CanForward() && !r.raft.IsLeader():
+		call.Abort(l.disk.err)
+	default:
+		r.proposals.pending.push(pendingProposal{request: call})
+	}
+}
+
+// expireRequests enforces the deadline, and drops the calls that have ended. A call ends at the first housekeeping
+// after 1.7 election timeouts, which comes at most 0.125 later and so leaves 0.175 for scheduling delays. A host that
+// is short of CPU time needs a wider margin, and ends it after 1.4.
+func (l *Loop) expireRequests(r *replica) {
+	e := &l.environment
+	expiredBefore := e.Now - e.ElectionTimeout*17/10
+	if l.congestion.isActive || e.IsSaturated {
+		expiredBefore = e.Now - e.ElectionTimeout*14/10
+	}
+	r.filterRequests(func(call *request.Request) bool {
+		hasDeadline := call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot
+		if hasDeadline && call.StartedAt <= expiredBefore {
+			call.Abort(request.ErrTimeout)
+		}
+		return !call.IsDone()
+	})
+}
+
+// enableRetries lets the next flush send rejected proposals, transfer requests and lost read requests again.
+func (l *Loop) enableRetries(r *replica) {
+	pending, operations := r.proposals.pending.getItems(), r.operations.getItems()
+	for i := range pending {
+		pending[i].rejectedTerm = 0
+	}
+	for i := range operations {
+		operations[i].requestedTerm = 0
+	}
+	l.detectLostReads(r)
+}
+
+func (l *Loop) abortRequests(r *replica, cause error) {
+	r.filterRequests(func(call *request.Request) bool {
+		call.Abort(cause)
+		return false
+	})
+}
+
+// abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
+func (l *Loop) abortAfterRemoval(r *replica) {
+	e, p := &l.environment, &r.proposals
+	abort := func(call *request.Request) bool {
+		call.Abort(request.ErrRemoved)
+		return false
+	}
+	p.pending.filter(func(item *pendingProposal) bool { return abort(item.request) })
+	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	p.attempts.filter(func(item *attempt) bool {
+		if item.request == nil {
+			return false
+		}
+		mayBeRejected := e.Now-item.request.StartedAt < e.GetHeartbeatInterval()
+		return mayBeRejected || abort(item.request)
+	})
+}
+
+// filterRequests drops the waiting calls for which keep returns false.
+func (r *replica) filterRequests(keep func(*request.Request) bool) {
+	p := &r.proposals
+	p.pending.filter(func(item *pendingProposal) bool { return keep(item.request) })
+	p.attempts.filter(func(item *attempt) bool { return item.request != nil && keep(item.request) })
+	p.committed.filter(func(item *indexWaiter) bool { return keep(item.request) })
+	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return keep(item.request) })
+	r.reads.waiters.filter(func(item *indexWaiter) bool { return keep(item.request) })
+	r.operations.filter(func(item *operation) bool { return keep(item.request) })
+}
+
+func (r *replica) countRequests() int {
+	p := &r.proposals
+	return p.pending.getLength() + p.attempts.getLength() + p.committed.getLength() +
+		r.reads.unconfirmed.getLength() + r.reads.waiters.getLength() + r.operations.getLength()
+}
