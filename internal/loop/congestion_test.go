@@ -1,0 +1,124 @@
+package loop
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// loadedHost is a loop without groups, with an election timeout of one second, whose load a test reports by hand.
+type loadedHost struct {
+	*Loop
+	ledger request.Ledger
+}
+
+// tickLoad is what a host has done between two ticks.
+type tickLoad struct {
+	commitLatencies         []time.Duration
+	releasedBytes, refusals uint64
+	busyTime                time.Duration
+}
+
+const tickInterval = 100 * time.Millisecond
+
+func newLoadedHost() *loadedHost {
+	h := &loadedHost{}
+	h.Loop = New(Config{
+		Host: 1, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(1, 1)),
+		Limits: GetDefaultLimits(256<<20, 64<<10), Ledger: &h.ledger,
+	}, &wire.StoredHost{}, time.Hour)
+	h.runTick(tickLoad{})
+	return h
+}
+
+// runTick reports load, runs the next tick, and returns the ledger's congested limit.
+func (h *loadedHost) runTick(load tickLoad) int64 {
+	for _, latency := range load.commitLatencies {
+		h.recordCommitLatency(latency)
+	}
+	h.ledger.ReleasedBytes.Add(load.releasedBytes)
+	h.ledger.Refusals.Add(load.refusals)
+	h.stats.BusyNanoseconds.Add(uint64(load.busyTime))
+	h.Step(h.GetDeadline(), &Input{})
+	return h.ledger.CongestedLimitBytes.Load()
+}
+
+func TestCongestionLimitFollowsTheLoad(t *testing.T) {
+	fast, slow := []time.Duration{time.Millisecond}, []time.Duration{200 * time.Millisecond}
+	h := newLoadedHost()
+	for _, step := range []struct {
+		name          string
+		load          tickLoad
+		expectedBytes int64
+	}{
+		{"refusals without commits", tickLoad{refusals: 5}, 0},
+		{"one fast commit among slow ones", tickLoad{commitLatencies: []time.Duration{time.Second, 0, time.Second}}, 0},
+		{"latency at the threshold", tickLoad{commitLatencies: []time.Duration{time.Second / 8}}, 0},
+		// The limit is twice what the host releases in the target time, which is half a tick.
+		{"only slow commits", tickLoad{commitLatencies: slow, releasedBytes: 10 << 20}, 10 << 20},
+		{"fast commits with refusals", tickLoad{commitLatencies: fast, releasedBytes: 20 << 20, refusals: 1}, 20 << 20},
+		{"no progress keeps one group window", tickLoad{refusals: 1}, 4 << 20},
+		{"no refusals", tickLoad{commitLatencies: fast, releasedBytes: 20 << 20}, 0},
+	} {
+		if limit := h.runTick(step.load); limit < step.expectedBytes-1 || limit > step.expectedBytes {
+			t.Fatalf("%s: the limit is %d bytes, expected %d", step.name, limit, step.expectedBytes)
+		}
+	}
+}
+
+func TestCongestionTargetAdaptsToASlowNetwork(t *testing.T) {
+	load := tickLoad{commitLatencies: []time.Duration{200 * time.Millisecond}}
+	h := newLoadedHost()
+	if h.runTick(load) == 0 {
+		t.Fatal("a latency of 200 ms is not congestion at first")
+	}
+	for range 20 {
+		h.runTick(load)
+	}
+	if limit := h.runTick(load); limit != 0 {
+		t.Errorf("the limit is %d bytes after 2 s of constant latency without refusals, expected none", limit)
+	}
+	load.commitLatencies[0] = 300 * time.Millisecond
+	for tick := range 100 {
+		if h.runTick(load) == 0 {
+			t.Fatalf("the target has adapted to over a quarter of the election timeout after %d ticks", tick)
+		}
+	}
+}
+
+func TestSaturationHasHysteresis(t *testing.T) {
+	h := newLoadedHost()
+	for i, step := range []struct {
+		busyPercent time.Duration
+		expected    bool
+	}{{44, false}, {46, true}, {21, true}, {19, false}, {44, false}} {
+		h.runTick(tickLoad{busyTime: tickInterval / 100 * step.busyPercent})
+		if actual := h.environment.IsSaturated; actual != step.expected {
+			t.Fatalf("IsSaturated is %t at tick %d, expected %t", actual, i, step.expected)
+		}
+	}
+}
+
+func TestOverloadShortensTheDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		load     tickLoad
+		deadline time.Duration
+	}{
+		"normal":    {tickLoad{}, 1700 * time.Millisecond},
+		"congested": {tickLoad{commitLatencies: []time.Duration{time.Second}}, 1400 * time.Millisecond},
+		"saturated": {tickLoad{busyTime: tickInterval}, 1400 * time.Millisecond},
+	} {
+		h, group := newLoadedHost(), NewGroup(1, nil)
+		call := &request.Request{StartedAt: h.environment.Now}
+		h.Step(call.StartedAt, &Input{Events: []Event{StartGroup{group}}, Submissions: []Submission{{group, call}}})
+		for !call.IsDone() && h.environment.Now < call.StartedAt+2*time.Second {
+			h.runTick(test.load)
+		}
+		if duration := h.environment.Now - call.StartedAt; duration != test.deadline {
+			t.Errorf("%s: a proposal without a leader ended after %v, expected %v", name, duration, test.deadline)
+		}
+	}
+}
