@@ -24,7 +24,8 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	r.step(from, envelope, body)
 	after := &r.following
 	return term != r.state.Term || commit != r.commit || !r.isSteady() || before.leader != after.leader ||
-		before.verified != after.verified || before.synchronized != after.synchronized
+		before.verified != after.verified || before.synchronized != after.synchronized ||
+		before.redundant != after.redundant
 }
 
 func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
