@@ -49,11 +49,13 @@ the failures happen.
 
 ## Changes to the first design
 
-- **The lineage binds at once.** The plan was to bind a group's random id only once entry 1 is known to be committed,
+- **We tried to bind the lineage at once.** The plan was to bind a group's random id only once entry 1 is known to be committed,
   and otherwise to replace the log. But two groups of one number both have an entry (1, term 1), so log matching cannot
   tell them apart, and a replica that has acknowledged entries without knowing their fate would have to forget them.
   Formation needs every initial voter with an empty log, so two different first entries need a majority of lost disks.
-  A foreign message is dropped and logged.
+  That argument was wrong: the simulator restored a backup that held the first entry of an abandoned formation, and the
+  replica stayed foreign for ever. A replica that has committed nothing now starts over, with a new id, when it hears from
+  a foreign leader that has.
 - **A replica with a new id is an implicit learner.** A host has one replica of a group, so the leader keeps one progress
   record per host and counts it only if its id is listed. That saves one membership change per swap.
 - **A removed replica keeps its data** until `DeleteGroup`. A removal notice can be stale, and deleting on one could
