@@ -92,10 +92,10 @@ func TestCongestionTargetAdaptsToASlowNetwork(t *testing.T) {
 func TestSaturationHasHysteresis(t *testing.T) {
 	h := newLoadedHost()
 	for i, step := range []struct {
-		busyPercent time.Duration
-		expected    bool
+		busyMilliseconds int // of the 100 in a tick
+		expected         bool
 	}{{44, false}, {46, true}, {21, true}, {19, false}, {44, false}} {
-		h.runTick(tickLoad{busyTime: tickInterval / 100 * step.busyPercent})
+		h.runTick(tickLoad{busyTime: time.Duration(step.busyMilliseconds) * time.Millisecond})
 		if actual := h.environment.IsSaturated; actual != step.expected {
 			t.Fatalf("IsSaturated is %t at tick %d, expected %t", actual, i, step.expected)
 		}
