@@ -3,6 +3,7 @@ package termraft
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -88,12 +89,15 @@ type Completion[T any] struct {
 	Tag    T
 	Result Result
 	Err    error
+	// Duration runs from the call to its result, or to [CompletionQueue.Add] if that came later.
+	Duration time.Duration
 }
 
 type queuedFuture[T any] struct {
-	queue  *CompletionQueue[T]
-	future *Future
-	tag    T
+	queue    *CompletionQueue[T]
+	future   *Future
+	tag      T
+	duration time.Duration
 }
 
 // NewCompletionQueue returns an empty queue.
@@ -109,6 +113,9 @@ func (q *CompletionQueue[T]) Add(future *Future, tag T) {
 // HandleDone implements request.Listener.
 func (item *queuedFuture[T]) HandleDone() {
 	q := item.queue
+	if future := item.future; future != &future.group.refusal {
+		item.duration = future.group.host.engine.GetTime() - future.request.StartedAt
+	}
 	q.mutex.Lock()
 	q.ready = append(q.ready, item)
 	isFirst := len(q.ready) == 1
@@ -145,7 +152,7 @@ func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]
 func (q *CompletionQueue[T]) collect(ready []*queuedFuture[T], completions []Completion[T]) []Completion[T] {
 	for _, item := range ready {
 		result, err := item.future.Wait()
-		completions = append(completions, Completion[T]{Tag: item.tag, Result: result, Err: err})
+		completions = append(completions, Completion[T]{Tag: item.tag, Result: result, Err: err, Duration: item.duration})
 	}
 	ready = loop.Reuse(ready)
 	q.mutex.Lock()

@@ -30,7 +30,6 @@ type serverCall struct {
 	operation Operation
 	shard     *Shard
 	readID    string
-	startedAt time.Time
 }
 
 // serverConnection has a reader, which starts library calls, and a writer, which sends the replies of all completed
@@ -133,7 +132,6 @@ func (c *serverConnection) startCall(call serverCall, group termraft.GroupID, bo
 		return errConnectionOverloaded
 	}
 	c.inFlightCount.Add(1)
-	call.startedAt = time.Now()
 	if call.operation == OperationPropose {
 		c.completions.Add(call.shard.Group.ProposeAsync(body), call)
 	} else {
@@ -172,9 +170,8 @@ func (c *serverConnection) writeReplies(ctx context.Context) {
 			return
 		}
 		c.inFlightCount.Add(-int64(len(completions)))
-		receivedAt := time.Now()
 		for index := range completions {
-			reply := buildReply(&completions[index], receivedAt)
+			reply := buildReply(&completions[index])
 			if buffer = appendReply(buffer, &reply); len(buffer) >= flushBytes || index == len(completions)-1 {
 				if buffer, err = flushBuffer(c.conn, buffer); err != nil {
 					return
@@ -184,10 +181,10 @@ func (c *serverConnection) writeReplies(ctx context.Context) {
 	}
 }
 
-func buildReply(completion *termraft.Completion[serverCall], receivedAt time.Time) wireReply {
+func buildReply(completion *termraft.Completion[serverCall]) wireReply {
 	call, result := &completion.Tag, &completion.Result
 	reply := wireReply{
-		id: call.id, operation: call.operation, leader: result.Leader, callDuration: receivedAt.Sub(call.startedAt),
+		id: call.id, operation: call.operation, leader: result.Leader, callDuration: completion.Duration,
 		Reply: Reply{Outcome: result.Outcome, Index: result.Index, Term: result.Term, Err: completion.Err},
 	}
 	if reply.Err != nil {

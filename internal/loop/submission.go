@@ -49,7 +49,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 func (l *Loop) expireRequests(r *replica) {
 	e := &l.environment
 	expiredBefore := e.Now - e.ElectionTimeout*17/10
-	if l.congestion.isActive || e.IsSaturated {
+	if l.congestion.isActive || e.IsSaturated || e.Now < l.saturation.starvedUntil {
 		expiredBefore = e.Now - e.ElectionTimeout*14/10
 	}
 	r.filterRequests(func(call *request.Request) bool {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const minRedialDelay = time.Millisecond
@@ -48,14 +50,19 @@ func (s *sender) enqueueFrame(frame []byte) bool {
 	return s.queue.frameCount == 1
 }
 
-// swapQueue exchanges the queue with batch, which is empty, and reports whether the sender has been idle for
-// idleTimeout.
+// isIdle reports whether the connection should be closed. The bulk lane is needed only during a snapshot transfer.
+// The caller holds s.mutex.
+func (s *sender) isIdle() bool {
+	return s.idleTime >= idleTimeout || s.lane == wire.LaneBulk && s.idleTime >= bulkIdleTimeout
+}
+
+// swapQueue exchanges the queue with batch, which is empty, and reports whether the sender is idle.
 func (s *sender) swapQueue(batch *frameQueue) (isIdle bool) {
 	s.mutex.Lock()
 	if s.queue.frameCount > 0 {
 		s.queue, *batch = *batch, s.queue
 	}
-	isIdle, oversizeBytes := s.idleTime >= idleTimeout, s.oversizeBytes
+	isIdle, oversizeBytes := s.isIdle(), s.oversizeBytes
 	s.oversizeBytes = 0
 	s.mutex.Unlock()
 	if oversizeBytes > 0 {
@@ -83,7 +90,7 @@ func (s *sender) retireIfUnused() bool {
 	defer s.transport.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isUnused := s.queue.frameCount == 0 && (s.idleTime >= idleTimeout || s.transport.isClosing())
+	isUnused := s.queue.frameCount == 0 && (s.isIdle() || s.transport.isClosing())
 	if isUnused {
 		delete(s.transport.senders, s.route)
 	}
@@ -93,7 +100,7 @@ func (s *sender) retireIfUnused() bool {
 func (s *sender) handleTick(interval time.Duration) {
 	s.mutex.Lock()
 	s.idleTime += interval
-	isIdle := s.idleTime >= idleTimeout
+	isIdle := s.isIdle()
 	s.mutex.Unlock()
 	if isIdle {
 		signal(s.wake)

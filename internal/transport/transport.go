@@ -19,6 +19,7 @@ import (
 const (
 	ticksPerTimeout = 5
 	idleTimeout     = 2 * time.Minute // after which a sender closes an unused connection
+	bulkIdleTimeout = 5 * time.Second // the same on the bulk lane
 	flushTimeout    = 250 * time.Millisecond
 )
 
