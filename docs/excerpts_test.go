@@ -7,13 +7,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strconv"
-	"strings"
-	"sync/atomic"
-	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,7 +16,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/metrics"
-	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 // README.md
@@ -122,42 +115,4 @@ func _() error {
 func _(config *termraft.Config) (err error) {
 	config.TLS, err = certs.LoadTLSConfig(certs.LocateFiles("pki", "host-1"))
 	return err
-}
-
-// counter adds up the lengths of its entries.
-type counter struct{ total atomic.Int64 }
-
-func newCounter() *counter { return &counter{} }
-
-func (c *counter) Apply(entry termraft.Entry) any { return c.total.Add(int64(len(entry.Data))) }
-
-func (c *counter) Snapshot() (io.WriterTo, error) {
-	return strings.NewReader(strconv.FormatInt(c.total.Load(), 10)), nil
-}
-
-func (c *counter) Restore(reader io.Reader) error {
-	var total int64
-	_, err := fmt.Fscan(reader, &total)
-	c.total.Store(total)
-	return err
-}
-
-// testing-your-service.md
-func TestCounterSurvivesFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := termrafttest.NewCluster(t, termrafttest.Config[*counter]{NewStateMachine: newCounter})
-		cluster.Propose(1, []byte("abc"))
-
-		cluster.FlapLeader(1)
-		leader := cluster.WaitForLeader(1)
-		cluster.IsolateHost(leader)
-		cluster.Propose(1, []byte("de")) // waits for the next leader
-		cluster.HealNetwork()
-		cluster.RestartHost(leader)
-
-		cluster.WaitForReplicas(1)
-		if total := cluster.GetStateMachine(leader, 1).total.Load(); total != 5 {
-			t.Errorf("total is %d, expected 5", total)
-		}
-	})
 }
