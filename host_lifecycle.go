@@ -142,7 +142,8 @@ func (h *Host) shutDown() error {
 		select {
 		case <-group.done:
 		case <-deadline:
-			return fmt.Errorf("termraft: close: %w", errors.Join(err, fmt.Errorf("group %d has not stopped", group.ID())))
+			err = errors.Join(err, fmt.Errorf("group %d has not stopped", group.ID()))
+			return fmt.Errorf("termraft: close: %w", err)
 		}
 	}
 	if err != nil {

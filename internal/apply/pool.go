@@ -89,7 +89,8 @@ func (m *Mailbox) Enqueue(items []loop.ApplyItem) {
 func (m *Mailbox) WaitDrained() {
 	m.pool.mutex.Lock()
 	drained := make(chan struct{})
-	if m.drained = drained; !m.isScheduled {
+	m.drained = drained
+	if !m.isScheduled {
 		close(drained)
 	}
 	m.pool.mutex.Unlock()
@@ -158,7 +159,8 @@ func (p *Pool) runFirst() {
 		blocks, b.next, b.count = b.next, p.idleBlocks, 0
 		p.idleBlocks, p.idleBlockCount = b, p.idleBlockCount+1
 	}
-	if m.isScheduled = m.first != nil; m.isScheduled {
+	m.isScheduled = m.first != nil
+	if m.isScheduled {
 		p.push(m)
 	} else if m.drained != nil {
 		close(m.drained)

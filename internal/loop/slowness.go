@@ -25,7 +25,7 @@ const (
 	maxSlowHold    = time.Minute
 )
 
-// slowness is the host's judgement of its own delay.
+// slowness is the state of the host's comparison of its own delay with its peers'.
 type slowness struct {
 	delay time.Duration
 	// outlierDuration grows while delay is an outlier, and shrinks while it is not.
@@ -72,7 +72,8 @@ func (l *Loop) takeTiming(p *peer, lane wire.Lane) (timing wire.Timing) {
 // isActive reports whether p shares a group with this host and has sent a Timing within timeout. It is valid in a tick.
 func (l *Loop) isActive(p *peer, timeout time.Duration) bool {
 	now := l.environment.Now
-	return p.link.SharedAt >= now-timeout && !p.link.Down && p.timing.receivedAt != 0 && now-p.timing.receivedAt < timeout
+	return p.link.SharedAt >= now-timeout && !p.link.Down &&
+		p.timing.receivedAt != 0 && now-p.timing.receivedAt < timeout
 }
 
 func (l *Loop) tickSlowness() {
@@ -82,7 +83,8 @@ func (l *Loop) tickSlowness() {
 	for _, link := range e.Links {
 		p := l.getPeer(link)
 		t := &p.timing
-		if t.lane = wire.LaneControl; t.hasSentData {
+		t.lane = wire.LaneControl
+		if t.hasSentData {
 			t.lane = wire.LaneData
 		}
 		t.isDue, t.hasSentData = true, false
@@ -95,11 +97,11 @@ func (l *Loop) tickSlowness() {
 	}
 	s.delay = computeLowerMedian(s.roundTrips) + l.measureWriteDelay()
 	peerDelay := computeLowerMedian(s.peerDelays)
-	// Under overload, each host that handed over would make the next one slow. So a saturated host keeps its groups, and
-	// so does one that finds a quarter of its peers slow already.
+	// Under overload, each host that handed over would make the next one slow. So a saturated host keeps its groups,
+	// and so does one that finds a quarter of its peers slow already.
 	mayHandOver := !l.config.DisableBalancing && (e.Slow || !e.IsSaturated && 4*slowPeerCount < len(s.peerDelays))
 	margin := max(slowDelayMargin, e.ElectionTimeout/100)
-	l.judgeSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+margin, peerDelay)
+	l.updateSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+margin, peerDelay)
 }
 
 // measureWriteDelay returns the mean duration of the writes since the last tick, or the age of the current one if that
@@ -117,12 +119,15 @@ func (l *Loop) measureWriteDelay() (delay time.Duration) {
 	return delay
 }
 
-func (l *Loop) judgeSlowness(isOutlier bool, peerDelay time.Duration) {
+func (l *Loop) updateSlowness(isOutlier bool, peerDelay time.Duration) {
 	s, e := &l.slowness, &l.environment
 	limit := max(minSlowDuration, e.ElectionTimeout/2)
-	if !isOutlier {
+	if isOutlier {
+		s.outlierDuration = min(s.outlierDuration+e.GetHeartbeatInterval(), limit)
+	} else {
 		s.outlierDuration = max(s.outlierDuration-e.GetHeartbeatInterval(), 0)
-	} else if s.outlierDuration = min(s.outlierDuration+e.GetHeartbeatInterval(), limit); s.outlierDuration == limit {
+	}
+	if s.outlierDuration == limit {
 		if e.Now-s.slowUntil > maxSlowHold {
 			s.holdDuration = 0
 		}
@@ -132,7 +137,8 @@ func (l *Loop) judgeSlowness(isOutlier bool, peerDelay time.Duration) {
 		s.slowUntil = e.Now + s.holdDuration
 	}
 	wasSlow := e.Slow
-	if e.Slow = e.Now < s.slowUntil; e.Slow && !wasSlow {
+	e.Slow = e.Now < s.slowUntil
+	if e.Slow && !wasSlow {
 		l.notify(Notice{
 			Level: slog.LevelWarn, Message: "this host is much slower than its peers; handing over leadership",
 			Err: fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer", s.delay, peerDelay),

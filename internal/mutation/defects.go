@@ -107,7 +107,7 @@ var defects = []defect{
 	{
 		"learner refuses to vote", "raft/voter.go",
 		"envelope.Term < r.state.Term || e.DiskFaulty",
-		"envelope.Term < r.state.Term || e.DiskFaulty || r.log.last > 0 && !r.isVoter()",
+		"envelope.Term < r.state.Term || e.DiskFaulty || r.log.last > 0 && !r.IsVoter()",
 	},
 	{
 		"candidate counts itself as a voter", "raft/candidate.go",

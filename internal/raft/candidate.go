@@ -37,7 +37,8 @@ func (r *Replica) startCampaign(request wire.VoteRequest) {
 	}
 	r.timer.awaited = nil
 	r.campaign = &campaign{
-		request: request, expiresAt: e.Now + e.ElectionTimeout + r.computeStagger(), granted: []wire.Member{r.getSelf()},
+		request: request, expiresAt: e.Now + e.ElectionTimeout + r.computeStagger(),
+		granted: []wire.Member{r.getSelf()},
 	}
 	r.sendVoteRequests()
 }
@@ -133,7 +134,9 @@ func (r *Replica) advanceCampaign() {
 func (r *Replica) hasWon() bool {
 	granted := r.campaign.granted
 	if r.log.last == 0 {
-		return !slices.ContainsFunc(r.formation.voters, func(m wire.Member) bool { return findHost(granted, m.Host) < 0 })
+		return !slices.ContainsFunc(r.formation.voters, func(m wire.Member) bool {
+			return findHost(granted, m.Host) < 0
+		})
 	}
 	return hasQuorum(r.membership, func(voter wire.Member) bool { return slices.Contains(granted, voter) })
 }

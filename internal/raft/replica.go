@@ -105,7 +105,7 @@ func (r *Replica) ReplaceID(adoptable bool) {
 	switch {
 	case !adoptable:
 		r.state.PreviousReplica = 0
-	case r.state.PreviousReplica == 0 || r.isVoter():
+	case r.state.PreviousReplica == 0 || r.IsVoter():
 		r.state.PreviousReplica = r.state.Replica
 	}
 	r.state.Replica, r.stateDirty = wire.ReplicaID(r.environment.DrawID()), true
@@ -167,8 +167,6 @@ func (r *Replica) isStateDurable() bool { return !r.stateDirty && !r.stateWritin
 func (r *Replica) getSelf() wire.Member {
 	return wire.Member{Host: r.environment.Host, Replica: r.state.Replica}
 }
-
-func (r *Replica) isVoter() bool { return r.membership.HasVoter(r.getSelf()) }
 
 // canServe reports whether the replica is a good choice of leader.
 func (r *Replica) canServe() bool {

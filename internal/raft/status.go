@@ -40,7 +40,7 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil }
 func (r *Replica) IsCampaigning() bool { return r.campaign != nil }
 
 // IsVoter reports whether the latest membership lists this replica's id.
-func (r *Replica) IsVoter() bool { return r.isVoter() }
+func (r *Replica) IsVoter() bool { return r.membership.HasVoter(r.getSelf()) }
 
 // IsRemoved reports whether the replica was removed or deleted, and no leader has contacted it since.
 func (r *Replica) IsRemoved() bool { return r.removed }
@@ -50,7 +50,7 @@ func (r *Replica) IsRecovering() bool {
 	if r.log.last == 0 {
 		return r.formation.foundGroup && r.formation.includes(r.environment.Host)
 	}
-	return findVoterID(r.membership, r.environment.Host) != 0 && !r.isVoter()
+	return findVoterID(r.membership, r.environment.Host) != 0 && !r.IsVoter()
 }
 
 // GetLeader returns the host of the leader, or zero if none is known.

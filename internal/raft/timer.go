@@ -47,11 +47,11 @@ func (r *Replica) attemptElection() {
 	if r.campaign != nil {
 		r.timer.failedCampaigns++
 	}
-	if !r.removed && (r.campaign != nil || !r.isVoter()) {
+	if !r.removed && (r.campaign != nil || !r.IsVoter()) {
 		r.sendProbes(r.links)
 	}
 	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil
-	if (r.timer.obliged || r.isVoter() && !r.removed) && !isUnable {
+	if (r.timer.obliged || r.IsVoter() && !r.removed) && !isUnable {
 		r.startPreVote()
 		return
 	}
@@ -79,7 +79,7 @@ func (r *Replica) expireLeader() {
 	e := r.environment
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
-	if r.log.last > 0 && r.isVoter() && !r.canServe() {
+	if r.log.last > 0 && r.IsVoter() && !r.canServe() {
 		r.timer.deadline += e.ElectionTimeout / 2
 	}
 	r.following.leader, r.timer.awaited = nil, nil

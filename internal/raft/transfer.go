@@ -63,7 +63,9 @@ func (r *Replica) HasSuccessor() bool {
 
 func (r *Replica) startTransfer(target wire.HostID, pinned bool) {
 	if l := r.leadership; l != nil && l.transfer.deadline == 0 {
-		l.transfer = transfer{deadline: r.environment.Now + r.environment.ElectionTimeout/2, target: target, pinned: pinned}
+		l.transfer = transfer{
+			deadline: r.environment.Now + r.environment.ElectionTimeout/2, target: target, pinned: pinned,
+		}
 	}
 }
 
@@ -74,8 +76,9 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	target := l.findFollower(t.target)
+	isTargetGone := t.target != 0 && (target == nil || target.link.Down)
 	// A target that has begun to drain, has restarted or has rejected an append ignores TimeoutNow.
-	if r.environment.Now >= t.deadline || t.target != 0 && (target == nil || target.link.Down) ||
+	if r.environment.Now >= t.deadline || isTargetGone ||
 		t.timeoutSent && (!r.isEligible(target) || target.mode != modeReplicate) {
 		*t = transfer{}
 		return
@@ -91,10 +94,12 @@ func (r *Replica) advanceTransfer() {
 	}
 	// No successor replicates to a removed leader, so it must see the result of all its proposals first.
 	isRemoved := !r.membership.HasHost(r.environment.Host)
-	if t.isHolding = true; isRemoved && r.commit < r.log.last {
+	t.isHolding = true
+	if isRemoved && r.commit < r.log.last {
 		return
 	}
-	if r.sendTimeoutNow(target); isRemoved {
+	r.sendTimeoutNow(target)
+	if isRemoved {
 		r.endLeadership()
 		r.removed = true
 	}
@@ -137,8 +142,8 @@ func (r *Replica) selectSuccessor() (best *follower) {
 	return best
 }
 
-// isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a fifth
-// of the heartbeat interval.
+// isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a
+// fifth of a round of heartbeats.
 func (r *Replica) isLate(f *follower) bool {
 	now, interval := r.environment.Now, r.environment.GetRoundInterval()
 	return f.behind || now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5

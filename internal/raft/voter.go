@@ -19,7 +19,10 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
-	if m.Last.Index == 0 && r.log.last == 0 && !r.acceptFormation(m.Formation) || r.isSticky() && !m.Transfer {
+	if m.Last.Index == 0 && r.log.last == 0 && !r.acceptFormation(m.Formation) {
+		return false
+	}
+	if r.isSticky() && !m.Transfer {
 		return false
 	}
 	if envelope.Term > r.state.Term {
@@ -56,7 +59,7 @@ func (r *Replica) isSticky() bool {
 		(e.Now-r.following.contactAt < e.ElectionTimeout*8/10 || e.Now < e.ResumeAt)
 }
 
-// obligeCampaign lets the newest log win: a replica that blocks a candidate must stand itself, or the group stalls.
+// obligeCampaign lets the newest log win: a replica that blocks a candidate must campaign itself, or the group stalls.
 func (r *Replica) obligeCampaign() {
 	r.timer.obliged = true
 	if r.campaign != nil || r.leadership != nil || r.timer.awaited != nil {

@@ -42,7 +42,8 @@ func (a *Account) Charge(r *Request) bool {
 
 // RefuseEarly reports whether congestion rules out an unfenced request, before anything has been allocated for it.
 func (a *Account) RefuseEarly(kind Kind, data []byte) bool {
-	if a.Ledger.CongestedLimitBytes.Load() == 0 || a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false) {
+	if a.Ledger.CongestedLimitBytes.Load() == 0 ||
+		a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false) {
 		return false
 	}
 	a.countRefusal(kind)
