@@ -152,7 +152,9 @@ func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]
 func (q *CompletionQueue[T]) collect(ready []*queuedFuture[T], completions []Completion[T]) []Completion[T] {
 	for _, item := range ready {
 		result, err := item.future.Wait()
-		completions = append(completions, Completion[T]{Tag: item.tag, Result: result, Err: err, Duration: item.duration})
+		completions = append(completions, Completion[T]{
+			Tag: item.tag, Result: result, Err: err, Duration: item.duration,
+		})
 	}
 	ready = loop.Reuse(ready)
 	q.mutex.Lock()
