@@ -99,8 +99,9 @@ func (c *fixture) flapLeadership(job *flappingJob, flapCount int) {
 // The leader steps down again and again while eight goroutines propose, fenced and not, and 10,000 entries wait behind
 // a blocked Apply. Half of the callers never collect a result. Every call must get one true result, the backlog must be
 // applied, and no call may stay registered.
+//
+// It runs alone, because parallel tests in virtual time never sleep, and would starve the real-time cluster of CPU.
 func TestF02StepDownRacesProposalsBehindABacklog(t *testing.T) {
-	t.Parallel()
 	for name, isRealTime := range clocks {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, options{isRealTime: isRealTime}, func(t *testing.T, c *fixture) {
@@ -158,8 +159,9 @@ func (l *load) raceProposals(replica *termraft.Group, isFenced bool) {
 // The leader's write hangs while it sends 64 appends to each follower, which the network holds. Then the write fails,
 // and the next leader sends either other entries or the same ones for those indexes. The held sends must arrive with
 // their original bytes and change nothing, and the old leader's log must end up equal to the new one's.
+//
+// It runs alone too.
 func TestF03WriteFailsWithAppendsInFlight(t *testing.T) {
-	t.Parallel()
 	for name, isRealTime := range clocks {
 		for variant, isKept := range map[string]bool{"other entries": false, "same entries": true} {
 			t.Run(name+", "+variant, func(t *testing.T) {

@@ -140,6 +140,8 @@ func expectReport(t *testing.T, test func(termrafttest.TB), expected ...string) 
 	r := &recorder{}
 	synctest.Test(t, func(t *testing.T) {
 		r.T = t
+		// Closing the cluster hands leadership over, which can start a stuck job again. It must end within the bubble.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
 		var done sync.WaitGroup
 		done.Go(func() { test(r) })
 		done.Wait()

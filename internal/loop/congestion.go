@@ -21,7 +21,6 @@ type congestion struct {
 }
 
 func (l *Loop) recordCommitLatency(latency time.Duration) {
-	l.stats.CommitLatency.record(latency)
 	l.congestion.minLatency = min(l.congestion.minLatency, latency)
 }
 

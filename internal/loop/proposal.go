@@ -210,7 +210,12 @@ func (l *Loop) resolveAttempts(r *replica) {
 			continue
 		}
 		a.request.MarkCommitted(entries[i].Position())
-		l.recordCommitLatency(l.environment.Now - a.request.StartedAt)
+		latency := l.environment.Now - a.request.StartedAt
+		l.stats.CommitLatency.record(latency)
+		// A call that waited for a leader, or through a pause, says nothing about the host's queue.
+		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt) {
+			l.recordCommitLatency(latency)
+		}
 		p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
 		a.request = nil
 		if a == &p.attempts.getItems()[0] {

@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,6 +24,7 @@ type replica struct {
 	raft            raft.Replica
 	published       urgentState
 	publishedCommit uint64
+	leaderChangedAt time.Duration
 	proposals       proposals
 	reads           reads
 	operations      queue[operation]

@@ -124,6 +124,9 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 	// Set after the comparison, so that every flush checks again while it is true: the promotion job must see at once
 	// that it has become false.
 	urgent.hasPromotable = p.HasPromotable()
+	if urgent.leader != r.published.leader {
+		r.leaderChangedAt = l.environment.Now
+	}
 	r.published = urgent
 	view := group.view.Load()
 	state := State{

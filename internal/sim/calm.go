@@ -127,7 +127,7 @@ func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
 func (w *world) hasIntactMajority(g *groupRecord) bool {
 	return w.hasMajority(g, func(voter wire.Member) bool {
 		r := w.hosts[voter.Host-1].getReplica(g)
-		return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog)
+		return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog && !r.hasDamagedSnapshot)
 	})
 }
 

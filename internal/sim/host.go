@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -83,6 +85,8 @@ type replica struct {
 	promotion  *call
 	// hasDamagedLog says that a read has found synced entries damaged, so the replica has not kept its disk.
 	hasDamagedLog bool
+	// hasDamagedSnapshot says that an injected fault made the last restore fail its checksum. A repair clears it.
+	hasDamagedSnapshot bool
 	// These say how far the checker has followed the commit index and the leaderships.
 	checkedCommit, leadingTerm, servingTerm uint64
 	checkedMembership                       *wire.Membership
@@ -198,6 +202,10 @@ func (p *process) submit(r *replica, call *request.Request) {
 
 // PostEvent implements apply.Sink.
 func (p *process) PostEvent(event loop.Event) {
+	if restore, isRestore := event.(*loop.RestoreTask); isRestore {
+		isDamaged := errors.Is(restore.Err, snapshot.ErrCorrupt) || errors.Is(restore.Err, wal.ErrCorrupt)
+		restore.Group.Driver.(*replica).hasDamagedSnapshot = isDamaged && p.host.hasForgotten
+	}
 	p.input.Events = append(p.input.Events, event)
 	p.wake()
 }
