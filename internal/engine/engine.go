@@ -83,7 +83,8 @@ func (e *Engine) ConvertTime(monotonic time.Duration) time.Time { return e.start
 
 func (e *Engine) runLoop() {
 	defer close(e.loopDone)
-	timer := time.AfterFunc(0, e.inbox.wakeLoop)
+	timer := time.AfterFunc(time.Hour, e.inbox.wakeLoop)
+	e.inbox.wakeLoop()
 	defer timer.Stop()
 	var timerDeadline time.Duration
 	for isOpen := true; isOpen; {
@@ -95,7 +96,12 @@ func (e *Engine) runLoop() {
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))
 		if deadline := e.loop.GetDeadline(); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
-			timer.Reset(deadline - end)
+			if deadline > end {
+				timer.Reset(deadline - end)
+			} else {
+				// Under testing/synctest a timer that is already due runs inline, which can crash Go's race detector.
+				e.inbox.wakeLoop()
+			}
 		}
 	}
 }
