@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"regexp"
 	"strconv"
@@ -22,8 +23,10 @@ type runningCluster struct {
 }
 
 func startCluster(t *testing.T, arguments ...string) *runningCluster {
+	// Clusters that choose their own ports at the same time can choose the same ones.
+	basePort := fmt.Sprint("--base-port=", netip.MustParseAddrPort(reserveAddresses(t)[0]).Port()-1)
 	cluster := &runningCluster{
-		backgroundProcess: startBackgroundProcess(t, append([]string{"cluster", "--base-port=0"}, arguments...)...),
+		backgroundProcess: startBackgroundProcess(t, append([]string{"cluster", basePort}, arguments...)...),
 	}
 	cluster.waitForOutput("Press Ctrl-C")
 	for _, match := range clusterHostLine.FindAllStringSubmatch(cluster.getOutput(), -1) {
