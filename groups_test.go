@@ -165,6 +165,8 @@ func TestF36ReturningHostCatchesUpWithoutElections(t *testing.T) {
 		l.finishWithoutErrors(3, electionTimeout/10)
 		expectTrue(t, largestCount <= 16, "%d snapshots' bytes were in transfer at once", largestCount)
 		expectTrue(t, sentBytes.Load() < largeCount*largeBytes*5/4, "%d snapshot bytes were sent", sentBytes.Load())
+		otherBytes := int64(c.GetHost(3).Stats().BytesReceived) - sentBytes.Load()
+		expectTrue(t, otherBytes < groupCount*16<<10, "host 3 received %d bytes besides the snapshots", otherBytes)
 		expectEqual(t, "elections", c.countElections(), electionCount)
 	})
 }

@@ -148,7 +148,7 @@ func (p *process) StartTask(task loop.Task) {
 	p.scheduleIO(func() {
 		p.storage.Run(task)
 		if read, isRead := task.(*loop.ReadEntriesTask); isRead && errors.Is(read.Err, wal.ErrCorrupt) {
-			read.Group.Driver.(*replica).hasDamagedLog = true
+			read.Group.Driver.(*replica).hasDamagedLog = p.host.hasFlippedBit
 		}
 		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostEvent(task) })
 	})

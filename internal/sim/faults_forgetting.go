@@ -23,9 +23,13 @@ func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duratio
 				count++
 			}
 		}
-		isUnderReplicated := func(g *groupRecord) bool { return len(g.durableHosts) < len(g.initialVoters) }
+		losesAllEntries := func(g *groupRecord) bool {
+			return !slices.ContainsFunc(g.initialVoters, func(id wire.HostID) bool {
+				return g.durableHosts[id] && id != h.id && !w.hosts[id-1].hasForgotten
+			})
+		}
 		if voters := w.settings.voterCount; count < voters && count <= 2 &&
-			(2*count <= voters || !slices.ContainsFunc(w.groups, isUnderReplicated)) {
+			(2*count <= voters || !slices.ContainsFunc(w.groups, losesAllEntries)) {
 			inject(h, duration)
 		}
 	}

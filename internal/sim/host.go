@@ -83,9 +83,9 @@ type replica struct {
 	items      []loop.ApplyItem
 	stuckUntil time.Duration
 	promotion  *call
-	// hasDamagedLog says that a read has found synced entries damaged, so the replica has not kept its disk.
+	// hasDamagedLog says that an injected bit flip made a log read fail, so the replica has not kept its disk.
 	hasDamagedLog bool
-	// hasDamagedSnapshot says that an injected fault made the last restore fail its checksum. A repair clears it.
+	// hasDamagedSnapshot says that an injected bit flip made the last restore fail. A repair clears it.
 	hasDamagedSnapshot bool
 	// These say how far the checker has followed the commit index and the leaderships.
 	checkedCommit, leadingTerm, servingTerm uint64
@@ -204,7 +204,7 @@ func (p *process) submit(r *replica, call *request.Request) {
 func (p *process) PostEvent(event loop.Event) {
 	if restore, isRestore := event.(*loop.RestoreTask); isRestore {
 		isDamaged := errors.Is(restore.Err, snapshot.ErrCorrupt) || errors.Is(restore.Err, wal.ErrCorrupt)
-		restore.Group.Driver.(*replica).hasDamagedSnapshot = isDamaged && p.host.hasForgotten
+		restore.Group.Driver.(*replica).hasDamagedSnapshot = isDamaged && p.host.hasFlippedBit
 	}
 	p.input.Events = append(p.input.Events, event)
 	p.wake()
