@@ -159,7 +159,7 @@ func (c *fixture) startPrepared(host hostID, prepare func(*machine)) {
 	c.StartHost(host)
 }
 
-// getReplica and the helpers below concern group 1.
+// getReplica and the methods below concern group 1.
 func (c *fixture) getReplica(host hostID) *termraft.Group { return c.GetGroup(host, 1) }
 
 func (c *fixture) getStatus(host hostID) termraft.Status { return c.getReplica(host).Status() }

@@ -100,7 +100,7 @@ func (c *fixture) flapLeadership(job *flappingJob, flapCount int) {
 // a blocked Apply. Half of the callers never collect a result. Every call must get one true result, the backlog must be
 // applied, and no call may stay registered.
 //
-// It runs alone, because parallel tests in virtual time never sleep, and would starve the real-time cluster of CPU.
+// Only its own subtests overlap: parallel tests in virtual time never sleep, and would starve the real-time cluster.
 func TestF02StepDownRacesProposalsBehindABacklog(t *testing.T) {
 	for name, isRealTime := range clocks {
 		t.Run(name, func(t *testing.T) {
@@ -160,7 +160,7 @@ func (l *load) raceProposals(replica *termraft.Group, isFenced bool) {
 // and the next leader sends either other entries or the same ones for those indexes. The held sends must arrive with
 // their original bytes and change nothing, and the old leader's log must end up equal to the new one's.
 //
-// It runs alone too.
+// As in F02, only its own subtests overlap.
 func TestF03WriteFailsWithAppendsInFlight(t *testing.T) {
 	for name, isRealTime := range clocks {
 		for variant, isKept := range map[string]bool{"other entries": false, "same entries": true} {

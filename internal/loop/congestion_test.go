@@ -9,7 +9,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// loadedHost is a loop without groups, with an election timeout of one second, whose load a test reports by hand.
+// loadedHost is a loop without groups, with an election timeout of one second, whose load a test sets directly.
 type loadedHost struct {
 	*Loop
 	ledger request.Ledger

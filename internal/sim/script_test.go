@@ -20,7 +20,7 @@ var traceSeed = flag.Int("trace-seed", 0, "print the trace of this seed of the s
 // electionTimeout is that of getDefaultSettings.
 const electionTimeout = time.Second
 
-// script drives a world by hand. All checks of a random run stay in force.
+// script drives a world through explicit steps. All checks of a random run stay in force.
 type script struct {
 	*world
 	// seed counts from 1. Scripts also use it to enumerate variants, such as the I/O step of a crash.
