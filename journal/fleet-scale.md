@@ -71,3 +71,22 @@ To rehearse the hottest group of the large run, the rack scenario ran on these 2
 - Second run (61921f8): 5,800 calls of 2.0-2.76 s, in the four seconds after a paused rack resumed. The first run had passed
   P1 with the same faults. A host process got about a tenth of a core, and the hottest group's client was 2.2 s behind.
 - The digests of the hottest group's machines exceeded 300 KB, so they have to be collected apart when space is shared.
+- Third run (bbd684e), after three fixes: a call's duration ends with the call and not with its reply, a late tick shortens the
+  deadline, and the client ignores its own stalls. It failed again: 1,986 calls of 2.0-3.26 s, this time at the second hottest
+  group, which no fault touched. So the paused rack was not the cause, only one trigger. Its client made 68,000 calls that ended
+  `Unknown`, and retried them on machines whose three hosts shared 0.22 of a core. This is open; there is no profile of it. A
+  retry budget in the client is the next thing to try.
+- The growth check passed in the second and third runs. The bulk lane now also closes after 5 idle seconds.
+
+## A thousand machines
+
+`machines-1000.json` passed on its only run (4ea26c3). Five machines' outputs were too large for the first collection; the report
+listed them as missing until they were collected.
+
+`machines-1000-rack.json` ran once and did not pass. An outside fault took 2-26 s to reach its machines, which I had not allowed
+for: the pause, declared until 52 s, lasted until 57-60 s, and the cut, declared until 100 s, until as late as 114 s. Three
+unanswered calls fell outside the declared faults and are unverified. No check failed. I did not widen the declarations
+afterwards, and did not repeat the run.
+
+The five-machine scenarios for power, network, sites and calm load were repeated at bbd684e and passed. Calm p99 there was 55,
+62 and 66 ms; on other machines it was 61 (00614c6), 168 (5213628), 159 and 61 (61921f8).
