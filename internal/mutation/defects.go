@@ -102,7 +102,7 @@ var defects = []defect{
 	{"truncation keeps a membership", "raft/log.go", "l.getMembership().Position.Index > last {", "false {"},
 	{
 		"learner is promoted at once", "raft/membership.go",
-		"r.isCaughtUp(f) && f.match >= r.membership.Position.Index", "f.replica != 0",
+		"f.hasReportedHealth && r.isCaughtUp(f) && f.match >= r.membership.Position.Index", "f.replica != 0",
 	},
 	{
 		"learner refuses to vote", "raft/voter.go",

@@ -207,5 +207,6 @@ func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
 	f.unfit, f.behind, f.repairIndex = m.Unfit, m.Behind, m.RepairIndex
+	f.isDamaged, f.hasReportedHealth = m.RepairIndex != 0, true
 	f.round = max(f.round, min(m.Round, r.leadership.reads.round))
 }

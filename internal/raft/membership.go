@@ -114,7 +114,7 @@ func (r *Replica) listPromotable() []wire.Member {
 	}
 	consider(r.getSelf(), true)
 	for _, f := range r.leadership.followers {
-		isReady := r.isCaughtUp(f) && f.match >= r.membership.Position.Index
+		isReady := f.hasReportedHealth && r.isCaughtUp(f) && f.match >= r.membership.Position.Index
 		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
 	}
 	return members

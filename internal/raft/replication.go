@@ -38,6 +38,9 @@ type follower struct {
 	contactAt, progressAt time.Duration
 	unfit, behind         bool
 	repairIndex           uint64
+	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
+	// hasReportedHealth says that any heartbeat response has arrived.
+	isDamaged, hasReportedHealth bool
 }
 
 type inflightAppend struct {
@@ -58,7 +61,8 @@ func (r *Replica) isResponsive(f *follower) bool {
 
 func (r *Replica) isCaughtUp(f *follower) bool {
 	l := r.leadership
-	return f.mode == modeReplicate && f.match >= max(l.commitAtTick, l.firstIndex) && r.isResponsive(f)
+	return f.mode == modeReplicate && f.match >= max(l.commitAtTick, l.firstIndex) && r.isResponsive(f) &&
+		!f.isDamaged
 }
 
 // replicate sends f what its mode and windows allow.

@@ -38,3 +38,28 @@ func TestRegression_UncommittedFormationIsReplaced(t *testing.T) {
 		h.revertDisk(backup, 0)
 	})
 }
+
+// A learner that could not restore its snapshot was promoted. It replaced the only intact voter, which ended the group.
+func TestRegression_DamagedLearnerIsNotPromoted(t *testing.T) {
+	settings := getScriptSettings(3)
+	settings.inlineBytes = 1
+	runScript(t, settings, 3, func(s *script) {
+		s.compactLog(3)
+		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 3))
+		s.runFor(electionTimeout)
+		h := s.getHost(3)
+		h.hasForgotten, h.hasFlippedBit = true, true
+		for _, file := range listFiles(h.disk.memory, dataDirectory+"/snapshots") {
+			s.require(h.disk.memory.FlipBit(file, 0) == nil, "cannot flip bit 0 of %s", file)
+		}
+		h.restart(false, 0)
+		s.runFor(electionTimeout)
+		s.require(s.getReplica(3).hasDamagedSnapshot, "expected host 3 to fail its restore")
+		repair := s.holdFrames(func(m message) bool { return m.Kind == wire.KindChunkRequest })
+		s.waitForSuccess(s.changeMember(1, wire.ChangeAdd, 3))
+		s.requireAlways(3*electionTimeout, "host 3 is a learner", func() bool {
+			return len(s.getRaft(1).GetMembership().Voters) == 2
+		})
+		repair.stop()
+	})
+}
