@@ -37,15 +37,16 @@ func getChildEnvironment() []string {
 }
 
 var (
-	// firstReservedPort lies below the range of --base-port=0, and differs between concurrent test processes.
-	firstReservedPort = 10_000 + 3*clusterPortStride*rand.IntN(32)
+	// firstReservedPort lies above the fleet tests' range and below that of --base-port=0.
+	firstReservedPort = 16_400 + 6*clusterPortStride*rand.IntN(6)
 	reservationCount  atomic.Int64
 )
 
 // reserveAddresses returns 15 free addresses that no other test of this process gets, however long they stay unbound.
 func reserveAddresses(t *testing.T) (addresses []string) {
 	waitUntil(t, "a range of ports is free", func() bool {
-		offset := int(reservationCount.Add(1)) * clusterHostCount % clusterPortStride
+		position := int(reservationCount.Add(1)) * clusterHostCount
+		offset := position%clusterPortStride + position/clusterPortStride%2*3*clusterPortStride
 		var err error
 		addresses, err = findClusterAddresses(t.Context(), firstReservedPort+offset)
 		return err == nil

@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -43,13 +45,17 @@ func (l *Loop) handleSubmission(submission Submission) {
 	}
 }
 
+// Below shortElectionTimeout, the usual margin of a call's deadline would be less than an ordinary scheduling delay.
+const shortElectionTimeout = 150 * time.Millisecond
+
 // expireRequests enforces the deadline, and drops the calls that have ended. A call ends at the first housekeeping
 // after 1.7 election timeouts, which comes at most 0.125 later and so leaves 0.175 for scheduling delays. A host that
 // is short of CPU time needs a wider margin, and ends it after 1.4.
 func (l *Loop) expireRequests(r *replica) {
 	e := &l.environment
 	expiredBefore := e.Now - e.ElectionTimeout*17/10
-	if l.congestion.isActive || e.IsSaturated || e.Now < l.saturation.starvedUntil {
+	isShortOfCPU := l.congestion.isActive || e.IsSaturated || e.Now < l.saturation.starvedUntil
+	if isShortOfCPU || e.ElectionTimeout < shortElectionTimeout {
 		expiredBefore = e.Now - e.ElectionTimeout*14/10
 	}
 	r.filterRequests(func(call *request.Request) bool {

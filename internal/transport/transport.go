@@ -155,7 +155,7 @@ func (t *Transport) Stats() Stats {
 	}
 }
 
-// Close closes the listener, flushes queued frames for at most 250 ms, closes every connection, and waits for every
+// Close closes the listener, flushes queued frames for at most 250 ms or one Timeout, closes every connection, and waits for every
 // goroutine but one that is blocked in the logger. It may be called repeatedly.
 func (t *Transport) Close() {
 	t.mutex.Lock()
@@ -169,7 +169,7 @@ func (t *Transport) Close() {
 	t.mutex.Unlock()
 	if isFirstCall {
 		_ = t.config.Listener.Close()
-		defer time.AfterFunc(flushTimeout, t.cancel).Stop()
+		defer time.AfterFunc(min(flushTimeout, t.config.Timeout), t.cancel).Stop()
 		t.senderWait.Wait()
 		t.cancel()
 	}
