@@ -22,7 +22,7 @@ func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
 // ProposeAsync is [Group.Propose] without the wait. Proposals that overlap a leader change may commit in another order
 // than that of the calls; [Term.ProposeAsync] keeps the order.
 func (g *Group) ProposeAsync(data []byte) *Future {
-	if len(data) <= g.host.config.MaxEntryBytes && g.account.RefuseEarly(request.KindPropose, data) {
+	if len(data) <= g.host.config.MaxEntryBytes && g.account.RefuseEarly(data) {
 		return &g.refusal
 	}
 	return g.submit(g.newProposal(wire.EntryCommand, data, 0))

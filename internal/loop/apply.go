@@ -71,7 +71,7 @@ const maxDeferredEntries = 64
 // canDeferApply reports whether r's committed entries may wait for the next housekeeping. With thousands of groups,
 // reaching a state machine costs far more than applying an entry.
 func (l *Loop) canDeferApply(r *replica) bool {
-	return l.environment.IsSaturated && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
+	return l.saturation.isActive && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
 		r.raft.CanForward() && r.countRequests() == 0 && !r.raft.IsHoldingMuchMemory()
 }
 

@@ -96,8 +96,8 @@ func TestSaturationHasHysteresis(t *testing.T) {
 		expected         bool
 	}{{44, false}, {46, true}, {21, true}, {19, false}, {44, false}} {
 		h.runTick(tickLoad{busyTime: time.Duration(step.busyMilliseconds) * time.Millisecond})
-		if actual := h.environment.IsSaturated; actual != step.expected {
-			t.Fatalf("IsSaturated is %t at tick %d, expected %t", actual, i, step.expected)
+		if actual := h.saturation.isActive; actual != step.expected {
+			t.Fatalf("saturation.isActive is %t at tick %d, expected %t", actual, i, step.expected)
 		}
 	}
 }

@@ -99,7 +99,8 @@ func (l *Loop) tickSlowness() {
 	peerDelay := computeLowerMedian(s.peerDelays)
 	// Under overload, each host that handed over would make the next one slow. So a saturated host keeps its groups,
 	// and so does one that finds a quarter of its peers slow already.
-	mayHandOver := !l.config.DisableBalancing && (e.Slow || !e.IsSaturated && 4*slowPeerCount < len(s.peerDelays))
+	mayHandOver := !l.config.DisableBalancing &&
+		(e.Slow || !l.saturation.isActive && 4*slowPeerCount < len(s.peerDelays))
 	margin := max(slowDelayMargin, e.ElectionTimeout/100)
 	l.updateSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+margin, peerDelay)
 }

@@ -54,7 +54,7 @@ const shortElectionTimeout = 150 * time.Millisecond
 func (l *Loop) expireRequests(r *replica) {
 	e := &l.environment
 	expiredBefore := e.Now - e.ElectionTimeout*17/10
-	isShortOfCPU := l.congestion.isActive || e.IsSaturated || e.Now < l.saturation.starvedUntil
+	isShortOfCPU := l.congestion.isActive || l.saturation.isActive || e.Now < l.saturation.starvedUntil
 	if isShortOfCPU || e.ElectionTimeout < shortElectionTimeout {
 		expiredBefore = e.Now - e.ElectionTimeout*14/10
 	}

@@ -46,9 +46,6 @@ type Environment struct {
 	// Slow makes every replica prefer a leader on another host.
 	Slow bool
 
-	// IsSaturated says that the loop is short of CPU time, so that work which no call waits for is done in batches.
-	IsSaturated bool
-
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int
 	// LeaderCount is the number of replicas that lead now, and ElectionsWon the number of leaderships ever begun.

@@ -40,13 +40,13 @@ func (a *Account) Charge(r *Request) bool {
 	return false
 }
 
-// RefuseEarly reports whether congestion rules out an unfenced request, before anything has been allocated for it.
-func (a *Account) RefuseEarly(kind Kind, data []byte) bool {
+// RefuseEarly reports whether congestion rules out an unfenced proposal, before anything has been allocated for it.
+func (a *Account) RefuseEarly(data []byte) bool {
 	if a.Ledger.CongestedLimitBytes.Load() == 0 ||
 		a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false) {
 		return false
 	}
-	a.countRefusal(kind)
+	a.countRefusal(KindPropose)
 	return true
 }
 
