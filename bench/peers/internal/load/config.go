@@ -87,6 +87,8 @@ type Request struct {
 	MinimumCount uint64
 	Group        int32
 	IsRead       bool
+	// retryCount is the number of earlier attempts, up to maxDoublingCount.
+	retryCount uint8
 }
 
 // System is the adapter of one system under test, on one host.

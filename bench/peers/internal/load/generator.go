@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// retryDelay is the pause before each round of retries.
-	retryDelay = 2 * time.Millisecond
 	// drainTimeout is how long after the end of the load a request may still complete.
 	drainTimeout = 3 * time.Second
 	// maxOutstandingCount bounds the memory of a system without admission control. Further requests are offered but not
@@ -33,7 +31,7 @@ type generator struct {
 func (t *Tracker) Run(system System, origin time.Time) (Report, error) {
 	t.origin.Store(new(time.Now().Add(time.Until(origin))))
 	g := &generator{tracker: t, arrivals: newArrivals(t.config, t.host), system: system}
-	go t.retries.ConsumeBatches(g.retryRequests)
+	go g.runRetries()
 	switch {
 	case t.config.IsIdle() || len(g.arrivals.streams) == 0:
 	case t.config.Window > 0:
@@ -111,15 +109,6 @@ func (g *generator) offerRequest(intended, now time.Duration) {
 	if now < t.config.Duration+drainTimeout && t.outstandingCount.Load() < maxOutstandingCount {
 		t.admitRequest(&request)
 		g.submitAttempt(request)
-	}
-}
-
-func (g *generator) retryRequests(requests []Request) {
-	time.Sleep(retryDelay)
-	for _, request := range requests {
-		if !g.tracker.IsFinished(request) {
-			g.submitAttempt(request)
-		}
 	}
 }
 
