@@ -43,7 +43,8 @@ type Config struct {
 	HostID    HostID
 	// DataDir holds the log and the snapshots of all groups. It is created if it does not exist, and locked.
 	DataDir string
-	// Peers is the address book, in the form host:port. It may list hosts that share no group with this one.
+	// Peers is the address book, in the form host:port. It may list hosts that share no group with this one, but
+	// new groups wait for those that do not run; see [GroupConfig].InitialVoters.
 	// This host listens on its own entry, unless ListenAddr or Listener is set.
 	Peers map[HostID]string
 	// ListenAddr is the address to listen on.
@@ -151,9 +152,8 @@ type GroupConfig struct {
 	// InitialVoters is used only to form the group, which needs all of them running with the same list. It is empty on
 	// a host that joins later through [Group.AddMember].
 	//
-	// If every initial voter has an empty disk, and no other member answers within an election timeout, nothing
-	// distinguishes the start from the first one, and they form a second group. A group that began with one voter
-	// needs only one lost disk for that, so empty this list once such a group has grown.
+	// Before the group forms, the other hosts of [Config].Peers are asked whether it exists already. At most half as
+	// many of them as there are initial voters may be silent; until then [Status].Err names them.
 	InitialVoters []HostID
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
 	StateMachine StateMachine

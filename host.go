@@ -178,6 +178,23 @@ func (h *Host) SetPeerAddress(id HostID, address string) error {
 	return nil
 }
 
+// RemovePeerAddress removes a host that is gone for good from the address book, so that new groups no longer wait for
+// its answer before they form. It fails if the host is a member of a group that runs here.
+func (h *Host) RemovePeerAddress(id HostID) error {
+	for _, group := range h.Groups() {
+		if group.handle.GetView().Membership.HasHost(wire.HostID(id)) {
+			return fmt.Errorf("termraft: remove the address of host %d: it is a member of group %d", id, group.ID())
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if i, isKnown := slices.BinarySearch(h.addressBook, wire.HostID(id)); isKnown {
+		h.addressBook = slices.Concat(h.addressBook[:i], h.addressBook[i+1:])
+		h.engine.PostEvent(loop.SetAddressBook{Hosts: h.addressBook})
+	}
+	return nil
+}
+
 func (h *Host) hasAddress(id HostID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()

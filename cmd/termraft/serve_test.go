@@ -112,7 +112,7 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 	addresses := reserveAddresses(t)
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: "test", HostID: 1, DataDir: t.TempDir(),
-		Peers: map[termraft.HostID]string{1: addresses[0], 2: addresses[1]},
+		Peers: map[termraft.HostID]string{1: addresses[0]},
 	})
 	checkError(t, err)
 	defer func() { checkError(t, host.Close()) }()
@@ -128,6 +128,7 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 	}
 	process := startBackgroundProcess(t, arguments...)
 	process.waitForOutput("ready with 0 groups")
+	checkError(t, host.SetPeerAddress(2, addresses[1]))
 	checkError(t, shard.Group.AddMember(t.Context(), 2))
 	waitUntil(t, "host 2 is a voter", func() bool {
 		members := shard.Group.Status().Members

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 
@@ -94,6 +95,23 @@ var obstacleErrors = [...]error{
 		"waiting for its leader to add this one"),
 }
 
+// textError is an error that equals any other with the same text, so that an unchanged State compares as equal.
+type textError string
+
+func (e textError) Error() string { return string(e) }
+
+// describeObstacle returns why p cannot get a leader, or nil.
+func describeObstacle(p *raft.Replica) error {
+	obstacle := p.GetObstacle()
+	if obstacle != raft.ObstacleSilentHosts {
+		return obstacleErrors[obstacle]
+	}
+	hosts, requiredCount := p.ListSilentHosts()
+	return textError(fmt.Sprintf("the group may exist on hosts %v, and does not form until %d of them answer; "+
+		"start or reconnect them, or, if they never held it, leave them out of Config.Peers (--peers) "+
+		"or call Host.RemovePeerAddress", hosts, requiredCount))
+}
+
 // urgentState is the part of a State whose changes are published in the same step.
 type urgentState struct {
 	term                                               uint64
@@ -136,7 +154,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
 	}
 	if state.Err == nil {
-		state.Err = obstacleErrors[p.GetObstacle()]
+		state.Err = describeObstacle(p)
 	}
 	if state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error()) {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})

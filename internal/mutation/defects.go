@@ -123,7 +123,14 @@ var defects = []defect{
 		"if r.log.last == 0 {\n\t\treturn !slices",
 		"if r.log.last == 0 {\n\t\treturn 2*len(granted) > len(r.formation.voters) || !slices",
 	},
-	{"formation ignores the veto", "raft/formation.go", "if m.HoldsGroup {", "if false {"},
+	{"formation ignores the veto", "raft/formation.go", "if r.log.last == 0 && r.canForm() &&", "if false &&"},
+	{
+		"formation takes silence for consent", "raft/formation_query.go",
+		" && len(q.unanswered) <= r.formation.getMaxSilentCount()", "",
+	},
+	{"formation tolerates a silent majority", "raft/formation_query.go", "len(f.voters) / 2", "len(f.voters) - 1"},
+	{"formation ignores a member's messages", "raft/step.go", "r.recordGroupHolder(from)", ""},
+	{"formation does not wait for unasked hosts", "raft/formation_query.go", "return q.isExhaustive ||", "return true ||"},
 
 	// Disks that lose data.
 	{

@@ -1,23 +1,16 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// maxFormationProbes bounds the hosts outside the initial voters that are asked whether the group exists.
-const maxFormationProbes = 8
-
 // formation is the state of a replica whose log is empty. A group forms when all initial voters vote with empty logs.
 type formation struct {
 	voters []wire.Member // without replica ids
 	hash   uint64
-
-	// unanswered lists the probed hosts that have not answered. Formation waits for them until probeDeadline.
-	unanswered    []*Link
-	probeDeadline time.Duration
+	query  query
 
 	foundGroup bool // a message has come from a replica that has a log
 	mismatch   bool // a candidate named other initial voters
@@ -66,17 +59,9 @@ func (r *Replica) attemptFormation() {
 		// InitialVoters may be outdated, and no leader contacts a host that is not a member.
 		r.sendProbes(r.listOtherInitialVoters())
 	}
-	if f.probeDeadline == 0 {
-		f.unanswered, f.probeDeadline = r.sampleOtherHosts(), e.Now+e.ElectionTimeout
+	if r.advanceQuery() {
+		r.startPreVote()
 	}
-	if len(f.unanswered) > 0 && e.Now < f.probeDeadline {
-		r.sendProbes(f.unanswered)
-		r.timer.deadline = e.Now + e.GetHeartbeatInterval()
-		return
-	}
-	// A campaign that fails asks again: the hosts that were silent may be reachable by then.
-	f.unanswered, f.probeDeadline = nil, 0
-	r.startPreVote()
 }
 
 func (r *Replica) listOtherInitialVoters() (links []*Link) {
@@ -88,18 +73,13 @@ func (r *Replica) listOtherInitialVoters() (links []*Link) {
 	return links
 }
 
-// sampleOtherHosts returns the hosts that follow this one in the address book. All groups of a host draw nearly the
-// same sample, which bounds its connections in a large fleet.
-func (r *Replica) sampleOtherHosts() []*Link {
-	book := r.environment.AddressBook
-	start, _ := slices.BinarySearch(book, r.environment.Host)
-	var links []*Link
-	for i := 0; i < len(book) && len(links) < maxFormationProbes; i++ {
-		if host := book[(start+i)%len(book)]; !r.formation.includes(host) {
-			links = append(links, r.environment.GetLink(host))
-		}
+// recordGroupHolder notes that the host of link has entries of the group, or its tombstone. If that is no initial
+// voter, the group has formed before, and this replica never takes part in forming it. An initial voter needs no such
+// veto, because it refuses its vote, and its entry may be that of an abandoned formation.
+func (r *Replica) recordGroupHolder(link *Link) {
+	if r.log.last == 0 && r.canForm() && !r.formation.includes(link.Host) {
+		r.state.Tombstone, r.stateDirty, r.campaign = true, true, nil
 	}
-	return links
 }
 
 // acceptFormation reports whether an empty replica may consider a candidate that is empty too.
@@ -115,6 +95,7 @@ func (r *Replica) yieldFormation(candidate *Link) {
 	isVoting := r.campaign != nil && !r.campaign.request.PreVote
 	if !isVoting && r.computeFormationRank(candidate.Host) < r.computeFormationRank(r.environment.Host) {
 		r.campaign, r.timer.deadline = nil, r.environment.Now+r.computeFormationStagger()
+		r.formation.query = query{}
 	}
 }
 
@@ -143,16 +124,10 @@ func (r *Replica) handleProbeResponse(from *Link, m wire.ProbeResponse) {
 		r.state.Tombstone, r.stateDirty = true, true
 		r.handleRemoval(m.RemovedAt)
 	}
-	f := &r.formation
-	i := slices.Index(f.unanswered, from)
-	if i < 0 {
-		return
-	}
-	f.unanswered = slices.Delete(f.unanswered, i, i+1)
 	if m.HoldsGroup {
-		r.state.Tombstone, r.stateDirty, r.campaign = true, true, nil
-	} else if len(f.unanswered) == 0 && r.following.leader == nil && r.timer.awaited == nil {
-		r.timer.deadline = r.environment.Now
+		r.recordGroupHolder(from)
+	} else {
+		r.recordQueryAnswer(from)
 	}
 }
 

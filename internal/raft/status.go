@@ -109,6 +109,7 @@ const (
 	ObstacleEmpty                      // the replica has no entries, others have, and there is no leader to send them
 	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
 	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
+	ObstacleSilentHosts                // too many hosts have not said whether the group exists; see ListSilentHosts
 )
 
 // GetObstacle returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
@@ -130,6 +131,8 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleFormationMismatch
 	case r.log.last == 0 && r.state.Tombstone:
 		return ObstacleFormationVeto
+	case r.log.last == 0 && r.isQueryOverdue() && !r.isQueryComplete():
+		return ObstacleSilentHosts
 	}
 	return ObstacleNone
 }

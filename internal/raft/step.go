@@ -31,6 +31,7 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
 	if envelope.Lineage != r.lineage {
 		r.formation.foundGroup = true
+		r.recordGroupHolder(from)
 	}
 	switch envelope.Kind {
 	case wire.KindProbe:

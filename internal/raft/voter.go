@@ -47,6 +47,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 	if r.state.Vote == 0 {
 		r.state.Vote, r.stateDirty = envelope.From, true
 		r.campaign, r.timer.awaited, r.timer.deadline = nil, from, e.Now+e.ElectionTimeout
+		r.formation.query = query{} // this vote may form the group, which outdates the answers
 	}
 	return true
 }

@@ -30,7 +30,7 @@ type groupRecord struct {
 	// among the entries of a term.
 	durableVotes   map[termKey]wire.ReplicaID
 	durableIndexes map[termKey]uint64
-	// durableHosts holds the initial voters that have ever synced an entry.
+	// durableHosts holds the hosts that have ever synced an entry.
 	durableHosts map[wire.HostID]bool
 }
 

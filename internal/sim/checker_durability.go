@@ -107,7 +107,7 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 }
 
 func (h *host) recordDurableIndex(g *groupRecord, index uint64) {
-	if index > 0 && slices.Contains(g.initialVoters, h.id) {
+	if index > 0 {
 		g.durableHosts[h.id] = true
 	}
 }

@@ -13,23 +13,29 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// onForgetfulHost applies a fault that loses synced data. A majority may lose its data, but one initial voter
-// keeps a trace of each group: without any, they would form a second group, as they must on the first start.
+// onForgetfulHost applies a fault that loses synced data, to at most two hosts. A majority of a group may lose its
+// data, but not so much that the initial voters must take their restart for the first start.
 func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duration) {
 	return func(h *host, duration time.Duration) {
 		w, count := h.world, 0
+		isIntact := func(other *host) bool { return !other.hasForgotten && other != h }
 		for _, other := range w.hosts {
-			if other.hasForgotten || other == h {
+			if !isIntact(other) {
 				count++
 			}
 		}
-		losesAllEntries := func(g *groupRecord) bool {
-			return !slices.ContainsFunc(g.initialVoters, func(id wire.HostID) bool {
-				return g.durableHosts[id] && id != h.id && !w.hosts[id-1].hasForgotten
-			})
+		isUndetectable := func(g *groupRecord) bool {
+			holderCount := 0
+			for id := range g.durableHosts {
+				if isIntact(w.hosts[id-1]) {
+					if holderCount++; slices.Contains(g.initialVoters, id) {
+						return false
+					}
+				}
+			}
+			return holderCount <= len(g.initialVoters)/2
 		}
-		if voters := w.settings.voterCount; count < voters && count <= 2 &&
-			(2*count <= voters || !slices.ContainsFunc(w.groups, losesAllEntries)) {
+		if count <= 2 && (2*count <= w.settings.voterCount || !slices.ContainsFunc(w.groups, isUndetectable)) {
 			inject(h, duration)
 		}
 	}

@@ -38,6 +38,8 @@ type host struct {
 	// inboundBytesPerSecond, if not zero, limits each lane into the host. The lane is busy until inboundBusyUntil.
 	inboundBytesPerSecond int
 	inboundBusyUntil      [wire.LaneCount]time.Duration
+	// addressBook is the one that the next process gets.
+	addressBook []wire.HostID
 }
 
 // process is one run of a host. It takes the part of the production engine.
@@ -142,7 +144,7 @@ func (h *host) start() {
 	p.ledger.GroupCount.Store(int64(len(h.groups)))
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
-		Random: w.newRandom(), Limits: s.limits, AddressBook: w.addressBook, Ledger: &p.ledger,
+		Random: w.newRandom(), Limits: s.limits, AddressBook: h.addressBook, Ledger: &p.ledger,
 		GroupsPerTick: s.groupsPerTick,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())

@@ -69,6 +69,9 @@ func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 		w.hosts = append(w.hosts, newHost(w, wire.HostID(i+1)))
 		w.addressBook = append(w.addressBook, wire.HostID(i+1))
 	}
+	for _, h := range w.hosts {
+		h.addressBook = w.addressBook
+	}
 	for i := range s.groupCount {
 		g := newGroupRecord(w, wire.GroupID(i+1))
 		w.groups = append(w.groups, g)

@@ -1,0 +1,150 @@
+package termraft_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// addVoters adds hosts to group 1, whose leader is host 1, and commits entries.
+func (c *fixture) addVoters(hosts ...hostID) {
+	c.t.Helper()
+	leader := c.setLeader(1)
+	for _, host := range hosts {
+		requireNoError(c.t, leader.AddMember(c.t.Context(), host))
+		c.WaitUntil(fmt.Sprintf("host %d votes", host), func() bool {
+			status := c.getStatus(host)
+			return status.Leader != 0 && status.Role == termraft.Follower && len(status.Members) > 0
+		})
+	}
+	c.commit(10, 0)
+}
+
+// expectNoSecondGroup checks that the empty replica on host serves neither a read nor a proposal for a long time.
+func (c *fixture) expectNoSecondGroup(host hostID) {
+	c.t.Helper()
+	for range 5 {
+		if c.getReplica(host).ReadBarrier(c.t.Context()) == nil {
+			c.t.Fatalf("host %d serves a read from an empty state: %+v", host, c.getStatus(host))
+		}
+		result, err := c.getReplica(host).Propose(c.t.Context(), newPayload(0))
+		expectOutcome(c.t, result, err, termraft.NotLeader)
+	}
+}
+
+func TestF29SoleInitialVoterReturnsEmptyDuringACut(t *testing.T) {
+	runCluster(t, options{hostCount: 3, voterCount: 1}, func(t *testing.T, c *fixture) {
+		c.addVoters(2, 3)
+		c.IsolateHost(1)
+		c.WipeHost(1)
+		c.expectNoSecondGroup(1)
+		expectMessage(t, c.getStatus(1).Err, "hosts [2 3]", "Config.Peers")
+		c.expectLog("level=WARN", "hosts [2 3]")
+		c.expectRecovery(2)
+		c.HealNetwork()
+		c.waitForVoters(1, 2, 3)
+		c.expectSameState(1, 2, 3)
+	})
+}
+
+// Only one of the three voters loses its disk. The two replaced hosts return empty with their old configuration.
+func TestF29InitialVotersReturnEmptyWhileTheirSuccessorsAreCutOff(t *testing.T) {
+	runCluster(t, options{hostCount: 5, voterCount: 3}, func(t *testing.T, c *fixture) {
+		c.addVoters(4, 5)
+		for _, host := range []hostID{2, 3} {
+			requireNoError(t, c.getReplica(1).RemoveMember(t.Context(), host))
+		}
+		for host := hostID(1); host <= 3; host++ {
+			c.CutLink(host, 4)
+			c.CutLink(host, 5)
+			c.CrashHost(host)
+		}
+		for host := hostID(1); host <= 3; host++ {
+			c.WipeHost(host)
+		}
+		c.expectNoSecondGroup(1)
+		expectMessage(t, c.getStatus(1).Err, "hosts [4 5]")
+		c.expectRecovery(4)
+		c.HealNetwork()
+		c.waitForVoters(1, 4, 5)
+		c.expectSameState(1, 4, 5)
+	})
+}
+
+// The empty host has nobody to ask, so only the other members' own messages reveal the group.
+func TestF29SoleInitialVoterReturnsEmptyWithoutAddresses(t *testing.T) {
+	var peers map[hostID]string
+	o := options{hostCount: 3, voterCount: 1, configure: func(config *termraft.Config) {
+		if config.HostID == 1 && peers == nil {
+			peers = config.Peers
+		} else if config.HostID == 1 {
+			config.Peers = nil
+		}
+	}}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.addVoters(2, 3)
+		c.setLeader(2)
+		c.WipeHost(1)
+		time.Sleep(electionTimeout)
+		c.IsolateHost(1)
+		c.expectNoSecondGroup(1)
+		c.HealNetwork()
+		for id, address := range peers {
+			requireNoError(t, c.GetHost(1).SetPeerAddress(id, address))
+		}
+		c.waitForVoters(1, 2, 3)
+		c.expectSameState(1, 2, 3)
+	})
+}
+
+func TestGroupFormsOnceARetiredHostHasNoAddress(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader, host := c.setLeader(1), c.GetHost(1)
+		c.CrashHost(3)
+		config := c.NewGroupConfig(1, 2)
+		config.InitialVoters = []hostID{1}
+		group, err := host.StartGroup(config)
+		requireNoError(t, err)
+		c.expectLog("hosts [3]", "RemovePeerAddress")
+		expectMessage(t, host.RemovePeerAddress(3), "host 3", "member of group 1")
+		requireNoError(t, leader.RemoveMember(t.Context(), 3))
+		requireNoError(t, host.RemovePeerAddress(3))
+		_, err = group.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		expectError(t, leader.AddMember(t.Context(), 3), termraft.ErrInvalidChange)
+	})
+}
+
+func TestGroupFormsWhileFewOtherHostsAreDown(t *testing.T) {
+	type variant struct{ voterCount, toleratedCount hostID }
+	runCases(t, options{hostCount: 8}, map[string]variant{
+		"one voter": {1, 0}, "three voters": {3, 1}, "five voters": {5, 2},
+	}, func(t *testing.T, c *fixture, v variant) {
+		c.waitForLeaders()
+		var voters, downHosts []hostID
+		for host := hostID(1); host <= v.voterCount; host++ {
+			voters = append(voters, host)
+		}
+		for host := 8 - v.toleratedCount; host <= 8; host++ {
+			c.StopHost(host)
+			downHosts = append(downHosts, host)
+		}
+		for _, host := range voters {
+			config := c.NewGroupConfig(host, 2)
+			config.InitialVoters = voters
+			_, err := c.GetHost(host).StartGroup(config)
+			requireNoError(t, err)
+		}
+		time.Sleep(10 * electionTimeout)
+		for _, host := range voters {
+			expectMessage(t, c.GetGroup(host, 2).Status().Err, fmt.Sprint("hosts ", downHosts))
+		}
+		c.StartHost(8) // which answers without running group 2
+		c.waitWithin(2*electionTimeout, "group 2 has a leader", func() bool {
+			status := c.GetGroup(1, 2).Status()
+			return status.Leader != 0 && status.Err == nil
+		})
+	})
+}

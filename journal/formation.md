@@ -1,0 +1,54 @@
+# Telling the first start from lost disks
+
+## Problem
+
+There is no bootstrap flag, so initial voters with empty disks must find out whether their group exists. The candidate
+asked eight other hosts, and went on after one election timeout (ET) whatever they had said. A group that began on host 1
+and grew to three voters formed a second time after one lost disk and a cut: host 1 served linearizable reads from an
+empty state and committed its own history. The manual told users to empty `InitialVoters`, which is no fix.
+
+Reading the code for that case showed three more, two of which need no cut at all:
+
+- With over eight other hosts in the address book, eight non-members answered within a round trip, and the group formed
+  before the real leader's next heartbeat.
+- With an address book that is filled later, there was nobody to ask, with the same result.
+- A heartbeat of the real leader only postponed formation. If the leader then went silent, the replica formed the group
+  that it had just heard from. An answer that came after the ET was ignored too.
+
+## Options
+
+k is the number of initial voters. The options were compared by counterexample, not by measurement.
+
+| Rule | Verdict |
+|---|---|
+| Go on after one ET | The bug |
+| Fewer than k hosts are silent | Fails with one lost voter. Hosts 1, 2, 3 begin; 4 and 5 replace 2 and 3, which return empty with their old configuration; host 1 loses its disk; a cut separates 1, 2, 3 from 4, 5. Both sides commit. It is now the planted defect "formation tolerates a silent majority" |
+| **At most k/2 hosts are silent** | Chosen. A group of at least k voters with a majority of its copies is on more than k/2 hosts, none of them an empty initial voter, so one of them must answer. Creating a group tolerates as many failed hosts as the group will |
+| No host is silent | Also covers a group that has shrunk or lost its majority. But one host that is down would block every new group in a small cluster, and some host is always down in a large one |
+| A refused connection counts as "no" | Unsafe: after a power loss, the empty hosts may start first |
+| Ask the whole address book | 3,000 hosts would open 9 million connections |
+
+The price: three initial voters no longer form while two listed spares are down, because that is exactly what hosts 1, 2
+and 3 see in the counterexample. One test of the command relied on the like, with one voter and one absent peer. A retired
+host would have blocked new groups until a restart, hence `RemovePeerAddress`.
+
+## The other changes
+
+- Books of up to 32 other hosts are asked whole. From a larger one the sample is the next eight ids, then hosts that share
+  a group, then any with a link. A wiped host shares no group yet, but the old members' frames give it links to them.
+- The sample is drawn again at each retry, so it follows `SetPeerAddress`.
+- Any message with a lineage from a host outside the initial voters is a veto. One from an initial voter is not: it may
+  hold entry 1 of an abandoned formation.
+- If the query cannot cover every possible member, it lasts ET/2: a redial takes up to ET/10 and a round of heartbeats up
+  to 3 ET/10. A single-host cluster pays that once for each new group.
+- A blocked query repeats every ET/2 instead of every ET/10, because it draws on the host's budget of election timers.
+
+A member that returns is not harmed by any of this: a query changes nothing on the host that answers, and formation votes
+go only to initial voters. If a second group does form, in the cases that `docs/promises.md` lists, it has another
+lineage, and replicas that know of a commit drop its messages.
+
+## Tests
+
+The three public tests of a second formation failed before the change, each with a read from an empty state. The simulator
+had never wiped a disk in a run with one initial voter, and always left one initial voter its entries; it now needs only
+more than k/2 intact copies. The scripts catch all five planted defects of the query, and the first 200 seeds none.
