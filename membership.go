@@ -1,12 +1,12 @@
 package termraft
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -74,33 +74,17 @@ func (g *Group) newChange(kind wire.ChangeKind, fence uint64, hosts ...HostID) *
 }
 
 // changeMembership proposes a change. A change of voters is certain once its joint membership has committed, but the
-// old voters are needed until the next membership has too, so the call waits for that.
+// old voters are needed until the next membership has too, so the call waits for that, within the same deadline.
 func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 	result, err := g.call(ctx, future)
 	if err != nil {
 		return err
 	}
-	h := g.host
-	deadline := future.request.StartedAt + h.config.ElectionTimeout*7/4
-	var cause error
-	err = h.waitUntil(ctx, time.Millisecond, func() bool {
-		view := g.handle.GetView()
-		switch index := view.Membership.Position.Index; {
-		case view.Removed || index < result.Index: // the latter: the change was in effect already
-		case view.Membership.IsJoint() && index > result.Index: // a later change has begun
-		case !view.Membership.IsJoint() && g.handle.CommitIndex.Load() >= index && g.handle.GetView() == view:
-		case view.Stopped:
-			cause = ErrClosed
-		case h.engine.GetTime() >= deadline:
-			cause = ErrTimeout
-		default:
-			return false
-		}
-		return true
-	})
-	err = cmp.Or(err, cause)
-	if err != nil {
-		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, err)
+	wait := g.newFuture(request.KindWaitChange)
+	wait.request.StartedAt, wait.request.Argument = future.request.StartedAt, result.Index
+	g.post(&wait.request) // without admission, because a closing host lets the calls in progress finish
+	if _, err := wait.waitContext(ctx); err != nil {
+		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, wait.request.GetResult().Err)
 	}
 	return nil
 }

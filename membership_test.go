@@ -44,6 +44,35 @@ func TestMembershipChangesAreIdempotentAndLoseNoProposal(t *testing.T) {
 	})
 }
 
+// The term's context ends as soon as the removal has committed, which must not turn the result into an error.
+func TestLeaderRemovesItselfThroughItsTerm(t *testing.T) {
+	runCluster(t, options{hostCount: 5, configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		term, startedAt := c.getTerm(1), time.Now()
+		requireNoError(t, term.RemoveMember(term.Context(), 1))
+		c.expectWithin("the call", startedAt, electionTimeout/50)
+		expectTrue(t, !c.getStatus(1).ChangingMembers, "the status is %+v", c.getStatus(1))
+	})
+}
+
+// Host 2 is cut off as soon as it knows that the joint membership has committed, so it never sees the change finish.
+func TestUnfinishedMembershipChangeEndsAtTheDeadlineOfAProposal(t *testing.T) {
+	const timeout = 100 * time.Millisecond // short enough for the earlier deadline
+	o := options{hostCount: 5, electionTimeout: timeout, configure: addLatency}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		follower, commit := c.getReplica(2), c.getStatus(2).CommitIndex
+		go func() {
+			if follower.WaitApplied(t.Context(), commit+1) == nil {
+				c.IsolateHost(2)
+			}
+		}()
+		startedAt := time.Now()
+		expectError(t, follower.RemoveMember(t.Context(), 5), termraft.ErrApplyTimeout, termraft.ErrTimeout)
+		c.expectWithin("the call", startedAt, timeout*1525/1000)
+	})
+}
+
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
 		group, ctx := c.setLeader(1), t.Context()

@@ -8,7 +8,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// operation is a step-down, a transfer or an explicit snapshot that has not finished.
+// operation is a step-down, a transfer, the wait for a membership change or an explicit snapshot that has not
+// finished.
 type operation struct {
 	request *request.Request
 	// index is the least index of the snapshot.
@@ -58,6 +59,14 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 		if leader != target {
 			return true
 		}
+	case request.KindWaitChange:
+		if !r.raft.HasFinishedChange(call.Argument) {
+			// The call has used part of its time as a proposal, and may have just missed a housekeeping.
+			if call.StartedAt <= l.getExpiryCutoff() {
+				call.Abort(request.ErrTimeout)
+			}
+			return !call.IsDone()
+		}
 	default:
 		position = r.raft.GetSnapshot().Position
 		if position.Index < o.index {
@@ -68,7 +77,7 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 			return true
 		}
 	}
-	// Publish first, so that the caller finds the new leader in the status.
+	// Publish first, so that the caller finds the new leader or membership in the status.
 	l.publishView(r, false)
 	call.Complete(position, nil, nil)
 	return false

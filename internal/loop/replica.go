@@ -111,6 +111,7 @@ func (l *Loop) flushReplica(r *replica) {
 		l.resolveAttempts(r)
 	}
 	l.confirmReads(r)
+	l.advanceOperations(r) // the flush may have committed a membership
 	if r.raft.IsRemoved() {
 		l.abortAfterRemoval(r)
 	}

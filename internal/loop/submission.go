@@ -23,7 +23,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 		return
 	}
 	l.markDirty(r)
-	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer {
+	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange {
 		l.addOperation(r, call)
 		return
 	}
@@ -48,16 +48,22 @@ func (l *Loop) handleSubmission(submission Submission) {
 // Below shortElectionTimeout, the usual margin of a call's deadline would be less than an ordinary scheduling delay.
 const shortElectionTimeout = 150 * time.Millisecond
 
-// expireRequests enforces the deadline, and drops the calls that have ended. A call ends at the first housekeeping
-// after 1.7 election timeouts, which comes at most 0.125 later and so leaves 0.175 for scheduling delays. A host that
-// is short of CPU time needs a wider margin, and ends it after 1.4.
-func (l *Loop) expireRequests(r *replica) {
+// getExpiryCutoff returns the latest start time of a call that is past its deadline. A call ends at the first
+// housekeeping after 1.7 election timeouts, which comes at most 0.125 later and so leaves 0.175 for scheduling delays.
+// A host that is short of CPU time needs a wider margin, and ends it after 1.4.
+func (l *Loop) getExpiryCutoff() time.Duration {
 	e := &l.environment
 	expiredBefore := e.Now - e.ElectionTimeout*17/10
 	isShortOfCPU := l.congestion.isActive || l.saturation.isActive || e.Now < l.saturation.starvedUntil
 	if isShortOfCPU || e.ElectionTimeout < shortElectionTimeout {
 		expiredBefore = e.Now - e.ElectionTimeout*14/10
 	}
+	return expiredBefore
+}
+
+// expireRequests enforces the deadline, and drops the calls that have ended.
+func (l *Loop) expireRequests(r *replica) {
+	expiredBefore := l.getExpiryCutoff()
 	r.filterRequests(func(call *request.Request) bool {
 		hasDeadline := call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot
 		if hasDeadline && call.StartedAt <= expiredBefore {

@@ -134,6 +134,19 @@ func (r *Replica) leaveJointMembership() {
 	}
 }
 
+// HasFinishedChange reports whether the group no longer needs the voters that the committed entry at index has removed,
+// or whether this replica was removed and cannot learn more.
+func (r *Replica) HasFinishedChange(index uint64) bool {
+	latest := r.membership.Position.Index
+	switch {
+	case r.removed || latest < index: // the latter: the change was in effect already
+		return true
+	case r.membership.IsJoint():
+		return latest > index // a later change has begun
+	}
+	return r.commit >= latest
+}
+
 func (r *Replica) appendMembership(membership wire.Membership, origin wire.AttemptID) {
 	membership.Position = wire.Position{Index: r.log.last + 1, Term: r.state.Term}
 	r.appendAsLeader(&wire.Entry{Kind: wire.EntryMembership, Origin: origin, Data: membership.AppendTo(nil)})

@@ -25,6 +25,7 @@ const (
 	KindTransfer                // make the host in Argument the leader
 	KindSnapshot                // store a snapshot; no deadline
 	KindStop                    // stop the replica; no deadline
+	KindWaitChange              // wait until the membership change at the index in Argument has left joint consensus
 )
 
 // Outcome is what is certain about a proposal.
