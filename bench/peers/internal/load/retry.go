@@ -3,6 +3,7 @@
 package load
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -14,6 +15,8 @@ const (
 	maxBackoff       = firstBackoff << maxDoublingCount
 	// retryTick is the resolution of retryWheel.
 	retryTick = time.Millisecond
+	// retryBurstDuration is the time for which an unused retryBudget accumulates.
+	retryBurstDuration = time.Second
 )
 
 // drawBackoff returns the delay before the next attempt of a request that has been retried retryCount times. It is
@@ -49,9 +52,26 @@ func (w *retryWheel) advanceTick() []Request {
 	return due
 }
 
-// runRetries submits each failed request again after its backoff, and never returns.
+// retryBudget is a token bucket that allows one retry per interval. Backoff alone is not enough, because the rate of
+// retries would still grow with the backlog.
+type retryBudget struct {
+	interval time.Duration
+	// availableAt is the time from which the next retry is allowed.
+	availableAt time.Duration
+}
+
+func (b *retryBudget) chargeRetry(now time.Duration) {
+	b.availableAt = max(b.availableAt, now-retryBurstDuration) + b.interval
+}
+
+// runRetries submits each failed request again after its backoff, and never returns. In an open loop, the budget
+// equals the host's rate of new requests. While it is exhausted, the wheel does not advance.
 func (g *generator) runRetries() {
 	var wheel retryWheel
+	budget := retryBudget{availableAt: math.MinInt64}
+	if g.tracker.config.Window == 0 {
+		budget.interval = time.Duration(g.arrivals.meanInterval)
+	}
 	var failed []Request
 	var tickTime time.Duration
 	for {
@@ -66,8 +86,12 @@ func (g *generator) runRetries() {
 		}
 		time.Sleep(retryTick)
 		for now := g.tracker.GetTime(); tickTime+retryTick <= now; tickTime += retryTick {
+			if budget.availableAt > now {
+				continue
+			}
 			for _, request := range wheel.advanceTick() {
 				if !g.tracker.IsFinished(request) {
+					budget.chargeRetry(now)
 					g.submitAttempt(request)
 				}
 			}

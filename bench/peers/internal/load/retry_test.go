@@ -33,6 +33,22 @@ func TestBackoffDoublesWithJitterUpToItsLimit(t *testing.T) {
 	}
 }
 
+func TestRetryBudgetAllowsOneBurstAndThenItsRate(t *testing.T) {
+	budget := retryBudget{interval: time.Millisecond}
+	for _, step := range []struct {
+		now           time.Duration
+		expectedCount int
+	}{{time.Minute, 1001}, {time.Minute + 50*time.Millisecond, 50}} {
+		count := 0
+		for ; budget.availableAt <= step.now; count++ {
+			budget.chargeRetry(step.now)
+		}
+		if count != step.expectedCount {
+			t.Errorf("%d retries at %v, expected %d", count, step.now, step.expectedCount)
+		}
+	}
+}
+
 // refusingSystem refuses the first attempt of each request, and commits the second.
 type refusingSystem struct {
 	System
