@@ -37,6 +37,7 @@ type Engine struct {
 	startedAt time.Time
 	loop      *loop.Loop
 	inbox     inbox
+	watchdog  watchdog
 	writes    chan loop.Write
 	notices   chan loop.Notice
 	throttle  throttle
@@ -58,6 +59,7 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
+	e.watchdog.electionTimeout, e.watchdog.getTime = config.Loop.ElectionTimeout, e.GetTime
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth
@@ -91,6 +93,7 @@ func (e *Engine) runLoop() {
 		var input *loop.Input
 		input, isOpen = e.inbox.take()
 		now := e.GetTime()
+		e.watchdog.loopRanAt.Store(int64(now))
 		e.runSteps(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))

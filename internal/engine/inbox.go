@@ -129,6 +129,7 @@ func post[T any](b *inbox, item T, selectList func(*loop.Input) *[]T) bool {
 
 // Submit passes a call to the loop, and reports false if the loop has ended.
 func (e *Engine) Submit(submission loop.Submission) bool {
+	e.watchdog.watchCall(submission.Request)
 	b := &e.inbox
 	b.mutex.Lock()
 	if b.isClosed {

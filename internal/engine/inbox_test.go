@@ -54,6 +54,7 @@ func checkRelease(t *testing.T, release func(e *Engine)) {
 	e := &Engine{startedAt: time.Now()}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
+	e.watchdog.electionTimeout, e.watchdog.getTime = time.Second, e.GetTime
 	e.inbox.holdSubmissions(e.GetTime() + maxHoldTime)
 	var expected []loop.Submission
 	for range 3 {

@@ -48,16 +48,20 @@ func (l *Loop) handleSubmission(submission Submission) {
 // Below shortElectionTimeout, the usual margin of a call's deadline would be less than an ordinary scheduling delay.
 const shortElectionTimeout = 150 * time.Millisecond
 
-// getExpiryCutoff returns the latest start time of a call that is past its deadline. A call ends at the first
-// housekeeping after 1.7 election timeouts, which comes at most 0.125 later and so leaves 0.175 for scheduling delays.
-// A host that is short of CPU time needs a wider margin, and ends it after 1.4.
+// GetCallTimeout returns the age from which a call is ended. The first check after 1.7 election timeouts comes at most
+// 0.125 later, and so leaves 0.175 for scheduling delays. A host that is short of CPU time needs a wider margin.
+func GetCallTimeout(electionTimeout time.Duration, isShortOfCPU bool) time.Duration {
+	if isShortOfCPU || electionTimeout < shortElectionTimeout {
+		return electionTimeout * 14 / 10
+	}
+	return electionTimeout * 17 / 10
+}
+
+// getExpiryCutoff returns the latest start time of a call that is past its deadline.
 func (l *Loop) getExpiryCutoff() time.Duration {
 	e := &l.environment
-	expiredBefore := e.Now - e.ElectionTimeout*17/10
 	isShortOfCPU := l.congestion.isActive || l.saturation.isActive || e.Now < l.saturation.starvedUntil
-	if isShortOfCPU || e.ElectionTimeout < shortElectionTimeout {
-		expiredBefore = e.Now - e.ElectionTimeout*14/10
-	}
+	expiredBefore := e.Now - GetCallTimeout(e.ElectionTimeout, isShortOfCPU)
 	return expiredBefore
 }
 
@@ -65,8 +69,7 @@ func (l *Loop) getExpiryCutoff() time.Duration {
 func (l *Loop) expireRequests(r *replica) {
 	expiredBefore := l.getExpiryCutoff()
 	r.filterRequests(func(call *request.Request) bool {
-		hasDeadline := call.Kind != request.KindWaitApplied && call.Kind != request.KindSnapshot
-		if hasDeadline && call.StartedAt <= expiredBefore {
+		if call.HasDeadline() && call.StartedAt <= expiredBefore {
 			call.Abort(request.ErrTimeout)
 		}
 		return !call.IsDone()

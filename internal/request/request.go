@@ -81,6 +81,11 @@ func GetSize(data []byte) int { return len(data) + overheadBytes }
 
 func (r *Request) getSize() int64 { return int64(GetSize(r.Data)) }
 
+// HasDeadline reports whether the request ends within two election timeouts.
+func (r *Request) HasDeadline() bool {
+	return r.Kind != KindWaitApplied && r.Kind != KindSnapshot && r.Kind != KindStop
+}
+
 // IsDone reports whether the request has its result.
 func (r *Request) IsDone() bool { return r.done.Load() }
 
