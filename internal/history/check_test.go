@@ -226,6 +226,52 @@ func TestP4Recovery(t *testing.T) {
 	})
 }
 
+// A request of embedded load waits only while its host's process exists.
+func TestP4RequestInFlightAtTheEndOfItsProcess(t *testing.T) {
+	beginEmbeddedWrite := func(f *fixture) {
+		recorder, err := newRecorder(f.machines[0].Directory, 0, f.now)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		recorder.BeginRequest(Request{ID: 999, Group: testGroup, Intended: f.advanceClock(time.Millisecond)})
+		if err := recorder.Close(); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	// An outage includes the time for which a restarted host may not answer, so it can outlast the run.
+	addOutageUntilEnd := func(f *fixture, kind OutageKind) {
+		f.addOutage(0, kind, time.Minute)
+		f.machines[0].LastFaultEnd = f.advanceClock(time.Second)
+	}
+	commitAfterIdleTime := func(f *fixture) {
+		f.advanceClock(7 * time.Second)
+		f.commitWrite(1)
+	}
+	runCases(t, 1, []historyCase{
+		{name: "killed by an outage that outlasts the run", record: func(f *fixture) {
+			beginEmbeddedWrite(f)
+			addOutageUntilEnd(f, OutageDown)
+			commitAfterIdleTime(f)
+		}},
+		{name: "paused", failed: []Rule{RuleRecovery}, record: func(f *fixture) {
+			beginEmbeddedWrite(f)
+			addOutageUntilEnd(f, OutagePause)
+			commitAfterIdleTime(f)
+		}},
+		{name: "restarted in an outage that outlasts the run", failed: []Rule{RuleRecovery}, record: func(f *fixture) {
+			addOutageUntilEnd(f, OutageDown)
+			beginEmbeddedWrite(f)
+			commitAfterIdleTime(f)
+		}},
+		{name: "restarted in an outage that ends", failed: []Rule{RuleRecovery}, record: func(f *fixture) {
+			f.addOutage(0, OutageDown, time.Second)
+			f.advanceClock(time.Second / 2)
+			beginEmbeddedWrite(f)
+			commitAfterIdleTime(f)
+		}},
+	})
+}
+
 func TestP5DiskLoss(t *testing.T) {
 	wipeHost := func(f *fixture) {
 		f.addOutage(2, OutageDiskLoss, time.Millisecond)

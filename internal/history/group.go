@@ -46,7 +46,7 @@ func (g *groupChecker) checkStreams(streams []*storedStream) error {
 			return err
 		}
 		reader.endSegment()
-		reader.endRequests()
+		reader.endRequests(stored.createdAt)
 		g.findings[RuleRecordsComplete].Checked++
 		if stored.damaged {
 			// Without all requests, correct entries would look like violations.
@@ -154,8 +154,9 @@ func (r *streamReader) endSegment() {
 	}
 }
 
-// endRequests sets the end of the requests that were in flight when the process ended.
-func (r *streamReader) endRequests() {
+// endRequests sets the end of the requests that were in flight when the process ended. An outage that began
+// before the process was created, at createdAt, did not end it.
+func (r *streamReader) endRequests(createdAt Time) {
 	g := r.group
 	for i := r.firstRequest; i < len(g.requests); i++ {
 		request := &g.requests[i]
@@ -167,7 +168,7 @@ func (r *streamReader) endRequests() {
 			continue
 		}
 		for _, outage := range g.outages.findOutages(r.host, Interval{request.intended, request.end}) {
-			if outage.Kind != OutagePause && outage.End < request.end {
+			if outage.Kind != OutagePause && outage.Start >= createdAt {
 				request.end = max(request.intended, outage.Start) // the caller was killed with its host
 				break
 			}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 )
 
@@ -16,9 +15,10 @@ const incompleteSuffix = ".incomplete"
 
 // storedStream locates the blocks of one group in one file.
 type storedStream struct {
-	file    *os.File
-	host    int
-	offsets []int64
+	file      *os.File
+	host      int
+	createdAt Time // of the file
+	offsets   []int64
 	// earlierRequests counts the requests before the last block.
 	earlierRequests uint64
 	damaged         bool // the blocks after offsets are lost
@@ -56,9 +56,9 @@ func openArchive(directory string, findings *Findings) (*archive, error) {
 }
 
 func (a *archive) indexFile(path string) error {
-	prefix, _, _ := strings.Cut(filepath.Base(path), "_")
-	host, err := strconv.Atoi(prefix)
-	if err != nil {
+	var host int
+	var createdAt Time
+	if _, err := fmt.Sscanf(filepath.Base(path), "%d_%d_", &host, &createdAt); err != nil {
 		return err
 	}
 	file, err := os.Open(path)
@@ -80,7 +80,7 @@ func (a *archive) indexFile(path string) error {
 		sequence, group := binary.NativeEndian.Uint32(header[4:]), binary.NativeEndian.Uint64(header[8:])
 		s := streams[group]
 		if s == nil {
-			s = &storedStream{file: file, host: host}
+			s = &storedStream{file: file, host: host, createdAt: createdAt}
 			streams[group], a.streams[group] = s, append(a.streams[group], s)
 		}
 		if int(sequence) != len(s.offsets) {

@@ -48,11 +48,15 @@ type Recorder struct {
 
 // NewRecorder creates a history file in directory for the process that runs host, or NoHost.
 func NewRecorder(directory string, host int) (*Recorder, error) {
+	return newRecorder(directory, host, Now())
+}
+
+func newRecorder(directory string, host int, createdAt Time) (*Recorder, error) {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, fmt.Errorf("create history directory: %w", err)
 	}
-	// The time in the name orders the files of one host.
-	file, err := os.CreateTemp(directory, fmt.Sprintf("%d_%019d_*%s", host, Now(), fileSuffix))
+	// The time in the name orders the files of one host, and tells which outages preceded the process.
+	file, err := os.CreateTemp(directory, fmt.Sprintf("%d_%019d_*%s", host, createdAt, fileSuffix))
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
