@@ -65,12 +65,14 @@ func (l *Loop) startWrite() {
 	}
 	d.batch.Reset()
 	// A changed history is stored in one atomic batch with all new replica ids.
-	for d.waiting.getLength() > 0 && (d.batch.Len() < l.config.Limits.BatchBytes || h.isDirty) {
-		r := d.waiting.getItems()[0]
-		d.waiting.drop(1)
+	for r := range iterateLoaded(d.waiting.getItems(), loadForWrite) {
+		if d.batch.Len() >= l.config.Limits.BatchBytes && !h.isDirty {
+			break
+		}
 		r.isWriteQueued, d.writing = false, append(d.writing, r)
 		r.encodeWrite(&d.batch)
 	}
+	d.waiting.drop(len(d.writing))
 	l.encodeHistory(&d.batch)
 	d.number++
 	d.isWriting, d.startedAt = true, l.environment.Now
@@ -119,7 +121,7 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.isWriting = false
 	l.history.handleWritten()
-	for _, r := range d.writing {
+	for r := range iterateLoaded(d.writing, loadForInput) {
 		l.handleWritten(r)
 	}
 	d.writing = d.writing[:0]

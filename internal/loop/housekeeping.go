@@ -51,7 +51,7 @@ func (l *Loop) runHousekeeping() {
 
 func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
-	for _, r := range waiting.getItems()[:count] {
+	for r := range iterateLoaded(waiting.getItems()[:count], loadForHousekeeping) {
 		if r.group != nil {
 			l.maintainReplica(r)
 		}

@@ -138,10 +138,13 @@ type Loop struct {
 
 	output         Output
 	applyItems     []ApplyItem
-	peakApplyItems int          // since the last tick
-	entries        []wire.Entry // scratch space
-	envelope       wire.Envelope
-	decoder        wire.Decoder
+	peakApplyItems int // since the last tick
+	// The remaining fields are scratch space.
+	entries  []wire.Entry
+	loading  []*replica
+	messages [prefetchChunkSize]message
+	envelope wire.Envelope
+	decoder  wire.Decoder
 }
 
 // New returns the loop of a host that has recovered stored. now is a positive monotonic time.
@@ -174,8 +177,11 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	for i := range input.Frames {
 		l.handleFrame(&input.Frames[i])
 	}
-	for _, submission := range input.Submissions {
-		l.handleSubmission(submission)
+	for chunk := range slices.Chunk(input.Submissions, prefetchChunkSize) {
+		l.loadForSubmissions(chunk)
+		for _, submission := range chunk {
+			l.handleSubmission(submission)
+		}
 	}
 	// Timers run last, so that they judge the peers by everything that has arrived.
 	l.runTimers()
@@ -242,6 +248,9 @@ func (l *Loop) flushReplicas() {
 		}
 		e.Unblocked = e.Unblocked[:0]
 		if i < len(l.dirty) {
+			if i%prefetchChunkSize == 0 {
+				loadForFlush(l.dirty[i:min(i+prefetchChunkSize, len(l.dirty))])
+			}
 			r := l.dirty[i]
 			r.isDirty = false
 			l.flushReplica(r)

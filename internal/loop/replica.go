@@ -20,6 +20,7 @@ type replica struct {
 	isIdle bool
 	// publishedRedundant, published and publishedCommit are the values that were last stored in group.
 	publishedRedundant bool
+	loadedStep         uint64 // see selectForLoading
 
 	raft            raft.Replica
 	published       urgentState

@@ -149,8 +149,8 @@ func (l *Loop) tick() {
 	l.tickHistory()
 	l.dropStaleReads()
 	l.restartHousekeeping()
-	for i, r := range l.running {
-		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
+	for r := range iterateLoaded(l.running, loadForTick) {
+		isDue := (uint64(r.runningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
 		if isDue {
 			if r.raft.Tick() {
 				l.markDirty(r)
