@@ -51,15 +51,15 @@ func (l *Loop) observeApplied(r *replica) {
 		return
 	}
 	r.raft.Applied = applied
-	committed, count := r.proposals.committed.getItems(), 0
+	committed, count := r.proposals.committed.GetItems(), 0
 	for ; count < len(committed) && committed[count].index <= applied; count++ {
 		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
 		if call := committed[count].request; !call.IsDone() && committed[count].index <= r.group.RestoredIndex.Load() {
 			call.Abort(request.ErrSkipped)
 		}
 	}
-	r.proposals.committed.drop(count)
-	r.reads.waiters.filter(r.completeUnlessWaiting)
+	r.proposals.committed.Drop(count)
+	r.reads.waiters.Filter(r.completeUnlessWaiting)
 	if r.raft.IsHoldingMuchMemory() {
 		r.raft.Evict(applied)
 	}
@@ -72,7 +72,7 @@ const maxDeferredEntries = 64
 // reaching a state machine costs far more than applying an entry.
 func (l *Loop) canDeferApply(r *replica) bool {
 	return l.saturation.isActive && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
-		r.raft.CanForward() && r.countRequests() == 0 && !r.raft.IsHoldingMuchMemory()
+		r.raft.CanForward() && !r.hasCalls && !r.raft.IsHoldingMuchMemory()
 }
 
 // watchApply makes the apply worker report back if anything waits for it.
@@ -90,7 +90,7 @@ func (l *Loop) watchApply(r *replica) {
 
 // needsApplyProgress reports whether a read, the next disk read, the term's jobs or an eviction waits for an apply.
 func (r *replica) needsApplyProgress() bool {
-	return r.reads.waiters.getLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
+	return r.hasCalls && r.reads.waiters.GetLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
 		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory()
 }
 
@@ -100,6 +100,7 @@ func (l *Loop) dispatchApply(r *replica) {
 	if a.dispatched >= commit || a.isWaiting || a.haltErr != nil || l.environment.Now < a.retryAt {
 		return
 	}
+	r.publishCommit() // before the applied index can pass it
 	next := a.dispatched + 1
 	if entries := r.raft.GetEntries(next); entries != nil && !a.isRestoreRequired {
 		l.dispatchEntries(r, entries[:commit-a.dispatched])
@@ -122,7 +123,10 @@ func (l *Loop) dispatchApply(r *replica) {
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
 func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
-	waiters := r.proposals.committed.getItems()
+	var waiters []indexWaiter
+	if r.hasCalls {
+		waiters = r.proposals.committed.GetItems()
+	}
 	nextWaiter := len(waiters)
 	for nextWaiter > 0 && waiters[nextWaiter-1].index >= entries[0].Index {
 		nextWaiter--

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -18,7 +19,7 @@ type disk struct {
 	isWriting bool
 	startedAt time.Duration
 	// waiting lists the replicas that have something to store, and writing those in the batch.
-	waiting queue[*replica]
+	waiting fifo.Queue[*replica]
 	writing []*replica
 
 	err error // set while writes fail or stall
@@ -52,27 +53,27 @@ func (l *Loop) queueWrite(r *replica) {
 	s := &r.stored
 	if !r.isWriteQueued && (r.raft.HasWrite() || s.pending != nil || s.hasNewBase || s.deletions != nil) {
 		r.isWriteQueued = true
-		l.disk.waiting.push(r)
+		l.disk.waiting.Push(r)
 	}
 }
 
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d, h := &l.disk, &l.history
-	isDue := d.waiting.getLength() > 0 || h.isDirty || h.isPeerWriteDue
+	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isPeerWriteDue
 	if d.isWriting || !isDue {
 		return
 	}
 	d.batch.Reset()
 	// A changed history is stored in one atomic batch with all new replica ids.
-	for r := range iterateLoaded(d.waiting.getItems(), loadForWrite) {
+	for r := range iterateLoaded(d.waiting.GetItems(), loadForWrite) {
 		if d.batch.Len() >= l.config.Limits.BatchBytes && !h.isDirty {
 			break
 		}
 		r.isWriteQueued, d.writing = false, append(d.writing, r)
 		r.encodeWrite(&d.batch)
 	}
-	d.waiting.drop(len(d.writing))
+	d.waiting.Drop(len(d.writing))
 	l.encodeHistory(&d.batch)
 	d.number++
 	d.isWriting, d.startedAt = true, l.environment.Now
@@ -121,7 +122,7 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.isWriting = false
 	l.history.handleWritten()
-	for r := range iterateLoaded(d.writing, loadForInput) {
+	for r := range iterateLoaded(d.writing, l.loadReplicas) {
 		l.handleWritten(r)
 	}
 	d.writing = d.writing[:0]

@@ -93,11 +93,7 @@ func (l *Loop) decodeMessages(frame *wire.Decoder) []message {
 	for i := range messages {
 		messages[i].replica = l.replicas[messages[i].envelope.Group]
 	}
-	l.loading = l.loading[:0]
-	for i := range messages {
-		l.selectForLoading(messages[i].replica)
-	}
-	loadForInput(l.loading)
+	l.loadForMessages(messages)
 	return messages
 }
 

@@ -1,6 +1,10 @@
 package loop
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+)
 
 const (
 	// housekeepingPerStep is the least number of replicas that one step serves.
@@ -12,7 +16,7 @@ const (
 // housekeeping spreads the replicas' periodic work over the steps in the first quarter of a tick. Done at once, it
 // would stall a host with thousands of groups for milliseconds.
 type housekeeping struct {
-	waiting    queue[*replica]
+	waiting    fifo.Queue[*replica]
 	totalCount int
 	startedAt  time.Duration
 	tickCount  uint64
@@ -24,7 +28,7 @@ func (l *Loop) queueHousekeeping(r *replica) {
 	// An idle replica gets here once per round, so exactly once in any TicksPerRound consecutive ticks.
 	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(l.environment.TicksPerRound)
 	if !r.isIdle || isDue || r.raft.IsRedundant() != r.publishedRedundant {
-		h.waiting.push(r)
+		h.waiting.Push(r)
 		h.totalCount++
 	} else if r.raft.IsLeader() {
 		r.publishProgress()
@@ -34,7 +38,7 @@ func (l *Loop) queueHousekeeping(r *replica) {
 // restartHousekeeping completes the previous tick's work and begins the next.
 func (l *Loop) restartHousekeeping() {
 	h := &l.housekeeping
-	l.serveHousekeeping(h.waiting.getLength())
+	l.serveHousekeeping(h.waiting.GetLength())
 	h.totalCount, h.startedAt = 0, l.environment.Now
 	h.tickCount++
 }
@@ -42,7 +46,7 @@ func (l *Loop) restartHousekeeping() {
 // runHousekeeping serves the current step's share of the queue.
 func (l *Loop) runHousekeeping() {
 	h, e := &l.housekeeping, &l.environment
-	if waitingCount := h.waiting.getLength(); waitingCount > 0 {
+	if waitingCount := h.waiting.GetLength(); waitingCount > 0 {
 		elapsedShare := min(1, 4*float64(e.Now-h.startedAt)/float64(e.GetHeartbeatInterval()))
 		overdueCount := waitingCount - int(float64(h.totalCount)*(1-elapsedShare))
 		l.serveHousekeeping(min(waitingCount, max(housekeepingPerStep, overdueCount)))
@@ -51,12 +55,12 @@ func (l *Loop) runHousekeeping() {
 
 func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
-	for r := range iterateLoaded(waiting.getItems()[:count], loadForHousekeeping) {
+	for r := range iterateLoaded(waiting.GetItems()[:count], l.loadForHousekeeping) {
 		if r.group != nil {
 			l.maintainReplica(r)
 		}
 	}
-	waiting.drop(count)
+	waiting.Drop(count)
 }
 
 // maintainReplica is the housekeeping of one running replica.
@@ -94,9 +98,9 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 // shrink frees the buffers of an idle replica.
 func (r *replica) shrink() {
 	r.raft.Shrink()
-	r.proposals.pending.shrink()
-	r.proposals.attempts.shrink()
-	r.proposals.committed.shrink()
-	r.reads.unconfirmed.shrink()
-	r.reads.waiters.shrink()
+	r.proposals.pending.Shrink()
+	r.proposals.attempts.Shrink()
+	r.proposals.committed.Shrink()
+	r.reads.unconfirmed.Shrink()
+	r.reads.waiters.Shrink()
 }

@@ -25,6 +25,6 @@ func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 
 // CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot.
 func (l *Loop) CountBackgroundWork() int {
-	return l.reads.waiting.getLength() + l.reads.activeCount + l.saves.waiting.getLength() + len(l.saves.active) +
-		l.receives.waiting.getLength() + l.receives.usedSlots + l.disk.waiting.getLength() + len(l.disk.writing)
+	return l.reads.waiting.GetLength() + l.reads.activeCount + l.saves.waiting.GetLength() + len(l.saves.active) +
+		l.receives.waiting.GetLength() + l.receives.usedSlots + l.disk.waiting.GetLength() + len(l.disk.writing)
 }

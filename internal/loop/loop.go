@@ -141,6 +141,7 @@ type Loop struct {
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
 	entries  []wire.Entry
+	leaders  []*raft.Replica
 	loading  []*replica
 	messages [prefetchChunkSize]message
 	envelope wire.Envelope
@@ -249,7 +250,7 @@ func (l *Loop) flushReplicas() {
 		e.Unblocked = e.Unblocked[:0]
 		if i < len(l.dirty) {
 			if i%prefetchChunkSize == 0 {
-				loadForFlush(l.dirty[i:min(i+prefetchChunkSize, len(l.dirty))])
+				l.loadForFlush(l.dirty[i:min(i+prefetchChunkSize, len(l.dirty))])
 			}
 			r := l.dirty[i]
 			r.isDirty = false

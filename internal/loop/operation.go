@@ -28,13 +28,13 @@ func (l *Loop) addOperation(r *replica, call *request.Request) {
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
-		r.operations.push(operation{request: call, index: r.group.AppliedIndex.Load()})
+		r.operations.Push(operation{request: call, index: r.group.AppliedIndex.Load()})
 	}
 }
 
 func (l *Loop) advanceOperations(r *replica) {
-	if r.operations.getLength() > 0 {
-		r.operations.filter(func(o *operation) bool { return !o.request.IsDone() && l.advanceOperation(r, o) })
+	if r.operations.GetLength() > 0 {
+		r.operations.Filter(func(o *operation) bool { return !o.request.IsDone() && l.advanceOperation(r, o) })
 	}
 }
 
@@ -85,7 +85,7 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 
 // failSnapshotOperations ends the explicit snapshot calls with cause.
 func (r *replica) failSnapshotOperations(cause error) {
-	for _, o := range r.operations.getItems() {
+	for _, o := range r.operations.GetItems() {
 		if o.request.Kind == request.KindSnapshot {
 			o.request.Abort(cause)
 		}

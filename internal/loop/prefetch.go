@@ -3,6 +3,7 @@ package loop
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/lorimer-scheduling/termraft/internal/prefetch"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -27,93 +28,38 @@ func iterateLoaded(replicas []*replica, load func([]*replica)) iter.Seq[*replica
 	}
 }
 
-func loadReplicas(replicas []*replica) {
-	for _, r := range replicas {
-		prefetch.LoadValue(r)
-	}
+// loadFields loads the fields of r that every flush reads.
+func (r *replica) loadFields() {
+	prefetch.LoadPrefix(r, unsafe.Offsetof(r.raft))
+	r.raft.Prefetch()
 }
 
-// loadForInput loads what a message, a call or a completed write touches.
-func loadForInput(replicas []*replica) {
-	loadReplicas(replicas)
+// loadReplicas loads what a message or a completed write touches.
+func (l *Loop) loadReplicas(replicas []*replica) {
 	for _, r := range replicas {
-		if r.group != nil {
-			prefetch.LoadValue(&r.group.CommitIndex)
-		}
-		r.raft.Prefetch(0)
+		r.loadFields()
 	}
-	for depth := 1; depth < raft.PrefetchDepth; depth++ {
-		for _, r := range replicas {
-			r.raft.Prefetch(depth)
+	l.leaders = l.leaders[:0]
+	for _, r := range replicas {
+		if r.raft.IsLeader() {
+			l.leaders = append(l.leaders, &r.raft)
 		}
 	}
+	raft.PrefetchLeaders(l.leaders)
 }
 
-// loadForFlush loads the calls and entries that a flush resolves, for replicas that loadForInput has covered.
-func loadForFlush(replicas []*replica) {
-	for _, r := range replicas {
-		p := &r.proposals
-		if p.attempts.getLength() > 0 || p.pending.getLength() > 0 {
-			prefetch.LoadSlice(p.attempts.getItems())
-			prefetch.LoadNextElement(p.attempts.buffer)
-			prefetch.LoadSlice(p.committed.getItems())
-			prefetch.LoadNextElement(p.committed.buffer)
-			prefetch.LoadSlice(r.raft.GetEntries(r.applier.dispatched + 1))
+func (l *Loop) loadForMessages(messages []message) {
+	l.loading = l.loading[:0]
+	for i := range messages {
+		if r := messages[i].replica; r != nil {
+			l.loading = append(l.loading, r)
 		}
 	}
-	for _, r := range replicas {
-		if r.raft.MayCommit() || r.raft.GetCommit() > r.proposals.examined {
-			attempts := r.proposals.attempts.getItems()
-			for _, a := range attempts[:min(len(attempts), prefetchChunkSize)] {
-				if a.request != nil {
-					prefetch.LoadValue(a.request)
-				}
-			}
+	l.loadReplicas(l.loading)
+	for i := range messages {
+		if m := &messages[i]; m.replica != nil && m.envelope.Kind == wire.KindAppend {
+			m.replica.raft.PrefetchNextEntry()
 		}
-	}
-}
-
-// loadForWrite loads the entries that the next batch stores.
-func loadForWrite(replicas []*replica) {
-	loadReplicas(replicas)
-	for _, r := range replicas {
-		prefetch.LoadSlice(r.raft.GetUnwrittenEntries())
-	}
-	for _, r := range replicas {
-		loadPayloads(r.raft.GetUnwrittenEntries())
-	}
-}
-
-func loadPayloads(entries []wire.Entry) {
-	for i := range entries[:min(len(entries), prefetchChunkSize)] {
-		prefetch.LoadBytes(entries[i].Data)
-	}
-}
-
-// loadForHousekeeping loads the published state, and the entries that are to be applied or evicted.
-func loadForHousekeeping(replicas []*replica) {
-	loadForInput(replicas)
-	for _, r := range replicas {
-		prefetch.LoadSlice(r.raft.GetEntries(r.raft.GetFirstInMemory()))
-		prefetch.LoadValue(r.raft.GetMembership())
-		prefetch.LoadSlice(r.raft.GetLinks())
-		if r.group != nil {
-			prefetch.LoadValue(r.group.GetView())
-		}
-	}
-	for _, r := range replicas {
-		prefetch.LoadSlice(r.raft.GetMembership().Voters)
-		if r.group != nil {
-			prefetch.LoadSlice(r.group.GetView().Progress)
-		}
-	}
-}
-
-// loadForTick loads what Tick touches.
-func loadForTick(replicas []*replica) {
-	loadForInput(replicas)
-	for _, r := range replicas {
-		prefetch.LoadSlice(r.raft.GetLinks())
 	}
 }
 
@@ -126,17 +72,104 @@ func (l *Loop) loadForSubmissions(submissions []Submission) {
 	l.loading = l.loading[:0]
 	for _, submission := range submissions {
 		prefetch.LoadBytes(submission.Request.Data)
-		l.selectForLoading(submission.Group.replica)
+		if r := submission.Group.replica; r != nil && !r.isDirty {
+			l.loading = append(l.loading, r)
+			prefetch.LoadValue(&r.proposals)
+		}
 	}
-	loadForInput(l.loading)
+	l.loadReplicas(l.loading)
 	for _, r := range l.loading {
-		prefetch.LoadNextElement(r.proposals.pending.buffer)
+		r.proposals.pending.PrefetchEnd()
+		r.proposals.attempts.PrefetchEnd()
+		r.raft.PrefetchNextEntry()
 	}
 }
 
-// selectForLoading adds r, which may be nil, to l.loading, unless the current step has loaded it already.
-func (l *Loop) selectForLoading(r *replica) {
-	if r != nil && r.loadedStep != l.stepCount {
-		r.loadedStep, l.loading = l.stepCount, append(l.loading, r)
+// loadForFlush loads the calls that a flush resolves and the entries that it applies.
+func (l *Loop) loadForFlush(replicas []*replica) {
+	l.loading = l.loading[:0]
+	for _, r := range replicas {
+		if r.hasCalls {
+			prefetch.LoadValue(&r.proposals)
+			prefetch.LoadValue(&r.reads)
+			prefetch.LoadValue(&r.operations)
+			prefetch.LoadValue(&r.raft.ConfirmedRead)
+		}
+		mayApply := r.raft.MayCommit() || r.raft.GetCommit() > r.applier.dispatched && !l.canDeferApply(r)
+		if mayApply && r.group != nil {
+			l.loading = append(l.loading, r)
+			prefetch.LoadValue(&r.group.CommitIndex)
+			prefetch.LoadSlice(r.raft.GetEntries(r.applier.dispatched + 1))
+			prefetch.LoadValue(r.raft.GetMembership())
+		}
+	}
+	for _, r := range l.loading {
+		if r.hasCalls {
+			prefetch.LoadSlice(r.raft.GetMembership().Voters)
+			prefetch.LoadSlice(r.proposals.attempts.GetItems())
+			prefetch.LoadSlice(r.proposals.committed.GetItems())
+			r.proposals.committed.PrefetchEnd()
+		}
+	}
+	for _, r := range l.loading {
+		if r.hasCalls {
+			attempts := r.proposals.attempts.GetItems()
+			for _, a := range attempts[:min(len(attempts), prefetchChunkSize)] {
+				if a.request != nil {
+					prefetch.LoadValue(a.request)
+				}
+			}
+		}
+	}
+}
+
+// loadForWrite loads the entries that the next batch stores.
+func loadForWrite(replicas []*replica) {
+	for _, r := range replicas {
+		r.loadFields()
+	}
+	for _, r := range replicas {
+		prefetch.LoadSlice(r.raft.GetUnwrittenEntries())
+	}
+	for _, r := range replicas {
+		entries := r.raft.GetUnwrittenEntries()
+		for i := range entries[:min(len(entries), prefetchChunkSize)] {
+			prefetch.LoadBytes(entries[i].Data)
+		}
+	}
+}
+
+// loadForHousekeeping loads the published state, and the entries that are to be applied or evicted.
+func (l *Loop) loadForHousekeeping(replicas []*replica) {
+	for _, r := range replicas {
+		prefetch.LoadValue(r)
+	}
+	l.loadReplicas(replicas)
+	for _, r := range replicas {
+		prefetch.LoadSlice(r.raft.GetEntries(r.raft.GetFirstInMemory()))
+		prefetch.LoadValue(r.raft.GetMembership())
+		prefetch.LoadSlice(r.raft.GetLinks())
+		if r.group != nil {
+			prefetch.LoadValue(r.group)
+		}
+	}
+	for _, r := range replicas {
+		prefetch.LoadSlice(r.raft.GetMembership().Voters)
+		if r.group != nil {
+			prefetch.LoadValue(r.group.GetView())
+		}
+	}
+	for _, r := range replicas {
+		if r.group != nil {
+			prefetch.LoadSlice(r.group.GetView().Progress)
+		}
+	}
+}
+
+// loadForTick loads what Tick touches.
+func (l *Loop) loadForTick(replicas []*replica) {
+	l.loadReplicas(replicas)
+	for _, r := range replicas {
+		prefetch.LoadSlice(r.raft.GetLinks())
 	}
 }

@@ -3,6 +3,7 @@ package loop
 import (
 	"sort"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -11,9 +12,9 @@ import (
 // proposals holds a replica's proposals. Each moves from pending to attempts to committed. They belong to the replica
 // and not to a term: after a step-down the log, or the deadline, gives the result.
 type proposals struct {
-	pending   queue[pendingProposal]
-	attempts  queue[attempt]     // ascending by sequence and by term
-	committed queue[indexWaiter] // ascending by index; kept until applied, for the deadline
+	pending   fifo.Queue[pendingProposal]
+	attempts  fifo.Queue[attempt]     // ascending by sequence and by term
+	committed fifo.Queue[indexWaiter] // ascending by index; kept until applied, for the deadline
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
 	// leaderTerm is the term that the replica led when pending was last searched for fenced proposals.
@@ -45,7 +46,7 @@ func (l *Loop) dispatchProposals(r *replica) {
 	p := &r.proposals
 	if leaderTerm := r.getLeaderTerm(); leaderTerm != p.leaderTerm {
 		p.leaderTerm = leaderTerm
-		p.pending.filter(func(item *pendingProposal) bool {
+		p.pending.Filter(func(item *pendingProposal) bool {
 			if fence := item.request.Fence; fence != 0 && fence != leaderTerm {
 				item.request.Abort(request.ErrTermEnded)
 				return false
@@ -54,11 +55,11 @@ func (l *Loop) dispatchProposals(r *replica) {
 		})
 	}
 	switch {
-	case p.pending.getLength() == 0:
+	case p.pending.GetLength() == 0:
 	case r.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
 		if r.raft.CheckAdmission(p.leaderTerm, 0) != wire.RejectionRetry {
-			p.pending.filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
+			p.pending.Filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
 		}
 	case r.raft.CanForward():
 		l.forwardProposals(r)
@@ -85,7 +86,7 @@ func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
 			entry := l.newEntry(member)
 			reason = r.raft.Propose(&entry, nil)
 			if reason == wire.RejectionNone {
-				r.proposals.attempts.push(attempt{request: member, sequence: entry.Origin.Sequence, term: term})
+				r.proposals.attempts.Push(attempt{request: member, sequence: entry.Origin.Sequence, term: term})
 			} else {
 				member.RejectAttempt() // a membership change, which is never in a batch
 			}
@@ -126,14 +127,14 @@ func (l *Loop) forwardProposals(r *replica) {
 			l.entries, size = Reuse(l.entries), 0
 		}
 	}
-	r.proposals.pending.filter(func(item *pendingProposal) bool {
+	r.proposals.pending.Filter(func(item *pendingProposal) bool {
 		if item.rejectedTerm == term {
 			return true
 		}
 		if item.request.BeginAttempt() {
 			entry := l.newEntry(item.request)
 			l.entries = append(l.entries, entry)
-			r.proposals.attempts.push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})
+			r.proposals.attempts.Push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})
 			size += entry.Size()
 			if size >= l.config.Limits.AppendBytes {
 				sendEntries()
@@ -169,14 +170,14 @@ func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
 		call.RejectAttempt()
 		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
-			r.proposals.pending.push(pendingProposal{request: call, rejectedTerm: a.term})
+			r.proposals.pending.Push(pendingProposal{request: call, rejectedTerm: a.term})
 		}
 	}
 }
 
 // findAttempt returns the unresolved attempt with id, or nil.
 func (l *Loop) findAttempt(r *replica, id wire.AttemptID) *attempt {
-	attempts := r.proposals.attempts.getItems()
+	attempts := r.proposals.attempts.GetItems()
 	if id.Boot != l.boot || len(attempts) == 0 {
 		return nil
 	}
@@ -195,7 +196,7 @@ func (l *Loop) resolveAttempts(r *replica) {
 	p, commit := &r.proposals, r.raft.GetCommit()
 	first := p.examined + 1
 	p.examined = commit
-	if p.attempts.getLength() == 0 || first > commit {
+	if p.attempts.GetLength() == 0 || first > commit {
 		return
 	}
 	commitTerm := r.raft.GetCommitTerm()
@@ -216,10 +217,10 @@ func (l *Loop) resolveAttempts(r *replica) {
 		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt) {
 			l.recordCommitLatency(latency)
 		}
-		p.committed.push(indexWaiter{request: a.request, index: entries[i].Index})
+		p.committed.Push(indexWaiter{request: a.request, index: entries[i].Index})
 		a.request = nil
-		if a == &p.attempts.getItems()[0] {
-			p.attempts.drop(1) // so that findAttempt finds the next one without a search
+		if a == &p.attempts.GetItems()[0] {
+			p.attempts.Drop(1) // so that findAttempt finds the next one without a search
 		}
 	}
 	p.dropLostAttempts(commitTerm)
@@ -227,7 +228,7 @@ func (l *Loop) resolveAttempts(r *replica) {
 
 // markSkipped flags the attempts that may be among the committed entries up to commitTerm, which are not in memory.
 func (p *proposals) markSkipped(commitTerm uint64) {
-	attempts := p.attempts.getItems()
+	attempts := p.attempts.GetItems()
 	for i := range attempts {
 		attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= commitTerm
 	}
@@ -236,12 +237,12 @@ func (p *proposals) markSkipped(commitTerm uint64) {
 // dropLostAttempts removes the attempts of terms before commitTerm. One that is absent from all entries up to one of a
 // later term can never commit, so its proposal is pending again, unless it is fenced or may have been skipped.
 func (p *proposals) dropLostAttempts(commitTerm uint64) {
-	for p.attempts.getLength() > 0 {
-		a := p.attempts.getItems()[0]
+	for p.attempts.GetLength() > 0 {
+		a := p.attempts.GetItems()[0]
 		if a.request != nil && a.term >= commitTerm {
 			return
 		}
-		p.attempts.drop(1)
+		p.attempts.Drop(1)
 		switch {
 		case a.request == nil:
 		case a.request.Fence != 0:
@@ -249,7 +250,7 @@ func (p *proposals) dropLostAttempts(commitTerm uint64) {
 		case a.isSkipped:
 			a.request.Abort(request.ErrSkipped)
 		default:
-			p.pending.push(pendingProposal{request: a.request})
+			p.pending.Push(pendingProposal{request: a.request})
 		}
 	}
 }

@@ -1,14 +1,15 @@
 package loop
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // reads holds a replica's linearizable reads, and the other calls that wait for an index to be applied.
 type reads struct {
-	unconfirmed queue[unconfirmedRead] // in order of arrival
-	waiters     queue[indexWaiter]
+	unconfirmed fifo.Queue[unconfirmedRead] // in order of arrival
+	waiters     fifo.Queue[indexWaiter]
 	// term is the term of the last read request. Zero makes the next flush send one again.
 	term uint64
 	// sequenceAtHousekeeping is the last attempt sequence at the previous housekeeping. A request up to it that is
@@ -24,7 +25,7 @@ type unconfirmedRead struct {
 
 // dispatchReads sends one request for all reads that have none, or whose request may have been lost.
 func (l *Loop) dispatchReads(r *replica) {
-	items := r.reads.unconfirmed.getItems()
+	items := r.reads.unconfirmed.GetItems()
 	if len(items) == 0 || r.raft.GetLeader() == 0 {
 		return
 	}
@@ -46,15 +47,15 @@ func (l *Loop) confirmReads(r *replica) {
 		return
 	}
 	r.raft.ConfirmedRead = wire.ReadResponse{}
-	items, count := r.reads.unconfirmed.getItems(), 0
+	items, count := r.reads.unconfirmed.GetItems(), 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
 		r.awaitIndex(items[count].request, response.Index)
 	}
-	r.reads.unconfirmed.drop(count)
+	r.reads.unconfirmed.Drop(count)
 }
 
 func (l *Loop) detectLostReads(r *replica) {
-	items := r.reads.unconfirmed.getItems()
+	items := r.reads.unconfirmed.GetItems()
 	if len(items) > 0 && items[0].sequence <= r.reads.sequenceAtHousekeeping {
 		r.reads.term = 0
 	}
@@ -64,7 +65,7 @@ func (l *Loop) detectLostReads(r *replica) {
 // awaitIndex completes call once index is applied.
 func (r *replica) awaitIndex(call *request.Request, index uint64) {
 	if waiter := (indexWaiter{request: call, index: index}); r.completeUnlessWaiting(&waiter) {
-		r.reads.waiters.push(waiter)
+		r.reads.waiters.Push(waiter)
 	}
 }
 

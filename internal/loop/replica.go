@@ -3,6 +3,7 @@ package loop
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -10,6 +11,7 @@ import (
 
 // replica is one stored group: its protocol state, and the calls and background work that depend on it.
 type replica struct {
+	// The fields before raft are those that every flush reads.
 	id wire.GroupID
 	// group is the handle of the current run, or nil while the replica is stopped.
 	group *Group
@@ -18,19 +20,21 @@ type replica struct {
 	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
 	isIdle bool
+	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
+	// leaves proposals, reads and operations alone, which saves most followers their cache misses.
+	hasCalls bool
 	// publishedRedundant, published and publishedCommit are the values that were last stored in group.
 	publishedRedundant bool
-	loadedStep         uint64 // see selectForLoading
+	published          urgentState
+	publishedCommit    uint64
+	stored             storedState
+	applier            applier
 
 	raft            raft.Replica
-	published       urgentState
-	publishedCommit uint64
-	leaderChangedAt time.Duration
 	proposals       proposals
+	leaderChangedAt time.Duration
 	reads           reads
-	operations      queue[operation]
-	applier         applier
-	stored          storedState
+	operations      fifo.Queue[operation]
 	snapshots       snapshots
 	runningIndex    int // in Loop.running
 }
@@ -95,16 +99,34 @@ func (l *Loop) flushReplica(r *replica) {
 		l.queueWrite(r)
 		return
 	}
-	if r.applier.isAwaited || r.proposals.committed.getLength() > 0 {
+	if r.applier.isAwaited || r.hasCalls && r.proposals.committed.GetLength() > 0 {
 		l.observeApplied(r)
 	}
+	if r.hasCalls {
+		l.flushWithCalls(r)
+	} else {
+		r.raft.Flush()
+	}
+	if !l.canDeferApply(r) {
+		r.publishCommit()
+		l.dispatchApply(r)
+	}
+	l.watchApply(r)
+	l.collectRequestedWork(r)
+	l.queueWrite(r)
+	l.watchTimers(r)
+	l.publishView(r, false)
+}
+
+// flushWithCalls passes r's waiting calls to the protocol, flushes it, and gives them its results.
+func (l *Loop) flushWithCalls(r *replica) {
 	l.dispatchProposals(r)
 	l.dispatchReads(r)
 	l.advanceOperations(r)
 	r.raft.Flush()
 	l.resolveAttempts(r)
-	hasUnsentReads := r.reads.unconfirmed.getLength() > 0 && r.reads.term != r.raft.GetTerm()
-	if r.proposals.pending.getLength() > 0 || hasUnsentReads {
+	hasUnsentReads := r.reads.unconfirmed.GetLength() > 0 && r.reads.term != r.raft.GetTerm()
+	if r.proposals.pending.GetLength() > 0 || hasUnsentReads {
 		// The flush may have won an election, or proved that an attempt can be repeated.
 		l.dispatchProposals(r)
 		l.dispatchReads(r)
@@ -116,14 +138,6 @@ func (l *Loop) flushReplica(r *replica) {
 	if r.raft.IsRemoved() {
 		l.abortAfterRemoval(r)
 	}
-	if !l.canDeferApply(r) {
-		l.dispatchApply(r)
-	}
-	l.watchApply(r)
-	l.collectRequestedWork(r)
-	l.queueWrite(r)
-	l.watchTimers(r)
-	l.publishView(r, false)
 }
 
 // collectRequestedWork takes over what the protocol needs from the disk or from a peer.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (s *snapshots) hasWork(now time.Duration) bool {
 }
 
 type saveScheduler struct {
-	waiting queue[*replica]
+	waiting fifo.Queue[*replica]
 	active  []*SaveSnapshotTask
 }
 
@@ -77,7 +78,7 @@ func (l *Loop) compact(r *replica, index uint64) {
 func (l *Loop) scheduleSnapshot(r *replica) {
 	if s := &r.snapshots; !s.isQueued && l.canSnapshot(r) {
 		s.isQueued = true
-		l.saves.waiting.push(r)
+		l.saves.waiting.Push(r)
 	}
 }
 
@@ -90,15 +91,15 @@ func (l *Loop) canSnapshot(r *replica) bool {
 
 func (l *Loop) startSaves() {
 	scheduler, e := &l.saves, &l.environment
-	if scheduler.waiting.getLength() == 0 {
+	if scheduler.waiting.GetLength() == 0 {
 		return
 	}
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(task *SaveSnapshotTask) bool {
 		return e.Now-task.startedAt >= e.ElectionTimeout/2
 	})
-	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.getLength() > 0 {
-		r := scheduler.waiting.getItems()[0]
-		scheduler.waiting.drop(1)
+	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.GetLength() > 0 {
+		r := scheduler.waiting.GetItems()[0]
+		scheduler.waiting.Drop(1)
 		r.snapshots.isQueued = false
 		if !l.canSnapshot(r) {
 			continue

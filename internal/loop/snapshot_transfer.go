@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -39,7 +40,7 @@ type receive struct {
 }
 
 type receiveScheduler struct {
-	waiting   queue[*receive]
+	waiting   fifo.Queue[*receive]
 	usedSlots int
 	hasChange bool // a transfer was queued or has ended
 }
@@ -58,7 +59,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	}
 	if r.canStoreSnapshot(offered) && r.applier.haltErr == nil && !e.DiskFaulty && e.Now >= r.snapshots.retryAt {
 		r.snapshots.receive = &receive{replica: r, snapshot: *offered, source: source}
-		l.receives.waiting.push(r.snapshots.receive)
+		l.receives.waiting.Push(r.snapshots.receive)
 		l.receives.hasChange = true
 	}
 }
@@ -69,7 +70,7 @@ func (l *Loop) startReceives() {
 		return
 	}
 	s.hasChange = false
-	s.waiting.filter(func(item **receive) bool {
+	s.waiting.Filter(func(item **receive) bool {
 		transfer, slots := *item, 1
 		if transfer.replica.snapshots.receive != transfer {
 			return false

@@ -23,6 +23,9 @@ func (l *Loop) handleSubmission(submission Submission) {
 		return
 	}
 	l.markDirty(r)
+	if !r.hasCalls {
+		r.hasCalls, r.proposals.examined = true, r.raft.GetCommit()
+	}
 	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange {
 		l.addOperation(r, call)
 		return
@@ -37,11 +40,11 @@ func (l *Loop) handleSubmission(submission Submission) {
 	case r.raft.IsRemoved():
 		call.Abort(request.ErrRemoved)
 	case call.Kind == request.KindRead:
-		r.reads.unconfirmed.push(unconfirmedRead{request: call})
+		r.reads.unconfirmed.Push(unconfirmedRead{request: call})
 	case l.disk.err != nil && !r.raft.CanForward() && !r.raft.IsLeader():
 		call.Abort(l.disk.err)
 	default:
-		r.proposals.pending.push(pendingProposal{request: call})
+		r.proposals.pending.Push(pendingProposal{request: call})
 	}
 }
 
@@ -74,11 +77,12 @@ func (l *Loop) expireRequests(r *replica) {
 		}
 		return !call.IsDone()
 	})
+	r.hasCalls = r.countRequests() > 0
 }
 
 // enableRetries lets the next flush send rejected proposals, transfer requests and lost read requests again.
 func (l *Loop) enableRetries(r *replica) {
-	pending, operations := r.proposals.pending.getItems(), r.operations.getItems()
+	pending, operations := r.proposals.pending.GetItems(), r.operations.GetItems()
 	for i := range pending {
 		pending[i].rejectedTerm = 0
 	}
@@ -102,9 +106,9 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 		call.Abort(request.ErrRemoved)
 		return false
 	}
-	p.pending.filter(func(item *pendingProposal) bool { return abort(item.request) })
-	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return abort(item.request) })
-	p.attempts.filter(func(item *attempt) bool {
+	p.pending.Filter(func(item *pendingProposal) bool { return abort(item.request) })
+	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	p.attempts.Filter(func(item *attempt) bool {
 		if item.request == nil {
 			return false
 		}
@@ -116,16 +120,16 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 // filterRequests drops the waiting calls for which keep returns false.
 func (r *replica) filterRequests(keep func(*request.Request) bool) {
 	p := &r.proposals
-	p.pending.filter(func(item *pendingProposal) bool { return keep(item.request) })
-	p.attempts.filter(func(item *attempt) bool { return item.request != nil && keep(item.request) })
-	p.committed.filter(func(item *indexWaiter) bool { return keep(item.request) })
-	r.reads.unconfirmed.filter(func(item *unconfirmedRead) bool { return keep(item.request) })
-	r.reads.waiters.filter(func(item *indexWaiter) bool { return keep(item.request) })
-	r.operations.filter(func(item *operation) bool { return keep(item.request) })
+	p.pending.Filter(func(item *pendingProposal) bool { return keep(item.request) })
+	p.attempts.Filter(func(item *attempt) bool { return item.request != nil && keep(item.request) })
+	p.committed.Filter(func(item *indexWaiter) bool { return keep(item.request) })
+	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
+	r.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })
+	r.operations.Filter(func(item *operation) bool { return keep(item.request) })
 }
 
 func (r *replica) countRequests() int {
 	p := &r.proposals
-	return p.pending.getLength() + p.attempts.getLength() + p.committed.getLength() +
-		r.reads.unconfirmed.getLength() + r.reads.waiters.getLength() + r.operations.getLength()
+	return p.pending.GetLength() + p.attempts.GetLength() + p.committed.GetLength() +
+		r.reads.unconfirmed.GetLength() + r.reads.waiters.GetLength() + r.operations.GetLength()
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -31,9 +32,9 @@ func (l *Loop) startTask(task Task) { l.output.Tasks = append(l.output.Tasks, ta
 
 func (l *Loop) startTasks() {
 	s := &l.reads
-	for ; s.activeCount < maxActiveReads && s.waiting.getLength() > 0; s.activeCount++ {
-		l.startTask(s.waiting.getItems()[0].task)
-		s.waiting.drop(1)
+	for ; s.activeCount < maxActiveReads && s.waiting.GetLength() > 0; s.activeCount++ {
+		l.startTask(s.waiting.GetItems()[0].task)
+		s.waiting.Drop(1)
 	}
 	l.startSaves()
 	l.startReceives()
@@ -47,7 +48,7 @@ func isDamage(err error) bool {
 const maxActiveReads = 4
 
 type readScheduler struct {
-	waiting     queue[queuedRead]
+	waiting     fifo.Queue[queuedRead]
 	activeCount int
 }
 
@@ -57,12 +58,12 @@ type queuedRead struct {
 }
 
 func (l *Loop) queueRead(task Task) {
-	l.reads.waiting.push(queuedRead{task: task, queuedAt: l.environment.Now})
+	l.reads.waiting.Push(queuedRead{task: task, queuedAt: l.environment.Now})
 }
 
 // dropStaleReads keeps the queue bounded while the disk hangs.
 func (l *Loop) dropStaleReads() {
-	l.reads.waiting.filter(func(read *queuedRead) bool {
+	l.reads.waiting.Filter(func(read *queuedRead) bool {
 		task, isEntryRead := read.task.(*ReadEntriesTask)
 		if !isEntryRead {
 			return l.environment.Now-read.queuedAt < l.environment.ElectionTimeout // the receiver asks again

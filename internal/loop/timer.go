@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
@@ -11,7 +12,7 @@ import (
 type timers struct {
 	tickAt time.Duration
 	// elections lists the replicas whose election deadline precedes their next Tick.
-	elections  queue[*replica]
+	elections  fifo.Queue[*replica]
 	electionAt time.Duration
 	// electionsChargedUntil advances by electionInterval for each timer that runs. None runs while it is in the
 	// future, which limits their rate.
@@ -30,7 +31,7 @@ const maxCommitNotices = 16
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
-	if l.housekeeping.waiting.getLength() > 0 {
+	if l.housekeeping.waiting.GetLength() > 0 {
 		return l.environment.Now
 	}
 	if l.isVerifying() {
@@ -76,13 +77,13 @@ const (
 func (l *Loop) runElectionTimers() {
 	t, now := &l.timers, l.environment.Now
 	t.electionAt, t.electionsChargedUntil = raft.Never, max(t.electionsChargedUntil, now-electionBurst)
-	for range t.elections.getLength() {
+	for range t.elections.GetLength() {
 		if t.electionsChargedUntil >= now {
 			t.electionAt = now + 16*electionInterval
 			return
 		}
-		r := t.elections.getItems()[0]
-		t.elections.drop(1)
+		r := t.elections.GetItems()[0]
+		t.elections.Drop(1)
 		r.isElectionWatched = false
 		if r.raft.GetDeadline() > now {
 			l.watchElection(r)
@@ -102,7 +103,7 @@ func (l *Loop) watchElection(r *replica) {
 		t.electionAt = min(t.electionAt, deadline)
 		if !r.isElectionWatched {
 			r.isElectionWatched = true
-			t.elections.push(r)
+			t.elections.Push(r)
 		}
 	}
 }
@@ -149,7 +150,7 @@ func (l *Loop) tick() {
 	l.tickHistory()
 	l.dropStaleReads()
 	l.restartHousekeeping()
-	for r := range iterateLoaded(l.running, loadForTick) {
+	for r := range iterateLoaded(l.running, l.loadForTick) {
 		isDue := (uint64(r.runningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
 		if isDue {
 			if r.raft.Tick() {

@@ -131,7 +131,6 @@ func (r *replica) publishCommit() {
 // be seen at once.
 func (l *Loop) publishView(r *replica, isThorough bool) {
 	group, p := r.group, &r.raft
-	r.publishCommit()
 	urgent := urgentState{
 		term: p.GetTerm(), leader: p.GetLeader(), membership: p.GetMembership(),
 		isServing: p.IsServingLeader(), isCampaigning: p.IsCampaigning(), isRemoved: p.IsRemoved(),
@@ -139,6 +138,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 	if !isThorough && urgent == r.published {
 		return
 	}
+	r.publishCommit()
 	// Set after the comparison, so that every flush checks again while it is true: the promotion job must see at once
 	// that it has become false.
 	urgent.hasPromotable = p.HasPromotable()

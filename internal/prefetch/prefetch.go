@@ -11,8 +11,11 @@ import "unsafe"
 const cacheLineBytes = 64
 
 // LoadValue loads *value. Other goroutines may be writing to it, since nothing depends on the bytes that are read.
-func LoadValue[T any](value *T) {
-	LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+func LoadValue[T any](value *T) { LoadPrefix(value, unsafe.Sizeof(*value)) }
+
+// LoadPrefix loads the first size bytes of *value.
+func LoadPrefix[T any](value *T, size uintptr) {
+	LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(value)), min(size, unsafe.Sizeof(*value))))
 }
 
 // LoadSlice loads the elements of values.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,18 +15,19 @@ import (
 type log struct {
 	environment *Environment
 
-	base       wire.Position
-	last       uint64
-	lastTerm   uint64             // getTerm(last)
-	termStarts []wire.Position    // the first entry of each term after base
-	history    []*wire.Membership // ascending; the first is the one in effect at the snapshot, or is empty
+	base     wire.Position
+	last     uint64
+	lastTerm uint64 // getTerm(last)
+	// All entries from lastTermIndex to last have lastTerm, so that getTerm seldom needs termStarts.
+	lastTermIndex uint64
+	termStarts    []wire.Position    // the first entry of each term after base
+	history       []*wire.Membership // ascending; the first is the one in effect at the snapshot, or is empty
 
 	// submitted is the last index handed to the writer, and durable the last one known to be synced. Truncation lowers
 	// both, so the completion of a write never vouches for entries that have since been replaced.
 	submitted, durable uint64
 
-	buffer    []wire.Entry // buffer[head:] is the tail
-	head      int
+	tail      fifo.Queue[wire.Entry]
 	tailBytes int
 	// appendedBytes is the total size of all entries ever appended. It drives snapshots.
 	appendedBytes uint64
@@ -42,11 +44,11 @@ func newLog(environment *Environment, stored *wire.StoredGroup) log {
 		history:    append([]*wire.Membership{membership}, stored.Memberships...),
 		submitted:  stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
 	}
-	l.lastTerm = l.findTerm(l.last)
+	l.lastTerm, l.lastTermIndex = l.findTerm(l.last), l.last
 	return l
 }
 
-func (l *log) getFirstInMemory() uint64 { return l.last + 1 - uint64(len(l.buffer)-l.head) }
+func (l *log) getFirstInMemory() uint64 { return l.last + 1 - uint64(l.tail.GetLength()) }
 
 func (l *log) getLastPosition() wire.Position {
 	return wire.Position{Index: l.last, Term: l.lastTerm}
@@ -54,7 +56,7 @@ func (l *log) getLastPosition() wire.Position {
 
 // getTerm returns the term of the entry at index, which must be in [base.Index, last].
 func (l *log) getTerm(index uint64) uint64 {
-	if index == l.last {
+	if index >= l.lastTermIndex {
 		return l.lastTerm
 	}
 	return l.findTerm(index)
@@ -94,7 +96,7 @@ func (l *log) findPossibleMatch(limit wire.Position) wire.Position {
 
 // getTail returns the entries from first, which must be in memory, to the end. They are valid until the log changes.
 func (l *log) getTail(first uint64) []wire.Entry {
-	return l.buffer[len(l.buffer)-int(l.last+1-first):]
+	return l.tail.GetItems()[first-l.getFirstInMemory():]
 }
 
 func (l *log) getMembership() *wire.Membership { return l.history[len(l.history)-1] }
@@ -109,15 +111,10 @@ func (l *log) getMembershipAt(index uint64) *wire.Membership {
 
 // append adds entry, whose index must be last+1 and whose Data must be immutable.
 func (l *log) append(entry *wire.Entry) {
-	if len(l.buffer) == cap(l.buffer) && l.head > len(l.buffer)/2 {
-		count := copy(l.buffer, l.buffer[l.head:])
-		clear(l.buffer[count:])
-		l.buffer, l.head = l.buffer[:count], 0
-	}
 	if entry.Term != l.lastTerm {
-		l.termStarts, l.lastTerm = append(l.termStarts, entry.Position()), entry.Term
+		l.termStarts, l.lastTerm, l.lastTermIndex = append(l.termStarts, entry.Position()), entry.Term, entry.Index
 	}
-	l.buffer = append(l.buffer, *entry)
+	l.tail.Push(*entry)
 	l.last++
 	size := entry.Size()
 	l.appendedBytes += uint64(size)
@@ -133,10 +130,10 @@ func (l *log) append(entry *wire.Entry) {
 func (l *log) truncate(last uint64) {
 	dropped := l.getTail(max(last+1, l.getFirstInMemory()))
 	l.release(dropped)
-	l.buffer = l.buffer[:len(l.buffer)-len(dropped)]
+	l.tail.Truncate(l.tail.GetLength() - len(dropped))
 	l.last, l.submitted, l.durable = last, min(l.submitted, last), min(l.durable, last)
 	l.termStarts = l.termStarts[:l.countTermsUpTo(last)]
-	l.lastTerm = l.findTerm(last)
+	l.lastTerm, l.lastTermIndex = l.findTerm(last), last
 	for len(l.history) > 1 && l.getMembership().Position.Index > last {
 		l.history = l.history[:len(l.history)-1]
 	}
@@ -149,25 +146,14 @@ func (l *log) evict(index uint64) {
 		return
 	}
 	count := int(index + 1 - first)
-	l.release(l.buffer[l.head : l.head+count])
-	l.head += count
-	if l.head == len(l.buffer) {
-		l.buffer, l.head = l.buffer[:0], 0
-	}
-}
-
-// shrink frees the array of a log that holds no entries in memory.
-func (l *log) shrink() {
-	if len(l.buffer) == 0 {
-		l.buffer = nil
-	}
+	l.release(l.tail.GetItems()[:count])
+	l.tail.Drop(count)
 }
 
 func (l *log) release(entries []wire.Entry) {
 	size := sumSizes(entries)
 	l.tailBytes -= size
 	l.environment.MemoryBytes -= size
-	clear(entries)
 }
 
 // compact forgets the entries up to index, which a durable snapshot covers.
@@ -183,7 +169,7 @@ func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
 	l.truncate(l.getFirstInMemory() - 1)
 	l.submitted, l.durable = min(l.submitted, commit), min(l.durable, commit)
 	l.base, l.last, l.lastTerm = snapshot.Position, snapshot.Position.Index, snapshot.Position.Term
-	l.termStarts, l.history = nil, []*wire.Membership{snapshot.Membership}
+	l.lastTermIndex, l.termStarts, l.history = l.last, nil, []*wire.Membership{snapshot.Membership}
 }
 
 func sumSizes(entries []wire.Entry) int {

@@ -56,7 +56,7 @@ func changeLog(random *rand.Rand, l *log, m *logModel) {
 	case choice < 37:
 		index := drawBetween(random, 0, last+2)
 		l.evict(index)
-		l.shrink()
+		l.tail.Shrink()
 		m.firstInMemory = max(m.firstInMemory, min(index, m.durable)+1)
 	case choice < 39 && m.durable > m.base:
 		m.base = drawBetween(random, m.base+1, m.durable)

@@ -1,30 +1,34 @@
 package raft
 
-import "github.com/lorimer-scheduling/termraft/internal/prefetch"
+import (
+	"unsafe"
 
-// PrefetchDepth is the number of pointer levels that Prefetch follows.
-const PrefetchDepth = 4
+	"github.com/lorimer-scheduling/termraft/internal/prefetch"
+)
 
-// Prefetch loads the memory that replication uses and that is depth+1 pointers away from r. It changes nothing.
-func (r *Replica) Prefetch(depth int) {
-	l := r.leadership
-	if depth == 0 {
-		prefetch.LoadNextElement(r.log.buffer)
+// The functions in this file load memory into the CPU cache, and change nothing.
+
+// Prefetch loads the fields of r that replication uses.
+func (r *Replica) Prefetch() { prefetch.LoadPrefix(r, unsafe.Offsetof(r.Unfit)) }
+
+// PrefetchNextEntry loads the memory that the next appended entry overwrites.
+func (r *Replica) PrefetchNextEntry() { r.log.tail.PrefetchEnd() }
+
+// PrefetchLeaders loads the state of replicas that lead, one level of pointers at a time.
+func PrefetchLeaders(leaders []*Replica) {
+	for _, r := range leaders {
+		prefetch.LoadValue(r.leadership)
 	}
-	switch {
-	case l == nil:
-	case depth == 0:
-		prefetch.LoadValue(l)
-		prefetch.LoadValue(r.membership)
-	case depth == 1:
-		prefetch.LoadSlice(l.followers)
-		prefetch.LoadSlice(r.membership.Voters)
-	case depth == 2:
-		for _, f := range l.followers {
+	for _, r := range leaders {
+		prefetch.LoadSlice(r.leadership.followers)
+	}
+	for _, r := range leaders {
+		for _, f := range r.leadership.followers {
 			prefetch.LoadValue(f)
 		}
-	default:
-		for _, f := range l.followers {
+	}
+	for _, r := range leaders {
+		for _, f := range r.leadership.followers {
 			prefetch.LoadSlice(f.inflight[:min(1, cap(f.inflight))])
 		}
 	}

@@ -36,24 +36,23 @@ type Replica struct {
 
 	// Applied is the last index that the state machine has applied. The loop sets it.
 	Applied uint64
+	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
+	LogReads []LogRead
+	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
+	Offer *wire.Snapshot
+	// SnapshotRequested says that a follower needs a newer snapshot than the stored one. The loop clears it.
+	SnapshotRequested bool
+
 	// Unfit says that the state machine, a job or the log has a fault, so the replica should not lead.
-	// The loop sets it.
+	// The loop sets it. Prefetch loads the fields before this one.
 	Unfit bool
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
 	RepairIndex uint64
-
 	// AbstainUntil keeps the replica from campaigning, because it could not replicate its log. The loop sets it.
 	AbstainUntil time.Duration
-
-	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
-	Offer       *wire.Snapshot
-	OfferSource *Link
-	// SnapshotRequested says that a follower needs a newer snapshot than the stored one. The loop clears it.
-	SnapshotRequested bool
+	OfferSource  *Link
 	// ConfirmedRead is the latest confirmation of a RequestRead call. The loop clears it.
 	ConfirmedRead wire.ReadResponse
-	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
-	LogReads []LogRead
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one

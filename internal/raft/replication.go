@@ -14,30 +14,31 @@ const (
 	modeSnapshot                         // offer the snapshot once per Tick until the follower has installed it
 )
 
-// follower is the leader's record of one other host.
+// follower is the leader's record of one other host. It takes exactly two cache lines.
 type follower struct {
 	link    *Link
 	replica wire.ReplicaID // zero until the host has answered
 
-	mode        replicationMode
 	match, next uint64
 	// epoch advances whenever next is reset, which invalidates earlier rejections and disk reads.
 	epoch         uint64
 	inflight      []inflightAppend
-	inflightBytes int
+	inflightBytes int32
 	// withheldBytes narrows the window after the follower has hit its memory limit. Acknowledgements widen it again.
-	withheldBytes int
-	// paused suppresses probes and offers until the next Tick. In modeReplicate it says that the group is in
-	// Link.blocked. reading says that a LogRead is outstanding.
-	paused, reading bool
+	withheldBytes int32
 
 	// sentCommit is the last commit index sent on the data lane. awaitedCommit is the one that the host waits for.
 	sentCommit, awaitedCommit uint64
 	round                     uint64 // the latest read round that the follower has answered
 
 	contactAt, progressAt time.Duration
-	unfit, behind         bool
 	repairIndex           uint64
+
+	mode replicationMode
+	// paused suppresses probes and offers until the next Tick. In modeReplicate it says that the group is in
+	// Link.blocked. reading says that a LogRead is outstanding.
+	paused, reading bool
+	unfit, behind   bool
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
 	// hasReportedHealth says that any heartbeat response has arrived.
 	isDamaged, hasReportedHealth bool
@@ -91,7 +92,7 @@ func (r *Replica) replicate(f *follower) {
 
 func (r *Replica) sendEntries(f *follower) {
 	limits := &r.environment.Limits
-	for f.next <= r.log.last && f.inflightBytes+f.withheldBytes < limits.GroupWindowBytes && !f.reading {
+	for f.next <= r.log.last && int(f.inflightBytes+f.withheldBytes) < limits.GroupWindowBytes && !f.reading {
 		if f.link.InflightBytes >= limits.LinkWindowBytes {
 			if !f.paused {
 				f.paused, f.link.blocked = true, append(f.link.blocked, r.group)
@@ -154,7 +155,7 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	}
 	f.next += uint64(len(entries))
 	f.inflight = append(f.inflight, inflightAppend{last: f.next - 1, size: size})
-	f.inflightBytes, f.paused = f.inflightBytes+size, false
+	f.inflightBytes, f.paused = f.inflightBytes+int32(size), false
 	f.link.InflightBytes += size
 }
 
@@ -169,7 +170,7 @@ func (r *Replica) releaseInflight(f *follower, index uint64) {
 		size += f.inflight[count].size
 	}
 	f.inflight = f.inflight[:copy(f.inflight, f.inflight[count:])]
-	f.inflightBytes -= size
+	f.inflightBytes -= int32(size)
 	r.environment.releaseWindow(f.link, size)
 }
 
@@ -213,7 +214,7 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
 	f.match, f.paused = min(f.match, index), m.Busy
 	if m.Busy {
-		f.withheldBytes = r.environment.Limits.GroupWindowBytes - 1
+		f.withheldBytes = int32(r.environment.Limits.GroupWindowBytes - 1)
 	}
 }
 

@@ -72,7 +72,7 @@ func (r *Replica) IsHoldingMuchMemory() bool {
 }
 
 // Shrink frees the buffers of a replica that holds no entries in memory.
-func (r *Replica) Shrink() { r.log.shrink() }
+func (r *Replica) Shrink() { r.log.tail.Shrink() }
 
 // DescribeSnapshot returns the description, without a payload, of a snapshot at the committed index.
 func (r *Replica) DescribeSnapshot(index uint64) wire.Snapshot {

@@ -1,0 +1,66 @@
+// Package fifo provides a queue that reuses its array.
+package fifo
+
+import "github.com/lorimer-scheduling/termraft/internal/prefetch"
+
+// Queue is a first-in, first-out list. The zero value is empty.
+type Queue[T any] struct {
+	buffer []T
+	head   int
+}
+
+// GetItems returns the elements, oldest first. The result is valid until the queue changes.
+func (q *Queue[T]) GetItems() []T { return q.buffer[q.head:] }
+
+// GetLength returns the number of elements.
+func (q *Queue[T]) GetLength() int { return len(q.buffer) - q.head }
+
+// Push adds item at the end.
+func (q *Queue[T]) Push(item T) {
+	if len(q.buffer) == cap(q.buffer) && q.head > len(q.buffer)/2 {
+		count := copy(q.buffer, q.buffer[q.head:])
+		clear(q.buffer[count:])
+		q.buffer, q.head = q.buffer[:count], 0
+	}
+	q.buffer = append(q.buffer, item)
+}
+
+// PrefetchEnd loads the memory that the next Push overwrites into the CPU cache.
+func (q *Queue[T]) PrefetchEnd() {
+	prefetch.LoadSlice(q.buffer[len(q.buffer):min(len(q.buffer)+1, cap(q.buffer))])
+}
+
+// Drop removes the count oldest elements.
+func (q *Queue[T]) Drop(count int) {
+	clear(q.buffer[q.head : q.head+count])
+	q.head += count
+	if q.head == len(q.buffer) {
+		q.buffer, q.head = q.buffer[:0], 0
+	}
+}
+
+// Truncate keeps only the count oldest elements.
+func (q *Queue[T]) Truncate(count int) {
+	clear(q.buffer[q.head+count:])
+	q.buffer = q.buffer[:q.head+count]
+	q.Drop(0)
+}
+
+// Filter keeps the elements for which keep returns true. keep must not use the queue.
+func (q *Queue[T]) Filter(keep func(*T) bool) {
+	items, count := q.GetItems(), 0
+	for i := range items {
+		if keep(&items[i]) {
+			items[count] = items[i]
+			count++
+		}
+	}
+	q.Truncate(count)
+}
+
+// Shrink frees the array of an empty queue.
+func (q *Queue[T]) Shrink() {
+	if len(q.buffer) == 0 {
+		q.buffer = nil
+	}
+}
