@@ -20,7 +20,7 @@ type Group struct {
 	host       *Host
 	handle     *loop.Group
 	account    request.Account
-	mailbox    *apply.Mailbox
+	mailbox    apply.Mailbox
 	supervisor *job.Supervisor
 	// refusal is the result of every ProposeAsync that congestion refuses, so that overload costs no allocation.
 	refusal Future
@@ -46,10 +46,10 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	g.refusal.group = g
 	g.refusal.request.Abort(ErrOverloaded)
 	g.handle.Driver = (*groupDriver)(g)
-	g.mailbox = h.pool.NewMailbox(&apply.Machine{
+	g.mailbox.Machine = apply.Machine{
 		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine},
 		Storage: h.engine.Storage, Sink: h.engine,
-	})
+	}
 	var jobs []job.Job
 	for _, spec := range config.Jobs {
 		jobs = append(jobs, job.Job{Name: spec.Name, Run: func(run *job.Run) error {
@@ -117,7 +117,7 @@ func (g *Group) beginStop() {
 		g.post(stop)
 		go func() {
 			<-stop.GetDoneChannel()
-			g.mailbox.WaitDrained()
+			g.host.pool.WaitDrained(&g.mailbox)
 			close(g.machineDone)
 			g.supervisor.Refresh()
 			g.supervisor.Wait()
@@ -130,8 +130,10 @@ func (g *Group) beginStop() {
 // groupDriver holds the methods through which the engine and the supervisor reach a Group.
 type groupDriver Group
 
-// EnqueueApply implements loop.Driver.
-func (d *groupDriver) EnqueueApply(items []loop.ApplyItem) { d.mailbox.Enqueue(items) }
+func getMailbox(handle *loop.Group) *apply.Mailbox {
+	driver, _ := handle.Driver.(*groupDriver)
+	return &driver.mailbox
+}
 
 // HandleView implements loop.Driver.
 func (d *groupDriver) HandleView() {

@@ -90,7 +90,8 @@ func openHost(config *Config) (*Host, error) {
 			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes), Ledger: &h.ledger,
 		},
 		Transport: newTransportConfig(config), Storage: store, Stored: &stored, Logger: config.Logger,
-		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, HandleUnknownGroup: h.queueUnknownGroup,
+		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
+		EnqueueApplies:         h.pool.Enqueue, HandleUnknownGroup: h.queueUnknownGroup,
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.Log.Close())
@@ -103,7 +104,7 @@ func openHost(config *Config) (*Host, error) {
 
 func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
-		config: *config, pool: apply.NewPool(), ledger: request.Ledger{LimitBytes: config.MaxPendingBytes},
+		config: *config, pool: apply.NewPool(getMailbox), ledger: request.Ledger{LimitBytes: config.MaxPendingBytes},
 		closed: make(chan struct{}), groups: make(map[GroupID]*Group), stored: make(map[GroupID]bool),
 	}
 	h.close = sync.OnceValue(h.shutDown)

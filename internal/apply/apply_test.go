@@ -86,27 +86,29 @@ func TestNilSnapshotViewIsAnError(t *testing.T) {
 func TestPoolKeepsOrderWhileOtherMachinesBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount = 500
-		pool, release := NewPool(), make(chan struct{})
+		recorders, mailboxes := make([]*recorder, 100), make([]Mailbox, 100)
+		pool := NewPool(func(group *loop.Group) *Mailbox { return &mailboxes[group.ID] })
 		defer pool.Close()
-		recorders, mailboxes := make([]*recorder, 100), make([]*Mailbox, 100)
+		release := make(chan struct{})
 		var producers sync.WaitGroup
 		for i := range recorders {
 			if recorders[i] = (&recorder{}); i%2 == 0 {
 				recorders[i].beforeApply = func(uint64) { <-release }
 			}
-			mailboxes[i] = pool.NewMailbox(newMachine(recorders[i]))
+			group := loop.NewGroup(wire.GroupID(i), nil)
+			mailboxes[i].Machine = Machine{Group: group, StateMachine: recorders[i], Sink: recorders[i]}
 			producers.Go(func() {
 				items := make([]loop.ApplyItem, 1)
 				for index := range uint64(entryCount) {
 					items[0] = newItem(index+1, wire.EntryCommand)
-					mailboxes[i].Enqueue(items)
+					pool.Enqueue([]loop.ApplyBatch{{Group: group, Items: items}})
 				}
 			})
 		}
 		producers.Wait()
 		expectDrained := func(firstIndex int) {
 			for i := firstIndex; i < len(recorders); i += 2 {
-				mailboxes[i].WaitDrained()
+				pool.WaitDrained(&mailboxes[i])
 				indexes := recorders[i].indexes
 				if len(slices.Compact(indexes)) != entryCount || !slices.IsSorted(indexes) {
 					t.Errorf("machine %d applied %v", i, indexes)

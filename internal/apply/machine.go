@@ -67,7 +67,7 @@ func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 	err := guard.Call(func() error {
 		for count < len(items) && items[count].Restore == nil && items[count].Capture == nil {
 			count++
-			if m.Group.GetView().Stopped {
+			if m.Group.IsStopped.Load() {
 				m.haltErr = errStopped
 				break
 			}

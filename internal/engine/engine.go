@@ -23,7 +23,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// SnapshotBytesPerSecond limits the writing of snapshot files.
 	SnapshotBytesPerSecond int
-	// HandleUnknownGroup is called on the loop's goroutine, and must not block.
+	// EnqueueApplies and HandleUnknownGroup are called on the loop's goroutine, and must not block.
+	EnqueueApplies     func(batches []loop.ApplyBatch)
 	HandleUnknownGroup func(id wire.GroupID)
 }
 
@@ -156,9 +157,7 @@ func (e *Engine) dispatch(output *loop.Output) {
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
 	}
-	for _, batch := range output.Applies {
-		batch.Group.Driver.EnqueueApply(batch.Items)
-	}
+	e.config.EnqueueApplies(output.Applies)
 	for _, task := range output.Tasks {
 		e.StartTask(task)
 	}

@@ -77,6 +77,7 @@ func (l *Loop) stopReplica(r *replica) {
 	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
 	l.running = l.running[:len(l.running)-1]
 	l.environment.GroupCount = len(l.running)
+	group.IsStopped.Store(true)
 	l.replaceView(group, State{
 		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,
 	})

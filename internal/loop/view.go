@@ -26,15 +26,15 @@ type Group struct {
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.
 	IsApplyAwaited atomic.Bool
+	// IsStopped is set just before the view says so. The apply worker reads it for every entry.
+	IsStopped atomic.Bool
 
 	view    atomic.Pointer[View]
 	replica *replica // owned by the loop; nil before the start and after the stop
 }
 
-// Driver runs one group's state machine and jobs. Its methods must not block.
+// Driver runs one group's state machine and jobs. Its method must not block.
 type Driver interface {
-	// EnqueueApply copies items to the end of the state machine's queue.
-	EnqueueApply(items []ApplyItem)
 	// HandleView is called after the group has got a new View.
 	HandleView()
 }

@@ -264,7 +264,9 @@ func (p *process) step() {
 		p.startWrite(output.Write)
 	}
 	for _, batch := range output.Applies {
-		batch.Group.Driver.EnqueueApply(batch.Items)
+		if r, isReplica := batch.Group.Driver.(*replica); isReplica {
+			r.enqueueApply(batch.Items)
+		}
 	}
 	for _, task := range output.Tasks {
 		p.StartTask(task)
@@ -282,8 +284,7 @@ func (p *process) step() {
 	}
 }
 
-// EnqueueApply implements loop.Driver.
-func (r *replica) EnqueueApply(items []loop.ApplyItem) {
+func (r *replica) enqueueApply(items []loop.ApplyItem) {
 	if r.items == nil {
 		r.scheduleApply()
 	}
