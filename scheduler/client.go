@@ -37,6 +37,9 @@ type ClientConfig struct {
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
 	// is 262144.
 	MaxInFlight int
+	// MaxInFlightPerGroup is the number of a group's requests that are sent or retried at a time. The others wait in the
+	// Client, in order. The default is 4096.
+	MaxInFlightPerGroup int
 	// ReadFromAnyReplica spreads reads over all replicas instead of sending them to the leader.
 	ReadFromAnyReplica bool
 	// ObserveAttempt, if set, is called once for every attempt, under the rules for the callback of Send.
@@ -104,6 +107,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, time.Second)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, 10*time.Second)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 1<<18)
+	config.MaxInFlightPerGroup = cmp.Or(config.MaxInFlightPerGroup, 4096)
 	switch {
 	case len(config.Addresses) == 0:
 		return nil, errors.New("scheduler: Addresses is empty")
@@ -113,6 +117,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 		return nil, fmt.Errorf("scheduler: RetryTimeout is %v, expected a positive value", config.RetryTimeout)
 	case config.MaxInFlight < 0:
 		return nil, fmt.Errorf("scheduler: MaxInFlight is %d, expected a positive value", config.MaxInFlight)
+	case config.MaxInFlightPerGroup < 0:
+		return nil, fmt.Errorf("scheduler: MaxInFlightPerGroup is %d, expected a positive value",
+			config.MaxInFlightPerGroup)
 	}
 	if config.Placement == nil {
 		config.Placement = NewRingPlacement(slices.Sorted(maps.Keys(config.Addresses)), len(config.Addresses))

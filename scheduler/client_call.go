@@ -17,7 +17,8 @@ type call struct {
 	// attemptCount is also the number of the latest attempt. Only that attempt's failure starts another.
 	attemptCount     int
 	outstandingCount int
-	isDone           bool
+	// isActive says that the call has been given a slot in its route's window.
+	isActive, isDone bool
 	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
 	retryAt  time.Time
 	excluded *endpoint
@@ -70,7 +71,7 @@ func (c *Client) startCall(request Request, done func(Response)) *call {
 	if err := c.admitCall(started); err != nil {
 		c.failCall(started, err)
 	} else {
-		c.dispatchCall(started, nil, started.startedAt)
+		c.enqueueCall(started)
 	}
 	return started
 }
@@ -132,6 +133,9 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 	}
 	c.updateRoute(call.route, source, reply)
 	if reply.Err == nil {
+		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
+			call.route.window.duplicateWonAt = now
+		}
 		c.finishCall(call, &reply.Reply)
 		return
 	}
@@ -177,4 +181,7 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 	c.inFlightCount--
 	c.callbacks = append(c.callbacks,
 		callback{done: call.done, attempt: Attempt{Reply: *reply, Request: call.request, Number: call.attemptCount}})
+	if call.isActive {
+		c.releaseSlot(&call.route.window)
+	}
 }

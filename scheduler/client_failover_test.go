@@ -230,7 +230,7 @@ func TestBacklogOfAnOutageIsSentAsTheHostAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var receivedCount atomic.Int64
 		hosts := []mockHost{nil}
-		client, _, _ := newMockClient(t, ClientConfig{}, hosts...)
+		client, _, _ := newMockClient(t, ClientConfig{MaxInFlightPerGroup: requestCount}, hosts...)
 		for range requestCount {
 			client.Send(mockRequest, func(Response) {})
 			synctest.Wait()

@@ -41,6 +41,7 @@ type route struct {
 	cursor   int       // index in replicas of the next round-robin choice
 	// blocked holds the calls that found no replica that accepts connections, in order of arrival.
 	blocked []*call
+	window  window
 }
 
 func (r *route) getNextReplica() *endpoint {
@@ -207,7 +208,7 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, connection.endpoint); target != nil {
-			c.sendAttempt(call, target, now)
+			c.sendDuplicate(call, target, now)
 		}
 	}
 }
@@ -227,7 +228,7 @@ func (c *Client) followLeaderChanges() {
 				continue
 			}
 			if leader := call.route.leader; leader != nil && leader != connection.endpoint && leader.isHealthy {
-				c.sendAttempt(call, leader, now)
+				c.sendDuplicate(call, leader, now)
 			}
 		}
 	}
