@@ -18,6 +18,8 @@ type disk struct {
 	number    uint64 // of the last batch
 	isWriting bool
 	startedAt time.Duration
+	// stallsAt is the value of Loop.getRunningTime from which the write in flight counts as stalled.
+	stallsAt time.Duration
 	// waiting lists the replicas that have something to store, and writing those in the batch.
 	waiting fifo.Queue[*replica]
 	writing []*replica
@@ -77,6 +79,7 @@ func (l *Loop) startWrite() {
 	l.encodeHistory(&d.batch)
 	d.number++
 	d.isWriting, d.startedAt = true, l.environment.Now
+	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
 	l.output.Write = Write{Number: d.number, Batch: &d.batch}
 }
 
@@ -174,7 +177,7 @@ var errDiskStalled = errors.New("a write to the write-ahead log has taken more t
 
 func (l *Loop) tickDisk() {
 	d, e := &l.disk, &l.environment
-	if d.isWriting && d.err == nil && e.Now-d.startedAt >= e.ElectionTimeout && e.Now >= e.ResumeAt {
+	if d.isWriting && d.err == nil && l.getRunningTime() >= d.stallsAt && e.Now >= e.ResumeAt {
 		l.setDiskError(errDiskStalled)
 		l.notify(Notice{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
 	}

@@ -12,7 +12,7 @@ var (
 func (l *Loop) updateFitness(r *replica) {
 	a, e := &r.applier, &l.environment
 	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
-		a.lagIndex, a.lagSince = r.raft.GetCommit(), e.Now
+		a.lagIndex, a.lagSince = r.raft.GetCommit(), l.getRunningTime()
 	}
 	r.raft.Unfit = l.getFitnessError(r) != nil
 }
@@ -24,7 +24,7 @@ func (l *Loop) getFitnessError(r *replica) error {
 		return a.haltErr
 	case a.err != nil:
 		return a.err
-	case r.raft.Applied < a.lagIndex && l.environment.Now-a.lagSince >= l.environment.ElectionTimeout:
+	case r.raft.Applied < a.lagIndex && l.getRunningTime()-a.lagSince >= l.environment.ElectionTimeout:
 		return errApplyStuck
 	case l.environment.Now < r.raft.AbstainUntil:
 		return errLogUnreadable

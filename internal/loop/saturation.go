@@ -2,14 +2,17 @@ package loop
 
 import "time"
 
-// saturation tracks the share of time that the loop spends in steps.
+// saturation tracks how short of CPU time the loop is: by the share of time that it spends in steps, and by the
+// lateness of its ticks, because a process that gets little CPU time can look idle.
 type saturation struct {
 	// isActive says that the loop is short of CPU time, so that work which no call waits for is done in batches.
 	isActive        bool
 	busyNanoseconds uint64
 	tickedAt        time.Duration
-	// starvedUntil is set by a late tick: a process that gets little CPU time can look idle.
+	// starvedUntil is set by a tick that is late by more than its interval.
 	starvedUntil time.Duration
+	// totalLateness is the sum of the ticks' lateness, and peakLateness its maximum, which decays by a sixteenth a tick.
+	totalLateness, peakLateness time.Duration
 }
 
 // tickSaturation sets isActive above a share of 45%, and clears it below 20%. The gap is wide, because
@@ -18,8 +21,16 @@ func (l *Loop) tickSaturation() {
 	s, e, busyNanoseconds := &l.saturation, &l.environment, l.stats.BusyNanoseconds.Load()
 	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)
 	s.isActive = share > 0.45 || s.isActive && share > 0.2
-	if s.tickedAt != 0 && e.Now-s.tickedAt > 2*e.GetHeartbeatInterval() {
-		s.starvedUntil = e.Now + 10*e.ElectionTimeout
+	if s.tickedAt != 0 {
+		lateness := max(0, e.Now-s.tickedAt-e.GetHeartbeatInterval())
+		s.totalLateness, s.peakLateness = s.totalLateness+lateness, max(lateness, s.peakLateness*15/16)
+		if lateness > e.GetHeartbeatInterval() {
+			s.starvedUntil = e.Now + 10*e.ElectionTimeout
+		}
 	}
 	s.busyNanoseconds, s.tickedAt = busyNanoseconds, e.Now
 }
+
+// getRunningTime returns a clock that stops while a tick is overdue. The disk and the state machines are timed by it:
+// when the loop waits for a core, so do they.
+func (l *Loop) getRunningTime() time.Duration { return l.environment.Now - l.saturation.totalLateness }

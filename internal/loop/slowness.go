@@ -17,6 +17,9 @@ const (
 	// timeout, and at least by slowDelayMargin.
 	slowDelayFactor = 3
 	slowDelayMargin = 5 * time.Millisecond
+	// A round trip and a write each wait for a core several times. Those waits come and go with the load of the machine,
+	// so the margin grows by slowLatenessFactor times the peak lateness of the host's ticks.
+	slowLatenessFactor = 6
 	// minSlowDuration keeps scheduling stalls from moving leaders at short election timeouts.
 	minSlowDuration = 500 * time.Millisecond
 	// slowHoldFactor times the duration that makes a host slow is the time for which it stays so. If leading is what
@@ -101,7 +104,7 @@ func (l *Loop) tickSlowness() {
 	// and so does one that finds a quarter of its peers slow already.
 	mayHandOver := !l.config.DisableBalancing &&
 		(e.Slow || !l.saturation.isActive && 4*slowPeerCount < len(s.peerDelays))
-	margin := max(slowDelayMargin, e.ElectionTimeout/100)
+	margin := max(slowDelayMargin, e.ElectionTimeout/100) + slowLatenessFactor*l.saturation.peakLateness
 	l.updateSlowness(mayHandOver && s.delay > slowDelayFactor*peerDelay+margin, peerDelay)
 }
 

@@ -144,9 +144,9 @@ func (l *Loop) tick() {
 	copy(t.ticks[1:], t.ticks[:])
 	t.ticks[0] = tickRecord{time: e.Now, step: l.stepCount}
 	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
+	l.tickSaturation()
 	l.tickDisk()
 	l.tickCongestion()
-	l.tickSaturation()
 	l.tickHistory()
 	l.dropStaleReads()
 	l.restartHousekeeping()

@@ -144,3 +144,18 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 		s.require(delays[2] > 3*delays[0], "the leaders returned after %v", delays)
 	})
 }
+
+// A host that waits for a core has long round trips and writes, but only while its machine is busy.
+func TestHostThatIsShortOfCPUKeepsItsLeaders(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 3, func(s *script) {
+		s.startClients()
+		s.runFor(5 * electionTimeout)
+		electionCount := s.getElectionCount()
+		for endAt := s.now + 8*electionTimeout; s.now < endAt; {
+			duration := 20*time.Millisecond + s.drawDuration(40*time.Millisecond)
+			s.getHost(2).process.pause(duration)
+			s.runFor(duration + 100*time.Microsecond)
+		}
+		s.require(s.getElectionCount() == electionCount, "%d elections", s.getElectionCount()-electionCount)
+	})
+}
