@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
@@ -88,17 +89,24 @@ func TestFaultCasesCoverEveryKind(t *testing.T) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	// The 2 ET bound holds only for a process that gets CPU time. So no other test overlaps these runs, and -parallel
-	// limits them to one for each core.
+	t.Parallel()
+	// The runs mostly wait, so more of them overlap than -parallel allows on a small machine.
+	var runs sync.WaitGroup
+	slots := make(chan struct{}, 5)
 	for _, test := range faultCases {
-		t.Run(test.name, test.runAndCheck)
+		runs.Go(func() {
+			slots <- struct{}{}
+			defer func() { <-slots }()
+			t.Run(test.name, test.runAndCheck)
+		})
 	}
+	runs.Wait()
 }
 
 func (c faultCase) runAndCheck(t *testing.T) {
-	t.Parallel()
 	directory := t.TempDir()
 	options := newOptions(parseScenario(t, formatScenario(4, c.fields)), directory, t.Output())
+	options.Scenario.MeasureStalls = true
 	summary, err := RunLocal(t.Context(), options)
 	defer printLogsOnFailure(t, directory)
 	if err != nil {

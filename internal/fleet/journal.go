@@ -31,6 +31,7 @@ type observations struct {
 	progress              map[int]node.Progress // by life
 	samples               []report.Sample
 	outages               []history.Outage
+	stalls                map[int][]history.Stall // by host
 	violations            []history.Violation
 }
 
@@ -51,7 +52,9 @@ func openJournal(path string) (*journal, error) {
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("another process runs this machine: lock %s: %w", path, err), file.Close())
 	}
-	j := &journal{file: file, observations: observations{progress: map[int]node.Progress{}}}
+	j := &journal{file: file, observations: observations{
+		progress: map[int]node.Progress{}, stalls: map[int][]history.Stall{},
+	}}
 	var validBytes int64
 	for reader := bufio.NewReader(file); ; {
 		var stored record
@@ -78,6 +81,9 @@ func (o *observations) applyRecord(r record) {
 	}
 	if r.Outage != nil {
 		o.outages = append(o.outages, *r.Outage)
+	}
+	if r.Stall != nil {
+		o.stalls[r.Stall.Host] = append(o.stalls[r.Stall.Host], r.Stall.Stall)
 	}
 	if r.Violation != nil {
 		o.violations = append(o.violations, *r.Violation)

@@ -22,7 +22,7 @@ func (m *machine) describeRun() report.Run {
 		Options: history.Options{
 			Directory: filepath.Join(m.historyDirectory, "records"), ElectionTimeout: s.ElectionTimeout.Duration(),
 			Start: m.start, End: m.end, FinalReplicas: map[uint64][]int{},
-			Outages: append(m.listScheduledOutages(), observed.outages...),
+			Outages: append(m.listScheduledOutages(), observed.outages...), Stalls: observed.stalls,
 		},
 		Name: s.Name, Machine: m.index, MachineCount: m.count,
 		Samples: observed.samples, Violations: observed.violations,

@@ -109,12 +109,21 @@ func (g *groupChecker) checkCallDuration(request *requestRecord, attempt Attempt
 	}
 	paused := g.outages.measurePause(attempt.Host, interval)
 	g.maxCall = max(g.maxCall, attempt.CallDuration-paused)
-	if attempt.CallDuration-paused > limit {
-		g.addViolation(RuleCallDuration, 0,
-			"the call for write %#x on host %d at %s took %v (%v paused); the limit is %v",
-			request.id, attempt.Host, g.formatTime(attempt.Start), attempt.CallDuration, paused.Round(time.Microsecond),
-			limit)
+	if attempt.CallDuration-paused <= limit {
+		return
 	}
+	// A stall before the library's deadline does not delay the call's end. A pause is also measured as a stall, so the
+	// two are not added.
+	overdue := Interval{attempt.Start.Add(g.options.ElectionTimeout * 17 / 10), attempt.End}
+	stalled := measureStalls(g.options.Stalls[attempt.Host], overdue)
+	if attempt.CallDuration-stalled <= limit {
+		g.findings[RuleCallDuration].Stalled++
+		return
+	}
+	g.addViolation(RuleCallDuration, 0,
+		"the call for write %#x on host %d at %s took %v (%v paused, %v stalled); the limit is %v",
+		request.id, attempt.Host, g.formatTime(attempt.Start), attempt.CallDuration, paused.Round(time.Microsecond),
+		stalled.Round(time.Microsecond), limit)
 }
 
 // isCovered reports whether a local replica applied the range of the log that holds index.

@@ -118,6 +118,41 @@ func stopReplicaEarly(f *fixture) {
 	f.applied[2]++
 }
 
+func TestP1SubtractsOnlyMeasuredStalls(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		host                   int
+		start, end, cpu, pause time.Duration // the call takes 2,500 ms and is on host 0
+		isViolation            bool
+	}{
+		"stall covers the excess":        {start: 1800 * millisecond, end: 2400 * millisecond},
+		"stall is shorter":               {start: 1800 * millisecond, end: 2290 * millisecond, isViolation: true},
+		"stall precedes the deadline":    {end: 2100 * millisecond, isViolation: true},
+		"stall follows the reply":        {start: 2100 * millisecond, end: 4000 * millisecond, isViolation: true},
+		"another host stalls":            {host: 1, end: 2500 * millisecond, isViolation: true},
+		"process uses the time":          {end: 2500 * millisecond, cpu: 310 * millisecond, isViolation: true},
+		"pause and stall are not summed": {end: 2100 * millisecond, pause: 400 * millisecond, isViolation: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			stall := Stall{Interval{f.now.Add(test.start), f.now.Add(test.end)}, test.cpu}
+			f.machines[0].Stalls = map[int][]Stall{test.host: {stall}}
+			f.addOutage(0, OutagePause, test.pause)
+			write := f.beginWrite(1)
+			f.recordAttempt(write.Ticket, Attempt{Outcome: NotLeader, CallDuration: 2500 * millisecond})
+			f.acknowledgeWrite(write, f.appendEntry(write.entry))
+			result := f.checkHistory()
+			tally := result.Findings[RuleCallDuration]
+			if (tally.Failed == 1) != test.isViolation || tally.Failed+tally.Stalled != 1 {
+				t.Errorf("the tally is %+v, expected a violation: %t, and otherwise a stalled call", tally, test.isViolation)
+			}
+			if result.MaxCall < 2500*millisecond-test.pause {
+				t.Errorf("MaxCall is %v, expected it to include the stall", result.MaxCall)
+			}
+		})
+	}
+}
+
 func TestP2DurabilityAndOrder(t *testing.T) {
 	agreement := []Rule{RuleReplicaAgreement}
 	runCases(t, 1, []historyCase{
@@ -229,7 +264,7 @@ func TestP4Recovery(t *testing.T) {
 // A request of embedded load waits only while its host's process exists.
 func TestP4RequestInFlightAtTheEndOfItsProcess(t *testing.T) {
 	beginEmbeddedWrite := func(f *fixture) {
-		recorder, err := newRecorder(f.machines[0].Directory, 0, f.now)
+		recorder, err := NewRecorder(f.machines[0].Directory, 0, f.now)
 		if err != nil {
 			f.t.Fatal(err)
 		}

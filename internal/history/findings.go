@@ -76,6 +76,7 @@ type Tally struct {
 	Checked    int64       `json:"checked,omitempty"`    // cases that the rule examined
 	Unverified int64       `json:"unverified,omitempty"` // cases that lack evidence
 	Reason     string      `json:"reason,omitempty"`     // why the first of those lacks it
+	Stalled    int64       `json:"stalled,omitempty"`    // cases that pass only because of a measured Stall
 	Failed     int64       `json:"failed,omitempty"`
 	Violations []Violation `json:"violations,omitempty"` // the first of the failed cases
 }
@@ -109,6 +110,7 @@ func (f *Findings) Merge(other *Findings) {
 		tally, added := &f[rule], &other[rule]
 		tally.Checked += added.Checked
 		tally.Unverified += added.Unverified
+		tally.Stalled += added.Stalled
 		tally.Failed += added.Failed
 		tally.Reason = cmp.Or(tally.Reason, added.Reason)
 		tally.Violations = append(tally.Violations, added.Violations...)

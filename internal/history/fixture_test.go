@@ -48,7 +48,7 @@ func newFixture(t testing.TB, machineCount int) *fixture {
 
 func openRecorder(t testing.TB, directory string, host int) *Recorder {
 	t.Helper()
-	recorder, err := NewRecorder(directory, host)
+	recorder, err := NewRecorder(directory, host, Now())
 	if err != nil {
 		t.Fatal(err)
 	}

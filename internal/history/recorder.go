@@ -47,11 +47,8 @@ type Recorder struct {
 }
 
 // NewRecorder creates a history file in directory for the process that runs host, or NoHost.
-func NewRecorder(directory string, host int) (*Recorder, error) {
-	return newRecorder(directory, host, Now())
-}
-
-func newRecorder(directory string, host int, createdAt Time) (*Recorder, error) {
+// createdAt is the current time.
+func NewRecorder(directory string, host int, createdAt Time) (*Recorder, error) {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, fmt.Errorf("create history directory: %w", err)
 	}

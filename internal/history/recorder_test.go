@@ -33,7 +33,7 @@ const childReportedWrites = 20_000
 
 // recordUntilKilled prints the time after childReportedWrites writes, and continues.
 func recordUntilKilled(directory string) {
-	recorder, err := NewRecorder(directory, 0)
+	recorder, err := NewRecorder(directory, 0, Now())
 	if err != nil {
 		panic(err)
 	}

@@ -53,6 +53,9 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	var sampler sync.WaitGroup
 	sampler.Go(func() { n.sampleEverySecond(ctx) })
+	if n.host != nil && n.Scenario.MeasureStalls {
+		sampler.Go(func() { n.monitorStalls(ctx) })
+	}
 	var err error
 	if n.Start != 0 {
 		err = n.beginLoad(ctx, n.Start)
@@ -84,7 +87,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	if n.placement, err = scenario.NewPlacement(n.Scenario, n.MachineCount); err != nil {
 		return err
 	}
-	if n.recorder, err = history.NewRecorder(n.HistoryDirectory, n.Host); err != nil {
+	if n.recorder, err = history.NewRecorder(n.HistoryDirectory, n.Host, history.Now()); err != nil {
 		return err
 	}
 	driverConfig := workload.Config{

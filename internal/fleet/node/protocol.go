@@ -81,6 +81,12 @@ type Progress struct {
 	Extras             []report.Extra
 }
 
+// HostStall is a stall that the process of Host has measured.
+type HostStall struct {
+	Host int
+	history.Stall
+}
+
 // Message is one line of a child's output.
 type Message struct {
 	// CompletedStep answers a Command; Error is empty if the step succeeded.
@@ -88,5 +94,6 @@ type Message struct {
 	Error         string             `json:",omitempty"`
 	Progress      *Progress          `json:",omitempty"`
 	Sample        *report.Sample     `json:",omitempty"`
+	Stall         *HostStall         `json:",omitempty"`
 	Violation     *history.Violation `json:",omitempty"`
 }

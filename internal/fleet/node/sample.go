@@ -114,15 +114,14 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	}
 	values := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/sched/threads/total:threads"}}
 	metrics.Read(values)
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for invalid arguments
+	usage := readUsage()
 	descriptorCount, socketCount := countDescriptors()
 	sample := &report.Sample{
 		Host: h.Host, Life: h.Life, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
-		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(&usage),
-		CPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
+		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(usage),
+		CPU: getCPUTime(usage), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
 		PlannedSockets: min(socketCount, h.countPlannedSockets()),
 	}
 	for _, group := range h.raft.Groups() {

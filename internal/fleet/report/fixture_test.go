@@ -39,7 +39,7 @@ func newMachine(t *testing.T, index, machineCount int, phaseDurations ...time.Du
 	after.Stage, after.Time = StageAfter, m.run.End.Add(time.Second)
 	m.run.Samples = []Sample{before, after}
 	var err error
-	m.recorder, err = history.NewRecorder(m.run.Directory, index)
+	m.recorder, err = history.NewRecorder(m.run.Directory, index, before.Time)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, m.recorder.Close()) })
 	m.replica = m.recorder.NewReplica(m.group)

@@ -96,6 +96,9 @@ func (r *Report) listRows() []row {
 	if len(r.Faults) > 0 || r.RecoveryMs > 0 {
 		gaps += "; recovery after the last fault " + formatMilliseconds(r.RecoveryMs)
 	}
+	if r.StalledCalls > 0 {
+		rows = append(rows, row{"late calls", formatCount(r.StalledCalls) + " exceeded 2 ET while their host did not run"})
+	}
 	rows = append(rows,
 		row{"commit gap", gaps},
 		row{"calls", fmt.Sprintf("%s Committed, %s NotLeader, %s Unknown, %s without reply; longest %s",

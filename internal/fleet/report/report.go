@@ -21,6 +21,8 @@ type Report struct {
 	Figures
 	MaxCallMs  float64 `json:"max_call_ms"`
 	RecoveryMs float64 `json:"recovery_ms"`
+	// StalledCalls counts the calls that kept the bound of P1 only after their host's measured stalls were subtracted.
+	StalledCalls int64 `json:"stalled_calls"`
 
 	// These are sums over the hosts that ran both before and after the load.
 	Goroutines  Change `json:"goroutines"`
@@ -206,7 +208,8 @@ func (s *Summary) buildReport() *Report {
 	report := &Report{
 		Name: s.Name, Violations: s.listViolations(), MachineCount: s.MachineCount, MissingMachines: []int{},
 		MaxCallMs: toMilliseconds(s.MaxCall), RecoveryMs: toMilliseconds(s.Recovery),
-		Goroutines: Change{s.Before.Goroutines, s.After.Goroutines}, Threads: Change{s.Before.Threads, s.After.Threads},
+		StalledCalls: s.Findings[history.RuleCallDuration].Stalled,
+		Goroutines:   Change{s.Before.Goroutines, s.After.Goroutines}, Threads: Change{s.Before.Threads, s.After.Threads},
 		Descriptors: Change{s.Before.Descriptors, s.After.Descriptors},
 		HeapBytes:   Change{s.Before.HeapBytes, s.After.HeapBytes},
 		DiskBytes:   Change{s.Before.DiskBytes, s.After.DiskBytes},

@@ -61,6 +61,7 @@ type Scenario struct {
 	Load               LoadMode     `json:"load"`
 	ScatterWidth       int          `json:"scatter_width"`
 	TLS                bool         `json:"tls"`
+	MeasureStalls      bool         `json:"measure_stalls"`
 	BallastBytes       int64        `json:"ballast_bytes"`
 	ClientMachines     int          `json:"client_machines"`
 	LoadMachines       []int        `json:"load_machines"`

@@ -1,0 +1,18 @@
+package history
+
+import "time"
+
+// Stall is a period in which a timer of a host's process was overdue, as that process measured it.
+type Stall struct {
+	Interval
+	// CPU is the process's CPU time from when it set the timer until End. For the rest of the period, no thread ran.
+	CPU time.Duration
+}
+
+// measureStalls returns the least time within interval for which the process with stalls did not run at all.
+func measureStalls(stalls []Stall, interval Interval) (total time.Duration) {
+	for _, stall := range stalls {
+		total += max(0, interval.MeasureOverlap(stall.Start, stall.End)-stall.CPU)
+	}
+	return total
+}
