@@ -131,6 +131,7 @@ type Loop struct {
 	receives     receiveScheduler
 	congestion   congestion
 	slowness     slowness
+	balance      balance
 	saturation   saturation
 	housekeeping housekeeping
 	draining     bool

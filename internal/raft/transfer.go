@@ -37,10 +37,13 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 
 // Rebalance starts a transfer if this host is slow, or if a follower's host leads at least two groups fewer than
 // leaderCount, and reports whether it did. It leaves alone a leadership that a caller chose, and on a host that is not
-// slow one that is recent.
+// slow one that is recent or that awaits a member.
 func (r *Replica) Rebalance(leaderCount int) bool {
 	e, l := r.environment, r.leadership
 	if l == nil || l.pinned || l.transfer.deadline != 0 || !e.Slow && e.Now-l.startedAt < 3*e.ElectionTimeout {
+		return false
+	}
+	if !e.Slow && slices.ContainsFunc(l.followers, r.isReturnAwaited) {
 		return false
 	}
 	successor := r.selectSuccessor()
@@ -50,6 +53,17 @@ func (r *Replica) Rebalance(leaderCount int) bool {
 	successor.link.LeaderCount++
 	r.startTransfer(successor.link.Host, false)
 	return true
+}
+
+// isReturnAwaited reports whether f has failed within the last ten election timeouts, or is being rebuilt. Its host
+// will probably take leaderships back, so a transfer to another host would have to be followed by a second one.
+func (r *Replica) isReturnAwaited(f *follower) bool {
+	e := r.environment
+	if !r.isResponsive(f) {
+		return e.Now-max(f.contactAt, r.leadership.startedAt) < 10*e.ElectionTimeout
+	}
+	id := findVoterID(r.membership, f.link.Host)
+	return id != 0 && id != f.replica
 }
 
 // HasSuccessor reports whether a follower could take over now, or after it has answered the term's first entry.

@@ -63,9 +63,54 @@ func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
 func TestBalancingEndsWhileAHostIsSilent(t *testing.T) {
 	runScript(t, getBalancedSettings(300), 1, func(s *script) {
 		s.cutRoutes(2, s.addressBook...)
-		s.runFor(4 * electionTimeout)
+		s.runFor(14 * electionTimeout) // balancing waits 10 election timeouts for the host's return
+		for _, id := range []wire.HostID{1, 3, 4, 5} {
+			count := s.getStats(id).Leaders.Load()
+			s.require(count >= 74 && count <= 76, "host %d leads %d of 300 groups", id, count)
+		}
 		electionCount := s.getElectionCount()
 		s.requireAlways(2*electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
+	})
+}
+
+// A group elects a leader only if the wiped host led it, and changes it otherwise only to hand it to that host.
+func TestRebuildCausesNoElection(t *testing.T) {
+	for name, isBalancing := range map[string]bool{"balancing": true, "no balancing": false} {
+		t.Run(name, func(t *testing.T) {
+			settings := getBalancedSettings(100)
+			settings.disableBalancing, settings.ballastBytes = !isBalancing, 20<<10
+			runScript(t, settings, 3, func(s *script) {
+				s.startClients()
+				s.runFor(5 * electionTimeout)
+				leaderCount := &s.getStats(2).Leaders
+				expectedCount := s.getElectionCount() + int(leaderCount.Load())
+				injectWipe(s.getHost(2), electionTimeout)
+				s.runFor(electionTimeout / 2)
+				s.require(s.getElectionCount() == expectedCount, "%d further elections while host 2 is down",
+					s.getElectionCount()-expectedCount)
+				s.runFor(15 * electionTimeout)
+				s.waitForConvergence()
+				returnedCount := int(s.getStats(2).Leaders.Load())
+				s.require(isBalancing == (returnedCount >= 19), "host 2 leads %d groups", returnedCount)
+				// The balancer works on counts that are a tick old, so it may have to correct its last transfers.
+				furtherCount := s.getElectionCount() - expectedCount - returnedCount
+				s.require(furtherCount <= returnedCount/10, "%d further elections in the rebuild", furtherCount)
+			})
+		})
+	}
+}
+
+// Host 1 keeps the leaderships that a caller chose, so every other host is below the mean.
+func TestHostsBalanceBesideOneThatCannot(t *testing.T) {
+	runScript(t, getBalancedSettings(100), 1, func(s *script) {
+		for _, g := range s.groups[:80] {
+			s.waitForSuccess(s.getHost(1).getReplica(g).transferTo(1))
+		}
+		injectDrain(s.getHost(2).process, electionTimeout)
+		s.runFor(electionTimeout / 2)
+		s.require(s.getStats(2).Leaders.Load() == 0, "host 2 leads groups while it drains")
+		s.runFor(8 * electionTimeout)
+		s.require(s.getStats(2).Leaders.Load() == 5, "host 2 leads %d groups", s.getStats(2).Leaders.Load())
 	})
 }
 

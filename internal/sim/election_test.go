@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -173,5 +174,23 @@ func TestOldTermAcknowledgementDoesNotCount(t *testing.T) {
 		s.runFor(time.Millisecond)
 		match, _ := s.getRaft(1).GetProgress(3)
 		s.require(match == 0, "host 1 counts index %d for host 3", match)
+	})
+}
+
+// Leaders stay while their hosts cannot reach each other (F18). Draining both hosts makes every replica serve again.
+func TestDrainingBothEndsOfABrokenLinkRestoresService(t *testing.T) {
+	runScript(t, getBalancedSettings(10), 3, func(s *script) {
+		s.cutRoutes(1, 2)
+		s.runFor(2 * electionTimeout)
+		c := s.getReplica(2).propose(0)
+		s.waitForResults(c)
+		s.require(c.getResult().Outcome == request.NotLeader, "the call on host 2 ended with %+v", *c.getResult())
+		injectDrain(s.getHost(1).process, time.Hour)
+		injectDrain(s.getHost(2).process, time.Hour)
+		s.runFor(electionTimeout)
+		var calls []*call
+		s.startProposals(&calls, func(*host) bool { return true })
+		s.runFor(15 * electionTimeout)
+		s.waitForSuccess(calls...)
 	})
 }
