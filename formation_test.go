@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -146,5 +147,32 @@ func TestGroupFormsWhileFewOtherHostsAreDown(t *testing.T) {
 			status := c.GetGroup(1, 2).Status()
 			return status.Leader != 0 && status.Err == nil
 		})
+	})
+}
+
+func TestDeletedReplicaThatIsStartedAgainCountsAsRemoved(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		requireNoError(t, c.setLeader(1).RemoveMember(t.Context(), 3))
+		requireNoError(t, c.GetHost(3).DeleteGroup(t.Context(), 1))
+		c.RestartHost(3)
+		requireNoError(t, c.GetHost(3).WaitReady(newTimeout(t, 3*electionTimeout)))
+		expectTrue(t, c.getStatus(3).Removed && c.getStatus(3).Err == nil, "the status is %+v", c.getStatus(3))
+	})
+}
+
+// An empty replica with a tombstone is what a deletion leaves, but also damage, or a restart early in a rebuild.
+func TestEmptyMemberWithATombstoneIsNotReady(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.commit(10, 0)
+		requireNoError(t, c.GetHost(3).DeleteGroup(t.Context(), 1))
+		c.CutOneWay(3, 1) // the leader's heartbeats arrive, but it cannot rebuild the replica
+		_, err := c.GetHost(3).StartGroup(c.NewGroupConfig(3, 1))
+		requireNoError(t, err)
+		time.Sleep(time.Microsecond)
+		expectError(t, c.GetHost(3).WaitReady(newTimeout(t, 5*electionTimeout)), context.DeadlineExceeded)
+		c.HealNetwork()
+		requireNoError(t, c.GetHost(3).WaitReady(t.Context()))
+		c.waitForVoters(1, 2, 3)
 	})
 }

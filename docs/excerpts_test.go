@@ -49,10 +49,16 @@ func _(ctx context.Context, group *termraft.Group, sequence uint64, command []by
 	if err != nil {
 		return termraft.Result{}, err
 	}
+	var unknownErr error
 	for ; ; time.Sleep(50 * time.Millisecond) { // sequence is 1 for the first command, 2 for the next, ...
 		result, err := group.ProposeOnce(ctx, client, sequence, command)
 		isTransient := errors.Is(err, termraft.ErrTimeout) || termraft.IsRetryable(err)
-		if result.Outcome == termraft.Committed || !isTransient {
+		switch {
+		case result.Outcome == termraft.Unknown && isTransient:
+			unknownErr = err
+		case result.Outcome == termraft.NotLeader && !isTransient && unknownErr != nil:
+			return termraft.Result{Outcome: termraft.Unknown}, unknownErr
+		case result.Outcome == termraft.Committed || !isTransient:
 			return result, err
 		}
 	}

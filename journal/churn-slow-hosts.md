@@ -51,4 +51,4 @@ step-downs, 2,018 calls on the flaky host ended `Unknown`; their retries committ
 ## Not solved
 
 If two hosts cannot reach each other and both reach the rest (`faults/bridge.json`), each one's median is normal. Calls on
-one for the groups that the other leads fail until the link returns.
+one for the groups that the other leads fail until the link returns; see [broken-links.md](broken-links.md).

@@ -52,3 +52,11 @@ lineage, and replicas that know of a commit drop its messages.
 The three public tests of a second formation failed before the change, each with a read from an empty state. The simulator
 had never wiped a disk in a run with one initial voter, and always left one initial voter its entries; it now needs only
 more than k/2 intact copies. The scripts catch all five planted defects of the query, and the first 200 seeds none.
+
+## A tombstone is not a removal
+
+A veto is stored as a tombstone, and so is a group that damage has left without entries. A replica that started with one
+reported `Removed` until its leader's first heartbeat, and `WaitReady`, which skips removed replicas, returned at once for
+an empty member. The stored flag cannot tell these cases from a deletion without a new format. So the replica now counts as
+removed only after two ET without a heartbeat. A member that no leader reaches for that long is still misreported, until
+one does.

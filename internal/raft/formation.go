@@ -14,6 +14,11 @@ type formation struct {
 
 	foundGroup bool // a message has come from a replica that has a log
 	mismatch   bool // a candidate named other initial voters
+
+	// isUnclaimed says that the replica started as a tombstone, and that no leader has contacted it. It was deleted, or
+	// is a member that has lost its entries, so it counts as removed only from the second expiry of its timer on. The
+	// first may come before the host, which verifies its disk at the start, has processed any message.
+	isUnclaimed, hasTimerExpired bool
 }
 
 func newFormation(initialVoters []wire.HostID) formation {
@@ -51,6 +56,7 @@ func (r *Replica) computeFormationStagger() time.Duration {
 func (r *Replica) attemptFormation() {
 	e, f := r.environment, &r.formation
 	r.campaign = nil
+	r.removed, f.hasTimerExpired = r.removed || f.isUnclaimed && f.hasTimerExpired, true
 	if !r.canForm() || e.DiskFaulty {
 		r.timer.deadline = e.Now + e.ElectionTimeout
 		return

@@ -76,7 +76,7 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 // Start arms the election timer. initialVoters, in ascending order, matters only while the group is not formed.
 func (r *Replica) Start(initialVoters []wire.HostID) {
 	r.formation = newFormation(initialVoters)
-	r.removed = r.state.Tombstone && r.log.last == 0
+	r.removed, r.formation.isUnclaimed = false, r.state.Tombstone && r.log.last == 0
 	r.expireLeader()
 }
 

@@ -129,7 +129,7 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleUnaccepted
 	case r.log.last == 0 && r.formation.mismatch:
 		return ObstacleFormationMismatch
-	case r.log.last == 0 && r.state.Tombstone:
+	case r.log.last == 0 && r.state.Tombstone && !r.formation.isUnclaimed:
 		return ObstacleFormationVeto
 	case r.log.last == 0 && r.isQueryOverdue() && !r.isQueryComplete():
 		return ObstacleSilentHosts

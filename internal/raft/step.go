@@ -32,6 +32,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	if envelope.Lineage != r.lineage {
 		r.formation.foundGroup = true
 		r.recordGroupHolder(from)
+		r.formation.isUnclaimed = r.formation.isUnclaimed && envelope.Kind != wire.KindHeartbeat
 	}
 	switch envelope.Kind {
 	case wire.KindProbe:
