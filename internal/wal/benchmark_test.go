@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -161,13 +162,17 @@ func BenchmarkReadEntries(b *testing.B) {
 	}
 }
 
-// BenchmarkApplyFrame measures the index alone, which Write updates between the sync and its return.
+// BenchmarkApplyFrame measures the index alone, with the caches as cold as the rest of a host leaves them.
 func BenchmarkApplyFrame(b *testing.B) {
-	for _, groupCount := range []int{300, 30_000} {
+	otherData := bytes.Repeat([]byte{1}, 8<<20)
+	for _, groupCount := range []int{300, 3000, 30_000} {
 		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
 			w, _ := newWorkload(b, groupCount, 1_000_000)
 			var elapsed time.Duration
 			for b.Loop() {
+				for offset := 0; offset < len(otherData); offset += 64 {
+					otherData[offset]++
+				}
 				w.fillBatch(1000)
 				start := time.Now()
 				requireNoError(b, w.log.index.applyFrame(w.batch.records, 0))

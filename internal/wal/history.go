@@ -31,9 +31,8 @@ func (h *groupHistory) addRelocatedRange(relocated entryRange) {
 	h.lastRelocatedIndex = max(h.lastRelocatedIndex, relocated.last)
 }
 
-func (h *groupHistory) addEntries(decoder *wire.Decoder) {
-	var buffer [8]wire.Entry
-	entries := wire.DecodeEntries(decoder, buffer[:0])
+// addEntries reports whether the memberships among entries are well formed.
+func (h *groupHistory) addEntries(entries []wire.Entry) bool {
 	for i := range entries {
 		entry := &entries[i]
 		if i == 0 || entry.Term != entries[i-1].Term {
@@ -43,13 +42,14 @@ func (h *groupHistory) addEntries(decoder *wire.Decoder) {
 			dataDecoder := wire.NewDecoder(entry.Data)
 			membership := wire.DecodeMembership(&dataDecoder)
 			if dataDecoder.Err() != nil {
-				decoder.Fail()
+				return false
 			}
 			membership.Position = entry.Position()
 			h.memberships = putSorted(h.memberships, membership,
 				func(m *wire.Membership) uint64 { return m.Position.Index })
 		}
 	}
+	return true
 }
 
 func (h *groupHistory) addTermStart(start wire.Position) {

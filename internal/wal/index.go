@@ -2,8 +2,6 @@ package wal
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"sort"
 
@@ -91,6 +89,9 @@ type index struct {
 	peers        []wire.PeerState // ascending by Host
 	liveBytes    int64
 	recovering   bool
+
+	appends        []entriesHeader // read from the current frame, and not applied yet
+	scratchEntries []wire.Entry    // for recovery
 }
 
 func (x *index) getSegment(ordinal uint16) *segment { return x.segments[ordinal-x.firstOrdinal] }
@@ -129,92 +130,6 @@ func (x *index) ensureGroup(id wire.GroupID, ordinal uint16) *groupIndex {
 		x.addLiveBytes(ordinal, groupStateBytes)
 	}
 	return group
-}
-
-// applyFrame applies the records of the frame at frameOffset in the newest segment.
-func (x *index) applyFrame(body []byte, frameOffset int64) error {
-	ordinal, offset := x.getNewestOrdinal(), frameOffset+frameHeaderBytes
-	for len(body) > 0 {
-		record := cutRecord(body)
-		if record == nil || !x.applyRecord(record, newLocation(ordinal, offset, len(record))) {
-			return fmt.Errorf("%w: malformed record at offset %d of %s",
-				ErrCorrupt, offset, formatSegmentName(x.getSegment(ordinal).file.number))
-		}
-		body, offset = body[len(record):], offset+int64(len(record))
-	}
-	return nil
-}
-
-// applyRecord reports whether the record is well formed.
-func (x *index) applyRecord(record []byte, stored location) bool {
-	kind, groupID, decoder := parseRecord(record)
-	switch kind {
-	case recordHostState:
-		x.hostState = wire.DecodeHostState(&decoder)
-	case recordPeerState:
-		peer := wire.DecodePeerState(&decoder)
-		x.peers = putSorted(x.peers, peer, func(p wire.PeerState) wire.HostID { return p.Host })
-	default:
-		x.applyGroupRecord(x.ensureGroup(groupID, stored.ordinal), kind, &decoder, stored)
-	}
-	return decoder.Err() == nil
-}
-
-func (x *index) applyGroupRecord(group *groupIndex, kind recordKind, decoder *wire.Decoder, stored location) {
-	switch kind {
-	case recordEntries, recordRelocatedEntries:
-		x.applyEntries(group, kind == recordRelocatedEntries, decoder, stored)
-	case recordHardState:
-		group.hardState = wire.DecodeHardState(decoder)
-	case recordSnapshot:
-		x.setLocation(&group.snapshot, stored)
-		if x.recovering {
-			group.history.snapshot = wire.DecodeSnapshot(decoder)
-		}
-	case recordDiscardLog:
-		x.discardEntries(group, wire.DecodePosition(decoder))
-	case recordCompact:
-		x.compactEntries(group, wire.DecodePosition(decoder))
-	case recordDeleteGroup:
-		x.deleteGroup(group)
-	case recordGroupState:
-		group.hardState = wire.DecodeHardState(decoder)
-		x.compactEntries(group, wire.DecodePosition(decoder))
-		group.commitIndex = decoder.ReadUvarint()
-		x.addLiveBytes(group.stateOrdinal, -groupStateBytes)
-		x.addLiveBytes(stored.ordinal, groupStateBytes)
-		group.stateOrdinal = stored.ordinal
-	default:
-		decoder.Fail()
-	}
-}
-
-func (x *index) applyEntries(group *groupIndex, relocated bool, decoder *wire.Decoder, stored location) {
-	group.commitIndex = max(group.commitIndex, decoder.ReadUvarint())
-	prefix := *decoder // wire.AppendEntries starts with the count and the first index
-	count := prefix.ReadCount(1)
-	if count == 0 {
-		return
-	}
-	first := prefix.ReadUvarint()
-	if first == 0 || first > math.MaxInt64 {
-		decoder.Fail()
-		return
-	}
-	last := first + uint64(count) - 1
-	if !relocated {
-		x.appendExtent(group, first, last, stored)
-	} else if existing := group.findExtent(last); existing != nil {
-		x.setLocation(&existing.location, stored)
-	} else if x.recovering {
-		group.history.addRelocatedRange(entryRange{first: first, last: last, location: stored})
-	}
-	if x.recovering {
-		if !relocated {
-			group.history.truncate(first)
-		}
-		group.history.addEntries(decoder)
-	}
 }
 
 // appendExtent drops the entries from index first on, and adds the entries from first to last.

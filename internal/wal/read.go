@@ -80,7 +80,8 @@ func (r *recordReader) fillWindow(position int) error {
 func decodeEntryRange(
 	record []byte, group wire.GroupID, selected entryRange, entries []wire.Entry,
 ) ([]wire.Entry, error) {
-	kind, storedGroup, decoder := parseRecord(record)
+	var decoder wire.Decoder
+	kind, storedGroup := parseRecord(record, &decoder)
 	decoder.ReadUvarint() // the commit index
 	start := len(entries)
 	entries = wire.DecodeEntries(&decoder, entries)
@@ -184,7 +185,8 @@ func (l *Log) ReadSnapshot(group wire.GroupID) (snapshot wire.Snapshot, inlinePa
 		if err != nil {
 			return err
 		}
-		kind, storedGroup, decoder := parseRecord(record)
+		var decoder wire.Decoder
+		kind, storedGroup := parseRecord(record, &decoder)
 		snapshot, inlinePayload = wire.DecodeSnapshot(&decoder), decoder.ReadBytes()
 		if kind != recordSnapshot || storedGroup != group || decoder.Err() != nil {
 			return fmt.Errorf("%w: a record does not hold the expected snapshot", ErrCorrupt)

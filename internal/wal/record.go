@@ -78,9 +78,8 @@ func sealRecords(records []byte, segmentNumber uint64) {
 	}
 }
 
-// parseRecord returns the kind and group of a record, and a decoder positioned at its payload.
-func parseRecord(record []byte) (recordKind, wire.GroupID, wire.Decoder) {
-	decoder := wire.NewDecoder(record[recordHeaderBytes:])
-	kind, group := recordKind(decoder.ReadUint8()), wire.GroupID(decoder.ReadUvarint())
-	return kind, group, decoder
+// parseRecord returns the kind and group of a record, and positions decoder at its payload.
+func parseRecord(record []byte, decoder *wire.Decoder) (recordKind, wire.GroupID) {
+	decoder.Reset(record[recordHeaderBytes:])
+	return recordKind(decoder.ReadUint8()), wire.GroupID(decoder.ReadUvarint())
 }
