@@ -19,17 +19,26 @@ func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 			if meanDuration < maxHoldTime {
 				e.inbox.holdSubmissions(startedAt + maxHoldTime)
 			}
-			err := e.Storage.Log.Write(write.Batch)
-			meanDuration += (e.GetTime() - startedAt - meanDuration) / 8
-			e.inbox.holdSubmissions(0)
-			e.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
+			postResult := func(err error) {
+				meanDuration += (e.GetTime() - startedAt - meanDuration) / 8
+				e.inbox.holdSubmissions(0)
+				e.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
+			}
+			isDurable := false
+			err := e.Storage.Log.WriteAndNotify(write.Batch, func() {
+				isDurable = true
+				postResult(nil)
+			})
+			if !isDurable {
+				postResult(err)
+			}
 			if e.Storage.Log.NeedsMaintenance() {
 				select {
 				case maintenanceDue <- struct{}{}:
 				default:
 				}
 			}
-			if err == nil {
+			if isDurable {
 				break
 			}
 			if !e.sleep(backoff) {

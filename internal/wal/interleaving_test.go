@@ -82,3 +82,38 @@ func TestFramesOfDivergedHistoriesAreNotCombined(t *testing.T) {
 	overwriteFile(t, memory, path, readFiles(t, disks[1], testDirectory)[path])
 	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
 }
+
+// The caller reuses the batch, and reads its entries, as soon as it is notified.
+func TestNotifiedBatchIsDurableAndReadable(t *testing.T) {
+	memory := newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
+	var batch Batch
+	batch.AppendEntries(1, []wire.Entry{buildEntry(1, 1)}, 0)
+	memory.FailNextSync()
+	if err := log.WriteAndNotify(&batch, func() { t.Error("notify was called after a failed sync") }); err == nil {
+		t.Fatal("WriteAndNotify returned nil after a failed sync")
+	}
+	var crashed *vfs.Memory
+	readResult := make(chan error, 1)
+	requireNoError(t, log.WriteAndNotify(&batch, func() {
+		batch.Reset()
+		batch.AppendEntries(2, []wire.Entry{buildEntry(2, 1)}, 0)
+		go func() { readResult <- checkEntry(log, 1, 1) }()
+		crashed = memory.Clone()
+	}))
+	requireNoError(t, <-readResult)
+	crashed.Crash(newRandom(2))
+	recovered, _ := openTestLog(t, newTestOptions(crashed, newRandom(3)))
+	requireNoError(t, checkEntry(recovered, 1, 1))
+}
+
+func TestMalformedBatchFailsFurtherWrites(t *testing.T) {
+	log, _ := openTestLog(t, newTestOptions(newTestMemory(), newRandom(1)))
+	var batch Batch
+	batch.AppendEntries(1, []wire.Entry{buildEntry(1, 0)}, 0)
+	for _, next := range []*Batch{&batch, {}} {
+		if err := log.Write(next); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("Write returned %v, expected ErrCorrupt", err)
+		}
+	}
+}

@@ -82,6 +82,7 @@ type Log struct {
 	frameBuffer       []byte
 	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
 	lastSegmentNumber uint64
+	indexErr          error // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex
 	marker        progressMarker

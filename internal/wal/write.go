@@ -10,7 +10,12 @@ import (
 
 // Write stores the batch atomically, with one write and one sync. After an error the batch may or may not be durable;
 // the caller writes it again, and the log continues in a new segment.
-func (l *Log) Write(batch *Batch) error {
+func (l *Log) Write(batch *Batch) error { return l.WriteAndNotify(batch, func() {}) }
+
+// WriteAndNotify is Write, but calls notify as soon as the batch is durable and may be reused. The index is updated
+// afterwards, under the same hold of the mutex, so that every read that follows notify sees the batch. notify must not
+// call the log. An error after notify means that the batch was malformed, and fails all further writes.
+func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if batch.Len() > maxBatchBytes {
 		return fmt.Errorf("the batch has %d bytes, above the limit of %d", batch.Len(), maxBatchBytes)
 	}
@@ -18,6 +23,9 @@ func (l *Log) Write(batch *Batch) error {
 	defer l.writeMutex.Unlock()
 	if l.closed {
 		return errClosed
+	}
+	if l.indexErr != nil {
+		return l.indexErr
 	}
 	l.mutex.Lock()
 	header, deadCount := l.beginFrame(batch)
@@ -33,9 +41,10 @@ func (l *Log) Write(batch *Batch) error {
 	defer l.mutex.Unlock()
 	l.commitFrame(&written)
 	l.meanBatchSize += (batch.Len() - l.meanBatchSize) / 8
-	err = l.index.applyFrame(written.body, written.offset)
+	notify()
+	l.indexErr = l.index.applyFrame(written.body, written.offset)
 	l.retireSegments(deadCount)
-	return err
+	return l.indexErr
 }
 
 // beginFrame fills l.frameBuffer with room for the header and with the records that must precede the batch. The frame
