@@ -99,14 +99,14 @@ func (c *connectionCutter) setSilent(host termraft.HostID, isSilent bool) {
 
 // testCluster runs testGroup on three hosts in this process, with real sockets and files.
 type testCluster struct {
-	t         *testing.T
+	t         testing.TB
 	services  map[termraft.HostID]*Service
 	servers   map[termraft.HostID]*Server
 	addresses map[termraft.HostID]string
 	peerLinks map[termraft.HostID]*connectionCutter // by dialling host
 }
 
-func startTestCluster(t *testing.T, options Options) *testCluster {
+func startTestCluster(t testing.TB, options Options) *testCluster {
 	cluster := &testCluster{
 		t: t, services: map[termraft.HostID]*Service{}, servers: map[termraft.HostID]*Server{},
 		addresses: map[termraft.HostID]string{}, peerLinks: map[termraft.HostID]*connectionCutter{},
@@ -140,7 +140,7 @@ func startTestCluster(t *testing.T, options Options) *testCluster {
 	return cluster
 }
 
-func startTestServer(t *testing.T, service *Service, options ServerOptions) (*Server, string) {
+func startTestServer(t testing.TB, service *Service, options ServerOptions) (*Server, string) {
 	server, listener, result := service.NewServer(options), listenOnLoopback(t), make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -182,7 +182,7 @@ func (c *testCluster) newClient(config ClientConfig) *Client {
 	return newTestClient(c.t, config)
 }
 
-func newTestClient(t *testing.T, config ClientConfig) *Client {
+func newTestClient(t testing.TB, config ClientConfig) *Client {
 	if config.ElectionTimeout == 0 {
 		config.ElectionTimeout = testElectionTimeout
 	}
