@@ -16,3 +16,6 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		IsDirectory:      status.Mode&unix.S_IFMT == unix.S_IFDIR,
 	}, nil
 }
+
+// openSynchronousOSFile does not use O_DSYNC, which on macOS leaves the data in the drive's cache.
+func openSynchronousOSFile(path string) (File, error) { return openSyncingFile(OS(), path) }

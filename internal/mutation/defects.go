@@ -25,7 +25,7 @@ var defects = []defect{
 		"failed write counts as synced", "loop/disk.go",
 		"l.handleWriteFailure(event.Err)\n\t\treturn", "l.handleWriteFailure(event.Err)",
 	},
-	{"log is not synced", "wal/handles.go", "return file.Sync()", "return nil"},
+	{"log is not synced", "../vfs/synchronous.go", "return count, f.Sync()", "return count, nil"},
 	{"log directory is not synced", "wal/directory.go", "return d.fs.SyncDirectory(d.path)", "return nil"},
 	{"snapshot file is not synced", "snapshot/writer.go", "return w.handle.Sync()", "return nil"},
 	{"snapshot directory is not synced", "snapshot/writer.go", "w.store.fs.SyncDirectory(w.store.directory), ", ""},

@@ -19,7 +19,7 @@ const (
 
 // handleCache keeps the most recently used segment files open, so that descriptors do not grow with the log.
 type handleCache struct {
-	openFile func(path string) (vfs.File, error)
+	openFile func(path string) (vfs.File, error) // its writes are synchronous
 
 	mutex     sync.Mutex      // never held during I/O
 	openFiles []*cachedHandle // least recently used first
@@ -129,10 +129,18 @@ func (h *cachedHandle) ReadAt(buffer []byte, offset int64) (count int, err error
 	return count, err
 }
 
-// changeAndSync calls change, and then syncs the file through the same descriptor.
-func (h *cachedHandle) changeAndSync(change func(vfs.File) error) error {
+// writeAndSync returns when data is durable.
+func (h *cachedHandle) writeAndSync(data []byte, offset int64) error {
 	return h.useFile(func(file vfs.File) error {
-		if err := change(file); err != nil {
+		_, err := file.WriteAt(data, offset)
+		return err
+	})
+}
+
+// truncateAndSync returns when the new size is durable.
+func (h *cachedHandle) truncateAndSync(size int64) error {
+	return h.useFile(func(file vfs.File) error {
+		if err := file.Truncate(size); err != nil {
 			return err
 		}
 		return file.Sync()

@@ -187,7 +187,7 @@ func TestPayloadThatHoldsFramesIsNotMistakenForThem(t *testing.T) {
 	offset := log.writeOffset
 	requireNoError(t, log.Write(&batch))
 	file := log.index.getSegment(log.index.getNewestOrdinal()).file
-	requireNoError(t, file.writeAndSync(make([]byte, testBlockBytes), offset)) // the header never reached the disk
+	requireNoError(t, file.handle.writeAndSync(make([]byte, testBlockBytes), offset)) // the header never reached the disk
 	earlier.Crash(nil)
 	log, host := openTestLog(t, options)
 	if requireOneOf(t, log, host, newHostModel()); host.Loss != wire.LossNone {

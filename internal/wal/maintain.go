@@ -3,8 +3,6 @@ package wal
 import (
 	"errors"
 	"fmt"
-
-	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 const (
@@ -15,7 +13,7 @@ const (
 	maxZeroFillBatchBytes = 64 << 10
 )
 
-var zeroBytes [zeroFillBytes]byte
+var zeroBytes = make([]byte, zeroFillBytes)
 
 // schedule paces maintenance. The log has no clock, so it counts frames.
 type schedule struct {
@@ -137,7 +135,7 @@ func (l *Log) prepareSpare() error {
 		err = l.extendSpare(spare, size)
 	} else {
 		piece := zeroBytes[:min(size-filledBytes, zeroFillBytes)]
-		err = spare.writeAndSync(piece, filledBytes)
+		err = spare.handle.writeAndSync(piece, filledBytes)
 		filledBytes += int64(len(piece))
 	}
 
@@ -151,7 +149,7 @@ func (l *Log) prepareSpare() error {
 
 // extendSpare records the new size before any frame depends on it, so that recovery notices a truncated file.
 func (l *Log) extendSpare(spare *segmentFile, size int64) error {
-	if err := spare.handle.changeAndSync(func(file vfs.File) error { return file.Truncate(size) }); err != nil {
+	if err := spare.handle.truncateAndSync(size); err != nil {
 		return err
 	}
 	l.metadataMutex.Lock()

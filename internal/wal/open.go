@@ -58,7 +58,9 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
 		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
-		handles: &handleCache{openFile: options.FS.Open},
+		handles: &handleCache{
+			openFile: func(path string) (vfs.File, error) { return vfs.OpenSynchronous(options.FS, path) },
+		},
 	}
 	r := &recovery{directory: l.directory}
 	host, err := l.initialize(r, options)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
-	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // Write stores the batch atomically, with one write and one sync. After an error the batch may or may not be durable;
@@ -64,7 +63,9 @@ func (l *Log) beginFrame(batch *Batch) (header frameHeader, deadCount int) {
 	if header.oldestFrame = header.number; len(segments) > 0 {
 		header.oldestFrame = segments[deadCount].firstFrame
 	}
-	l.frameBuffer = l.appendRelocatedRecords(append(resetBuffer(l.frameBuffer), make([]byte, frameHeaderBytes)...))
+	// The runtime aligns an allocation of this size to a page, which a direct write requires.
+	l.frameBuffer = slices.Grow(resetBuffer(l.frameBuffer), 64<<10)
+	l.frameBuffer = l.appendRelocatedRecords(append(l.frameBuffer, make([]byte, frameHeaderBytes)...))
 	if deadCount > 0 {
 		l.frameBuffer = l.index.appendHostRecords(l.frameBuffer)
 	}
@@ -105,7 +106,7 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	header.bodyBytes, header.paddingBytes = uint32(len(body)), uint32(paddingBytes)
 	header.bodyChecksum = wire.UpdateChecksum(header.precedingChecksum, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
-	if err = file.writeAndSync(l.frameBuffer, offset); err != nil {
+	if err = file.handle.writeAndSync(l.frameBuffer, offset); err != nil {
 		l.writeOffset = 0
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -115,13 +116,6 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 		return writtenFrame{}, err
 	}
 	return writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}, nil
-}
-
-func (f *segmentFile) writeAndSync(data []byte, offset int64) error {
-	return f.handle.changeAndSync(func(file vfs.File) error {
-		_, err := file.WriteAt(data, offset)
-		return err
-	})
 }
 
 // commitFrame makes a written frame the last one. It does not apply the frame's records.
