@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,10 @@ func (f osFile) Sync() error {
 		return newPathError("fdatasync", f.Name(), syncErr)
 	}
 	return nil
+}
+
+func openSynchronousOSFile(path string) (File, error) {
+	return openOSFile(path, os.O_RDWR|unix.O_DSYNC)
 }
 
 func (osFS) Stat(path string) (FileInfo, error) {

@@ -32,3 +32,19 @@ func TestInodeGenerationDistinguishesRecreatedFile(t *testing.T) {
 		t.Fatalf("both files have generation %d, expected different values", generations[0])
 	}
 }
+
+// No test can observe a real disk's durability, so this one checks the flag that provides it.
+func TestSynchronousFileHasDataSyncFlag(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, nil, filePermissions); err != nil {
+		t.Fatal(err)
+	}
+	file, err := OpenSynchronous(OS(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	flags, err := unix.FcntlInt(file.(osFile).Fd(), unix.F_GETFL, 0)
+	if err = errors.Join(err, file.Close()); err != nil || flags&unix.O_DSYNC == 0 {
+		t.Errorf("the flags are %#o and the error is %v, expected O_DSYNC and nil", flags, err)
+	}
+}

@@ -38,7 +38,7 @@ func (c *handleCache) newHandle(path string) *cachedHandle {
 	return &cachedHandle{cache: c, path: path}
 }
 
-// useFile calls use with the open file. A write and its sync belong in one call, because the kernel may forget a
+// useFile calls use with the open file. A change and its sync belong in one call, because the kernel may forget a
 // writeback error once no descriptor is open.
 func (h *cachedHandle) useFile(use func(vfs.File) error) error {
 	file, err := h.acquireFile(nil)

@@ -13,7 +13,7 @@ const (
 	maxZeroFillBatchBytes = 64 << 10
 )
 
-var zeroBytes = make([]byte, zeroFillBytes)
+var zeroBytes [zeroFillBytes]byte
 
 // schedule paces maintenance. The log has no clock, so it counts frames.
 type schedule struct {

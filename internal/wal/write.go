@@ -63,9 +63,7 @@ func (l *Log) beginFrame(batch *Batch) (header frameHeader, deadCount int) {
 	if header.oldestFrame = header.number; len(segments) > 0 {
 		header.oldestFrame = segments[deadCount].firstFrame
 	}
-	// The runtime aligns an allocation of this size to a page, which a direct write requires.
-	l.frameBuffer = slices.Grow(resetBuffer(l.frameBuffer), 64<<10)
-	l.frameBuffer = l.appendRelocatedRecords(append(l.frameBuffer, make([]byte, frameHeaderBytes)...))
+	l.frameBuffer = l.appendRelocatedRecords(append(resetBuffer(l.frameBuffer), make([]byte, frameHeaderBytes)...))
 	if deadCount > 0 {
 		l.frameBuffer = l.index.appendHostRecords(l.frameBuffer)
 	}
