@@ -192,7 +192,17 @@ func (c *Client) proposeCommand(ctx context.Context, group termraft.GroupID, com
 
 // RegisterWorker adds a worker that can run capacity tasks at once, or updates and renews it.
 func (c *Client) RegisterWorker(ctx context.Context, group termraft.GroupID, worker string, capacity uint16) error {
-	return c.proposeCommand(ctx, group, AppendRegisterWorker(nil, worker, capacity))
+	for renewalIndex := uint64(0); ; {
+		err := c.proposeCommand(ctx, group, AppendUpdateWorker(nil, worker, capacity, renewalIndex))
+		if !errors.Is(err, ErrWorkerConflict) {
+			return err
+		}
+		current, err := c.GetWorker(ctx, group, worker)
+		if err != nil && !errors.Is(err, ErrWorkerNotFound) {
+			return err
+		}
+		renewalIndex = current.RenewalIndex
+	}
 }
 
 // RenewLease renews a worker's lease. After ErrWorkerNotFound the worker has lost its tasks and must register again.

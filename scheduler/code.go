@@ -19,11 +19,13 @@ const (
 	CodeTaskNotAssigned
 	CodeGroupFull
 	CodeMalformed
+	CodeWorkerConflict
 )
 
 // The errors that Code.Err returns.
 var (
 	ErrWorkerNotFound  = errors.New("the worker is not registered, or its lease expired")
+	ErrWorkerConflict  = errors.New("the worker has another capacity; to change it, pass its current renewal index")
 	ErrTaskNotFound    = errors.New("the task was not submitted, or it finished and was collected")
 	ErrTaskConflict    = errors.New("a task with this ID and a different spec exists")
 	ErrTaskNotAssigned = errors.New("the task is not assigned to this worker")
@@ -38,6 +40,8 @@ func (c Code) Err() error {
 		return nil
 	case CodeWorkerNotFound:
 		return ErrWorkerNotFound
+	case CodeWorkerConflict:
+		return ErrWorkerConflict
 	case CodeTaskNotFound:
 		return ErrTaskNotFound
 	case CodeTaskConflict:

@@ -44,14 +44,23 @@ type Command struct {
 	// JobTerm is the term of the job that issued a job command. Term fencing makes it equal to the entry's term.
 	JobTerm uint64
 
-	clock uint64 // AdvanceLeaseClock
-	items []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
+	// isUnconditional marks a RegisterWorker from an older log, which has no renewalIndex and replaces any capacity.
+	isUnconditional bool
+	renewalIndex    uint64 // RegisterWorker: the worker's renewal index at which Capacity may replace another
+	clock           uint64 // AdvanceLeaseClock
+	items           []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
 }
 
-// AppendRegisterWorker appends a command that adds worker, or sets its capacity and renews its lease if it exists.
+// AppendRegisterWorker appends a command that adds worker, or renews its lease if it exists with that capacity.
 // The capacity is the number of tasks that may be assigned to the worker at once.
 func AppendRegisterWorker(buffer []byte, worker string, capacity uint16) []byte {
-	return appendNumbers(appendField(append(buffer, byte(RegisterWorker)), worker), uint64(capacity))
+	return AppendUpdateWorker(buffer, worker, capacity, 0)
+}
+
+// AppendUpdateWorker appends a registration that also replaces another capacity, if renewalIndex is still the
+// [Worker].RenewalIndex. So a late duplicate cannot undo a later registration.
+func AppendUpdateWorker(buffer []byte, worker string, capacity uint16, renewalIndex uint64) []byte {
+	return appendNumbers(appendField(append(buffer, byte(RegisterWorker)), worker), uint64(capacity), renewalIndex)
 }
 
 // AppendRenewLease appends a command that renews the lease of worker. The payload is replicated but not stored in the
@@ -89,6 +98,9 @@ func DecodeCommand(data []byte) (Command, error) {
 	switch command.Kind {
 	case RegisterWorker:
 		command.Worker, command.Capacity = reader.readField(), readBounded[uint16](&reader)
+		if command.isUnconditional = len(reader.rest) == 0; !command.isUnconditional {
+			command.renewalIndex = reader.readNumber()
+		}
 		err = validateID("worker", command.Worker)
 	case RenewLease:
 		command.Worker, command.Payload = reader.readField(), reader.readRest()
@@ -133,6 +145,9 @@ func validateClientCommand(data []byte) error {
 	command, err := DecodeCommand(data)
 	if err == nil && command.Kind.IsJobCommand() {
 		return fmt.Errorf("%w: command kind %d is reserved for leader jobs", ErrInvalidRequest, command.Kind)
+	}
+	if err == nil && command.isUnconditional {
+		return fmt.Errorf("%w: the registration of worker %q has no renewal index", ErrInvalidRequest, command.Worker)
 	}
 	return err
 }

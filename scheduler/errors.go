@@ -33,6 +33,7 @@ var errorKinds = []errorKind{
 	{ErrTaskConflict, "task_conflict", http.StatusConflict},
 	{ErrTaskNotAssigned, "task_not_assigned", http.StatusConflict},
 	{ErrGroupFull, "group_full", http.StatusInsufficientStorage},
+	{ErrWorkerConflict, "worker_conflict", http.StatusConflict},
 }
 
 // findErrorKind returns the index in errorKinds of the cause of err, or 0 if it has no listed cause.

@@ -78,12 +78,13 @@ func (c *httpCall) parsePath(service *Service) error {
 
 func (c *httpCall) registerWorker() error {
 	body := struct {
-		Capacity uint16 `json:"capacity"`
-	}{DefaultCapacity}
+		Capacity     uint16 `json:"capacity"`
+		RenewalIndex uint64 `json:"renewal_index"`
+	}{Capacity: DefaultCapacity}
 	if err := decodeBody(c, &body); err != nil {
 		return err
 	}
-	return c.proposeCommand(AppendRegisterWorker(nil, c.worker, body.Capacity))
+	return c.proposeCommand(AppendUpdateWorker(nil, c.worker, body.Capacity, body.RenewalIndex))
 }
 
 func (c *httpCall) renewLease() error { return c.proposeCommand(AppendRenewLease(nil, c.worker, nil)) }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -42,7 +43,11 @@ func TestHTTPAPI(t *testing.T) {
 	expectResponse("PUT", "1/workers/w", `{"capacity": 0}`, 200, "committed")
 	expectResponse("GET", "1/workers/w", "", 200, `"capacity":0,"tasks":[]`)
 	expectResponse("POST", "1/tasks/t/finish", `{"worker":"w"}`, 409, `"error":"task_not_assigned"`)
-	expectResponse("PUT", "1/workers/w", "", 200, "committed")
+	expectResponse("PUT", "1/workers/w", "", 409, `"error":"worker_conflict"`)
+	worker, err := cluster.newClient(ClientConfig{}).GetWorker(t.Context(), testGroup, "w")
+	checkError(t, err)
+	expectResponse("PUT", "1/workers/w", fmt.Sprintf(`{"renewal_index": %d}`, worker.RenewalIndex), 200, "committed")
+	expectResponse("PUT", "1/workers/w", `{"capacity": 1, "renewal_index": 1}`, 409, "renewal index")
 	waitUntil(
 		t,
 		"the task is assigned",

@@ -71,7 +71,7 @@ func newState() state {
 func (s *state) applyCommand(command *Command, index uint64) Code {
 	switch command.Kind {
 	case RegisterWorker:
-		return s.registerWorker(command.Worker, command.Capacity, index)
+		return s.registerWorker(command, index)
 	case RenewLease:
 		return s.renewLease(s.workerSlots[string(command.Worker)], index)
 	case SubmitTask:
@@ -92,15 +92,20 @@ func (s *state) applyCommand(command *Command, index uint64) Code {
 	return CodeOK
 }
 
-func (s *state) registerWorker(id []byte, capacity uint16, index uint64) Code {
+func (s *state) registerWorker(command *Command, index uint64) Code {
+	id, capacity := command.Worker, command.Capacity
 	workerSlot := s.workerSlots[string(id)]
 	if workerSlot == 0 {
 		if len(s.workerSlots) >= MaxWorkersPerGroup {
 			return CodeGroupFull
 		}
-		workerSlot = s.insertWorker(workerRecord{id: string(id)})
+		workerSlot = s.insertWorker(workerRecord{id: string(id), capacity: capacity})
 	}
-	s.workers.get(workerSlot).capacity = capacity
+	worker := s.workers.get(workerSlot)
+	if worker.capacity != capacity && worker.renewalIndex != command.renewalIndex && !command.isUnconditional {
+		return CodeWorkerConflict
+	}
+	worker.capacity = capacity
 	s.updateAvailability(workerSlot)
 	return s.renewLease(workerSlot, index)
 }

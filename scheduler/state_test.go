@@ -201,7 +201,8 @@ func generateCommand(random *rand.Rand, r *testReplica) []byte {
 	worker, task := fmt.Sprint("w", random.IntN(20)), fmt.Sprint("t", random.IntN(200))
 	switch random.IntN(7) {
 	case 0:
-		return AppendRegisterWorker(nil, worker, uint16(random.IntN(5)))
+		current, _ := r.GetWorker(worker)
+		return AppendUpdateWorker(nil, worker, uint16(random.IntN(5)), current.RenewalIndex-uint64(random.IntN(2)))
 	case 1:
 		return AppendRenewLease(nil, worker, nil)
 	case 2:
