@@ -176,3 +176,23 @@ func TestEmptyMemberWithATombstoneIsNotReady(t *testing.T) {
 		c.waitForVoters(1, 2, 3)
 	})
 }
+
+// Host 4 answers the query, and gets the group while the query waits for hosts 5 and 6.
+func TestBlockedFormationRepeatsItsProbes(t *testing.T) {
+	runCluster(t, options{hostCount: 6, voterCount: 3}, func(t *testing.T, c *fixture) {
+		c.waitForLeaders()
+		c.StopHost(6)
+		for host := hostID(1); host <= 3; host++ {
+			c.CutLink(host, 5)
+		}
+		c.startGroup(1, 2, 3)
+		time.Sleep(10 * electionTimeout)
+		requireNoError(t, c.GetHost(4).RemovePeerAddress(6))
+		c.startGroup(4)
+		requireNoError(t, c.GetGroup(4, 2).ReadBarrier(t.Context()))
+		time.Sleep(15 * electionTimeout)
+		c.HealNetwork()
+		time.Sleep(10 * electionTimeout)
+		expectTrue(t, c.GetGroup(1, 2).ReadBarrier(t.Context()) != nil, "a second group has formed")
+	})
+}

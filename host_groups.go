@@ -68,7 +68,7 @@ func (h *Host) StoredGroups() []GroupID {
 
 // DeleteGroup stops this host's replica of a group and deletes its data. Remove the host from the group first, or the
 // group counts it as a lost disk. A tombstone stays, so the host can rejoin the group but never forms it anew.
-// If the group is started again and no leader contacts it within two election timeouts, its status is Removed.
+// If the group is started again, its status is Removed once a member confirms that, and until then it is not ready.
 func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 	if group, isRunning := h.Group(id); isRunning {
 		if err := group.Stop(ctx); err != nil {

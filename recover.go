@@ -76,7 +76,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // RecoverDataDir forces the groups that have lost their majority to continue from the newest surviving log. It can lose
 // committed entries. It is safe to repeat after a crash, with the same options.
 //
-// Each promoted replica starts a new lineage, in a term a million higher. Its former members rejoin and become voters
+// Each promoted replica starts a new lineage, in a term chosen as by [RestoreDataDir]. Its former members become voters
 // by themselves once they run with empty data directories. A lost host that returns with its old directory keeps its
 // data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
@@ -158,4 +158,21 @@ func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
 		}
 	}
 	return generations
+}
+
+// AcceptDataLoss lets the stopped host of the data directory at path form groups again. A host that has detected a loss
+// of data cannot tell a new group from one that it has lost, so it forms none until this call. Afterwards a lost group
+// that no other host has starts again empty, with indexes and terms from 1.
+//
+// A group that has left a tombstone forms again only if groups lists it, on each initial voter that has the tombstone.
+// A listed group that has entries is an error, and then nothing changes.
+func AcceptDataLoss(path string, groups ...GroupID) error {
+	ids := make([]wire.GroupID, len(groups))
+	for i, id := range groups {
+		ids[i] = wire.GroupID(id)
+	}
+	if err := storage.AcceptLoss(newLogOptions(vfs.OS(), path), ids); err != nil {
+		return fmt.Errorf("termraft: accept the data loss of %q: %w", path, err)
+	}
+	return nil
 }

@@ -169,12 +169,6 @@ func (c *directoryCluster) waitForVoters(ids ...termraft.HostID) {
 	ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
 	defer cancel()
 	for _, id := range ids {
-		// WaitReady skips a tombstone until a leader has contacted it.
-		for ctx.Err() == nil && slices.ContainsFunc(c.hosts[id].Groups(), func(group *termraft.Group) bool {
-			return group.Status().Leader == 0
-		}) {
-			time.Sleep(100 * time.Millisecond)
-		}
 		c.checkError(c.hosts[id].WaitReady(ctx))
 	}
 	c.checkError(ctx.Err())

@@ -95,7 +95,8 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 
 // isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
 func (r *ReplicaReport) isRecoveryOf(earlier *ReplicaReport) bool {
-	return r.Lineage != earlier.Lineage && r.Last.Term >= earlier.Last.Term+storage.RecoveryIncrement/2
+	return storage.IsLaterLineage(r.Lineage, earlier.Lineage) &&
+		r.Last.Term >= earlier.Last.Term+storage.RecoveryIncrement/2
 }
 
 // selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which
@@ -168,7 +169,7 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 func buildPromotion(source survivingReplica, replicas []survivingReplica) storage.Promotion {
 	var promotion storage.Promotion
 	for _, replica := range replicas {
-		promotion.Term = max(promotion.Term, replica.Term+storage.RecoveryIncrement)
+		promotion.Term = max(promotion.Term, storage.ComputeRecoveryTerm(replica.Term))
 	}
 	newest, hostID := selectNewest(replicas), source.host.HostID
 	members := slices.Concat(newest.Voters, newest.Learners)

@@ -26,7 +26,10 @@ type RestoreOptions struct {
 
 // RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
 // the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
-// group is in several backups, the newest copy is used. Terms continue a million above those in the backups.
+// group is in several backups, the newest copy is used.
+//
+// Terms continue from the current Unix time in microseconds, and at least a million above those in the backups. So they
+// exceed those of an earlier restore or recovery, unless this machine's clock is behind the time of that one.
 //
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.

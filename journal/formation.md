@@ -57,6 +57,38 @@ more than k/2 intact copies. The scripts catch all five planted defects of the q
 
 A veto is stored as a tombstone, and so is a group that damage has left without entries. A replica that started with one
 reported `Removed` until its leader's first heartbeat, and `WaitReady`, which skips removed replicas, returned at once for
-an empty member. The stored flag cannot tell these cases from a deletion without a new format. So the replica now counts as
-removed only after two ET without a heartbeat. A member that no leader reaches for that long is still misreported, until
-one does.
+an empty member. The stored flag cannot tell these cases from a deletion.
+
+| Option | Verdict |
+|---|---|
+| Removed after two ET without a heartbeat | The first fix, and wrong. With the leader away, `WaitReady` and `CheckSafeToStop` returned nil, and `Backup` succeeded without the group |
+| Store why the tombstone was made | A deleted replica may still be a member, or be added again, and existing tombstones have no reason |
+| **Probe the initial voters and the query's sample every ET, until one confirms the removal** | Chosen. It is how a removed replica with a log finds out |
+
+An empty replica cannot compare the answer with a membership of its own, and in a test a host that had been removed
+earlier told a later member that it was none. So only a leader, or a follower that keeps up, gives it that answer. The
+price: a host that starts a group which is deleted everywhere, or whose members it does not ask, is not ready.
+
+## A host that knows of its loss
+
+Damage can leave no record of a group, so not even a tombstone. A sole voter then formed the group again and served reads
+from an empty state; so did three damaged voters, and a sole voter on a copied, rolled-back or emptied disk. The host had
+detected the loss each time.
+
+| Option | Verdict |
+|---|---|
+| List the groups in the metadata file | Damage, copies and rollbacks affect that file too, and every new group would cost a rewrite |
+| Refuse during the run that found the loss | The second start finds an intact log |
+| Refuse if the generation is not zero | It never returns to zero, and a copy does not raise it |
+| Store the loss; neither campaign nor vote | Safest, but one repaired disk would block every new group of that host until an operator acts |
+| **Store the loss; vote, but do not campaign** | Chosen. No message changes, and one initial voter without a loss forms new groups, up to (3 + k)/2 ET later |
+
+A wipe counts only for a sole voter: otherwise replacing each disk in turn would block all new groups. What remains is a
+group of which no initial voter has an entry, while one of them was only wiped, or had never received entry 1.
+The losses were first a trailing byte of the host state, which broke the rule that no prefix of an encoding decodes.
+
+## Old answers
+
+A blocked query kept its answers for ever, although the group can move to a host that has answered. A test formed a second
+group next to a reachable holder. The hosts that have answered are now asked again every 10 ET. Asking them at each retry
+would cost up to 64 probes a group each ET while a fleet starts.

@@ -57,6 +57,23 @@ every length and flips every bit.
 The cluster id must change, so the transport refuses the original hosts. Large payloads are staged as files, and one
 atomic batch then stores all groups.
 
+## Terms after a second restore or recovery
+
+Terms continued a million above the stored ones. A second restore of one backup therefore led in term 1,000,002 after the
+first had used 1,000,004, and a recovery of a second old disk did the same. An outside system that compares terms would
+refuse the new leader and accept the old one.
+
+| Option | Result |
+|---|---|
+| A random or hashed increment | Distinct, but lower half of the time |
+| The operator passes the highest term used | Exact, but the cluster that knew it is gone, and the default stays unsafe |
+| Count restores in the backup file | It may be read-only, a stream, or a copy |
+| The Unix time in microseconds, if that is higher | Chosen. Nothing else orders two runs that share no state. An election takes far longer than a microsecond, and the value fits a JSON number until 2255. It needs a clock that is not behind the earlier run, and a term then takes 8 bytes in a message |
+
+The plan had taken a jump in terms as proof that one lineage superseded another. With the clock, the later of two
+independent recoveries would have discarded the other's entries, where the plan used to refuse. So the top 16 bits of a
+lineage now count recoveries, and equal counts are still refused as unrelated.
+
 ## Checks
 
 Recovery and restore each lose power at every filesystem operation in turn. Each of these defects, applied alone, fails

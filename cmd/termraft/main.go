@@ -26,7 +26,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage: true,
 	}
 	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
-	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newRestoreCommand(), newCertsCommand())
+	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newAcceptLossCommand())
+	root.AddCommand(newRestoreCommand(), newCertsCommand())
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
 	return root
 }

@@ -43,6 +43,7 @@ func (l *Loop) recoverHistory(stored *wire.StoredHost) {
 		isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
 		hasNewIDs: len(stored.Groups) == 0, verifyDeadline: e.Now + e.ElectionTimeout,
 	}
+	e.Losses = stored.GetLosses()
 	// So far, links exist only to the members of the stored groups.
 	for _, link := range e.Links {
 		h.unverified = append(h.unverified, l.getPeer(link))
@@ -76,6 +77,9 @@ func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
 		if !h.hasNewIDs || echo.Boot == l.boot {
 			l.replaceIDs(false, p.link.Host,
 				"a peer has seen data that this disk lacks; replicas rejoin as new members")
+			l.environment.Losses |= wire.LostByDamage
+		} else {
+			l.environment.Losses |= wire.LostByWipe
 		}
 		// All watermarks of lower generations are void from here on.
 		h.state.Generation, h.isDirty = max(h.state.Generation, echo.Generation)+1, true
@@ -151,6 +155,7 @@ func (l *Loop) encodeHistory(batch *wal.Batch) {
 	h := &l.history
 	h.isWriting, h.isDirty = h.isDirty, false
 	if h.isWriting {
+		h.state.Losses = l.environment.Losses
 		batch.PutHostState(h.state)
 	}
 	if batch.Len() > 0 {

@@ -93,6 +93,11 @@ var obstacleErrors = [...]error{
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),
 	raft.ObstacleFormationVeto: errors.New("the group exists on other hosts; " +
 		"waiting for its leader to add this one"),
+	raft.ObstacleDataLoss: errors.New("this host has lost data, which may have included this group, and does not " +
+		"form it; restore a backup, or, if the group is new or may start empty, run accept-loss (AcceptDataLoss)"),
+	raft.ObstacleTombstone: errors.New("this replica was deleted or has lost its entries, and no leader has said " +
+		"whether it is a member; if no host has the group, stop starting it, restore a backup, " +
+		"or let it start empty with accept-loss --tombstones (AcceptDataLoss)"),
 }
 
 // textError is an error that equals any other with the same text, so that an unchanged State compares as equal.

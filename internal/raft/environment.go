@@ -45,6 +45,8 @@ type Environment struct {
 	Draining, DiskFaulty bool
 	// Slow makes every replica prefer a leader on another host.
 	Slow bool
+	// Losses says why the host may have had groups that it no longer stores.
+	Losses wire.LossSet
 
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int

@@ -16,9 +16,8 @@ type formation struct {
 	mismatch   bool // a candidate named other initial voters
 
 	// isUnclaimed says that the replica started as a tombstone, and that no leader has contacted it. It was deleted, or
-	// is a member that has lost its entries, so it counts as removed only from the second expiry of its timer on. The
-	// first may come before the host, which verifies its disk at the start, has processed any message.
-	isUnclaimed, hasTimerExpired bool
+	// is a member that has lost its entries. Only the group can tell which.
+	isUnclaimed bool
 }
 
 func newFormation(initialVoters []wire.HostID) formation {
@@ -56,7 +55,11 @@ func (r *Replica) computeFormationStagger() time.Duration {
 func (r *Replica) attemptFormation() {
 	e, f := r.environment, &r.formation
 	r.campaign = nil
-	r.removed, f.hasTimerExpired = r.removed || f.isUnclaimed && f.hasTimerExpired, true
+	if r.state.Tombstone && !r.removed {
+		// The members say whether this host is one of them.
+		others, _ := r.selectQueriedHosts()
+		r.sendProbes(append(others, r.listOtherInitialVoters()...))
+	}
 	if !r.canForm() || e.DiskFaulty {
 		r.timer.deadline = e.Now + e.ElectionTimeout
 		return
@@ -65,9 +68,24 @@ func (r *Replica) attemptFormation() {
 		// InitialVoters may be outdated, and no leader contacts a host that is not a member.
 		r.sendProbes(r.listOtherInitialVoters())
 	}
-	if r.advanceQuery() {
+	switch {
+	case !r.advanceQuery():
+	case r.mayHaveLostGroup():
+		r.timer.deadline = e.Now + e.ElectionTimeout
+	default:
 		r.startPreVote()
 	}
+}
+
+// mayHaveLostGroup reports whether the empty log is no evidence that the group is new. Such a replica still votes for
+// an initial voter that has lost nothing. A wipe counts only for a sole voter, because replacing every disk in turn is
+// routine, and loses no group that has several. See journal/formation.md.
+func (r *Replica) mayHaveLostGroup() bool {
+	losses := r.environment.Losses
+	if len(r.formation.voters) > 1 {
+		losses &^= wire.LostByWipe
+	}
+	return losses != 0
 }
 
 func (r *Replica) listOtherInitialVoters() (links []*Link) {
@@ -115,7 +133,9 @@ func (r *Replica) sendProbes(links []*Link) {
 func (r *Replica) HandleProbe(from *Link, envelope *wire.Envelope) {
 	response := wire.ProbeResponse{HoldsGroup: r.log.last > 0 || r.state.Tombstone}
 	committed := r.log.getMembershipAt(r.commit)
-	if !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
+	// An empty replica has no membership to compare the answer with, so it gets none that may be outdated.
+	isComparable := envelope.Lineage != 0 || r.leadership != nil || r.CanForward()
+	if isComparable && !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
 		response.RemovedAt = committed.Position
 	}
 	SendTo(r, from, envelope.From, wire.LaneControl, response)

@@ -16,6 +16,7 @@ const maxQueriedHosts, maxUnlinkedHosts = 32, 8
 // See journal/formation.md.
 type query struct {
 	startedAt            time.Duration // zero if no query is in progress
+	refreshedAt          time.Duration // when the hosts in answered were last asked
 	answered, unanswered []*Link
 	// isExhaustive says that the address book has other hosts, and that each is an initial voter or is asked.
 	isExhaustive bool
@@ -25,7 +26,7 @@ type query struct {
 func (r *Replica) advanceQuery() bool {
 	e, q := r.environment, &r.formation.query
 	if q.startedAt == 0 {
-		q.startedAt = e.Now
+		q.startedAt, q.refreshedAt = e.Now, e.Now
 	}
 	// The address book and the links may have changed since the last call.
 	q.unanswered, q.isExhaustive = r.selectQueriedHosts()
@@ -36,6 +37,11 @@ func (r *Replica) advanceQuery() bool {
 		return true
 	}
 	r.sendProbes(q.unanswered)
+	if e.Now-q.refreshedAt >= 10*e.ElectionTimeout {
+		// The group may move to these hosts while the query is blocked.
+		r.sendProbes(q.answered)
+		q.refreshedAt = e.Now
+	}
 	r.timer.deadline = e.Now + e.GetHeartbeatInterval()
 	if r.isQueryOverdue() {
 		r.timer.deadline = e.Now + e.ElectionTimeout/2

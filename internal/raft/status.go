@@ -42,7 +42,7 @@ func (r *Replica) IsCampaigning() bool { return r.campaign != nil }
 // IsVoter reports whether the latest membership lists this replica's id.
 func (r *Replica) IsVoter() bool { return r.membership.HasVoter(r.getSelf()) }
 
-// IsRemoved reports whether the replica was removed or deleted, and no leader has contacted it since.
+// IsRemoved reports whether the replica was removed, and no leader has contacted it since.
 func (r *Replica) IsRemoved() bool { return r.removed }
 
 // IsRecovering reports whether the replica replaces one that lost data, and does not vote yet.
@@ -110,10 +110,14 @@ const (
 	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
 	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
 	ObstacleSilentHosts                // too many hosts have not said whether the group exists; see ListSilentHosts
+	ObstacleDataLoss                   // the host has lost data, which may have included the group
+	ObstacleTombstone                  // the replica is an empty tombstone, and may or may not be a member
 )
 
 // GetObstacle returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
 func (r *Replica) GetObstacle() Obstacle {
+	isOverdue := r.timer.leaderlessSince != 0 &&
+		r.environment.Now-r.timer.leaderlessSince > 3*r.environment.ElectionTimeout
 	switch {
 	case r.GetLeader() != 0 || r.removed:
 		return ObstacleNone
@@ -121,8 +125,7 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleForeignLeader
 	case r.timer.lostMajority:
 		return ObstacleLostMajority
-	case r.timer.leaderlessSince != 0 && r.environment.Now-r.timer.leaderlessSince > 3*r.environment.ElectionTimeout &&
-		r.IsRecovering():
+	case isOverdue && r.IsRecovering():
 		if r.log.last == 0 {
 			return ObstacleEmpty
 		}
@@ -133,6 +136,10 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleFormationVeto
 	case r.log.last == 0 && r.isQueryOverdue() && !r.isQueryComplete():
 		return ObstacleSilentHosts
+	case r.log.last == 0 && isOverdue && r.state.Tombstone:
+		return ObstacleTombstone
+	case r.log.last == 0 && isOverdue && r.canForm() && r.mayHaveLostGroup():
+		return ObstacleDataLoss
 	}
 	return ObstacleNone
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -13,6 +14,22 @@ import (
 
 // RecoveryIncrement is added to a term or a generation to exceed every value that an unreachable host may have reached.
 const RecoveryIncrement = 1_000_000
+
+// ComputeRecoveryTerm returns the term in which a history that is known up to lastTerm continues. An earlier restore or
+// recovery may have continued it already, and only the clock orders the two: no group has a term every microsecond.
+// See journal/recover-and-backup.md.
+func ComputeRecoveryTerm(lastTerm uint64) uint64 {
+	return max(lastTerm+RecoveryIncrement, uint64(max(0, time.Now().UnixMicro())))
+}
+
+// A recovery adds one to the bits of the lineage above lineageCounterShift, and draws the others.
+const lineageCounterShift, maxRecoveryDistance = 48, 64
+
+// IsLaterLineage reports whether lineage has been through more recoveries than earlier.
+func IsLaterLineage(lineage, earlier uint64) bool {
+	distance := uint16(lineage>>lineageCounterShift - earlier>>lineageCounterShift)
+	return distance > 0 && distance <= maxRecoveryDistance
+}
 
 // maxRecoveryBatchBytes is the size at which Recover starts another batch. No group is split between two batches.
 const maxRecoveryBatchBytes = 64 << 20
@@ -95,7 +112,7 @@ func (w *recoveryWriter) encodeHostChanges() {
 	changeCount := len(w.recovery.Promotions) + len(w.recovery.Discards)
 	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
 		state := w.stored.State
-		state.Generation += RecoveryIncrement
+		state.Generation, state.Losses = state.Generation+RecoveryIncrement, w.stored.GetLosses()
 		w.batch.PutHostState(state)
 		for i := range w.stored.Groups {
 			hardState := w.stored.Groups[i].HardState
@@ -114,7 +131,9 @@ func (w *recoveryWriter) encodeHostChanges() {
 // encodePromotion changes the lineage of every stored membership, not only of the new one: a learner that had received
 // an earlier membership with the old lineage would reject the rest of the log as foreign.
 func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Promotion) error {
-	lineage, replica := w.drawID(), wire.ReplicaID(w.drawID())
+	counter := GetLatestMembership(group).Lineage>>lineageCounterShift + 1
+	lineage := counter<<lineageCounterShift | w.drawID()>>(64-lineageCounterShift) | 1
+	replica := wire.ReplicaID(w.drawID())
 	if group.Snapshot.Membership != nil {
 		description, inline, err := w.log.ReadSnapshot(group.ID)
 		if err != nil {

@@ -181,7 +181,7 @@ func (r *restorer) commitGroups(groups []RestoredGroup) error {
 		group := &groups[i]
 		for _, voter := range group.Snapshot.Membership.Voters {
 			if voter.Host == r.options.HostID {
-				term := group.Snapshot.Position.Term + RecoveryIncrement
+				term := ComputeRecoveryTerm(group.Snapshot.Position.Term)
 				batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: term})
 			}
 		}

@@ -78,10 +78,22 @@ type Boot struct {
 type HostState struct {
 	Generation uint64 // raised whenever the host finds that it has lost data
 	Boots      []Boot // oldest first
+	Losses     LossSet
 }
 
-// AppendTo appends the encoding of s to buffer.
+// LossSet holds the losses that a host has detected and that no operator has accepted. Each may have taken whole groups.
+type LossSet uint8
+
+// The elements of a LossSet.
+const (
+	LostByCopy   LossSet = 1 << iota // the files are a copy, which may be outdated
+	LostByDamage                     // synced data was damaged or rolled back
+	LostByWipe                       // a peer knew this host before its directory was empty
+)
+
+// AppendTo appends the encoding of s to buffer. Losses is a first boot with the id zero, which older logs lack.
 func (s HostState) AppendTo(buffer []byte) []byte {
+	s.Boots = append([]Boot{{StartSequence: uint64(s.Losses)}}, s.Boots...)
 	buffer = AppendUvarint(AppendUvarint(buffer, s.Generation), uint64(len(s.Boots)))
 	for _, boot := range s.Boots {
 		buffer = AppendUvarint(AppendFixed64(buffer, boot.ID), boot.StartSequence)
@@ -92,8 +104,12 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 // DecodeHostState reads a HostState.
 func DecodeHostState(d *Decoder) HostState {
 	s := HostState{Generation: d.ReadUvarint()}
-	for range d.ReadCount(9) {
-		s.Boots = append(s.Boots, Boot{ID: BootID(d.ReadFixed64()), StartSequence: d.ReadUvarint()})
+	for i := range d.ReadCount(9) {
+		if boot := (Boot{ID: BootID(d.ReadFixed64()), StartSequence: d.ReadUvarint()}); i > 0 || boot.ID != 0 {
+			s.Boots = append(s.Boots, boot)
+		} else {
+			s.Losses = LossSet(boot.StartSequence)
+		}
 	}
 	return s
 }
@@ -146,4 +162,9 @@ type StoredHost struct {
 	Loss     Loss
 	Peers    []PeerState   // ascending by Host
 	Groups   []StoredGroup // ascending by ID
+}
+
+// GetLosses returns the stored losses together with Loss, which the next host state acknowledges.
+func (h *StoredHost) GetLosses() LossSet {
+	return h.State.Losses | [...]LossSet{LossCopied: LostByCopy, LossDamaged: LostByDamage}[h.Loss]
 }

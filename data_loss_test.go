@@ -1,0 +1,236 @@
+package termraft_test
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// removeSegments stops hosts and deletes their log files, but not the metadata that lists them.
+func (c *directoryCluster) removeSegments(ids ...hostID) {
+	c.Helper()
+	c.stopHosts(ids...)
+	for _, id := range ids {
+		paths, err := filepath.Glob(filepath.Join(c.getDataDir(id), "segment-*"))
+		c.checkError(err)
+		for _, path := range paths {
+			c.checkError(os.Remove(path))
+		}
+	}
+}
+
+// expectNoService checks that group 1 on host serves no read, is not ready, and has an error that contains expected.
+func (c *directoryCluster) expectNoService(host hostID, expected string) {
+	c.Helper()
+	time.Sleep(10 * electionTimeout)
+	if group := c.getGroup(host, 1); group.ReadBarrier(c.Context()) == nil {
+		c.Fatalf("host %d serves a read from an empty state: %+v", host, group.Status())
+	}
+	c.expectErrorText(c.hosts[host].WaitReady(newTimeout(c.T, electionTimeout)), expected)
+}
+
+func TestDamagedInitialVotersDoNotFormTheGroupAgain(t *testing.T) {
+	t.Parallel()
+	for name, hostCount := range map[string]int{"one voter": 1, "three voters": 3} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryTest(t, hostCount, 1, func(c *directoryCluster) {
+				c.removeSegments(c.hostIDs...)
+				for range 2 { // the second start finds an intact log
+					c.startHosts(c.hostIDs...)
+					c.expectNoService(1, "accept-loss")
+					c.stopHosts(c.hostIDs...)
+				}
+				c.checkError(termraft.AcceptDataLoss(c.getDataDir(1)))
+				c.startHosts(c.hostIDs...)
+				c.waitForVoters(c.hostIDs...)
+				c.proposeToGroups(1, "new")
+				c.expectCommandsEverywhere("new")
+			})
+		})
+	}
+}
+
+func TestSoleVoterWithATombstoneFormsOnlyIfTheLossIsAccepted(t *testing.T) {
+	runRecoveryTest(t, 1, 2, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].DeleteGroup(c.Context(), 1))
+		c.stopHosts(1)
+		c.checkError(termraft.AcceptDataLoss(c.getDataDir(1)))
+		c.expectErrorText(termraft.AcceptDataLoss(c.getDataDir(1), 1, 2), "group 2 has entries")
+		c.startHosts(1)
+		c.expectNoService(1, "accept-loss --tombstones")
+		c.stopHosts(1)
+		c.checkError(termraft.AcceptDataLoss(c.getDataDir(1), 1))
+		c.startHosts(1)
+		c.expectCommands(1, 1)
+		c.expectCommands(1, 2, "first")
+	})
+}
+
+// The copy predates group 2. A recovery keeps the loss on record, and an adoption denies it.
+func TestRecoveryKeepsALossAndAdoptionClearsIt(t *testing.T) {
+	t.Parallel()
+	for name, isAdopted := range map[string]bool{"recovered": false, "adopted": true} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryTest(t, 1, 1, func(c *directoryCluster) {
+				c.stopHosts(1)
+				original := c.directory
+				c.directory, c.groupCount = c.TempDir(), 2
+				c.checkError(os.CopyFS(c.directory, os.DirFS(original)))
+				if isAdopted {
+					c.startHosts(1)
+					time.Sleep(electionTimeout)
+					c.stopHosts(1)
+					c.checkError(termraft.AdoptDataDir(c.getDataDir(1)))
+				} else {
+					c.expectRecovery(1, nil, nil, 1, 0)
+				}
+				c.startHosts(1)
+				c.expectCommands(1, 1, "first")
+				expectEqual(c.T, "formation of group 2", c.getGroup(1, 2).ReadBarrier(c.Context()) == nil, isAdopted)
+			})
+		})
+	}
+}
+
+// startGroup starts group 2 on its initial voters.
+func (c *fixture) startGroup(voters ...hostID) {
+	c.t.Helper()
+	for _, host := range voters {
+		config := c.NewGroupConfig(host, 2)
+		config.InitialVoters = voters
+		_, err := c.GetHost(host).StartGroup(config)
+		requireNoError(c.t, err)
+	}
+}
+
+// Group 2 has its only replica on host 1, whose disk returns to a state from before that group.
+func TestSoleVoterWithAnOutdatedDiskDoesNotFormTheGroupAgain(t *testing.T) {
+	runCases(t, options{}, map[string]func(*vfs.Memory) *vfs.Memory{
+		"wiped": func(*vfs.Memory) *vfs.Memory { return vfs.NewMemory() }, "restored": (*vfs.Memory).CloneWithNewIdentity,
+		"rolled back": (*vfs.Memory).Clone,
+	}, func(t *testing.T, c *fixture, copyDisk func(*vfs.Memory) *vfs.Memory) {
+		c.setLeader(1)
+		disk := copyDisk(c.GetDisk(1))
+		c.startGroup(1)
+		c.Propose(2, newPayload(0))
+		time.Sleep(electionTimeout)
+		c.ReplaceDisk(1, disk)
+		c.StartHost(1)
+		c.startGroup(1)
+		time.Sleep(5 * electionTimeout)
+		expectTrue(t, c.GetGroup(1, 2).ReadBarrier(t.Context()) != nil, "host 1 serves a read from an empty state")
+		expectMessage(t, c.GetGroup(1, 2).Status().Err, "lost data", "accept-loss")
+	})
+}
+
+func TestNewGroupFormsAfterRepairedLosses(t *testing.T) {
+	runCases(t, options{}, map[string]func(*fixture, hostID){
+		"all wiped in turn": (*fixture).WipeHost,
+		"two restored in turn": func(c *fixture, host hostID) {
+			if host != 1 {
+				c.ReplaceDisk(host, c.GetDisk(host).CloneWithNewIdentity())
+				c.StartHost(host)
+			}
+		},
+	}, func(t *testing.T, c *fixture, loseData func(*fixture, hostID)) {
+		c.setLeader(1)
+		for _, host := range c.GetHostIDs() {
+			loseData(c, host)
+			requireNoError(t, c.GetHost(host).WaitReady(newTimeout(t, recoveryBound)))
+		}
+		c.startGroup(1, 2, 3)
+		c.Propose(2, newPayload(0))
+	})
+}
+
+// Host 3 is a member whose replica is an empty tombstone, and no leader reaches it.
+func TestUnreachedEmptyMemberIsNotSkipped(t *testing.T) {
+	runCluster(t, options{groupCount: 2}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.WaitForReplicas(2)
+		c.commit(10, 0)
+		host := c.GetHost(3)
+		requireNoError(t, host.DeleteGroup(t.Context(), 1))
+		for _, id := range []hostID{1, 2} {
+			requireNoError(t, c.GetGroup(id, 1).Stop(t.Context()))
+		}
+		_, err := host.StartGroup(c.NewGroupConfig(3, 1))
+		requireNoError(t, err)
+		time.Sleep(10 * electionTimeout)
+		expectTrue(t, !c.getStatus(3).Removed, "a member counts as removed")
+		expectTrue(t, host.CheckSafeToStop(t.Context()) != nil, "CheckSafeToStop ignores group 1")
+		for _, allowStale := range []bool{false, true} {
+			_, err = host.Backup(newTimeout(t, recoveryBound), io.Discard, termraft.BackupOptions{AllowStale: allowStale})
+			expectMessage(t, err, "group 1")
+		}
+		expectError(t, host.WaitReady(newTimeout(t, electionTimeout)), context.DeadlineExceeded)
+		expectMessage(t, c.getStatus(3).Err, "no leader has contacted it")
+	})
+}
+
+// Host 3 was removed before host 4 was added, so its membership says nothing about host 4.
+func TestOutdatedMembershipDoesNotRemoveAnEmptyMember(t *testing.T) {
+	runCluster(t, options{hostCount: 4, voterCount: 3}, func(t *testing.T, c *fixture) {
+		requireNoError(t, c.setLeader(1).RemoveMember(t.Context(), 3))
+		c.addVoters(4)
+		requireNoError(t, c.GetHost(4).DeleteGroup(t.Context(), 1))
+		c.CrashHost(1)
+		c.CrashHost(2)
+		c.RestartHost(4)
+		time.Sleep(10 * electionTimeout)
+		expectTrue(t, !c.getStatus(4).Removed, "a member counts as removed")
+	})
+}
+
+func TestSecondRestoreOfOneBackupReusesNoTerm(t *testing.T) {
+	runRecoveryTest(t, 1, 1, func(c *directoryCluster) {
+		backup, usedTerm := c.takeBackup(1, termraft.BackupOptions{}), c.getGroup(1, 1).Status().Term
+		for _, clusterID := range []string{"second", "third"} {
+			restored := newDirectoryCluster(c.T, clusterID, 1, 1)
+			c.checkError(restored.restoreHost(1, backup))
+			for range 3 {
+				restored.startHosts(1)
+				usedTerm = restored.expectTermAbove(1, usedTerm)
+				restored.stopHosts(1)
+			}
+		}
+	})
+}
+
+// expectTermAbove commits an entry through host, and returns its term, which must exceed usedTerm.
+func (c *directoryCluster) expectTermAbove(host hostID, usedTerm uint64) uint64 {
+	c.Helper()
+	c.proposeToGroups(host, "next")
+	term := c.getGroup(host, 1).Status().Term
+	if term <= usedTerm {
+		c.Fatalf("the term is %d, expected one above %d", term, usedTerm)
+	}
+	return term
+}
+
+// Host 1 is recovered, serves and is lost. Then the old disk of host 2 is recovered.
+func TestSecondRecoveryFromOneHistoryReusesNoTerm(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+		c.stopHosts(c.hostIDs...)
+		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		var usedTerm uint64
+		for range 5 {
+			c.startHosts(1)
+			usedTerm = c.expectTermAbove(1, usedTerm)
+			c.stopHosts(1)
+		}
+		c.expectRecovery(2, nil, []hostID{1, 3}, 1, 0)
+		c.startHosts(2)
+		c.expectTermAbove(2, usedTerm)
+		c.stopHosts(2)
+		// Each has entries that the other lacks, so the higher term must not decide.
+		_, err := c.recoverHost(1, c.inspectHosts(1, 2), 3)
+		c.expectErrorText(err, "unrelated groups")
+	})
+}
