@@ -83,6 +83,8 @@ func TestF29_UnaskedMemberVetoesFormation(t *testing.T) {
 				s.runFor(electionTimeout)
 				s.cutRoutes(1, 41, 42)
 				s.runFor(10 * electionTimeout)
+				// Host 1 also refuses because it knows of its wipe, but an operator can lift that.
+				s.require(s.getRaft(1).GetHardState().Tombstone, "host 1 has got no veto")
 			})
 		})
 	}
