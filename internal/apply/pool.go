@@ -1,12 +1,10 @@
 package apply
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
-	"github.com/lorimer-scheduling/termraft/internal/prefetch"
 )
 
 const (
@@ -14,8 +12,6 @@ const (
 	maxIdleWorkers = 4
 	// Items are queued in blocks of one size, so that any block can serve any group. maxIdleBlocks are kept for reuse.
 	blockItems, maxIdleBlocks = 16, 2048
-	// prefetchMailboxes is the number of waiting mailboxes that a worker loads into the CPU cache at once.
-	prefetchMailboxes = 16
 )
 
 // Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
@@ -25,8 +21,6 @@ type Pool struct {
 
 	mutex   sync.Mutex
 	waiting fifo.Queue[*Mailbox] // have items and no worker
-	// loadedCount is the number of mailboxes at the head of waiting that have been prefetched.
-	loadedCount int
 	// hasSeeker says that a worker will look at the queue without running user code first.
 	hasSeeker  bool
 	idleCount  int
@@ -67,17 +61,15 @@ type Mailbox struct {
 
 // Enqueue copies the items of each batch to the end of its group's mailbox. It never blocks.
 func (p *Pool) Enqueue(batches []loop.ApplyBatch) {
-	for chunk := range slices.Chunk(batches, 4*prefetchMailboxes) {
-		for _, batch := range chunk {
-			prefetch.LoadValue(&p.getMailbox(batch.Group).isScheduled)
-		}
-		p.mutex.Lock()
-		for _, batch := range chunk {
-			p.enqueueItems(p.getMailbox(batch.Group), batch.Items)
-		}
-		p.ensureSeeker()
-		p.mutex.Unlock()
+	if len(batches) == 0 {
+		return
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, batch := range batches {
+		p.enqueueItems(p.getMailbox(batch.Group), batch.Items)
+	}
+	p.ensureSeeker()
 }
 
 func (p *Pool) enqueueItems(m *Mailbox, items []loop.ApplyItem) {
@@ -151,22 +143,13 @@ func (p *Pool) runWorker() {
 
 // runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
 func (p *Pool) runFirst() {
-	if p.loadedCount == 0 {
-		p.loadedCount = min(p.waiting.GetLength(), prefetchMailboxes)
-		loadMailboxes(p.waiting.GetItems()[:p.loadedCount])
-	}
 	m := p.waiting.GetItems()[0]
 	p.waiting.Drop(1)
-	p.loadedCount--
 	blocks := m.first
 	m.first, m.last = nil, nil
 	p.ensureSeeker()
 	p.mutex.Unlock()
 	for b := blocks; b != nil; b = b.next {
-		if b.next != nil {
-			b.next.loadItems()
-			b.next.loadReferences()
-		}
 		m.Machine.Run(b.items[:b.count])
 		clear(b.items[:b.count])
 	}
@@ -180,35 +163,6 @@ func (p *Pool) runFirst() {
 		p.waiting.Push(m)
 	} else if m.drained != nil {
 		close(m.drained)
-	}
-}
-
-// loadMailboxes loads what running the first block of each mailbox touches into the CPU cache.
-func loadMailboxes(mailboxes []*Mailbox) {
-	for _, m := range mailboxes {
-		prefetch.LoadValue(m)
-	}
-	for _, m := range mailboxes {
-		prefetch.LoadValue(m.Machine.Group)
-		prefetch.LoadValue(&m.first.count)
-	}
-	for _, m := range mailboxes {
-		m.first.loadItems()
-	}
-	for _, m := range mailboxes {
-		m.first.loadReferences()
-	}
-}
-
-func (b *block) loadItems() { prefetch.LoadSlice(b.items[:b.count]) }
-
-func (b *block) loadReferences() {
-	for i := range b.items[:b.count] {
-		item := &b.items[i]
-		prefetch.LoadBytes(item.Entry.Data)
-		if item.Request != nil {
-			prefetch.LoadValue(item.Request)
-		}
 	}
 }
 

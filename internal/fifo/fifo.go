@@ -1,8 +1,6 @@
 // Package fifo provides a queue that reuses its array.
 package fifo
 
-import "github.com/lorimer-scheduling/termraft/internal/prefetch"
-
 // Queue is a first-in, first-out list. The zero value is empty.
 type Queue[T any] struct {
 	buffer []T
@@ -23,11 +21,6 @@ func (q *Queue[T]) Push(item T) {
 		q.buffer, q.head = q.buffer[:count], 0
 	}
 	q.buffer = append(q.buffer, item)
-}
-
-// PrefetchEnd loads the memory that the next Push overwrites into the CPU cache.
-func (q *Queue[T]) PrefetchEnd() {
-	prefetch.LoadSlice(q.buffer[len(q.buffer):min(len(q.buffer)+1, cap(q.buffer))])
 }
 
 // Drop removes the count oldest elements.

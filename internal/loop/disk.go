@@ -68,7 +68,7 @@ func (l *Loop) startWrite() {
 	}
 	d.batch.Reset()
 	// A changed history is stored in one atomic batch with all new replica ids.
-	for r := range iterateLoaded(d.waiting.GetItems(), loadForWrite) {
+	for _, r := range d.waiting.GetItems() {
 		if d.batch.Len() >= l.config.Limits.BatchBytes && !h.isDirty {
 			break
 		}
@@ -125,7 +125,7 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.isWriting = false
 	l.history.handleWritten()
-	for r := range iterateLoaded(d.writing, l.loadReplicas) {
+	for _, r := range d.writing {
 		l.handleWritten(r)
 	}
 	d.writing = d.writing[:0]

@@ -57,49 +57,25 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	l.recordPeerState(p, info)
 }
 
-// message is a message whose body is still encoded.
-type message struct {
-	envelope wire.Envelope
-	body     []byte
-	replica  *replica // nil if the group is not stored
-}
-
-// handleMessages processes the messages of a frame, up to the first malformed one.
-func (l *Loop) handleMessages(from *raft.Link, encoded []byte) error {
-	frame := wire.NewDecoder(encoded)
+func (l *Loop) handleMessages(from *raft.Link, messages []byte) error {
+	frame := wire.NewDecoder(messages)
 	for frame.Len() > 0 {
-		for _, m := range l.decodeMessages(&frame) {
-			l.envelope = m.envelope
-			l.decoder.Reset(m.body)
-			l.handleMessage(m.replica, from)
-			if err := l.decoder.Err(); err != nil {
-				return err
-			}
+		l.decoder.Reset(wire.DecodeMessage(&frame, &l.envelope))
+		if err := frame.Err(); err != nil {
+			return err
+		}
+		l.handleMessage(from)
+		if err := l.decoder.Err(); err != nil {
+			return err
 		}
 	}
-	return frame.Err()
+	return nil
 }
 
-// decodeMessages returns the next chunk of frame's messages, and loads their replicas.
-func (l *Loop) decodeMessages(frame *wire.Decoder) []message {
-	count := 0
-	for ; count < len(l.messages) && frame.Len() > 0; count++ {
-		m := &l.messages[count]
-		if m.body = wire.DecodeMessage(frame, &m.envelope); frame.Err() != nil {
-			break
-		}
-	}
-	messages := l.messages[:count]
-	for i := range messages {
-		messages[i].replica = l.replicas[messages[i].envelope.Group]
-	}
-	l.loadForMessages(messages)
-	return messages
-}
-
-// handleMessage processes the message in l.envelope and l.decoder. r is nil if its group is not stored.
-func (l *Loop) handleMessage(r *replica, from *raft.Link) {
+// handleMessage processes the message in l.envelope and l.decoder.
+func (l *Loop) handleMessage(from *raft.Link) {
 	envelope, body := &l.envelope, &l.decoder
+	r := l.replicas[envelope.Group]
 	if r == nil || r.group == nil || r.raft.IsForeign(envelope) || l.isVerifying() {
 		l.handleUndeliverable(r, from)
 		return

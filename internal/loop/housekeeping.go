@@ -55,7 +55,7 @@ func (l *Loop) runHousekeeping() {
 
 func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
-	for r := range iterateLoaded(waiting.GetItems()[:count], l.loadForHousekeeping) {
+	for _, r := range waiting.GetItems()[:count] {
 		if r.group != nil {
 			l.maintainReplica(r)
 		}

@@ -142,9 +142,6 @@ type Loop struct {
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
 	entries  []wire.Entry
-	leaders  []*raft.Replica
-	loading  []*replica
-	messages [prefetchChunkSize]message
 	envelope wire.Envelope
 	decoder  wire.Decoder
 }
@@ -179,11 +176,8 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	for i := range input.Frames {
 		l.handleFrame(&input.Frames[i])
 	}
-	for chunk := range slices.Chunk(input.Submissions, prefetchChunkSize) {
-		l.loadForSubmissions(chunk)
-		for _, submission := range chunk {
-			l.handleSubmission(submission)
-		}
+	for _, submission := range input.Submissions {
+		l.handleSubmission(submission)
 	}
 	// Timers run last, so that they judge the peers by everything that has arrived.
 	l.runTimers()
@@ -250,9 +244,6 @@ func (l *Loop) flushReplicas() {
 		}
 		e.Unblocked = e.Unblocked[:0]
 		if i < len(l.dirty) {
-			if i%prefetchChunkSize == 0 {
-				l.loadForFlush(l.dirty[i:min(i+prefetchChunkSize, len(l.dirty))])
-			}
 			r := l.dirty[i]
 			r.isDirty = false
 			l.flushReplica(r)

@@ -150,8 +150,8 @@ func (l *Loop) tick() {
 	l.tickHistory()
 	l.dropStaleReads()
 	l.restartHousekeeping()
-	for r := range iterateLoaded(l.running, l.loadForTick) {
-		isDue := (uint64(r.runningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
+	for i, r := range l.running {
+		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
 		if isDue {
 			if r.raft.Tick() {
 				l.markDirty(r)

@@ -85,9 +85,6 @@ func (r *Replica) recordMatch(index uint64) bool {
 	return l.matchChanged
 }
 
-// MayCommit reports whether the next Flush may advance a leader's commit index.
-func (r *Replica) MayCommit() bool { return r.leadership != nil && r.leadership.matchChanged }
-
 // advanceCommit moves the commit index to the last entry that a quorum has stored durably.
 func (r *Replica) advanceCommit() {
 	l := r.leadership

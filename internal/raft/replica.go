@@ -44,7 +44,7 @@ type Replica struct {
 	SnapshotRequested bool
 
 	// Unfit says that the state machine, a job or the log has a fault, so the replica should not lead.
-	// The loop sets it. Prefetch loads the fields before this one.
+	// The loop sets it.
 	Unfit bool
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
 	RepairIndex uint64

@@ -16,14 +16,12 @@ func (r *Replica) HasWrite() bool { return r.stateDirty || r.log.submitted < r.l
 // TakeWrite returns the changes since the previous write, which must have completed. After InstallSnapshot has
 // discarded the log, the caller stores the snapshot in the same batch, before the entries.
 func (r *Replica) TakeWrite() Write {
-	write := Write{State: r.state, HasState: r.stateDirty, Commit: r.commit, Entries: r.GetUnwrittenEntries()}
+	write := Write{
+		State: r.state, HasState: r.stateDirty, Commit: r.commit,
+		Entries: r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1),
+	}
 	r.stateDirty, r.stateWriting, r.log.submitted = false, r.stateDirty, r.log.last
 	return write
-}
-
-// GetUnwrittenEntries returns the entries that the next TakeWrite returns.
-func (r *Replica) GetUnwrittenEntries() []wire.Entry {
-	return r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1)
 }
 
 // HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
