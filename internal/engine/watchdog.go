@@ -20,13 +20,19 @@ type watchdog struct {
 	loopRanAt atomic.Int64
 
 	mutex sync.Mutex
-	added []*request.Request // since the last check
+	// chunks holds the calls since the last check. usedCount is the number of used slots in the last chunk.
+	chunks    []*watchChunk
+	usedCount int
 	// timer is nil unless a check is scheduled or running, so an idle host has no additional wake-up.
 	timer *time.Timer
 
-	// watched holds the calls that were in progress at the last check. It and spare belong to the running check.
-	watched, spare []*request.Request
+	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check.
+	watched []*watchChunk
 }
+
+// watchChunk holds calls in progress. A call clears its slot when it ends, so the watchdog neither keeps it in memory
+// nor has to read it. A slot is used once.
+type watchChunk [64]atomic.Pointer[request.Request]
 
 func (w *watchdog) getCheckInterval() time.Duration { return w.electionTimeout / 10 }
 
@@ -36,42 +42,52 @@ func (w *watchdog) watchCall(call *request.Request) {
 		return
 	}
 	w.mutex.Lock()
-	if call.Batch != nil {
-		w.added = append(w.added, *call.Batch...)
-	} else {
-		w.added = append(w.added, call)
+	defer w.mutex.Unlock()
+	for _, member := range call.ListBatch() {
+		if len(w.chunks) == 0 || w.usedCount == len(watchChunk{}) {
+			w.chunks, w.usedCount = append(w.chunks, new(watchChunk)), 0
+		}
+		member.PublishUntilDone(&w.chunks[len(w.chunks)-1][w.usedCount])
+		w.usedCount++
 	}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(w.getCheckInterval(), w.checkCalls)
 	}
-	w.mutex.Unlock()
 }
 
 // checkCalls ends the overdue calls, and schedules the next check if any call is in progress.
 func (w *watchdog) checkCalls() {
 	w.mutex.Lock()
-	added := w.added
-	w.added = w.spare
+	chunks := w.chunks
+	w.chunks = nil
 	w.mutex.Unlock()
 
 	now := w.getTime()
 	isLoopLate := now-time.Duration(w.loopRanAt.Load()) > 2*w.getCheckInterval()
 	expiredBefore := now - loop.GetCallTimeout(w.electionTimeout, isLoopLate)
-	endIfOverdue := func(call *request.Request) bool {
-		if call.StartedAt <= expiredBefore {
-			call.Abort(request.ErrTimeout)
-		}
-		return call.IsDone()
-	}
-	w.watched = slices.DeleteFunc(w.watched, endIfOverdue)
-	w.watched = append(w.watched, slices.DeleteFunc(added, endIfOverdue)...)
-	w.spare = loop.Reuse(added)
+	w.watched = slices.DeleteFunc(append(w.watched, chunks...), func(chunk *watchChunk) bool {
+		return !chunk.expireCalls(expiredBefore)
+	})
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.watched) == 0 && len(w.added) == 0 {
-		w.timer, w.added, w.watched, w.spare = nil, nil, nil, nil
+	if len(w.watched) == 0 && len(w.chunks) == 0 {
+		w.timer, w.watched = nil, nil
 	} else {
 		w.timer.Reset(w.getCheckInterval())
 	}
+}
+
+// expireCalls ends the calls that started at or before expiredBefore, and reports whether any other is in progress.
+func (c *watchChunk) expireCalls(expiredBefore time.Duration) (hasCalls bool) {
+	for i := range c {
+		switch call := c[i].Load(); {
+		case call == nil:
+		case call.StartedAt <= expiredBefore:
+			call.Abort(request.ErrTimeout)
+		default:
+			hasCalls = true
+		}
+	}
+	return hasCalls
 }

@@ -68,11 +68,7 @@ func (l *Loop) dispatchProposals(r *replica) {
 
 // appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
 func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
-	batch := []*request.Request{call}
-	if call.Batch != nil {
-		batch = *call.Batch
-	}
-	size := 0
+	batch, size := call.ListBatch(), 0
 	for _, member := range batch {
 		size += len(member.Data) + wire.EntryOverheadBytes
 	}

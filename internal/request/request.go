@@ -71,6 +71,7 @@ type Request struct {
 	account         *Account
 	doneChannel     chan struct{}
 	listener        Listener
+	slot            *atomic.Pointer[Request] // see PublishUntilDone
 }
 
 // overheadBytes is the approximate memory that a request takes besides its Data.
@@ -105,6 +106,14 @@ func (r *Request) BeginAttempt() bool {
 		member.BeginAttempt()
 	}
 	return true
+}
+
+// ListBatch returns the requests of r's batch, or r alone.
+func (r *Request) ListBatch() []*Request {
+	if r.Batch == nil {
+		return []*Request{r}
+	}
+	return *r.Batch
 }
 
 func (r *Request) getRestOfBatch() []*Request {
@@ -169,6 +178,10 @@ func (r *Request) finishAndUnlock() {
 	if r.account != nil {
 		r.account.release(r)
 	}
+	if r.slot != nil {
+		r.slot.Store(nil)
+		r.slot = nil
+	}
 	r.done.Store(true)
 	doneChannel, listener := r.doneChannel, r.listener
 	r.mutex.Unlock()
@@ -191,6 +204,14 @@ func (r *Request) GetDoneChannel() <-chan struct{} {
 		}
 	}
 	return r.doneChannel
+}
+
+// PublishUntilDone stores r in slot until r has ended. It must be called before any other goroutine has r.
+func (r *Request) PublishUntilDone(slot *atomic.Pointer[Request]) {
+	if !r.IsDone() {
+		r.slot = slot
+		slot.Store(r)
+	}
 }
 
 // SetListener sets the request's only listener, and calls it at once if the request is done.
