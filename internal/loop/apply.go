@@ -104,6 +104,9 @@ func (l *Loop) dispatchApply(r *replica) {
 	next := a.dispatched + 1
 	if entries := r.raft.GetEntries(next); entries != nil && !a.isRestoreRequired {
 		l.dispatchEntries(r, entries[:commit-a.dispatched])
+		// Evicting now keeps the tail short: it stays in the CPU cache, and the garbage collector has little to mark.
+		l.observeApplied(r)
+		r.raft.Evict(r.raft.Applied)
 		return
 	}
 	if r.stored.hasSnapshot() || r.raft.Applied < a.dispatched {
