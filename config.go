@@ -60,8 +60,8 @@ type Config struct {
 	InsecurePlaintext bool
 
 	// ElectionTimeout is how long a silent leader is trusted. Calls return within twice this time, and heartbeats are
-	// sent every tenth of it (each group's every two tenths from 2,500 groups a host, and three from 5,000).
-	// The minimum is 50 ms. Use the same value on all hosts.
+	// sent every tenth of it (each group's every two tenths from 2,500 groups a host, and three from 5,000 or
+	// on an idle host). The minimum is 50 ms. Use the same value on all hosts.
 	ElectionTimeout time.Duration
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger

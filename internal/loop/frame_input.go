@@ -37,9 +37,11 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 		link.Down = false
 	}
 	if info.Sequence > p.sequence {
+		l.timers.hasWork = l.timers.hasWork || link.Unavailable != info.Unavailable
 		p.sequence, link.Unavailable, link.LeaderCount = info.Sequence, info.Unavailable, int(info.LeaderCount)
 	}
 	if info.Heartbeat {
+		l.joinPeerTick()
 		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
 	}
 	if info.Hello {

@@ -26,7 +26,8 @@ type housekeeping struct {
 func (l *Loop) queueHousekeeping(r *replica) {
 	h := &l.housekeeping
 	// An idle replica gets here once per round, so exactly once in any TicksPerRound consecutive ticks.
-	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(l.environment.TicksPerRound)
+	roundIntervals := l.environment.TicksPerRound * l.timers.intervalCount
+	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(roundIntervals)
 	if !r.isIdle || isDue || r.raft.IsRedundant() != r.publishedRedundant {
 		h.waiting.Push(r)
 		h.totalCount++
@@ -40,7 +41,7 @@ func (l *Loop) restartHousekeeping() {
 	h := &l.housekeeping
 	l.serveHousekeeping(h.waiting.GetLength())
 	h.totalCount, h.startedAt = 0, l.environment.Now
-	h.tickCount++
+	h.tickCount += uint64(l.timers.intervalCount)
 }
 
 // runHousekeeping serves the current step's share of the queue.

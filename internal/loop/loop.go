@@ -185,6 +185,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.startTasks()
 	l.startWrite()
 	l.finishFrames()
+	l.advanceTickForWork()
 	l.publishStats()
 	return &l.output
 }
@@ -249,7 +250,7 @@ func (l *Loop) flushReplicas() {
 			l.flushReplica(r)
 		}
 	}
-	l.dirty = l.dirty[:0]
+	l.timers.hasWork, l.dirty = l.timers.hasWork || len(l.dirty) > 0, l.dirty[:0]
 }
 
 // listReplicas returns all stored replicas in ascending order of group.

@@ -22,13 +22,17 @@ func (l *Loop) tickSaturation() {
 	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)
 	s.isActive = share > 0.45 || s.isActive && share > 0.2
 	if s.tickedAt != 0 {
-		lateness := max(0, e.Now-s.tickedAt-e.GetHeartbeatInterval())
+		lateness := max(0, e.Now-l.timers.tickAt)
 		s.totalLateness, s.peakLateness = s.totalLateness+lateness, max(lateness, s.peakLateness*15/16)
 		if lateness > e.GetHeartbeatInterval() {
 			s.starvedUntil = e.Now + 10*e.ElectionTimeout
 		}
 	}
 	s.busyNanoseconds, s.tickedAt = busyNanoseconds, e.Now
+}
+
+func (l *Loop) isShortOfCPU() bool {
+	return l.congestion.isActive || l.saturation.isActive || l.environment.Now < l.saturation.starvedUntil
 }
 
 // getRunningTime returns a clock that stops while a tick is overdue. The disk and the state machines are timed by it:

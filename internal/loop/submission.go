@@ -63,9 +63,7 @@ func GetCallTimeout(electionTimeout time.Duration, isShortOfCPU bool) time.Durat
 // getExpiryCutoff returns the latest start time of a call that is past its deadline.
 func (l *Loop) getExpiryCutoff() time.Duration {
 	e := &l.environment
-	isShortOfCPU := l.congestion.isActive || l.saturation.isActive || e.Now < l.saturation.starvedUntil
-	expiredBefore := e.Now - GetCallTimeout(e.ElectionTimeout, isShortOfCPU)
-	return expiredBefore
+	return e.Now - GetCallTimeout(e.ElectionTimeout, l.isShortOfCPU())
 }
 
 // expireRequests enforces the deadline, and drops the calls that have ended.

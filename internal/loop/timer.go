@@ -11,6 +11,10 @@ import (
 // timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its Tick.
 type timers struct {
 	tickAt time.Duration
+	// intervalCount is the number of heartbeat intervals from the last tick to the next, and hasWork says that a
+	// replica has been flushed since the last. See idle.go.
+	intervalCount int
+	hasWork       bool
 	// elections lists the replicas whose election deadline precedes their next Tick.
 	elections  fifo.Queue[*replica]
 	electionAt time.Duration
@@ -43,7 +47,6 @@ func (l *Loop) GetDeadline() time.Duration {
 func (l *Loop) runTimers() {
 	t, now := &l.timers, l.environment.Now
 	if now >= t.tickAt {
-		t.tickAt = now + l.environment.GetHeartbeatInterval()
 		l.tick()
 	}
 	l.runHousekeeping()
@@ -148,6 +151,8 @@ func (l *Loop) tick() {
 	l.tickDisk()
 	l.tickCongestion()
 	l.tickHistory()
+	t.intervalCount, t.hasWork = l.selectTickIntervals(), false
+	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.dropStaleReads()
 	l.restartHousekeeping()
 	for i, r := range l.running {

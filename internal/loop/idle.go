@@ -1,0 +1,36 @@
+package loop
+
+// A host on which nothing happens ticks only every maxTicksPerRound heartbeat intervals, which is as often as a host
+// with very many groups serves each of them. No replica knows of this, and any work ends it at once. See
+// journal/idle-hosts.md.
+
+// selectTickIntervals returns the number of heartbeat intervals until the tick after the current one.
+func (l *Loop) selectTickIntervals() int {
+	e := &l.environment
+	if l.timers.hasWork || l.hasHostWork() || e.ElectionTimeout < shortElectionTimeout || l.isShortOfCPU() {
+		return 1
+	}
+	return maxTicksPerRound / e.TicksPerRound
+}
+
+// advanceTickForWork restores the normal interval as soon as there is work.
+func (l *Loop) advanceTickForWork() {
+	t, e := &l.timers, &l.environment
+	if t.intervalCount > 1 && (t.hasWork || l.hasHostWork()) {
+		t.tickAt, t.intervalCount = min(t.tickAt, max(t.ticks[0].time+e.GetHeartbeatInterval(), e.Now)), 1
+	}
+}
+
+func (l *Loop) hasHostWork() bool {
+	e := &l.environment
+	return l.disk.isWriting || len(l.history.dirtyPeers) > 0 || l.isVerifying() || e.Draining || e.DiskFaulty || e.Slow
+}
+
+// joinPeerTick makes an idle host tick along with a peer, if its own tick is at most half a period away. Neighbours
+// thereby fall into phase, and each wakes once per period instead of once for every peer.
+func (l *Loop) joinPeerTick() {
+	t, now := &l.timers, l.environment.Now
+	if t.intervalCount > 1 && t.tickAt > now && t.tickAt-now <= now-t.ticks[0].time {
+		t.tickAt = now
+	}
+}
