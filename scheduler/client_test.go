@@ -42,11 +42,13 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 	}
 	pending.Wait()
 	for _, host := range testHostIDs {
-		if log.countAttempts(
-			func(a Attempt) bool { return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 },
-		) == 0 {
-			t.Errorf("host %d served no read", host)
-		}
+		// The reads above may all have ended before the client's probe of this host.
+		waitUntil(t, "every host serves a read", func() bool {
+			client.Do(t.Context(), Request{Group: testGroup, Operation: OperationGetWorker, ID: "w"})
+			return log.countAttempts(
+				func(a Attempt) bool { return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 },
+			) > 0
+		})
 	}
 	for _, target := range testHostIDs {
 		waitUntil(t, "proposals follow the leader", func() bool {

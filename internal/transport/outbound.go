@@ -12,7 +12,7 @@ import (
 
 const (
 	// A keepalive is a frame that holds the number of bytes that the acceptor has read from the socket. The acceptor
-	// sends one in each tick in which that number has grown or Deliver is running, and none on an idle connection.
+	// sends about one in each tick in which that number has grown or Deliver is running, and none on an idle connection.
 	keepaliveBytes = 8
 	// silenceTimeoutResetTime is how long a connection must be free of long silences to lose a raised silenceTimeout.
 	silenceTimeoutResetTime = 30 * time.Second

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // receiver is an established connection that a peer dialed.
@@ -19,11 +21,14 @@ type receiver struct {
 	keepaliveDue chan struct{}
 	done         chan struct{} // closed after the last Deliver call of this receiver and of those that it replaced
 	isDelivering atomic.Bool
-
-	// Only the watchdog uses these.
-	reportedBytes uint64
-	idleTime      time.Duration
+	// quietTicks counts the ticks since the last keepalive, and reportedBytes is the value that it carried.
+	quietTicks    atomic.Int64
+	reportedBytes atomic.Uint64
 }
+
+// The control lane always has traffic, so its reads trigger its keepalives, and an idle host sends them while it is
+// awake anyway. The watchdog sends one only after maxQuietControlTicks.
+const maxQuietControlTicks = 3
 
 // receiveFrames delivers frames until the connection fails or a newer one replaces it.
 func (r *receiver) receiveFrames(ctx context.Context) error {
@@ -54,8 +59,18 @@ func (r *receiver) receiveFrames(ctx context.Context) error {
 // Read reads from the stream. All time outside it counts as time in Deliver.
 func (r *receiver) Read(output []byte) (int, error) {
 	r.isDelivering.Store(false)
-	defer r.isDelivering.Store(true)
-	return r.stream.Read(output)
+	size, err := r.stream.Read(output)
+	r.isDelivering.Store(true)
+	if r.lane == wire.LaneControl && r.quietTicks.Load() > 0 {
+		r.requestKeepalive()
+	}
+	return size, err
+}
+
+func (r *receiver) requestKeepalive() {
+	r.quietTicks.Store(0)
+	r.reportedBytes.Store(r.socket.readBytes.Load())
+	signal(r.keepaliveDue)
 }
 
 // replacePrevious makes r the only receiver that delivers on its route. It returns false if a newer one has delivered.
@@ -93,12 +108,12 @@ func (r *receiver) unregister() {
 }
 
 func (r *receiver) handleTick(interval time.Duration) {
-	r.idleTime += interval
-	if readBytes := r.socket.readBytes.Load(); readBytes != r.reportedBytes || r.isDelivering.Load() {
-		r.reportedBytes, r.idleTime = readBytes, 0
-		signal(r.keepaliveDue)
+	quietTicks := r.quietTicks.Add(1)
+	isDue := r.lane != wire.LaneControl || quietTicks >= maxQuietControlTicks
+	if isDue && r.socket.readBytes.Load() != r.reportedBytes.Load() || r.isDelivering.Load() {
+		r.requestKeepalive()
 	}
-	if r.idleTime >= 2*idleTimeout { // a live dialer would have closed the connection
+	if time.Duration(quietTicks)*interval >= 2*idleTimeout { // a live dialer would have closed the connection
 		r.cancel()
 	}
 }
