@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
+	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -17,6 +19,8 @@ const (
 	maxCoalescedGapBytes = 8 << 10
 	maxCoalescedBytes    = 256 << 10
 	maxRecordsPerRead    = 8192
+	// maxSharedCloneBytes bounds the memory that a returned entry keeps alive besides its own record.
+	maxSharedCloneBytes = 16 << 10
 )
 
 type readRequest struct {
@@ -30,6 +34,29 @@ type recordReader struct {
 	window        []byte
 	windowSegment *segment
 	windowOffset  int64
+	clones        []byte // the allocation that cloneRecord is filling
+}
+
+// readerPool keeps the buffers of finished reads. A restart does thousands of reads with a window of 256 KiB each.
+var readerPool = sync.Pool{New: func() any { return new(recordReader) }}
+
+func (r *recordReader) release() {
+	clear(r.requests)
+	*r = recordReader{requests: r.requests[:0], window: resetBuffer(r.window)}
+	readerPool.Put(r)
+}
+
+// cloneRecord copies the record of r.requests[position]. Small records share an allocation.
+func (r *recordReader) cloneRecord(record []byte, position int) []byte {
+	if len(record) >= maxSharedCloneBytes/2 {
+		return bytes.Clone(record)
+	}
+	if len(record) > cap(r.clones)-len(r.clones) {
+		r.clones = make([]byte, 0, min(len(record)*(len(r.requests)-position), maxSharedCloneBytes))
+	}
+	start := len(r.clones)
+	r.clones = append(r.clones, record...)
+	return r.clones[start:]
 }
 
 // readRecord returns the record of r.requests[position]. The result is valid until the next call.
@@ -97,14 +124,16 @@ func decodeEntryRange(
 // readGroupRecords calls selectRanges under the mutex, and then read without it. It starts over if read fails while a
 // segment is retired, since the file may have been reused.
 func (l *Log) readGroupRecords(
-	id wire.GroupID, selectRanges func(*groupIndex) []entryRange, read func(*recordReader) error,
+	id wire.GroupID, selectRanges func(*groupIndex) iter.Seq[entryRange], read func(*recordReader) error,
 ) error {
+	reader := readerPool.Get().(*recordReader)
+	defer reader.release()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !l.closed {
-		var reader recordReader
+		reader.requests, reader.windowSegment = reader.requests[:0], nil
 		if group := l.index.groups[id]; group != nil {
-			for _, selected := range selectRanges(group) {
+			for selected := range selectRanges(group) {
 				source := l.index.getSegment(selected.location.ordinal)
 				reader.requests = append(reader.requests, readRequest{segment: source, entryRange: selected})
 			}
@@ -114,7 +143,7 @@ func (l *Log) readGroupRecords(
 		}
 		retiredCount := l.retiredCount
 		l.mutex.Unlock()
-		err := read(&reader)
+		err := read(reader)
 		l.mutex.Lock()
 		if err == nil || retiredCount == l.retiredCount {
 			return err
@@ -123,38 +152,40 @@ func (l *Log) readGroupRecords(
 	return errClosed
 }
 
-// selectRanges returns the ranges from index first on, until they reach index last or exceed maxBytes.
-func (g *groupIndex) selectRanges(first, last uint64, maxBytes int) (ranges []entryRange) {
-	if first < g.firstIndex || first > last {
-		return nil
-	}
-	for i := g.searchExtents(first); i < len(g.extents) && len(ranges) < maxRecordsPerRead; i++ {
-		selected := g.getRange(i)
-		selected.first, selected.last = max(selected.first, first), min(selected.last, last)
-		if len(ranges) > 0 { // most of the first record may precede index first
-			maxBytes -= int(selected.location.getSize())
+// selectRanges yields the ranges from index first on, until they reach index last or exceed maxBytes.
+func (g *groupIndex) selectRanges(first, last uint64, maxBytes int) iter.Seq[entryRange] {
+	return func(yield func(entryRange) bool) {
+		if first < g.firstIndex || first > last {
+			return
 		}
-		if ranges = append(ranges, selected); selected.last == last || maxBytes <= 0 {
-			break
+		start, remainingBytes := g.searchExtents(first), maxBytes
+		for i := start; i < min(len(g.extents), start+maxRecordsPerRead); i++ {
+			selected := g.getRange(i)
+			selected.first, selected.last = max(selected.first, first), min(selected.last, last)
+			if i > start { // most of the first record may precede index first
+				remainingBytes -= int(selected.location.getSize())
+			}
+			if !yield(selected) || selected.last == last || remainingBytes <= 0 {
+				return
+			}
 		}
 	}
-	return ranges
 }
 
 // ReadEntries returns durable entries from index first to at most index last: at least one, and more while their total
 // Entry.Size is within maxBytes. It may return fewer than would fit. The caller owns the result.
 func (l *Log) ReadEntries(group wire.GroupID, first, last uint64, maxBytes int) (entries []wire.Entry, err error) {
-	selectRanges := func(g *groupIndex) []entryRange { return g.selectRanges(first, last, maxBytes) }
+	selectRanges := func(g *groupIndex) iter.Seq[entryRange] { return g.selectRanges(first, last, maxBytes) }
 	err = l.readGroupRecords(group, selectRanges, func(reader *recordReader) error {
-		entries = make([]wire.Entry, 0, len(reader.requests))
+		entries = make([]wire.Entry, 0, reader.requests[len(reader.requests)-1].last-first+1)
 		totalBytes := 0
 		for i, request := range reader.requests {
 			record, err := reader.readRecord(i)
 			if err != nil {
 				return err
 			}
-			count := len(entries)
-			if entries, err = decodeEntryRange(bytes.Clone(record), group, request.entryRange, entries); err != nil {
+			count, record := len(entries), reader.cloneRecord(record, i)
+			if entries, err = decodeEntryRange(record, group, request.entryRange, entries); err != nil {
 				return err
 			}
 			for ; count < len(entries); count++ {
@@ -174,11 +205,12 @@ func (l *Log) ReadEntries(group wire.GroupID, first, last uint64, maxBytes int) 
 
 // ReadSnapshot returns the group's latest durable snapshot and its inline payload. The caller owns the result.
 func (l *Log) ReadSnapshot(group wire.GroupID) (snapshot wire.Snapshot, inlinePayload []byte, err error) {
-	selectSnapshot := func(g *groupIndex) []entryRange {
-		if g.snapshot.getSize() == 0 {
-			return nil
+	selectSnapshot := func(g *groupIndex) iter.Seq[entryRange] {
+		return func(yield func(entryRange) bool) {
+			if g.snapshot.getSize() > 0 {
+				yield(entryRange{location: g.snapshot})
+			}
 		}
-		return []entryRange{{location: g.snapshot}}
 	}
 	err = l.readGroupRecords(group, selectSnapshot, func(reader *recordReader) error {
 		record, err := reader.readRecord(0)
@@ -186,7 +218,7 @@ func (l *Log) ReadSnapshot(group wire.GroupID) (snapshot wire.Snapshot, inlinePa
 			return err
 		}
 		var decoder wire.Decoder
-		kind, storedGroup := parseRecord(record, &decoder)
+		kind, storedGroup := parseRecord(bytes.Clone(record), &decoder)
 		snapshot, inlinePayload = wire.DecodeSnapshot(&decoder), decoder.ReadBytes()
 		if kind != recordSnapshot || storedGroup != group || decoder.Err() != nil {
 			return fmt.Errorf("%w: a record does not hold the expected snapshot", ErrCorrupt)
