@@ -28,6 +28,9 @@ type arena[T any] struct {
 // get returns a pointer that is valid until the next insert.
 func (a *arena[T]) get(s slot) *T { return &a.nodes[s-1].value }
 
+// getNext returns the slot that follows s in its list.
+func (a *arena[T]) getNext(s slot) slot { return a.nodes[s-1].next }
+
 // insert stores value at the tail of target.
 func (a *arena[T]) insert(target *list, value T) slot {
 	var s slot
@@ -85,7 +88,7 @@ func (a *arena[T]) unlink(source *list, s slot) {
 func (a *arena[T]) iterate(source list) iter.Seq2[slot, *T] {
 	return func(yield func(slot, *T) bool) {
 		for s := source.head; s != 0; {
-			next := a.nodes[s-1].next
+			next := a.getNext(s)
 			if !yield(s, a.get(s)) {
 				return
 			}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,7 +10,7 @@ import (
 
 // BenchmarkState shows which costs depend on the number of workers in a group.
 func BenchmarkState(b *testing.B) {
-	for _, workerCount := range []int{67, 200_000} {
+	for _, workerCount := range []int{67, 20_000, 200_000} {
 		r := newTestReplica(b)
 		var renewals [][]byte
 		for _, index := range rand.Perm(workerCount) {
@@ -17,6 +18,12 @@ func BenchmarkState(b *testing.B) {
 			renewals = append(renewals, AppendRenewLease(nil, fmt.Sprint("worker-", index), make([]byte, 128)))
 		}
 		r.applyCommand(AppendSubmitTask(nil, "task", nil))
+		encoded := encodeView(b, takeSnapshot(b, r.StateMachine))
+		backlog := newTestReplica(b)
+		checkError(b, backlog.Restore(bytes.NewReader(encoded)))
+		for index := range workerCount {
+			backlog.applyCommand(AppendSubmitTask(nil, fmt.Sprint("task-", index), nil))
+		}
 		for _, operation := range []struct {
 			name string
 			run  func()
@@ -24,6 +31,8 @@ func BenchmarkState(b *testing.B) {
 			{"Renew", func() { r.applyCommand(renewals[rand.IntN(workerCount)]) }},
 			{"PlanExpiry", func() { r.planExpiry() }},
 			{"PlanAssignment", func() { r.planAssignments(1) }},
+			{"PlanBacklog", func() { backlog.planAssignments(1) }},
+			{"Restore", func() { checkError(b, NewStateMachine().Restore(bytes.NewReader(encoded))) }},
 			{"Snapshot", func() { takeSnapshot(b, r.StateMachine) }},
 			{"SnapshotAndWrite", func() { _, _ = takeSnapshot(b, r.StateMachine).WriteTo(io.Discard) }},
 		} {

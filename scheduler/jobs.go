@@ -103,22 +103,21 @@ func (m *StateMachine) planAssignments(term uint64) []byte {
 		id           string
 		freeCapacity int32
 	}
+	// Each available worker takes one task. Those with further capacity then queue for the next rounds.
 	var queue []candidate
-	// No item is shorter than 4 bytes, which bounds the number of candidates that one command can use.
-	candidateLimit := min(int(m.state.pendingTasks.length), jobCommandBytes/4)
-	for _, workerSlot := range m.state.available.iterate(m.state.availableOrder) {
-		worker := m.state.workers.get(*workerSlot)
-		if queue = append(queue, candidate{worker.id, worker.getFreeCapacity()}); len(queue) == candidateLimit {
-			break
-		}
-	}
+	next := m.state.availableOrder.head
 	command := appendJobHeader(nil, AssignTasks, term)
 	for _, task := range m.state.tasks.iterate(m.state.pendingTasks) {
-		if len(queue) == 0 || len(command) >= jobCommandBytes {
+		if next == 0 && len(queue) == 0 || len(command) >= jobCommandBytes {
 			break
 		}
-		worker := queue[0]
-		queue = queue[1:]
+		var worker candidate
+		if next != 0 {
+			record := m.state.workers.get(*m.state.available.get(next))
+			worker, next = candidate{record.id, record.getFreeCapacity()}, m.state.available.getNext(next)
+		} else {
+			worker, queue = queue[0], queue[1:]
+		}
 		command = appendField(appendField(command, task.id), worker.id)
 		if worker.freeCapacity--; worker.freeCapacity > 0 {
 			queue = append(queue, worker)

@@ -75,3 +75,40 @@ func BenchmarkRestart(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkRejoin restarts one of three hosts, and runs from Open until WaitReady returns.
+func BenchmarkRejoin(b *testing.B) {
+	voters := []termraft.HostID{1, 2, 3}
+	for _, groupCount := range []int{1, 300, 3000, 30_000} {
+		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
+			configs, hosts := map[termraft.HostID]termraft.Config{}, map[termraft.HostID]*termraft.Host{}
+			addresses := map[termraft.HostID]string{}
+			startHost := func(id termraft.HostID) {
+				hosts[id], addresses[id] = openHost(b, configs[id])
+				for peer, host := range hosts {
+					requireNoError(b, host.SetPeerAddress(id, addresses[id]))
+					requireNoError(b, hosts[id].SetPeerAddress(peer, addresses[peer]))
+				}
+				for group := range groupCount {
+					startGroup(b, hosts[id], group+1, &stateMachine{}, voters...)
+				}
+			}
+			for _, id := range voters {
+				configs[id] = newConfig(b, id)
+				startHost(id)
+				defer func() { requireNoError(b, hosts[id].Close()) }()
+			}
+			for _, host := range hosts {
+				callUntilSuccess(b, host.WaitReady)
+			}
+			for b.Loop() {
+				b.StopTimer()
+				callUntilSuccess(b, hosts[1].Drain)
+				requireNoError(b, hosts[1].Close())
+				b.StartTimer()
+				startHost(1)
+				callUntilSuccess(b, hosts[1].WaitReady)
+			}
+		})
+	}
+}
