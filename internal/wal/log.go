@@ -94,18 +94,19 @@ type Log struct {
 	unlistedFile   *segmentFile // created, but the metadata update that lists it failed
 	lastFileNumber uint64
 
-	mutex         sync.Mutex
-	index         index
-	files         []*segmentFile // all that the metadata lists
-	spares        []*segmentFile // the files that hold no needed frame, in order of use
-	lastFrame     frameHeader
-	writtenBytes  int64  // recovered, or written since
-	meanBatchSize int    // exponential moving average, in bytes
-	retiredCount  uint64 // of segments; tells a reader that a file may have been reused
-	schedule      schedule
-	relocation    relocation
-	damagedGroups []wire.GroupID
-	closed        bool
+	mutex            sync.Mutex
+	index            index
+	files            []*segmentFile // all that the metadata lists
+	spares           []*segmentFile // the files that hold no needed frame, in order of use
+	lastFrame        frameHeader
+	writtenBytes     int64  // recovered, or written since
+	usedSegmentBytes int64  // of the newest segment
+	meanBatchSize    int    // exponential moving average, in bytes
+	retiredCount     uint64 // of segments; tells a reader that a file may have been reused
+	schedule         schedule
+	relocation       relocation
+	damagedGroups    []wire.GroupID
+	closed           bool
 }
 
 // DiskBytes returns the total size of the segment files.

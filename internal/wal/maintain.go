@@ -37,11 +37,24 @@ func (l *Log) hasSurplus() bool { return len(l.spares) > len(l.index.segments)+2
 func (l *Log) findUnpreparedSpare() *segmentFile {
 	targetBytes := l.computeTargetFileBytes()
 	for _, spare := range l.spares[:min(len(l.spares), preparedSpareCount)] {
-		if spare.size < targetBytes || spare.filledBytes < spare.size && l.meanBatchSize <= maxZeroFillBatchBytes {
+		if spare.size < targetBytes {
 			return spare
 		}
 	}
+	if len(l.spares) > 0 && l.isZeroFillDue(l.spares[0]) {
+		return l.spares[0]
+	}
 	return nil
+}
+
+// isZeroFillDue paces the filling of the next spare, so that it ends when three quarters of the newest segment are
+// written. Filled in one burst, a spare would delay every sync for that time. See journal/wal-io.md.
+func (l *Log) isZeroFillDue(spare *segmentFile) bool {
+	if spare.filledBytes >= spare.size || l.meanBatchSize > maxZeroFillBatchBytes || len(l.index.segments) == 0 {
+		return false
+	}
+	current := l.index.segments[len(l.index.segments)-1].file
+	return float64(spare.filledBytes)/float64(spare.size) <= float64(l.usedSegmentBytes)/float64(current.size)*4/3
 }
 
 func (l *Log) hasUrgentMaintenance() bool {

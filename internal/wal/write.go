@@ -124,7 +124,7 @@ func (l *Log) commitFrame(written *writtenFrame) {
 			&segment{file: file, number: written.segmentNumber, firstFrame: written.number})
 	}
 	l.lastFrame, l.writeOffset = written.frameHeader, written.offset+written.countFrameBytes()
-	l.writtenBytes += written.countFrameBytes()
+	l.writtenBytes, l.usedSegmentBytes = l.writtenBytes+written.countFrameBytes(), l.writeOffset
 	file.size, file.filledBytes = max(file.size, l.writeOffset), max(file.filledBytes, l.writeOffset)
 }
 
