@@ -8,11 +8,14 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// minFileBatchCount makes a file last for much longer than Maintain takes to create the next one.
+const minFileBatchCount = 256
+
 // computeTargetFileBytes returns the size of a new segment file. It grows with the amount written, so that a new or
-// quiet host stays small.
+// quiet host stays small, and with the size of the batches, so that Write need not create files after a sudden load.
 func (l *Log) computeTargetFileBytes() int64 {
 	size := int64(minSegmentBytes)
-	for size < l.segmentBytes && size*4 <= l.writtenBytes {
+	for size < l.segmentBytes && size*4 <= max(l.writtenBytes, minFileBatchCount*int64(l.meanBatchSize)) {
 		size *= 4
 	}
 	return roundUp(min(size, l.segmentBytes), l.blockBytes)
