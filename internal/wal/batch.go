@@ -28,10 +28,12 @@ func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIn
 	start, recordBytes := 0, 0
 	for i := range entries {
 		if recordBytes += entries[i].Size(); recordBytes > maxEntriesRecordBytes && i > start {
+			b.records = reserveBytes(b.records, recordBytes)
 			b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:i], 0)
 			start, recordBytes = i, entries[i].Size()
 		}
 	}
+	b.records = reserveBytes(b.records, recordBytes)
 	b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:], commitIndex)
 }
 

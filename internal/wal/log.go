@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -31,6 +32,8 @@ const (
 	maxSegmentBytes     = 1 << 30
 	maxBatchBytes       = 1 << 30
 	maxSegmentCount     = 1<<16 - 1 // a location names its segment with 16 bits
+	// maxRetainedBufferBytes covers the doubled buffer of the largest batch that a host builds from small entries.
+	maxRetainedBufferBytes = 12 << 20
 )
 
 // Options configures Open.
@@ -86,7 +89,8 @@ type Log struct {
 
 	maintainMutex sync.Mutex
 	marker        progressMarker
-	readBuffer    []byte
+	// pieceBuffer holds the encodings of relocation.piece. Write consumes a piece before Maintain reads the next.
+	pieceBuffer []byte
 
 	metadataMutex  sync.Mutex
 	metadata       metadata
@@ -154,9 +158,17 @@ func closeSegmentFiles(files []*segmentFile) (err error) {
 
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }
 
+// reserveBytes makes room for count more bytes. It at least doubles a buffer, where append would add only a quarter.
+func reserveBytes(buffer []byte, count int) []byte {
+	if count <= cap(buffer)-len(buffer) {
+		return buffer
+	}
+	return slices.Grow(buffer, max(count, 2*cap(buffer)-len(buffer)))
+}
+
 // resetBuffer empties buffer for reuse. It drops a large buffer whose last use needed only a small part of it.
 func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > 4<<20 && len(buffer) < cap(buffer)/16 {
+	if cap(buffer) > maxRetainedBufferBytes && len(buffer) < cap(buffer)/16 {
 		return nil
 	}
 	return buffer[:0]

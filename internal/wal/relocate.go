@@ -132,12 +132,13 @@ func (l *Log) findLiveRecords(ordinal uint16) (plan []liveRecord) {
 func (l *Log) readPiece(
 	source *segment, records []liveRecord,
 ) (piece []relocatedRecord, damagedGroups []wire.GroupID, lastErr error) {
-	reader := recordReader{window: l.readBuffer[:0]}
+	reader := readerPool.Get().(*recordReader)
+	defer reader.release()
 	for _, record := range records {
 		reader.requests = append(reader.requests, readRequest{segment: source, entryRange: record.entryRange})
 	}
 	piece = make([]relocatedRecord, 0, len(records))
-	var encodings []byte
+	encodings := resetBuffer(l.pieceBuffer)
 	var entries []wire.Entry
 	for i, record := range records {
 		start, id := len(encodings), record.group.id
@@ -151,6 +152,7 @@ func (l *Log) readPiece(
 				damagedGroups, lastErr = append(damagedGroups, id), err
 				continue
 			case record.last > 0:
+				encodings = reserveBytes(encodings, len(stored))
 				encodings = appendEntriesRecord(encodings, recordRelocatedEntries, id, entries, 0)
 			default:
 				encodings = append(encodings, stored...)
@@ -158,9 +160,7 @@ func (l *Log) readPiece(
 		}
 		piece = append(piece, relocatedRecord{liveRecord: record, encoding: encodings[start:]})
 	}
-	if cap(reader.window) <= 2*maxCoalescedBytes {
-		l.readBuffer = reader.window
-	}
+	l.pieceBuffer = encodings
 	return piece, damagedGroups, lastErr
 }
 

@@ -30,7 +30,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	header, deadCount := l.beginFrame(batch)
 	l.mutex.Unlock()
 
-	l.frameBuffer = append(l.frameBuffer, batch.records...)
+	l.frameBuffer = append(reserveBytes(l.frameBuffer, batch.Len()+int(l.blockBytes)), batch.records...)
 	written, err := l.writeFrame(header)
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
