@@ -282,3 +282,43 @@ func TestBatchDoesNotAllocateWhenReused(t *testing.T) {
 		t.Fatalf("a batch made %v allocations, expected 0", count)
 	}
 }
+
+// writeAndMaintain appends an entry of payloadBytes to group 1, and then does all maintenance that is due.
+func writeAndMaintain(t *testing.T, log *Log, entryIndex uint64, payloadBytes int) {
+	var batch Batch
+	batch.AppendEntries(1, []wire.Entry{{Index: entryIndex, Term: 1, Data: make([]byte, payloadBytes)}}, 0)
+	requireNoError(t, log.Write(&batch))
+	runMaintenance(t, log)
+}
+
+func openDefaultLog(t *testing.T) *Log {
+	options := newTestOptions(newTestMemory(), newRandom(1))
+	options.SegmentBytes, options.BlockBytes = 0, 0
+	log, _ := openTestLog(t, options)
+	return log
+}
+
+func TestZeroFillIsPacedAndPrecedesEveryWrite(t *testing.T) {
+	log := openDefaultLog(t)
+	for entryIndex := uint64(1); entryIndex < 1500; entryIndex++ {
+		writeAndMaintain(t, log, entryIndex, 100)
+		if log.writeOffset == defaultBlockBytes && log.spares[0].filledBytes > zeroFillBytes {
+			t.Fatalf("the next spare has %d filled bytes when a segment starts, expected at most %d",
+				log.spares[0].filledBytes, zeroFillBytes)
+		}
+		newest := log.index.segments[len(log.index.segments)-1].file
+		if len(log.index.segments) > 1 && newest.filledBytes < newest.size { // Open does not fill the first file
+			t.Fatalf("entry %d is in a file with %d of %d bytes filled", entryIndex, newest.filledBytes, newest.size)
+		}
+	}
+}
+
+func TestLargeBatchesEnlargeTheSparesAtOnce(t *testing.T) {
+	log := openDefaultLog(t)
+	for entryIndex := range uint64(4) {
+		writeAndMaintain(t, log, entryIndex+1, 200<<10)
+	}
+	if size := log.spares[0].size; size != defaultSegmentBytes {
+		t.Errorf("the next spare has %d bytes, expected %d", size, defaultSegmentBytes)
+	}
+}
