@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -116,4 +118,20 @@ func TestMalformedBatchFailsFurtherWrites(t *testing.T) {
 			t.Fatalf("Write returned %v, expected ErrCorrupt", err)
 		}
 	}
+}
+
+// Package termrafttest delays disk operations under testing/synctest.
+func TestMaintainWaitsDurablyWhileWriteCreatesFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(newTestMemory(), func(vfs.Operation, string) error {
+			time.Sleep(time.Second)
+			return nil
+		}), newRandom(1)))
+		var batch Batch
+		batch.AppendEntries(1, []wire.Entry{{Index: 1, Term: 1, Data: make([]byte, 1<<20)}}, 0)
+		writeResult := make(chan error)
+		go func() { writeResult <- log.Write(&batch) }()
+		synctest.Wait()
+		requireNoError(t, errors.Join(log.Maintain(), <-writeResult))
+	})
 }

@@ -92,7 +92,7 @@ type Log struct {
 	// pieceBuffer holds the encodings of relocation.piece. Write consumes a piece before Maintain reads the next.
 	pieceBuffer []byte
 
-	metadataMutex  sync.Mutex
+	metadataMutex  channelMutex
 	metadata       metadata
 	deferMetadata  bool         // set while a damaged log is rebuilt, which one metadata update then commits
 	unlistedFile   *segmentFile // created, but the metadata update that lists it failed
@@ -111,6 +111,23 @@ type Log struct {
 	relocation       relocation
 	damagedGroups    []wire.GroupID
 	closed           bool
+}
+
+// channelMutex is a mutex made of a channel of capacity 1. Under testing/synctest, a goroutine that waits for a
+// sync.Mutex stops the clock, so a delayed disk operation of the holder would never end.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock() { m <- struct{}{} }
+
+func (m channelMutex) Unlock() { <-m }
+
+func (m channelMutex) TryLock() bool {
+	select {
+	case m <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 // DiskBytes returns the total size of the segment files.

@@ -58,6 +58,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
 		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
+		metadataMutex: make(channelMutex, 1),
 		handles: &handleCache{
 			openFile: func(path string) (vfs.File, error) { return vfs.OpenSynchronous(options.FS, path) },
 		},
