@@ -25,6 +25,9 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 	if r.isSticky() && !m.Transfer {
 		return false
 	}
+	if r.isSticky() && !m.PreVote && envelope.Term <= r.state.Term {
+		return false // the winner's first entries overtook its request, which must not oblige a campaign against it
+	}
 	if envelope.Term > r.state.Term {
 		r.setTerm(envelope.Term)
 		r.timer.awaited = nil

@@ -13,7 +13,7 @@ import (
 func TestF01_LeadershipFlapsUnderAJob(t *testing.T) {
 	settings := getScriptSettings(5)
 	settings.auditRate = 0
-	runScript(t, settings, 1, func(s *script) {
+	runScript(t, settings, 4, func(s *script) {
 		r := s.getReplica(1)
 		unreadView := r.handle.GetView()
 		for range 1000 {
