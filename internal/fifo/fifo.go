@@ -5,6 +5,8 @@ package fifo
 type Queue[T any] struct {
 	buffer []T
 	head   int
+	// peakLength is the highest length of buffer since the last Shrink.
+	peakLength int
 }
 
 // GetItems returns the elements, oldest first. The result is valid until the queue changes.
@@ -15,12 +17,14 @@ func (q *Queue[T]) GetLength() int { return len(q.buffer) - q.head }
 
 // Push adds item at the end.
 func (q *Queue[T]) Push(item T) {
-	if len(q.buffer) == cap(q.buffer) && q.head > len(q.buffer)/2 {
+	// Moving the elements early keeps them in the part of the array that is in the CPU cache.
+	if q.head > 2*q.GetLength() {
 		count := copy(q.buffer, q.buffer[q.head:])
 		clear(q.buffer[count:])
 		q.buffer, q.head = q.buffer[:count], 0
 	}
 	q.buffer = append(q.buffer, item)
+	q.peakLength = max(q.peakLength, len(q.buffer))
 }
 
 // Drop removes the count oldest elements.
@@ -51,9 +55,16 @@ func (q *Queue[T]) Filter(keep func(*T) bool) {
 	q.Truncate(count)
 }
 
-// Shrink frees the array of an empty queue.
+// Shrink replaces the array if less than an eighth of it has been used since the previous call. A queue that has been
+// empty for all that time keeps no array.
 func (q *Queue[T]) Shrink() {
-	if len(q.buffer) == 0 {
+	if q.peakLength == 0 {
 		q.buffer = nil
+	} else if cap(q.buffer) > max(minShrunkCapacity, 8*q.peakLength) {
+		q.buffer, q.head = append(make([]T, 0, 2*q.peakLength), q.GetItems()...), 0
 	}
+	q.peakLength = len(q.buffer)
 }
+
+// minShrunkCapacity keeps the small arrays of rarely used queues from being replaced again and again.
+const minShrunkCapacity = 64

@@ -76,12 +76,10 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.maintainSnapshots(r)
 	l.maintainReceive(r)
 	l.publishView(r, true)
-	wasIdle := r.isIdle
+	r.shrink()
 	r.isIdle = l.hasNothingInProgress(r)
 	if !r.isIdle {
 		l.markDirty(r)
-	} else if wasIdle {
-		r.shrink()
 	}
 }
 
@@ -96,7 +94,7 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 	return isHealthy && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
 }
 
-// shrink frees the buffers of an idle replica.
+// shrink frees the buffers that the replica has not needed since its previous housekeeping.
 func (r *replica) shrink() {
 	r.raft.Shrink()
 	r.proposals.pending.Shrink()

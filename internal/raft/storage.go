@@ -69,7 +69,7 @@ func (r *Replica) IsHoldingMuchMemory() bool {
 	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > e.Limits.MemoryBytes/8
 }
 
-// Shrink frees the buffers of a replica that holds no entries in memory.
+// Shrink frees the log's memory that has not been needed since the previous call.
 func (r *Replica) Shrink() { r.log.tail.Shrink() }
 
 // DescribeSnapshot returns the description, without a payload, of a snapshot at the committed index.
