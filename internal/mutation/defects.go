@@ -85,9 +85,7 @@ var defects = []defect{
 		"return e.Now - e.ElectionTimeout/2 - GetCallTimeout"},
 	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
-	{"read before the term's first commit", "raft/read.go", "if r.commit >= l.firstIndex {", "if true {"},
-	{"any follower counts as a read's requester", "raft/read.go",
-		"f == read.requester && voter.Replica == read.requesterID", "read.requester != nil"},
+	{"read before the term's first commit", "raft/read.go", "if r.commit < l.firstIndex {", "if false {"},
 	{"old response confirms a later read", "loop/read.go", " && items[count].sequence <= response.ID.Sequence", ""},
 
 	// Membership.

@@ -17,9 +17,6 @@ type readQueue struct {
 
 type pendingRead struct {
 	requester *follower // nil for the leader's own host
-	// requesterID is the requester's replica id when it asked. Its request was sent in this term and after the read
-	// began, so it confirms the leadership as a response would.
-	requesterID wire.ReplicaID
 	id        wire.AttemptID
 	round     uint64 // the first round sent after the request arrived
 }
@@ -35,11 +32,7 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 
 func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 	if q := &r.leadership.reads; len(q.pending) < maxQueuedReads {
-		read := pendingRead{requester: requester, id: id, round: q.round + 1}
-		if requester != nil {
-			read.requesterID = requester.replica
-		}
-		q.pending = append(q.pending, read)
+		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1})
 	}
 }
 
@@ -48,42 +41,41 @@ func (r *Replica) handleReadResponse(m wire.ReadResponse) {
 	r.ConfirmedRead = m
 }
 
-// flushReads answers the requests that a quorum has confirmed, and starts one round for the other new ones.
+// flushReads starts one round for all new requests, and answers those that a quorum has confirmed.
 func (r *Replica) flushReads() {
 	l := r.leadership
 	q := &l.reads
 	if len(q.pending) == 0 {
 		return
 	}
-	// Until the term's first entry commits, the commit index may lack entries that earlier leaders committed.
-	if r.commit >= l.firstIndex {
-		q.pending = slices.DeleteFunc(q.pending, r.answerIfConfirmed)
-	}
-	if len(q.pending) > 0 && q.pending[len(q.pending)-1].round > q.round {
+	if q.pending[len(q.pending)-1].round > q.round {
 		q.round++
 		for _, f := range l.followers {
 			SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{Commit: r.commit, Round: q.round, ForRead: true})
 		}
 	}
-}
-
-// answerIfConfirmed reports whether a quorum has confirmed the leadership since read began, and answers it if so.
-func (r *Replica) answerIfConfirmed(read pendingRead) bool {
-	isConfirmed := hasQuorum(r.membership, func(voter wire.Member) bool {
-		f := r.leadership.findVoter(voter)
-		if f == nil {
-			return voter == r.getSelf()
+	// Until the term's first entry commits, the commit index may lack entries that earlier leaders committed.
+	if r.commit < l.firstIndex {
+		return
+	}
+	confirmedRound := computeQuorumValue(r.membership, func(voter wire.Member) uint64 {
+		if voter == r.getSelf() {
+			return q.round
 		}
-		return f.round >= read.round || f == read.requester && voter.Replica == read.requesterID
+		if f := l.findVoter(voter); f != nil {
+			return f.round
+		}
+		return 0
 	})
-	if !isConfirmed {
-		return false
+	count := 0
+	for ; count < len(q.pending) && q.pending[count].round <= confirmedRound; count++ {
+		read := &q.pending[count]
+		response := wire.ReadResponse{ID: read.id, Index: r.commit}
+		if f := read.requester; f != nil {
+			SendTo(r, f.link, f.replica, wire.LaneData, response)
+		} else {
+			r.ConfirmedRead = response
+		}
 	}
-	response := wire.ReadResponse{ID: read.id, Index: r.commit}
-	if f := read.requester; f != nil {
-		SendTo(r, f.link, f.replica, wire.LaneData, response)
-	} else {
-		r.ConfirmedRead = response
-	}
-	return true
+	q.pending = slices.Delete(q.pending, 0, count)
 }
