@@ -40,7 +40,8 @@ step-downs, 2,018 calls on the flaky host ended `Unknown`; their retries committ
   data lane 200 ms behind the control lane, that was never. Allowing ET/2 of lag gave 6,588 and 0 (one run each).
 - **Slowness does not depend on leading.** On 200 one-core machines with three hosts each, the machines of the hot groups
   were short of CPU time, which a loop's own busy share does not show. They handed over, recovered and relapsed: about 20
-  leader changes a second. The 3 s now double at each relapse, up to a minute.
+  leader changes a second. The 3 s now double at each relapse, up to a minute. That did not end it; a margin for the
+  lateness of the host's own ticks did (`fleet-starvation.md`).
 - **A slow disk hurts the groups that its host leads.** With 50 ms a sync, p99 was 17.9 ms, as in the calm runs of that
   minute: four followers commit without the leader's copy. The disk is in the figure because an election on that host
   does wait for it, and because the leader's copy is needed once other hosts fail.

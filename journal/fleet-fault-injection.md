@@ -47,4 +47,5 @@ they also have a parent-death signal.
   for `WaitReady`, as a service behind a readiness probe does.
 - A spare host's sample before the load has no replicas, and made its new goroutines look like a leak. It has none now.
 - Five runs at once under the race detector, with two more tests, saturated two cores and made calls take up to 2.1 ET:
-  the library's deadline leaves 0.15 ET for scheduling. The checker's limit is unchanged; the tests now run one fleet a core.
+  the library's deadline leaves 0.15 ET for scheduling. Running one fleet a core hid that, and was a weaker test. They
+  run five at once again, and allow for measured stalls: see `fleet-starvation.md`.

@@ -74,9 +74,21 @@ To rehearse the hottest group of the large run, the rack scenario ran on these 2
 - Third run (bbd684e), after three fixes: a call's duration ends with the call and not with its reply, a late tick shortens the
   deadline, and the client ignores its own stalls. It failed again: 1,986 calls of 2.0-3.26 s, this time at the second hottest
   group, which no fault touched. So the paused rack was not the cause, only one trigger. Its client made 68,000 calls that ended
-  `Unknown`, and retried them on machines whose three hosts shared 0.22 of a core. This is open; there is no profile of it. A
-  retry budget in the client is the next thing to try.
+  `Unknown`, and retried them on machines whose three hosts shared 0.22 of a core. `fleet-starvation.md` has the cause and
+  the fix.
 - The growth check passed in the second and third runs. The bulk lane now also closes after 5 idle seconds.
+
+That scenario is now `machines-200-rack.json`, with longer declared faults. It passed three times on one set of machines: at
+7c287ef, at 303e456, and at 7c287ef again. In the two runs at 7c287ef, the injecting tool reported these times, in seconds:
+
+| Fault | Declared | First run | Second run |
+|---|--:|--:|--:|
+| Power loss, until the restart | 30-54 | 32.8-44.6 | 33.3-43.7 |
+| Pause | 60-76 | 62.8-68.9 | 63.3-69.4 |
+| Cut | 85-109 | 87.8-100.4 | 88.3-100.1 |
+
+A declared pause is subtracted from the calls on the paused hosts, so P1 is checked less strictly for those 24 hosts in the
+ten declared seconds in which they ran.
 
 ## A thousand machines
 
@@ -90,3 +102,17 @@ afterwards, and did not repeat the run.
 
 The five-machine scenarios for power, network, sites and calm load were repeated at bbd684e and passed. Calm p99 there was 55,
 62 and 66 ms; on other machines it was 61 (00614c6), 168 (5213628), 159 and 61 (61921f8).
+
+At 647bc2e, on other machines, the calm load, reads and reads with TLS ran three times each, in turn. p99 of the writes was 116,
+66, 66; 90, 99, 145; and 109, 156, 150 ms. The third run with TLS had 8,675 refusals. A run with TLS of 80 s had 99 ms. The power
+scenario passed again with the client's window: p99 around the total power loss fell from 7.9 to 6.6 s, and its 39,066 `NotLeader`
+to none. The outside measure of CPU use is an average over about 30 s, so for runs of 30 s it read anything from 23% to 97%; only
+the long run's reading is reported.
+
+## A false gap in the checker
+
+A request of embedded load that is in flight when its host is killed has no recorded end, and waits until the host's outage
+starts. The checker took the first outage that ended before the run did, to skip the outage from which the process had itself
+restarted. An outage includes 2 s for the restart, so a late one outlasted the run, and the request seemed to wait until the end.
+The same rule also hid a real gap: a request that hung in a restarted process ended with the earlier outage. The checker now takes
+the first outage that began after the process was created.

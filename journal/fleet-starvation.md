@@ -1,0 +1,118 @@
+# Hosts that are short of CPU time
+
+## Problem
+
+On 200 one-core machines at 60,000 proposals a second, 1,986 calls took from 2.0 to 3.3 s, which breaks P1. The same
+machines changed about 20 leaders a second without any fault. There was no profile of either.
+
+## Finding the cause
+
+Two smaller setups reproduce it:
+
+- **One computer.** Five `fleet machine` commands, each with three hosts and a client, are pinned to one core each beside a
+  busy loop, with 12,000 proposals a second at zipf 2. At nice 10 the longest call took 665 ms, and at nice 15 1,796 ms. At
+  nice 19 a host gets 3% of a core, and 58,539 calls took up to 5.2 s.
+- **Ten one-core machines,** `machines-10-starved.json`. The first run had calls of 4.8 s. A host got 8-10% of its core, the
+  tunnel and the machine's own services 30%, and 24% was stolen by the hypervisor.
+
+A temporary probe logged each pass of the loop, from one taking of the inbox to the next, that exceeded 300 ms. The longest,
+on the ten machines:
+
+| Waiting to run | In steps | Frames, calls | CPU time of the process | Page faults |
+|--:|--:|--:|--:|--:|
+| 11 ms | 3,641 ms | 1, 0 | 276 ms | 6,988 |
+| 628 ms | 1,908 ms | 117, 208 | 263 ms | 7,497 |
+| 36 ms | 2,385 ms | 167, 1,440 | 137 ms | 3,551 |
+| 459 ms | 1,555 ms | 756, 5,220 | 171 ms | 4,340 |
+
+So the time passed **inside the loop's steps, in a process that was running,** at under a tenth of full speed. It was not in
+the scheduler's server, whose time is not part of a call, and it was no pause. Three things combined:
+
+1. Only the loop enforced the deadline, between steps, and not at all for calls that were still in its inbox.
+2. A step's input is bounded, but its work is not: one acknowledgement can commit a whole backlog. `growslice` had 18% of the
+   CPU time of the two worst hosts; buffers for frames, log batches and applies grew into fresh pages.
+3. The client made the backlog. After ET/4 without a success it sent each waiting request to one replica after another, and
+   each forwarded its copy to the same leader. It also had no limit for one group.
+
+## Changes
+
+- **A watchdog** (`internal/engine/watchdog.go`) ends overdue calls from a timer, every ET/10 while any is in progress. The
+  runtime preempts a long step, so it needs only a little CPU time. If the loop is late, it ends calls at 1.4 ET.
+- **Duplicates are rationed.** A group sends four in each ET/20, and the rest only once one of them has won.
+- **A window** of 4,096 requests for each group. A request keeps its slot while it backs off, so this is the retry budget too.
+- **The disk and the state machines are timed by a clock that stops while a tick is overdue.**
+- **The slow-host margin** grows by six times the peak lateness of the host's ticks. The factor was reasoned, not tuned.
+
+`machines-10-starved.json` on four sets of ten machines. Each set ran all four variants, in a rotated order. The first row is
+303e456, and the others are 6eae1ec, which also has other changes to the log and the balancer.
+
+| Variant | Passed | Longest call, ms | Duplicate commits | `Unknown` | Never committed | Leader changes | Resident, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0 of 4 | 3,578-4,988 | 212,000-476,000 | 166,000-292,000 | 0-16,893 | 44-80 | 130-197 |
+| **All changes** | 4 of 4 | 904-1,825 | 7,900-30,000 | 0-17,502 | 0, 0, 0, 47,876 | 0, 0, 0, 19 | 55-93 |
+| Without the window | 3 of 4 | 1,524-2,178 | 41,000-120,000 | 833-178,000 | 0-6,574 | 0, 0, 0, 23 | 74-207 |
+| Without the margin | 4 of 4 | 1,580-1,820 | 10,000-20,000 | 243-27,276 | 0-41,458 | 7-14 | 50-75 |
+
+Before, the four runs logged 32 stalled disks and one stuck state machine. The other twelve logged none.
+
+Single runs on the first ten machines, with the probe:
+
+| Variant | Longest pass of the loop | Longest call | Never committed |
+|---|--:|--:|--:|
+| Before (with profiling) | 3,652 ms | 4,845 ms | 13,874 |
+| The watchdog alone (outputs of 8 machines) | 2,986 ms | 2,172 ms; one call was late | 2,955 |
+| ... and the client's changes, window 2,048 | 525 ms | 969 ms | 62,228 |
+| All changes, window 2,048 | 2,106 ms | 1,805 ms | 32,722 |
+| All changes, window 4,096 | 420 ms | 1,017 ms | 0 |
+
+A window of 2,048 held the hottest group, which is offered 18,000 a second, below what its hosts could commit. 4,096 is also
+about what a congested host admits for one group.
+
+On one computer at nice 19 (one run, with less other work), the longest call is now 1,960 ms.
+P4 still fails there, in 4 groups instead of 17.
+
+Failover did not become slower. On loopback with client load, one run each on a busy machine, before and after: p99.9 was 983
+and 971 ms with a host cut off, and 565 and 541 ms with flaky links, where the slow host still handed over.
+
+## What it costs
+
+`machines-200-rack.json`, three runs in this order on the same machines. All passed.
+
+| Commit | Leader changes: calm phase, whole run | Slow-host handovers | Duplicate commits | p50 | p99 of the four phases |
+|---|--:|--:|--:|--:|--:|
+| 7c287ef | 0, 310 | 2 | 2,880 | 49 | 324, 440, 508, 594 |
+| 303e456 (before) | 969, 3,556 | over 430 | 38,878 | 54 | 215, 573, 220, 233 |
+| 7c287ef | 0, 291 | 2 | 3,361 | 50 | 197, 270, 467, 1,860 |
+
+The flapping is gone, but **p99 over the whole run is worse:** 483 and 1,417 ms against 268. The tail is the hottest group's,
+whose client shares a core with one of its replicas. That client's generator ran 302 and 671 ms late at p99, against 130. A
+likely reason is that the handovers, by chance, took work off that core; the window may add to it. This was not isolated.
+Leaders are balanced by count, and nothing moves them by load.
+
+## Wrong guesses
+
+- **The process was not scheduled at all, so the calls were really paused.** It ran in every one of the long passes. An
+  allowance for the time that a thread waits for a core would have excused the bug.
+- **A retry budget would be the fix.** It removes most of the backlog, but a pass of 2.1 s occurred with it too. The watchdog
+  alone was not enough either.
+- **The loop competes with thousands of goroutines.** A host had about a hundred.
+- **The 200 machines would show the bug again.** The old code passed there this time. Only the overloaded ten fail reliably.
+
+## Not solved
+
+A caller without a window can still build a backlog under which even the watchdog is late: 383 calls of up to 2,178 ms in one
+run of four. Admission reacts to slow commits, so it admits everything while a group commits nothing. Lowering the limit after
+a late tick was not tried; it would also refuse calls after a harmless pause.
+
+## The fault tests on two cores
+
+`TestPromisesHoldUnderFaults` runs five fleets at once again. Under the race detector on two cores, its hosts do stop running
+for hundreds of milliseconds, so they measure that (`measure_stalls`). A stall is the time for which a 10 ms timer was overdue,
+**less all CPU time of the process**, and only after a call's first 1.7 ET. So the library cannot earn an allowance by being
+busy. None of the runs on separate machines above uses it.
+
+The package's tests ran 30 times with `-race` on three otherwise idle two-core machines, 12 of them beside two busy loops. All
+passed. In three runs 25 calls, of up to 2,180 ms, needed the allowance.
+
+Of four earlier runs on two cores of a shared machine with a load average of 65, one failed P4: in "kill and wipe", a host took
+3.3 s to start and the three together got 0.11 of a core, and the gap was 5.8 s. P4 has no allowance for stalls.
