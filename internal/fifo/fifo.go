@@ -66,5 +66,11 @@ func (q *Queue[T]) Shrink() {
 	q.peakLength = len(q.buffer)
 }
 
+// ShrinkNow is Shrink without regard to earlier use.
+func (q *Queue[T]) ShrinkNow() {
+	q.peakLength = len(q.buffer)
+	q.Shrink()
+}
+
 // minShrunkCapacity keeps the small arrays of rarely used queues from being replaced again and again.
 const minShrunkCapacity = 64

@@ -95,8 +95,7 @@ func (r *replica) getLeaderTerm() uint64 {
 // flushReplica turns everything that the step has done to r into work.
 func (l *Loop) flushReplica(r *replica) {
 	if r.group == nil {
-		r.raft.Evict(r.raft.GetLastIndex())
-		r.raft.Shrink()
+		r.raft.ReleaseMemory()
 		l.queueWrite(r)
 		return
 	}

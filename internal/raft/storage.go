@@ -72,6 +72,12 @@ func (r *Replica) IsHoldingMuchMemory() bool {
 // Shrink frees the log's memory that has not been needed since the previous call.
 func (r *Replica) Shrink() { r.log.tail.Shrink() }
 
+// ReleaseMemory drops all durable entries of a stopped replica from memory.
+func (r *Replica) ReleaseMemory() {
+	r.log.evict(r.log.last)
+	r.log.tail.ShrinkNow()
+}
+
 // DescribeSnapshot returns the description, without a payload, of a snapshot at the committed index.
 func (r *Replica) DescribeSnapshot(index uint64) wire.Snapshot {
 	return wire.Snapshot{
