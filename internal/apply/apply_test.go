@@ -118,5 +118,9 @@ func TestPoolKeepsOrderWhileOtherMachinesBlock(t *testing.T) {
 		expectDrained(1)
 		close(release)
 		expectDrained(0)
+		synctest.Wait()
+		if pool.idleCount > maxIdleWorkers {
+			t.Errorf("%d workers are idle, expected at most %d", pool.idleCount, maxIdleWorkers)
+		}
 	})
 }

@@ -3,73 +3,173 @@ package apply
 import (
 	"sync"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 )
 
-// Pool runs each machine of a host on a goroutine of its own.
+const (
+	// maxIdleWorkers bounds the goroutines that a burst or a blocked state machine leaves behind.
+	maxIdleWorkers = 4
+	// Items are queued in blocks of one size, so that any block can serve any group. maxIdleBlocks are kept for reuse.
+	blockItems, maxIdleBlocks = 16, 2048
+)
+
+// Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
+// machine is waiting, one worker is on its way to the queue and is not inside user code.
 type Pool struct {
 	getMailbox func(*loop.Group) *Mailbox
+
+	mutex   sync.Mutex
+	waiting fifo.Queue[*Mailbox] // have items and no worker
+	// hasSeeker says that a worker will look at the queue without running user code first.
+	hasSeeker  bool
+	idleCount  int
+	wake       chan struct{}
+	isClosed   bool
+	idleBlocks []*block
 }
 
 // NewPool returns a pool that has no goroutines yet. getMailbox must not block.
-func NewPool(getMailbox func(*loop.Group) *Mailbox) *Pool { return &Pool{getMailbox: getMailbox} }
+func NewPool(getMailbox func(*loop.Group) *Mailbox) *Pool {
+	return &Pool{getMailbox: getMailbox, wake: make(chan struct{}, 1)}
+}
 
-// Mailbox queues the items of one machine.
+type block struct {
+	count int
+	next  *block
+	items [blockItems]loop.ApplyItem
+}
+
+func (p *Pool) takeBlock() *block {
+	if len(p.idleBlocks) == 0 {
+		return new(block)
+	}
+	last := len(p.idleBlocks) - 1
+	b := p.idleBlocks[last]
+	p.idleBlocks[last], p.idleBlocks, b.count = nil, p.idleBlocks[:last], 0
+	return b
+}
+
+// Mailbox queues the items of one machine. The pool's mutex guards its unexported fields.
 type Mailbox struct {
-	mutex      sync.Mutex
-	items      []loop.ApplyItem
-	isDraining bool
-	wake       chan struct{} // nil until the goroutine starts
-	running    sync.WaitGroup
+	first, last *block
+	isScheduled bool // waiting or running
+	drained     chan struct{}
 
 	Machine Machine
 }
 
 // Enqueue copies the items of each batch to the end of its group's mailbox. It never blocks.
 func (p *Pool) Enqueue(batches []loop.ApplyBatch) {
-	for _, batch := range batches {
-		p.getMailbox(batch.Group).enqueueItems(batch.Items)
+	if len(batches) == 0 {
+		return
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, batch := range batches {
+		p.enqueueItems(p.getMailbox(batch.Group), batch.Items)
+	}
+	p.ensureSeeker()
 }
 
-func (m *Mailbox) enqueueItems(items []loop.ApplyItem) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.isDraining {
+func (p *Pool) enqueueItems(m *Mailbox, items []loop.ApplyItem) {
+	if m.drained != nil {
 		return // the step that stopped the group had already produced these entries
 	}
-	if m.wake == nil {
-		m.wake = make(chan struct{}, 1)
-		m.running.Go(m.runMachine)
+	for len(items) > 0 {
+		if m.first == nil {
+			m.first = p.takeBlock()
+			m.last = m.first
+		} else if m.last.count == blockItems {
+			m.last.next = p.takeBlock()
+			m.last = m.last.next
+		}
+		count := copy(m.last.items[m.last.count:], items)
+		m.last.count, items = m.last.count+count, items[count:]
 	}
-	m.items = append(m.items, items...)
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (m *Mailbox) runMachine() {
-	var items []loop.ApplyItem
-	for range m.wake {
-		m.mutex.Lock()
-		items, m.items = m.items, items
-		m.mutex.Unlock()
-		m.Machine.Run(items)
-		items = loop.Reuse(items)
+	if !m.isScheduled && m.first != nil {
+		m.isScheduled = true
+		p.waiting.Push(m)
 	}
 }
 
 // WaitDrained blocks until m's machine has run every item, and its snapshot view is closed. Later items are dropped.
 func (p *Pool) WaitDrained(m *Mailbox) {
-	m.mutex.Lock()
-	if m.isDraining = true; m.wake != nil {
-		close(m.wake)
+	p.mutex.Lock()
+	drained := make(chan struct{})
+	m.drained = drained
+	if !m.isScheduled {
+		close(drained)
 	}
-	m.mutex.Unlock()
-	m.running.Wait()
+	p.mutex.Unlock()
+	<-drained
 	m.Machine.openViews.Wait()
 }
 
-// Close does nothing: each goroutine ends in WaitDrained.
-func (p *Pool) Close() {}
+func (p *Pool) ensureSeeker() {
+	if p.hasSeeker || p.waiting.GetLength() == 0 {
+		return
+	}
+	p.hasSeeker = true
+	if p.idleCount > 0 && !p.isClosed {
+		p.idleCount--
+		p.wake <- struct{}{} // never blocks: there is at most one seeker
+	} else {
+		go p.runWorker()
+	}
+}
+
+// runWorker starts as the seeker.
+func (p *Pool) runWorker() {
+	for {
+		p.mutex.Lock()
+		p.hasSeeker = false
+		for p.waiting.GetLength() > 0 {
+			p.runFirst()
+		}
+		shouldExit := p.isClosed || p.idleCount >= maxIdleWorkers
+		if !shouldExit {
+			p.idleCount++
+		}
+		p.mutex.Unlock()
+		if shouldExit {
+			return
+		}
+		if _, isOpen := <-p.wake; !isOpen {
+			return
+		}
+	}
+}
+
+// runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
+func (p *Pool) runFirst() {
+	m := p.waiting.GetItems()[0]
+	p.waiting.Drop(1)
+	blocks := m.first
+	m.first, m.last = nil, nil
+	p.ensureSeeker()
+	p.mutex.Unlock()
+	for b := blocks; b != nil; b = b.next {
+		m.Machine.Run(b.items[:b.count])
+		clear(b.items[:b.count])
+	}
+	p.mutex.Lock()
+	for blocks != nil && len(p.idleBlocks) < maxIdleBlocks {
+		b := blocks
+		blocks, b.next, p.idleBlocks = b.next, nil, append(p.idleBlocks, b)
+	}
+	m.isScheduled = m.first != nil
+	if m.isScheduled {
+		p.waiting.Push(m)
+	} else if m.drained != nil {
+		close(m.drained)
+	}
+}
+
+// Close ends the idle workers. The others end when their machines have run.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+	close(p.wake)
+}
