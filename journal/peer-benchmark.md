@@ -84,3 +84,11 @@ The first choice, 4,096, halved dragonboat's rate. The default is the window at 
 termraft appeared to write 2,500 MiB/s at 60,000/s. Preallocating the floor's log with 1 MiB writes instead of 4 KiB
 reproduces the effect: 9,336 instead of 75 MiB/s, which is consistent with the kernel accounting a whole large folio as
 dirty for each small write. We expected it to be slow too. Over three rounds it cost 3% more cores, and no latency.
+
+## Retries
+
+The generator first retried every failure after 2 ms. Near the limit, one backlog then kept a system overloaded for the
+rest of the trial. Jittered exponential backoff (2 to 512 ms) was not enough, which we had not expected: no request gives
+up, so with 3,000 groups at 450,000/s a backlog still caused 3.5 to 7 million refusals a second, and 190,000 commits. A
+token bucket now limits a host's retries to its rate of new requests. We kept the first backoff at 2 ms, because a longer
+one would add to the peers' latency during leader changes.
