@@ -24,7 +24,8 @@ func (l *Loop) handleSubmission(submission Submission) {
 	}
 	l.markDirty(r)
 	if !r.hasCalls {
-		r.hasCalls, r.proposals.examined = true, r.raft.GetCommit()
+		// Flushes have not updated these fields, and a timer may end the term before the next one.
+		r.hasCalls, r.proposals.examined, r.proposals.leaderTerm = true, r.raft.GetCommit(), r.getLeaderTerm()
 	}
 	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange {
 		l.addOperation(r, call)

@@ -72,6 +72,7 @@ var defects = []defect{
 
 	// Proposals and reads.
 	{"skip the fence", "loop/submission.go", "case call.Fence != 0 && call.Fence != r.getLeaderTerm():", "case false:"},
+	{"first fenced proposal is forwarded", "loop/submission.go", "GetCommit(), r.getLeaderTerm()", "GetCommit(), 0"},
 	{"fenced proposal is re-proposed", "loop/proposal.go", "case a.request.Fence != 0:", "case false:"},
 	{
 		"re-propose on truncation", "loop/proposal.go",

@@ -277,3 +277,27 @@ func TestF31_HungLeaderHandsOver(t *testing.T) {
 		}
 	})
 }
+
+// The leader has had no call in its term. The first one shares a step with the tick at which check-quorum fails.
+func TestFencedProposalInTheLastStepOfATermIsNotForwarded(t *testing.T) {
+	runScript(t, getScriptSettings(3), 5, func(s *script) {
+		term := s.getRaft(1).GetTerm()
+		s.getHost(1).restart(false, electionTimeout)
+		r := s.waitForLeader(2*electionTimeout, term)
+		s.runFor(3 * electionTimeout)
+		s.cutRoutes(r.getHostID(), s.addressBook...)
+		var lastContactAt time.Duration
+		for _, link := range r.getRaft().GetLinks() {
+			_, contactAt := r.getRaft().GetProgress(link.Host)
+			lastContactAt = max(lastContactAt, contactAt)
+		}
+		s.runFor(lastContactAt + electionTimeout*95/100 - r.process.getTime())
+		r.process.pause(electionTimeout * 35 / 100)
+		fenced := r.propose(r.leadingTerm)
+		s.runFor(electionTimeout * 4 / 10)
+		s.require(!r.getRaft().IsLeader(), "host %d still leads", r.getHostID())
+		s.healNetwork()
+		s.waitForResults(fenced)
+		s.require(fenced.getResult().Outcome == request.NotLeader, "the call ended with %+v", *fenced.getResult())
+	})
+}
