@@ -35,6 +35,19 @@ func TestIdleHostsSendFewerHeartbeatsUntilACall(t *testing.T) {
 	})
 }
 
+// The status report shows a host as reachable only if its LastContact is within one election timeout.
+func TestIdleFollowerReportsRecentContactWithItsLeader(t *testing.T) {
+	runCluster(t, options{configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		var longestAge time.Duration
+		for range 400 {
+			time.Sleep(electionTimeout / 20)
+			longestAge = max(longestAge, time.Since(c.getStatus(2).Members[0].LastContact))
+		}
+		expectTrue(t, longestAge < electionTimeout, "an idle follower's last contact was up to %v old", longestAge)
+	})
+}
+
 func TestIdleGroupReplacesASilentLeader(t *testing.T) {
 	phases := map[string]time.Duration{"early": 0, "middle": electionTimeout / 7, "late": electionTimeout * 2 / 7}
 	runCases(t, options{}, phases, func(t *testing.T, c *fixture, phase time.Duration) {

@@ -31,7 +31,8 @@ func (l *Loop) queueHousekeeping(r *replica) {
 	if !r.isIdle || isDue || r.raft.IsRedundant() != r.publishedRedundant {
 		h.waiting.Push(r)
 		h.totalCount++
-	} else if r.raft.IsLeader() {
+	} else if r.raft.IsLeader() || l.timers.intervalCount > 1 {
+		// On an idle host, the next housekeeping may come more than an election timeout after the published contact.
 		r.publishProgress()
 	}
 }
