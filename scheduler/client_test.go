@@ -20,6 +20,18 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 	cluster, log := startTestCluster(t, Options{LeaseDuration: time.Hour}), &attemptLog{}
 	client := cluster.newClient(ClientConfig{ObserveAttempt: log.addAttempt, ReadFromAnyReplica: true})
 	checkError(t, client.RegisterWorker(t.Context(), testGroup, "w", 1))
+	countReads := func(host termraft.HostID, hasTag bool) int {
+		return log.countAttempts(func(a Attempt) bool {
+			return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 && (a.Request.Tag != 0) == hasTag
+		})
+	}
+	for _, host := range testHostIDs {
+		// The client sends a host no read until its probe has succeeded.
+		waitUntil(t, "every host serves a read", func() bool {
+			client.Do(t.Context(), Request{Group: testGroup, Operation: OperationGetWorker, ID: "w"})
+			return countReads(host, false) > 0
+		})
+	}
 	const requestCount = 2000
 	var pending sync.WaitGroup
 	pending.Add(requestCount)
@@ -42,13 +54,9 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 	}
 	pending.Wait()
 	for _, host := range testHostIDs {
-		// The reads above may all have ended before the client's probe of this host.
-		waitUntil(t, "every host serves a read", func() bool {
-			client.Do(t.Context(), Request{Group: testGroup, Operation: OperationGetWorker, ID: "w"})
-			return log.countAttempts(
-				func(a Attempt) bool { return a.Host == host && a.Request.ID == "w" && a.CallDuration > 0 },
-			) > 0
-		})
+		if countReads(host, true) == 0 {
+			t.Errorf("host %d served none of the reads that followed a renewal", host)
+		}
 	}
 	for _, target := range testHostIDs {
 		waitUntil(t, "proposals follow the leader", func() bool {
