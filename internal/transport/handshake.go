@@ -15,7 +15,7 @@ import (
 // version mismatch.
 const (
 	handshakeMagic    = "TRFT"
-	protocolVersion   = 1
+	protocolVersion   = 2
 	maxHandshakeBytes = 16 << 10
 	maxRefusalBytes   = 4 << 10
 )
