@@ -211,3 +211,31 @@ func TestErrorsAndRestartsKeepWrittenBatches(t *testing.T) {
 		(&crashTest{t: t, random: random, errorPercent: random.IntN(3), stopPercent: random.IntN(2)}).runSteps(300)
 	})
 }
+
+// The other crash tests use segments that never grow. Here spares are zero-filled in pieces, and then extended.
+func TestPowerLossWhileSparesGrowKeepsWrittenBatches(t *testing.T) {
+	memory := newTestMemory()
+	openWithDefaults := func(filesystem *vfs.Memory) (*Log, wire.StoredHost) {
+		options := newTestOptions(filesystem, newRandom(1))
+		options.SegmentBytes, options.BlockBytes = 4*minSegmentBytes, 0
+		return openTestLog(t, options)
+	}
+	log, _ := openWithDefaults(memory)
+	for i, payloadBytes := range []int{100, 100, 60 << 10, 100, 200 << 10, 200 << 10} {
+		lastIndex := uint64(i + 1)
+		var batch Batch
+		batch.AppendEntries(1, []wire.Entry{{Index: lastIndex, Term: 1, Data: make([]byte, payloadBytes)}}, 0)
+		requireNoError(t, log.Write(&batch))
+		for log.NeedsMaintenance() {
+			requireNoError(t, log.Maintain())
+			crashed := memory.Clone()
+			crashed.Crash(nil)
+			if _, host := openWithDefaults(crashed); host.Loss != wire.LossNone || host.Groups[0].LastIndex != lastIndex {
+				t.Fatalf("after entry %d, recovery found loss %d and the groups %+v", lastIndex, host.Loss, host.Groups)
+			}
+		}
+	}
+	if size := log.spares[0].size; size <= minSegmentBytes {
+		t.Errorf("the next spare has %d bytes, expected it to have grown", size)
+	}
+}
