@@ -153,6 +153,23 @@ func TestP1SubtractsOnlyMeasuredStalls(t *testing.T) {
 	}
 }
 
+// P1 excuses only a stall that is longer than the library's margin for scheduling, 0.175 ET.
+func TestP1ExcusesNoStallWithinTheMargin(t *testing.T) {
+	const callDuration = 2050 * time.Millisecond
+	expectedCounts := map[time.Duration]int64{170 * time.Millisecond: 1, 180 * time.Millisecond: 0}
+	for stallDuration, expectedCount := range expectedCounts {
+		f := newFixture(t, 1)
+		end := f.now.Add(callDuration)
+		f.machines[0].Stalls = map[int][]Stall{0: {{Interval: Interval{end.Add(-stallDuration), end}}}}
+		write := f.beginWrite(1)
+		f.recordAttempt(write.Ticket, Attempt{Outcome: NotLeader, CallDuration: callDuration})
+		f.acknowledgeWrite(write, f.appendEntry(write.entry))
+		if tally := f.checkHistory().Findings[RuleCallDuration]; tally.Failed != expectedCount {
+			t.Errorf("with a stall of %v the tally is %+v, expected %d violations", stallDuration, tally, expectedCount)
+		}
+	}
+}
+
 func TestP2DurabilityAndOrder(t *testing.T) {
 	agreement := []Rule{RuleReplicaAgreement}
 	runCases(t, 1, []historyCase{
