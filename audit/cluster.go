@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,12 +26,16 @@ const (
 	fullGroup termraft.GroupID = 1
 )
 
+type votersByGroup = map[termraft.GroupID][]termraft.HostID
+
 type host struct {
 	id termraft.HostID
 	// faultMutex is held by a fault that stops, pauses or depends on the process.
 	faultMutex                   sync.Mutex
 	process                      atomic.Pointer[process]
 	dataDirectory, linkDirectory string
+	// initialVoters has an element for each group that the host starts. It is guarded by cluster.mutex.
+	initialVoters votersByGroup
 }
 
 // cluster controls the processes of one run.
@@ -43,13 +48,18 @@ type cluster struct {
 	ctx   context.Context
 	abort context.CancelCauseFunc
 
+	// quietMutex is shared by the calls of the session clients, and held exclusively in a quiet period.
+	quietMutex     sync.RWMutex
+	sessionClients sync.WaitGroup
+
 	// mutex orders the starts of processes with the changes of cuts, and guards the fields below.
 	mutex       sync.Mutex
 	lastBoot    uint64
 	cuts        []*cut
 	linkVersion uint64
-	// voters is the expected membership of each group.
-	voters map[termraft.GroupID][]termraft.HostID
+	isQuiet     bool
+	// voters is the expected membership of each group that has formed and has not lost its majority.
+	voters votersByGroup
 }
 
 var errViolation = errors.New("a violation ended the run")
@@ -94,6 +104,7 @@ func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
 	p, err := startProcess(node.Config{
 		Settings: c.Settings, Host: h.id, Boot: c.lastBoot, Links: c.getLinks(h), LosePowerAtOpen: losePowerAtOpen,
 		DataDirectory: h.dataDirectory, LinkDirectory: h.linkDirectory, RecordPath: prefix + ".jsonl",
+		InitialVoters: h.initialVoters, IsQuiet: c.isQuiet,
 	}, prefix+".log", func(err error) { c.reportDefect("process", err) })
 	if p != nil {
 		h.process.Store(p)
@@ -127,11 +138,27 @@ func runConcurrently[T any](elements []T, run func(T)) {
 }
 
 func (c *cluster) getGroups() []termraft.GroupID {
-	groups := make([]termraft.GroupID, len(c.InitialVoters))
-	for i := range groups {
-		groups[i] = termraft.GroupID(i + 1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Sorted(maps.Keys(c.voters))
+}
+
+func (c *cluster) setVoters(group termraft.GroupID, voters []*host) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.voters[group] = listHostIDs(voters)
+}
+
+func listHostIDs(hosts []*host) (ids []termraft.HostID) {
+	for _, h := range hosts {
+		ids = append(ids, h.id)
 	}
-	return groups
+	slices.Sort(ids)
+	return ids
+}
+
+func excludeHosts(hosts []*host, excluded ...*host) []*host {
+	return slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return slices.Contains(excluded, h) })
 }
 
 // retryTimeout bounds what the library promises to do eventually, such as catching up.

@@ -4,9 +4,11 @@ package main
 
 import (
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
@@ -31,6 +33,27 @@ var transientFaults = []fault{
 	newTemporaryFault(node.BlockApply),
 	newTemporaryFault(node.BlockJobs),
 	newTemporaryFault(node.Drain),
+}
+
+// drawFaults returns one to three of choices.
+func drawFaults(random *rand.Rand, choices []fault) (faults []fault) {
+	for range 1 + random.IntN(3) {
+		faults = append(faults, drawElement(random, choices...))
+	}
+	return faults
+}
+
+// injectFaults starts each fault within one election timeout, and returns when all have ended.
+func (c *cluster) injectFaults(random *rand.Rand, faults ...fault) {
+	var injections sync.WaitGroup
+	for _, inject := range faults {
+		faultRandom := forkRandom(random)
+		injections.Go(func() {
+			c.sleepUpTo(faultRandom, 1)
+			inject(c, faultRandom)
+		})
+	}
+	injections.Wait()
 }
 
 func newTemporaryFault(action node.Action) fault {
@@ -137,10 +160,16 @@ func (c *cluster) recordNoQuorum(random *rand.Rand, rule string, hosts []*host) 
 	start := record.GetTime()
 	time.Sleep(c.ElectionTimeout)
 	c.sleepUpTo(random, 3)
+	c.writeNoQuorum(rule, start, hosts, fullGroup)
+}
+
+func (c *cluster) writeNoQuorum(rule string, start time.Duration, hosts []*host, groups ...termraft.GroupID) {
 	for _, h := range hosts {
-		c.writeEvent(record.Event{
-			Kind: record.NoQuorum, Rule: rule, Host: uint64(h.id), Group: uint64(fullGroup), Start: start,
-		})
+		for _, group := range groups {
+			c.writeEvent(record.Event{
+				Kind: record.NoQuorum, Rule: rule, Host: uint64(h.id), Group: uint64(group), Start: start,
+			})
+		}
 	}
 }
 

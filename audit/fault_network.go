@@ -49,7 +49,10 @@ func drawCut(random *rand.Rand) node.Cut {
 
 // partitionHosts cuts all traffic between left and right.
 func (c *cluster) partitionHosts(random *rand.Rand, left, right []*host) (heal func()) {
-	kind := drawCut(random)
+	return c.cutHosts(drawCut(random), left, right)
+}
+
+func (c *cluster) cutHosts(kind node.Cut, left, right []*host) (heal func()) {
 	link := node.Link{Outbound: kind, Inbound: kind}
 	var cuts []*cut
 	for _, a := range left {

@@ -83,35 +83,48 @@ func (c *cluster) measureGrowth(random *rand.Rand) {
 	c.broadcastCommand(c.hosts, node.Command{Action: node.SetMaxPayload, Bytes: c.MaxPayloadBytes})
 }
 
-// changeMembership repeats one idempotent membership call until it succeeds. A group keeps at least three voters.
+// changeMembership adds, removes or replaces one member. A group keeps at least three voters.
 func (c *cluster) changeMembership(random *rand.Rand) {
 	group := drawElement(random, c.getGroups()[1:]...)
 	members := c.getMembers(group)
-	outsiders := slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return slices.Contains(members, h) })
-	leaving := drawElement(random, members...)
-	command := node.Command{Operation: record.RemoveMember, Group: group, Target: leaving.id}
-	var voters []termraft.HostID
+	outsiders := excludeHosts(c.hosts, members...)
+	voters := excludeHosts(members, drawElement(random, members...))
 	if len(members) == 3 || len(outsiders) > 0 && random.IntN(2) == 0 {
-		joining := drawElement(random, outsiders...)
-		voters = append(voters, joining.id)
-		command.Operation, command.Replacement = record.ReplaceMember, joining.id
-		if random.IntN(2) == 0 {
-			command.Operation, command.Target, leaving = record.AddMember, joining.id, nil
-		}
-	}
-	staying := slices.DeleteFunc(members, func(h *host) bool { return h == leaving })
-	for _, h := range staying {
-		voters = append(voters, h.id)
+		voters = append(drawElement(random, voters, members), drawElement(random, outsiders...))
 	}
 	c.sleepUpTo(random, 2)
-	c.recordFault(string(command.Operation), c.hosts[command.Target-1])
-	c.retryUntilSuccess("membership", func() error {
-		if _, err := c.sendCommand(drawElement(random, staying...), command); err != nil {
-			return fmt.Errorf("%+v: %w", command, err)
+	c.moveGroup(random, group, voters)
+}
+
+// moveGroup makes the membership calls that lead to voters, and repeats each until it succeeds.
+func (c *cluster) moveGroup(random *rand.Rand, group termraft.GroupID, voters []*host) {
+	members := c.getMembers(group)
+	joining, leaving := excludeHosts(voters, members...), excludeHosts(members, voters...)
+	for len(joining)+len(leaving) > 0 {
+		command := node.Command{Group: group}
+		switch {
+		case len(leaving) == 0:
+			command.Operation, command.Target = record.AddMember, joining[0].id
+		case len(joining) == 0:
+			command.Operation, command.Target = record.RemoveMember, leaving[0].id
+		default:
+			command.Operation, command.Target, command.Replacement = record.ReplaceMember, leaving[0].id, joining[0].id
 		}
-		return nil
-	})
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.voters[group] = voters
+		c.recordFault(string(command.Operation), c.hosts[command.Target-1])
+		// Only the hosts that stay are certain to learn the result.
+		nextLeaving := leaving[:min(1, len(leaving))]
+		callers := excludeHosts(members, nextLeaving...)
+		members = slices.Concat(callers, joining[:min(1, len(joining))])
+		if len(callers) == 0 {
+			callers = slices.Concat(members, nextLeaving)
+		}
+		c.retryUntilSuccess("membership", func() error {
+			if _, err := c.sendCommand(drawElement(random, callers...), command); err != nil {
+				return fmt.Errorf("%+v: %w", command, err)
+			}
+			return nil
+		})
+		joining, leaving = excludeHosts(joining, members...), leaving[len(nextLeaving):]
+	}
+	c.setVoters(group, voters)
 }

@@ -39,7 +39,7 @@ func main() {
 	flag.Uint64Var(&o.firstSeed, "seed", rand.Uint64N(1e9), "first seed; random by default")
 	flag.IntVar(&o.seedCount, "seeds", 8, "number of consecutive seeds")
 	flag.IntVar(&o.parallel, "parallel", 2, "number of seeds that run at once, with five host processes each")
-	flag.DurationVar(&o.duration, "duration", 30*time.Second, "time for which each seed starts new faults")
+	flag.DurationVar(&o.duration, "duration", 30*time.Second, "time for which each seed starts new rounds and scenarios")
 	flag.DurationVar(&o.electionTimeout, "election-timeout", 0, "election timeout; 0 draws 50ms to 1s from the seed")
 	flag.DurationVar(&o.callInterval, "call-interval", 0, "mean pause of each client; 0 draws it from the seed")
 	flag.StringVar(&o.outputDirectory, "output-directory", os.TempDir(), "parent of the data, records and logs")

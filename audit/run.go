@@ -32,23 +32,48 @@ func drawSettings(seed uint64, o options) node.Settings {
 		MaxPendingBytes:        drawElement(random, 4<<20, 0, 0),
 		MaxPayloadBytes:        drawElement(random, 4<<10, 64<<10, record.MaxEntryBytes, record.MaxEntryBytes),
 		DisableLeaderBalancing: random.IntN(3) == 0,
-		Peers:                  map[termraft.HostID]string{},
-		InitialVoters:          map[termraft.GroupID][]termraft.HostID{fullGroup: {1, 2, 3, 4, 5}},
 	}
+	return settings
+}
+
+// drawGroups returns fullGroup, and two to four groups of three to five voters.
+func drawGroups(random *rand.Rand) votersByGroup {
+	groups := newFullGroup()
 	for id := range termraft.GroupID(2 + random.IntN(3)) {
 		var voters []termraft.HostID
 		for _, index := range random.Perm(hostCount)[:drawElement(random, 3, 3, 4, 5)] {
 			voters = append(voters, termraft.HostID(index+1))
 		}
 		slices.Sort(voters)
-		settings.InitialVoters[fullGroup+1+id] = voters
+		groups[fullGroup+1+id] = voters
 	}
-	return settings
+	return groups
 }
 
-// runSeed runs one cluster in directory and checks its record. The report is never nil.
+func newFullGroup() votersByGroup { return votersByGroup{fullGroup: {1, 2, 3, 4, 5}} }
+
+// runSeed runs rounds of faults on one cluster for two thirds of duration. For the rest it runs formation scenarios, at
+// least one, each on a new cluster. It stops at the first cluster with a violation. The report is never nil.
 func runSeed(seed uint64, settings node.Settings, duration time.Duration, directory string) (*check.Report, error) {
-	if err := recordRun(seed, settings, duration, directory); err != nil && !errors.Is(err, errViolation) {
+	random, deadline := rand.New(rand.NewPCG(seed, 2)), time.Now().Add(duration)
+	roundRandom := forkRandom(random)
+	total, err := auditCluster(settings, drawGroups(random), filepath.Join(directory, "rounds"),
+		func(c *cluster) { c.runRounds(roundRandom, duration*2/3) })
+	for i := 0; err == nil && len(total.Violations) == 0 && (i == 0 || time.Now().Before(deadline)); i++ {
+		var report *check.Report
+		report, err = auditCluster(settings, newFullGroup(), filepath.Join(directory, fmt.Sprintf("formation%d", i)),
+			func(c *cluster) { c.runFormationScenario(forkRandom(random)) })
+		total.AddReport(report)
+	}
+	return total, err
+}
+
+// auditCluster runs scenario on a new cluster in directory, and checks its record. The report is never nil.
+func auditCluster(
+	settings node.Settings, groups votersByGroup, directory string, scenario func(*cluster),
+) (*check.Report, error) {
+	c := &cluster{Settings: settings, directory: directory, voters: groups}
+	if err := c.recordScenario(scenario); err != nil && !errors.Is(err, errViolation) {
 		return check.NewReport(), err
 	}
 	entries, err := os.ReadDir(directory)
@@ -59,20 +84,21 @@ func runSeed(seed uint64, settings node.Settings, duration time.Duration, direct
 			events, err = append(events, fileEvents...), errors.Join(err, readErr)
 		}
 	}
-	return check.Check(events, settings.ElectionTimeout, len(settings.InitialVoters)), err
+	return check.Check(events, settings.ElectionTimeout), err
 }
 
-func recordRun(seed uint64, settings node.Settings, duration time.Duration, directory string) (err error) {
-	c := &cluster{Settings: settings, directory: directory, voters: maps.Clone(settings.InitialVoters)}
+// recordScenario ends with a power loss of all hosts, after which every member must serve the whole log.
+func (c *cluster) recordScenario(scenario func(*cluster)) (err error) {
 	c.ctx, c.abort = context.WithCancelCause(context.Background())
 	defer c.abort(nil)
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := os.MkdirAll(c.directory, 0o700); err != nil {
 		return err
 	}
-	if c.writer, err = record.NewWriter(filepath.Join(directory, "controller.jsonl")); err != nil {
+	if c.writer, err = record.NewWriter(filepath.Join(c.directory, "controller.jsonl")); err != nil {
 		return err
 	}
 	defer func() { _ = c.writer.Close() }()
+	c.Peers = map[termraft.HostID]string{}
 	for id := termraft.HostID(1); id <= hostCount; id++ {
 		address, socket, err := reserveAddress()
 		if err != nil {
@@ -80,58 +106,59 @@ func recordRun(seed uint64, settings node.Settings, duration time.Duration, dire
 		}
 		defer func() { _ = socket.Close() }()
 		c.Peers[id] = address
-		prefix := filepath.Join(directory, fmt.Sprintf("host%d", id))
-		c.hosts = append(c.hosts, &host{id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links"})
+		prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
+		c.hosts = append(c.hosts, &host{
+			id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links",
+			initialVoters: maps.Clone(c.voters),
+		})
 	}
 	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
-	if c.ctx.Err() == nil {
-		c.runRounds(rand.New(rand.NewPCG(seed, 2)), duration)
-	}
+	c.runSteps(c.waitUntilSettled, func() { runConcurrently(c.getGroups(), c.startSessionClient) },
+		func() { scenario(c) },
+		func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
+	err = context.Cause(c.ctx)
+	c.abort(nil)
 	for _, h := range c.hosts {
 		if p := h.process.Load(); p != nil {
 			p.killAndWait()
 		}
 	}
-	return context.Cause(c.ctx)
+	c.sessionClients.Wait()
+	return err
 }
 
-// runRounds ends with a power loss of all hosts, after which every member must serve the whole log.
-func (c *cluster) runRounds(random *rand.Rand, duration time.Duration) {
-	c.waitUntilSettled()
-	clientCtx, stopClients := context.WithCancel(c.ctx)
-	var clients sync.WaitGroup
-	for _, group := range c.getGroups() {
-		clientRandom := forkRandom(random)
-		clients.Go(func() { c.runSessionClient(clientCtx, clientRandom, group) })
+// runSteps calls steps in order, until the run cannot continue.
+func (c *cluster) runSteps(steps ...func()) {
+	for _, step := range steps {
+		if c.ctx.Err() == nil {
+			step()
+		}
 	}
-	for deadline := time.Now().Add(duration); c.ctx.Err() == nil && time.Now().Before(deadline); {
+}
+
+// runRounds includes at least one quiet round.
+func (c *cluster) runRounds(random *rand.Rand, duration time.Duration) {
+	deadline := time.Now().Add(duration)
+	for c.runQuietRound(forkRandom(random)); c.ctx.Err() == nil && time.Now().Before(deadline); {
 		c.runRound(forkRandom(random))
 	}
-	if c.ctx.Err() == nil {
-		c.losePowerEverywhere(random)
-		c.waitForCommits(nil)
-		c.waitUntilSettled()
-	}
-	stopClients()
-	clients.Wait()
 }
 
 // runRound injects up to four faults at once, ends them, and waits for the cluster to recover.
 func (c *cluster) runRound(random *rand.Rand) {
-	switch draw := random.IntN(30); {
+	switch draw := random.IntN(36); {
 	case draw == 0:
 		c.measureGrowth(random)
 		return
 	case draw <= 3:
 		c.loseDataWithFewWitnesses(random)
-		c.waitForCommits(nil)
-		c.waitUntilSettled()
+		c.waitForRecovery()
+		return
+	case draw <= 9:
+		c.runQuietRound(random)
 		return
 	}
-	var faults []fault
-	for range 1 + random.IntN(3) {
-		faults = append(faults, drawElement(random, transientFaults...))
-	}
+	faults := drawFaults(random, transientFaults)
 	// Hosts lose their data or stay unreachable only as far as every group keeps a majority.
 	hosts, changesMembership := c.shuffleHosts(random), random.IntN(3) == 0
 	var absent *host
@@ -147,18 +174,11 @@ func (c *cluster) runRound(random *rand.Rand) {
 		absent, reconnectAbsent = hosts[0], c.partitionHosts(random, hosts[:1], hosts[1:])
 		c.recordFault("isolation that outlasts the recovery", absent)
 	}
-	var injections, membershipChange sync.WaitGroup
+	var membershipChange sync.WaitGroup
 	if changeRandom := forkRandom(random); changesMembership {
 		membershipChange.Go(func() { c.changeMembership(changeRandom) })
 	}
-	for _, inject := range faults {
-		faultRandom := forkRandom(random)
-		injections.Go(func() {
-			c.sleepUpTo(faultRandom, 1)
-			inject(c, faultRandom)
-		})
-	}
-	injections.Wait()
+	c.injectFaults(random, faults...)
 	c.waitForCommits(absent)
 	reconnectAbsent()
 	membershipChange.Wait()
@@ -170,15 +190,20 @@ func (c *cluster) sleepUpTo(random *rand.Rand, timeoutCount float64) {
 	time.Sleep(time.Duration(random.Float64() * timeoutCount * float64(c.ElectionTimeout)))
 }
 
+func (c *cluster) waitForRecovery() {
+	c.waitForCommits(nil)
+	c.waitUntilSettled()
+}
+
 // waitForCommits declares the faults ended, and injects none until every group has committed a new proposal.
 func (c *cluster) waitForCommits(absent *host) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	c.writeEvent(record.Event{Kind: record.Healed})
 	runConcurrently(c.getGroups(), func(group termraft.GroupID) {
+		c.writeEvent(record.Event{Kind: record.Healed, Group: uint64(group)})
 		c.retryUntilSuccess("P4 recovery", func() error {
-			members := slices.DeleteFunc(c.getMembers(group), func(h *host) bool { return h == absent })
+			members := excludeHosts(c.getMembers(group), absent)
 			return c.makeCall(members[rand.IntN(len(members))], record.Propose, group)
 		})
 	})
@@ -214,38 +239,9 @@ func (c *cluster) checkStatus(h *host, group termraft.GroupID, members []*host) 
 	isExpectedVoter := func(member termraft.Member, expected *host) bool {
 		return member.Voter && member.HostID == expected.id
 	}
-	if err != nil || status.Recovering || status.Removed || status.ChangingMembers || status.Role == termraft.Learner ||
-		!slices.EqualFunc(status.Members, members, isExpectedVoter) {
-		return errors.Join(fmt.Errorf("host %d, group %d: unexpected status %+v", h.id, group, status), err)
+	if err != nil || reply.StatusError != "" || status.Recovering || status.Removed || status.ChangingMembers ||
+		status.Role == termraft.Learner || !slices.EqualFunc(status.Members, members, isExpectedVoter) {
+		return errors.Join(fmt.Errorf("host %d, group %d: unexpected status %+v", h.id, group, reply), err)
 	}
 	return nil
-}
-
-// runSessionClient sends each ProposeOnce to two hosts at once, and repeats it until one of them succeeds.
-func (c *cluster) runSessionClient(ctx context.Context, random *rand.Rand, group termraft.GroupID) {
-	command := node.Command{Operation: record.ProposeOnce, Group: group, Sequence: 1}
-	for ; ctx.Err() == nil; time.Sleep(c.CallInterval) {
-		members := c.getMembers(group)
-		if command.Client == 0 {
-			register := node.Command{Operation: record.RegisterClient, Group: group}
-			if reply, err := c.sendCommand(drawElement(random, members...), register); err == nil {
-				command.Client = reply.Client
-			}
-			continue
-		}
-		command.Entry, command.Bytes = uint64(group)<<24|command.Sequence, int(command.Sequence%300)
-		results := make(chan error, 2)
-		for range cap(results) {
-			go func(p *process, command node.Command) {
-				_, err := p.sendCommand(command)
-				results <- err
-			}(drawElement(random, members...).process.Load(), command)
-		}
-		for range cap(results) {
-			if <-results == nil {
-				command.Sequence++
-				break
-			}
-		}
-	}
 }

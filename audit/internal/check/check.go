@@ -4,6 +4,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -58,8 +59,8 @@ type checker struct {
 	byKind map[record.Kind][]*record.Event
 }
 
-// Check verifies the events of one run, whose groups are numbered from 1 to groupCount.
-func Check(events []*record.Event, electionTimeout time.Duration, groupCount int) *Report {
+// Check verifies the events of one cluster.
+func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 	c := &checker{Report: NewReport(), electionTimeout: electionTimeout, byKind: map[record.Kind][]*record.Event{}}
 	events = slices.Clone(events)
 	slices.SortStableFunc(events, func(a, b *record.Event) int { return cmp.Compare(a.Time, b.Time) })
@@ -77,14 +78,18 @@ func Check(events []*record.Event, electionTimeout time.Duration, groupCount int
 	c.checkQuorumWindows()
 	c.checkIdentityResets()
 	c.checkGrowth()
-	for id := range uint64(groupCount) {
-		g := c.buildGroup(byGroup[id+1])
+	c.checkQuietPeriods()
+	c.checkIdleElections()
+	delete(byGroup, 0)
+	for _, id := range slices.Sorted(maps.Keys(byGroup)) {
+		g := c.buildGroup(byGroup[id])
 		g.checkStates()
 		g.checkOutcomes()
 		g.checkRealTimeOrder()
 		g.checkFences()
 		g.checkJobs()
-		g.checkRecovery(id + 1)
+		g.checkRecovery()
+		g.checkLostMajority()
 	}
 	return c.Report
 }
@@ -103,7 +108,8 @@ func (c *checker) countEvent(event *record.Event) {
 	case record.Fault:
 		c.Counts["faults"]++
 		c.Counts["faults: "+event.Text]++
-	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth:
+	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
+		record.Quiet, record.IdleElection, record.MajorityLost:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }

@@ -72,6 +72,8 @@ func newHistory() history {
 	h.addCall("close", 400*ms, 900*ms, record.Event{Operation: record.Close})
 	h.addEvent("growth", 910*ms, record.Event{Kind: record.Growth})
 	h.addEvent("settled", 930*ms, record.Event{Kind: record.Settled, Start: 920 * ms})
+	h.addEvent("quiet", 395*ms+electionTimeout, record.Event{Kind: record.Quiet, Start: 305 * ms})
+	h.addEvent("election", 6000*ms, record.Event{Kind: record.IdleElection, Start: 1000 * ms})
 	h.addEvent("tick", 9000*ms, record.Event{Kind: record.Tick})
 	return h
 }
@@ -80,6 +82,15 @@ func newHistory() history {
 func (h history) delayTimeout(kind record.Kind, boot uint64, start, end time.Duration) {
 	h["timeout"].Time += 30 * ms
 	h.addEvent("stall", end, record.Event{Kind: kind, Boot: boot, Start: start})
+}
+
+// addUnappliedWrite adds a committed proposal that no replica applies, and the loss of the majority.
+func (h history) addUnappliedWrite(lossTime time.Duration) {
+	h.addCall("unapplied", 70*ms, 80*ms, record.Event{
+		Operation: record.Propose, Entry: 92, Index: 99, Term: 3,
+		Outcome: record.Committed, Class: record.ClassApplyTimeout, Text: "timeout",
+	})
+	h.addEvent("majority loss", lossTime, record.Event{Kind: record.MajorityLost})
 }
 
 // falsifications change the correct record. An empty rule means that the record stays correct.
@@ -142,6 +153,20 @@ var falsifications = []struct {
 	{"commit without a quorum", "P5 vote", func(h history) { h["window"].Start, h["window"].Time = 9*ms, 19*ms }},
 	{"read without a quorum", "P5 vote", func(h history) { h["window"].Start = 49 * ms }},
 	{"false loss", "P5 false loss", func(h history) { h["settled"].Time = 325 * ms }},
+	{"call in a quiet period", "record", func(h history) { h["quiet"].Start = 99 * ms }},
+	{"slow idle election", "P4 idle election", func(h history) { h["election"].Time++ }},
+	{"entry lost with the majority", "", func(h history) { h.addUnappliedWrite(90 * ms) }},
+	{"entry lost before the majority", "P2 durability", func(h history) { h.addUnappliedWrite(940 * ms) }},
+	{"commit after a lost majority", "P5 lost majority", func(h history) { h.addUnappliedWrite(69 * ms) }},
+	{"read after a lost majority", "P5 lost majority", func(h history) {
+		h.addEvent("majority loss", 49*ms, record.Event{Kind: record.MajorityLost})
+	}},
+	{"second group commits", "P5 formation", func(h history) {
+		h["window"].Rule, h["window"].Start, h["window"].Time = "P5 formation", 9*ms, 19*ms
+	}},
+	{"second group applies", "P2 order", func(h history) {
+		h.addEvent("second", 960*ms, record.Event{Kind: record.Apply, Boot: 4, Entry: 91, Index: 2, Term: 1, Count: 1})
+	}},
 	{"stale read", "P6 stale read", func(h history) { h["read"].Count, h["read"].Digest = 4, 4 }},
 	{"concurrent read", "", func(h history) { h["read"].Start, h["read"].Count, h["read"].Digest = 44*ms, 3, 3 }},
 	{"write before its call", "P6 write order", func(h history) { h["first begin"].Time = 39 * ms }},
@@ -159,7 +184,7 @@ func TestCheckReportsEachFalsification(t *testing.T) {
 			for _, event := range h {
 				events = append(events, event)
 			}
-			violations := Check(events, electionTimeout, 1).Violations
+			violations := Check(events, electionTimeout).Violations
 			hasRule := slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == test.rule })
 			if test.rule == "" && len(violations) > 0 || test.rule != "" && !hasRule {
 				t.Errorf("expected rule %q, got %v", test.rule, violations)

@@ -21,6 +21,8 @@ type group struct {
 	// log holds the first Apply event of each Count, from 1, and byEntry holds the same events.
 	log     []*record.Event
 	byEntry map[uint64]*record.Event
+	// majorityLoss is the MajorityLost event, or nil.
+	majorityLoss *record.Event
 }
 
 func (c *checker) buildGroup(events []*record.Event) *group {
@@ -28,6 +30,8 @@ func (c *checker) buildGroup(events []*record.Event) *group {
 	counts := map[uint64]uint64{} // by boot
 	for _, event := range events {
 		switch p := g.proposals[event.Entry]; {
+		case event.Kind == record.MajorityLost:
+			g.majorityLoss = event
 		case event.Kind == record.Restore:
 			counts[event.Boot] = event.Count
 		case event.Kind == record.Apply:

@@ -47,7 +47,9 @@ func (g *group) checkOutcomes() {
 	}
 	var lastSettledTime time.Duration
 	for _, settled := range g.byKind[record.Settled] {
-		lastSettledTime = settled.Start
+		if g.majorityLoss == nil || settled.Time < g.majorityLoss.Time {
+			lastSettledTime = settled.Start
+		}
 	}
 	for _, call := range g.events {
 		if call.Kind != record.End || call.Outcome != record.Committed {

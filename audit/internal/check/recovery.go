@@ -18,20 +18,36 @@ const (
 )
 
 // checkRecovery verifies that a proposal made after each Healed event commits within recoveryLimit.
-func (g *group) checkRecovery(id uint64) {
-	for _, healed := range g.byKind[record.Healed] {
+func (g *group) checkRecovery() {
+	for _, healed := range g.events {
+		if healed.Kind != record.Healed {
+			continue
+		}
 		g.Counts["recoveries of a group"]++
 		index := slices.IndexFunc(g.events, func(event *record.Event) bool {
 			return event.Start >= healed.Time && event.Outcome == record.Committed
 		})
 		if index < 0 {
-			g.addViolation("P4 recovery", fmt.Sprintf("group %d never committed again", id), healed)
+			g.addViolation("P4 recovery", "the group never committed again", healed)
 			continue
 		}
 		duration := g.events[index].Time - healed.Time
 		g.raiseMaximum("time from healing to a commit, ms", duration.Seconds()*1000)
 		if duration > recoveryLimit {
 			g.addViolation("P4 recovery", fmt.Sprintf("the first commit took %v", duration), healed, g.events[index])
+		}
+	}
+}
+
+// checkLostMajority verifies that a group neither continues nor forms again after the loss of its majority.
+func (g *group) checkLostMajority() {
+	for _, call := range g.events {
+		if g.majorityLoss == nil || call.Kind != record.End || call.Start < g.majorityLoss.Time {
+			continue
+		}
+		g.Counts["calls after the loss of a majority"]++
+		if call.Outcome == record.Committed || isSuccessfulRead(call) {
+			g.addViolation("P5 lost majority", "a call succeeded without a majority of disks", g.majorityLoss, call)
 		}
 	}
 }

@@ -30,12 +30,16 @@ type page struct {
 	durable [pageBytes]byte
 	// hasFailedSync says that, as on Linux, no later sync writes the page unless it is modified again.
 	hasFailedSync bool
+	// writer is the descriptor that modified the page last.
+	writer *file
 }
 
 type file struct {
 	vfs.File
 	disk *disk
 	log  *undoLog
+	// hasWritten is guarded by log.mutex.
+	hasWritten bool
 }
 
 func (f *file) lockForChange() (unlock func()) {
@@ -67,7 +71,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 				return 0, err
 			}
 		}
-		f.log.pages[start].hasFailedSync = false
+		f.log.pages[start].hasFailedSync, f.log.pages[start].writer, f.hasWritten = false, f, true
 	}
 	size, err := f.File.WriteAt(data, offset)
 	return size, errors.Join(err, injectedErr)
@@ -83,6 +87,8 @@ func (f *file) Truncate(size int64) error {
 	return f.File.Truncate(size)
 }
 
+// Sync covers only the pages of this descriptor if it has written any. That is all that a write with O_DSYNC makes
+// durable, and vfs.OpenSynchronous presents such a write as a WriteAt and a Sync.
 func (f *file) Sync() error {
 	f.disk.waitBeforeSync()
 	defer f.lockForChange()()
@@ -97,7 +103,9 @@ func (f *file) Sync() error {
 		return err
 	}
 	f.log.syncedSize = info.Size()
-	maps.DeleteFunc(f.log.pages, func(_ int64, p *page) bool { return !p.hasFailedSync })
+	maps.DeleteFunc(f.log.pages, func(_ int64, p *page) bool {
+		return !p.hasFailedSync && (p.writer == f || !f.hasWritten)
+	})
 	return nil
 }
 

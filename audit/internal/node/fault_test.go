@@ -66,6 +66,27 @@ func TestPowerLossKeepsExactlyWhatWasSynced(t *testing.T) {
 	}
 }
 
+func TestSynchronousWriteMakesOnlyItsOwnPagesDurable(t *testing.T) {
+	d, path := newDisk(t.TempDir()), filepath.Join(t.TempDir(), "segment")
+	requireNoError(t, os.WriteFile(path, make([]byte, 3*pageBytes), 0o600))
+	buffered, bufferedErr := d.Open(path)
+	synchronous, err := vfs.OpenSynchronous(d, path)
+	requireNoError(t, bufferedErr, err)
+	_, bufferedErr = buffered.WriteAt([]byte{1}, 0)
+	_, err = synchronous.WriteAt([]byte{2}, pageBytes)
+	requireNoError(t, bufferedErr, err)
+	d.failures.Store(&failureRates{sync: 1})
+	if _, err := synchronous.WriteAt([]byte{3}, 2*pageBytes); err == nil {
+		t.Error("WriteAt succeeded at a sync failure rate of 1")
+	}
+	requireNoError(t, buffered.Close(), synchronous.Close(), d.discardUnsynced(1))
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	if durable := [...]byte{content[0], content[pageBytes], content[2*pageBytes]}; durable != [...]byte{0, 2, 0} {
+		t.Errorf("the pages begin with %v, expected [0 2 0]", durable)
+	}
+}
+
 func TestRelayAppliesEachCut(t *testing.T) {
 	for cut, expected := range map[Cut]string{CutNone: "ab", CutDelay: "ab", CutDrop: "", CutReset: ""} {
 		sender, source := net.Pipe()

@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,11 +23,16 @@ import (
 
 type node struct {
 	Config
-	writer   *record.Writer
-	host     *termraft.Host
-	disk     *disk
-	network  *network
-	replicas map[termraft.GroupID]*replica
+	writer  *record.Writer
+	host    *termraft.Host
+	disk    *disk
+	network *network
+
+	replicaMutex sync.Mutex
+	replicas     map[termraft.GroupID]*replica
+	// quietMutex is shared by the calls of clients and jobs, and held exclusively while isQuiet is set.
+	quietMutex sync.RWMutex
+	isQuiet    atomic.Bool
 
 	applyGate, jobGate gate
 	lastID             atomic.Uint64
@@ -70,6 +76,7 @@ func (n *node) openHost() (err error) {
 	go n.monitorStalls()
 	n.lastID.Store(n.Boot << 32)
 	n.payloadLimit.Store(int64(n.MaxPayloadBytes))
+	n.setQuiet(n.IsQuiet)
 	n.disk, n.network = newDisk(n.LinkDirectory), &network{links: n.Links}
 	if n.LosePowerAtOpen {
 		n.disk.schedulePowerLoss(rand.IntN(16), time.Millisecond)
@@ -85,7 +92,7 @@ func (n *node) openHost() (err error) {
 		return err
 	}
 	for id, voters := range n.InitialVoters {
-		if n.replicas[id], err = n.startReplica(id, voters); err != nil {
+		if err := n.startReplica(id, voters); err != nil {
 			return err
 		}
 	}
@@ -106,14 +113,41 @@ func (n *node) writeEvent(event record.Event) {
 	n.writer.Write(event)
 }
 
+func (n *node) setQuiet(isQuiet bool) {
+	switch {
+	case n.isQuiet.Swap(isQuiet) == isQuiet:
+	case isQuiet:
+		n.quietMutex.Lock()
+	default:
+		n.quietMutex.Unlock()
+	}
+}
+
+func (n *node) runUnlessQuiet(makeCalls func()) {
+	if n.quietMutex.TryRLock() {
+		defer n.quietMutex.RUnlock()
+		makeCalls()
+	}
+}
+
 func (n *node) executeCommand(command Command, reply *Reply) (err error) {
+	n.replicaMutex.Lock()
 	r := n.replicas[command.Group]
+	n.replicaMutex.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), n.ElectionTimeout)
 	defer cancel()
 	switch command.Action {
 	case GetStatus:
 		reply.Status = r.group.Status()
-		err, reply.Status.Err = reply.Status.Err, nil
+		if reply.Status.Err != nil {
+			reply.StatusError, reply.Status.Err = reply.Status.Err.Error(), nil
+		}
+	case SetQuiet:
+		n.setQuiet(command.IsEnabled)
+	case StartGroup:
+		if err := n.startReplica(command.Group, command.InitialVoters); !errors.Is(err, termraft.ErrClosed) {
+			return err
+		}
 	case GetResources:
 		reply.Resources = measureResources()
 	case SetLinks:

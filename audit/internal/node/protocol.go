@@ -15,7 +15,6 @@ import (
 type Settings struct {
 	ElectionTimeout        time.Duration
 	Peers                  map[termraft.HostID]string
-	InitialVoters          map[termraft.GroupID][]termraft.HostID
 	SnapshotPaddingBytes   int
 	SnapshotLogBytes       int
 	MaxPendingBytes        int
@@ -30,11 +29,15 @@ type Config struct {
 	Settings
 	Host termraft.HostID
 	Boot uint64
+	// InitialVoters has an element for each group that the process starts with.
+	InitialVoters map[termraft.GroupID][]termraft.HostID
 	// LinkDirectory is an empty directory on the filesystem of DataDirectory, for the power loss model.
 	DataDirectory, LinkDirectory, RecordPath string
 	Links                                    Links
 	// LosePowerAtOpen makes the power fail during or just after termraft.Open.
 	LosePowerAtOpen bool
+	// IsQuiet is the initial state of SetQuiet.
+	IsQuiet bool
 }
 
 // Action names a Command that is not a single library call.
@@ -46,6 +49,8 @@ const (
 	GetResources  Action = "get resources"
 	SetLinks      Action = "set links"
 	SetMaxPayload Action = "set max payload" // to Command.Bytes; zero suspends the clients
+	SetQuiet      Action = "set quiet"       // ends the calls of clients and jobs, and suspends them
+	StartGroup    Action = "start group"     // with Command.InitialVoters, unless the process has started it
 	StallDisk     Action = "stall disk"
 	FailDisk      Action = "fail disk"
 	BlockApply    Action = "block apply"
@@ -62,6 +67,7 @@ type Command struct {
 	Operation           record.Operation
 	Group               termraft.GroupID
 	Target, Replacement termraft.HostID
+	InitialVoters       []termraft.HostID
 	Client              termraft.ClientID
 	Sequence, Entry     uint64
 	Bytes               int
@@ -71,9 +77,10 @@ type Command struct {
 
 // Reply answers the Command with the same ID.
 type Reply struct {
-	ID        uint64
-	Error     string
-	Client    termraft.ClientID
-	Status    termraft.Status // without Err, which is in Error
-	Resources record.Resources
+	ID          uint64
+	Error       string
+	Client      termraft.ClientID
+	Status      termraft.Status // without Err, which is in StatusError
+	StatusError string
+	Resources   record.Resources
 }

@@ -23,8 +23,13 @@ type replica struct {
 	previousTerm atomic.Pointer[termraft.Term]
 }
 
-func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (r *replica, err error) {
-	r = &replica{machine: machine{node: n, groupID: id}}
+func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (err error) {
+	n.replicaMutex.Lock()
+	defer n.replicaMutex.Unlock()
+	if n.replicas[id] != nil {
+		return nil
+	}
+	r := &replica{machine: machine{node: n, groupID: id}}
 	if !slices.Contains(voters, n.Host) {
 		voters = nil
 	}
@@ -32,12 +37,13 @@ func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (r *r
 		ID: id, InitialVoters: voters, StateMachine: &r.machine, Jobs: []termraft.Job{{Name: "audit", Run: r.runJob}},
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
+	n.replicas[id] = r
 	for range clientsPerReplica {
 		go r.runClient()
 	}
-	return r, nil
+	return nil
 }
 
 // newProposal draws a size: mostly small, sometimes up to sizeLimit, and rarely just over MaxEntryBytes.
@@ -69,7 +75,7 @@ func (r *replica) runClient() {
 	for {
 		time.Sleep(rand.N(2 * r.node.CallInterval))
 		if sizeLimit := int(r.node.payloadLimit.Load()); sizeLimit > 0 {
-			r.makeClientCall(sizeLimit)
+			r.node.runUnlessQuiet(func() { r.makeClientCall(sizeLimit) })
 		}
 	}
 }
@@ -173,7 +179,7 @@ func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
 	event.Kind = record.JobEnd
 	defer r.node.writeEvent(event)
 	if previous := r.previousTerm.Swap(term); previous != nil {
-		r.proposeFenced(context.Background(), previous, 0)
+		r.node.runUnlessQuiet(func() { r.proposeFenced(context.Background(), previous, 0) })
 	}
 	// The last iteration runs after the cancellation, and no call uses ctx, so only the fence protects the calls.
 	for isLast := false; !isLast; {
@@ -183,8 +189,8 @@ func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
 			isLast = true
 		case <-time.After(rand.N(2 * r.node.CallInterval)):
 		}
-		r.makeJobCall(term)
-		if rand.IntN(500) == 0 {
+		r.node.runUnlessQuiet(func() { r.makeJobCall(term) })
+		if rand.IntN(500) == 0 && !r.node.isQuiet.Load() {
 			return errors.New("injected job failure")
 		}
 	}

@@ -33,9 +33,13 @@ const (
 	Pause    Kind = "pause"     // Boot was stopped by a signal from Start to Time
 	DataLoss Kind = "data loss" // the disk of Host was wiped, replaced or damaged
 	NoQuorum Kind = "no quorum" // Host could not reach a valid quorum of Group from Start to Time
-	Healed   Kind = "healed"    // a majority of every group is running and connected
+	Healed   Kind = "healed"    // a majority of Group is running and connected
 	Settled  Kind = "settled"   // every member is a voter and has applied what was committed before Start
 	Growth   Kind = "growth"    // Host used Before and After around Count step-downs
+
+	Quiet        Kind = "quiet"         // clients and jobs were suspended from Start to Time
+	IdleElection Kind = "idle election" // Host failed at Start, and Group had another leader at Time, without a call
+	MajorityLost Kind = "majority lost" // at least half of the voters of Group are down and have lost their data
 )
 
 // Operation is the library method of a call.

@@ -1,0 +1,56 @@
+//go:build linux
+
+package main
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/node"
+	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+)
+
+func (c *cluster) startSessionClient(group termraft.GroupID) {
+	c.sessionClients.Go(func() { c.runSessionClient(group) })
+}
+
+// runSessionClient sends each ProposeOnce to two hosts at once, and repeats it until one of them succeeds. It returns
+// when the run ends or the group has lost its majority.
+func (c *cluster) runSessionClient(group termraft.GroupID) {
+	command := node.Command{Operation: record.ProposeOnce, Group: group, Sequence: 1}
+	for ; c.ctx.Err() == nil; time.Sleep(c.CallInterval) {
+		members := c.getMembers(group)
+		if len(members) == 0 {
+			return
+		}
+		if command.Client == 0 {
+			register := node.Command{Operation: record.RegisterClient, Group: group}
+			if reply, err := c.sendSessionCommand(members, register); err == nil {
+				command.Client = reply.Client
+			}
+			continue
+		}
+		command.Entry, command.Bytes = uint64(group)<<24|command.Sequence, int(command.Sequence%300)
+		results := make(chan error, 2)
+		for range cap(results) {
+			go func(command node.Command) {
+				_, err := c.sendSessionCommand(members, command)
+				results <- err
+			}(command)
+		}
+		for range cap(results) {
+			if <-results == nil {
+				command.Sequence++
+				break
+			}
+		}
+	}
+}
+
+// sendSessionCommand waits for the end of a quiet period, and sends command to a random element of members.
+func (c *cluster) sendSessionCommand(members []*host, command node.Command) (node.Reply, error) {
+	c.quietMutex.RLock()
+	defer c.quietMutex.RUnlock()
+	return c.sendCommand(members[rand.IntN(len(members))], command)
+}
