@@ -116,3 +116,9 @@ passed. In three runs 25 calls, of up to 2,180 ms, needed the allowance.
 
 Of four earlier runs on two cores of a shared machine with a load average of 65, one failed P4: in "kill and wipe", a host took
 3.3 s to start and the three together got 0.11 of a core, and the gap was 5.8 s. P4 has no allowance for stalls.
+
+The allowance first excused a call for any stall that covered its excess, although P1 promises to absorb 0.175 ET. It now needs
+a stall above that. A deadline of 2.05 ET fails the test. With `-race`, on two cores beside two busy loops and at a load average of
+80 to 130, five fleets at once failed 7 of 24 runs, on P4 or P1. "Kill and wipe" then took up to 6.8 s to recover.
+With one fleet a core it took at most 0.33 s and 12 of 12 runs passed, so the cause is the shortage of CPU time. The test keeps
+five.
