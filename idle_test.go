@@ -50,7 +50,7 @@ func TestIdleFollowerReportsRecentContactWithItsLeader(t *testing.T) {
 
 func TestIdleGroupReplacesASilentLeader(t *testing.T) {
 	phases := map[string]time.Duration{"early": 0, "middle": electionTimeout / 7, "late": electionTimeout * 2 / 7}
-	runCases(t, options{}, phases, func(t *testing.T, c *fixture, phase time.Duration) {
+	runCases(t, options{}, phases, func(_ *testing.T, c *fixture, phase time.Duration) {
 		c.setLeader(1)
 		time.Sleep(5*electionTimeout + phase)
 		c.IsolateHost(1)
