@@ -34,20 +34,30 @@ Splitting a large input into several steps gave a p99 of 58, 46 and 32 ms (128 K
 against 55, 37 and 37 ms: no gain, although a first experiment had suggested 20%. It stays for another reason: on real
 machines, one step with 65,000 new calls delayed the deadlines past two election timeouts.
 
-The target of 15 ms is missed; `roofline.md` says why. A second loop would not help on two cores, where the rest of the
+The target of 15 ms is missed; `roofline.md` and `cache-misses.md` say why. A second loop would not help on two cores, where the rest of the
 host already takes most of the other one.
 
 ## Apply: a pool or a goroutine for each group
 
-Only the pool was built. It keeps one worker outside user code whenever a group waits, so it isolates a blocked state
-machine as a goroutine for each group would, without 30,000 stacks for the collector to scan. For the same reason the
-promotion job now starts only when a member is ready for it.
+The pool keeps one worker outside user code whenever a group waits, so it isolates a blocked state machine as a goroutine
+for each group does. Commit `cfd93ee` has the goroutines. Three alternating runs on a noisy VM:
+
+| | Pool | A goroutine for each group |
+|---|---|---|
+| p99 at 60,000/s, ms | 3.1, 2.9, 3.3 | 2.8, 10.1, 3.6 |
+| p99 at 1,000,000/s, ms | 29, 32, 53 | 36, 1,139, 37 |
+| Cores there | 7.1, 7.1, 7.3 | 7.5, 7.7, 7.6 |
+| p99 with 3,000 groups at 600,000/s, ms | 58, 51, 81 | 60, 77, 147 |
+| Resident MiB with 30,000 groups | 271, 295, 291 | 401, 397, 393 |
+
+The pool stays: it needs 5% less CPU at high rates and 110 MiB less with 30,000 groups. For the same reason the promotion
+job starts only when a member is ready for it.
 
 ## Idle groups
 
 Heartbeats that change nothing no longer cause a flush, and an idle replica gets its housekeeping every eighth tick. That
-took 3,000 idle groups from 0.45 to 0.25-0.29 cores, and 300 from 0.12 to 0.08-0.10. Half of the latter is the system calls
-and wake-ups of 40 frames, 40 replies and their keepalives a second on each host, which only quiescence would remove.
+took 3,000 idle groups from 0.45 to 0.25-0.29 cores, and 300 from 0.12 to 0.08-0.10. Half of the latter was system calls
+and wake-ups; `idle-hosts.md` continues from there.
 
 ## 30,000 groups
 

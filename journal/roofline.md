@@ -23,7 +23,8 @@ rate the library is within 1.5 times the floor, and the disk is the limit.
 with the load, and the hosts commit 1.3 to 1.7 million entries a second when flooded, which is the disk's limit. With
 3,000 groups and zipf 0.99, 40% of the entries travel alone, so a host handles about 280,000 group events a second at
 600,000/s. The loop took about 3 µs for each, in a flat profile whose hottest lines were first touches of a replica,
-a follower record or a log slot. That is memory latency, not instructions. See `many-groups.md`.
+a follower record or a log slot. We took that for memory latency alone, but prefetching showed a third of it to be misses
+and the rest instructions. See `many-groups.md` and `cache-misses.md`.
 
 **The tail at high rates** is the garbage collector's. A host allocates one payload for each entry, since a state machine
 may keep it: about 110 MB/s at 600,000/s. On two cores the collector's worker takes one of them for slices of up to 8 ms

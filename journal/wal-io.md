@@ -44,7 +44,13 @@ and only the first three rows come from a quiet minute.
 | One group, thousands/s | 604, 693, 636 | 596, 590, 551 | | 730, 705, 542 |
 | The same, minutes later | 408, 419, 345, 476 | 434, 353, 467, 440 | | 358, 438, 473, 529 |
 
-The search for the highest rate gave nothing usable on that disk.
+The search for the highest rate gave nothing usable on that disk. Three alternating runs on a separate VM, whose first
+round was disturbed, agree that the methods differ little:
+
+| p99, ms | `pwrite`, `fdatasync` | `O_DSYNC` | Direct, `O_DSYNC` |
+|---|---|---|---|
+| 60,000/s | 7.9, 3.13, 2.94 | 3.02, 2.81, 2.75 | 2.94, 3.28, 3.04 |
+| 800,000/s | 2,359, 29, 22 | 32, 21, 19 | 34, 22, 24 |
 
 | Alternating runs | `O_DSYNC` | Direct, `O_DSYNC` |
 |---|---|---|
