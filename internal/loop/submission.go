@@ -1,8 +1,6 @@
 package loop
 
 import (
-	"time"
-
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -47,36 +45,6 @@ func (l *Loop) handleSubmission(submission Submission) {
 	default:
 		r.proposals.pending.Push(pendingProposal{request: call})
 	}
-}
-
-// Below shortElectionTimeout, the usual margin of a call's deadline would be less than an ordinary scheduling delay.
-const shortElectionTimeout = 150 * time.Millisecond
-
-// GetCallTimeout returns the age from which a call is ended. The first check after 1.7 election timeouts comes at most
-// 0.125 later, and so leaves 0.175 for scheduling delays. A host that is short of CPU time needs a wider margin.
-func GetCallTimeout(electionTimeout time.Duration, isShortOfCPU bool) time.Duration {
-	if isShortOfCPU || electionTimeout < shortElectionTimeout {
-		return electionTimeout * 14 / 10
-	}
-	return electionTimeout * 17 / 10
-}
-
-// getExpiryCutoff returns the latest start time of a call that is past its deadline.
-func (l *Loop) getExpiryCutoff() time.Duration {
-	e := &l.environment
-	return e.Now - GetCallTimeout(e.ElectionTimeout, l.isShortOfCPU())
-}
-
-// expireRequests enforces the deadline, and drops the calls that have ended.
-func (l *Loop) expireRequests(r *replica) {
-	expiredBefore := l.getExpiryCutoff()
-	r.filterRequests(func(call *request.Request) bool {
-		if call.HasDeadline() && call.StartedAt <= expiredBefore {
-			call.Abort(request.ErrTimeout)
-		}
-		return !call.IsDone()
-	})
-	r.hasCalls = r.countRequests() > 0
 }
 
 // enableRetries lets the next flush send rejected proposals, transfer requests and lost read requests again.

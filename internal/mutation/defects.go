@@ -82,7 +82,7 @@ var defects = []defect{
 	{"re-propose after a snapshot", "loop/proposal.go", "case a.isSkipped:", "case false:"},
 	{"forward is appended in any term", "raft/commit.go", "term != r.state.Term || ", ""},
 	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
-	{"deadline is too late", "loop/submission.go", "return e.Now - GetCallTimeout",
+	{"deadline is too late", "loop/deadline.go", "return e.Now - GetCallTimeout",
 		"return e.Now - e.ElectionTimeout/2 - GetCallTimeout"},
 	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},

@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -32,8 +31,6 @@ const (
 	maxSegmentBytes     = 1 << 30
 	maxBatchBytes       = 1 << 30
 	maxSegmentCount     = 1<<16 - 1 // a location names its segment with 16 bits
-	// maxRetainedBufferBytes covers the doubled buffer of the largest batch that a host builds from small entries.
-	maxRetainedBufferBytes = 12 << 20
 )
 
 // Options configures Open.
@@ -113,23 +110,6 @@ type Log struct {
 	closed           bool
 }
 
-// channelMutex is a mutex made of a channel of capacity 1. Under testing/synctest, a goroutine that waits for a
-// sync.Mutex stops the clock, so a delayed disk operation of the holder would never end.
-type channelMutex chan struct{}
-
-func (m channelMutex) Lock() { m <- struct{}{} }
-
-func (m channelMutex) Unlock() { <-m }
-
-func (m channelMutex) TryLock() bool {
-	select {
-	case m <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
 // DiskBytes returns the total size of the segment files.
 func (l *Log) DiskBytes() int64 {
 	l.mutex.Lock()
@@ -174,19 +154,3 @@ func closeSegmentFiles(files []*segmentFile) (err error) {
 }
 
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }
-
-// reserveBytes makes room for count more bytes. It at least doubles a buffer, where append would add only a quarter.
-func reserveBytes(buffer []byte, count int) []byte {
-	if count <= cap(buffer)-len(buffer) {
-		return buffer
-	}
-	return slices.Grow(buffer, max(count, 2*cap(buffer)-len(buffer)))
-}
-
-// resetBuffer empties buffer for reuse. It drops a large buffer whose last use needed only a small part of it.
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBufferBytes && len(buffer) < cap(buffer)/16 {
-		return nil
-	}
-	return buffer[:0]
-}
