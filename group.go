@@ -130,6 +130,7 @@ func (g *Group) beginStop() {
 // groupDriver holds the methods through which the engine and the supervisor reach a Group.
 type groupDriver Group
 
+// getMailbox returns the queue in which the apply pool collects the entries of handle's group.
 func getMailbox(handle *loop.Group) *apply.Mailbox {
 	driver, _ := handle.Driver.(*groupDriver)
 	return &driver.mailbox

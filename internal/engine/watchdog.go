@@ -10,9 +10,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
-// watchdog enforces the calls' deadline outside the loop. The loop ends calls only between steps, and only those that
-// it has taken from the inbox; on a host that gets a tenth of a core, one step can outlast an election timeout. See
-// journal/fleet-starvation.md.
+// watchdog enforces the calls' deadline outside the loop. The loop ends calls only in housekeeping, and only those
+// that it has taken from the inbox; on a host that gets a tenth of a core, one step can outlast an election timeout.
+// See journal/fleet-starvation.md.
 type watchdog struct {
 	electionTimeout time.Duration
 	getTime         func() time.Duration

@@ -33,7 +33,7 @@ type applier struct {
 	// isRestoreRequired says that a restore has started and none has succeeded since, so the state may be partial.
 	isRestoreRequired bool
 
-	// lagIndex was the commit index at lagSince, and has not been applied yet.
+	// lagIndex was the commit index at lagSince, a value of Loop.getRunningTime, and has not been applied yet.
 	lagIndex uint64
 	lagSince time.Duration
 

@@ -56,7 +56,7 @@ func (event StartGroup) handle(l *Loop) {
 		r = l.addReplica(&wire.StoredGroup{ID: group.ID})
 	}
 	r.group, group.replica, r.publishedCommit, r.publishedRedundant = group, r, 0, false
-	r.applier = applier{lagSince: l.environment.Now}
+	r.applier = applier{}
 	r.raft.Start(group.InitialVoters)
 	r.runningIndex, l.running = len(l.running), append(l.running, r)
 	l.environment.GroupCount = len(l.running)

@@ -12,7 +12,7 @@ import (
 type Group struct {
 	ID            wire.GroupID
 	InitialVoters []wire.HostID // ascending
-	// Driver carries out the group's part of an Output. The loop itself never calls it.
+	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
 	Driver Driver
 
 	// The loop writes CommitIndex and Redundant, the apply worker AppliedIndex and RestoredIndex, and the job
@@ -30,9 +30,9 @@ type Group struct {
 	replica *replica // owned by the loop; nil before the start and after the stop
 }
 
-// Driver runs one group's state machine and jobs. Its method must not block.
+// Driver is the owner of a Group outside the loop.
 type Driver interface {
-	// HandleView is called after the group has got a new View.
+	// HandleView is called after the group has got a new View. It must not block.
 	HandleView()
 }
 

@@ -50,7 +50,8 @@ type Replica struct {
 	RepairIndex uint64
 	// AbstainUntil keeps the replica from campaigning, because it could not replicate its log. The loop sets it.
 	AbstainUntil time.Duration
-	OfferSource  *Link
+	// OfferSource is the host that has offered Offer.
+	OfferSource *Link
 	// ConfirmedRead is the latest confirmation of a RequestRead call. The loop clears it.
 	ConfirmedRead wire.ReadResponse
 
