@@ -79,7 +79,7 @@ To rehearse the hottest group of the large run, the rack scenario ran on these 2
 - The growth check passed in the second and third runs. The bulk lane now also closes after 5 idle seconds.
 
 That scenario is now `machines-200-rack.json`, with longer declared faults. It passed three times on one set of machines: at
-7c287ef, at 303e456, and at 7c287ef again. In the two runs at 7c287ef, the injecting tool reported these times, in seconds:
+7c287ef, at 303e456, and at 7c287ef again. In the two runs at 7c287ef, the faults were in effect at these times, in seconds:
 
 | Fault | Declared | First run | Second run |
 |---|--:|--:|--:|
