@@ -4,11 +4,12 @@
 // does no I/O, runs no user code and never blocks, so the production runtime and the simulator drive the same code.
 //
 // A proposal passes through handleSubmission (submission.go), dispatchProposals and resolveAttempts (proposal.go), and
-// dispatchApply (apply.go). flushReplica (replica.go) calls the last three in that order.
+// dispatchApply (apply.go). flushReplica (replica.go) calls the last three in that order, the first two through
+// flushWithCalls.
 //
-// Periodic work has three levels. A tick (timer.go) is the host's heartbeat interval. A round is the one to three ticks
-// in which every replica sends its heartbeats. Housekeeping (housekeeping.go) serves a busy replica after every tick,
-// and an idle one less often.
+// Periodic work has three levels. A tick (timer.go) comes every heartbeat interval, or every third on an idle host
+// (idle.go). A round is the one to three ticks in which every replica sends its heartbeats. Housekeeping
+// (housekeeping.go) serves a busy replica after every tick, and an idle one less often.
 package loop
 
 import (

@@ -69,7 +69,7 @@ func (e *Environment) GetRoundInterval() time.Duration {
 	return e.GetHeartbeatInterval() * time.Duration(e.TicksPerRound)
 }
 
-// GetHeartbeatInterval returns the time between two heartbeat frames to one peer.
+// GetHeartbeatInterval returns the time between two heartbeat frames to one peer, unless the host is idle.
 func (e *Environment) GetHeartbeatInterval() time.Duration { return e.ElectionTimeout / 10 }
 
 // GetLink returns the link to host, and creates it on first use.
