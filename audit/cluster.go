@@ -44,6 +44,8 @@ type cluster struct {
 	directory string
 	writer    *record.Writer
 	hosts     []*host
+	// startsOnlyMembers omits the replicas on hosts that are not members. They have no leader, so their host never idles.
+	startsOnlyMembers bool
 	// ctx is cancelled when the run cannot continue. Its cause is errViolation or a failure of the audit itself.
 	ctx   context.Context
 	abort context.CancelCauseFunc

@@ -17,7 +17,7 @@ func TestMain(m *testing.M) {
 // TestAuditFindsNoViolation uses a new seed in every run. A failed seed keeps its record, and the error names it.
 func TestAuditFindsNoViolation(t *testing.T) {
 	report, err := runAudit(options{
-		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1, duration: 8 * time.Second,
+		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1, duration: 12 * time.Second,
 		electionTimeout: 300 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
 	}, t.Output())
 	if err != nil {

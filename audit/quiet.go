@@ -13,6 +13,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
+// maxQuietExtension lets a quiet period outlast the election timeouts for which a host remembers a lack of CPU time.
+const maxQuietExtension = 3 * time.Second
+
 // idleFaults are the transient faults that make no call, other than Close.
 var idleFaults = []fault{
 	(*cluster).restartHosts,
@@ -42,8 +45,11 @@ func (c *cluster) runQuietRound(random *rand.Rand) {
 		c.quietMutex.Unlock()
 		resumption.Go(func() { c.setQuiet(false) }) // a paused host replies late
 	}
-	time.Sleep(2 * c.ElectionTimeout)
-	c.sleepUpTo(random, 2)
+	time.Sleep(2*c.ElectionTimeout + time.Duration(random.Int64N(int64(maxQuietExtension))))
+	if c.DisableLeaderBalancing {
+		// A handover that began before the quiet period has ended after one election timeout.
+		c.writeEvent(record.Event{Kind: record.Undisturbed, Start: start + c.ElectionTimeout})
+	}
 	if faults == nil {
 		c.failIdleLeader(random, resumeCalls)
 	} else {

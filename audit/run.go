@@ -52,43 +52,49 @@ func drawGroups(random *rand.Rand) votersByGroup {
 
 func newFullGroup() votersByGroup { return votersByGroup{fullGroup: {1, 2, 3, 4, 5}} }
 
-// runSeed runs rounds of faults on one cluster for two thirds of duration. For the rest it runs formation scenarios, at
-// least one, each on a new cluster. It stops at the first cluster with a violation. The report is never nil.
-func runSeed(seed uint64, settings node.Settings, duration time.Duration, directory string) (*check.Report, error) {
+// runSeed runs rounds of faults for half of duration, quiet rounds for a quarter, and formation scenarios for the rest.
+// Each kind runs at least once. It stops at the first cluster with a violation. The report is never nil.
+func runSeed(
+	seed uint64, settings node.Settings, duration time.Duration, directory string,
+) (total *check.Report, err error) {
+	total = check.NewReport()
 	random, deadline := rand.New(rand.NewPCG(seed, 2)), time.Now().Add(duration)
-	roundRandom := forkRandom(random)
-	total, err := auditCluster(settings, drawGroups(random), filepath.Join(directory, "rounds"),
-		func(c *cluster) { c.runRounds(roundRandom, duration*2/3) })
-	for i := 0; err == nil && len(total.Violations) == 0 && (i == 0 || time.Now().Before(deadline)); i++ {
+	runCluster := func(name string, c *cluster, round func(*cluster, *rand.Rand), roundsDuration time.Duration) bool {
+		c.Settings, c.directory = settings, filepath.Join(directory, name)
+		roundRandom := forkRandom(random)
 		var report *check.Report
-		report, err = auditCluster(settings, newFullGroup(), filepath.Join(directory, fmt.Sprintf("formation%d", i)),
-			func(c *cluster) { c.runFormationScenario(forkRandom(random)) })
+		report, err = c.auditScenario(func() { c.repeatRound(roundRandom, round, roundsDuration) })
 		total.AddReport(report)
+		return err == nil && len(total.Violations) == 0
+	}
+	isPassing := runCluster("rounds", &cluster{voters: drawGroups(random)}, (*cluster).runRound, duration/2) &&
+		runCluster("quiet", &cluster{voters: drawGroups(random), startsOnlyMembers: true},
+			(*cluster).runQuietRound, duration/4)
+	for i := 0; isPassing && (i == 0 || time.Now().Before(deadline)); i++ {
+		isPassing = runCluster(fmt.Sprintf("formation%d", i), &cluster{voters: newFullGroup()},
+			(*cluster).runFormationScenario, 0)
 	}
 	return total, err
 }
 
-// auditCluster runs scenario on a new cluster in directory, and checks its record. The report is never nil.
-func auditCluster(
-	settings node.Settings, groups votersByGroup, directory string, scenario func(*cluster),
-) (*check.Report, error) {
-	c := &cluster{Settings: settings, directory: directory, voters: groups}
+// auditScenario starts the cluster, runs scenario, and checks the record. The report is never nil.
+func (c *cluster) auditScenario(scenario func()) (*check.Report, error) {
 	if err := c.recordScenario(scenario); err != nil && !errors.Is(err, errViolation) {
 		return check.NewReport(), err
 	}
-	entries, err := os.ReadDir(directory)
+	entries, err := os.ReadDir(c.directory)
 	var events []*record.Event
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".jsonl" {
-			fileEvents, readErr := record.ReadFile(filepath.Join(directory, entry.Name()))
+			fileEvents, readErr := record.ReadFile(filepath.Join(c.directory, entry.Name()))
 			events, err = append(events, fileEvents...), errors.Join(err, readErr)
 		}
 	}
-	return check.Check(events, settings.ElectionTimeout), err
+	return check.Check(events, c.ElectionTimeout), err
 }
 
 // recordScenario ends with a power loss of all hosts, after which every member must serve the whole log.
-func (c *cluster) recordScenario(scenario func(*cluster)) (err error) {
+func (c *cluster) recordScenario(scenario func()) (err error) {
 	c.ctx, c.abort = context.WithCancelCause(context.Background())
 	defer c.abort(nil)
 	if err := os.MkdirAll(c.directory, 0o700); err != nil {
@@ -107,15 +113,17 @@ func (c *cluster) recordScenario(scenario func(*cluster)) (err error) {
 		defer func() { _ = socket.Close() }()
 		c.Peers[id] = address
 		prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
+		groups := maps.Clone(c.voters)
+		maps.DeleteFunc(groups, func(_ termraft.GroupID, voters []termraft.HostID) bool {
+			return c.startsOnlyMembers && !slices.Contains(voters, id)
+		})
 		c.hosts = append(c.hosts, &host{
-			id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links",
-			initialVoters: maps.Clone(c.voters),
+			id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links", initialVoters: groups,
 		})
 	}
 	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
 	c.runSteps(c.waitUntilSettled, func() { runConcurrently(c.getGroups(), c.startSessionClient) },
-		func() { scenario(c) },
-		func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
+		scenario, func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
 	err = context.Cause(c.ctx)
 	c.abort(nil)
 	for _, h := range c.hosts {
@@ -136,17 +144,17 @@ func (c *cluster) runSteps(steps ...func()) {
 	}
 }
 
-// runRounds includes at least one quiet round.
-func (c *cluster) runRounds(random *rand.Rand, duration time.Duration) {
+// repeatRound calls round once, and again until duration has passed.
+func (c *cluster) repeatRound(random *rand.Rand, round func(*cluster, *rand.Rand), duration time.Duration) {
 	deadline := time.Now().Add(duration)
-	for c.runQuietRound(forkRandom(random)); c.ctx.Err() == nil && time.Now().Before(deadline); {
-		c.runRound(forkRandom(random))
+	for round(c, forkRandom(random)); c.ctx.Err() == nil && time.Now().Before(deadline); {
+		round(c, forkRandom(random))
 	}
 }
 
 // runRound injects up to four faults at once, ends them, and waits for the cluster to recover.
 func (c *cluster) runRound(random *rand.Rand) {
-	switch draw := random.IntN(36); {
+	switch draw := random.IntN(31); {
 	case draw == 0:
 		c.measureGrowth(random)
 		return
@@ -154,7 +162,7 @@ func (c *cluster) runRound(random *rand.Rand) {
 		c.loseDataWithFewWitnesses(random)
 		c.waitForRecovery()
 		return
-	case draw <= 9:
+	case draw == 4:
 		c.runQuietRound(random)
 		return
 	}

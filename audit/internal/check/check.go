@@ -80,6 +80,7 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 	c.checkGrowth()
 	c.checkQuietPeriods()
 	c.checkIdleElections()
+	c.checkIdleLeaders()
 	delete(byGroup, 0)
 	for _, id := range slices.Sorted(maps.Keys(byGroup)) {
 		g := c.buildGroup(byGroup[id])
@@ -109,7 +110,7 @@ func (c *checker) countEvent(event *record.Event) {
 		c.Counts["faults"]++
 		c.Counts["faults: "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
-		record.Quiet, record.IdleElection, record.MajorityLost:
+		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }

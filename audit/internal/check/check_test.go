@@ -93,6 +93,13 @@ func (h history) addUnappliedWrite(lossTime time.Duration) {
 	h.addEvent("majority loss", lossTime, record.Event{Kind: record.MajorityLost})
 }
 
+// addIdleLeaderChange adds a job that starts in an undisturbed period, after a stall of another process.
+func (h history) addIdleLeaderChange(stall time.Duration) {
+	h.addEvent("undisturbed", 8000*ms, record.Event{Kind: record.Undisturbed, Start: 7000 * ms})
+	h.addEvent("stall", 7400*ms, record.Event{Kind: record.Stall, Start: 7400*ms - stall})
+	h.addEvent("idle job", 7500*ms, record.Event{Kind: record.JobStart, Boot: 2, Term: 4, Count: 5, Digest: 5})
+}
+
 // falsifications change the correct record. An empty rule means that the record stays correct.
 var falsifications = []struct {
 	name, rule string
@@ -154,6 +161,13 @@ var falsifications = []struct {
 	{"read without a quorum", "P5 vote", func(h history) { h["window"].Start = 49 * ms }},
 	{"false loss", "P5 false loss", func(h history) { h["settled"].Time = 325 * ms }},
 	{"call in a quiet period", "record", func(h history) { h["quiet"].Start = 99 * ms }},
+	{"idle leader change", "idle leader", func(h history) { h.addIdleLeaderChange(49 * ms) }},
+	{"idle leader change after a stall", "", func(h history) { h.addIdleLeaderChange(50 * ms) }},
+	{"idle job restart", "", func(h history) {
+		h.addIdleLeaderChange(0)
+		h.addEvent("failure", 6900*ms, record.Event{Kind: record.JobEnd, Term: 3})
+		h["idle job"].Boot, h["idle job"].Term = 1, 3
+	}},
 	{"slow idle election", "P4 idle election", func(h history) { h["election"].Time++ }},
 	{"entry lost with the majority", "", func(h history) { h.addUnappliedWrite(90 * ms) }},
 	{"entry lost before the majority", "P2 durability", func(h history) { h.addUnappliedWrite(940 * ms) }},

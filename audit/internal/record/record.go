@@ -38,6 +38,7 @@ const (
 	Growth   Kind = "growth"    // Host used Before and After around Count step-downs
 
 	Quiet        Kind = "quiet"         // clients and jobs were suspended from Start to Time
+	Undisturbed  Kind = "undisturbed"   // there was no call, fault or leader balancing from Start to Time
 	IdleElection Kind = "idle election" // Host failed at Start, and Group had another leader at Time, without a call
 	MajorityLost Kind = "majority lost" // at least half of the voters of Group are down and have lost their data
 )
