@@ -162,6 +162,23 @@ func TestOverloadedGroupDoesNotStarveOthers(t *testing.T) {
 	})
 }
 
+// The backlog is twice what a congested host admits for one group.
+func TestCallsThatWaitForALeaderAreNotRefused(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		replica, l := c.setLeader(1), c.newLoad()
+		c.IsolateHost(1)
+		for range 40 {
+			for range 25 {
+				l.submit(replica.ProposeAsync, newPayload(3<<10))
+			}
+			time.Sleep(electionTimeout / 20)
+		}
+		expectEqual(t, "Refused", c.GetHost(1).Stats().Refused, 0)
+		c.HealNetwork()
+		l.finish(2)
+	})
+}
+
 // The largest entry that a configuration allows must be admitted, or its ErrOverloaded would be retried for ever.
 func TestLargestEntryFitsTheSmallestMemoryLimit(t *testing.T) {
 	runCluster(t, options{groupCount: 2, configure: limitPendingBytes}, func(t *testing.T, c *fixture) {

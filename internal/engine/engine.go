@@ -61,6 +61,7 @@ func Start(config Config) (*Engine, error) {
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
 	e.watchdog.electionTimeout, e.watchdog.getTime = config.Loop.ElectionTimeout, e.GetTime
+	e.watchdog.ledger, e.watchdog.minCongestedBytes = config.Loop.Ledger, config.Loop.Limits.GetMinCongestedBytes()
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth

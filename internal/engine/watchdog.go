@@ -18,6 +18,9 @@ type watchdog struct {
 	getTime         func() time.Duration
 	// loopRanAt is the time at which the loop last took its input.
 	loopRanAt atomic.Int64
+	// ledger, if set, is limited to minCongestedBytes while the loop is too late to do that itself.
+	ledger            *request.Ledger
+	minCongestedBytes int64
 
 	mutex sync.Mutex
 	// chunks holds the calls since the last check. usedCount is the number of used slots in the last chunk.
@@ -26,8 +29,10 @@ type watchdog struct {
 	// timer is nil unless a check is scheduled or running, so an idle host has no additional wake-up.
 	timer *time.Timer
 
-	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check.
-	watched []*watchChunk
+	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check, and
+	// so does wasLoopLate.
+	watched     []*watchChunk
+	wasLoopLate bool
 }
 
 // watchChunk holds calls in progress. A call clears its slot when it ends, so the watchdog neither keeps it in memory
@@ -64,6 +69,11 @@ func (w *watchdog) checkCalls() {
 
 	now := w.getTime()
 	isLoopLate := now-time.Duration(w.loopRanAt.Load()) > 2*w.getCheckInterval()
+	// A pause of the process makes the loop late at one check only.
+	if isLoopLate && w.wasLoopLate && w.ledger != nil {
+		w.ledger.CongestedLimitBytes.Store(w.minCongestedBytes)
+	}
+	w.wasLoopLate = isLoopLate
 	expiredBefore := now - loop.GetCallTimeout(w.electionTimeout, isLoopLate)
 	w.watched = slices.DeleteFunc(append(w.watched, chunks...), func(chunk *watchChunk) bool {
 		return !chunk.expireCalls(expiredBefore)
@@ -72,7 +82,7 @@ func (w *watchdog) checkCalls() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.watched) == 0 && len(w.chunks) == 0 {
-		w.timer, w.watched = nil, nil
+		w.timer, w.watched, w.wasLoopLate = nil, nil, false
 	} else {
 		w.timer.Reset(w.getCheckInterval())
 	}

@@ -65,3 +65,27 @@ func TestCallsEndWhileTheLoopIsBlocked(t *testing.T) {
 		closeEngine(t, e)
 	})
 }
+
+func TestWatchdogLimitsAdmissionAtTheSecondCheckThatFindsTheLoopLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
+		driver := &blockingDriver{release: make(chan struct{})}
+		group := loop.NewGroup(1, nil)
+		group.Driver = driver
+		e.PostCommand(loop.StartGroup{Group: group})
+		synctest.Wait()
+		e.Submit(loop.Submission{Group: group, Request: &request.Request{StartedAt: e.GetTime()}})
+		expectLimitAfter := func(delay time.Duration, expectedBytes int64) {
+			t.Helper()
+			time.Sleep(delay)
+			if limit := e.config.Loop.Ledger.CongestedLimitBytes.Load(); limit != expectedBytes {
+				t.Errorf("CongestedLimitBytes is %d, expected %d", limit, expectedBytes)
+			}
+		}
+		expectLimitAfter(399*time.Millisecond, 0)
+		expectLimitAfter(2*time.Millisecond, 4<<20)
+		close(driver.release)
+		expectLimitAfter(1200*time.Millisecond, 0)
+		closeEngine(t, e)
+	})
+}

@@ -12,13 +12,24 @@ import (
 // A burst drains by itself, and a group without a leader does not slow the others. So a host counts as congested only
 // when even its fastest commit of a whole tick was slow. It then admits only what it can finish in the target time,
 // until a tick passes without a refusal. The target is short, because a long queue also makes every entry costlier.
+//
+// Ticks without any commit count as slow only if the host is short of CPU time. A host that is cut off, or whose groups
+// have no leader, has little to do, so its calls keep waiting. See journal/fleet-starvation.md.
 type congestion struct {
 	// minLatency is the fastest commit since the last tick, and baseLatency that of the recent uncongested ticks.
-	minLatency, baseLatency time.Duration
-	releasedBytes, refusals uint64 // the ledger's totals at the previous tick
-	tickedAt                time.Duration
-	isActive                bool
+	minLatency, baseLatency  time.Duration
+	succeededBytes, refusals uint64 // the ledger's totals at the previous tick
+	tickedAt                 time.Duration
+	// stalledTickCount counts the consecutive ticks with calls in progress, no commit, and too little CPU time.
+	stalledTickCount int
+	isActive         bool
 }
+
+// maxStalledTicks allows for the late tick after a pause, and for the first commit of a burst on a small machine.
+const maxStalledTicks = 3
+
+// GetMinCongestedBytes returns the least limit of a congested host's ledger.
+func (l *Limits) GetMinCongestedBytes() int64 { return int64(l.GroupWindowBytes) }
 
 func (l *Loop) recordCommitLatency(latency time.Duration) {
 	l.congestion.minLatency = min(l.congestion.minLatency, latency)
@@ -30,21 +41,28 @@ func (l *Loop) tickCongestion() {
 	if ledger == nil {
 		return
 	}
-	releasedBytes, refusals := ledger.ReleasedBytes.Load(), ledger.Refusals.Load()
+	succeededBytes, refusals := ledger.SucceededBytes.Load(), ledger.Refusals.Load()
 	target := min(max(e.ElectionTimeout/20, 2*c.baseLatency), e.ElectionTimeout/4)
 	hasCommits, hasRefusals := c.minLatency != raft.Never, refusals != c.refusals
 	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8)
-	c.isActive = isSlow || c.isActive && hasRefusals
+	isStarved := l.hasLateTickWithin(e.ElectionTimeout)
+	c.stalledTickCount++
+	if hasCommits || ledger.Bytes.Load() == 0 || !l.saturation.isActive && l.saturation.lateTickAt != e.Now {
+		c.stalledTickCount = 0
+	}
+	// The engine's watchdog sets the limit too. A starved host keeps it while the refused callers back off.
+	wasActive := ledger.CongestedLimitBytes.Load() != 0
+	c.isActive = isSlow || c.stalledTickCount > maxStalledTicks || wasActive && (hasRefusals || isStarved)
 	if hasCommits && !hasRefusals {
 		// The base falls at once and rises slowly, so that it follows a slow network but not a growing queue.
 		c.baseLatency = min(c.minLatency, c.baseLatency+e.ElectionTimeout/200)
 	}
 	limit := int64(0)
 	if c.isActive {
-		rate := float64(releasedBytes-c.releasedBytes) / (e.Now - c.tickedAt).Seconds()
+		rate := float64(succeededBytes-c.succeededBytes) / (e.Now - c.tickedAt).Seconds()
 		// The factor of two is there because budget.Fits gives a single group three eighths of the limit.
-		limit = max(int64(2*rate*target.Seconds()), int64(e.Limits.GroupWindowBytes))
+		limit = max(int64(2*rate*target.Seconds()), l.config.Limits.GetMinCongestedBytes())
 	}
 	ledger.CongestedLimitBytes.Store(limit)
-	c.minLatency, c.releasedBytes, c.refusals, c.tickedAt = raft.Never, releasedBytes, refusals, e.Now
+	c.minLatency, c.succeededBytes, c.refusals, c.tickedAt = raft.Never, succeededBytes, refusals, e.Now
 }

@@ -17,9 +17,9 @@ type loadedHost struct {
 
 // tickLoad is what a host has done between two ticks.
 type tickLoad struct {
-	commitLatencies         []time.Duration
-	releasedBytes, refusals uint64
-	busyTime                time.Duration
+	commitLatencies          []time.Duration
+	succeededBytes, refusals uint64
+	busyTime, lateness       time.Duration
 }
 
 const tickInterval = 100 * time.Millisecond
@@ -39,10 +39,10 @@ func (h *loadedHost) runTick(load tickLoad) int64 {
 	for _, latency := range load.commitLatencies {
 		h.recordCommitLatency(latency)
 	}
-	h.ledger.ReleasedBytes.Add(load.releasedBytes)
+	h.ledger.SucceededBytes.Add(load.succeededBytes)
 	h.ledger.Refusals.Add(load.refusals)
 	h.stats.BusyNanoseconds.Add(uint64(load.busyTime))
-	h.Step(h.GetDeadline(), &Input{})
+	h.Step(h.GetDeadline()+load.lateness, &Input{})
 	return h.ledger.CongestedLimitBytes.Load()
 }
 
@@ -58,10 +58,10 @@ func TestCongestionLimitFollowsTheLoad(t *testing.T) {
 		{"one fast commit among slow ones", tickLoad{commitLatencies: []time.Duration{time.Second, 0, time.Second}}, 0},
 		{"latency at the threshold", tickLoad{commitLatencies: []time.Duration{time.Second / 8}}, 0},
 		// The limit is twice what the host releases in the target time, which is half a tick.
-		{"only slow commits", tickLoad{commitLatencies: slow, releasedBytes: 10 << 20}, 10 << 20},
-		{"fast commits with refusals", tickLoad{commitLatencies: fast, releasedBytes: 20 << 20, refusals: 1}, 20 << 20},
+		{"only slow commits", tickLoad{commitLatencies: slow, succeededBytes: 10 << 20}, 10 << 20},
+		{"fast commits with refusals", tickLoad{commitLatencies: fast, succeededBytes: 20 << 20, refusals: 1}, 20 << 20},
 		{"no progress keeps one group window", tickLoad{refusals: 1}, 4 << 20},
-		{"no refusals", tickLoad{commitLatencies: fast, releasedBytes: 20 << 20}, 0},
+		{"no refusals", tickLoad{commitLatencies: fast, succeededBytes: 20 << 20}, 0},
 	} {
 		if limit := h.runTick(step.load); limit < step.expectedBytes-1 || limit > step.expectedBytes {
 			t.Fatalf("%s: the limit is %d bytes, expected %d", step.name, limit, step.expectedBytes)
@@ -120,5 +120,47 @@ func TestOverloadShortensTheDeadline(t *testing.T) {
 		if duration := h.environment.Now - call.StartedAt; duration != test.deadline {
 			t.Errorf("%s: a proposal without a leader ended after %v, expected %v", name, duration, test.deadline)
 		}
+	}
+}
+
+func TestTicksWithoutCommitsAreCongestionOnlyOnAHostShortOfCPU(t *testing.T) {
+	const minLimit = 4 << 20
+	late, busy := tickLoad{lateness: 3 * tickInterval}, tickLoad{busyTime: tickInterval}
+	busyWithCommit := tickLoad{busyTime: tickInterval, commitLatencies: []time.Duration{time.Millisecond}}
+	for name, test := range map[string]struct {
+		pendingBytes, expectedBytes int64
+		ticks                       []tickLoad
+	}{
+		"no leader":      {100 << 20, 0, make([]tickLoad, 15)},
+		"pause":          {100 << 20, 0, []tickLoad{{}, {lateness: 5 * time.Second}, {}}},
+		"burst":          {100 << 20, 0, []tickLoad{busy, busy, busy, busyWithCommit, busy}},
+		"busy, no calls": {0, 0, []tickLoad{busy, busy, busy, busy}},
+		"busy":           {1 << 10, minLimit, []tickLoad{busy, busy, busy, busy}},
+		"starved":        {1 << 10, minLimit, []tickLoad{late, late, late, late}},
+	} {
+		h := newLoadedHost()
+		h.ledger.Bytes.Store(test.pendingBytes)
+		for i, load := range test.ticks {
+			expectedBytes := int64(0)
+			if i == len(test.ticks)-1 {
+				expectedBytes = test.expectedBytes
+			}
+			if limit := h.runTick(load); limit != expectedBytes {
+				t.Errorf("%s: the limit is %d bytes at tick %d, expected %d", name, limit, i, expectedBytes)
+			}
+		}
+	}
+}
+
+func TestStarvedHostKeepsItsLimitForOneElectionTimeout(t *testing.T) {
+	h := newLoadedHost()
+	h.ledger.CongestedLimitBytes.Store(4 << 20) // as the watchdog does
+	h.runTick(tickLoad{lateness: 3 * tickInterval})
+	lateTickAt := h.environment.Now
+	for h.ledger.CongestedLimitBytes.Load() != 0 && h.environment.Now < lateTickAt+time.Minute {
+		h.runTick(tickLoad{})
+	}
+	if duration := h.environment.Now - lateTickAt; duration != time.Second {
+		t.Errorf("the limit was lifted %v after the late tick, expected 1s", duration)
 	}
 }

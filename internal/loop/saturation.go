@@ -9,8 +9,8 @@ type saturation struct {
 	isActive        bool
 	busyNanoseconds uint64
 	tickedAt        time.Duration
-	// starvedUntil is set by a tick that is late by more than its interval.
-	starvedUntil time.Duration
+	// lateTickAt is the time of the last tick that was late by more than its interval, or zero.
+	lateTickAt time.Duration
 	// totalLateness is the sum of the ticks' lateness, and peakLateness its maximum, which decays by a sixteenth a tick.
 	totalLateness, peakLateness time.Duration
 }
@@ -25,14 +25,18 @@ func (l *Loop) tickSaturation() {
 		lateness := max(0, e.Now-l.timers.tickAt)
 		s.totalLateness, s.peakLateness = s.totalLateness+lateness, max(lateness, s.peakLateness*15/16)
 		if lateness > e.GetHeartbeatInterval() {
-			s.starvedUntil = e.Now + 10*e.ElectionTimeout
+			s.lateTickAt = e.Now
 		}
 	}
 	s.busyNanoseconds, s.tickedAt = busyNanoseconds, e.Now
 }
 
 func (l *Loop) isShortOfCPU() bool {
-	return l.congestion.isActive || l.saturation.isActive || l.environment.Now < l.saturation.starvedUntil
+	return l.congestion.isActive || l.saturation.isActive || l.hasLateTickWithin(10*l.environment.ElectionTimeout)
+}
+
+func (l *Loop) hasLateTickWithin(duration time.Duration) bool {
+	return l.saturation.lateTickAt != 0 && l.environment.Now-l.saturation.lateTickAt < duration
 }
 
 // getRunningTime returns a clock that stops while a tick is overdue. The disk and the state machines are timed by it:

@@ -14,8 +14,9 @@ type Ledger struct {
 	GroupCount          atomic.Int64
 	Bytes               atomic.Int64
 
-	// ReleasedBytes is the total size of the admitted requests that have ended, and Refusals counts the others.
-	ReleasedBytes, Refusals atomic.Uint64
+	// SucceededBytes is the total size of the requests that have ended without an error. Refusals counts the requests
+	// that were not admitted.
+	SucceededBytes, Refusals atomic.Uint64
 	// Outcomes counts the proposals that have ended after their admission, or were refused it, by Outcome.
 	Outcomes [Committed + 1]atomic.Uint64
 }
@@ -72,7 +73,9 @@ func (a *Account) release(r *Request) {
 	size := r.getSize()
 	a.bytes.Add(-size)
 	a.Ledger.Bytes.Add(-size)
-	a.Ledger.ReleasedBytes.Add(uint64(size))
+	if r.result.Err == nil {
+		a.Ledger.SucceededBytes.Add(uint64(size))
+	}
 	if r.Kind == KindPropose {
 		a.Ledger.Outcomes[r.result.Outcome].Add(1)
 	}

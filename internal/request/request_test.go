@@ -111,3 +111,15 @@ func TestAccountRefusesBeyondItsShareUntilRequestsEnd(t *testing.T) {
 		t.Errorf("the account took %d requests after a release, expected %d", len(second), len(first))
 	}
 }
+
+func TestLedgerCountsOnlyTheBytesOfSuccessfulRequests(t *testing.T) {
+	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
+	succeeding, expiring := &Request{Data: make([]byte, 10)}, &Request{Data: make([]byte, 1000)}
+	account.Charge(succeeding)
+	account.Charge(expiring)
+	succeeding.Complete(wire.Position{}, nil, nil)
+	expiring.Abort(ErrTimeout)
+	if actual, expected := account.Ledger.SucceededBytes.Load(), uint64(GetSize(succeeding.Data)); actual != expected {
+		t.Errorf("SucceededBytes is %d, expected %d", actual, expected)
+	}
+}
