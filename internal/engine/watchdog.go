@@ -71,7 +71,7 @@ func (w *watchdog) checkCalls() {
 	isLoopLate := now-time.Duration(w.loopRanAt.Load()) > 2*w.getCheckInterval()
 	// A pause of the process makes the loop late at one check only.
 	if isLoopLate && w.wasLoopLate && w.ledger != nil {
-		w.ledger.CongestedLimitBytes.Store(w.minCongestedBytes)
+		w.ledger.CongestedLimitBytes.CompareAndSwap(0, w.minCongestedBytes)
 	}
 	w.wasLoopLate = isLoopLate
 	expiredBefore := now - loop.GetCallTimeout(w.electionTimeout, isLoopLate)

@@ -14,12 +14,15 @@ import (
 // until a tick passes without a refusal. The target is short, because a long queue also makes every entry costlier.
 //
 // Ticks without any commit count as slow only if the host is short of CPU time. A host that is cut off, or whose groups
-// have no leader, has little to do, so its calls keep waiting. See journal/fleet-starvation.md.
+// have no leader, has little to do, so its calls keep waiting. A host whose ticks are repeatedly late is congested
+// whatever its commits show. See journal/fleet-starvation.md.
 type congestion struct {
 	// minLatency is the fastest commit since the last tick, and baseLatency that of the recent uncongested ticks.
 	minLatency, baseLatency  time.Duration
 	succeededBytes, refusals uint64 // the ledger's totals at the previous tick
 	tickedAt                 time.Duration
+	// meanRate is the moving average of the bytes per second of successful calls.
+	meanRate float64
 	// stalledTickCount counts the consecutive ticks with calls in progress, no commit, and too little CPU time.
 	stalledTickCount int
 	isActive         bool
@@ -45,23 +48,30 @@ func (l *Loop) tickCongestion() {
 	target := min(max(e.ElectionTimeout/20, 2*c.baseLatency), e.ElectionTimeout/4)
 	hasCommits, hasRefusals := c.minLatency != raft.Never, refusals != c.refusals
 	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8)
-	isStarved := l.hasLateTickWithin(e.ElectionTimeout)
+	isStarved := e.Now < l.saturation.starvedUntil
 	c.stalledTickCount++
 	if hasCommits || ledger.Bytes.Load() == 0 || !l.saturation.isActive && l.saturation.lateTickAt != e.Now {
 		c.stalledTickCount = 0
 	}
-	// The engine's watchdog sets the limit too. A starved host keeps it while the refused callers back off.
+	// The engine's watchdog sets the limit too.
 	wasActive := ledger.CongestedLimitBytes.Load() != 0
-	c.isActive = isSlow || c.stalledTickCount > maxStalledTicks || wasActive && (hasRefusals || isStarved)
+	c.isActive = isSlow || isStarved || c.stalledTickCount > maxStalledTicks || wasActive && hasRefusals
 	if hasCommits && !hasRefusals {
 		// The base falls at once and rises slowly, so that it follows a slow network but not a growing queue.
 		c.baseLatency = min(c.minLatency, c.baseLatency+e.ElectionTimeout/200)
 	}
+	elapsed := e.Now - c.tickedAt
+	rate := float64(succeededBytes-c.succeededBytes) / elapsed.Seconds()
+	c.meanRate += (rate - c.meanRate) * min(0.5, elapsed.Seconds()/e.ElectionTimeout.Seconds())
 	limit := int64(0)
 	if c.isActive {
-		rate := float64(succeededBytes-c.succeededBytes) / (e.Now - c.tickedAt).Seconds()
+		minLimit := l.config.Limits.GetMinCongestedBytes()
+		if isStarved {
+			// Even the usual minimum can be more than a starved host finishes before the deadline.
+			minLimit = min(minLimit, max(minLimit/16, int64(c.meanRate*e.ElectionTimeout.Seconds())))
+		}
 		// The factor of two is there because budget.Fits gives a single group three eighths of the limit.
-		limit = max(int64(2*rate*target.Seconds()), l.config.Limits.GetMinCongestedBytes())
+		limit = max(int64(2*rate*target.Seconds()), minLimit)
 	}
 	ledger.CongestedLimitBytes.Store(limit)
 	c.minLatency, c.succeededBytes, c.refusals, c.tickedAt = raft.Never, succeededBytes, refusals, e.Now

@@ -136,7 +136,7 @@ func TestTicksWithoutCommitsAreCongestionOnlyOnAHostShortOfCPU(t *testing.T) {
 		"burst":          {100 << 20, 0, []tickLoad{busy, busy, busy, busyWithCommit, busy}},
 		"busy, no calls": {0, 0, []tickLoad{busy, busy, busy, busy}},
 		"busy":           {1 << 10, minLimit, []tickLoad{busy, busy, busy, busy}},
-		"starved":        {1 << 10, minLimit, []tickLoad{late, late, late, late}},
+		"starved":        {1 << 10, minLimit / 16, []tickLoad{late, late}},
 	} {
 		h := newLoadedHost()
 		h.ledger.Bytes.Store(test.pendingBytes)
@@ -152,15 +152,23 @@ func TestTicksWithoutCommitsAreCongestionOnlyOnAHostShortOfCPU(t *testing.T) {
 	}
 }
 
-func TestStarvedHostKeepsItsLimitForOneElectionTimeout(t *testing.T) {
-	h := newLoadedHost()
-	h.ledger.CongestedLimitBytes.Store(4 << 20) // as the watchdog does
-	h.runTick(tickLoad{lateness: 3 * tickInterval})
-	lateTickAt := h.environment.Now
-	for h.ledger.CongestedLimitBytes.Load() != 0 && h.environment.Now < lateTickAt+time.Minute {
-		h.runTick(tickLoad{})
-	}
-	if duration := h.environment.Now - lateTickAt; duration != time.Second {
-		t.Errorf("the limit was lifted %v after the late tick, expected 1s", duration)
+func TestStarvedHostLimitsAdmissionToItsMeanRate(t *testing.T) {
+	for bytesPerSecond, expectedBytes := range map[uint64]int64{0: 256 << 10, 1 << 20: 1 << 20, 16 << 20: 4 << 20} {
+		h, limit := newLoadedHost(), int64(0)
+		for range 100 {
+			limit = h.runTick(tickLoad{
+				lateness: 4 * tickInterval, succeededBytes: bytesPerSecond / 2, commitLatencies: []time.Duration{0},
+			})
+		}
+		if limit < expectedBytes-1 || limit > expectedBytes {
+			t.Errorf("at %d bytes per second the limit is %d bytes, expected %d", bytesPerSecond, limit, expectedBytes)
+		}
+		lateTickAt := h.environment.Now
+		for limit != 0 && h.environment.Now < lateTickAt+time.Minute {
+			limit = h.runTick(tickLoad{})
+		}
+		if duration := h.environment.Now - lateTickAt; duration != 3*time.Second {
+			t.Errorf("the limit was lifted %v after the last late tick, expected 3s", duration)
+		}
 	}
 }

@@ -11,6 +11,8 @@ type saturation struct {
 	tickedAt        time.Duration
 	// lateTickAt is the time of the last tick that was late by more than its interval, or zero.
 	lateTickAt time.Duration
+	// starvedUntil is set by the second late tick in a short time. A pause of the process causes only one.
+	starvedUntil time.Duration
 	// totalLateness is the sum of the ticks' lateness, and peakLateness its maximum, which decays by a sixteenth a tick.
 	totalLateness, peakLateness time.Duration
 }
@@ -25,6 +27,9 @@ func (l *Loop) tickSaturation() {
 		lateness := max(0, e.Now-l.timers.tickAt)
 		s.totalLateness, s.peakLateness = s.totalLateness+lateness, max(lateness, s.peakLateness*15/16)
 		if lateness > e.GetHeartbeatInterval() {
+			if l.hasLateTickWithin(3 * e.ElectionTimeout) {
+				s.starvedUntil = e.Now + 3*e.ElectionTimeout
+			}
 			s.lateTickAt = e.Now
 		}
 	}
