@@ -30,9 +30,29 @@ type watchdog struct {
 	timer *time.Timer
 
 	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check, and
-	// so does wasLoopLate.
+	// so do wasLoopLate and delays.
 	watched     []*watchChunk
 	wasLoopLate bool
+	delays      checkDelays
+}
+
+// checkDelays records how much longer than its interval the watchdog takes from the start of one check to the end of
+// the next.
+type checkDelays struct {
+	previousCheckAt time.Duration
+	// repeated is the second highest delay, because the highest may be a pause of the process. Both decay.
+	highest, repeated time.Duration
+}
+
+func (d *checkDelays) addDelay(delay time.Duration) {
+	d.repeated = max(d.repeated*63/64, min(delay, d.highest))
+	d.highest = max(d.highest*63/64, delay)
+}
+
+// getCallTimeout leaves four times the watchdog's recent delay until the bound of two election timeouts.
+func (w *watchdog) getCallTimeout(isLoopLate bool) time.Duration {
+	safeTimeout := 2*w.electionTimeout - w.getCheckInterval() - 4*w.delays.repeated
+	return min(loop.GetCallTimeout(w.electionTimeout, isLoopLate), max(safeTimeout, w.electionTimeout*7/10))
 }
 
 // watchChunk holds calls in progress. A call clears its slot when it ends, so the watchdog neither keeps it in memory
@@ -74,15 +94,19 @@ func (w *watchdog) checkCalls() {
 		w.ledger.CongestedLimitBytes.CompareAndSwap(0, w.minCongestedBytes)
 	}
 	w.wasLoopLate = isLoopLate
-	expiredBefore := now - loop.GetCallTimeout(w.electionTimeout, isLoopLate)
+	expiredBefore := now - w.getCallTimeout(isLoopLate)
 	w.watched = slices.DeleteFunc(append(w.watched, chunks...), func(chunk *watchChunk) bool {
 		return !chunk.expireCalls(expiredBefore)
 	})
+	if w.delays.previousCheckAt != 0 {
+		w.delays.addDelay(w.getTime() - w.delays.previousCheckAt - w.getCheckInterval())
+	}
+	w.delays.previousCheckAt = now
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.watched) == 0 && len(w.chunks) == 0 {
-		w.timer, w.watched, w.wasLoopLate = nil, nil, false
+		w.timer, w.watched, w.wasLoopLate, w.delays = nil, nil, false, checkDelays{}
 	} else {
 		w.timer.Reset(w.getCheckInterval())
 	}

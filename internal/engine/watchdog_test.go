@@ -89,3 +89,26 @@ func TestWatchdogLimitsAdmissionAtTheSecondCheckThatFindsTheLoopLate(t *testing.
 		closeEngine(t, e)
 	})
 }
+
+func TestRepeatedDelaysOfTheWatchdogShortenTheCallTimeout(t *testing.T) {
+	const millisecond = time.Millisecond
+	longDelays := []time.Duration{time.Second, time.Second}
+	for name, test := range map[string]struct {
+		delays          []time.Duration
+		expectedTimeout time.Duration
+	}{
+		"short delays":    {[]time.Duration{50 * millisecond, 50 * millisecond}, 1700 * millisecond},
+		"one pause":       {[]time.Duration{0, time.Minute, 0}, 1700 * millisecond},
+		"repeated delays": {[]time.Duration{300 * millisecond, 0, 200 * millisecond}, 1100 * millisecond},
+		"long delays":     {longDelays, 700 * millisecond},
+		"old delays":      {append(longDelays, make([]time.Duration, 200)...), 1700 * millisecond},
+	} {
+		w := watchdog{electionTimeout: time.Second}
+		for _, delay := range test.delays {
+			w.delays.addDelay(delay)
+		}
+		if timeout := w.getCallTimeout(false); timeout != test.expectedTimeout {
+			t.Errorf("%s: the timeout is %v, expected %v", name, timeout, test.expectedTimeout)
+		}
+	}
+}
