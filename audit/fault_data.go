@@ -22,12 +22,17 @@ func (c *cluster) canLoseBoth(a, b *host) bool {
 	})
 }
 
+const damagedFile = "damaged file"
+
+func drawDataLoss(random *rand.Rand) string {
+	return drawElement(random, "wiped disk", "restored disk", "rolled-back disk", damagedFile)
+}
+
 // prepareDataLoss returns a fault that makes victim lose synced data. It needs a settled cluster.
-func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host) fault {
+func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) fault {
 	hosts := c.shuffleHosts(random)
 	hosts[slices.Index(hosts, victim)], hosts[0] = hosts[0], victim
-	name := drawElement(random, "wiped disk", "restored disk", "rolled-back disk", "damaged file")
-	if name == "damaged file" {
+	if name == damagedFile {
 		return func(c *cluster, random *rand.Rand) { c.damageHost(random, victim) }
 	}
 	replaceData := func() error { return os.RemoveAll(victim.dataDirectory) }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ type formationScenario struct {
 	initialVoters, finalVoters map[termraft.GroupID][]*host
 	// backups holds an image of each victim from before the groups existed. Without images, the victims are wiped.
 	backups map[*host]image
+	// damaged is the host whose file is damaged while the groups form, or nil.
+	damaged *host
 }
 
 func (c *cluster) runFormationScenario(random *rand.Rand) {
@@ -43,7 +46,10 @@ func (c *cluster) runFormationScenario(random *rand.Rand) {
 		}
 	}
 	s.planGroups(hosts)
-	c.runSteps(s.createGroups, s.moveGroups, s.eraseInitialVoters)
+	s.createGroups()
+	if isAnyVetoed := len(c.getGroups()) <= len(s.initialVoters); !isAnyVetoed {
+		c.runSteps(s.moveGroups, s.eraseInitialVoters)
+	}
 }
 
 func (s *formationScenario) planGroups(hosts []*host) {
@@ -75,7 +81,11 @@ func (s *formationScenario) createGroups() {
 	faults := drawFaults(s.random, transientFaults)
 	if len(s.backups) == 0 && s.random.IntN(2) == 0 {
 		// Only victims[0] is a sole voter.
-		faults[0] = s.prepareDataLoss(s.random, drawElement(s.random, excludeHosts(s.hosts, s.victims[0])...))
+		victim, name := drawElement(s.random, excludeHosts(s.hosts, s.victims[0])...), drawDataLoss(s.random)
+		faults[0] = s.prepareDataLoss(s.random, victim, name)
+		if name == damagedFile {
+			s.damaged = victim
+		}
 	}
 	for _, group := range s.listGroups() {
 		s.recordFault("group creation", s.initialVoters[group][0])
@@ -90,14 +100,29 @@ func (s *formationScenario) createGroups() {
 	}
 	s.injectFaults(s.random, faults...)
 	s.waitForCommits(nil)
-	runConcurrently(s.listGroups(), func(group termraft.GroupID) {
-		s.retryUntilSuccess("formation", func() error {
-			return s.makeCall(s.initialVoters[group][0], record.Propose, group)
-		})
-		s.setVoters(group, s.initialVoters[group])
-		s.startSessionClient(group)
-	})
+	runConcurrently(s.listGroups(), s.waitForFormation)
 	s.waitUntilSettled()
+}
+
+// waitForFormation waits until group commits. The only alternative is a veto by the damaged host, which cannot tell an
+// empty replica from one that has lost its entries, and must report its tombstone; see docs/operations.md#lost-group.
+func (s *formationScenario) waitForFormation(group termraft.GroupID) {
+	// The leader of a group that has formed contacts the damaged host well before this time.
+	vetoTime := time.Now().Add(5*time.Second + 5*s.ElectionTimeout)
+	s.retryUntilSuccess("formation", func() error {
+		err := s.makeCall(s.initialVoters[group][0], record.Propose, group)
+		if err == nil {
+			s.setVoters(group, s.initialVoters[group])
+			s.startSessionClient(group)
+		} else if s.damaged != nil && time.Now().After(vetoTime) {
+			reply, _ := s.sendCommand(s.damaged, node.Command{Action: node.GetStatus, Group: group})
+			if strings.Contains(reply.StatusError, "was deleted or has lost its entries") {
+				s.writeEvent(record.Event{Kind: record.Vetoed, Host: uint64(s.damaged.id), Group: uint64(group)})
+				return nil
+			}
+		}
+		return err
+	})
 }
 
 // startGroup starts group in the current and in every later process of h.

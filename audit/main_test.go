@@ -26,7 +26,6 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	for _, name := range []string{
 		"proposal outcomes: committed", "successful reads", "terms with a job", "recoveries of a group",
 		"faults: power loss", "calls: ProposeOnce", "events: quiet", "faults: group creation",
-		"faults: loss of all initial voters",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("Counts[%q] is 0", name)

@@ -33,7 +33,7 @@ func (c *cluster) runQuietRound(random *rand.Rand) {
 	if random.IntN(3) == 0 {
 		faults = drawFaults(random, idleFaults)
 		if random.IntN(2) == 0 {
-			faults[0] = c.prepareDataLoss(random, drawElement(random, c.hosts...))
+			faults[0] = c.prepareDataLoss(random, drawElement(random, c.hosts...), drawDataLoss(random))
 		}
 	}
 	c.quietMutex.Lock()

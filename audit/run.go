@@ -173,10 +173,10 @@ func (c *cluster) runRound(random *rand.Rand) {
 	reconnectAbsent := func() {}
 	switch random.IntN(5) {
 	case 0, 1:
-		faults = append(faults[1:], c.prepareDataLoss(random, hosts[0]))
+		faults = append(faults[1:], c.prepareDataLoss(random, hosts[0], drawDataLoss(random)))
 		if !changesMembership && c.canLoseBoth(hosts[0], hosts[1]) {
 			c.recordFault("data loss on two hosts", hosts[1])
-			faults = append(faults, c.prepareDataLoss(random, hosts[1]))
+			faults = append(faults, c.prepareDataLoss(random, hosts[1], drawDataLoss(random)))
 		}
 	case 2:
 		absent, reconnectAbsent = hosts[0], c.partitionHosts(random, hosts[:1], hosts[1:])

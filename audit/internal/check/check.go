@@ -91,6 +91,7 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 		g.checkJobs()
 		g.checkRecovery()
 		g.checkLostMajority()
+		g.checkVeto()
 	}
 	return c.Report
 }
@@ -110,7 +111,7 @@ func (c *checker) countEvent(event *record.Event) {
 		c.Counts["faults"]++
 		c.Counts["faults: "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
-		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost:
+		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }

@@ -175,6 +175,9 @@ var falsifications = []struct {
 	{"read after a lost majority", "P5 lost majority", func(h history) {
 		h.addEvent("majority loss", 49*ms, record.Event{Kind: record.MajorityLost})
 	}},
+	{"veto of a formed group", "formation", func(h history) {
+		h.addEvent("veto", 950*ms, record.Event{Kind: record.Vetoed})
+	}},
 	{"second group commits", "P5 formation", func(h history) {
 		h["window"].Rule, h["window"].Start, h["window"].Time = "P5 formation", 9*ms, 19*ms
 	}},
