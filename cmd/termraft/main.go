@@ -5,12 +5,20 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
+// singleCoreThreadCount replaces a default GOMAXPROCS of 1, at which a goroutine that waits for the core delays all the
+// timers of the process. See journal/fleet-starvation.md.
+const singleCoreThreadCount = 4
+
 func main() {
+	if runtime.GOMAXPROCS(0) == 1 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(singleCoreThreadCount)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Restoring the default action lets a second signal end a graceful shutdown.
 	context.AfterFunc(ctx, stop)
