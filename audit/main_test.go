@@ -31,4 +31,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 			t.Errorf("Counts[%q] is 0", name)
 		}
 	}
+	if report.Counts["faults: loss of all initial voters"]+report.Counts["events: vetoed"] == 0 {
+		t.Error("no group lost all its initial voters, although none was vetoed")
+	}
 }

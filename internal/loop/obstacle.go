@@ -18,8 +18,8 @@ var obstacleErrors = [...]error{
 	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
 		"if the group was recovered without this host, delete this replica so that it can rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),
-	raft.ObstacleFormationVeto: errors.New("the group exists on other hosts; " +
-		"waiting for its leader to add this one"),
+	raft.ObstacleFormationVeto: errors.New("another host holds this group or its tombstone; " +
+		"waiting for a leader to add this one; if none does, see the group's status on the other hosts"),
 	raft.ObstacleDataLoss: errors.New("this host has lost data, which may have included this group, and does not " +
 		"form it; restore a backup, or, if the group is new or may start empty, run accept-loss (AcceptDataLoss)"),
 	raft.ObstacleTombstone: errors.New("this replica was deleted or has lost its entries, and no leader has said " +

@@ -90,12 +90,15 @@ func (r *Replica) selectQueriedHosts() (links []*Link, isExhaustive bool) {
 			outsideCount--
 		}
 	}
+	if !f.includes(e.Host) && e.hasAddress(e.Host) {
+		outsideCount--
+	}
 	count := outsideCount
 	if outsideCount > maxQueriedHosts {
 		count = maxUnlinkedHosts
 	}
 	for i, _ := slices.BinarySearch(book, e.Host); len(links) < count; i++ {
-		if host := book[i%len(book)]; !f.includes(host) {
+		if host := book[i%len(book)]; !f.includes(host) && host != e.Host {
 			links = append(links, e.GetLink(host))
 		}
 	}
