@@ -57,7 +57,7 @@ func completeFleetOptions(command *cobra.Command, options *fleet.Options, argume
 		options.DataDirectory = options.OutputDirectory
 	}
 	if len(arguments) == 0 {
-		options.Scenario = scenario.NewDemo(runtime.GOMAXPROCS(0))
+		options.Scenario = scenario.NewDemo(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 		return nil
 	}
 	options.Scenario, err = scenario.ReadFile(arguments[0])
