@@ -84,10 +84,8 @@ and 971 ms with a host cut off, and 565 and 541 ms with flaky links, where the s
 | 303e456 (before) | 969, 3,556 | over 430 | 38,878 | 54 | 215, 573, 220, 233 |
 | 7c287ef | 0, 291 | 2 | 3,361 | 50 | 197, 270, 467, 1,860 |
 
-The flapping is gone, but **p99 over the whole run is worse:** 483 and 1,417 ms against 268. The tail is the hottest group's,
-whose client shares a core with one of its replicas. That client's generator ran 302 and 671 ms late at p99, against 130. A
-likely reason is that the handovers, by chance, took work off that core; the window may add to it. This was not isolated.
-Leaders are balanced by count, and nothing moves them by load.
+The flapping was gone, but p99 over the whole run was 483 and 1,417 ms against 268. The tail is the hottest group's, whose
+client shares a core with one of its replicas. `fleet-hot-group.md` looks for the cause, and finds none in these changes.
 
 ## Wrong guesses
 
@@ -98,11 +96,68 @@ Leaders are balanced by count, and nothing moves them by load.
 - **The loop competes with thousands of goroutines.** A host had about a hundred.
 - **The 200 machines would show the bug again.** The old code passed there this time. Only the overloaded ten fail reliably.
 
-## Not solved
+## Admission while nothing commits
 
-A caller without a window can still build a backlog under which even the watchdog is late: 383 calls of up to 2,178 ms in one
-run of four. Admission reacts to slow commits, so it admits everything while a group commits nothing. Lowering the limit after
-a late tick was not tried; it would also refuse calls after a harmless pause.
+Without the window, one run in four above still had late calls. Admission reacted only to slow commits, ran only when the loop
+did, and counted timeouts as progress. Four runs were also too few: ten showed that P1 failed with the window too.
+
+| Step | Change |
+|---|---|
+| A (b5c3589) | Four ticks without a commit on a busy or late loop are congestion. So are two checks of the watchdog that find the loop late. Only successful calls count for the rate |
+| B (in 5e3c42b) | Repeated late ticks are congestion, whatever the commits show. One late tick is what a pause causes |
+| C (in 5e3c42b) | On such a host the least limit is what it finishes in one ET, down to 256 KiB, instead of 4 MiB |
+| D (cf78928) | The watchdog ends calls earlier, down to 0.7 ET, by four times its own second highest recent delay |
+| E (14ac3c0) | The command runs with `GOMAXPROCS` 4 where the default is 1. It was measured through the environment variable |
+
+`machines-10-starved.json` on twenty sets of ten machines, in four series with rotated variants. Machines differ, so rows are
+only roughly comparable. `Unknown` and resident memory are the medians of each series.
+
+| Window | Variant | Passed | Broke P1 | Broke P4 | Longest call, ms | `Unknown` | Resident, MiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| None | Before (d217ec4) | 4 of 10 | 4 | 5 | 3,595 | 58,000 | 140 |
+| None | A | 5 of 10 | 3 | 3 | 2,519 | 76,000 | 152 |
+| None | A, B | 5 of 10 | 4 | 2 | 2,232 | 20,000 | 160 |
+| None | A, B, C | 7 of 10 | 3 | 1 | 3,199 | 14,000 | 100 |
+| None | A, D | 6 of 10 | 1 | 2 | 2,059 | 59,000 | 144 |
+| None | A to D | 15 of 20 | 0 | 5 | 1,986 | 14,000-50,000 | 105-139 |
+| None | **A to E** | 10 of 10 | 0 | 0 | 1,815 | 1,400-2,000 | 79-80 |
+| 4,096 | Before (d217ec4) | 8 of 10 | 2 | 0 | 2,017 | 1,300 | 70 |
+| 4,096 | A | 9 of 10 | 0 | 1 | 1,998 | 1,900 | 73 |
+| 4,096 | A to D | 14 of 20 | 2 | 5 | 2,291 | 0-900 | 54-62 |
+| 4,096 | **A to E** | 10 of 10 | 0 | 0 | 1,759 | 0 | 58-61 |
+
+One "A, D" run failed in its setup. Twenty more runs are left out, because their machines were started after time 0.
+
+**The backlog of calls was the wrong suspect.** A probe logged every interval of over 500 ms between two checks of the watchdog.
+The longest, of about a second, had under 100 KB of calls in progress, about 50 ms of CPU time and 800-1,800 page faults. The
+process had a twentieth of a core and one thread for Go code, so the timer waited for whichever goroutine held that thread. Four
+threads let the kernel run the timer. They also raise the process's share of a contended core; the two effects were not
+separated. So admission (B, C) saves timeouts and memory, while D and E keep the promises.
+
+With one thread and the window, A to D broke P4 more often than the code before. In the two such runs that were read, the gaps
+were simultaneous and in groups with one client. C multiplies refusals by about ten, and their retries load that client. Whether
+C causes the gaps was not isolated.
+
+Other effects, on one computer with loopback:
+
+- **The onset of overload** (`bench/peers -workload overload -rate 900000 -duration 2s`, three alternating rounds, idle cores):
+  peak resident memory fell from 1,165 (worst 1,213) to 773 (807) MiB, and commits rose from 562,000 to 633,000 a second. With
+  other work on the same cores both versions sometimes collapse: the worst rounds committed 100,000 before and 3,000 after.
+- **Admission cannot bring that to 256 MiB.** At the onset the ledger held at most 45 MiB, while 130-300 MiB were live: log
+  arrays, byte buffers, the completion queue and the inbox. The collector doubles that.
+- **A burst of 100,000 proposals** of 128 bytes had no refusal in 24 trials, on ten cores and on two. With three hosts on two
+  busy cores a burst takes 300 ms to submit, and 1 trial in 21 had refusals, before and after A. A threshold of two ticks
+  instead of four made that 6 in 21, against 2.
+- **`one-group` gets refusals, before and after:** in 3 and 2 of 4 rounds. Its closed loop has 85 ms of latency. Presumably one slow
+  tick starts the limit, and its retries then keep it in force. This is not solved.
+
+## Requests that never commit
+
+One passing run left 47,876 requests uncommitted. All were in the hottest group, and were due in seconds 26 to 30. That group was
+offered 18,600 a second, more than its machines could commit, and the run had a gap of 4.7 s. So the queue behind the client's
+window grew past `RetryTimeout`. The whole run had only 25,378 `NotLeader` and `Unknown` calls, so most of those requests were
+probably never sent: the client ended them with `ErrOverloaded`. That is the intended load shedding, and no promise covers it. It
+recurred in 1 of the 10 runs of the final code with the window.
 
 ## The fault tests on two cores
 
