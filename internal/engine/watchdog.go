@@ -36,8 +36,8 @@ type watchdog struct {
 	delays      checkDelays
 }
 
-// checkDelays records how much longer than its interval the watchdog takes from the start of one check to the end of
-// the next.
+// checkDelays records how much longer than its interval the watchdog takes from the end of one check to the end of
+// the next. These periods do not overlap, so a pause of the process counts once.
 type checkDelays struct {
 	previousCheckAt time.Duration
 	// repeated is the second highest delay, because the highest may be a pause of the process. Both decay.
@@ -98,10 +98,11 @@ func (w *watchdog) checkCalls() {
 	w.watched = slices.DeleteFunc(append(w.watched, chunks...), func(chunk *watchChunk) bool {
 		return !chunk.expireCalls(expiredBefore)
 	})
+	endedAt := w.getTime()
 	if w.delays.previousCheckAt != 0 {
-		w.delays.addDelay(w.getTime() - w.delays.previousCheckAt - w.getCheckInterval())
+		w.delays.addDelay(endedAt - w.delays.previousCheckAt - w.getCheckInterval())
 	}
-	w.delays.previousCheckAt = now
+	w.delays.previousCheckAt = endedAt
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,4 +112,31 @@ func TestRepeatedDelaysOfTheWatchdogShortenTheCallTimeout(t *testing.T) {
 			t.Errorf("%s: the timeout is %v, expected %v", name, timeout, test.expectedTimeout)
 		}
 	}
+}
+
+func TestOnePauseDuringACheckKeepsTheCallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// A check reads the clock at its start and at its end. The pause precedes each of these readings in turn.
+		for pauseIndex := range 8 {
+			var readingCount atomic.Int64
+			startedAt := time.Now().Add(-time.Hour)
+			w := watchdog{electionTimeout: time.Second, getTime: func() time.Duration {
+				if readingCount.Add(1) > int64(pauseIndex) {
+					return time.Since(startedAt) + time.Minute
+				}
+				return time.Since(startedAt)
+			}}
+			call := &request.Request{StartedAt: 2 * time.Hour}
+			w.watchCall(call)
+			time.Sleep(1050 * time.Millisecond)
+			w.mutex.Lock()
+			timeout := w.getCallTimeout(false)
+			w.mutex.Unlock()
+			if timeout != 1700*time.Millisecond {
+				t.Errorf("after a pause before clock reading %d the timeout is %v, expected 1.7s", pauseIndex, timeout)
+			}
+			call.Abort(request.ErrTimeout)
+			time.Sleep(time.Second)
+		}
+	})
 }
