@@ -217,6 +217,32 @@ func TestProposeBatchIsAdjacentAmongOtherProposals(t *testing.T) {
 	})
 }
 
+// The batch exceeds what a congested host admits for one group. Its refusals alone must not keep that limit in force.
+func TestRetriedBatchIsAdmittedAfterCongestion(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		replica, batch := c.setLeader(1), make([][]byte, 16)
+		for i := range batch {
+			batch[i] = newPayload(256 << 10)
+		}
+		for _, host := range c.GetHostIDs() {
+			c.delaySyncs(host, electionTimeout/5)
+		}
+		_, err := replica.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		c.waitWithin(electionTimeout, "congestion", func() bool { return c.GetHost(1).Stats().Congested })
+		for _, host := range c.GetHostIDs() {
+			c.delaySyncs(host, 0)
+		}
+		for deadline := time.Now().Add(10 * electionTimeout); time.Now().Before(deadline); {
+			if _, err = c.getTerm(1).ProposeBatch(t.Context(), batch); !termraft.IsRetryable(err) {
+				break
+			}
+			time.Sleep(electionTimeout / 20)
+		}
+		requireNoError(t, err)
+	})
+}
+
 func TestRefusedBatchAppendsNothing(t *testing.T) {
 	type refusal struct {
 		lastSize int

@@ -63,13 +63,13 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *Fut
 }
 
 // admit charges a call to the group's share of memory and copies its data, or returns the cause of its refusal.
-func (g *Group) admit(call *request.Request) error {
+func (g *Group) admit(call *request.Request, isBatchTail bool) error {
 	switch {
 	case call.IsDone():
 		return call.GetResult().Err
 	case g.host.isClosed.Load():
 		return ErrClosed
-	case call.Kind <= request.KindRead && !g.account.Charge(call):
+	case call.Kind <= request.KindRead && !g.account.Charge(call, isBatchTail):
 		return ErrOverloaded
 	}
 	call.Data = bytes.Clone(call.Data)
@@ -77,7 +77,7 @@ func (g *Group) admit(call *request.Request) error {
 }
 
 func (g *Group) submit(future *Future) *Future {
-	if err := g.admit(&future.request); err != nil {
+	if err := g.admit(&future.request, false); err != nil {
 		future.request.Abort(err)
 	} else {
 		g.post(&future.request)

@@ -108,7 +108,7 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 		calls[i] = &futures[i].request
 		calls[i].StartedAt = calls[0].StartedAt
 		if refusal == nil {
-			refusal = g.admit(calls[i])
+			refusal = g.admit(calls[i], i > 0)
 		}
 	}
 	if refusal == nil {

@@ -29,9 +29,13 @@ type Account struct {
 
 // Charge counts a request that has not been submitted against the account until the request ends. It reports false,
 // and charges nothing, if the group has used up its share.
-func (a *Account) Charge(r *Request) bool {
+//
+// isBatchTail marks the members of a batch after the first. CongestedLimitBytes does not apply to them: a batch above
+// that limit would be refused at every retry, and those refusals would keep the limit in force.
+func (a *Account) Charge(r *Request, isBatchTail bool) bool {
 	size := r.getSize()
-	if a.fits(a.Ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size, size, r.Fence != 0) {
+	totalBytes, groupBytes := a.Ledger.Bytes.Add(size)-size, a.bytes.Add(size)-size
+	if a.fits(totalBytes, groupBytes, size, r.Fence != 0, isBatchTail) {
 		r.account = a
 		return true
 	}
@@ -44,16 +48,17 @@ func (a *Account) Charge(r *Request) bool {
 // RefuseEarly reports whether congestion rules out an unfenced proposal, before anything has been allocated for it.
 func (a *Account) RefuseEarly(data []byte) bool {
 	if a.Ledger.CongestedLimitBytes.Load() == 0 ||
-		a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false) {
+		a.fits(a.Ledger.Bytes.Load(), a.bytes.Load(), int64(GetSize(data)), false, false) {
 		return false
 	}
 	a.countRefusal(KindPropose)
 	return true
 }
 
-func (a *Account) fits(totalBytes, groupBytes, size int64, isFenced bool) bool {
+func (a *Account) fits(totalBytes, groupBytes, size int64, isFenced, isBatchTail bool) bool {
 	limit := a.Ledger.LimitBytes
-	if congestedLimit := int(a.Ledger.CongestedLimitBytes.Load()); congestedLimit != 0 && groupBytes > 0 {
+	congestedLimit := int(a.Ledger.CongestedLimitBytes.Load())
+	if congestedLimit != 0 && groupBytes > 0 && !isBatchTail {
 		if isFenced {
 			congestedLimit *= 2 // leader jobs must get their work done while clients are being refused
 		}

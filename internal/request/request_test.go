@@ -47,7 +47,7 @@ func TestRacingEndsGiveOneTrueResult(t *testing.T) {
 	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
 	for range 5000 {
 		r, listener, isAppended := &Request{Data: []byte("data")}, &countingListener{}, false
-		if !account.Charge(r) {
+		if !account.Charge(r, false) {
 			t.Fatal("an empty account refuses a request")
 		}
 		var racers sync.WaitGroup
@@ -93,7 +93,7 @@ func TestAccountRefusesBeyondItsShareUntilRequestsEnd(t *testing.T) {
 	fillAccount := func() (charged []*Request) {
 		for {
 			r := &Request{Data: make([]byte, 1000)}
-			if !account.Charge(r) {
+			if !account.Charge(r, false) {
 				r.Abort(ErrOverloaded)
 				return charged
 			}
@@ -115,8 +115,8 @@ func TestAccountRefusesBeyondItsShareUntilRequestsEnd(t *testing.T) {
 func TestLedgerCountsOnlyTheBytesOfSuccessfulRequests(t *testing.T) {
 	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
 	succeeding, expiring := &Request{Data: make([]byte, 10)}, &Request{Data: make([]byte, 1000)}
-	account.Charge(succeeding)
-	account.Charge(expiring)
+	account.Charge(succeeding, false)
+	account.Charge(expiring, false)
 	succeeding.Complete(wire.Position{}, nil, nil)
 	expiring.Abort(ErrTimeout)
 	if actual, expected := account.Ledger.SucceededBytes.Load(), uint64(GetSize(succeeding.Data)); actual != expected {
