@@ -56,15 +56,17 @@ func (a *Account) RefuseEarly(data []byte) bool {
 }
 
 func (a *Account) fits(totalBytes, groupBytes, size int64, isFenced, isBatchTail bool) bool {
-	limit := a.Ledger.LimitBytes
-	congestedLimit := int(a.Ledger.CongestedLimitBytes.Load())
+	groupCount, congestedLimit := int(a.Ledger.GroupCount.Load()), int(a.Ledger.CongestedLimitBytes.Load())
 	if congestedLimit != 0 && groupBytes > 0 && !isBatchTail {
 		if isFenced {
 			congestedLimit *= 2 // leader jobs must get their work done while clients are being refused
 		}
-		limit = min(limit, congestedLimit)
+		// Only the backlog counts, so that a request which is larger than this limit can be admitted too.
+		if !budget.Fits(congestedLimit, groupCount, int(totalBytes), int(groupBytes), 0) {
+			return false
+		}
 	}
-	return budget.Fits(limit, int(a.Ledger.GroupCount.Load()), int(totalBytes), int(groupBytes), int(size))
+	return budget.Fits(a.Ledger.LimitBytes, groupCount, int(totalBytes), int(groupBytes), int(size))
 }
 
 func (a *Account) countRefusal(kind Kind) {

@@ -123,3 +123,15 @@ func TestLedgerCountsOnlyTheBytesOfSuccessfulRequests(t *testing.T) {
 		t.Errorf("SucceededBytes is %d, expected %d", actual, expected)
 	}
 }
+
+// A request above the limit would otherwise be refused at every retry for as long as its group has other traffic.
+func TestCongestionLimitsTheBacklogAndNotTheSizeOfARequest(t *testing.T) {
+	account, data := Account{Ledger: &Ledger{LimitBytes: 256 << 20}}, make([]byte, 8<<20)
+	account.Ledger.CongestedLimitBytes.Store(4 << 20)
+	if !account.Charge(&Request{}, false) || account.RefuseEarly(data) || !account.Charge(&Request{Data: data}, false) {
+		t.Fatal("a request of 8 MiB was refused behind one empty request")
+	}
+	if !account.RefuseEarly(nil) || account.Charge(&Request{}, false) {
+		t.Error("a request was admitted behind 8 MiB, with a CongestedLimitBytes of 4 MiB")
+	}
+}
