@@ -21,6 +21,8 @@ type groupRecord struct {
 
 	// entries holds a checksum of every entry that a leader has sent.
 	entries map[wire.Position]uint32
+	// electedTerms holds the terms of the uncommitted entries of each leader at its election, by index and leader term.
+	electedTerms map[wire.Position]uint64
 
 	// campaigns holds the voters that have granted each campaign that is not a pre-vote, and votes what each replica
 	// granted in each term.
@@ -44,7 +46,7 @@ func newGroupRecord(w *world, id wire.GroupID) *groupRecord {
 		id: id, leaders: map[uint64]wire.HostID{}, membership: &wire.Membership{}, applied: map[uint64]appliedEntry{},
 		entries: map[wire.Position]uint32{}, campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
 		durableVotes: map[termKey]wire.ReplicaID{}, durableIndexes: map[termKey]uint64{},
-		durableHosts: map[wire.HostID]bool{},
+		durableHosts: map[wire.HostID]bool{}, electedTerms: map[wire.Position]uint64{},
 	}
 	s, stride := &w.settings, 1
 	if s.isSparse {
@@ -58,6 +60,18 @@ func newGroupRecord(w *world, id wire.GroupID) *groupRecord {
 }
 
 func (g *groupRecord) getCommit() uint64 { return uint64(len(g.committedTerms)) }
+
+// getLeaderTermAt returns the term of the entry at index in the log of the leader of leaderTerm.
+func (g *groupRecord) getLeaderTermAt(leaderTerm, index uint64) uint64 {
+	key := wire.Position{Index: index, Term: leaderTerm}
+	if term, exists := g.electedTerms[key]; exists {
+		return term
+	}
+	if _, isSent := g.entries[key]; isSent || index > g.getCommit() {
+		return leaderTerm
+	}
+	return g.committedTerms[index-1]
+}
 
 func (r *replica) getRaft() *raft.Replica { return r.process.loop.GetReplica(r.record.id) }
 
@@ -96,6 +110,9 @@ func (r *replica) checkElection() {
 		w.fail("election safety", "group %d term %d: host %d leads after host %d", g.id, term, id, earlier)
 	}
 	g.leaders[term] = id
+	for index := protocol.GetCommit() + 1; index <= protocol.GetLastIndex(); index++ {
+		g.electedTerms[wire.Position{Index: index, Term: term}] = getTermAt(protocol, index)
+	}
 	self := wire.Member{Host: id, Replica: protocol.GetHardState().Replica}
 	if g.durableVotes[termKey{self.Replica, term}] != self.Replica {
 		w.fail("durable vote", "group %d: host %d leads term %d before its own vote is synced", g.id, id, term)

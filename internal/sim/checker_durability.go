@@ -99,7 +99,10 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 	}
 	if match > p.acknowledged.Index {
 		p.acknowledged, p.commit = wire.Position{Index: match}, max(p.commit, min(match, protocol.GetCommit()))
-		if match >= protocol.GetBase().Index {
+		if protocol.GetTerm() > envelope.Term {
+			// Later in the same step, the next leader may have replaced the entry in memory.
+			p.acknowledged.Term = g.getLeaderTermAt(envelope.Term, match)
+		} else if match >= protocol.GetBase().Index {
 			p.acknowledged.Term = getTermAt(protocol, match)
 		}
 	}

@@ -63,3 +63,31 @@ func TestRegression_DamagedLearnerIsNotPromoted(t *testing.T) {
 		repair.stop()
 	})
 }
+
+// A follower acknowledged a synced entry, and replaced it with the next leader's in the same step. The checker took the
+// acknowledged term from the log after that step, and so reported a loss.
+func TestRegression_AcknowledgedEntryIsReplacedInTheSameStep(t *testing.T) {
+	runScript(t, getScriptSettings(5), 3, func(s *script) {
+		term, index := s.getRaft(1).GetTerm(), s.getLastIndex(1)+1
+		s.partition(hostIDs{1, 5}, hostIDs{2, 3, 4})
+		s.getReplica(1).propose(term)
+		key := termKey{s.getRaft(5).GetHardState().Replica, term}
+		s.waitUntil(electionTimeout, "the sync on host 5", func() bool { return s.group.durableIndexes[key] == index })
+		s.getHost(5).process.pause(3 * electionTimeout)
+		s.partition(hostIDs{1}, hostIDs{2, 3, 4, 5})
+		successor := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Term > term })
+		s.runFor(5 * electionTimeout / 2)
+		// The frames wait in the input of host 5, so that the step which completes its write also reads them.
+		for _, held := range successor.stop().frames {
+			s.getHost(5).process.receive(held.frame)
+		}
+		isReplaced := false
+		observer := s.observeMessages(func(m message) {
+			if m.Kind == wire.KindAppendResponse && m.sender == 5 && m.Term == term {
+				isReplaced = getTermAt(s.getRaft(5), index) > term
+			}
+		})
+		s.waitUntil(electionTimeout, "an acknowledgement of the replaced entry", func() bool { return isReplaced })
+		observer.stop()
+	})
+}
