@@ -41,6 +41,10 @@ p99 in ms, alternating runs on idle VMs. Rows in one block ran together; blocks 
 | Before the next row | 58, 52, 39 | 32, 27, 31 at 1,000,000/s | |
 | Queues stay at the start of their arrays, and shrink (`600741f`) | 50, 38, 55 | 48, 18, 34 | Yes, for memory: log tails held 53-63 MiB of empty slots after an overload |
 
+At 60,000/s, builds with eviction at dispatch had a p99 4-13% higher in six pairs out of six. Restricting it to saturated
+hosts changed nothing in six further pairs (medians of 2.68 and 2.63 ms), so that guess was wrong and the switch was dropped.
+If the difference is real, its cause is not known.
+
 Huge pages for the heap changed nothing (107 and 54 against 52 and 67, at 450,000/s on a busy machine).
 
 ## Why prefetching failed
@@ -64,6 +68,13 @@ With 300 groups the garbage collector sets the tail. `GOGC=400` took p99 at 800,
 16.4 (and from 29 to 38 in a disturbed run); with 3,000 groups it gained nothing. A ballast allocation inside the library
 would do the same, but it would change the memory of the embedding process to flatter a benchmark, so the setting is left
 to that process.
+
+## A fencing bug from a fast path
+
+`hasCalls` lets a flush skip the call queues of a replica that has none. That also skipped the update of the term against
+which fenced proposals are checked, so one that arrived in the last step of its term was forwarded to the next leader,
+against P3. Ten thousand simulator seeds missed it; a review found it (`1f54508`), and it now has a script and a planted
+defect.
 
 ## Reads
 
