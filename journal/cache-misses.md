@@ -41,7 +41,7 @@ p99 in ms, alternating runs on idle VMs. Rows in one block ran together; blocks 
 | Before the next row | 58, 52, 39 | 32, 27, 31 at 1,000,000/s | |
 | Queues stay at the start of their arrays, and shrink (`600741f`) | 50, 38, 55 | 48, 18, 34 | Yes, for memory: log tails held 53-63 MiB of empty slots after an overload |
 
-At 60,000/s, builds with eviction at dispatch had a p99 4-13% higher in six pairs out of six. Restricting it to saturated
+At 60,000/s, builds with eviction at dispatch had a p99 4-14% higher in six pairs out of six. Restricting it to saturated
 hosts changed nothing in six further pairs (medians of 2.68 and 2.63 ms), so that guess was wrong and the switch was dropped.
 If the difference is real, its cause is not known.
 
