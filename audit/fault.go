@@ -4,6 +4,7 @@ package main
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -16,16 +17,18 @@ import (
 // A fault returns when it has ended.
 type fault func(c *cluster, random *rand.Rand)
 
-// transientFaults lose no synced data, so that any of them may overlap.
-var transientFaults = []fault{
-	(*cluster).restartHosts,
-	(*cluster).restartHosts,
+// idleFaults are the transient faults that make no call, other than Close.
+var idleFaults = []fault{
 	(*cluster).restartHosts,
 	(*cluster).losePowerEverywhere,
 	(*cluster).pauseHosts,
 	(*cluster).partitionMinority,
 	(*cluster).cutRandomLinks,
 	(*cluster).stallDisks,
+}
+
+// transientFaults lose no synced data, so that any of them may overlap. A repeated one is drawn more often.
+var transientFaults = slices.Concat([]fault{(*cluster).restartHosts, (*cluster).restartHosts}, idleFaults, []fault{
 	(*cluster).failDisks,
 	(*cluster).forceSnapshots,
 	(*cluster).runStepDownStorm,
@@ -33,7 +36,7 @@ var transientFaults = []fault{
 	newTemporaryFault(node.BlockApply),
 	newTemporaryFault(node.BlockJobs),
 	newTemporaryFault(node.Drain),
-}
+})
 
 // drawFaults returns one to three of choices.
 func drawFaults(random *rand.Rand, choices []fault) (faults []fault) {

@@ -16,16 +16,6 @@ import (
 // maxQuietExtension lets a quiet period outlast the election timeouts for which a host remembers a lack of CPU time.
 const maxQuietExtension = 3 * time.Second
 
-// idleFaults are the transient faults that make no call, other than Close.
-var idleFaults = []fault{
-	(*cluster).restartHosts,
-	(*cluster).losePowerEverywhere,
-	(*cluster).pauseHosts,
-	(*cluster).partitionMinority,
-	(*cluster).cutRandomLinks,
-	(*cluster).stallDisks,
-}
-
 // runQuietRound suspends all calls, and injects faults into the idle hosts. The calls resume either after the faults,
 // or while a former leader is still down, paused or cut off.
 func (c *cluster) runQuietRound(random *rand.Rand) {

@@ -87,7 +87,7 @@ func (p *Pool) enqueueItems(m *Mailbox, items []loop.ApplyItem) {
 		count := copy(m.last.items[m.last.count:], items)
 		m.last.count, items = m.last.count+count, items[count:]
 	}
-	if !m.isScheduled && m.first != nil {
+	if !m.isScheduled {
 		m.isScheduled = true
 		p.waiting.Push(m)
 	}

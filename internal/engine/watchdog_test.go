@@ -15,20 +15,26 @@ import (
 
 // blockingDriver blocks the loop's goroutine at each new view until release is closed.
 type blockingDriver struct {
-	loop.Driver
 	release chan struct{}
 }
 
 func (d *blockingDriver) HandleView() { <-d.release }
 
+// startBlockedEngine returns an engine whose loop is blocked in the driver of its only group.
+func startBlockedEngine(t *testing.T) (*Engine, *loop.Group, *blockingDriver) {
+	t.Helper()
+	e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
+	driver := &blockingDriver{release: make(chan struct{})}
+	group := loop.NewGroup(1, nil)
+	group.Driver = driver
+	e.PostCommand(loop.StartGroup{Group: group})
+	synctest.Wait()
+	return e, group, driver
+}
+
 func TestCallsEndWhileTheLoopIsBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
-		driver := &blockingDriver{release: make(chan struct{})}
-		group := loop.NewGroup(1, nil)
-		group.Driver = driver
-		e.PostCommand(loop.StartGroup{Group: group})
-		synctest.Wait()
+		e, group, driver := startBlockedEngine(t)
 		newCall := func(kind request.Kind) *request.Request {
 			return &request.Request{Kind: kind, StartedAt: e.GetTime()}
 		}
@@ -69,12 +75,7 @@ func TestCallsEndWhileTheLoopIsBlocked(t *testing.T) {
 
 func TestWatchdogLimitsAdmissionAtTheSecondCheckThatFindsTheLoopLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
-		driver := &blockingDriver{release: make(chan struct{})}
-		group := loop.NewGroup(1, nil)
-		group.Driver = driver
-		e.PostCommand(loop.StartGroup{Group: group})
-		synctest.Wait()
+		e, group, driver := startBlockedEngine(t)
 		e.Submit(loop.Submission{Group: group, Request: &request.Request{StartedAt: e.GetTime()}})
 		expectLimitAfter := func(delay time.Duration, expectedBytes int64) {
 			t.Helper()

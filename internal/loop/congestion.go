@@ -20,7 +20,6 @@ type congestion struct {
 	// minLatency is the fastest commit since the last tick, and baseLatency that of the recent uncongested ticks.
 	minLatency, baseLatency  time.Duration
 	succeededBytes, refusals uint64 // the ledger's totals at the previous tick
-	tickedAt                 time.Duration
 	// meanRate is the moving average of the bytes per second of successful calls.
 	meanRate float64
 	// stalledTickCount counts the consecutive ticks with calls in progress, no commit, and too little CPU time.
@@ -60,7 +59,7 @@ func (l *Loop) tickCongestion() {
 		// The base falls at once and rises slowly, so that it follows a slow network but not a growing queue.
 		c.baseLatency = min(c.minLatency, c.baseLatency+e.ElectionTimeout/200)
 	}
-	elapsed := e.Now - c.tickedAt
+	elapsed := e.Now - l.getPreviousTickTime()
 	rate := float64(succeededBytes-c.succeededBytes) / elapsed.Seconds()
 	c.meanRate += (rate - c.meanRate) * min(0.5, elapsed.Seconds()/e.ElectionTimeout.Seconds())
 	limit := int64(0)
@@ -74,5 +73,5 @@ func (l *Loop) tickCongestion() {
 		limit = max(int64(2*rate*target.Seconds()), minLimit)
 	}
 	ledger.CongestedLimitBytes.Store(limit)
-	c.minLatency, c.succeededBytes, c.refusals, c.tickedAt = raft.Never, succeededBytes, refusals, e.Now
+	c.minLatency, c.succeededBytes, c.refusals = raft.Never, succeededBytes, refusals
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// housekeepingPerStep is the least number of replicas that one step serves.
 	housekeepingPerStep = 32
-	// idleTickInterval is the number of ticks between two housekeepings of a replica that has nothing in progress.
+	// idleTickInterval is the number of heartbeat intervals between two housekeepings of an idle replica.
 	idleTickInterval = 8
 )
 

@@ -8,7 +8,6 @@ type saturation struct {
 	// isActive says that the loop is short of CPU time, so that work which no call waits for is done in batches.
 	isActive        bool
 	busyNanoseconds uint64
-	tickedAt        time.Duration
 	// lateTickAt is the time of the last tick that was late by more than its interval, or zero.
 	lateTickAt time.Duration
 	// starvedUntil is set by the second late tick in a short time. A pause of the process causes only one.
@@ -21,9 +20,9 @@ type saturation struct {
 // the batching that the flag enables lowers the share.
 func (l *Loop) tickSaturation() {
 	s, e, busyNanoseconds := &l.saturation, &l.environment, l.stats.BusyNanoseconds.Load()
-	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-s.tickedAt+1)
+	share := float64(busyNanoseconds-s.busyNanoseconds) / float64(e.Now-l.getPreviousTickTime()+1)
 	s.isActive = share > 0.45 || s.isActive && share > 0.2
-	if s.tickedAt != 0 {
+	if l.getPreviousTickTime() != 0 {
 		lateness := max(0, e.Now-l.timers.tickAt)
 		s.totalLateness, s.peakLateness = s.totalLateness+lateness, max(lateness, s.peakLateness*15/16)
 		if lateness > e.GetHeartbeatInterval() {
@@ -33,7 +32,7 @@ func (l *Loop) tickSaturation() {
 			s.lateTickAt = e.Now
 		}
 	}
-	s.busyNanoseconds, s.tickedAt = busyNanoseconds, e.Now
+	s.busyNanoseconds = busyNanoseconds
 }
 
 func (l *Loop) isShortOfCPU() bool {
