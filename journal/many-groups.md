@@ -50,6 +50,9 @@ for each group does. Commit `cfd93ee` has the goroutines. Three alternating runs
 | p99 with 3,000 groups at 600,000/s, ms | 58, 51, 81 | 60, 77, 147 |
 | Resident MiB with 30,000 groups | 271, 295, 291 | 401, 397, 393 |
 
+An earlier series is left out of the table: on that VM both builds fell behind at 600,000/s and 1,000,000/s, and once with
+30,000 groups. The calm p50 had doubled there, so we blame its neighbours, but did not establish that.
+
 The pool stays: it needs 5% less CPU at high rates and 110 MiB less with 30,000 groups. For the same reason the promotion
 job starts only when a member is ready for it.
 
