@@ -23,6 +23,11 @@ Full blocks leave the resident set through `MADV_DONTNEED`; otherwise the histor
 target. A request is recorded before it is sent, because with embedded load the client dies with its host. Times are on
 `CLOCK_MONOTONIC`, which processes share and a clock jump does not move.
 
+Blocks had no checksum at first, on the guess that damage would always break the decoding or a promise. It does not: 64
+random bytes could decode as valid records that replaced three whole writes, and the delta encoding kept the rest consistent.
+The test's outcome depended on the recorded times, so it failed only sometimes. Each block now has a running CRC-32C, stored
+in one word with the length. An apply then took 76-81 ns and a request 228-239 ns, on a busier machine than above.
+
 ## Checking
 
 Groups are independent, and each block belongs to one, so the checker loads one group at a time for each core, with at

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -74,20 +75,21 @@ func (a *archive) indexFile(path string) error {
 		} else if err != nil {
 			return err
 		}
-		if binary.NativeEndian.Uint32(header) == 0 {
+		if binary.NativeEndian.Uint64(header) == 0 {
 			continue
 		}
-		sequence, group := binary.NativeEndian.Uint32(header[4:]), binary.NativeEndian.Uint64(header[8:])
+		sequence := binary.NativeEndian.Uint64(header[sequenceOffset:])
+		group := binary.NativeEndian.Uint64(header[groupOffset:])
 		s := streams[group]
 		if s == nil {
 			s = &storedStream{file: file, host: host, createdAt: createdAt}
 			streams[group], a.streams[group] = s, append(a.streams[group], s)
 		}
-		if int(sequence) != len(s.offsets) {
+		if sequence != uint64(len(s.offsets)) {
 			s.damaged = true
 			continue
 		}
-		s.offsets, s.earlierRequests = append(s.offsets, offset), binary.NativeEndian.Uint64(header[16:])
+		s.offsets, s.earlierRequests = append(s.offsets, offset), binary.NativeEndian.Uint64(header[earlierRequestsOffset:])
 		a.blockCount[group]++
 	}
 }
@@ -113,7 +115,8 @@ func estimateRequests(streams []*storedStream) (count uint64) {
 	return count + count/64 // for repeated commits
 }
 
-// readRecords calls readRecord for each record. It sets s.damaged and stops at a malformed one.
+// readRecords calls readRecord for each record. It sets s.damaged and stops at a malformed one, or at a
+// block with a wrong checksum.
 func (s *storedStream) readRecords(readRecord func(d *decoder)) error {
 	block := make([]byte, blockBytes)
 	for _, offset := range s.offsets {
@@ -121,8 +124,10 @@ func (s *storedStream) readRecords(readRecord func(d *decoder)) error {
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		used := int(binary.NativeEndian.Uint32(block))
-		d := decoder{failed: used < blockHeaderBytes || used > length}
+		lengthAndChecksum := binary.NativeEndian.Uint64(block)
+		used, checksum := int(uint32(lengthAndChecksum)), uint32(lengthAndChecksum>>32)
+		d := decoder{failed: used < blockHeaderBytes || used > length ||
+			crc32.Checksum(block[sequenceOffset:used], checksumTable) != checksum}
 		if !d.failed {
 			d.data = block[blockHeaderBytes:used]
 		}

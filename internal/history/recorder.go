@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -26,11 +27,16 @@ const (
 	extentBytes = 64 << 20
 	blockBytes  = 16 << 10 // a multiple of every supported page size
 
-	// A block starts with its used length (uint32), its sequence number in the stream (uint32), its group (uint64) and
-	// the number of requests in the stream's earlier blocks (uint64).
-	blockHeaderBytes = 24
-	maxRecordBytes   = 128
+	// A block starts with four uint64 fields. The first has the used length in its low half, and in its high half the
+	// checksum of the used bytes from sequenceOffset.
+	sequenceOffset        = 8  // the block's sequence number in the stream
+	groupOffset           = 16 // the stream's group
+	earlierRequestsOffset = 24 // the number of requests in the stream's earlier blocks
+	blockHeaderBytes      = 32
+	maxRecordBytes        = 128
 )
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Recorder writes the history of one process. A record is in the page cache when its method returns, so it survives
 // SIGKILL. All methods are safe for concurrent use.
@@ -140,7 +146,8 @@ type stream struct {
 	mutex sync.Mutex
 	codec
 	block      []byte // the current block up to its used length; nil before the first record and after Close
-	blockCount uint32
+	checksum   uint32 // of block, from sequenceOffset
+	blockCount uint64
 	group      uint64
 	recorder   *Recorder
 }
@@ -154,12 +161,12 @@ func (s *stream) beginRecord() []byte {
 	return s.block
 }
 
-// endRecord publishes the record and unlocks the stream. The length is stored last, so a process that is killed in
-// the middle of a record leaves no part of it visible.
+// endRecord publishes the record and unlocks the stream. The length and the checksum are stored last and together, so
+// a process that is killed in the middle of a record leaves no part of it visible.
 func (s *stream) endRecord(buffer []byte) {
 	if s.block != nil {
-		s.block = buffer
-		atomic.StoreUint32((*uint32)(unsafe.Pointer(&buffer[0])), uint32(len(buffer)))
+		s.block, s.checksum = buffer, crc32.Update(s.checksum, checksumTable, buffer[len(s.block):])
+		atomic.StoreUint64((*uint64)(unsafe.Pointer(&buffer[0])), uint64(s.checksum)<<32|uint64(len(buffer)))
 	}
 	s.mutex.Unlock()
 }
@@ -172,9 +179,10 @@ func (s *stream) replaceBlock() {
 	if s.block = s.recorder.allocateBlock(); s.block == nil {
 		return
 	}
-	binary.NativeEndian.PutUint32(s.block[4:], s.blockCount)
-	binary.NativeEndian.PutUint64(s.block[8:], s.group)
-	binary.NativeEndian.PutUint64(s.block[16:], s.requestCount)
+	binary.NativeEndian.PutUint64(s.block[sequenceOffset:], s.blockCount)
+	binary.NativeEndian.PutUint64(s.block[groupOffset:], s.group)
+	binary.NativeEndian.PutUint64(s.block[earlierRequestsOffset:], s.requestCount)
 	s.block = s.block[:blockHeaderBytes]
+	s.checksum = crc32.Checksum(s.block[sequenceOffset:], checksumTable)
 	s.blockCount++
 }

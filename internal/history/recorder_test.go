@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -191,5 +192,20 @@ func TestRandomBytesNeverPass(t *testing.T) {
 		if problemCount == 0 {
 			t.Errorf("round %d: a file with 64 random bytes passed", round)
 		}
+	}
+}
+
+func TestChangeOfAnyUsedByteIsReported(t *testing.T) {
+	directory, start := t.TempDir(), Now()
+	path, data := writeClosedHistory(t, directory, 20)
+	for offset := range int(uint32(binary.NativeEndian.Uint64(data))) {
+		data[offset] ^= 2
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if tally := checkDirectory(t, directory, start, testGroup)[RuleRecordsComplete]; tally.Unverified == 0 {
+			t.Errorf("byte %d changed: got %+v; expected missing evidence", offset, tally)
+		}
+		data[offset] ^= 2
 	}
 }
