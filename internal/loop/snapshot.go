@@ -156,7 +156,9 @@ func (task *SaveSnapshotTask) handle(l *Loop) {
 
 // canStoreSnapshot reports whether snapshot may replace the stored one now.
 func (r *replica) canStoreSnapshot(snapshot *wire.Snapshot) bool {
-	return !r.stored.hasSnapshot() && snapshot.Position.Index >= r.raft.GetSnapshot().Position.Index
+	// A replica that was empty at the start of a transfer may have joined another lineage since.
+	isForeign := r.raft.GetLastIndex() > 0 && snapshot.Membership.Lineage != r.raft.GetMembership().Lineage
+	return !isForeign && !r.stored.hasSnapshot() && snapshot.Position.Index >= r.raft.GetSnapshot().Position.Index
 }
 
 // isCurrentSnapshot reports whether snapshot is stored and is not being replaced.

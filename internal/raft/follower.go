@@ -45,6 +45,9 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 	}
 	f, e := &r.following, r.environment
 	if f.leader != from {
+		if f.leaderID != 0 && f.leaderID != envelope.From {
+			*f = following{} // an empty replica accepts any lineage, and each has its own leader of this term
+		}
 		f.leader, f.frameSequence = from, 0
 		r.campaign, r.removed, r.timer = nil, false, electionTimer{}
 	}
