@@ -3,6 +3,7 @@ package termraft_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -194,5 +195,37 @@ func TestBlockedFormationRepeatsItsProbes(t *testing.T) {
 		c.HealNetwork()
 		time.Sleep(10 * electionTimeout)
 		expectTrue(t, c.GetGroup(1, 2).ReadBarrier(t.Context()) != nil, "a second group has formed")
+	})
+}
+
+// Host 4 has the only copy of the first group. It has no majority, so no heartbeat ever reveals that there are two.
+func TestSecondGroupIsReportedWhenItMeetsTheFirst(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+		initialVoters := c.initialVoters
+		c.stopHosts(initialVoters...)
+		c.hostIDs = []hostID{1, 2, 3, 4}
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(initialVoters...)
+		c.checkError(c.getGroup(1, 1).AddMember(c.Context(), 4))
+		c.waitForVoters(4)
+		c.stopHosts(4)
+		c.wipeHosts(initialVoters...)
+		c.startHosts(initialVoters...)
+		c.waitForVoters(initialVoters...)
+		c.proposeToGroups(1, "second")
+
+		c.startHosts(4)
+		time.Sleep(5 * electionTimeout)
+		c.expectErrorText(c.getGroup(4, 1).Status().Err, "different group")
+		c.expectErrorText(c.getGroup(4, 1).Status().Err, "backup --allow-stale")
+		for _, host := range []hostID{1, 4} {
+			expectTrue(c.T, strings.Contains(c.logs.String(), fmt.Sprint(`with the same id" host=`, host)),
+				"host %d has not logged the other group:\n%s", host, c.logs.String())
+		}
+		c.expectCommands(1, 1, "second")
+		restored := newDirectoryCluster(c.T, "restored", 1, 1)
+		c.checkError(restored.restoreHost(1, c.takeBackup(4, termraft.BackupOptions{AllowStale: true})))
+		restored.startHosts(1)
+		restored.expectCommands(1, 1, "first")
 	})
 }

@@ -74,6 +74,9 @@ type directoryCluster struct {
 	machines             map[*termraft.Group]*commandList
 	// disks replaces the real filesystem of some hosts.
 	disks map[termraft.HostID]vfs.FS
+	// initialVoters is all hosts, unless a test changes it.
+	initialVoters []termraft.HostID
+	logs          logBuffer
 }
 
 func newDirectoryCluster(t *testing.T, clusterID string, hostCount, groupCount int) *directoryCluster {
@@ -85,6 +88,7 @@ func newDirectoryCluster(t *testing.T, clusterID string, hostCount, groupCount i
 	for id := range termraft.HostID(hostCount) {
 		c.hostIDs = append(c.hostIDs, id+1)
 	}
+	c.initialVoters = c.hostIDs
 	t.Cleanup(func() { c.stopHosts(c.hostIDs...) })
 	return c
 }
@@ -118,8 +122,8 @@ func (c *directoryCluster) startHosts(ids ...termraft.HostID) {
 		c.checkError(err)
 		config := termraft.Config{
 			ClusterID: c.clusterID, HostID: id, DataDir: c.getDataDir(id), Peers: map[termraft.HostID]string{},
-			Listener: listener, InsecurePlaintext: true, Logger: slog.New(slog.DiscardHandler), FS: c.disks[id],
-			SnapshotLogBytes: c.snapshotLogBytes,
+			Listener: listener, InsecurePlaintext: true, Logger: slog.New(slog.NewTextHandler(&c.logs, nil)),
+			FS: c.disks[id], SnapshotLogBytes: c.snapshotLogBytes,
 			Dial: func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
 				return c.network.Dial(ctx, c.getAddress(id), address)
 			},
@@ -133,7 +137,7 @@ func (c *directoryCluster) startHosts(ids ...termraft.HostID) {
 		for groupID := range termraft.GroupID(c.groupCount) {
 			machine := newCommandList()
 			group, err := host.StartGroup(termraft.GroupConfig{
-				ID: groupID + 1, InitialVoters: c.hostIDs, StateMachine: machine,
+				ID: groupID + 1, InitialVoters: c.initialVoters, StateMachine: machine,
 			})
 			c.checkError(err)
 			c.machines[group] = machine

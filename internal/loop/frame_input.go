@@ -112,6 +112,14 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		raft.Send(&l.environment, from, wire.LaneControl, &wire.Envelope{Group: envelope.Group}, wire.ProbeResponse{})
 	case envelope.Kind == wire.KindProbe && !isForeign:
 		r.raft.HandleProbe(from, envelope)
+	case envelope.Kind == wire.KindProbe:
+		// A group without a majority sends no heartbeats, so only its probes reveal it.
+		if r.raft.GetLeader() != 0 && r.raft.GetCommit() > 0 {
+			raft.SendTo(&r.raft, from, envelope.From, wire.LaneControl, wire.ProbeResponse{HoldsGroup: true})
+			l.reportForeignGroup(r, from)
+		}
+	case envelope.Kind == wire.KindProbeResponse && isForeign && r.raft.GetCommit() > 0:
+		l.reportForeignGroup(r, from)
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
 	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
 		// A formation that never committed has left its first entry here, and the group has since formed again.
@@ -122,12 +130,16 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 			r.raft.Start(r.group.InitialVoters)
 		}
 	case isForeign:
-		r.raft.RecordForeignLeader()
-		l.notify(Notice{
-			Level: slog.LevelWarn, Message: "a peer leads a different group with the same id",
-			Group: r.id, Peer: from.Host,
-		})
+		l.reportForeignGroup(r, from)
 	case r == nil || r.group == nil:
 		l.output.UnknownGroups = append(l.output.UnknownGroups, envelope.Group)
 	}
+}
+
+// reportForeignGroup logs that the host of from has another lineage of r's group. One of the two has a leader.
+func (l *Loop) reportForeignGroup(r *replica, from *raft.Link) {
+	r.raft.RecordForeignLeader()
+	l.notify(Notice{
+		Level: slog.LevelWarn, Message: "a peer holds a different group with the same id", Group: r.id, Peer: from.Host,
+	})
 }

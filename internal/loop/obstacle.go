@@ -15,8 +15,9 @@ var obstacleErrors = [...]error{
 		"if a majority has, adopt the copied directories or recover the group"),
 	raft.ObstacleEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
 		"the status of the replicas that have data says whether the group has lost its majority"),
-	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id; " +
-		"if the group was recovered without this host, delete this replica so that it can rejoin"),
+	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id, " +
+		"which was recovered or formed again without this host; this replica may have the only copy of its entries, " +
+		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
 	raft.ObstacleFormationMismatch: errors.New("another host was started with different InitialVoters for this group"),
 	raft.ObstacleFormationVeto: errors.New("another host holds this group or its tombstone; " +
 		"waiting for a leader to add this one; if none does, see the group's status on the other hosts"),

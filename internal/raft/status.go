@@ -144,5 +144,5 @@ func (r *Replica) GetObstacle() Obstacle {
 	return ObstacleNone
 }
 
-// RecordForeignLeader notes a heartbeat from the leader of another lineage.
+// RecordForeignLeader notes that another lineage has a leader, unless this one has too.
 func (r *Replica) RecordForeignLeader() { r.timer.foundForeignLeader = r.GetLeader() == 0 }
