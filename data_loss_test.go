@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -232,5 +233,65 @@ func TestSecondRecoveryFromOneHistoryReusesNoTerm(t *testing.T) {
 		// Each has entries that the other lacks, so the higher term must not decide.
 		_, err := c.recoverHost(1, c.inspectHosts(1, 2), 3)
 		c.expectErrorText(err, "unrelated groups")
+	})
+}
+
+// Group 2 is on hosts 1 to 3, which all lose their disks at once. The other members of group 1 knew them.
+func TestInitialVotersThatAreWipedTogetherDoNotFormTheGroupAgain(t *testing.T) {
+	runCases(t, options{hostCount: 9}, map[string]bool{
+		"no copy is left": false, "a silent host has a copy": true,
+	}, func(t *testing.T, c *fixture, hasCopy bool) {
+		voters := []hostID{1, 2, 3}
+		c.setLeader(9)
+		c.startGroup(voters...)
+		c.Propose(2, newPayload(0))
+		if hasCopy {
+			config := c.NewGroupConfig(4, 2)
+			config.InitialVoters = nil
+			group, err := c.GetHost(4).StartGroup(config)
+			requireNoError(t, errors.Join(err, c.GetGroup(1, 2).AddMember(t.Context(), 4)))
+			requireNoError(t, group.ReadBarrier(t.Context()))
+			c.CrashHost(4)
+		}
+		startLate := func(host hostID) { // group 1 runs for a while before group 2 does
+			c.StartHost(host)
+			time.Sleep(electionTimeout)
+		}
+		for _, restartHost := range []func(hostID){c.WipeHost, startLate} {
+			for _, host := range voters {
+				c.CrashHost(host)
+			}
+			for _, host := range voters {
+				restartHost(host)
+			}
+			c.startGroup(voters...)
+			time.Sleep(10 * electionTimeout)
+			for _, host := range voters {
+				group := c.GetGroup(host, 2)
+				expectTrue(t, group.ReadBarrier(t.Context()) != nil, "host %d serves a read from an empty state", host)
+				expectMessage(t, group.Status().Err, "lost data", "accept-loss")
+			}
+		}
+	})
+}
+
+// Host 1 does not campaign after its loss, so it must ask the other initial voters whether it is still a member.
+func TestRemovedInitialVoterLearnsOfItsRemovalAfterALoss(t *testing.T) {
+	runCases(t, options{}, map[string]func(*vfs.Memory) *vfs.Memory{
+		"wiped": func(*vfs.Memory) *vfs.Memory { return vfs.NewMemory() }, "restored": (*vfs.Memory).CloneWithNewIdentity,
+	}, func(t *testing.T, c *fixture, copyDisk func(*vfs.Memory) *vfs.Memory) {
+		c.setLeader(1)
+		disk := copyDisk(c.GetDisk(1))
+		c.startGroup(1, 2, 3)
+		c.SetLeader(2, 2)
+		requireNoError(t, c.GetGroup(2, 2).RemoveMember(t.Context(), 1))
+		time.Sleep(electionTimeout)
+		c.ReplaceDisk(1, disk)
+		c.StartHost(1)
+		config := c.NewGroupConfig(1, 2)
+		config.InitialVoters = []hostID{1, 2, 3}
+		group, err := c.GetHost(1).StartGroup(config)
+		requireNoError(t, errors.Join(err, c.GetHost(1).WaitReady(newTimeout(t, 2*recoveryBound))))
+		expectTrue(t, group.Status().Removed, "the status is %+v", group.Status())
 	})
 }

@@ -83,9 +83,39 @@ detected the loss each time.
 | Store the loss; neither campaign nor vote | Safest, but one repaired disk would block every new group of that host until an operator acts |
 | **Store the loss; vote, but do not campaign** | Chosen. No message changes, and one initial voter without a loss forms new groups, up to (3 + k)/2 ET later |
 
-A wipe counts only for a sole voter: otherwise replacing each disk in turn would block all new groups. What remains is a
-group of which no initial voter has an entry, while one of them was only wiped, or had never received entry 1.
+A wipe counts for good only for a sole voter: otherwise replacing each disk in turn would block all new groups.
 The losses were first a trailing byte of the host state, which broke the rule that no prefix of an encoding decodes.
+
+## Voters that are wiped together
+
+At first a wipe did not count at all among several voters. Three of nine hosts then lost their disks at once, were told so
+by their peers, and formed their group again, even while a silent fourth member had its entries.
+
+| Option | Verdict |
+|---|---|
+| After a wipe, no host may be silent | Covers the silent holder, but not one outside the sample, nor a group without a copy |
+| A wipe counts unless another initial voter is its witness | Exact about the order of the wipes, but the witnesses must be stored |
+| A wipe counts for a fixed time | A lost group forms when the time is over, or after the next restart |
+| **A wipe counts until the host votes again and no replica waits for a formation** | Chosen. A lost group keeps the flag on each of its voters, and a routine replacement clears it with the rebuild |
+
+It also covers most holders outside the sample: a large fleet has many witnesses, and those that share a group contact the
+host by themselves. The price: a new group on hosts that were all wiped, and have had no group since, needs `accept-loss`.
+What remains is a voter that no reachable peer knew, one that was rebuilt without this group (the program starts it later,
+or the voter never received entry 1), and a cluster that loses every disk. A spare that has only ever answered one query
+is no witness, because a host sends its watermark only after it has checked the peer's echo.
+
+The first version looked only at running replicas. After a restart, a tick between two calls of `StartGroup` cleared the flag.
+
+A host that may not campaign got no refusals, and so never found out that the other initial voters had removed it. It now
+probes them.
+
+## When two groups meet
+
+Messages of another lineage were dropped, but an empty replica has no lineage yet. It kept the commit index of one
+lineage's leader for the other's entries of the same term, and installed a snapshot that it had begun to fetch from one
+over the log of the other. Both are now checked. Only heartbeats were reported, and the first group, which has lost its
+majority, sends none; its probes now are. The second group is not stopped: it cannot tell that it is the second, since a
+recovered group meets its old members in the same way.
 
 ## Old answers
 

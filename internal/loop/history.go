@@ -79,7 +79,7 @@ func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
 				"a peer has seen data that this disk lacks; replicas rejoin as new members")
 			l.environment.Losses |= wire.LostByDamage
 		} else {
-			l.environment.Losses |= wire.LostByWipe
+			l.environment.Losses |= wire.LostByWipe | wire.LostByRecentWipe
 		}
 		// All watermarks of lower generations are void from here on.
 		h.state.Generation, h.isDirty = max(h.state.Generation, echo.Generation)+1, true
@@ -121,6 +121,23 @@ func (l *Loop) tickHistory() {
 		p.isHelloDue = true
 		e.Enqueue(p.link)
 	}
+	if e.Losses&wire.LostByRecentWipe != 0 && l.hasRegainedGroups() {
+		e.Losses, h.isDirty = e.Losses&^wire.LostByRecentWipe, true
+	}
+}
+
+// hasRegainedGroups reports whether the host votes in some group, and stores none that it might form a second time.
+func (l *Loop) hasRegainedGroups() bool {
+	isVoter := false
+	for _, r := range l.replicas {
+		// The initial voters of a replica are unknown until it is started.
+		isUnknown := r.group == nil && r.raft.GetLastIndex() == 0 && !r.raft.GetHardState().Tombstone
+		if isUnknown || r.raft.IsAwaitingFormation() {
+			return false
+		}
+		isVoter = isVoter || r.raft.IsVoter()
+	}
+	return isVoter
 }
 
 // getWatermark returns what p may store about this host. A peer must keep its old watermark until the host has

@@ -124,7 +124,7 @@ var defects = []defect{
 		"if r.log.last == 0 {\n\t\treturn !slices",
 		"if r.log.last == 0 {\n\t\treturn 2*len(granted) > len(r.formation.voters) || !slices",
 	},
-	{"formation ignores the veto", "raft/formation.go", "if r.log.last == 0 && r.canForm() &&", "if false &&"},
+	{"formation ignores the veto", "raft/formation.go", "if r.IsAwaitingFormation() &&", "if false &&"},
 	{
 		"formation takes silence for consent", "raft/formation_query.go",
 		" && len(q.unanswered) <= r.formation.getMaxSilentCount()", "",

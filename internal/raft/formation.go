@@ -35,6 +35,9 @@ func (r *Replica) canForm() bool {
 	return !r.state.Tombstone && r.formation.includes(r.environment.Host)
 }
 
+// IsAwaitingFormation reports whether the replica is an empty initial voter that nobody has vetoed.
+func (r *Replica) IsAwaitingFormation() bool { return r.log.last == 0 && r.canForm() }
+
 // computeFormationRank rotates the order of the initial voters by group, so that leaders start evenly spread.
 func (r *Replica) computeFormationRank(host wire.HostID) int {
 	count := len(r.formation.voters)
@@ -64,7 +67,7 @@ func (r *Replica) attemptFormation() {
 		r.timer.deadline = e.Now + e.ElectionTimeout
 		return
 	}
-	if f.foundGroup {
+	if f.foundGroup || r.mayHaveLostGroup() {
 		// InitialVoters may be outdated, and no leader contacts a host that is not a member.
 		r.sendProbes(r.listOtherInitialVoters())
 	}
@@ -78,8 +81,8 @@ func (r *Replica) attemptFormation() {
 }
 
 // mayHaveLostGroup reports whether the empty log is no evidence that the group is new. Such a replica still votes for
-// an initial voter that has lost nothing. A wipe counts only for a sole voter, because replacing every disk in turn is
-// routine, and loses no group that has several. See journal/formation.md.
+// an initial voter that has lost nothing. Among several voters only a recent wipe counts, because replacing every disk
+// in turn is routine, and loses no group. See journal/formation.md.
 func (r *Replica) mayHaveLostGroup() bool {
 	losses := r.environment.Losses
 	if len(r.formation.voters) > 1 {
@@ -101,7 +104,7 @@ func (r *Replica) listOtherInitialVoters() (links []*Link) {
 // voter, the group has formed before, and this replica never takes part in forming it. An initial voter needs no such
 // veto, because it refuses its vote, and its entry may be that of an abandoned formation.
 func (r *Replica) recordGroupHolder(link *Link) {
-	if r.log.last == 0 && r.canForm() && !r.formation.includes(link.Host) {
+	if r.IsAwaitingFormation() && !r.formation.includes(link.Host) {
 		r.state.Tombstone, r.stateDirty, r.campaign = true, true, nil
 	}
 }

@@ -138,7 +138,7 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleSilentHosts
 	case r.log.last == 0 && isOverdue && r.state.Tombstone:
 		return ObstacleTombstone
-	case r.log.last == 0 && isOverdue && r.canForm() && r.mayHaveLostGroup():
+	case isOverdue && r.IsAwaitingFormation() && r.mayHaveLostGroup():
 		return ObstacleDataLoss
 	}
 	return ObstacleNone

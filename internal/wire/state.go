@@ -89,6 +89,8 @@ const (
 	LostByCopy   LossSet = 1 << iota // the files are a copy, which may be outdated
 	LostByDamage                     // synced data was damaged or rolled back
 	LostByWipe                       // a peer knew this host before its directory was empty
+	// LostByRecentWipe is set with LostByWipe, and cleared once the host has got back the groups that it runs.
+	LostByRecentWipe
 )
 
 // AppendTo appends the encoding of s to buffer. Losses is a first boot with the id zero, which older logs lack.
