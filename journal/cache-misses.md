@@ -76,6 +76,10 @@ which fenced proposals are checked, so one that arrived in the last step of its 
 against P3. Ten thousand simulator seeds missed it; a review found it (`1f54508`), and it now has a script and a planted
 defect.
 
+That fix kept the cached term. It has since been removed: the fence is compared with the protocol's own term at each
+append and each forwarding, which costs an unfenced call one comparison. A flag remains, but only to end a fenced call
+promptly on a replica without a leader; if it were wrong, the call would end later with the same outcome.
+
 ## Reads
 
 A follower's read request is itself proof that this follower accepts the leader, so it can count toward the read's quorum

@@ -17,8 +17,8 @@ type proposals struct {
 	committed fifo.Queue[indexWaiter] // ascending by index; kept until applied, for the deadline
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
-	// leaderTerm is the term that the replica led when pending was last searched for fenced proposals.
-	leaderTerm uint64
+	// hasFenced says that pending may hold a fenced proposal. It only lets that end without waiting for a leader.
+	hasFenced bool
 }
 
 type pendingProposal struct {
@@ -41,33 +41,40 @@ type indexWaiter struct {
 	index   uint64
 }
 
-// dispatchProposals appends or forwards the pending proposals. Without a usable leader they keep waiting.
+// dispatchProposals appends or forwards the pending proposals. Without a usable leader, those that are not fenced
+// keep waiting.
 func (l *Loop) dispatchProposals(r *replica) {
 	p := &r.proposals
-	if leaderTerm := r.getLeaderTerm(); leaderTerm != p.leaderTerm {
-		p.leaderTerm = leaderTerm
-		p.pending.Filter(func(item *pendingProposal) bool {
-			if fence := item.request.Fence; fence != 0 && fence != leaderTerm {
-				item.request.Abort(request.ErrTermEnded)
-				return false
-			}
-			return true
-		})
-	}
 	switch {
 	case p.pending.GetLength() == 0:
 	case r.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
-		if r.raft.CheckAdmission(p.leaderTerm, 0) != wire.RejectionRetry {
+		if r.raft.CheckAdmission(r.raft.GetTerm(), 0) != wire.RejectionRetry {
 			p.pending.Filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
 		}
 	case r.raft.CanForward():
 		l.forwardProposals(r)
+	case p.hasFenced:
+		p.hasFenced = false
+		p.pending.Filter(func(item *pendingProposal) bool { return r.enforceFence(item.request) })
 	}
+}
+
+// enforceFence ends call if it is fenced to a term that r does not lead now, and reports whether it may proceed. It
+// precedes every append and every forwarding of a call, so P3 depends on no state but the protocol's.
+func (r *replica) enforceFence(call *request.Request) bool {
+	if call.Fence != 0 && call.Fence != r.getLeaderTerm() {
+		call.Abort(request.ErrTermEnded)
+		return false
+	}
+	return true
 }
 
 // appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
 func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
+	if !r.enforceFence(call) {
+		return false
+	}
 	batch, size := call.ListBatch(), 0
 	for _, member := range batch {
 		size += len(member.Data) + wire.EntryOverheadBytes
@@ -114,7 +121,7 @@ func (l *Loop) newEntry(call *request.Request) wire.Entry {
 	return wire.Entry{Origin: l.newAttemptID(), Kind: call.EntryKind, Data: call.Data}
 }
 
-// forwardProposals sends the pending proposals to the leader. No fenced proposal is pending on a follower.
+// forwardProposals sends the pending proposals to the leader. It ends those that are fenced.
 func (l *Loop) forwardProposals(r *replica) {
 	term, size := r.raft.GetTerm(), 0
 	sendEntries := func() {
@@ -127,7 +134,7 @@ func (l *Loop) forwardProposals(r *replica) {
 		if item.rejectedTerm == term {
 			return true
 		}
-		if item.request.BeginAttempt() {
+		if r.enforceFence(item.request) && item.request.BeginAttempt() {
 			entry := l.newEntry(item.request)
 			l.entries = append(l.entries, entry)
 			r.proposals.attempts.Push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})

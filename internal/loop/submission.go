@@ -16,14 +16,12 @@ func (l *Loop) handleSubmission(submission Submission) {
 		l.stopReplica(r)
 		call.Complete(wire.Position{}, nil, nil)
 		return
-	case call.Fence != 0 && call.Fence != r.getLeaderTerm():
-		call.Abort(request.ErrTermEnded)
+	case !r.enforceFence(call):
 		return
 	}
 	l.markDirty(r)
 	if !r.hasCalls {
-		// Flushes have not updated these fields, and a timer may end the term before the next one.
-		r.hasCalls, r.proposals.examined, r.proposals.leaderTerm = true, r.raft.GetCommit(), r.getLeaderTerm()
+		r.hasCalls, r.proposals.examined = true, r.raft.GetCommit() // flushes without calls have not updated it
 	}
 	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange {
 		l.addOperation(r, call)
@@ -44,6 +42,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 		call.Abort(l.disk.err)
 	default:
 		r.proposals.pending.Push(pendingProposal{request: call})
+		r.proposals.hasFenced = r.proposals.hasFenced || call.Fence != 0
 	}
 }
 

@@ -71,9 +71,9 @@ var defects = []defect{
 	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},
 
 	// Proposals and reads.
-	{"skip the fence", "loop/submission.go", "case call.Fence != 0 && call.Fence != r.getLeaderTerm():", "case false:"},
-	{"first fenced proposal is forwarded", "loop/submission.go", "GetCommit(), r.getLeaderTerm()", "GetCommit(), 0"},
-	{"fenced proposal is re-proposed", "loop/proposal.go", "case a.request.Fence != 0:", "case false:"},
+	{"skip the fence", "loop/proposal.go", "call.Fence != 0 && call.Fence != r.getLeaderTerm()", "false"},
+	{"fenced proposal is forwarded", "loop/proposal.go", "r.enforceFence(item.request) && ", ""},
+	{"fenced proposal waits for a leader", "loop/proposal.go", "case p.hasFenced:", "case false:"},
 	{
 		"re-propose on truncation", "loop/proposal.go",
 		"commitTerm := r.raft.GetCommitTerm()",

@@ -301,3 +301,28 @@ func TestFencedProposalInTheLastStepOfATermIsNotForwarded(t *testing.T) {
 		s.require(fenced.getResult().Outcome == request.NotLeader, "the call ended with %+v", *fenced.getResult())
 	})
 }
+
+// A transfer holds a fenced proposal until its term ends. Host 1 learns of the next term either from the successor's
+// entries, so that it can forward at once, or from a vote request, so that it has no leader.
+func TestFencedProposalThatATransferHoldsEndsWithItsTerm(t *testing.T) {
+	lostKinds := map[string]wire.MessageKind{"with a leader": wire.KindVoteRequest, "without one": wire.KindAppend}
+	runVariants(t, getScriptSettings(3), 5, lostKinds, func(s *script, lostKind wire.MessageKind) {
+		r := s.getReplica(1)
+		lost := s.holdFrames(func(m message) bool {
+			return m.receiver == 1 && (m.Kind == lostKind || m.Kind == wire.KindCommitNotice)
+		})
+		timeouts := s.holdFrames(func(m message) bool { return m.Kind == wire.KindTimeoutNow })
+		r.transferTo(2)
+		s.waitUntil(electionTimeout, "TimeoutNow", func() bool { return len(timeouts.frames) > 0 })
+		fenced := r.propose(r.leadingTerm)
+		s.runFor(time.Millisecond)
+		s.require(!fenced.request.IsDone(), "the transfer did not hold the call")
+		s.deliverFrames(timeouts.stop().frames...)
+		s.waitUntil(electionTimeout, "the end of the term", func() bool { return r.leadingTerm == 0 })
+		isDoneAtTermEnd := fenced.request.IsDone()
+		lost.stop()
+		s.waitForResults(fenced)
+		s.require(isDoneAtTermEnd && fenced.getResult().Outcome == request.NotLeader,
+			"the call ended with %+v; in the last step of its term: %t", *fenced.getResult(), isDoneAtTermEnd)
+	})
+}

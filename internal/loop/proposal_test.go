@@ -1,0 +1,35 @@
+package loop
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// The proposal bypasses handleSubmission, so only the check at the append or at the forwarding can end it.
+func TestPendingProposalOfAnEndedTermIsNeitherAppendedNorForwarded(t *testing.T) {
+	first, second := newRestartedHost(1, 1, 1), newRestartedHost(2, 1, 1)
+	for range 3000 {
+		first.runStep(second, nil)
+		second.runStep(first, nil)
+	}
+	if first.replicas[1].raft.IsLeader() == second.replicas[1].raft.IsLeader() {
+		t.Fatal("expected exactly one leader after 3 s")
+	}
+	for _, h := range []*restartedHost{first, second} {
+		r := h.replicas[1]
+		if !r.raft.IsLeader() && !r.raft.CanForward() {
+			t.Fatalf("host %d can neither append nor forward", h.config.Host)
+		}
+		h.dispatchProposals(r)
+		call := &request.Request{Kind: request.KindPropose, Fence: r.raft.GetTerm() - 1}
+		r.proposals.pending.Push(pendingProposal{request: call})
+		h.dispatchProposals(r)
+		if result := call.GetResult(); !call.IsDone() || result.Outcome != request.NotLeader ||
+			!errors.Is(result.Err, request.ErrTermEnded) || r.proposals.attempts.GetLength() > 0 {
+			t.Errorf("with IsLeader %t, the call has %d attempts and the result %+v, expected 0 and ErrTermEnded",
+				r.raft.IsLeader(), r.proposals.attempts.GetLength(), *result)
+		}
+	}
+}
