@@ -33,3 +33,16 @@ An idle leader that stalls for 0.7 election timeouts can lose its groups, where 
 below an election timeout of 150 ms, or on a host that has recently been short of CPU time. `Member.LastContact` is up
 to 0.6 election timeouts old on an idle leader. Failover takes no longer, since a follower's timer runs from the last
 contact.
+
+## A wrong guess: that no replica needs to know
+
+The choice of a successor did depend on the rate. A follower counted as late after 1.5 intervals of silence, so an idle
+leader took all its followers for late half of the time, and could not tell them from a silent one. A handover to that one
+holds proposals for half an election timeout.
+
+- Scaling the limit to the idle period (0.45 ET) was not built: a follower is excluded after 0.5 ET anyway.
+- A follower is now late only if it has also left a heartbeat that was really sent unanswered for half an interval.
+- That alone leaves a follower unsuspected for up to 3.5 intervals, against 1.5 on a busy host. So if the last contact is
+  older than 1.5 intervals, the transfer waits for the answer to the next heartbeat, which the end of idleness sends at
+  once. It costs one round trip, during which proposals are admitted.
+- The successor is chosen before that wait. Taking the first follower to answer would ignore the leader counts.

@@ -1,8 +1,8 @@
 package loop
 
 // A host on which nothing happens ticks only every maxTicksPerRound heartbeat intervals, which is as often as a host
-// with very many groups serves each of them. No replica knows of this, and any work ends it at once. See
-// journal/idle-hosts.md.
+// with very many groups serves each of them. Any work ends this at once. A replica sees only that its Ticks are further
+// apart, so it must not infer a missed heartbeat from the time alone. See journal/idle-hosts.md.
 
 // selectTickIntervals returns the number of heartbeat intervals until the tick after the current one.
 func (l *Loop) selectTickIntervals() int {

@@ -68,6 +68,8 @@ var defects = []defect{
 	{"no stickiness", "raft/voter.go", "r.isSticky() && !m.Transfer", "r.leadership != nil && !m.Transfer"},
 	{"no pre-vote", "raft/candidate.go", "r.campaign.request.PreVote && r.hasWon()", "r.campaign.request.PreVote"},
 	{"refused connection is ignored", "loop/peer.go", "r.raft.SuspectHost(p.link)", "_ = p"},
+	{"idle follower counts as late", "raft/transfer.go", "f.contactAt < sentAt && ", "sentAt >= 0 && "},
+	{"transfer trusts an old contact", "raft/transfer.go", "!r.hasRecentContact(target) && !r.isLate(target)", "false"},
 	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},
 
 	// Proposals and reads.

@@ -20,6 +20,8 @@ type leadership struct {
 	matchChanged bool // the next Flush must recompute the commit index
 	// commitAtTick is the commit index at the previous Tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
+	// heartbeatAt and previousHeartbeatAt are the times of the last two Ticks, or zero.
+	heartbeatAt, previousHeartbeatAt time.Duration
 
 	reads    readQueue
 	transfer transfer
@@ -179,7 +181,7 @@ func (r *Replica) tickLeader() {
 	if !r.canServe() {
 		r.StepDown()
 	}
-	l.commitAtTick = r.commit
+	l.commitAtTick, l.heartbeatAt, l.previousHeartbeatAt = r.commit, e.Now, l.heartbeatAt
 }
 
 func (r *Replica) hasRecentQuorum() bool {

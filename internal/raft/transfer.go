@@ -106,6 +106,9 @@ func (r *Replica) advanceTransfer() {
 	if target == nil || !r.isEligible(target) || !r.isCaughtUp(target) || target.next <= r.log.last {
 		return
 	}
+	if !r.hasRecentContact(target) && !r.isLate(target) {
+		return // the host has been idle, and the transfer has brought its next heartbeat forward
+	}
 	// No successor replicates to a removed leader, so it must see the result of all its proposals first.
 	isRemoved := !r.membership.HasHost(r.environment.Host)
 	t.isHolding = true
@@ -160,5 +163,21 @@ func (r *Replica) selectSuccessor() (best *follower) {
 // fifth of a round of heartbeats.
 func (r *Replica) isLate(f *follower) bool {
 	now, interval := r.environment.Now, r.environment.GetRoundInterval()
-	return f.behind || now-f.contactAt >= 3*interval/2 || len(f.inflight) > 0 && now-f.progressAt >= interval/5
+	return f.behind || r.hasMissedHeartbeat(f) || len(f.inflight) > 0 && now-f.progressAt >= interval/5
+}
+
+// hasRecentContact reports whether f has answered as recently as a healthy follower of a host that is not idle.
+func (r *Replica) hasRecentContact(f *follower) bool {
+	return r.environment.Now-f.contactAt < 3*r.environment.GetRoundInterval()/2
+}
+
+// hasMissedHeartbeat reports whether f has been silent since a heartbeat that is at least half a round old. Silence
+// alone proves nothing, because an idle host omits rounds.
+func (r *Replica) hasMissedHeartbeat(f *follower) bool {
+	e, l := r.environment, r.leadership
+	sentAt := l.heartbeatAt
+	if e.Now-sentAt < e.GetRoundInterval()/2 {
+		sentAt = l.previousHeartbeatAt
+	}
+	return f.contactAt < sentAt && !r.hasRecentContact(f)
 }

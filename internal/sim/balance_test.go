@@ -157,6 +157,33 @@ func TestStepDownAvoidsAHostThatHasJustGoneSilent(t *testing.T) {
 	})
 }
 
+// The leader is idle, so its last contact with every follower is up to three heartbeat intervals old. The seed selects
+// the phase of the step-down in that period. Host 2 is the first choice among equals.
+func TestIdleLeaderAvoidsAHostThatHasGoneSilent(t *testing.T) {
+	runScript(t, getScriptSettings(5), 30, func(s *script) {
+		s.runFor(3*electionTimeout + time.Duration(s.seed)*electionTimeout/100)
+		s.cutRoutes(2, s.addressBook...)
+		s.runFor(electionTimeout * 16 / 100) // as long as a busy leader needs to notice
+		term := s.getRaft(1).GetTerm()
+		injectStepDown(s.getReplica(1), 0)
+		s.waitForLeader(electionTimeout/8, term)
+	})
+}
+
+// Of the two healthy followers, host 2 leads more groups. The leader waits for no tick to choose host 3.
+func TestIdleLeaderHandsOverToTheLeastLoadedHost(t *testing.T) {
+	runScript(t, getManyGroupsSettings(3, 4), 30, func(s *script) {
+		for _, g := range s.groups[1:] {
+			s.waitForSuccess(s.getHost(2).getReplica(g).transferTo(2))
+		}
+		s.runFor(3*electionTimeout + time.Duration(s.seed)*electionTimeout/100)
+		term := s.getRaft(1).GetTerm()
+		injectStepDown(s.getReplica(1), 0)
+		successor := s.waitForLeader(electionTimeout/50, term).getHostID()
+		s.require(successor == 3, "host %d leads, expected host 3", successor)
+	})
+}
+
 // A host that restarts within a tick leads no group and looks caught up, but it has lost the frames of its downtime.
 func TestStepDownAvoidsAHostThatHasJustRestarted(t *testing.T) {
 	runScript(t, getScriptSettings(3), 20, func(s *script) {
