@@ -31,6 +31,9 @@ cumulative.
 - The last row showed only under load: the rebuilt host was often late for a moment, so another follower was chosen.
 - The mean alone would stop all balancing beside a host whose leaderships are pinned. So it applies only for one ET after
   the highest count or the number of hosts has changed. With the highest count alone, it did not apply at the host's return.
+- The wait for a rebuild had no limit at first, so one that was stuck stopped the balancing of all its groups. It now ends
+  10 ET after the leader has seen the new replica id. A limit on the time without progress was not built: it would not end
+  the wait for a rebuild that advances but never catches up. A longer rebuild may therefore cause some needless handovers.
 - Counts are a tick old, so a last transfer can still overshoot: a run just before the three above had 2.
 
 The three runs had 123, 120 and 120 leader changes, on a busy machine. The three extra ones were elections in the second

@@ -70,6 +70,7 @@ var defects = []defect{
 	{"refused connection is ignored", "loop/peer.go", "r.raft.SuspectHost(p.link)", "_ = p"},
 	{"idle follower counts as late", "raft/transfer.go", "f.contactAt < sentAt && ", "sentAt >= 0 && "},
 	{"transfer trusts an old contact", "raft/transfer.go", "!r.hasRecentContact(target) && !r.isLate(target)", "false"},
+	{"stuck rebuild blocks balancing", "raft/transfer.go", ":= l.rebuildStartedAt", ":= e.Now"},
 	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},
 
 	// Proposals and reads.

@@ -26,6 +26,8 @@ type leadership struct {
 	reads    readQueue
 	transfer transfer
 	pinned   bool // a caller chose this leader
+	// rebuildStartedAt is when the leader last found that a follower's replica id had been replaced.
+	rebuildStartedAt time.Duration
 	// isRedundant says that the other voters were a healthy majority at the last Tick.
 	isRedundant bool
 }
@@ -152,6 +154,9 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		*f = follower{
 			link: f.link, replica: actual, mode: modeProbe, next: f.next, epoch: f.epoch,
 			contactAt: now, progressAt: now,
+		}
+		if m.Expected != 0 {
+			r.leadership.rebuildStartedAt = now
 		}
 	}
 }

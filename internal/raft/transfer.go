@@ -55,15 +55,17 @@ func (r *Replica) Rebalance(leaderCount int) bool {
 	return true
 }
 
-// isReturnAwaited reports whether f has failed within the last ten election timeouts, or is being rebuilt. Its host
-// will probably take leaderships back, so a transfer to another host would have to be followed by a second one.
+// isReturnAwaited reports whether f has failed, or has begun its rebuild, within the last ten election timeouts. Its
+// host will probably take leaderships back, so a transfer to another host would have to be followed by a second one.
 func (r *Replica) isReturnAwaited(f *follower) bool {
-	e := r.environment
+	e, l := r.environment, r.leadership
+	awaitedSince := l.rebuildStartedAt
 	if !r.isResponsive(f) {
-		return e.Now-max(f.contactAt, r.leadership.startedAt) < 10*e.ElectionTimeout
+		awaitedSince = max(f.contactAt, l.startedAt)
+	} else if id := findVoterID(r.membership, f.link.Host); id == 0 || id == f.replica {
+		return false
 	}
-	id := findVoterID(r.membership, f.link.Host)
-	return id != 0 && id != f.replica
+	return e.Now-awaitedSince < 10*e.ElectionTimeout
 }
 
 // HasSuccessor reports whether a follower could take over now, or after it has answered the term's first entry.

@@ -100,6 +100,22 @@ func TestRebuildCausesNoElection(t *testing.T) {
 	}
 }
 
+// Host 2 returns empty and answers heartbeats, but gets no entries. Host 3 has given up its leaderships meanwhile.
+func TestBalancingResumesBesideAStuckRebuild(t *testing.T) {
+	runScript(t, getBalancedSettings(20), 3, func(s *script) {
+		appends := s.holdFrames(func(m message) bool { return m.receiver == 2 && m.Kind == wire.KindAppend })
+		injectWipe(s.getHost(2), electionTimeout)
+		s.runFor(2 * electionTimeout)
+		injectDrain(s.getHost(3).process, electionTimeout)
+		s.runFor(electionTimeout / 2)
+		leaderCount := &s.getStats(3).Leaders
+		s.requireAlways(6*electionTimeout, "balancing awaits host 2", func() bool { return leaderCount.Load() == 0 })
+		s.waitUntil(7*electionTimeout, "the return of leaders", func() bool { return leaderCount.Load() >= 4 })
+		s.require(s.getLastIndex(2) == 0, "the rebuild has reached index %d", s.getLastIndex(2))
+		appends.stop()
+	})
+}
+
 // Host 1 keeps the leaderships that a caller chose, so every other host is below the mean.
 func TestHostsBalanceBesideOneThatCannot(t *testing.T) {
 	runScript(t, getBalancedSettings(100), 1, func(s *script) {
