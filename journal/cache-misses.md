@@ -88,4 +88,4 @@ out again. With three replicas it would save the whole round; that was not measu
 
 That commit shifted the simulator's schedule, and the F01 script failed. We took the script for racy and changed it,
 wrongly: with 40 seeds it failed again. The cause was a real bug, a vote request that arrived after the winner's entries
-(`4b2b5a8`), and the unchanged script then passed 60 seeds.
+(`4b2b5a8`), which [late-vote-request.md](late-vote-request.md) traces.

@@ -66,6 +66,7 @@ var defects = []defect{
 	{"newest log does not campaign", "raft/voter.go", "r.timer.obliged = true", "r.timer.obliged = false"},
 	{"no check-quorum", "raft/leader.go", "&& !r.hasRecentQuorum()", "&& false"},
 	{"no stickiness", "raft/voter.go", "r.isSticky() && !m.Transfer", "r.leadership != nil && !m.Transfer"},
+	{"late vote request deposes the winner", "raft/voter.go", "!m.PreVote && envelope.Term <= r.state.Term", "false"},
 	{"no pre-vote", "raft/candidate.go", "r.campaign.request.PreVote && r.hasWon()", "r.campaign.request.PreVote"},
 	{"refused connection is ignored", "loop/peer.go", "r.raft.SuspectHost(p.link)", "_ = p"},
 	{"idle follower counts as late", "raft/transfer.go", "f.contactAt < sentAt && ", "sentAt >= 0 && "},

@@ -177,6 +177,25 @@ func TestOldTermAcknowledgementDoesNotCount(t *testing.T) {
 	})
 }
 
+// Host 2 wins a transfer with the votes of hosts 3 and 4, which get none of its entries and so would grant a pre-vote.
+// Host 5 gets the entries first, and then the vote request, whose log is now older than its own.
+func TestVoteRequestAfterTheWinnersEntriesCausesNoElection(t *testing.T) {
+	runScript(t, getScriptSettings(5), 5, func(s *script) {
+		requests := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Kind == wire.KindVoteRequest })
+		entries := s.holdFrames(func(m message) bool {
+			return m.sender == 2 && (m.receiver == 3 || m.receiver == 4) && m.Kind != wire.KindVoteRequest
+		})
+		s.transferLeadership(2)
+		term := s.getRaft(2).GetTerm()
+		s.require(s.getLastIndex(5) == s.getLastIndex(2) && len(requests.frames) > 0, "no request was overtaken")
+		s.deliverFrames(requests.stop().frames...)
+		s.requireAlways(electionTimeout/5, "host 5 follows host 2", func() bool {
+			return s.getRaft(5).GetLeader() == 2 && s.getRaft(2).GetTerm() == term
+		})
+		entries.stop()
+	})
+}
+
 // Leaders stay while their hosts cannot reach each other (F18). Draining both hosts makes every replica serve again.
 func TestDrainingBothEndsOfABrokenLinkRestoresService(t *testing.T) {
 	runScript(t, getBalancedSettings(10), 3, func(s *script) {
