@@ -25,3 +25,7 @@ a constant fault causes a bounded number of them.
 Once C has lost its leader, its calls end `NotLeader`, so a retry on another host is safe; the scheduler's client makes
 one. Draining A and C moves their leaderships to hosts that both reach, and drained hosts still forward calls.
 `TestDrainingBothEndsOfABrokenLinkRestoresService` shows both.
+
+No promise is broken. The calls end within 2 ET with a true outcome (P1), reads fail instead of returning old data (P6), and
+P4 concerns the group, which keeps committing. `TestCallsBehindABrokenLinkFailUntilItHeals` checks the outcomes that
+`docs/faults.md` states.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -193,6 +194,27 @@ func TestVoteRequestAfterTheWinnersEntriesCausesNoElection(t *testing.T) {
 			return s.getRaft(5).GetLeader() == 2 && s.getRaft(2).GetTerm() == term
 		})
 		entries.stop()
+	})
+}
+
+// Host 2 cannot reach its leader. The group keeps that leader and commits, and calls on host 2 end at their deadline.
+func TestCallsBehindABrokenLinkFailUntilItHeals(t *testing.T) {
+	runScript(t, getScriptSettings(3), 3, func(s *script) {
+		term := s.getRaft(1).GetTerm()
+		s.cutRoutes(1, 2)
+		for _, expected := range []request.Outcome{request.Unknown, request.NotLeader, request.NotLeader} {
+			proposal, read := s.getReplica(2).propose(0), s.submitRead(2)
+			s.waitForSuccess(s.getReplica(1).propose(0), s.getReplica(3).propose(0), s.submitRead(3))
+			s.waitForResults(proposal, read)
+			s.require(proposal.getResult().Outcome == expected, "the proposal ended with %+v, expected outcome %d",
+				*proposal.getResult(), expected)
+			for _, c := range []*call{proposal, read} {
+				s.require(errors.Is(c.getResult().Err, request.ErrTimeout), "call %d got %+v", c.id, *c.getResult())
+			}
+		}
+		s.healNetwork()
+		s.waitForSuccess(s.getReplica(2).propose(0), s.submitRead(2))
+		s.require(s.getRaft(1).GetTerm() == term, "the term went from %d to %d", term, s.getRaft(1).GetTerm())
 	})
 }
 
