@@ -114,9 +114,9 @@ func (g *groupChecker) checkCallDuration(request *requestRecord, attempt Attempt
 	}
 	// A stall before the library's deadline does not delay the call's end. A pause is also measured as a stall, so the
 	// two are not added. P1 holds through any stall that fits in the library's margin for scheduling.
-	overdue := Interval{attempt.Start.Add(g.options.ElectionTimeout * 17 / 10), attempt.End}
+	overdue := Interval{attempt.Start.Add(g.options.ElectionTimeout * callTimeoutPerMille / 1000), attempt.End}
 	stalled := measureStalls(g.options.Stalls[attempt.Host], overdue)
-	if stalled > g.options.ElectionTimeout*175/1000 && attempt.CallDuration-stalled <= limit {
+	if stalled > g.options.ElectionTimeout*schedulingMarginPerMille/1000 && attempt.CallDuration-stalled <= limit {
 		g.findings[RuleCallDuration].Stalled++
 		return
 	}

@@ -2,6 +2,14 @@ package history
 
 import "time"
 
+// The age from which the library ends a call, and the scheduling delay that it must tolerate, in thousandths of the
+// election timeout. They restate docs/fleet.md and are deliberately not derived from loop.GetCallTimeout: the checker
+// imports nothing of the library, so that a change of the library's deadline cannot change which calls are excused.
+const (
+	callTimeoutPerMille      = 1700
+	schedulingMarginPerMille = 175
+)
+
 // Stall is a period in which a timer of a host's process was overdue, as that process measured it.
 type Stall struct {
 	Interval
