@@ -176,3 +176,15 @@ one group's entries from a log of 500 batches, in ns an entry (three alternating
 Wrong guess: that 8 files suffice because at most six goroutines use the log. A scan over more files than the cache
 holds misses on every one. `Write` is unchanged within the noise: p50 139-164 µs before and 136-150 µs after for 15
 entries a batch, and 789-956 µs and 882-979 µs for 1,000.
+
+## Copying entries out of the read buffer
+
+`ReadEntries` had its own allocator for copies of whole records. It now calls `wire.CloneData` before each refill of its
+buffer, which copies only payloads. `BenchmarkReadEntries`, in ns an entry, three alternating runs on a shared machine:
+
+| | Dense group | Sparse group |
+|---|---|---|
+| Own allocator | 380, 397, 485 | 1,404, 1,343, 1,591 |
+| `wire.CloneData` | 355, 361, 323 | 1,436, 1,543, 1,732 |
+
+Reads of both groups allocate about 13% fewer bytes. A sparse group pays one allocation for each read system call (250 instead of 7).

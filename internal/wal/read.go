@@ -19,8 +19,6 @@ const (
 	maxCoalescedGapBytes = 8 << 10
 	maxCoalescedBytes    = 256 << 10
 	maxRecordsPerRead    = 8192
-	// maxSharedCloneBytes bounds the memory that a returned entry keeps alive besides its own record.
-	maxSharedCloneBytes = 16 << 10
 )
 
 type readRequest struct {
@@ -34,7 +32,6 @@ type recordReader struct {
 	window        []byte
 	windowSegment *segment
 	windowOffset  int64
-	clones        []byte // the allocation that cloneRecord is filling
 }
 
 // readerPool keeps the buffers of finished reads. A restart does thousands of reads with a window of 256 KiB each.
@@ -46,30 +43,22 @@ func (r *recordReader) release() {
 	readerPool.Put(r)
 }
 
-// cloneRecord copies the record of r.requests[position]. Small records share an allocation.
-func (r *recordReader) cloneRecord(record []byte, position int) []byte {
-	if len(record) >= maxSharedCloneBytes/2 {
-		return bytes.Clone(record)
-	}
-	if len(record) > cap(r.clones)-len(r.clones) {
-		r.clones = make([]byte, 0, min(len(record)*(len(r.requests)-position), maxSharedCloneBytes))
-	}
-	start := len(r.clones)
-	r.clones = append(r.clones, record...)
-	return r.clones[start:]
+// isInWindow reports whether readRecord can return the record of r.requests[position] without overwriting the window.
+func (r *recordReader) isInWindow(position int) bool {
+	request := &r.requests[position]
+	start := int64(request.location.offset) - r.windowOffset
+	return request.segment == r.windowSegment && start >= 0 && start+request.location.getSize() <= int64(len(r.window))
 }
 
-// readRecord returns the record of r.requests[position]. The result is valid until the next call.
+// readRecord returns the record of r.requests[position]. The result aliases the window.
 func (r *recordReader) readRecord(position int) ([]byte, error) {
 	source, offset := r.requests[position].segment, int64(r.requests[position].location.offset)
-	start := offset - r.windowOffset
-	if source != r.windowSegment || start < 0 || start+r.requests[position].location.getSize() > int64(len(r.window)) {
+	if !r.isInWindow(position) {
 		if err := r.fillWindow(position); err != nil {
 			return nil, err
 		}
-		start = 0
 	}
-	record := cutRecord(r.window[start:])
+	record := cutRecord(r.window[offset-r.windowOffset:])
 	if record == nil || binary.LittleEndian.Uint32(record) != computeRecordChecksum(record, source.number) {
 		return nil, fmt.Errorf("%w: the record at offset %d of %s failed its checksum",
 			ErrCorrupt, offset, formatSegmentName(source.file.number))
@@ -178,23 +167,27 @@ func (l *Log) ReadEntries(group wire.GroupID, first, last uint64, maxBytes int) 
 	selectRanges := func(g *groupIndex) iter.Seq[entryRange] { return g.selectRanges(first, last, maxBytes) }
 	err = l.readGroupRecords(group, selectRanges, func(reader *recordReader) error {
 		entries = make([]wire.Entry, 0, reader.requests[len(reader.requests)-1].last-first+1)
-		totalBytes := 0
-		for i, request := range reader.requests {
+		totalBytes, clonedCount := 0, 0 // the entries from clonedCount on alias the window
+		for i := 0; i < len(reader.requests) && (i == 0 || totalBytes <= maxBytes); i++ {
+			if !reader.isInWindow(i) {
+				wire.CloneData(entries[clonedCount:])
+				clonedCount = len(entries)
+			}
 			record, err := reader.readRecord(i)
 			if err != nil {
 				return err
 			}
-			count, record := len(entries), reader.cloneRecord(record, i)
-			if entries, err = decodeEntryRange(record, group, request.entryRange, entries); err != nil {
+			count := len(entries)
+			if entries, err = decodeEntryRange(record, group, reader.requests[i].entryRange, entries); err != nil {
 				return err
 			}
 			for ; count < len(entries); count++ {
 				if totalBytes += entries[count].Size(); totalBytes > maxBytes {
 					entries = entries[:max(count, 1)]
-					return nil
 				}
 			}
 		}
+		wire.CloneData(entries[clonedCount:])
 		return nil
 	})
 	if err != nil {
