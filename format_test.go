@@ -239,8 +239,8 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 
 			config := newArchiveConfig(t, 1, filepath.Join(root, "restored"))
 			config.ClusterID = "restored"
-			_, err := termraft.RestoreDataDir(
-				termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1},
+			_, err := termraft.RestoreDataDir( // UsedTerm makes the result independent of this machine's clock
+				termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1, UsedTerm: 1},
 				bytes.NewReader(readWholeFile(t, root, "backup")))
 			requireNoError(t, err)
 			expectArchivedState(t, openHost(t, config), root)

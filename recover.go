@@ -19,6 +19,8 @@ type RecoveryOptions struct {
 	// Reports holds the result of [InspectDataDir] from each survivor, this one included. It is needed only if a group
 	// without a majority has several surviving members.
 	Reports []DataDirReport
+	// UsedTerm is as in [RestoreOptions].
+	UsedTerm uint64
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }

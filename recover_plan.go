@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -86,11 +87,11 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 	plan.Source, plan.SourceLast, plan.SourceCommitIndex = source.host.HostID, source.Last, source.CommitIndex
 	if plan.Source == p.hostID {
 		plan.Action = RecoveryPromote
-		p.recovery.Promotions[wire.GroupID(current.Group)] = buildPromotion(source, candidates)
+		p.recovery.Promotions[wire.GroupID(current.Group)], err = p.buildPromotion(source, candidates)
 	} else {
 		plan.Action, p.recovery.Discards[wire.GroupID(current.Group)] = RecoveryDiscard, true
 	}
-	return plan, nil
+	return plan, err
 }
 
 // isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
@@ -166,10 +167,12 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 }
 
 // buildPromotion keeps the members of the newest membership, and any replacement that is in progress.
-func buildPromotion(source survivingReplica, replicas []survivingReplica) storage.Promotion {
-	var promotion storage.Promotion
-	for _, replica := range replicas {
-		promotion.Term = max(promotion.Term, storage.ComputeRecoveryTerm(replica.Term))
+func (p *recoveryPlanner) buildPromotion(
+	source survivingReplica, replicas []survivingReplica,
+) (promotion storage.Promotion, err error) {
+	lastTerm := slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.Term, b.Term) }).Term
+	if promotion.Term, err = storage.ComputeRecoveryTerm(lastTerm, time.Time{}, p.options.UsedTerm); err != nil {
+		return promotion, err
 	}
 	newest, hostID := selectNewest(replicas), source.host.HostID
 	members := slices.Concat(newest.Voters, newest.Learners)
@@ -183,5 +186,5 @@ func buildPromotion(source survivingReplica, replicas []survivingReplica) storag
 			promotion.Learners = append(promotion.Learners, learner)
 		}
 	}
-	return promotion
+	return promotion, nil
 }

@@ -20,6 +20,9 @@ type RestoreOptions struct {
 	HostID    HostID
 	// Voters, if set, become the voters of every group. By default each group keeps the voters that the backup lists.
 	Voters []HostID
+	// UsedTerm, if set, is the highest term that any group has used, such as the highest fencing token that an outside
+	// system holds. The new terms exceed it, whatever the clock says.
+	UsedTerm uint64
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }
@@ -28,8 +31,9 @@ type RestoreOptions struct {
 // the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
 // group is in several backups, the newest copy is used.
 //
-// Terms continue from the current Unix time in microseconds, and at least a million above those in the backups. So they
-// exceed those of an earlier restore or recovery, unless this machine's clock is behind the time of that one.
+// Terms continue from the current Unix time in microseconds, and at least a million above those in the backups and
+// UsedTerm. So they exceed those of an earlier restore or recovery, unless this machine's clock is behind what that
+// one's showed. Without UsedTerm, a clock that is over a minute behind a backup's time or terms is an error.
 //
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
@@ -65,5 +69,5 @@ func (o *RestoreOptions) restoreBackups(backups []io.Reader) ([]storage.Restored
 	}
 	options := newLogOptions(o.FS, o.DataDir)
 	options.ClusterID, options.HostID = o.ClusterID, wire.HostID(o.HostID)
-	return storage.Restore(options, voters, backups)
+	return storage.Restore(options, voters, o.UsedTerm, backups)
 }

@@ -70,6 +70,13 @@ refuse the new leader and accept the old one.
 | Count restores in the backup file | It may be read-only, a stream, or a copy |
 | The Unix time in microseconds, if that is higher | Chosen. Nothing else orders two runs that share no state. An election takes far longer than a microsecond, and the value fits a JSON number until 2255. It needs a clock that is not behind the earlier run, and a term then takes 8 bytes in a message |
 
+The clock was trusted even where the data contradicted it. After one restore on a clock that was years ahead, every later
+restore of that cluster's backups fell back to the fixed increment, and repeated its terms; so did a machine that had
+booted into 1970. Adding the time to the last term would order restores of one backup, but not of an older and a newer one.
+Now a clock behind the backup's time or the stored terms is refused, and the operator's `UsedTerm` replaces it. Hosts that
+restore at different times start with different terms, which the first election evens out. Recovery has only the terms to
+compare the clock with, since the log stores no time.
+
 The plan had taken a jump in terms as proof that one lineage superseded another. With the clock, the later of two
 independent recoveries would have discarded the other's entries, where the plan used to refuse. So the top 16 bits of a
 lineage now count recoveries, and equal counts are still refused as unrelated.

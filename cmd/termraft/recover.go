@@ -16,6 +16,7 @@ type recoverFlags struct {
 	offlineFlags
 	lostHosts   []uint
 	reportPaths []string
+	usedTerm    uint64
 	isConfirmed bool
 }
 
@@ -50,6 +51,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 	flags.UintSliceVar(&f.lostHosts, "lost", nil, "`IDs` of the hosts whose disks are given up, comma-separated")
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
+	addUsedTermFlag(command, &f.usedTerm)
 	flags.BoolVar(&f.isConfirmed, "confirm", false, "carry out the plan")
 	command.MarkFlagsOneRequired("lost", "report")
 	return command
@@ -57,7 +59,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
-		DataDir: flags.dataDirectory, LostHosts: convertHostIDs(flags.lostHosts),
+		DataDir: flags.dataDirectory, LostHosts: convertHostIDs(flags.lostHosts), UsedTerm: flags.usedTerm,
 		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)),
 	}
 	for i, path := range flags.reportPaths {

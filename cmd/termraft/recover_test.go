@@ -188,6 +188,8 @@ func TestRestoreCommand(t *testing.T) {
 	checkError(t, os.WriteFile(truncatedPath, backup[:len(backup)/2], 0o600))
 	runOfflineCommand(t, 0, `300 groups from host 1 of cluster "original"`, "restore", "--verify", path)
 	runOfflineCommand(t, exitFailure, "truncated or damaged", "restore", "--verify", truncatedPath)
+	runOfflineCommand(t, exitFailure, "UsedTerm is 9000000000000000000", "restore", "--data-dir="+t.TempDir(),
+		"--cluster-id=restored", "--id=1", "--used-term=9000000000000000000", path)
 
 	c := newServedCluster(t, "restored", 3)
 	for id := 1; id <= 3; id++ {

@@ -16,7 +16,7 @@ import (
 type restoreFlags struct {
 	outputFlags
 	dataDirectory, clusterID string
-	hostID                   uint64
+	hostID, usedTerm         uint64
 	voters                   []uint
 	verifyOnly               bool
 }
@@ -47,11 +47,17 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	flags.StringVar(&f.clusterID, "cluster-id", "", "name of the new cluster, which must not have been used before")
 	flags.Uint64Var(&f.hostID, "id", 0, "this host's ID in the new cluster")
 	flags.UintSliceVar(&f.voters, "voters", nil, "host `IDs` that become every group's voters, instead of the backup's")
+	addUsedTermFlag(command, &f.usedTerm)
 	flags.BoolVar(&f.verifyOnly, "verify", false, "only verify and describe the backups")
 	command.MarkFlagsRequiredTogether("data-dir", "cluster-id", "id")
 	command.MarkFlagsOneRequired("data-dir", "verify")
 	command.MarkFlagsMutuallyExclusive("data-dir", "verify")
 	return command
+}
+
+func addUsedTermFlag(command *cobra.Command, usedTerm *uint64) {
+	command.Flags().Uint64Var(usedTerm, "used-term", 0,
+		"highest `term` in use as a fencing token; the new terms exceed it, whatever the clock says")
 }
 
 func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) error {
@@ -73,7 +79,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 	}
 	groups, err := termraft.RestoreDataDir(termraft.RestoreOptions{
 		DataDir: flags.dataDirectory, ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID),
-		Voters: convertHostIDs(flags.voters),
+		Voters: convertHostIDs(flags.voters), UsedTerm: flags.usedTerm,
 	}, backups...)
 	if err != nil {
 		return err

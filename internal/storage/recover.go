@@ -4,23 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
-
-// RecoveryIncrement is added to a term or a generation to exceed every value that an unreachable host may have reached.
-const RecoveryIncrement = 1_000_000
-
-// ComputeRecoveryTerm returns the term in which a history that is known up to lastTerm continues. An earlier restore or
-// recovery may have continued it already, and only the clock orders the two: no group has a term every microsecond.
-// See journal/recover-and-backup.md.
-func ComputeRecoveryTerm(lastTerm uint64) uint64 {
-	return max(lastTerm+RecoveryIncrement, uint64(max(0, time.Now().UnixMicro())))
-}
 
 // A recovery adds one to the bits of the lineage above lineageCounterShift, and draws the others.
 const lineageCounterShift, maxRecoveryDistance = 48, 64

@@ -10,6 +10,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -24,11 +25,13 @@ type RestoredGroup struct {
 	ID       wire.GroupID
 	Snapshot wire.Snapshot
 	inline   []byte
+	term     uint64
 }
 
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
-// If voters is not empty, it replaces each group's voters. One atomic batch stores all groups.
-func Restore(options wal.Options, voters []wire.HostID, backups []io.Reader) ([]RestoredGroup, error) {
+// If voters is not empty, it replaces each group's voters. usedTerm is that of ComputeRecoveryTerm. One atomic batch
+// stores all groups.
+func Restore(options wal.Options, voters []wire.HostID, usedTerm uint64, backups []io.Reader) ([]RestoredGroup, error) {
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
 		return nil, err
 	}
@@ -36,7 +39,7 @@ func Restore(options wal.Options, voters []wire.HostID, backups []io.Reader) ([]
 	if err != nil {
 		return nil, err
 	}
-	r := &restorer{options: options, voters: voters, groups: make(map[wire.GroupID]*RestoredGroup)}
+	r := &restorer{options: options, voters: voters, usedTerm: usedTerm, groups: make(map[wire.GroupID]*RestoredGroup)}
 	groups, err := r.stageBackups(backups)
 	if err != nil {
 		for _, group := range r.groups {
@@ -52,6 +55,7 @@ func Restore(options wal.Options, voters []wire.HostID, backups []io.Reader) ([]
 type restorer struct {
 	options     wal.Options
 	voters      []wire.HostID
+	usedTerm    uint64
 	snapshots   *snapshot.Store
 	groups      map[wire.GroupID]*RestoredGroup
 	inlineBytes int
@@ -105,8 +109,13 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		return fmt.Errorf("the new cluster id is %q, which is that of the original cluster; choose an unused one",
 			r.options.ClusterID)
 	}
+	createdAt := time.Unix(0, reader.Header.UnixNanoseconds)
 	return reader.ReadGroups(func(id wire.GroupID, description *wire.Snapshot) error {
-		group := &RestoredGroup{ID: id, Snapshot: *description}
+		term, err := ComputeRecoveryTerm(description.Position.Term, createdAt, r.usedTerm)
+		if err != nil {
+			return fmt.Errorf("group %d: %w", id, err)
+		}
+		group := &RestoredGroup{ID: id, Snapshot: *description, term: term}
 		group.Snapshot.Membership, group.Snapshot.File = r.deriveMembership(id, description), 0
 		if earlier := r.groups[id]; earlier != nil {
 			if !isPreferred(&group.Snapshot, &earlier.Snapshot) {
@@ -181,8 +190,7 @@ func (r *restorer) commitGroups(groups []RestoredGroup) error {
 		group := &groups[i]
 		for _, voter := range group.Snapshot.Membership.Voters {
 			if voter.Host == r.options.HostID {
-				term := ComputeRecoveryTerm(group.Snapshot.Position.Term)
-				batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: term})
+				batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: group.term})
 			}
 		}
 		batch.PutSnapshot(group.ID, group.Snapshot, group.inline, true)

@@ -1,0 +1,36 @@
+package storage
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// RecoveryIncrement is added to a term or a generation to exceed every value that an unreachable host may have
+	// reached.
+	RecoveryIncrement = 1_000_000
+	// maxClockSkew is how far the clock may be behind a time that the stored data proves to have passed.
+	maxClockSkew = time.Minute
+	// maxUsedTerm leaves room for arithmetic.
+	maxUsedTerm = 1 << 62
+)
+
+// ComputeRecoveryTerm returns the term in which a history that is known up to lastTerm, and existed at savedAt,
+// continues. An earlier restore or recovery may have continued it already. Only usedTerm, if the operator knows it, or
+// the clock orders the two: no group has a term every microsecond. See journal/recover-and-backup.md.
+func ComputeRecoveryTerm(lastTerm uint64, savedAt time.Time, usedTerm uint64) (uint64, error) {
+	if usedTerm > maxUsedTerm {
+		return 0, fmt.Errorf("UsedTerm is %d; it must be at most %d", usedTerm, uint64(maxUsedTerm))
+	}
+	now := time.Now()
+	if termTime := time.UnixMicro(int64(lastTerm)); termTime.After(savedAt) {
+		savedAt = termTime
+	}
+	if usedTerm == 0 && savedAt.Sub(now) > maxClockSkew {
+		return 0, fmt.Errorf("the clock (%s) is behind the time or the terms of the data (%s), so the new terms could "+
+			"repeat those of an earlier restore or recovery; correct the clock, or pass the highest term that has been "+
+			"used as UsedTerm (--used-term), or 1 if nothing has continued this data",
+			now.UTC().Format(time.RFC3339), savedAt.UTC().Format(time.RFC3339))
+	}
+	return max(max(lastTerm, usedTerm)+RecoveryIncrement, uint64(max(0, now.UnixMicro()))), nil
+}
