@@ -187,3 +187,33 @@ func TestRestoreStoresAllGroupsOrNoneAcrossCrashes(t *testing.T) {
 		})
 	})
 }
+
+// A group that started again empty counts its terms from 1, so they do not say which of two backups is the newer.
+func TestRestoreRefusesUnrelatedGroupsWithOneID(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+		c.proposeToGroups(1, "second")
+		original := c.takeBackup(1, termraft.BackupOptions{})
+		c.stopHosts(c.hostIDs...)
+		c.wipeHosts(2, 3)
+		c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 1, 0)
+		c.startHosts(1)
+		c.proposeToGroups(1, "recovered")
+		recovered := c.takeBackup(1, termraft.BackupOptions{})
+		c.wipeHosts(1)
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		c.proposeToGroups(1, "unrelated")
+		unrelated := c.takeBackup(1, termraft.BackupOptions{})
+
+		second := newDirectoryCluster(c.T, "second", 1, 1)
+		c.expectErrorText(second.restoreHost(1, original, unrelated), "group 1 is unrelated")
+		c.expectErrorText(second.restoreHost(1, unrelated, original), "group 1 is unrelated")
+		c.checkError(second.restoreHost(1, recovered, original))
+		second.startHosts(1)
+		second.proposeToGroups(1, "restored")
+		third := newDirectoryCluster(c.T, "third", 1, 1)
+		c.checkError(third.restoreHost(1, original, second.takeBackup(1, termraft.BackupOptions{})))
+		third.startHosts(1)
+		third.expectCommands(1, 1, "first", "second", "recovered", "restored")
+	})
+}

@@ -96,8 +96,7 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 
 // isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
 func (r *ReplicaReport) isRecoveryOf(earlier *ReplicaReport) bool {
-	return storage.IsLaterLineage(r.Lineage, earlier.Lineage) &&
-		r.Last.Term >= earlier.Last.Term+storage.RecoveryIncrement/2
+	return storage.IsLaterLineage(r.Lineage, earlier.Lineage) && storage.HasTermJump(r.Last.Term, earlier.Last.Term)
 }
 
 // selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which

@@ -29,7 +29,7 @@ type RestoreOptions struct {
 
 // RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
 // the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
-// group is in several backups, the newest copy is used.
+// group is in several backups, the newest copy is used. Unrelated groups with one id are an error.
 //
 // Terms continue from the current Unix time in microseconds, and at least a million above those in the backups and
 // UsedTerm. So they exceed those of an earlier restore or recovery, unless this machine's clock is behind what that

@@ -26,6 +26,9 @@ type RestoredGroup struct {
 	Snapshot wire.Snapshot
 	inline   []byte
 	term     uint64
+	// The cluster and the lineage in which the backup was made.
+	sourceClusterID string
+	sourceLineage   uint64
 }
 
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
@@ -115,9 +118,16 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		if err != nil {
 			return fmt.Errorf("group %d: %w", id, err)
 		}
-		group := &RestoredGroup{ID: id, Snapshot: *description, term: term}
+		group := &RestoredGroup{
+			ID: id, Snapshot: *description, term: term,
+			sourceClusterID: reader.Header.ClusterID, sourceLineage: description.Membership.Lineage,
+		}
 		group.Snapshot.Membership, group.Snapshot.File = r.deriveMembership(id, description), 0
 		if earlier := r.groups[id]; earlier != nil {
+			if !group.isContinuationOf(earlier) && !earlier.isContinuationOf(group) {
+				return fmt.Errorf("group %d is unrelated to the one in an earlier backup, so neither is the newer; "+
+					"pass backups that hold only one of them (backup --group)", id)
+			}
 			if !isPreferred(&group.Snapshot, &earlier.Snapshot) {
 				return reader.CopyPayload(io.Discard, description)
 			}
@@ -131,6 +141,13 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		}
 		return r.storePayload(group, reader)
 	})
+}
+
+// isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
+func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
+	isLater := g.sourceClusterID != other.sourceClusterID || IsLaterLineage(g.sourceLineage, other.sourceLineage)
+	return g.sourceLineage == other.sourceLineage ||
+		isLater && HasTermJump(g.Snapshot.Position.Term, other.Snapshot.Position.Term)
 }
 
 // isPreferred orders the copies of one group independently of the order of the backups.

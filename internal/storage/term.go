@@ -34,3 +34,6 @@ func ComputeRecoveryTerm(lastTerm uint64, savedAt time.Time, usedTerm uint64) (u
 	}
 	return max(max(lastTerm, usedTerm)+RecoveryIncrement, uint64(max(0, now.UnixMicro()))), nil
 }
+
+// HasTermJump reports whether term exceeds earlier by as much as only a recovery or a restore adds.
+func HasTermJump(term, earlier uint64) bool { return term >= earlier+RecoveryIncrement/2 }
