@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
 // WaitReady returns once every running replica here, other than removed ones, is a voter and has applied everything
@@ -50,29 +51,39 @@ func filterUnready(ctx context.Context, groups []*Group) []*Group {
 }
 
 // CheckSafeToStop returns nil if every group here has a majority of reachable, caught-up voters on other hosts that
-// are not draining. It takes the leaders' next heartbeats for the answer, and gives a group up to one election timeout.
+// are not draining. Only voters that answer their leader during the call count, and a group gets up to one election
+// timeout for that. The call reserves nothing, so stop one host at a time.
 func (h *Host) CheckSafeToStop(ctx context.Context) error {
-	timeout := h.config.ElectionTimeout
-	startedAt, groups := time.Now(), h.Groups()
-	var unsafeIDs []GroupID
-	err := h.waitUntil(ctx, timeout/20, func() bool {
-		unsafeIDs = unsafeIDs[:0]
-		for _, group := range groups {
-			if view := group.handle.GetView(); !view.Stopped && !view.Removed && !group.handle.Redundant.Load() {
-				unsafeIDs = append(unsafeIDs, group.ID())
-			}
+	var checks []*Future
+	for _, group := range h.Groups() {
+		if isMember(group) {
+			checks = append(checks, group.submit(group.newFuture(request.KindCheckRedundancy)))
 		}
-		elapsed := time.Since(startedAt)
-		return elapsed >= timeout || len(unsafeIDs) == 0 && elapsed >= timeout/2
-	})
-	if err == nil && h.isClosed.Load() {
+	}
+	checkContext, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
+	defer cancel()
+	var unsafeIDs []GroupID
+	for _, check := range checks {
+		if _, err := check.waitContext(checkContext); err != nil && isMember(check.group) {
+			unsafeIDs = append(unsafeIDs, check.group.ID())
+		}
+	}
+	switch {
+	case h.isClosed.Load():
 		return ErrClosed
+	case len(unsafeIDs) == 0:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
 	}
-	if err == nil && len(unsafeIDs) > 0 {
-		err = fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
-			len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])
-	}
-	return err
+	return fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
+		len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])
+}
+
+// isMember reports whether group is running, and is not known to have been removed.
+func isMember(group *Group) bool {
+	view := group.handle.GetView()
+	return !view.Stopped && !view.Removed
 }
 
 // Drain hands over every leadership that another voter can take, and makes the host avoid leadership until

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -152,6 +153,38 @@ func TestCheckSafeToStopNeedsHealthyPeers(t *testing.T) {
 		for _, host := range []hostID{2, 1} {
 			expectMessage(t, c.GetHost(host).CheckSafeToStop(t.Context()), "no healthy majority", "[1]")
 		}
+	})
+}
+
+// No timer can have noticed the failure, and an idle group has no entry that the silent host could lack.
+func TestCheckSafeToStopNoticesASilentFailureJustBeforeTheCall(t *testing.T) {
+	type variant struct{ silent, caller hostID }
+	runCases(t, options{}, map[string]variant{
+		"follower, asked on the leader": {3, 1}, "follower, asked on a follower": {3, 2}, "leader": {1, 2},
+	}, func(t *testing.T, c *fixture, v variant) {
+		for step := range 6 { // at different phases of the heartbeats
+			c.setLeader(1)
+			time.Sleep(2*electionTimeout + time.Duration(step)*electionTimeout/20)
+			requireNoError(t, c.GetHost(v.caller).CheckSafeToStop(t.Context()))
+			c.IsolateHost(v.silent)
+			expectMessage(t, c.GetHost(v.caller).CheckSafeToStop(t.Context()), "no healthy majority", "[1]")
+			c.HealNetwork()
+			time.Sleep(3 * electionTimeout)
+		}
+	})
+}
+
+func TestCheckSafeToStopToleratesASilentVoterOfFive(t *testing.T) {
+	runCluster(t, options{hostCount: 5, configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.IsolateHost(5)
+		var checks sync.WaitGroup
+		for _, host := range []hostID{1, 1, 2, 2} {
+			checks.Go(func() { expectEqual(t, "error", c.GetHost(host).CheckSafeToStop(t.Context()), nil) })
+		}
+		checks.Wait()
+		c.IsolateHost(4)
+		expectMessage(t, c.GetHost(2).CheckSafeToStop(t.Context()), "no healthy majority")
 	})
 }
 

@@ -105,7 +105,7 @@ func (g *generator) drawBody(term uint64) wire.Body {
 		wire.Heartbeat{Commit: last, Round: g.drawNear(1), ForRead: g.drawBool()},
 		wire.CommitNotice{Commit: last},
 		wire.TimeoutNow{Last: g.drawPosition()},
-		wire.ReadResponse{ID: g.attempt, Index: last},
+		wire.ReadResponse{ID: g.attempt, Index: last}, wire.RedundancyResponse{ID: g.attempt},
 		wire.SnapshotOffer{Snapshot: wire.Snapshot{
 			Position: offered, Membership: g.drawMembership(offered),
 			Size: g.drawNear(uint64(len(snapshotPayload))), Checksum: wire.UpdateChecksum(0, snapshotPayload),
@@ -121,7 +121,7 @@ func (g *generator) drawBody(term uint64) wire.Body {
 		wire.AppendResponse{Match: last}, wire.AppendResponse{Match: last},
 		wire.AppendRejection{Epoch: g.epoch, Hint: g.drawPosition(), Busy: g.drawBool()},
 		wire.HeartbeatResponse{Round: g.drawNear(1), RepairIndex: g.drawNear(0), Behind: g.drawBool()},
-		wire.ReadRequest{ID: g.attempt},
+		wire.ReadRequest{ID: g.attempt}, wire.RedundancyRequest{ID: g.attempt},
 		wire.TransferRequest{Target: g.drawHost()},
 		wire.ChunkRequest{Index: g.drawNear(g.replica.GetSnapshot().Position.Index), Offset: g.drawNear(0)},
 		wire.Forward{Entries: []wire.Entry{{Kind: wire.EntryKind(g.random.IntN(3)), Data: change.AppendTo(nil)}}},

@@ -28,7 +28,7 @@ func (l *Loop) queueHousekeeping(r *replica) {
 	// An idle replica gets here once per round, so exactly once in any TicksPerRound consecutive ticks.
 	roundIntervals := l.environment.TicksPerRound * l.timers.intervalCount
 	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(roundIntervals)
-	if !r.isIdle || isDue || r.raft.IsRedundant() != r.publishedRedundant {
+	if !r.isIdle || isDue {
 		h.waiting.Push(r)
 		h.totalCount++
 	} else if r.raft.IsLeader() || l.timers.intervalCount > 1 {

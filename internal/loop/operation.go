@@ -8,13 +8,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// operation is a step-down, a transfer, the wait for a membership change or an explicit snapshot that has not
-// finished.
+// operation is a step-down, a transfer, the wait for a membership change, a redundancy check or an explicit snapshot
+// that has not finished.
 type operation struct {
 	request *request.Request
 	// index is the least index of the snapshot.
 	index uint64
-	// requestedTerm is the term whose leader was last asked for the transfer. Housekeeping clears it.
+	// lastSequence is that of the last attempt before the call. Only a later redundancy check answers it.
+	lastSequence uint64
+	// requestedTerm is the term whose leader was last asked for the transfer or the check. Housekeeping clears it.
 	requestedTerm uint64
 }
 
@@ -28,7 +30,7 @@ func (l *Loop) addOperation(r *replica, call *request.Request) {
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
-		r.operations.Push(operation{request: call, index: r.group.AppliedIndex.Load()})
+		r.operations.Push(operation{request: call, index: r.group.AppliedIndex.Load(), lastSequence: l.attemptCount})
 	}
 }
 
@@ -57,6 +59,14 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 			r.raft.RequestTransfer(target)
 		}
 		if leader != target {
+			return true
+		}
+	case request.KindCheckRedundancy:
+		if passed := r.raft.ConfirmedRedundancy; passed.Boot != l.boot || passed.Sequence <= o.lastSequence {
+			if leader != 0 && o.requestedTerm != term {
+				o.requestedTerm = term
+				r.raft.RequestRedundancyCheck(l.newAttemptID())
+			}
 			return true
 		}
 	case request.KindWaitChange:

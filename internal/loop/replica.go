@@ -23,12 +23,11 @@ type replica struct {
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
 	// leaves proposals, reads and operations alone, which saves most followers their cache misses.
 	hasCalls bool
-	// publishedRedundant, published and publishedCommit are the values that were last stored in group.
-	publishedRedundant bool
-	published          urgentState
-	publishedCommit    uint64
-	stored             storedState
-	applier            applier
+	// published and publishedCommit are the values that were last stored in group.
+	published       urgentState
+	publishedCommit uint64
+	stored          storedState
+	applier         applier
 
 	raft            raft.Replica
 	proposals       proposals
@@ -55,7 +54,7 @@ func (event StartGroup) handle(l *Loop) {
 	if r == nil {
 		r = l.addReplica(&wire.StoredGroup{ID: group.ID})
 	}
-	r.group, group.replica, r.publishedCommit, r.publishedRedundant = group, r, 0, false
+	r.group, group.replica, r.publishedCommit = group, r, 0
 	r.applier = applier{}
 	r.raft.Start(group.InitialVoters)
 	r.runningIndex, l.running = len(l.running), append(l.running, r)

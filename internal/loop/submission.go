@@ -23,7 +23,8 @@ func (l *Loop) handleSubmission(submission Submission) {
 	if !r.hasCalls {
 		r.hasCalls, r.proposals.examined = true, r.raft.GetCommit() // flushes without calls have not updated it
 	}
-	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange {
+	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange ||
+		call.Kind == request.KindCheckRedundancy {
 		l.addOperation(r, call)
 		return
 	}
@@ -46,7 +47,8 @@ func (l *Loop) handleSubmission(submission Submission) {
 	}
 }
 
-// enableRetries lets the next flush send rejected proposals, transfer requests and lost read requests again.
+// enableRetries lets the next flush send rejected proposals, transfer requests, redundancy checks and lost read
+// requests again.
 func (l *Loop) enableRetries(r *replica) {
 	pending, operations := r.proposals.pending.GetItems(), r.operations.GetItems()
 	for i := range pending {

@@ -15,10 +15,9 @@ type Group struct {
 	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
 	Driver Driver
 
-	// The loop writes CommitIndex and Redundant, the apply worker AppliedIndex and RestoredIndex, and the job
-	// supervisor JobsUnfit.
+	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsUnfit.
 	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
-	Redundant, JobsUnfit                     atomic.Bool
+	JobsUnfit                                atomic.Bool
 
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.
@@ -131,10 +130,6 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		l.replaceView(group, state)
 	}
 	r.publishProgress()
-	if redundant := p.IsRedundant(); redundant != r.publishedRedundant {
-		r.publishedRedundant = redundant
-		group.Redundant.Store(redundant)
-	}
 }
 
 func (r *replica) publishProgress() {

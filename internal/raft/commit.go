@@ -63,6 +63,9 @@ func (r *Replica) flushLeader() {
 		}
 	}
 	r.flushReads()
+	if len(l.checks) > 0 {
+		r.flushRedundancyChecks()
+	}
 	r.advanceTransfer()
 }
 

@@ -23,7 +23,6 @@ type following struct {
 	leaderCommit, leaderCommitAtTick uint64
 	// synchronized says that the log has the entries that the leader had committed recently.
 	synchronized bool
-	redundant    bool
 	// isKeepingUp says that the log is less than half an election timeout behind, as it is on a slow link. lagIndex is
 	// the leader's commit index at lagSince.
 	isKeepingUp bool
@@ -157,8 +156,6 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	lane := wire.LaneControl
 	if m.ForRead {
 		lane = wire.LaneData
-	} else {
-		r.following.redundant = m.Redundant
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
 		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit, Behind: !r.following.synchronized,

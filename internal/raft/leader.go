@@ -28,8 +28,7 @@ type leadership struct {
 	pinned   bool // a caller chose this leader
 	// rebuildStartedAt is when the leader last found that a follower's replica id had been replaced.
 	rebuildStartedAt time.Duration
-	// isRedundant says that the other voters were a healthy majority at the last Tick.
-	isRedundant bool
+	checks           []redundancyCheck // at most one for each requester
 }
 
 func (l *leadership) findFollower(host wire.HostID) *follower {
@@ -168,19 +167,8 @@ func (r *Replica) tickLeader() {
 		r.Resign()
 		return
 	}
-	healthyCount := 0
-	for _, voter := range r.membership.Voters {
-		if r.isHealthyVoter(voter) {
-			healthyCount++
-		}
-	}
-	hasSpareVoter := healthyCount-1 > len(r.membership.Voters)/2 && !r.membership.IsJoint()
-	l.isRedundant = hasSpareVoter || r.hasHealthyQuorum(r.membership, e.Host)
 	for _, f := range l.followers {
-		redundant := hasSpareVoter || r.hasHealthyQuorum(r.membership, f.link.Host)
-		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
-			Commit: r.commit, Round: l.reads.round, Redundant: redundant,
-		})
+		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{Commit: r.commit, Round: l.reads.round})
 		r.tickReplication(f)
 	}
 	if !r.canServe() {
@@ -197,13 +185,7 @@ func (r *Replica) hasRecentQuorum() bool {
 	})
 }
 
-// hasHealthyQuorum reports whether a quorum of membership, not counting the host excluded, is ready to commit.
-func (r *Replica) hasHealthyQuorum(membership *wire.Membership, excluded wire.HostID) bool {
-	return hasQuorum(membership, func(voter wire.Member) bool {
-		return voter.Host != excluded && r.isHealthyVoter(voter)
-	})
-}
-
+// isHealthyVoter reports whether voter is ready to commit.
 func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 	if voter == r.getSelf() {
 		return !r.environment.Draining && !r.environment.DiskFaulty

@@ -24,7 +24,7 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	}
 	if !slices.Equal(next.Voters, r.membership.Voters) {
 		// A joint membership whose new voters have no quorum could never be left.
-		if !r.hasHealthyQuorum(&next, 0) {
+		if !hasQuorum(&next, r.isHealthyVoter) {
 			return wire.RejectionRetry
 		}
 		next.Outgoing = r.membership.Voters

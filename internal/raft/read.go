@@ -41,6 +41,26 @@ func (r *Replica) handleReadResponse(m wire.ReadResponse) {
 	r.ConfirmedRead = m
 }
 
+// startRound asks every follower to confirm the leadership.
+func (r *Replica) startRound() {
+	q := &r.leadership.reads
+	q.round++
+	for _, f := range r.leadership.followers {
+		SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{Commit: r.commit, Round: q.round, ForRead: true})
+	}
+}
+
+// getAnsweredRound returns the latest round in which voter has confirmed the leadership.
+func (r *Replica) getAnsweredRound(voter wire.Member) uint64 {
+	if voter == r.getSelf() {
+		return r.leadership.reads.round
+	}
+	if f := r.leadership.findVoter(voter); f != nil {
+		return f.round
+	}
+	return 0
+}
+
 // flushReads starts one round for all new requests, and answers those that a quorum has confirmed.
 func (r *Replica) flushReads() {
 	l := r.leadership
@@ -49,24 +69,13 @@ func (r *Replica) flushReads() {
 		return
 	}
 	if q.pending[len(q.pending)-1].round > q.round {
-		q.round++
-		for _, f := range l.followers {
-			SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{Commit: r.commit, Round: q.round, ForRead: true})
-		}
+		r.startRound()
 	}
 	// Until the term's first entry commits, the commit index may lack entries that earlier leaders committed.
 	if r.commit < l.firstIndex {
 		return
 	}
-	confirmedRound := computeQuorumValue(r.membership, func(voter wire.Member) uint64 {
-		if voter == r.getSelf() {
-			return q.round
-		}
-		if f := l.findVoter(voter); f != nil {
-			return f.round
-		}
-		return 0
-	})
+	confirmedRound := computeQuorumValue(r.membership, r.getAnsweredRound)
 	count := 0
 	for ; count < len(q.pending) && q.pending[count].round <= confirmedRound; count++ {
 		read := &q.pending[count]

@@ -54,6 +54,8 @@ type Replica struct {
 	OfferSource *Link
 	// ConfirmedRead is the latest confirmation of a RequestRead call. The loop clears it.
 	ConfirmedRead wire.ReadResponse
+	// ConfirmedRedundancy is the id of the latest RequestRedundancyCheck call that has passed.
+	ConfirmedRedundancy wire.AttemptID
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one
@@ -131,7 +133,7 @@ func (r *Replica) isSteady() bool {
 		return r.following.leader != nil
 	}
 	needsProbeOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
-	return len(l.reads.pending) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
+	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
 		!slices.ContainsFunc(l.followers, needsProbeOrOffer)
 }
 

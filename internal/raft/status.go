@@ -74,14 +74,6 @@ func (r *Replica) IsServingLeader() bool {
 	return r.leadership != nil && r.Applied >= r.leadership.firstIndex
 }
 
-// IsRedundant reports whether the group has a healthy majority without this replica, as far as its leader knows.
-func (r *Replica) IsRedundant() bool {
-	if r.leadership != nil {
-		return r.leadership.isRedundant
-	}
-	return r.following.leader != nil && r.following.redundant
-}
-
 // GetProgress returns the replication state of host and the time of its last message, as far as this replica knows.
 func (r *Replica) GetProgress(host wire.HostID) (match uint64, contactAt time.Duration) {
 	switch {

@@ -24,8 +24,7 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	r.step(from, envelope, body)
 	after := &r.following
 	return term != r.state.Term || commit != r.commit || !r.isSteady() || before.leader != after.leader ||
-		before.verified != after.verified || before.synchronized != after.synchronized ||
-		before.redundant != after.redundant
+		before.verified != after.verified || before.synchronized != after.synchronized
 }
 
 func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
@@ -63,12 +62,13 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 			r.SuspectHost(from)
 		}
 	case wire.KindAppend, wire.KindHeartbeat, wire.KindCommitNotice, wire.KindSnapshotOffer, wire.KindTimeoutNow,
-		wire.KindReadResponse:
+		wire.KindReadResponse, wire.KindRedundancyResponse:
 		if r.acceptLeader(from, envelope) {
 			r.stepFollower(envelope.Kind, body)
 		}
 	case wire.KindAppendResponse: // to a replica that no longer leads
-	case wire.KindAppendRejection, wire.KindHeartbeatResponse, wire.KindReadRequest, wire.KindTransferRequest:
+	case wire.KindAppendRejection, wire.KindHeartbeatResponse, wire.KindReadRequest, wire.KindTransferRequest,
+		wire.KindRedundancyRequest:
 		if follower := r.acceptFollower(from, envelope); follower != nil {
 			r.stepLeader(follower, envelope.Kind, body)
 		}
@@ -95,6 +95,10 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 		wire.Dispatch(body, wire.DecodeTimeoutNow, r.handleTimeoutNow)
 	case wire.KindReadResponse:
 		wire.Dispatch(body, wire.DecodeReadResponse, r.handleReadResponse)
+	case wire.KindRedundancyResponse:
+		wire.Dispatch(body, wire.DecodeRedundancyResponse, func(m wire.RedundancyResponse) {
+			r.ConfirmedRedundancy = m.ID
+		})
 	}
 }
 
@@ -108,6 +112,10 @@ func (r *Replica) stepLeader(f *follower, kind wire.MessageKind, body *wire.Deco
 		})
 	case wire.KindReadRequest:
 		wire.Dispatch(body, wire.DecodeReadRequest, func(m wire.ReadRequest) { r.queueRead(f, m.ID) })
+	case wire.KindRedundancyRequest:
+		wire.Dispatch(body, wire.DecodeRedundancyRequest, func(m wire.RedundancyRequest) {
+			r.startRedundancyCheck(f, m.ID)
+		})
 	case wire.KindTransferRequest:
 		wire.Dispatch(body, wire.DecodeTransferRequest, func(m wire.TransferRequest) { r.RequestTransfer(m.Target) })
 	}

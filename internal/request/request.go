@@ -18,14 +18,15 @@ type Kind uint8
 
 // The request kinds.
 const (
-	KindPropose     Kind = iota // append Data as an entry of EntryKind
-	KindRead                    // wait until a read index is applied
-	KindWaitApplied             // wait until the index in Argument is applied; no deadline
-	KindStepDown                // end the leadership of the term in Fence
-	KindTransfer                // make the host in Argument the leader
-	KindSnapshot                // store a snapshot; no deadline
-	KindStop                    // stop the replica; no deadline
-	KindWaitChange              // wait until the membership change at the index in Argument has left joint consensus
+	KindPropose         Kind = iota // append Data as an entry of EntryKind
+	KindRead                        // wait until a read index is applied
+	KindWaitApplied                 // wait until the index in Argument is applied; no deadline
+	KindStepDown                    // end the leadership of the term in Fence
+	KindTransfer                    // make the host in Argument the leader
+	KindSnapshot                    // store a snapshot; no deadline
+	KindStop                        // stop the replica; no deadline
+	KindWaitChange                  // wait until the membership change at the index in Argument has left joint consensus
+	KindCheckRedundancy             // wait until a healthy quorum without this host has answered the leader
 )
 
 // Outcome is what is certain about a proposal.

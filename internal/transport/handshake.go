@@ -15,7 +15,7 @@ import (
 // version mismatch.
 const (
 	handshakeMagic    = "TRFT"
-	protocolVersion   = 2
+	protocolVersion   = 3
 	maxHandshakeBytes = 16 << 10
 	maxRefusalBytes   = 4 << 10
 )

@@ -37,8 +37,8 @@ func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 		return request.encode()
 	}
 	for cause, request := range map[string][]byte{
-		"protocol version 1":   encodeWith(func(h *hello) { h.version = 1 }),
-		"protocol version 3":   encodeWith(func(h *hello) { h.version = 3 }),
+		"protocol version 2":   encodeWith(func(h *hello) { h.version = 2 }),
+		"protocol version 4":   encodeWith(func(h *hello) { h.version = 4 }),
 		"dialer is in cluster": encodeWith(func(h *hello) { h.clusterID = "other" }),
 		"expected host 7":      encodeWith(func(h *hello) { h.to = 7 }),
 		"host id 0":            encodeWith(func(h *hello) { h.from = 0 }),

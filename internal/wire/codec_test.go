@@ -32,6 +32,7 @@ var codecs = []codec{
 	newCodec(DecodeHeartbeatResponse), newCodec(DecodeCommitNotice), newCodec(DecodeSnapshotOffer),
 	newCodec(DecodeChunkRequest), newCodec(DecodeChunk), newCodec(DecodeForward), newCodec(DecodeForwardRejection),
 	newCodec(DecodeReadRequest), newCodec(DecodeReadResponse),
+	newCodec(DecodeRedundancyRequest), newCodec(DecodeRedundancyResponse),
 }
 
 func generateValue[T any](random *rand.Rand) (value T) {

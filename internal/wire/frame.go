@@ -125,4 +125,6 @@ const (
 	KindForwardRejection
 	KindReadRequest
 	KindReadResponse
+	KindRedundancyRequest
+	KindRedundancyResponse
 )

@@ -69,10 +69,9 @@ func DecodeAppendRejection(d *Decoder) AppendRejection {
 
 // Heartbeat asserts leadership and asks for a HeartbeatResponse.
 type Heartbeat struct {
-	Commit    uint64
-	Round     uint64 // the latest read confirmation round
-	ForRead   bool   // sent on the data lane to confirm reads, not by the timer
-	Redundant bool   // the group has a healthy majority without the recipient
+	Commit  uint64
+	Round   uint64 // the latest read confirmation round
+	ForRead bool   // sent on the data lane to confirm reads, not by the timer
 }
 
 // Kind implements Body.
@@ -82,17 +81,15 @@ func (Heartbeat) Kind() MessageKind { return KindHeartbeat }
 func (m Heartbeat) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Commit)
 	buffer = AppendUvarint(buffer, m.Round)
-	buffer = AppendBool(buffer, m.ForRead)
-	return AppendBool(buffer, m.Redundant)
+	return AppendBool(buffer, m.ForRead)
 }
 
 // DecodeHeartbeat reads the body of a KindHeartbeat message.
 func DecodeHeartbeat(d *Decoder) Heartbeat {
 	return Heartbeat{
-		Commit:    d.ReadUvarint(),
-		Round:     d.ReadUvarint(),
-		ForRead:   d.ReadBool(),
-		Redundant: d.ReadBool(),
+		Commit:  d.ReadUvarint(),
+		Round:   d.ReadUvarint(),
+		ForRead: d.ReadBool(),
 	}
 }
 

@@ -82,3 +82,35 @@ func (m ReadResponse) AppendTo(buffer []byte) []byte {
 func DecodeReadResponse(d *Decoder) ReadResponse {
 	return ReadResponse{ID: DecodeAttemptID(d), Index: d.ReadUvarint()}
 }
+
+// RedundancyRequest asks the leader whether the group has a healthy quorum without the sender.
+type RedundancyRequest struct {
+	ID AttemptID
+}
+
+// Kind implements Body.
+func (RedundancyRequest) Kind() MessageKind { return KindRedundancyRequest }
+
+// AppendTo implements Body.
+func (m RedundancyRequest) AppendTo(buffer []byte) []byte { return m.ID.AppendTo(buffer) }
+
+// DecodeRedundancyRequest reads the body of a KindRedundancyRequest message.
+func DecodeRedundancyRequest(d *Decoder) RedundancyRequest {
+	return RedundancyRequest{ID: DecodeAttemptID(d)}
+}
+
+// RedundancyResponse says that such a quorum has answered the leader since the RedundancyRequest arrived.
+type RedundancyResponse struct {
+	ID AttemptID
+}
+
+// Kind implements Body.
+func (RedundancyResponse) Kind() MessageKind { return KindRedundancyResponse }
+
+// AppendTo implements Body.
+func (m RedundancyResponse) AppendTo(buffer []byte) []byte { return m.ID.AppendTo(buffer) }
+
+// DecodeRedundancyResponse reads the body of a KindRedundancyResponse message.
+func DecodeRedundancyResponse(d *Decoder) RedundancyResponse {
+	return RedundancyResponse{ID: DecodeAttemptID(d)}
+}

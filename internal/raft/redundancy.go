@@ -1,0 +1,61 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// redundancyCheck waits until a healthy quorum without its requester has answered a round that began after it arrived.
+type redundancyCheck struct {
+	pendingRead
+	startedAt time.Duration
+}
+
+// RequestRedundancyCheck asks the leader, which must be known, whether the group has a healthy quorum without this
+// host. If it has, id appears in ConfirmedRedundancy. There is no negative answer.
+func (r *Replica) RequestRedundancyCheck(id wire.AttemptID) {
+	if r.leadership != nil {
+		r.startRedundancyCheck(nil, id)
+	} else {
+		SendToLeader(r, wire.LaneControl, wire.RedundancyRequest{ID: id})
+	}
+}
+
+// startRedundancyCheck keeps an earlier check of requester, so that retries cannot keep replacing it on a slow link.
+func (r *Replica) startRedundancyCheck(requester *follower, id wire.AttemptID) {
+	l := r.leadership
+	if !slices.ContainsFunc(l.checks, func(check redundancyCheck) bool { return check.requester == requester }) {
+		r.startRound()
+		l.checks = append(l.checks, redundancyCheck{
+			pendingRead: pendingRead{requester: requester, id: id, round: l.reads.round}, startedAt: r.environment.Now,
+		})
+	}
+}
+
+// flushRedundancyChecks answers the checks that have passed, and drops those that are an election timeout old.
+func (r *Replica) flushRedundancyChecks() {
+	e, l := r.environment, r.leadership
+	l.checks = slices.DeleteFunc(l.checks, func(check redundancyCheck) bool {
+		switch f := check.requester; {
+		case !r.hasPassed(&check):
+			return e.Now-check.startedAt >= e.ElectionTimeout
+		case f != nil:
+			SendTo(r, f.link, f.replica, wire.LaneControl, wire.RedundancyResponse{ID: check.id})
+		default:
+			r.ConfirmedRedundancy = check.id
+		}
+		return true
+	})
+}
+
+func (r *Replica) hasPassed(check *redundancyCheck) bool {
+	excluded := r.environment.Host
+	if check.requester != nil {
+		excluded = check.requester.link.Host
+	}
+	return hasQuorum(r.membership, func(voter wire.Member) bool {
+		return voter.Host != excluded && r.isHealthyVoter(voter) && r.getAnsweredRound(voter) >= check.round
+	})
+}
