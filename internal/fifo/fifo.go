@@ -55,6 +55,20 @@ func (q *Queue[T]) Filter(keep func(*T) bool) {
 	q.Truncate(count)
 }
 
+// FilterWhile is Filter for the oldest elements. It stops when shouldContinue, which is called before each, returns
+// false, and its cost does not depend on the number of remaining elements.
+func (q *Queue[T]) FilterWhile(shouldContinue func() bool, keep func(*T) bool) {
+	items, keptCount, visitedCount := q.GetItems(), 0, 0
+	for ; visitedCount < len(items) && shouldContinue(); visitedCount++ {
+		if keep(&items[visitedCount]) {
+			items[keptCount] = items[visitedCount]
+			keptCount++
+		}
+	}
+	copy(items[visitedCount-keptCount:], items[:keptCount])
+	q.Drop(visitedCount - keptCount)
+}
+
 // Shrink replaces the array if less than an eighth of it has been used since the previous call. A queue that has been
 // empty for all that time keeps no array.
 func (q *Queue[T]) Shrink() {

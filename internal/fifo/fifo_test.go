@@ -34,6 +34,16 @@ func TestQueueMatchesASlice(t *testing.T) {
 				queue.Filter(func(item *int) bool { return *item%3 != 0 })
 				expected = slices.DeleteFunc(expected, func(item int) bool { return item%3 == 0 })
 			},
+			"filter while": func(t *rapid.T) {
+				count := rapid.IntRange(0, len(expected)).Draw(t, "count")
+				remainingCount := count
+				queue.FilterWhile(func() bool { return remainingCount > 0 }, func(item *int) bool {
+					remainingCount--
+					return *item%5 != 0
+				})
+				kept := slices.DeleteFunc(slices.Clone(expected[:count]), func(item int) bool { return item%5 == 0 })
+				expected = append(kept, expected[count:]...)
+			},
 			"shrink": func(*rapid.T) { queue.Shrink() },
 			"": func(t *rapid.T) {
 				if !slices.Equal(queue.GetItems(), expected) || queue.GetLength() != len(expected) {

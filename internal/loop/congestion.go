@@ -24,7 +24,9 @@ type congestion struct {
 	meanRate float64
 	// stalledTickCount counts the consecutive ticks with calls in progress, no commit, and too little CPU time.
 	stalledTickCount int
-	isActive         bool
+	// hasOverdueProposals says that since the last tick a proposal has waited too long for its attemptWindow.
+	hasOverdueProposals bool
+	isActive            bool
 }
 
 // maxStalledTicks allows for the late tick after a pause, and for the first commit of a burst on a small machine.
@@ -46,7 +48,7 @@ func (l *Loop) tickCongestion() {
 	succeededBytes, refusals := ledger.SucceededBytes.Load(), ledger.Refusals.Load()
 	target := min(max(e.ElectionTimeout/20, 2*c.baseLatency), e.ElectionTimeout/4)
 	hasCommits, hasRefusals := c.minLatency != raft.Never, refusals != c.refusals
-	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8)
+	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8) || c.hasOverdueProposals
 	isStarved := e.Now < l.saturation.starvedUntil
 	c.stalledTickCount++
 	if hasCommits || ledger.Bytes.Load() == 0 || !l.saturation.isActive && l.saturation.lateTickAt != e.Now {
@@ -73,5 +75,5 @@ func (l *Loop) tickCongestion() {
 		limit = max(int64(2*rate*target.Seconds()), minLimit)
 	}
 	ledger.CongestedLimitBytes.Store(limit)
-	c.minLatency, c.succeededBytes, c.refusals = raft.Never, succeededBytes, refusals
+	c.minLatency, c.succeededBytes, c.refusals, c.hasOverdueProposals = raft.Never, succeededBytes, refusals, false
 }

@@ -28,7 +28,7 @@ func (l *Loop) getExpiryCutoff() time.Duration {
 // the calls that a late loop does not reach.
 func (l *Loop) expireRequests(r *replica) {
 	expiredBefore := l.getExpiryCutoff()
-	r.filterRequests(func(call *request.Request) bool {
+	l.filterRequests(r, func(call *request.Request) bool {
 		if call.HasDeadline() && call.StartedAt <= expiredBefore {
 			call.Abort(request.ErrTimeout)
 		}

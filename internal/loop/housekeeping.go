@@ -71,6 +71,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.updateFitness(r)
 	l.resolveAttempts(r)
 	l.dispatchApply(r)
+	l.maintainWindow(r)
 	l.expireRequests(r)
 	l.enableRetries(r)
 	r.raft.Evict(r.raft.Applied)

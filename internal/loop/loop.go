@@ -43,10 +43,11 @@ type Config struct {
 // Limits holds the loop's sizes, in bytes.
 type Limits struct {
 	raft.Limits
-	BatchBytes       int // no further replica is added to a write batch of this size
-	ChunkBytes       int // snapshot payload in one message
-	SnapshotLogBytes int // least log growth between two snapshots of a group
-	RetainedLogBytes int // least log growth after which a lagging follower no longer holds back compaction
+	AttemptWindowBytes int // the host's uncommitted proposals beyond its recent commits; see hasWindow
+	BatchBytes         int // no further replica is added to a write batch of this size
+	ChunkBytes         int // snapshot payload in one message
+	SnapshotLogBytes   int // least log growth between two snapshots of a group
+	RetainedLogBytes   int // least log growth after which a lagging follower no longer holds back compaction
 }
 
 // GetDefaultLimits returns the production limits for a host that may hold memoryBytes of entries.
@@ -56,7 +57,8 @@ func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
 			AppendBytes: 256 << 10, GroupWindowBytes: 4 << 20, LinkWindowBytes: 16 << 20, FrameBytes: 512 << 10,
 			MemoryBytes: memoryBytes,
 		},
-		BatchBytes: 4 << 20, ChunkBytes: 1 << 20, SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
+		AttemptWindowBytes: 2 << 20, BatchBytes: 4 << 20, ChunkBytes: 1 << 20,
+		SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
 	}
 }
 
@@ -118,6 +120,7 @@ type Loop struct {
 	boot        wire.BootID
 	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
 	stepCount, attemptCount uint64
+	attemptBytes            int // the sum of the replicas' attemptWindow.usedBytes
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica

@@ -15,6 +15,7 @@ type proposals struct {
 	pending   fifo.Queue[pendingProposal]
 	attempts  fifo.Queue[attempt]     // ascending by sequence and by term
 	committed fifo.Queue[indexWaiter] // ascending by index; kept until applied, for the deadline
+	window    attemptWindow
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
 	// hasFenced says that pending may hold a fenced proposal. It only lets that end without waiting for a leader.
@@ -32,6 +33,7 @@ type pendingProposal struct {
 type attempt struct {
 	request        *request.Request // nil once resolved
 	sequence, term uint64
+	size           int32 // in the window
 	// isSkipped says that the attempt may be among entries that this replica never saw.
 	isSkipped bool
 }
@@ -41,8 +43,8 @@ type indexWaiter struct {
 	index   uint64
 }
 
-// dispatchProposals appends or forwards the pending proposals. Without a usable leader, those that are not fenced
-// keep waiting.
+// dispatchProposals appends or forwards the pending proposals, as far as the window allows. Without a usable leader,
+// those that are not fenced keep waiting.
 func (l *Loop) dispatchProposals(r *replica) {
 	p := &r.proposals
 	switch {
@@ -50,7 +52,7 @@ func (l *Loop) dispatchProposals(r *replica) {
 	case r.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
 		if r.raft.CheckAdmission(r.raft.GetTerm(), 0) != wire.RejectionRetry {
-			p.pending.Filter(func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
+			l.filterWithinWindow(r, func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
 		}
 	case r.raft.CanForward():
 		l.forwardProposals(r)
@@ -89,7 +91,7 @@ func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
 			entry := l.newEntry(member)
 			reason = r.raft.Propose(&entry, nil)
 			if reason == wire.RejectionNone {
-				r.proposals.attempts.Push(attempt{request: member, sequence: entry.Origin.Sequence, term: term})
+				l.addAttempt(r, member, entry.Origin.Sequence, term)
 			} else {
 				member.RejectAttempt() // a membership change, which is never in a batch
 			}
@@ -130,14 +132,14 @@ func (l *Loop) forwardProposals(r *replica) {
 			l.entries, size = Reuse(l.entries), 0
 		}
 	}
-	r.proposals.pending.Filter(func(item *pendingProposal) bool {
+	l.filterWithinWindow(r, func(item *pendingProposal) bool {
 		if item.rejectedTerm == term {
 			return true
 		}
 		if r.enforceFence(item.request) && item.request.BeginAttempt() {
 			entry := l.newEntry(item.request)
 			l.entries = append(l.entries, entry)
-			r.proposals.attempts.Push(attempt{request: item.request, sequence: entry.Origin.Sequence, term: term})
+			l.addAttempt(r, item.request, entry.Origin.Sequence, term)
 			size += entry.Size()
 			if size >= l.config.Limits.AppendBytes {
 				sendEntries()
@@ -168,8 +170,7 @@ func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
 
 func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
 	if a := l.findAttempt(r, m.Attempt); a != nil {
-		call := a.request
-		a.request = nil
+		call := l.releaseAttempt(r, a)
 		call.RejectAttempt()
 		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
@@ -220,13 +221,13 @@ func (l *Loop) resolveAttempts(r *replica) {
 		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt) {
 			l.recordCommitLatency(latency)
 		}
-		p.committed.Push(indexWaiter{request: a.request, index: entries[i].Index})
-		a.request = nil
+		l.widenWindow(r, a.size)
+		p.committed.Push(indexWaiter{request: l.releaseAttempt(r, a), index: entries[i].Index})
 		if a == &p.attempts.GetItems()[0] {
 			p.attempts.Drop(1) // so that findAttempt finds the next one without a search
 		}
 	}
-	p.dropLostAttempts(commitTerm)
+	l.dropLostAttempts(r, commitTerm)
 }
 
 // markSkipped flags the attempts that may be among the committed entries up to commitTerm, which are not in memory.
@@ -239,21 +240,24 @@ func (p *proposals) markSkipped(commitTerm uint64) {
 
 // dropLostAttempts removes the attempts of terms before commitTerm. One that is absent from all entries up to one of a
 // later term can never commit, so its proposal is pending again, unless it is fenced or may have been skipped.
-func (p *proposals) dropLostAttempts(commitTerm uint64) {
+func (l *Loop) dropLostAttempts(r *replica, commitTerm uint64) {
+	p := &r.proposals
 	for p.attempts.GetLength() > 0 {
 		a := p.attempts.GetItems()[0]
 		if a.request != nil && a.term >= commitTerm {
 			return
 		}
 		p.attempts.Drop(1)
-		switch {
-		case a.request == nil:
-		case a.request.Fence != 0:
-			a.request.Abort(request.ErrTermEnded)
+		if a.request == nil {
+			continue
+		}
+		switch call := l.releaseAttempt(r, &a); {
+		case call.Fence != 0:
+			call.Abort(request.ErrTermEnded)
 		case a.isSkipped:
-			a.request.Abort(request.ErrSkipped)
+			call.Abort(request.ErrSkipped)
 		default:
-			p.pending.Push(pendingProposal{request: a.request})
+			p.pending.Push(pendingProposal{request: call})
 		}
 	}
 }

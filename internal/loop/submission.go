@@ -61,7 +61,7 @@ func (l *Loop) enableRetries(r *replica) {
 }
 
 func (l *Loop) abortRequests(r *replica, cause error) {
-	r.filterRequests(func(call *request.Request) bool {
+	l.filterRequests(r, func(call *request.Request) bool {
 		call.Abort(cause)
 		return false
 	})
@@ -76,20 +76,17 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 	}
 	p.pending.Filter(func(item *pendingProposal) bool { return abort(item.request) })
 	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
-	p.attempts.Filter(func(item *attempt) bool {
-		if item.request == nil {
-			return false
-		}
-		mayBeRejected := e.Now-item.request.StartedAt < e.GetHeartbeatInterval()
-		return mayBeRejected || abort(item.request)
+	l.filterAttempts(r, func(call *request.Request) bool {
+		mayBeRejected := e.Now-call.StartedAt < e.GetHeartbeatInterval()
+		return mayBeRejected || abort(call)
 	})
 }
 
 // filterRequests drops the waiting calls for which keep returns false.
-func (r *replica) filterRequests(keep func(*request.Request) bool) {
+func (l *Loop) filterRequests(r *replica, keep func(*request.Request) bool) {
 	p := &r.proposals
 	p.pending.Filter(func(item *pendingProposal) bool { return keep(item.request) })
-	p.attempts.Filter(func(item *attempt) bool { return item.request != nil && keep(item.request) })
+	l.filterAttempts(r, keep)
 	p.committed.Filter(func(item *indexWaiter) bool { return keep(item.request) })
 	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
 	r.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })

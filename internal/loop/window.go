@@ -1,0 +1,101 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// attemptWindow limits the proposals of one replica that are appended or forwarded, and not yet committed.
+//
+// An appended entry must be replicated even after its call has timed out, and delays all later ones. So the start of an
+// overload, before congestion is detected, could leave seconds of work that no caller waits for. Proposals beyond the
+// window stay pending instead, where they cost the other hosts nothing and can still be refused. See
+// journal/attempt-window.md.
+type attemptWindow struct {
+	usedBytes int
+	// recentBytes is a decaying sum of the committed attempts: about those of the last eighth of an election timeout.
+	recentBytes int
+	decayedAt   time.Duration
+	// committedAt is the time of the last commit, and progressSince that of the first one after an interruption.
+	committedAt, progressSince time.Duration
+}
+
+// hasWindow reports whether r may make another attempt. If not, it has one in progress, whose end flushes r again.
+//
+// A replica may use what it has recently committed, so its window doubles with each round trip until a queue builds
+// up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount.
+func (l *Loop) hasWindow(r *replica) bool {
+	w, limit := &r.proposals.window, l.config.Limits.AttemptWindowBytes
+	return l.attemptBytes < limit || w.usedBytes <= w.recentBytes+limit/len(l.running)
+}
+
+// filterWithinWindow passes the pending proposals to attempt while r has a window, and keeps those that it reports.
+func (l *Loop) filterWithinWindow(r *replica, attempt func(*pendingProposal) (staysPending bool)) {
+	r.proposals.pending.FilterWhile(func() bool { return l.hasWindow(r) }, attempt)
+}
+
+// addAttempt records that call has been appended or forwarded in term.
+func (l *Loop) addAttempt(r *replica, call *request.Request, sequence, term uint64) {
+	size := request.GetSize(call.Data)
+	r.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, size: int32(size)})
+	r.proposals.window.usedBytes += size
+	l.attemptBytes += size
+}
+
+// releaseAttempt marks a as resolved, and returns its call.
+func (l *Loop) releaseAttempt(r *replica, a *attempt) *request.Request {
+	call := a.request
+	a.request = nil
+	r.proposals.window.usedBytes -= int(a.size)
+	l.attemptBytes -= int(a.size)
+	return call
+}
+
+// filterAttempts drops the resolved attempts, and those for whose call keep returns false.
+func (l *Loop) filterAttempts(r *replica, keep func(*request.Request) bool) {
+	r.proposals.attempts.Filter(func(a *attempt) bool {
+		if a.request != nil && !keep(a.request) {
+			l.releaseAttempt(r, a)
+		}
+		return a.request != nil
+	})
+}
+
+// widenWindow records the commit of an attempt of size bytes.
+func (l *Loop) widenWindow(r *replica, size int32) {
+	w, now := &r.proposals.window, l.environment.Now
+	if !l.isCommitting(w) {
+		w.progressSince = now
+	}
+	w.recentBytes, w.committedAt = w.recentBytes+int(size), now
+}
+
+func (l *Loop) isCommitting(w *attemptWindow) bool {
+	return l.environment.Now-w.committedAt < l.environment.ElectionTimeout/2
+}
+
+// maintainWindow ages r's window, and refuses the proposals that have waited too long for it. Sent any later, they
+// would time out, and so would all behind them. Time in which the group committed nothing does not count: a backlog
+// from an election drains by itself.
+func (l *Loop) maintainWindow(r *replica) {
+	w, e := &r.proposals.window, &l.environment
+	period := e.ElectionTimeout / 8
+	w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
+	w.decayedAt = e.Now
+	cutoff := e.Now - e.ElectionTimeout*3/4
+	if w.progressSince > cutoff || !l.isCommitting(w) || l.hasWindow(r) {
+		return
+	}
+	r.proposals.pending.Filter(func(item *pendingProposal) bool {
+		call := item.request
+		if call.StartedAt > cutoff {
+			return true
+		}
+		l.congestion.hasOverdueProposals = true
+		if call.Fence == 0 { // leader jobs must get their work done while clients are being refused
+			call.Abort(request.ErrOverloaded)
+		}
+		return !call.IsDone()
+	})
+}
