@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
@@ -79,10 +80,14 @@ func (f *Future) waitContext(ctx context.Context) (Result, error) {
 
 // CompletionQueue collects the results of many futures without a goroutine for each. T is the caller's tag.
 type CompletionQueue[T any] struct {
-	mutex        sync.Mutex
-	ready, spare []*queuedFuture[T]
-	wake         chan struct{}
+	mutex sync.Mutex
+	ready fifo.Queue[*queuedFuture[T]]
+	spare []*queuedFuture[T]
+	wake  chan struct{}
 }
+
+// maxReceivedResults keeps a receiver that has fallen behind from also allocating a buffer for its whole backlog.
+const maxReceivedResults = 4096
 
 // Completion is the result of one future in a [CompletionQueue].
 type Completion[T any] struct {
@@ -117,27 +122,26 @@ func (item *queuedFuture[T]) HandleDone() {
 		item.duration = future.group.host.engine.GetTime() - future.request.StartedAt
 	}
 	q.mutex.Lock()
-	q.ready = append(q.ready, item)
-	isFirst := len(q.ready) == 1
+	q.ready.Push(item)
+	isFirst := q.ready.GetLength() == 1
 	q.mutex.Unlock()
 	if isFirst {
-		select {
-		case q.wake <- struct{}{}:
-		default:
-		}
+		q.wakeReceiver()
 	}
 }
 
-// Receive blocks until a result is available or ctx is done, and returns all available results in buffer[:0].
+func (q *CompletionQueue[T]) wakeReceiver() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Receive blocks until a result is available or ctx is done, and returns the oldest results, at most 4,096, in
+// buffer[:0].
 func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]) ([]Completion[T], error) {
 	for {
-		q.mutex.Lock()
-		ready := q.ready
-		if len(ready) > 0 {
-			q.ready, q.spare = q.spare, nil
-		}
-		q.mutex.Unlock()
-		if len(ready) > 0 {
+		if ready := q.takeReady(); len(ready) > 0 {
 			return q.collect(ready, buffer[:0]), nil
 		}
 		select {
@@ -146,6 +150,23 @@ func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]
 			return buffer[:0], ctx.Err()
 		}
 	}
+}
+
+func (q *CompletionQueue[T]) takeReady() (ready []*queuedFuture[T]) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(q.ready.GetLength(), maxReceivedResults)
+	if count == 0 {
+		return nil
+	}
+	ready, q.spare = append(q.spare, q.ready.GetItems()[:count]...), nil
+	q.ready.Drop(count)
+	if q.ready.GetLength() > 0 {
+		q.wakeReceiver()
+	} else if q.ready.GetCapacity() > 16*maxReceivedResults {
+		q.ready = fifo.Queue[*queuedFuture[T]]{}
+	}
+	return ready
 }
 
 // collect runs outside the mutex, which the event loop also takes.

@@ -15,6 +15,9 @@ func (q *Queue[T]) GetItems() []T { return q.buffer[q.head:] }
 // GetLength returns the number of elements.
 func (q *Queue[T]) GetLength() int { return len(q.buffer) - q.head }
 
+// GetCapacity returns the number of elements that the array can hold.
+func (q *Queue[T]) GetCapacity() int { return cap(q.buffer) }
+
 // Push adds item at the end.
 func (q *Queue[T]) Push(item T) {
 	// Moving the elements early keeps them in the part of the array that is in the CPU cache.
