@@ -22,7 +22,7 @@ type congestion struct {
 	succeededBytes, refusals uint64 // the ledger's totals at the previous tick
 	// meanRate is the moving average of the bytes per second of successful calls.
 	meanRate float64
-	// stalledTickCount counts the consecutive ticks with calls in progress, no commit, and too little CPU time.
+	// stalledTickCount counts the consecutive ticks with calls in progress, no success, and too little CPU time.
 	stalledTickCount int
 	// hasOverdueProposals says that since the last tick a proposal has waited too long for its attemptWindow.
 	hasOverdueProposals bool
@@ -51,7 +51,8 @@ func (l *Loop) tickCongestion() {
 	isSlow := hasCommits && c.minLatency > max(target, e.ElectionTimeout/8) || c.hasOverdueProposals
 	isStarved := e.Now < l.saturation.starvedUntil
 	c.stalledTickCount++
-	if hasCommits || ledger.Bytes.Load() == 0 || !l.saturation.isActive && l.saturation.lateTickAt != e.Now {
+	hasProgress := hasCommits || succeededBytes != c.succeededBytes // reads succeed without a commit
+	if hasProgress || ledger.Bytes.Load() == 0 || !l.saturation.isActive && l.saturation.lateTickAt != e.Now {
 		c.stalledTickCount = 0
 	}
 	// The engine's watchdog sets the limit too.

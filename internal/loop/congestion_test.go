@@ -2,6 +2,7 @@ package loop
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,6 +135,7 @@ func TestTicksWithoutCommitsAreCongestionOnlyOnAHostShortOfCPU(t *testing.T) {
 		"no leader":      {100 << 20, 0, make([]tickLoad, 15)},
 		"pause":          {100 << 20, 0, []tickLoad{{}, {lateness: 5 * time.Second}, {}}},
 		"burst":          {100 << 20, 0, []tickLoad{busy, busy, busy, busyWithCommit, busy}},
+		"only reads":     {1 << 10, 0, slices.Repeat([]tickLoad{{busyTime: tickInterval, succeededBytes: 1}}, 5)},
 		"busy, no calls": {0, 0, []tickLoad{busy, busy, busy, busy}},
 		"busy":           {1 << 10, minLimit, []tickLoad{busy, busy, busy, busy}},
 		"starved":        {1 << 10, minLimit / 16, []tickLoad{late, late}},

@@ -15,6 +15,9 @@ func (l *Loop) CountRequests(group *Group) int {
 	return group.replica.countRequests()
 }
 
+// GetAttemptBytes returns the part of the attempt windows that is in use. It is zero if the loop holds no call.
+func (l *Loop) GetAttemptBytes() int { return l.attemptBytes }
+
 // GetReplica returns the protocol state of a stored group, or nil.
 func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 	if r := l.replicas[id]; r != nil {

@@ -1,0 +1,104 @@
+package termraft_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// The burst is four election timeouts of work for the links, and fits the default MaxPendingBytes.
+func TestOnsetOfOverloadLeavesNoWorkBehind(t *testing.T) {
+	const bytesPerSecond, payloadBytes, burstCount = 16 << 20, 64 << 10, 1024
+	for name, host := range map[string]hostID{"on the leader": 1, "on a follower": 2} {
+		t.Run(name, func(t *testing.T) {
+			limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
+			configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
+			runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+				c.setLeader(1)
+				replica, l := c.GetGroup(host, 1), c.newLoad()
+				for range burstCount {
+					l.submit(replica.ProposeAsync, newPayload(payloadBytes))
+				}
+				for _, finished := range l.stop() {
+					isRefused := finished.result.Outcome == termraft.NotLeader && errors.Is(finished.err, termraft.ErrOverloaded)
+					if finished.err != nil && !isRefused {
+						t.Fatalf("a proposal ended with %v, expected success or a refusal", finished.err)
+					}
+				}
+				startedAt := time.Now()
+				_, err := replica.Propose(t.Context(), newPayload(0))
+				requireNoError(t, err)
+				c.expectWithin("a proposal after the burst", startedAt, electionTimeout/4)
+				committedCount := l.finish(host)[termraft.Committed]
+				expectTrue(t, committedCount >= bytesPerSecond/payloadBytes*3/4,
+					"%d proposals committed, expected the links' capacity for 0.75 s", committedCount)
+			})
+		})
+	}
+}
+
+// The backlog is far above the window, and older than the age at which a proposal behind a full window is refused.
+func TestBacklogOfAnElectionIsNotRefused(t *testing.T) {
+	runCluster(t, options{configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		replica, l := c.GetGroup(2, 1), c.newLoad()
+		_, err := replica.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		c.IsolateHost(1)
+		for range 128 {
+			l.submit(replica.ProposeAsync, newPayload(64<<10))
+		}
+		l.stop()
+		c.HealNetwork()
+		l.finishWithoutErrors(2, callBound)
+	})
+}
+
+func TestGroupWithAFullWindowDoesNotDelayOthers(t *testing.T) {
+	runCluster(t, options{groupCount: 2, configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		requireNoError(t, c.GetGroup(1, 2).TransferLeadership(t.Context(), 2))
+		c.IsolateHost(1)
+		stuck, healthy := c.newLoad(), c.newLoad()
+		for range 128 {
+			stuck.submit(c.GetGroup(2, 1).ProposeAsync, newPayload(64<<10))
+		}
+		for range 1000 {
+			healthy.submit(c.GetGroup(2, 2).ProposeAsync, newPayload(1<<10))
+		}
+		healthy.stop()
+		c.HealNetwork()
+		healthy.finishWithoutErrors(2, electionTimeout/10)
+		stuck.finish(2)
+	})
+}
+
+func TestCompletionQueueSharesABacklogAmongReceivers(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		const batchCount, maxCount = 20, 4096
+		queue, replica := termraft.NewCompletionQueue[int](), c.setLeader(1)
+		oversized := make([]byte, termraft.DefaultMaxEntryBytes+1)
+		for i := range batchCount * maxCount {
+			queue.Add(replica.ProposeAsync(oversized), i)
+		}
+		firstTags := make(chan int)
+		for range batchCount {
+			go func() {
+				completions, err := queue.Receive(t.Context(), nil)
+				if err != nil || len(completions) != maxCount || !errors.Is(completions[0].Err, termraft.ErrTooLarge) {
+					t.Errorf("Receive returned %d results and %v, expected %d", len(completions), err, maxCount)
+					firstTags <- 0
+					return
+				}
+				firstTags <- completions[0].Tag
+			}()
+		}
+		distinctTags := make(map[int]bool)
+		for range batchCount {
+			distinctTags[<-firstTags] = true
+		}
+		expectEqual(t, "distinct batches", len(distinctTags), batchCount)
+	})
+}
