@@ -5,7 +5,7 @@
 //
 // A proposal passes through handleSubmission (submission.go), dispatchProposals and resolveAttempts (proposal.go), and
 // dispatchApply (apply.go). flushReplica (replica.go) calls the last three in that order, the first two through
-// flushWithCalls.
+// flushWithCalls. window.go limits how many proposals are between dispatchProposals and resolveAttempts.
 //
 // Periodic work has three levels. A tick (timer.go) comes every heartbeat interval, or every third on an idle host
 // (idle.go). A round is the one to three ticks in which every replica sends its heartbeats. Housekeeping
