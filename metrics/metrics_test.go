@@ -107,6 +107,7 @@ func TestCommitLatencyFallsInItsBucket(t *testing.T) {
 			})
 		}
 		cluster.Propose(1, nil)
+		synctest.Wait() // The followers can commit the entry before the leader has recorded its own sync.
 		stats := cluster.GetHost(1).Stats()
 		for _, bucket := range stats.CommitLatency.Buckets {
 			expected := convertBool(bucket.UpperBound > stats.CommitLatency.Sum)
