@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -30,14 +31,17 @@ func checkError(t *testing.T, err error) {
 	}
 }
 
-func findFreeAddresses(t *testing.T) (addresses []string) {
-	for range 3 {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		checkError(t, err)
-		defer func() { checkError(t, listener.Close()) }()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses
+// reserveAddress returns an address on which the example can listen. The kernel could assign a released port to another
+// process at any moment, so an accepted connection keeps the port in use until the test ends.
+func reserveAddress(t *testing.T) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	checkError(t, err)
+	dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	checkError(t, err)
+	accepted, err := listener.Accept()
+	checkError(t, errors.Join(err, listener.Close()))
+	t.Cleanup(func() { checkError(t, errors.Join(dialed.Close(), accepted.Close())) })
+	return listener.Addr().String()
 }
 
 // readValues runs the example in directory until it has printed three values, then sends it SIGKILL.
@@ -46,7 +50,7 @@ func readValues(t *testing.T, directory string) (values []int) {
 	defer cancel()
 	executable, err := os.Executable()
 	checkError(t, err)
-	command := exec.CommandContext(ctx, executable, findFreeAddresses(t)...)
+	command := exec.CommandContext(ctx, executable, reserveAddress(t), reserveAddress(t), reserveAddress(t))
 	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), runMainVariable+"=1"), t.Output()
 	stdout, err := command.StdoutPipe()
 	checkError(t, err)
