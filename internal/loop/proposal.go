@@ -83,18 +83,15 @@ func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
 	}
 	term := r.raft.GetTerm()
 	reason := r.raft.CheckAdmission(term, size)
-	if reason == wire.RejectionNone {
-		if !call.BeginAttempt() {
-			return false
-		}
+	// Every check precedes BeginAttempt, after which a timeout or a cancellation must report Unknown.
+	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
+		reason = r.raft.CheckChange(call.Data) // a membership change is never in a batch
+	}
+	if reason == wire.RejectionNone && call.BeginAttempt() {
 		for _, member := range batch {
 			entry := l.newEntry(member)
-			reason = r.raft.Propose(&entry, nil)
-			if reason == wire.RejectionNone {
-				l.addAttempt(r, member, entry.Origin.Sequence, term)
-			} else {
-				member.RejectAttempt() // a membership change, which is never in a batch
-			}
+			r.raft.Propose(&entry, nil)
+			l.addAttempt(r, member, entry.Origin.Sequence, term)
 		}
 	}
 	return handleRejection(call, reason)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // The proposal bypasses handleSubmission, so only the check at the append or at the forwarding can end it.
@@ -31,5 +32,28 @@ func TestPendingProposalOfAnEndedTermIsNeitherAppendedNorForwarded(t *testing.T)
 			t.Errorf("with IsLeader %t, the call has %d attempts and the result %+v, expected 0 and ErrTermEnded",
 				r.raft.IsLeader(), r.proposals.attempts.GetLength(), *result)
 		}
+	}
+}
+
+// The watchdog or the caller can end a call at any moment of a step, and must report Unknown during an attempt.
+func TestWaitingMembershipChangeIsNotAttempted(t *testing.T) {
+	leader, follower := newRestartedHost(1, 1, 1), newRestartedHost(2, 1, 1)
+	runHosts := func(milliseconds int) {
+		for range milliseconds {
+			leader.runStep(follower, nil)
+			follower.runStep(leader, nil)
+		}
+	}
+	if runHosts(3000); !leader.groups[0].GetView().IsLeader {
+		t.Fatalf("host 1 has the state %+v, expected a leader", leader.groups[0].GetView().State)
+	}
+	// Host 3 is down, so the removal of host 2 must wait.
+	change := wire.MembershipChange{Kind: wire.ChangeRemove, Host: 2}
+	call := &request.Request{
+		Data: change.AppendTo(nil), EntryKind: wire.EntryMembership, StartedAt: leader.environment.Now,
+	}
+	leader.input.Submissions = []Submission{{Group: leader.groups[0], Request: call}}
+	if runHosts(500); call.IsDone() || leader.attemptCount != 0 {
+		t.Errorf("the call has the result %+v after %d attempts, expected neither", call.GetResult(), leader.attemptCount)
 	}
 }

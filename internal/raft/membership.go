@@ -11,29 +11,45 @@ func (r *Replica) canChangeMembership() bool {
 	return r.commit >= max(r.leadership.firstIndex, r.membership.Position.Index) && !r.membership.IsJoint()
 }
 
-// proposeChange appends the membership that results from the MembershipChange in entry, or an empty entry if the
-// change is already in effect. A change of voters enters joint consensus.
-func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
+// CheckChange returns the reason why Propose would reject the encoded MembershipChange in data, if there is one.
+func (r *Replica) CheckChange(data []byte) wire.RejectionReason {
+	_, reason := r.planChange(data)
+	return reason
+}
+
+// planChange returns the membership that results from the encoded MembershipChange in data. A change of voters enters
+// joint consensus.
+func (r *Replica) planChange(data []byte) (wire.Membership, wire.RejectionReason) {
 	if !r.canChangeMembership() {
-		return wire.RejectionRetry
+		return wire.Membership{}, wire.RejectionRetry
 	}
-	decoder := wire.NewDecoder(entry.Data)
+	decoder := wire.NewDecoder(data)
 	next, isValid := r.computeMembership(wire.DecodeMembershipChange(&decoder))
 	if !isValid || decoder.Err() != nil {
-		return wire.RejectionInvalid
+		return next, wire.RejectionInvalid
 	}
 	if !slices.Equal(next.Voters, r.membership.Voters) {
 		// A joint membership whose new voters have no quorum could never be left.
 		if !hasQuorum(&next, r.isHealthyVoter) {
-			return wire.RejectionRetry
+			return next, wire.RejectionRetry
 		}
 		next.Outgoing = r.membership.Voters
-	} else if slices.Equal(next.Learners, r.membership.Learners) {
-		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
-		return wire.RejectionNone
 	}
-	r.appendMembership(next, entry.Origin)
-	return wire.RejectionNone
+	return next, wire.RejectionNone
+}
+
+// proposeChange appends the membership that results from the MembershipChange in entry, or an empty entry if the
+// change is already in effect.
+func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
+	next, reason := r.planChange(entry.Data)
+	switch {
+	case reason != wire.RejectionNone:
+	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners):
+		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
+	default:
+		r.appendMembership(next, entry.Origin)
+	}
+	return reason
 }
 
 func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Membership, isValid bool) {
