@@ -101,8 +101,9 @@ by their peers, and formed their group again, even while a silent fourth member 
 It also covers most holders outside the sample: a large fleet has many witnesses, and those that share a group contact the
 host by themselves. The price: a new group on hosts that were all wiped, and have had no group since, needs `accept-loss`.
 What remains is a voter that no reachable peer knew, one that was rebuilt without this group (the program starts it later,
-or the voter never received entry 1), and a cluster that loses every disk. A spare that has only ever answered one query
-is no witness, because a host sends its watermark only after it has checked the peer's echo.
+or the voter never received entry 1), and a cluster that loses every disk. A spare that has only answered a query is no
+witness: only the candidate asks, and a first frame carries no watermark. Every host could greet its sample at each start;
+that is not built.
 
 The first version looked only at running replicas. After a restart, a tick between two calls of `StartGroup` cleared the flag.
 
