@@ -95,7 +95,8 @@ type Client struct {
 	routes        map[termraft.GroupID]*route
 	connections   map[*clientConnection]struct{}
 	retries       retryQueue
-	retryTimer    *time.Timer // fires when the first of retries is due
+	expired       []*call     // past their RetryTimeout, and not yet failed
+	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
 	blockedRoutes []*route    // those with blocked calls
 	inFlightCount int
 	lastAttemptID uint64

@@ -134,7 +134,7 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 	c.updateRoute(call.route, source, reply)
 	if reply.Err == nil {
 		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
-			call.route.window.duplicateWonAt = now
+			call.route.window.duplicateSucceededAt = now
 		}
 		c.finishCall(call, &reply.Reply)
 		return

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// maxRetriesPerLock bounds the time for which a backlog of retries blocks Send and the handling of replies.
-	maxRetriesPerLock = 256
+	// maxCallsPerLock bounds the time for which a backlog of retries or of expired calls blocks Send and the handling of
+	// replies.
+	maxCallsPerLock = 256
 	// maxBacklogAttempts is the number of pending attempts from which a host gets no blocked call. Sent at once, the
 	// backlog of an outage would time out on the restarted hosts and be sent again.
 	maxBacklogAttempts = 4096
@@ -78,16 +79,43 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
 	delay = min(delay/2+rand.N(delay/2), remaining)
 	call.retryAt, call.excluded = now.Add(delay), failed
-	if heap.Push(&c.retries, call); c.retries[0] == call {
+	if heap.Push(&c.retries, call); c.retries[0] == call && len(c.expired) == 0 {
 		c.retryTimer.Reset(delay)
 	}
 }
 
-func (c *Client) sendDueRetries() {
+// expireCall queues the failure of a call that has waited for its whole RetryTimeout. Those of a long backlog expire
+// together, and failing them at once would keep the replies to all other calls waiting.
+func (c *Client) expireCall(call *call) {
+	if c.expired = append(c.expired, call); len(c.expired) == 1 {
+		c.retryTimer.Reset(0)
+	}
+}
+
+// handleRetryTimer fails some expired calls, and sends some due retries.
+func (c *Client) handleRetryTimer() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
+	for range min(len(c.expired), maxCallsPerLock) {
+		expired := c.expired[0]
+		c.expired[0], c.expired = nil, c.expired[1:]
+		if expired.isActive {
+			c.failCall(expired, nil)
+		} else {
+			c.failCall(expired, errWindowTimeout)
+		}
+	}
+	c.sendDueRetries()
+	if len(c.expired) == 0 {
+		c.expired = nil
+	} else {
+		c.retryTimer.Reset(0)
+	}
+}
+
+func (c *Client) sendDueRetries() {
 	now := time.Now()
-	for count := 0; count < maxRetriesPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
+	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
 		if due, _ := heap.Pop(&c.retries).(*call); !due.isDone {
 			c.dispatchCall(due, due.excluded, now)
 		}
@@ -111,7 +139,7 @@ func (c *Client) checkBlockedRoutes() {
 	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool { return route.blocked == nil })
 }
 
-// releaseBlockedCall sends the first blocked call of route, or ends it if its RetryTimeout has elapsed. It reports
+// releaseBlockedCall sends the first blocked call of route, or expires it if its RetryTimeout has elapsed. It reports
 // whether it did either.
 func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 	if len(route.blocked) == 0 {
@@ -120,7 +148,7 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 	}
 	first := route.blocked[0]
 	if first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout {
-		c.failCall(first, nil)
+		c.expireCall(first)
 	} else {
 		target := c.chooseEndpoint(first, nil)
 		if target == nil || target.connection != nil && len(target.connection.attempts) >= maxBacklogAttempts {
@@ -132,13 +160,13 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 	return true
 }
 
-// failWaitingCalls ends the calls that wait for a retry or for a connection.
+// failWaitingCalls ends the calls that wait for a retry, for a connection or for their expiry.
 func (c *Client) failWaitingCalls() {
 	for _, route := range c.blockedRoutes {
 		c.retries, route.blocked = append(c.retries, route.blocked...), nil
 	}
-	for _, waiting := range c.retries {
+	for _, waiting := range append(c.retries, c.expired...) {
 		c.failCall(waiting, ErrClientClosed)
 	}
-	c.retries, c.blockedRoutes = nil, nil
+	c.retries, c.blockedRoutes, c.expired = nil, nil, nil
 }

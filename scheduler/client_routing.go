@@ -167,7 +167,7 @@ func (c *Client) runTimers() {
 				}
 			}
 		case <-c.retryTimer.C:
-			c.sendDueRetries()
+			c.handleRetryTimer()
 		}
 	}
 }

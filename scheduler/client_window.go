@@ -8,7 +8,7 @@ import (
 )
 
 // A host that falls behind must not get more work because of it. So each group has a window of active calls, and
-// duplicates of a waiting attempt are rationed. See journal/fleet-starvation.md.
+// duplicates of a waiting attempt are rate-limited. See journal/fleet-starvation.md.
 
 // trialDuplicatesPerCheck is the number of duplicates that a group may send in each check of the monitor, while none of
 // its recent duplicates has succeeded before the original attempt.
@@ -23,8 +23,8 @@ type window struct {
 	activeCount int
 	queued      []*call
 
-	// duplicateWonAt is the last time at which a call succeeded while an earlier attempt of it had no reply.
-	duplicateWonAt time.Time
+	// duplicateSucceededAt is the last time at which a call succeeded while an earlier attempt of it had no reply.
+	duplicateSucceededAt time.Time
 	// trialCount is the number of duplicates that were sent since trialsStartedAt without such a success.
 	trialCount      int
 	trialsStartedAt time.Time
@@ -55,7 +55,7 @@ func (c *Client) releaseSlot(w *window) {
 		case c.ctx.Err() != nil:
 			c.failCall(next, ErrClientClosed)
 		case now.Sub(next.startedAt) >= c.config.RetryTimeout:
-			c.failCall(next, errWindowTimeout)
+			c.expireCall(next)
 		case !next.isDone:
 			c.activateCall(next, now)
 		}
@@ -70,7 +70,7 @@ func (c *Client) releaseSlot(w *window) {
 // So a few trials go first, and the other calls follow, once each, when a trial has succeeded.
 func (c *Client) sendDuplicate(call *call, target *endpoint, now time.Time) {
 	w, interval := &call.route.window, c.getMonitorInterval()
-	if call.outstandingCount > 1 || now.Sub(w.duplicateWonAt) > stalledCheckLimit*interval {
+	if call.outstandingCount > 1 || now.Sub(w.duplicateSucceededAt) > stalledCheckLimit*interval {
 		if now.Sub(w.trialsStartedAt) > interval/2 {
 			w.trialsStartedAt, w.trialCount = now, 0
 		}

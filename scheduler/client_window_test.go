@@ -121,3 +121,32 @@ func TestAllRequestsLeaveASilentHostOnceADuplicateHasSucceeded(t *testing.T) {
 		}
 	})
 }
+
+func TestExpiryOfABacklogDoesNotDelayOtherReplies(t *testing.T) {
+	const backlogCount = 20 * maxCallsPerLock
+	synctest.Test(t, func(t *testing.T) {
+		var receivedCount, expiredCount atomic.Int64
+		host := commitAt(time.Now().Add(1500*time.Millisecond), &receivedCount)
+		client, _, _ := newMockClient(t, ClientConfig{MaxInFlightPerGroup: 1, RetryTimeout: time.Second}, host)
+		firstResponse := sendRequests(client, 1)
+		// Each failure takes a millisecond, as it might in a process that is short of CPU time.
+		for range backlogCount {
+			client.Send(mockRequest, func(response Response) {
+				if errors.Is(response.Err, termraft.ErrOverloaded) && response.Outcome == termraft.NotLeader {
+					expiredCount.Add(1)
+				}
+				time.Sleep(time.Millisecond)
+			})
+		}
+		checkError(t, (<-firstResponse).Err)
+		startedAt := time.Now()
+		checkError(t, client.Do(t.Context(), mockRequest).Err)
+		if delay := time.Since(startedAt); delay > 0 {
+			t.Errorf("a request during the expiry of the backlog took %v, expected no delay", delay)
+		}
+		time.Sleep(backlogCount * time.Millisecond)
+		if count := expiredCount.Load(); count != backlogCount {
+			t.Errorf("%d queued requests were refused, expected %d", count, backlogCount)
+		}
+	})
+}
