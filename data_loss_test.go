@@ -295,3 +295,19 @@ func TestRemovedInitialVoterLearnsOfItsRemovalAfterALoss(t *testing.T) {
 		expectTrue(t, group.Status().Removed, "the status is %+v", group.Status())
 	})
 }
+
+// Host 3 joined after the formation, so its InitialVoters do not say that it is a member.
+func TestEmptyJoinedMemberReportsALostMajority(t *testing.T) {
+	runCluster(t, options{hostCount: 3, voterCount: 1}, func(t *testing.T, c *fixture) {
+		c.addVoters(2, 3)
+		for host := hostID(1); host <= 3; host++ {
+			c.CrashHost(host)
+		}
+		c.WipeHost(1)
+		c.WipeHost(3)
+		c.RestartHost(2)
+		time.Sleep(10 * electionTimeout)
+		expectMessage(t, c.getStatus(2).Err, "a majority of the voters has lost")
+		expectMessage(t, c.getStatus(3).Err, "this replica is empty")
+	})
+}

@@ -132,6 +132,8 @@ func (r *Replica) GetObstacle() Obstacle {
 		return ObstacleTombstone
 	case isOverdue && r.IsAwaitingFormation() && r.mayHaveLostGroup():
 		return ObstacleDataLoss
+	case r.log.last == 0 && isOverdue && r.formation.foundGroup: // a member that is no initial voter
+		return ObstacleEmpty
 	}
 	return ObstacleNone
 }
