@@ -188,6 +188,18 @@ func TestCheckSafeToStopToleratesASilentVoterOfFive(t *testing.T) {
 	})
 }
 
+// The leader commits on its followers' copies, and its own write has not yet lasted long enough to count as stalled.
+func TestCheckSafeToStopDoesNotCountALeaderWhoseDiskLags(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		time.Sleep(electionTimeout)
+		c.StallDisk(1)
+		_, err := c.getReplica(2).Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		expectMessage(t, c.GetHost(2).CheckSafeToStop(t.Context()), "no healthy majority", "[1]")
+	})
+}
+
 func TestWaitReadyWaitsForPromotion(t *testing.T) {
 	runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)

@@ -11,6 +11,8 @@ import (
 type redundancyCheck struct {
 	pendingRead
 	startedAt time.Duration
+	// commit is the commit index at startedAt. A voter counts only once that entry is on its disk.
+	commit uint64
 }
 
 // RequestRedundancyCheck asks the leader, which must be known, whether the group has a healthy quorum without this
@@ -30,6 +32,7 @@ func (r *Replica) startRedundancyCheck(requester *follower, id wire.AttemptID) {
 		r.startRound()
 		l.checks = append(l.checks, redundancyCheck{
 			pendingRead: pendingRead{requester: requester, id: id, round: l.reads.round}, startedAt: r.environment.Now,
+			commit: r.commit,
 		})
 	}
 }
@@ -56,6 +59,8 @@ func (r *Replica) hasPassed(check *redundancyCheck) bool {
 		excluded = check.requester.link.Host
 	}
 	return hasQuorum(r.membership, func(voter wire.Member) bool {
-		return voter.Host != excluded && r.isHealthyVoter(voter) && r.getAnsweredRound(voter) >= check.round
+		match, _ := r.GetProgress(voter.Host)
+		return voter.Host != excluded && r.isHealthyVoter(voter) && r.getAnsweredRound(voter) >= check.round &&
+			match >= check.commit
 	})
 }
