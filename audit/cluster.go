@@ -22,8 +22,7 @@ import (
 
 const (
 	hostCount = 5
-	// fullGroup has all hosts as voters throughout a run.
-	fullGroup termraft.GroupID = 1
+	fullGroup = node.FullGroup
 )
 
 type votersByGroup = map[termraft.GroupID][]termraft.HostID
@@ -46,6 +45,9 @@ type cluster struct {
 	hosts     []*host
 	// startsOnlyMembers omits the replicas on hosts that are not members. They have no leader, so their host never idles.
 	startsOnlyMembers bool
+	// hasLargeBook adds the bystanders and hosts that never run to the address book.
+	hasLargeBook bool
+	bystanders   map[termraft.HostID]*termraft.Host
 	// ctx is cancelled when the run cannot continue. Its cause is errViolation or a failure of the audit itself.
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -80,6 +82,13 @@ func (c *cluster) reportDefect(rule string, err error) {
 	if c.ctx.Err() == nil {
 		c.writeEvent(record.Event{Kind: record.Defect, Rule: rule, Text: err.Error()})
 		c.abort(errViolation)
+	}
+}
+
+// reportFailure reports a violation of rule unless err is nil.
+func (c *cluster) reportFailure(rule string, err error) {
+	if err != nil {
+		c.reportDefect(rule, err)
 	}
 }
 
@@ -126,8 +135,18 @@ func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
 func (c *cluster) getMembers(group termraft.GroupID) []*host {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	voters := c.voters[group]
-	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return !slices.Contains(voters, h.id) })
+	return c.getHosts(c.voters[group])
+}
+
+// getHosts returns the hosts that have ids.
+func (c *cluster) getHosts(ids []termraft.HostID) []*host {
+	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return !slices.Contains(ids, h.id) })
+}
+
+// hasMajorityWithout reports whether a majority of the voters of group is not in missing.
+func (c *cluster) hasMajorityWithout(group termraft.GroupID, missing ...*host) bool {
+	members := c.getMembers(group)
+	return 2*len(excludeHosts(members, missing...)) > len(members)
 }
 
 // runConcurrently calls run for every element and waits for all calls.
@@ -149,6 +168,14 @@ func (c *cluster) setVoters(group termraft.GroupID, voters []*host) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.voters[group] = listHostIDs(voters)
+}
+
+// removeGroup records that group has lost its majority, and ends its session client.
+func (c *cluster) removeGroup(group termraft.GroupID) {
+	c.writeEvent(record.Event{Kind: record.MajorityLost, Group: uint64(group)})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.voters, group)
 }
 
 func listHostIDs(hosts []*host) (ids []termraft.HostID) {

@@ -38,6 +38,16 @@ var transientFaults = slices.Concat([]fault{(*cluster).restartHosts, (*cluster).
 	newTemporaryFault(node.Drain),
 })
 
+// membershipNeutralFaults are transient faults that assume no membership, and change no setting of a running host.
+var membershipNeutralFaults = []fault{
+	(*cluster).restartHosts,
+	(*cluster).losePowerEverywhere,
+	(*cluster).pauseHosts,
+	(*cluster).cutRandomLinks,
+	(*cluster).forceSnapshots,
+	(*cluster).runStepDownStorm,
+}
+
 // drawFaults returns one to three of choices.
 func drawFaults(random *rand.Rand, choices []fault) (faults []fault) {
 	for range 1 + random.IntN(3) {
@@ -88,6 +98,11 @@ func (c *cluster) closeHost(h *host) error {
 	return err
 }
 
+// stopHost ends the process of h by a kill, a power loss or Close.
+func (c *cluster) stopHost(random *rand.Rand, h *host) {
+	drawElement(random, c.killHost, c.losePower, func(h *host) { _ = c.closeHost(h) })(h)
+}
+
 // restartHost starts a stopped host, sometimes after a start that a power loss interrupts.
 func (c *cluster) restartHost(random *rand.Rand, h *host) {
 	for random.IntN(4) == 0 {
@@ -106,7 +121,7 @@ func runOnHosts(random *rand.Rand, hosts []*host, run func(*rand.Rand, *host)) {
 func (c *cluster) restartHosts(random *rand.Rand) {
 	runOnHosts(random, c.drawHosts(random), func(random *rand.Rand, h *host) {
 		defer c.lockHosts(h)()
-		drawElement(random, c.killHost, c.losePower, func(h *host) { _ = c.closeHost(h) })(h)
+		c.stopHost(random, h)
 		c.sleepUpTo(random, drawElement(random, 0.0, 1, 3))
 		c.restartHost(random, h)
 	})
@@ -125,13 +140,20 @@ func (c *cluster) losePowerEverywhere(random *rand.Rand) {
 // runWhilePaused calls run while the process of h is stopped.
 func (c *cluster) runWhilePaused(h *host, run func()) {
 	defer c.lockHosts(h)()
+	defer c.pauseHost(h)()
+	run()
+}
+
+// pauseHost stops the process of h. The caller holds its faultMutex.
+func (c *cluster) pauseHost(h *host) (resume func()) {
 	c.recordFault("pause", h)
 	p := h.process.Load()
 	p.stopAndWait()
 	start := record.GetTime()
-	run()
-	c.writeEvent(record.Event{Kind: record.Pause, Host: uint64(h.id), Boot: p.boot, Start: start})
-	p.sendSignal(syscall.SIGCONT)
+	return func() {
+		c.writeEvent(record.Event{Kind: record.Pause, Host: uint64(h.id), Boot: p.boot, Start: start})
+		p.sendSignal(syscall.SIGCONT)
+	}
 }
 
 func (c *cluster) pauseHosts(random *rand.Rand) {
@@ -205,8 +227,11 @@ func (c *cluster) failDisks(random *rand.Rand) {
 func (c *cluster) forceSnapshots(random *rand.Rand) {
 	for range 3 {
 		c.sleepUpTo(random, 1)
-		hosts := c.drawHosts(random)
+		hosts, group := c.drawHosts(random), drawElement(random, c.getGroups()...)
 		c.recordFault("forced snapshot", hosts[0])
-		c.broadcastCommand(hosts, node.Command{Action: node.TakeSnapshot, Group: drawElement(random, c.getGroups()...)})
+		if c.startsOnlyMembers {
+			hosts = excludeHosts(hosts, excludeHosts(c.hosts, c.getMembers(group)...)...)
+		}
+		c.broadcastCommand(hosts, node.Command{Action: node.TakeSnapshot, Group: group})
 	}
 }

@@ -68,7 +68,7 @@ func (c *cluster) measureGrowth(random *rand.Rand) {
 			}
 			return changeCount >= count
 		})
-		c.waitForCommits(nil)
+		c.waitForCommits()
 		c.broadcastCommand(c.hosts, node.Command{Action: node.SetMaxPayload})
 		runConcurrently(c.hosts, func(h *host) {
 			reply, _ := c.sendCommand(h, node.Command{Action: node.GetResources})

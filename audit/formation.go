@@ -30,10 +30,17 @@ type formationScenario struct {
 	backups map[*host]image
 	// damaged is the host whose file is damaged while the groups form, or nil.
 	damaged *host
+	// erasedGroup is the group that loses every copy.
+	erasedGroup termraft.GroupID
 }
 
 func (c *cluster) runFormationScenario(random *rand.Rand) {
-	hosts, victimCount := c.shuffleHosts(random), drawElement(random, 1, 3, 3)
+	c.formAndEraseGroups(random, c.shuffleHosts(random))
+}
+
+// formAndEraseGroups takes the victims from the start of hosts, and the destinations from its end.
+func (c *cluster) formAndEraseGroups(random *rand.Rand, hosts []*host) {
+	victimCount := drawElement(random, 1, 3, 3)
 	destinationCount := max(victimCount/2+1, 1+random.IntN(hostCount-victimCount))
 	s := &formationScenario{
 		cluster: c, random: random, victims: hosts[:victimCount], destinations: hosts[hostCount-destinationCount:],
@@ -47,16 +54,17 @@ func (c *cluster) runFormationScenario(random *rand.Rand) {
 	}
 	s.planGroups(hosts)
 	s.createGroups()
-	if isAnyVetoed := len(c.getGroups()) <= len(s.initialVoters); !isAnyVetoed {
-		c.runSteps(s.moveGroups, s.eraseInitialVoters)
+	if !slices.ContainsFunc(s.listGroups(), func(group termraft.GroupID) bool { return len(c.getMembers(group)) == 0 }) {
+		c.runSteps(s.moveGroups, s.eraseInitialVoters, s.acceptDataLoss)
 	}
 }
 
 func (s *formationScenario) planGroups(hosts []*host) {
-	addGroup := func(initialVoters []*host, retainedCount int, added []*host) {
+	addGroup := func(initialVoters []*host, retainedCount int, added []*host) termraft.GroupID {
 		group := fullGroup + 1 + termraft.GroupID(len(s.initialVoters))
 		s.initialVoters[group] = initialVoters
 		s.finalVoters[group] = slices.Concat(initialVoters[:retainedCount], added)
+		return group
 	}
 	// The first group keeps its majority, and the next two may lose it.
 	addGroup(s.victims, s.random.IntN(min(2, len(s.destinations))), s.destinations)
@@ -67,7 +75,7 @@ func (s *formationScenario) planGroups(hosts []*host) {
 	if len(s.backups) > 0 {
 		lostVoters = s.victims
 	}
-	addGroup(lostVoters, len(lostVoters), nil)
+	s.erasedGroup = addGroup(lostVoters, len(lostVoters), nil)
 	mixedVoters := hosts[s.random.IntN(3):]
 	addGroup(mixedVoters, len(mixedVoters), nil)
 }
@@ -99,7 +107,7 @@ func (s *formationScenario) createGroups() {
 		})
 	}
 	s.injectFaults(s.random, faults...)
-	s.waitForCommits(nil)
+	s.waitForCommits()
 	runConcurrently(s.listGroups(), s.waitForFormation)
 	s.waitUntilSettled()
 }
@@ -146,16 +154,14 @@ func (s *formationScenario) moveGroups() {
 		})
 	}
 	s.injectFaults(s.random, drawElement(s.random, transientFaults...))
-	s.waitForCommits(nil)
+	s.waitForCommits()
 	moves.Wait()
 	s.waitUntilSettled()
 }
 
 // hasMajority reports whether a majority of the voters of group is in hosts and is no victim.
 func (s *formationScenario) hasMajority(group termraft.GroupID, hosts []*host) bool {
-	members := s.getMembers(group)
-	missing := excludeHosts(members, excludeHosts(hosts, s.victims...)...)
-	return 2*len(missing) < len(members)
+	return s.hasMajorityWithout(group, slices.Concat(excludeHosts(s.hosts, hosts...), s.victims)...)
 }
 
 // eraseInitialVoters gives the victims the time to form second groups, and then ends the cut during further faults.
@@ -181,7 +187,7 @@ func (s *formationScenario) eraseInitialVoters() {
 	s.sleepUpTo(s.random, 2)
 	s.writeNoQuorum("P5 formation", start, isolated, groupsWithoutQuorum...)
 	s.injectFaults(s.random, append(drawFaults(s.random, idleFaults)[1:], func(*cluster, *rand.Rand) { heal() })...)
-	s.waitForCommits(nil)
+	s.waitForCommits()
 	for group, members := range lostGroups {
 		runConcurrently(members, func(h *host) { s.waitForStatusError(h, group) })
 	}
@@ -194,13 +200,31 @@ func (s *formationScenario) removeLostGroups() map[termraft.GroupID][]*host {
 	for _, group := range s.getGroups() {
 		if !s.hasMajority(group, s.hosts) {
 			lostGroups[group] = s.getMembers(group)
-			s.writeEvent(record.Event{Kind: record.MajorityLost, Group: uint64(group)})
-			s.mutex.Lock()
-			delete(s.voters, group)
-			s.mutex.Unlock()
+			s.removeGroup(group)
 		}
 	}
 	return lostGroups
+}
+
+// acceptDataLoss lets one victim form erasedGroup again. That must not revive the groups of which a copy is left.
+func (s *formationScenario) acceptDataLoss() {
+	voters := s.initialVoters[s.erasedGroup]
+	h := drawElement(s.random, voters...)
+	s.stopHost(s.random, h)
+	s.recordFault("accepted data loss", h)
+	s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory))
+	s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByAcceptance})
+	s.restartHost(s.random, h)
+	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
+	s.waitForNewGroup(s.erasedGroup, voters)
+	time.Sleep(4 * s.ElectionTimeout) // the other groups' turn to form comes within three
+}
+
+// waitForNewGroup waits until group has formed and commits.
+func (c *cluster) waitForNewGroup(group termraft.GroupID, voters []*host) {
+	c.retryUntilSuccess("formation", func() error { return c.makeCall(voters[0], record.Propose, group) })
+	c.setVoters(group, voters)
+	c.waitUntilSettled()
 }
 
 func (c *cluster) waitForStatusError(h *host, group termraft.GroupID) {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ type options struct {
 	// electionTimeout and callInterval are drawn from the seed if they are zero.
 	electionTimeout, callInterval time.Duration
 	outputDirectory               string
+	stageNames                    []string
 }
 
 func main() {
@@ -39,11 +41,18 @@ func main() {
 	flag.Uint64Var(&o.firstSeed, "seed", rand.Uint64N(1e9), "first seed; random by default")
 	flag.IntVar(&o.seedCount, "seeds", 8, "number of consecutive seeds")
 	flag.IntVar(&o.parallel, "parallel", 2, "number of seeds that run at once, with five host processes each")
-	flag.DurationVar(&o.duration, "duration", 30*time.Second, "time for which each seed starts new rounds and scenarios")
+	flag.DurationVar(&o.duration, "duration", 30*time.Second, "time of which each stage gets a share for its rounds")
 	flag.DurationVar(&o.electionTimeout, "election-timeout", 0, "election timeout; 0 draws 50ms to 1s from the seed")
 	flag.DurationVar(&o.callInterval, "call-interval", 0, "mean pause of each client; 0 draws it from the seed")
 	flag.StringVar(&o.outputDirectory, "output-directory", os.TempDir(), "parent of the data, records and logs")
+	stageList := flag.String("stages", strings.Join(listStageNames(), ","), "stages that each seed runs")
 	flag.Parse()
+	o.stageNames = strings.Split(*stageList, ",")
+	for _, name := range o.stageNames {
+		if !slices.Contains(listStageNames(), name) {
+			exitWithError(fmt.Errorf("-stages lists %q, expected some of %q", name, listStageNames()))
+		}
+	}
 	if o.seedCount < 1 || o.parallel < 1 || flag.NArg() > 0 {
 		exitWithError(fmt.Errorf("-seeds (%d) and -parallel (%d) must be positive, and there must be no argument (%q)",
 			o.seedCount, o.parallel, flag.Args()))
@@ -84,7 +93,7 @@ func runAudit(o options, output io.Writer) (*check.Report, error) {
 			seed := o.firstSeed + i
 			directory := filepath.Join(o.outputDirectory, fmt.Sprintf("termraft-audit-%d-%d", seed, os.Getpid()))
 			settings := drawSettings(seed, o)
-			report, err := runSeed(seed, settings, o.duration, directory)
+			report, err := runSeed(seed, settings, o, directory)
 			if err == nil && len(report.Violations) > 0 {
 				err = fmt.Errorf("%d violations", len(report.Violations))
 			}

@@ -19,6 +19,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	report, err := runAudit(options{
 		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1, duration: 12 * time.Second,
 		electionTimeout: 300 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
+		stageNames: []string{"rounds", "quiet", "formation"},
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)
@@ -33,5 +34,25 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	}
 	if report.Counts["faults: loss of all initial voters"]+report.Counts["events: vetoed"] == 0 {
 		t.Error("no group lost all its initial voters, although none was vetoed")
+	}
+}
+
+// TestOperationsFindNoViolation runs one round of each stage that TestAuditFindsNoViolation omits.
+func TestOperationsFindNoViolation(t *testing.T) {
+	report, err := runAudit(options{
+		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1,
+		electionTimeout: 200 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
+		stageNames: []string{"large-book", "safe-to-stop", "overload", "disaster"},
+	}, t.Output())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{
+		"faults: silent sample of a large address book", "calls: CheckSafeToStop", "logs begun by RestoreDataDir",
+		"terms compared with those before a fork",
+	} {
+		if report.Counts[name] == 0 {
+			t.Errorf("Counts[%q] is 0", name)
+		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 func drawSettings(seed uint64, o options) node.Settings {
 	random := rand.New(rand.NewPCG(seed, 1))
 	settings := node.Settings{
+		ClusterID: "audit",
 		ElectionTimeout: cmp.Or(o.electionTimeout,
 			drawMilliseconds(random, 50, 75, 100, 150, 200, 300, 500, 1000)),
 		CallInterval:           cmp.Or(o.callInterval, drawMilliseconds(random, 10, 25, 50)),
@@ -52,29 +53,69 @@ func drawGroups(random *rand.Rand) votersByGroup {
 
 func newFullGroup() votersByGroup { return votersByGroup{fullGroup: {1, 2, 3, 4, 5}} }
 
-// runSeed runs rounds of faults for half of duration, quiet rounds for a quarter, and formation scenarios for the rest.
-// Each kind runs at least once. It stops at the first cluster with a violation. The report is never nil.
-func runSeed(
-	seed uint64, settings node.Settings, duration time.Duration, directory string,
-) (total *check.Report, err error) {
-	total = check.NewReport()
-	random, deadline := rand.New(rand.NewPCG(seed, 2)), time.Now().Add(duration)
-	runCluster := func(name string, c *cluster, round func(*cluster, *rand.Rand), roundsDuration time.Duration) bool {
-		c.Settings, c.directory = settings, filepath.Join(directory, name)
-		roundRandom := forkRandom(random)
-		var report *check.Report
-		report, err = c.auditScenario(func() { c.repeatRound(roundRandom, round, roundsDuration) })
-		total.AddReport(report)
-		return err == nil && len(total.Violations) == 0
+// A stage is one kind of cluster and round.
+type stage struct {
+	name       string
+	newCluster func(random *rand.Rand) *cluster
+	runRound   func(*cluster, *rand.Rand)
+	// durationShare is the part of options.duration for which new rounds begin. At least one round runs.
+	durationShare float64
+	// isClusterPerRound gives each round a new cluster.
+	isClusterPerRound bool
+}
+
+func newDefaultCluster(random *rand.Rand) *cluster { return &cluster{voters: drawGroups(random)} }
+
+func newMembersOnlyCluster(random *rand.Rand) *cluster {
+	return &cluster{voters: drawGroups(random), startsOnlyMembers: true}
+}
+
+var stages = []stage{
+	{"rounds", newDefaultCluster, (*cluster).runRound, 0.5, false},
+	{"quiet", newMembersOnlyCluster, (*cluster).runQuietRound, 0.25, false},
+	{"formation", func(*rand.Rand) *cluster { return &cluster{voters: newFullGroup()} },
+		(*cluster).runFormationScenario, 0.125, true},
+	{"large-book", func(*rand.Rand) *cluster { return &cluster{voters: newFullGroup(), hasLargeBook: true} },
+		(*cluster).runLargeBookScenario, 0.125, true},
+	{"safe-to-stop", newMembersOnlyCluster, (*cluster).runSafeToStopRound, 0.125, false},
+	{"overload", newOverloadCluster, (*cluster).runOverloadRound, 0.125, false},
+	{"disaster", newDefaultCluster, (*cluster).runDisasterScenario, 0.125, true},
+}
+
+func listStageNames() (names []string) {
+	for _, s := range stages {
+		names = append(names, s.name)
 	}
-	isPassing := runCluster("rounds", &cluster{voters: drawGroups(random)}, (*cluster).runRound, duration/2) &&
-		runCluster("quiet", &cluster{voters: drawGroups(random), startsOnlyMembers: true},
-			(*cluster).runQuietRound, duration/4)
-	for i := 0; isPassing && (i == 0 || time.Now().Before(deadline)); i++ {
-		isPassing = runCluster(fmt.Sprintf("formation%d", i), &cluster{voters: newFullGroup()},
-			(*cluster).runFormationScenario, 0)
+	return names
+}
+
+// runSeed runs the stages in o.stageNames, and stops at the first cluster with a violation. The report is never nil.
+func runSeed(seed uint64, settings node.Settings, o options, directory string) (*check.Report, error) {
+	total := check.NewReport()
+	for index, s := range stages {
+		if !slices.Contains(o.stageNames, s.name) {
+			continue
+		}
+		random := rand.New(rand.NewPCG(seed, uint64(2+index)))
+		deadline := time.Now().Add(time.Duration(s.durationShare * float64(o.duration)))
+		for i := 0; i == 0 || s.isClusterPerRound && time.Now().Before(deadline); i++ {
+			c, roundsDuration := s.newCluster(random), time.Duration(s.durationShare*float64(o.duration))
+			if s.isClusterPerRound {
+				roundsDuration = 0
+			}
+			maxPendingBytes := cmp.Or(c.MaxPendingBytes, settings.MaxPendingBytes)
+			c.Settings, c.directory = settings, filepath.Join(directory, fmt.Sprint(s.name, i))
+			c.MaxPendingBytes = maxPendingBytes
+			report, err := c.auditScenario(func() { c.repeatRound(random, s.runRound, roundsDuration) })
+			if total.AddReport(report); err != nil || len(total.Violations) > 0 {
+				return total, err
+			}
+			if err := os.RemoveAll(c.directory); err != nil {
+				return total, err
+			}
+		}
 	}
-	return total, err
+	return total, nil
 }
 
 // auditScenario starts the cluster, runs scenario, and checks the record. The report is never nil.
@@ -105,13 +146,15 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 	}
 	defer func() { _ = c.writer.Close() }()
 	c.Peers = map[termraft.HostID]string{}
-	for id := termraft.HostID(1); id <= hostCount; id++ {
+	for id := termraft.HostID(1); id <= hostCount || c.hasLargeBook && id <= largeBookSize; id++ {
 		address, socket, err := reserveAddress()
 		if err != nil {
 			return err
 		}
 		defer func() { _ = socket.Close() }()
-		c.Peers[id] = address
+		if c.Peers[id] = address; id > hostCount {
+			continue
+		}
 		prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
 		groups := maps.Clone(c.voters)
 		maps.DeleteFunc(groups, func(_ termraft.GroupID, voters []termraft.HostID) bool {
@@ -120,6 +163,9 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 		c.hosts = append(c.hosts, &host{
 			id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links", initialVoters: groups,
 		})
+	}
+	if c.hasLargeBook {
+		defer c.startBystanders()()
 	}
 	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
 	c.runSteps(c.waitUntilSettled, func() { runConcurrently(c.getGroups(), c.startSessionClient) },
@@ -199,19 +245,19 @@ func (c *cluster) sleepUpTo(random *rand.Rand, timeoutCount float64) {
 }
 
 func (c *cluster) waitForRecovery() {
-	c.waitForCommits(nil)
+	c.waitForCommits()
 	c.waitUntilSettled()
 }
 
 // waitForCommits declares the faults ended, and injects none until every group has committed a new proposal.
-func (c *cluster) waitForCommits(absent *host) {
+func (c *cluster) waitForCommits(absent ...*host) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	runConcurrently(c.getGroups(), func(group termraft.GroupID) {
 		c.writeEvent(record.Event{Kind: record.Healed, Group: uint64(group)})
 		c.retryUntilSuccess("P4 recovery", func() error {
-			members := excludeHosts(c.getMembers(group), absent)
+			members := excludeHosts(c.getMembers(group), absent...)
 			return c.makeCall(members[rand.IntN(len(members))], record.Propose, group)
 		})
 	})

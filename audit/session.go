@@ -11,25 +11,26 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
+// startSessionClient returns once the client is registered, so that every later backup includes it.
 func (c *cluster) startSessionClient(group termraft.GroupID) {
-	c.sessionClients.Go(func() { c.runSessionClient(group) })
+	c.retryUntilSuccess("session", func() error {
+		register := node.Command{Operation: record.RegisterClient, Group: group}
+		reply, err := c.sendSessionCommand(c.getMembers(group), register)
+		if err == nil {
+			c.sessionClients.Go(func() { c.runSessionClient(group, reply.Client) })
+		}
+		return err
+	})
 }
 
 // runSessionClient sends each ProposeOnce to two hosts at once, and repeats it until one of them succeeds. It returns
 // when the run ends or the group has lost its majority.
-func (c *cluster) runSessionClient(group termraft.GroupID) {
-	command := node.Command{Operation: record.ProposeOnce, Group: group, Sequence: 1}
+func (c *cluster) runSessionClient(group termraft.GroupID, client termraft.ClientID) {
+	command := node.Command{Operation: record.ProposeOnce, Group: group, Client: client, Sequence: 1}
 	for ; c.ctx.Err() == nil; time.Sleep(c.CallInterval) {
 		members := c.getMembers(group)
 		if len(members) == 0 {
 			return
-		}
-		if command.Client == 0 {
-			register := node.Command{Operation: record.RegisterClient, Group: group}
-			if reply, err := c.sendSessionCommand(members, register); err == nil {
-				command.Client = reply.Client
-			}
-			continue
 		}
 		command.Entry, command.Bytes = uint64(group)<<24|command.Sequence, int(command.Sequence%300)
 		results := make(chan error, 2)

@@ -81,17 +81,23 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 	c.checkQuietPeriods()
 	c.checkIdleElections()
 	c.checkIdleLeaders()
+	c.checkSafeToStop()
 	delete(byGroup, 0)
 	for _, id := range slices.Sorted(maps.Keys(byGroup)) {
-		g := c.buildGroup(byGroup[id])
-		g.checkStates()
-		g.checkOutcomes()
-		g.checkRealTimeOrder()
-		g.checkFences()
-		g.checkJobs()
-		g.checkRecovery()
-		g.checkLostMajority()
-		g.checkVeto()
+		var earlier []*group
+		for _, logEvents := range splitAtForks(byGroup[id]) {
+			g := c.buildGroup(logEvents, earlier)
+			g.checkStates()
+			g.checkOutcomes()
+			g.checkRealTimeOrder()
+			g.checkFences()
+			g.checkJobs()
+			g.checkRecovery()
+			g.checkLostMajority()
+			g.checkVeto()
+			g.checkTermsAfterFork(earlier)
+			earlier = append(earlier, g)
+		}
 	}
 	return c.Report
 }
@@ -104,14 +110,19 @@ func (c *checker) countEvent(event *record.Event) {
 		if event.Entry != 0 {
 			c.Counts["proposal outcomes: "+event.Outcome]++
 		}
+		if event.Class&record.ClassOverloaded != 0 {
+			c.Counts["calls refused with ErrOverloaded"]++
+		}
 		if event.Fence != 0 && event.IsExpired {
 			c.Counts["calls through an ended Term"]++
 		}
 	case record.Fault:
 		c.Counts["faults"]++
 		c.Counts["faults: "+event.Text]++
+	case record.Fork:
+		c.Counts["logs begun by "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
-		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed:
+		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed, record.StaleHost:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }
@@ -122,6 +133,6 @@ func isSuccessful(event *record.Event) bool {
 }
 
 func isSuccessfulRead(event *record.Event) bool {
-	operations := []record.Operation{record.ReadBarrier, record.ReadBarrierAsync, record.TermBarrier}
+	operations := []record.Operation{record.ReadBarrier, record.ReadBarrierAsync, record.TermBarrier, record.WaitReady}
 	return isSuccessful(event) && slices.Contains(operations, event.Operation)
 }

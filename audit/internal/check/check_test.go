@@ -100,6 +100,57 @@ func (h history) addIdleLeaderChange(stall time.Duration) {
 	h.addEvent("idle job", 7500*ms, record.Event{Kind: record.JobStart, Boot: 2, Term: 4, Count: 5, Digest: 5})
 }
 
+// addFork adds a new log that keeps three entries, by the method in text, and a job, a write and a read in it.
+func (h history) addFork(text string) {
+	h.addEvent("fork", 7000*ms, record.Event{Kind: record.Fork, Text: text, Start: 39 * ms, CommitIndex: 13})
+	h.addEvent("fork restore", 7010*ms, record.Event{Kind: record.Restore, Boot: 4, Count: 3, Digest: 3})
+	h.addCall("fork read", 7011*ms, 7012*ms, record.Event{Operation: record.ReadBarrier, Count: 3, Digest: 3})
+	h.addEvent("fork job", 7020*ms, record.Event{Kind: record.JobStart, Boot: 4, Term: 4, Count: 3, Digest: 3})
+	h.addCall("fork write", 7030*ms, 7040*ms, record.Event{
+		Operation: record.Propose, Entry: 80, Outcome: record.Unknown, Class: record.ClassUnknown, Text: "timeout",
+	})
+	h.addEvent("fork apply", 7035*ms, record.Event{
+		Kind: record.Apply, Boot: 4, Entry: 80, Index: 50, Term: 4, Count: 4, Digest: 80,
+	})
+}
+
+// addSecondRestore restores the same backup again, and starts a job of term.
+func (h history) addSecondRestore(term uint64) {
+	h.addFork(record.ForkByRestore)
+	h.addEvent("second fork", 7100*ms, *h["fork"])
+	h.addEvent("second job", 7110*ms, record.Event{Kind: record.JobStart, Boot: 5, Term: term, Count: 3, Digest: 3})
+}
+
+// addStaleRead adds a recovery, and a read on a host that runs on its disk from before it.
+func (h history) addStaleRead(errorText string) {
+	h.addFork(record.ForkByRecovery)
+	h.addEvent("majority loss", 6990*ms, record.Event{Kind: record.MajorityLost})
+	h.addEvent("stale", 7300*ms, record.Event{Kind: record.StaleHost, Boot: 6, Start: 7200 * ms})
+	h.addCall("stale read", 7210*ms, 7220*ms, record.Event{
+		Operation: record.ReadBarrier, Boot: 6, Count: 5, Digest: 5, Text: errorText,
+	})
+	h["stale read begin"].Host = 6
+}
+
+// addAcceptedLoss adds an empty log, and a read that finds the state with count.
+func (h history) addAcceptedLoss(count uint64) {
+	h.addEvent("fork", 7000*ms, record.Event{Kind: record.Fork, Text: record.ForkByAcceptance})
+	h.addEvent("fork job", 7020*ms, record.Event{Kind: record.JobStart, Boot: 4, Term: 1})
+	h.addCall("fork read", 7030*ms, 7040*ms, record.Event{Operation: record.ReadBarrier, Count: count, Digest: count})
+}
+
+// addUnsafeAnswer adds a CheckSafeToStop that returns nil on a host that the group needs from start on.
+func (h history) addUnsafeAnswer(start time.Duration) {
+	h.addEvent("unsafe", 7200*ms, record.Event{Kind: record.Unsafe, Start: start})
+	h.addCall("check", 7100*ms, 7150*ms, record.Event{Operation: record.CheckSafeToStop})
+}
+
+// addStuckClose makes Close last for duration, and blocks a state machine on host meanwhile.
+func (h history) addStuckClose(host uint64, duration time.Duration) {
+	h["close"].Time = h["close"].Start + duration
+	h.addEvent("stuck", 4000*ms, record.Event{Kind: record.StuckApply, Boot: host, Start: 390 * ms})
+}
+
 // falsifications change the correct record. An empty rule means that the record stays correct.
 var falsifications = []struct {
 	name, rule string
@@ -187,6 +238,46 @@ var falsifications = []struct {
 	{"stale read", "P6 stale read", func(h history) { h["read"].Count, h["read"].Digest = 4, 4 }},
 	{"concurrent read", "", func(h history) { h["read"].Start, h["read"].Count, h["read"].Digest = 44*ms, 3, 3 }},
 	{"write before its call", "P6 write order", func(h history) { h["first begin"].Time = 39 * ms }},
+	{"WaitReady before Apply", "P6 stale read", func(h history) {
+		h["read"].Operation, h["read"].Count, h["read"].Digest = record.WaitReady, 4, 4
+	}},
+	{"restore", "", func(h history) { h.addFork(record.ForkByRestore) }},
+	{"job reuses a term", "fork term", func(h history) { h.addFork(record.ForkByRestore); h["fork job"].Term = 3 }},
+	{"entry reuses a term", "fork term", func(h history) { h.addFork(record.ForkByRecovery); h["fork apply"].Term = 3 }},
+	{"second restore", "", func(h history) { h.addSecondRestore(5) }},
+	{"second restore reuses a term", "fork term", func(h history) { h.addSecondRestore(4) }},
+	{"outdated backup", "fork durability", func(h history) { h.addFork(record.ForkByRestore); h["fork"].Start = 46 * ms }},
+	{"restore of an earlier state", "P6 stale read", func(h history) {
+		h.addFork(record.ForkByRestore)
+		h["fork read"].Count, h["fork read"].Digest = 2, 2
+	}},
+	{"recovery keeps the source's last term", "", func(h history) {
+		h.addFork(record.ForkByRecovery)
+		h["fork"].CommitIndex, h["fork"].Index, h["fork"].Term = 11, 13, 2
+	}},
+	{"recovery drops an entry of the source", "P2 order", func(h history) {
+		h.addFork(record.ForkByRecovery)
+		h["fork"].Index, h["fork"].Term = 14, 2
+	}},
+	{"stale host refuses", "", func(h history) { h.addStaleRead("timeout") }},
+	{"stale host serves", "P5 lost majority", func(h history) { h.addStaleRead("") }},
+	{"accepted loss", "", func(h history) { h.addAcceptedLoss(0) }},
+	{"old state after an accepted loss", "P2 state", func(h history) { h.addAcceptedLoss(5) }},
+	{"unsafe to stop", "safe to stop", func(h history) { h.addUnsafeAnswer(7100 * ms) }},
+	{"unsafe only after the call began", "", func(h history) { h.addUnsafeAnswer(7101 * ms) }},
+	{"refusal", "", func(h history) { h["refused"].Class |= record.ClassOverloaded | record.ClassRetryable }},
+	{"refusal that is not retryable", "overload", func(h history) { h["refused"].Class |= record.ClassOverloaded }},
+	{"refusal that is Unknown", "overload", func(h history) { h["timeout"].Class |= record.ClassOverloaded }},
+	{"refusal of a second attempt", "", func(h history) {
+		h["timeout"].Class, h["timeout"].HasNewTerm = record.ClassUnknown|record.ClassOverloaded, true
+	}},
+	{"commit beside an overload", "", func(h history) { h["healed"].Kind = record.Overloaded }},
+	{"commit only on another host", "fairness", func(h history) {
+		h["healed"].Kind, h["healed"].Host = record.Overloaded, 2
+	}},
+	{"Close with a stuck state machine", "", func(h history) { h.addStuckClose(1, 2400*ms) }},
+	{"late Close with a stuck state machine", "close bound", func(h history) { h.addStuckClose(1, 2401*ms) }},
+	{"late Close with one stuck elsewhere", "close bound", func(h history) { h.addStuckClose(2, 601*ms) }},
 	{"direct observation", "process", func(h history) {
 		h.addEvent("defect", 5*ms, record.Event{Kind: record.Defect, Rule: "process"})
 	}},

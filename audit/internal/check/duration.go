@@ -60,6 +60,17 @@ func (c *checker) measureStarvation() {
 	}
 }
 
+// getCloseLimit returns the bound of a Close that began at start. Two of its waits last at least a second each for a
+// state machine that stays stuck.
+func (c *checker) getCloseLimit(host uint64, start time.Duration) time.Duration {
+	if slices.ContainsFunc(c.byKind[record.StuckApply], func(stuck *record.Event) bool {
+		return stuck.Host == host && stuck.Start <= start && start <= stuck.Time
+	}) {
+		return 4*c.electionTimeout + 2*max(c.electionTimeout, time.Second)
+	}
+	return 6 * c.electionTimeout
+}
+
 // checkDurations verifies the time bound of every call, including those that never returned.
 func (c *checker) checkDurations() {
 	pauses := mergeIntervals(c.byKind[record.Pause])
@@ -83,7 +94,7 @@ func (c *checker) checkDurations() {
 		// A stall long before a deadline does not delay it. Close has several deadlines in sequence.
 		rule, limit, countFrom := "P1 bound", 2*c.electionTimeout, call.start+c.electionTimeout*7/4
 		if event.Operation == record.Close {
-			rule, limit, countFrom = "close bound", 6*c.electionTimeout, call.start
+			rule, limit, countFrom = "close bound", c.getCloseLimit(event.Host, call.start), call.start
 		}
 		duration := call.end - call.start
 		if duration <= limit {

@@ -13,7 +13,7 @@ type proposal struct {
 	possibleAppends int
 }
 
-// group holds the events of one group, and the log that follows from them.
+// group holds the events of one group between two forks, and the log that follows from them.
 type group struct {
 	*checker
 	events    []*record.Event
@@ -23,10 +23,17 @@ type group struct {
 	byEntry map[uint64]*record.Event
 	// majorityLoss is the MajorityLost event, or nil.
 	majorityLoss *record.Event
+	// fork is the Fork event that began this log with inheritedCount entries, or nil.
+	fork           *record.Event
+	inheritedCount uint64
 }
 
-func (c *checker) buildGroup(events []*record.Event) *group {
+// buildGroup derives the log from events. earlier holds the group's logs before each fork so far.
+func (c *checker) buildGroup(events []*record.Event, earlier []*group) *group {
 	g := &group{checker: c, events: events, proposals: map[uint64]*proposal{}, byEntry: map[uint64]*record.Event{}}
+	if len(earlier) > 0 {
+		g.inheritLog(earlier)
+	}
 	counts := map[uint64]uint64{} // by boot
 	for _, event := range events {
 		switch p := g.proposals[event.Entry]; {
@@ -52,7 +59,7 @@ func (c *checker) buildGroup(events []*record.Event) *group {
 			}
 		}
 	}
-	g.Counts["log entries"] += len(g.log)
+	g.Counts["log entries"] += len(g.log) - int(g.inheritedCount)
 	return g
 }
 
@@ -98,7 +105,7 @@ func (g *group) checkRealTimeOrder() {
 		event *record.Event
 		count uint64
 	}
-	proofs := []proof{{}}
+	proofs := []proof{{g.fork, g.inheritedCount}}
 	for _, event := range g.events {
 		applied := g.byEntry[event.Entry]
 		isProof := applied != nil && (event.Kind == record.Apply || event.Outcome == record.Committed)

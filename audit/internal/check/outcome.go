@@ -23,6 +23,12 @@ func (c *checker) checkErrors() {
 		if call.Entry == 0 {
 			continue
 		}
+		// A call that was sent to one leader is never NotLeader, even if that leader's successor refuses it.
+		isSecondAttempt := call.Outcome == record.Unknown && call.Fence == 0 && call.HasNewTerm
+		if hasClass(record.ClassOverloaded) && !isSecondAttempt &&
+			(call.Outcome != record.NotLeader || !hasClass(record.ClassRetryable)) {
+			c.addViolation("overload", "a proposal refused with ErrOverloaded is not a retryable NotLeader", call)
+		}
 		isConsistent := call.Text != "" || call.Outcome == record.Committed
 		// A batch has one error for all its results.
 		if call.Operation != record.TermProposeBatch {

@@ -17,25 +17,34 @@ const (
 	heapAllowanceBytes = 8 << 20
 )
 
-// checkRecovery verifies that a proposal made after each Healed event commits within recoveryLimit.
+// checkRecovery verifies that the group commits after its faults have ended, and while another group is overloaded.
 func (g *group) checkRecovery() {
-	for _, healed := range g.events {
-		if healed.Kind != record.Healed {
-			continue
+	for _, event := range g.events {
+		switch event.Kind {
+		case record.Healed:
+			g.Counts["recoveries of a group"]++
+			g.checkNextCommit(event, "P4 recovery", "time from healing to a commit, ms")
+		case record.Overloaded:
+			g.Counts["commits expected beside an overloaded group"]++
+			g.checkNextCommit(event, "fairness", "time to a commit beside an overloaded group, ms")
 		}
-		g.Counts["recoveries of a group"]++
-		index := slices.IndexFunc(g.events, func(event *record.Event) bool {
-			return event.Start >= healed.Time && event.Outcome == record.Committed
-		})
-		if index < 0 {
-			g.addViolation("P4 recovery", "the group never committed again", healed)
-			continue
-		}
-		duration := g.events[index].Time - healed.Time
-		g.raiseMaximum("time from healing to a commit, ms", duration.Seconds()*1000)
-		if duration > recoveryLimit {
-			g.addViolation("P4 recovery", fmt.Sprintf("the first commit took %v", duration), healed, g.events[index])
-		}
+	}
+}
+
+// checkNextCommit verifies that a proposal made after origin, on its Host if it has one, commits within recoveryLimit.
+func (g *group) checkNextCommit(origin *record.Event, rule, maximumName string) {
+	index := slices.IndexFunc(g.events, func(event *record.Event) bool {
+		return event.Start >= origin.Time && event.Outcome == record.Committed &&
+			(origin.Host == 0 || event.Host == origin.Host)
+	})
+	if index < 0 {
+		g.addViolation(rule, "the group never committed again", origin)
+		return
+	}
+	duration := g.events[index].Time - origin.Time
+	g.raiseMaximum(maximumName, duration.Seconds()*1000)
+	if duration > recoveryLimit {
+		g.addViolation(rule, fmt.Sprintf("the first commit took %v", duration), origin, g.events[index])
 	}
 }
 
@@ -87,6 +96,26 @@ func (c *checker) checkQuorumWindows() {
 			if call.Outcome == record.Committed || isSuccessfulRead(call) && window.Rule != "P2 sync" {
 				c.addViolation(window.Rule, "a call succeeded without a quorum", window, call)
 			}
+		}
+	}
+}
+
+// checkSafeToStop verifies that CheckSafeToStop never returned nil on a host that a group needed for its majority.
+func (c *checker) checkSafeToStop() {
+	for _, call := range c.byKind[record.End] {
+		if call.Operation != record.CheckSafeToStop {
+			continue
+		}
+		index := slices.IndexFunc(c.byKind[record.Unsafe], func(window *record.Event) bool {
+			return call.Host == window.Host && call.Start >= window.Start && call.Time <= window.Time
+		})
+		if index < 0 {
+			continue
+		}
+		c.Counts["CheckSafeToStop calls on a host that a group needs"]++
+		if isSuccessful(call) {
+			c.addViolation("safe to stop", "the call returned nil, but the group needs the host for its majority",
+				c.byKind[record.Unsafe][index], call)
 		}
 	}
 }

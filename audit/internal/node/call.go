@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
@@ -17,6 +18,7 @@ var errorClasses = map[error]record.ErrorClass{
 	termraft.ErrApplyTimeout:     record.ClassApplyTimeout,
 	termraft.ErrValueUnavailable: record.ClassValueUnavailable,
 	termraft.ErrTooLarge:         record.ClassTooLarge,
+	termraft.ErrOverloaded:       record.ClassOverloaded,
 	termraft.ErrClientEvicted:    record.ClassSessionLost,
 	termraft.ErrSequenceReused:   record.ClassSessionLost,
 }
@@ -24,6 +26,7 @@ var errorClasses = map[error]record.ErrorClass{
 // beginCall records that a call is about to be made, and returns the event for endCall.
 func (r *replica) beginCall(call record.Event) record.Event {
 	call.Kind, call.Group, call.Call = record.Begin, uint64(r.groupID), r.node.lastID.Add(1)
+	call.LocalTerm = r.group.Status().Term
 	r.node.writeEvent(call)
 	call.Start = record.GetTime()
 	return call
@@ -48,6 +51,7 @@ func (r *replica) endCall(call record.Event, result termraft.Result, err error) 
 			call.Class |= class
 		}
 	}
+	call.HasNewTerm = call.Class&record.ClassOverloaded != 0 && r.group.Status().Term > call.LocalTerm
 	if termraft.IsRetryable(err) {
 		call.Class |= record.ClassRetryable
 	}
@@ -70,6 +74,21 @@ func (r *replica) recordProposal(call record.Event, propose func([]byte) (termra
 	r.endCall(call, result, err)
 	clear(payload)
 	return err
+}
+
+// writeBackup stores a backup of this group alone at path, and returns its position.
+func (r *replica) writeBackup(path string) (termraft.BackupGroup, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return termraft.BackupGroup{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
+	defer cancel()
+	info, err := r.node.host.Backup(ctx, file, termraft.BackupOptions{Groups: []termraft.GroupID{r.groupID}})
+	if err := errors.Join(err, file.Close()); err != nil {
+		return termraft.BackupGroup{}, err
+	}
+	return info.Groups[0], nil
 }
 
 // executeOperation makes one library call for the controller.
@@ -103,6 +122,8 @@ func (r *replica) executeOperation(command Command, reply *Reply) error {
 			return r.group.StepDown(ctx)
 		case record.Transfer:
 			return r.group.TransferLeadership(ctx, command.Target)
+		case record.CheckSafeToStop:
+			return r.node.host.CheckSafeToStop(ctx)
 		case record.Close:
 			return r.node.host.Close()
 		}

@@ -24,6 +24,7 @@ type disk struct {
 	// linkDirectory holds a hard link to each file, so that the undo log can reach it after a rename or a removal.
 	linkDirectory string
 	syncGate      gate
+	syncDelay     atomic.Int64 // in nanoseconds
 	failures      atomic.Pointer[failureRates]
 	// syncsUntilPowerLoss is nil unless a power loss is scheduled. Syncs block once it is negative.
 	syncsUntilPowerLoss atomic.Pointer[atomic.Int64]
@@ -70,6 +71,7 @@ func drawError(rate float64) error {
 }
 
 func (d *disk) waitBeforeSync() {
+	time.Sleep(time.Duration(d.syncDelay.Load()))
 	d.syncGate.waitUntilOpen()
 	if remaining := d.syncsUntilPowerLoss.Load(); remaining != nil && remaining.Add(-1) < 0 {
 		select {}

@@ -46,6 +46,7 @@ type machine struct {
 	// exclusiveCalls counts the running calls of the StateMachine methods.
 	exclusiveCalls atomic.Int32
 	retained       [16][]byte
+	applyGate      gate
 
 	mutex sync.Mutex
 	state state
@@ -80,6 +81,7 @@ func (m *machine) enterMethod() (leave func()) {
 func (m *machine) Apply(entry termraft.Entry) any {
 	defer m.enterMethod()()
 	m.node.applyGate.waitUntilOpen()
+	m.applyGate.waitUntilOpen()
 	current, id := m.getState(), getPayloadID(entry.Data)
 	slot := &m.retained[current.Count%uint64(len(m.retained))]
 	if id == 0 || *slot != nil && getPayloadID(*slot) == 0 {

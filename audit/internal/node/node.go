@@ -21,6 +21,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
+// storageTimeout bounds Backup and DeleteGroup, which have no bound of their own.
+const storageTimeout = 20 * time.Second
+
 type node struct {
 	Config
 	writer  *record.Writer
@@ -82,7 +85,7 @@ func (n *node) openHost() (err error) {
 		n.disk.schedulePowerLoss(rand.IntN(16), time.Millisecond)
 	}
 	n.host, err = termraft.Open(termraft.Config{
-		ClusterID: "audit", HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
+		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
 		ElectionTimeout: n.ElectionTimeout, MaxEntryBytes: record.MaxEntryBytes, MaxPendingBytes: n.MaxPendingBytes,
 		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
 		FS: n.disk, Dial: n.network.dialPeer,
@@ -142,6 +145,9 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		if reply.Status.Err != nil {
 			reply.StatusError, reply.Status.Err = reply.Status.Err.Error(), nil
 		}
+		if err := n.host.Stats().DiskErr; err != nil {
+			reply.DiskError = err.Error()
+		}
 	case SetQuiet:
 		n.setQuiet(command.IsEnabled)
 	case StartGroup:
@@ -160,6 +166,22 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		n.disk.setFailing(command.IsEnabled)
 	case BlockApply:
 		n.applyGate.setBlocked(command.IsEnabled)
+	case SlowDisk:
+		var delay time.Duration
+		if command.IsEnabled {
+			delay = n.ElectionTimeout / 6
+		}
+		n.disk.syncDelay.Store(int64(delay))
+	case BlockGroup:
+		r.applyGate.setBlocked(command.IsEnabled)
+	case Flood:
+		r.setFlood(command.Bytes)
+	case WriteBackup:
+		reply.Backup, err = r.writeBackup(command.Path)
+	case DeleteGroup:
+		ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
+		defer cancel()
+		err = n.host.DeleteGroup(ctx, command.Group)
 	case BlockJobs:
 		n.jobGate.setBlocked(command.IsEnabled)
 	case LosePower:

@@ -13,6 +13,7 @@ import (
 
 // Settings are the same for all hosts of a run.
 type Settings struct {
+	ClusterID              string
 	ElectionTimeout        time.Duration
 	Peers                  map[termraft.HostID]string
 	SnapshotPaddingBytes   int
@@ -58,6 +59,11 @@ const (
 	Drain         Action = "drain"
 	LosePower     Action = "lose power"
 	TakeSnapshot  Action = "take snapshot"
+	SlowDisk      Action = "slow disk"    // delays each sync by ET/6
+	BlockGroup    Action = "block group"  // is BlockApply for Command.Group alone
+	Flood         Action = "flood"        // of proposals of up to Command.Bytes; zero ends it
+	WriteBackup   Action = "write backup" // of Command.Group, to Command.Path
+	DeleteGroup   Action = "delete group"
 )
 
 // Command is a request of the controller. It has either an Action or an Operation.
@@ -71,6 +77,7 @@ type Command struct {
 	Client              termraft.ClientID
 	Sequence, Entry     uint64
 	Bytes               int
+	Path                string
 	IsEnabled           bool
 	Links               Links
 }
@@ -82,5 +89,7 @@ type Reply struct {
 	Client      termraft.ClientID
 	Status      termraft.Status // without Err, which is in StatusError
 	StatusError string
+	DiskError   string // Stats.DiskErr
 	Resources   record.Resources
+	Backup      termraft.BackupGroup
 }

@@ -14,13 +14,22 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
-const clientsPerReplica = 3
+const (
+	clientsPerReplica = 3
+	// A flood begins floodCallCount proposals in each floodInterval.
+	floodCallCount, floodInterval = 16, 5 * time.Millisecond
+)
+
+// FullGroup has all hosts as voters throughout a run.
+const FullGroup termraft.GroupID = 1
 
 // replica is one group's state machine, clients and leader job on this host.
 type replica struct {
 	machine
 	group        *termraft.Group
 	previousTerm atomic.Pointer[termraft.Term]
+	// floodVersion counts the calls of setFlood.
+	floodVersion atomic.Uint64
 }
 
 func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (err error) {
@@ -96,6 +105,11 @@ func (r *replica) makeClientCall(sizeLimit int) {
 		if term, isLeader := r.group.CurrentTerm(); isLeader {
 			r.proposeFenced(ctx, term, sizeLimit)
 		}
+	case draw == 12 && r.groupID == FullGroup && rand.IntN(10) == 0:
+		// WaitReady is a read of every group of which this host is a member, and only its context bounds it.
+		ctx, cancel := context.WithTimeout(context.Background(), r.node.ElectionTimeout)
+		defer cancel()
+		_ = r.recordCall(record.Event{Operation: record.WaitReady}, func() error { return r.node.host.WaitReady(ctx) })
 	case draw < 18:
 		_ = r.recordCall(record.Event{Operation: record.ReadBarrier}, func() error { return r.group.ReadBarrier(ctx) })
 	default:
@@ -110,13 +124,39 @@ func setFence(call *record.Event, term *termraft.Term) {
 	call.Fence, call.IsExpired = term.Number(), term.Context().Err() != nil
 }
 
-// proposePipeline makes several asynchronous proposals, through term unless it is nil, and waits for all of them.
+// setFlood ends the previous flood and, unless sizeLimit is zero, begins one of proposals of up to sizeLimit bytes.
+func (r *replica) setFlood(sizeLimit int) {
+	version := r.floodVersion.Add(1)
+	go func() {
+		for ; sizeLimit > 0 && r.floodVersion.Load() == version; time.Sleep(floodInterval) {
+			calls := make([]record.Event, floodCallCount)
+			for i := range calls {
+				calls[i] = r.newProposal(record.ProposeAsync, 0)
+				calls[i].Bytes = rand.IntN(sizeLimit)
+			}
+			var term *termraft.Term
+			if rand.IntN(4) == 0 {
+				term, _ = r.group.CurrentTerm()
+			}
+			go r.proposeAsyncCalls(term, calls)
+		}
+	}()
+}
+
 func (r *replica) proposePipeline(term *termraft.Term, sizeLimit int) {
-	// All events are written before the first call and after the last result, so that no write adds to a duration.
-	calls, payloads := make([]record.Event, 1+rand.IntN(8)), [][]byte{}
-	proposeAsync := r.group.ProposeAsync
+	calls := make([]record.Event, 1+rand.IntN(8))
 	for i := range calls {
 		calls[i] = r.newProposal(record.ProposeAsync, sizeLimit)
+	}
+	r.proposeAsyncCalls(term, calls)
+}
+
+// proposeAsyncCalls makes asynchronous proposals, through term unless it is nil, and waits for all of them.
+func (r *replica) proposeAsyncCalls(term *termraft.Term, calls []record.Event) {
+	// All events are written before the first call and after the last result, so that no write adds to a duration.
+	var payloads [][]byte
+	proposeAsync := r.group.ProposeAsync
+	for i := range calls {
 		if term != nil {
 			calls[i].Operation, proposeAsync = record.TermProposeAsync, term.ProposeAsync
 			setFence(&calls[i], term)

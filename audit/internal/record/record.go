@@ -42,6 +42,23 @@ const (
 	IdleElection Kind = "idle election" // Host failed at Start, and Group had another leader at Time, without a call
 	Vetoed       Kind = "vetoed"        // Group does not form, because damage has left its tombstone on Host
 	MajorityLost Kind = "majority lost" // at least half of the voters of Group are down and have lost their data
+
+	Unsafe     Kind = "unsafe"     // Group had no healthy majority without Host from Start to Time
+	Overloaded Kind = "overloaded" // another group than Group is overloaded on Host, and there is no other fault
+	// StuckApply says that a state machine on Host was blocked from Start to Time, which may exceed 5 ET.
+	StuckApply Kind = "stuck apply"
+	// Fork begins a new log of Group, by the method in Text. That log continues the one that was current at Start. It
+	// keeps what was committed before Start, the entries up to CommitIndex, and those of Term up to Index.
+	Fork Kind = "fork"
+	// StaleHost says that Host ran from Start to Time on a disk that predates the last Fork of Group.
+	StaleHost Kind = "stale host"
+)
+
+// The values of Event.Text in a Fork.
+const (
+	ForkByRestore    = "RestoreDataDir"
+	ForkByRecovery   = "RecoverDataDir"
+	ForkByAcceptance = "AcceptDataLoss" // keeps nothing
 )
 
 // Operation is the library method of a call.
@@ -65,6 +82,8 @@ const (
 	StepDown         Operation = "StepDown"
 	Transfer         Operation = "TransferLeadership"
 	Close            Operation = "Close"
+	WaitReady        Operation = "WaitReady"
+	CheckSafeToStop  Operation = "CheckSafeToStop"
 )
 
 // The values of Event.Outcome.
@@ -84,6 +103,7 @@ const (
 	ClassApplyTimeout
 	ClassValueUnavailable
 	ClassTooLarge
+	ClassOverloaded
 	ClassSessionLost // ErrClientEvicted or ErrSequenceReused
 	ClassRetryable   // IsRetryable returned true
 )
@@ -109,6 +129,9 @@ type Event struct {
 	Bytes int    `json:",omitzero"`
 	// Fence is the number of the Term through which the call was made.
 	Fence uint64 `json:",omitzero"`
+	// LocalTerm is Status.Term before the call, and HasNewTerm says that it was higher at an ErrOverloaded.
+	LocalTerm  uint64 `json:"-"`
+	HasNewTerm bool   `json:",omitzero"`
 	// Predecessor is the Entry that was passed to the same Term just before, in one batch or pipeline.
 	Predecessor uint64 `json:",omitzero"`
 	// IsExpired says that the call's context, or that of its Term, was done before the call.
@@ -117,6 +140,7 @@ type Event struct {
 	Class     ErrorClass `json:",omitzero"`
 	// Value is Result.Value: the Count that Apply returned.
 	Index, Term, Value uint64 `json:",omitzero"`
+	CommitIndex        uint64 `json:",omitzero"`
 	// Count and Digest are the local state: the number of applied entries, and a hash of their sequence.
 	Count, Digest uint64 `json:",omitzero"`
 
