@@ -71,7 +71,7 @@ func DecodeAppendRejection(d *Decoder) AppendRejection {
 type Heartbeat struct {
 	Commit  uint64
 	Round   uint64 // the latest read confirmation round
-	ForRead bool   // sent on the data lane to confirm reads, not by the timer
+	ForRead bool   // sent on the data lane for reads or a redundancy check, not by the timer
 }
 
 // Kind implements Body.
