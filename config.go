@@ -81,7 +81,8 @@ type Config struct {
 	SnapshotLogBytes int
 	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.
 	SnapshotBytesPerSecond int
-	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer.
+	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer, and from handing over its
+	// groups when its links or its disk are much slower than its peers'.
 	DisableLeaderBalancing bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS

@@ -20,7 +20,8 @@ var (
 
 // The causes. A call that ends through its context wraps the context's error instead.
 var (
-	// ErrTimeout says that the call reached its bound of two election timeouts.
+	// ErrTimeout says that the call reached its deadline, which is early enough for it to return within two election
+	// timeouts.
 	ErrTimeout = request.ErrTimeout
 	// ErrTermEnded says that the [Term] of the call has ended, or that the replica does not lead.
 	ErrTermEnded = request.ErrTermEnded
