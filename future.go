@@ -2,11 +2,7 @@ package termraft
 
 import (
 	"context"
-	"sync"
-	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
@@ -76,110 +72,4 @@ func (f *Future) waitContext(ctx context.Context) (Result, error) {
 		}
 	}
 	return f.Wait()
-}
-
-// CompletionQueue collects the results of many futures without a goroutine for each. T is the caller's tag.
-type CompletionQueue[T any] struct {
-	mutex sync.Mutex
-	ready fifo.Queue[*queuedFuture[T]]
-	spare []*queuedFuture[T]
-	wake  chan struct{}
-}
-
-// maxReceivedResults keeps a receiver that has fallen behind from also allocating a buffer for its whole backlog.
-const maxReceivedResults = 4096
-
-// Completion is the result of one future in a [CompletionQueue].
-type Completion[T any] struct {
-	Tag    T
-	Result Result
-	Err    error
-	// Duration runs from the call to its result, or to [CompletionQueue.Add] if that came later.
-	Duration time.Duration
-}
-
-type queuedFuture[T any] struct {
-	queue    *CompletionQueue[T]
-	future   *Future
-	tag      T
-	duration time.Duration
-}
-
-// NewCompletionQueue returns an empty queue.
-func NewCompletionQueue[T any]() *CompletionQueue[T] {
-	return &CompletionQueue[T]{wake: make(chan struct{}, 1)}
-}
-
-// Add makes future's result appear in the queue, with tag. A future may be added once, to one queue.
-func (q *CompletionQueue[T]) Add(future *Future, tag T) {
-	future.request.SetListener(&queuedFuture[T]{queue: q, future: future, tag: tag})
-}
-
-// HandleDone implements request.Listener.
-func (item *queuedFuture[T]) HandleDone() {
-	q := item.queue
-	if future := item.future; future != &future.group.refusal {
-		item.duration = future.group.host.engine.GetTime() - future.request.StartedAt
-	}
-	q.mutex.Lock()
-	q.ready.Push(item)
-	isFirst := q.ready.GetLength() == 1
-	q.mutex.Unlock()
-	if isFirst {
-		q.wakeReceiver()
-	}
-}
-
-func (q *CompletionQueue[T]) wakeReceiver() {
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
-
-// Receive blocks until a result is available or ctx is done, and returns the oldest results, at most 4,096, in
-// buffer[:0].
-func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]) ([]Completion[T], error) {
-	for {
-		if ready := q.takeReady(); len(ready) > 0 {
-			return q.collect(ready, buffer[:0]), nil
-		}
-		select {
-		case <-q.wake:
-		case <-ctx.Done():
-			return buffer[:0], ctx.Err()
-		}
-	}
-}
-
-func (q *CompletionQueue[T]) takeReady() (ready []*queuedFuture[T]) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	count := min(q.ready.GetLength(), maxReceivedResults)
-	if count == 0 {
-		return nil
-	}
-	ready, q.spare = append(q.spare, q.ready.GetItems()[:count]...), nil
-	q.ready.Drop(count)
-	if q.ready.GetLength() > 0 {
-		q.wakeReceiver()
-	} else if q.ready.GetCapacity() > 16*maxReceivedResults {
-		q.ready = fifo.Queue[*queuedFuture[T]]{}
-	}
-	return ready
-}
-
-// collect runs outside the mutex, which the event loop also takes.
-func (q *CompletionQueue[T]) collect(ready []*queuedFuture[T], completions []Completion[T]) []Completion[T] {
-	for _, item := range ready {
-		result, err := item.future.Wait()
-		completions = append(completions, Completion[T]{
-			Tag: item.tag, Result: result, Err: err, Duration: item.duration,
-		})
-	}
-	ready = loop.Reuse(ready)
-	q.mutex.Lock()
-	q.spare = ready
-	q.mutex.Unlock()
-	return completions
 }

@@ -74,31 +74,3 @@ func TestGroupWithAFullWindowDoesNotDelayOthers(t *testing.T) {
 		stuck.finish(2)
 	})
 }
-
-func TestCompletionQueueSharesABacklogAmongReceivers(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
-		const batchCount, maxCount = 20, 4096
-		queue, replica := termraft.NewCompletionQueue[int](), c.setLeader(1)
-		oversized := make([]byte, termraft.DefaultMaxEntryBytes+1)
-		for i := range batchCount * maxCount {
-			queue.Add(replica.ProposeAsync(oversized), i)
-		}
-		firstTags := make(chan int)
-		for range batchCount {
-			go func() {
-				completions, err := queue.Receive(t.Context(), nil)
-				if err != nil || len(completions) != maxCount || !errors.Is(completions[0].Err, termraft.ErrTooLarge) {
-					t.Errorf("Receive returned %d results and %v, expected %d", len(completions), err, maxCount)
-					firstTags <- 0
-					return
-				}
-				firstTags <- completions[0].Tag
-			}()
-		}
-		distinctTags := make(map[int]bool)
-		for range batchCount {
-			distinctTags[<-firstTags] = true
-		}
-		expectEqual(t, "distinct batches", len(distinctTags), batchCount)
-	})
-}

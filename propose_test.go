@@ -204,37 +204,6 @@ func TestForwardedProposalSurvivesTheLeadersCrash(t *testing.T) {
 	})
 }
 
-func TestCompletionQueueDeliversEachResultOnce(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
-		const count = 1000
-		queue, replica := termraft.NewCompletionQueue[int](), c.setLeader(1)
-		for i := range count {
-			go func() {
-				future := replica.ProposeAsync(newPayload(0))
-				if i%2 == 0 {
-					<-future.Done()
-				}
-				queue.Add(future, i)
-			}()
-		}
-		var completions []termraft.Completion[int]
-		tags, indexes := make(map[int]bool), make(map[uint64]bool)
-		for receivedCount := 0; receivedCount < count; receivedCount += len(completions) {
-			var err error
-			completions, err = queue.Receive(t.Context(), completions)
-			requireNoError(t, err)
-			for _, completion := range completions {
-				requireNoError(t, completion.Err)
-				tags[completion.Tag], indexes[completion.Result.Index] = true, true
-			}
-		}
-		expectEqual(t, "distinct tags and indexes", [2]int{len(tags), len(indexes)}, [2]int{count, count})
-		completions, err := queue.Receive(newTimeout(t, time.Second), completions)
-		expectError(t, err, context.DeadlineExceeded)
-		expectEqual(t, "completion count", len(completions), 0)
-	})
-}
-
 func TestReadBarrierWaitsForCommittedEntries(t *testing.T) {
 	runCluster(t, options{hostCount: 4, voterCount: 4}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
