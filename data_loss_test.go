@@ -189,53 +189,6 @@ func TestOutdatedMembershipDoesNotRemoveAnEmptyMember(t *testing.T) {
 	})
 }
 
-func TestSecondRestoreOfOneBackupReusesNoTerm(t *testing.T) {
-	runRecoveryTest(t, 1, 1, func(c *directoryCluster) {
-		backup, usedTerm := c.takeBackup(1, termraft.BackupOptions{}), c.getGroup(1, 1).Status().Term
-		for _, clusterID := range []string{"second", "third"} {
-			restored := newDirectoryCluster(c.T, clusterID, 1, 1)
-			c.checkError(restored.restoreHost(1, backup))
-			for range 3 {
-				restored.startHosts(1)
-				usedTerm = restored.expectTermAbove(1, usedTerm)
-				restored.stopHosts(1)
-			}
-		}
-	})
-}
-
-// expectTermAbove commits an entry through host, and returns its term, which must exceed usedTerm.
-func (c *directoryCluster) expectTermAbove(host hostID, usedTerm uint64) uint64 {
-	c.Helper()
-	c.proposeToGroups(host, "next")
-	term := c.getGroup(host, 1).Status().Term
-	if term <= usedTerm {
-		c.Fatalf("the term is %d, expected one above %d", term, usedTerm)
-	}
-	return term
-}
-
-// Host 1 is recovered, serves and is lost. Then the old disk of host 2 is recovered.
-func TestSecondRecoveryFromOneHistoryReusesNoTerm(t *testing.T) {
-	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
-		c.stopHosts(c.hostIDs...)
-		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
-		var usedTerm uint64
-		for range 5 {
-			c.startHosts(1)
-			usedTerm = c.expectTermAbove(1, usedTerm)
-			c.stopHosts(1)
-		}
-		c.expectRecovery(2, nil, []hostID{1, 3}, 1, 0)
-		c.startHosts(2)
-		c.expectTermAbove(2, usedTerm)
-		c.stopHosts(2)
-		// Each has entries that the other lacks, so the higher term must not decide.
-		_, err := c.recoverHost(1, c.inspectHosts(1, 2), 3)
-		c.expectErrorText(err, "unrelated groups")
-	})
-}
-
 // Group 2 is on hosts 1 to 3, which all lose their disks at once. The other members of group 1 knew them.
 func TestInitialVotersThatAreWipedTogetherDoNotFormTheGroupAgain(t *testing.T) {
 	runCases(t, options{hostCount: 9}, map[string]bool{

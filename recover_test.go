@@ -16,18 +16,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// runRecoveryTest runs test on a started cluster in which every group has committed "first".
-func runRecoveryTest(t *testing.T, hostCount, groupCount int, test func(c *directoryCluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newDirectoryCluster(t, "original", hostCount, groupCount)
-		c.startHosts(c.hostIDs...)
-		c.waitForVoters(c.hostIDs...)
-		c.proposeToGroups(1, "first")
-		test(c)
-	})
-}
-
 func (c *directoryCluster) recoverHost(
 	id termraft.HostID, reports []termraft.DataDirReport, lostHosts ...termraft.HostID,
 ) (*termraft.RecoveryPlan, error) {

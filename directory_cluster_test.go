@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -93,11 +94,21 @@ func newDirectoryCluster(t *testing.T, clusterID string, hostCount, groupCount i
 	return c
 }
 
+// runRecoveryTest runs test on a started cluster in which every group has committed "first".
+func runRecoveryTest(t *testing.T, hostCount, groupCount int, test func(c *directoryCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newDirectoryCluster(t, "original", hostCount, groupCount)
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		c.proposeToGroups(1, "first")
+		test(c)
+	})
+}
+
 func (c *directoryCluster) checkError(err error) {
 	c.Helper()
-	if err != nil {
-		c.Fatal(err)
-	}
+	requireNoError(c.T, err)
 }
 
 func (c *directoryCluster) expectErrorText(err error, expected string) {
