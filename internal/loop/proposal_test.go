@@ -11,10 +11,7 @@ import (
 // The proposal bypasses handleSubmission, so only the check at the append or at the forwarding can end it.
 func TestPendingProposalOfAnEndedTermIsNeitherAppendedNorForwarded(t *testing.T) {
 	first, second := newRestartedHost(1, 1, 1), newRestartedHost(2, 1, 1)
-	for range 3000 {
-		first.runStep(second, nil)
-		second.runStep(first, nil)
-	}
+	runHosts(first, second, 3000)
 	if first.replicas[1].raft.IsLeader() == second.replicas[1].raft.IsLeader() {
 		t.Fatal("expected exactly one leader after 3 s")
 	}
@@ -38,13 +35,7 @@ func TestPendingProposalOfAnEndedTermIsNeitherAppendedNorForwarded(t *testing.T)
 // The watchdog or the caller can end a call at any moment of a step, and must report Unknown during an attempt.
 func TestWaitingMembershipChangeIsNotAttempted(t *testing.T) {
 	leader, follower := newRestartedHost(1, 1, 1), newRestartedHost(2, 1, 1)
-	runHosts := func(milliseconds int) {
-		for range milliseconds {
-			leader.runStep(follower, nil)
-			follower.runStep(leader, nil)
-		}
-	}
-	if runHosts(3000); !leader.groups[0].GetView().IsLeader {
+	if runHosts(leader, follower, 3000); !leader.groups[0].GetView().IsLeader {
 		t.Fatalf("host 1 has the state %+v, expected a leader", leader.groups[0].GetView().State)
 	}
 	// Host 3 is down, so the removal of host 2 must wait.
@@ -53,7 +44,7 @@ func TestWaitingMembershipChangeIsNotAttempted(t *testing.T) {
 		Data: change.AppendTo(nil), EntryKind: wire.EntryMembership, StartedAt: leader.environment.Now,
 	}
 	leader.input.Submissions = []Submission{{Group: leader.groups[0], Request: call}}
-	if runHosts(500); call.IsDone() || leader.attemptCount != 0 {
+	if runHosts(leader, follower, 500); call.IsDone() || leader.attemptCount != 0 {
 		t.Errorf("the call has the result %+v after %d attempts, expected neither", call.GetResult(), leader.attemptCount)
 	}
 }

@@ -1,0 +1,71 @@
+package loop
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// restartedHost is a loop with an election timeout of one second, whose groups have voters on hosts 1, 2 and 3.
+type restartedHost struct {
+	*Loop
+	groups []*Group
+	input  Input
+}
+
+// newRestartedHost returns a host that has recovered groupCount logs of lastIndex entries, none known to be committed.
+// It has found both of its peers down.
+func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *restartedHost {
+	first := wire.Position{Index: 1, Term: 1}
+	membership := &wire.Membership{Position: first, Lineage: 1, Voters: []wire.Member{
+		{Host: 1, Replica: 1}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
+	}}
+	h, stored := &restartedHost{}, &wire.StoredHost{}
+	h.input.Events = []Event{PeerDown{host%3 + 1}, PeerDown{(host+1)%3 + 1}}
+	for i := range groupCount {
+		group := NewGroup(wire.GroupID(i+1), nil)
+		h.groups, h.input.Events = append(h.groups, group), append(h.input.Events, StartGroup{group})
+		stored.Groups = append(stored.Groups, wire.StoredGroup{
+			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex,
+			TermStarts: []wire.Position{first}, Memberships: []*wire.Membership{membership},
+		})
+	}
+	h.Loop = New(Config{
+		Host: host, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(uint64(host), 1)),
+		Limits: GetDefaultLimits(256<<20, 64<<10),
+	}, stored, time.Hour)
+	return h
+}
+
+// runStep runs a step one millisecond after the previous one. Its write succeeds, its log reads fail with readErr, and
+// its frames are lost unless they are for peer, which may be nil.
+func (h *restartedHost) runStep(peer *restartedHost, readErr error) (readCount int) {
+	input := h.input
+	h.input = Input{}
+	output := h.Step(h.environment.Now+time.Millisecond, &input)
+	if output.Write.Batch != nil {
+		h.input.Events = append(h.input.Events, WriteResult{Number: output.Write.Number})
+	}
+	for _, task := range output.Tasks {
+		if read, isRead := task.(*ReadEntriesTask); isRead {
+			read.Err, h.input.Events = readErr, append(h.input.Events, read)
+			readCount++
+		}
+	}
+	for _, frame := range output.Frames {
+		if peer != nil && frame.Peer == peer.config.Host {
+			frame.Peer, frame.Data = h.config.Host, append([]byte(nil), frame.Data...)
+			peer.input.Frames = append(peer.input.Frames, frame)
+		}
+	}
+	return readCount
+}
+
+// runHosts runs the given number of steps on each of two connected hosts.
+func runHosts(first, second *restartedHost, milliseconds int) {
+	for range milliseconds {
+		first.runStep(second, nil)
+		second.runStep(first, nil)
+	}
+}
