@@ -33,8 +33,8 @@ func newFleetCommand() *cobra.Command {
 			return node.Run(command.Context(), os.Stdin, os.Stdout)
 		},
 	}, &cobra.Command{
-		Use: fleet.JanitorSubcommand, Hidden: true,
-		RunE: func(_ *cobra.Command, directories []string) error { return fleet.RunJanitor(os.Stdin, directories) },
+		Use: fleet.CleanupSubcommand, Hidden: true,
+		RunE: func(_ *cobra.Command, directories []string) error { return fleet.RunCleanup(os.Stdin, directories) },
 	})
 	return command
 }

@@ -41,8 +41,8 @@ func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
 // machine listens on all interfaces, unless its name is a loopback address.
 func (m *machine) assignAddresses(membership Membership) error {
 	names := membership.Machines
-	if position := slices.Index(names, ""); position >= 0 {
-		return fmt.Errorf("machines has an empty name at index %d", position)
+	if index := slices.Index(names, ""); index >= 0 {
+		return fmt.Errorf("machines has an empty name at index %d", index)
 	}
 	portCount := 2 * (m.placement.GetSlot(m.placement.CountHosts()-1) + 1)
 	firstPorts, nameCounts := make([]int, len(names)), map[string]int{}

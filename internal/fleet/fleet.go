@@ -57,12 +57,12 @@ func RunLocal(ctx context.Context, options Options) (_ *report.Summary, err erro
 		return nil, err
 	}
 	m.nameRun(fmt.Sprintf("%d-%d", os.Getpid(), time.Now().UnixNano()))
-	janitor, err := startJanitor(m.dataDirectory, m.historyDirectory)
+	cleanup, err := startCleanupProcess(m.dataDirectory, m.historyDirectory)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, janitor.finish()) }()
-	m.livenessPipe = janitor.pipe
+	defer func() { err = errors.Join(err, cleanup.finish()) }()
+	m.livenessPipe = cleanup.pipe
 	return m.run(ctx, time.Time{})
 }
 

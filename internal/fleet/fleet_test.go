@@ -62,7 +62,7 @@ func waitUntil(t *testing.T, description string, isTrue func() bool) {
 	}
 }
 
-// The janitor deletes the directories only after every child process has ended, so their absence shows both.
+// The cleanup process deletes the directories only after every child process has ended, so their absence shows both.
 func TestInterruptedRunLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {

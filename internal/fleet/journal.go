@@ -19,16 +19,16 @@ type record struct {
 	node.Message
 	Time history.Time
 	// Start is time 0.
-	Start     history.Time    `json:",omitempty"`
-	LifeCount int             `json:",omitempty"`
-	Outage    *history.Outage `json:",omitempty"`
+	Start            history.Time    `json:",omitempty"`
+	IncarnationCount int             `json:",omitempty"`
+	Outage           *history.Outage `json:",omitempty"`
 }
 
 // observations are what a machine has seen of its processes, apart from their recorded history.
 type observations struct {
 	start, lastRecordTime history.Time
-	lifeCount             int
-	progress              map[int]node.Progress // by life
+	incarnationCount      int
+	progress              map[int]node.Progress // by incarnation
 	samples               []report.Sample
 	outages               []history.Outage
 	stalls                map[int][]history.Stall // by host
@@ -72,9 +72,10 @@ func openJournal(path string) (*journal, error) {
 }
 
 func (o *observations) applyRecord(r record) {
-	o.start, o.lifeCount, o.lastRecordTime = max(o.start, r.Start), max(o.lifeCount, r.LifeCount), r.Time
+	o.start, o.lastRecordTime = max(o.start, r.Start), r.Time
+	o.incarnationCount = max(o.incarnationCount, r.IncarnationCount)
 	if r.Progress != nil {
-		o.progress[r.Progress.Life] = *r.Progress
+		o.progress[r.Progress.Incarnation] = *r.Progress
 	}
 	if r.Sample != nil {
 		o.samples = append(o.samples, *r.Sample)
@@ -104,12 +105,12 @@ func (j *journal) appendLocked(r record) {
 	}
 }
 
-// allocateLife returns a positive number that no earlier call on this file has returned.
-func (j *journal) allocateLife() int {
+// allocateIncarnation returns a positive number that no earlier call on this file has returned.
+func (j *journal) allocateIncarnation() int {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.appendLocked(record{LifeCount: j.lifeCount + 1})
-	return j.lifeCount
+	j.appendLocked(record{IncarnationCount: j.incarnationCount + 1})
+	return j.incarnationCount
 }
 
 // sumProgress returns the proposals that this machine has offered and committed so far.

@@ -30,8 +30,8 @@ func (m *machine) listCorePools() ([][]int, error) {
 		return nil, fmt.Errorf("cores per host is %d: must be from 0 to %d, for %d hosts on %d cores",
 			m.CoresPerHost, len(cores)/max(len(m.hosts), 1), len(m.hosts), len(cores))
 	}
-	for position := range m.hosts {
-		pools[position], cores = cores[:m.CoresPerHost], cores[m.CoresPerHost:]
+	for index := range m.hosts {
+		pools[index], cores = cores[:m.CoresPerHost], cores[m.CoresPerHost:]
 	}
 	pools[len(m.hosts)] = cores
 	return pools, nil
@@ -43,8 +43,8 @@ func (m *machine) createSupervisors() {
 		Scenario: m.Scenario, MachineCount: m.count, ClusterID: m.clusterID, Host: history.NoHost,
 		IsOffLoopback: m.isOffLoopback, HistoryDirectory: filepath.Join(m.historyDirectory, "records"),
 	}
-	for position, host := range m.hosts {
-		l := launch{name: fmt.Sprintf("host-%d", host), config: base, cores: m.corePools[position]}
+	for index, host := range m.hosts {
+		l := launch{name: fmt.Sprintf("host-%d", host), config: base, cores: m.corePools[index]}
 		if len(l.cores) == 0 {
 			// Many runtimes that each size themselves for the whole machine would waste threads and memory.
 			l.maxProcs = min(max(2, runtime.NumCPU()/len(m.hosts)), runtime.NumCPU())
@@ -82,10 +82,10 @@ func (m *machine) createClientSupervisors(base node.Config) {
 		l := launch{name: fmt.Sprintf("client-%d", client), config: base, cores: cores}
 		l.maxProcs = min(max(coreCount/clientCount, 1), maxClientCores)
 		var groups []int
-		for position := client; position < len(m.drivenGroups); position += clientCount {
-			groups = append(groups, m.drivenGroups[position])
+		for index := client; index < len(m.drivenGroups); index += clientCount {
+			groups = append(groups, m.drivenGroups[index])
 			l.config.Assignments = append(l.config.Assignments,
-				workload.Assignment{Group: m.drivenGroups[position], PartCount: 1})
+				workload.Assignment{Group: m.drivenGroups[index], PartCount: 1})
 		}
 		l.config.AddressBook = m.buildAddressBook(groups)
 		m.supervisors = append(m.supervisors, &supervisor{machine: m, launch: l})

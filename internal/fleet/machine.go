@@ -144,9 +144,9 @@ func (m *machine) joinRun(startAt time.Time) error {
 		m.reportViolation("evidence", fmt.Sprintf("machine %d has no history before %.1f s: it started late or was "+
 			"rebooted", m.index, elapsed.Seconds()))
 	}
-	for position, supervisor := range m.supervisors {
+	for supervisorIndex, supervisor := range m.supervisors {
 		supervisor.skipPastEvents(elapsed)
-		if position < len(m.hosts) {
+		if supervisorIndex < len(m.hosts) {
 			supervisor.recordOutage(history.OutageDown, max(earlier.lastRecordTime, m.start), m.getStartupMargin())
 		}
 	}

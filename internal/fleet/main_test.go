@@ -40,8 +40,8 @@ func runSubcommandInChild(subcommand string, arguments []string) error {
 	switch subcommand {
 	case NodeSubcommand:
 		return node.Run(ctx, os.Stdin, os.Stdout)
-	case JanitorSubcommand:
-		return RunJanitor(os.Stdin, arguments[1:])
+	case CleanupSubcommand:
+		return RunCleanup(os.Stdin, arguments[1:])
 	}
 	s, err := scenario.Parse([]byte(arguments[0]))
 	if err != nil {

@@ -23,6 +23,25 @@ const replyGracePeriod = 10 * time.Second
 
 var errProcessExited = errors.New("the process has exited")
 
+// The hidden subcommands of `termraft fleet` with which the executable runs as a child process.
+const (
+	// NodeSubcommand must call node.Run.
+	NodeSubcommand = "node"
+	// CleanupSubcommand must call RunCleanup with its arguments.
+	CleanupSubcommand = "cleanup"
+)
+
+// newSelfCommand runs this executable in its own process group, so that Ctrl-C reaches only the parent.
+func newSelfCommand(arguments ...string) (*exec.Cmd, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	command := exec.Command(executable, append([]string{"fleet"}, arguments...)...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return command, nil
+}
+
 // launch describes how to start a host or a client.
 type launch struct {
 	name   string
@@ -32,7 +51,7 @@ type launch struct {
 	maxProcs int
 }
 
-// process is one life of a child process.
+// process is one incarnation of a child process.
 type process struct {
 	name    string
 	command *exec.Cmd
@@ -44,9 +63,10 @@ type process struct {
 }
 
 func (m *machine) startProcess(l launch) (*process, error) {
-	l.config.Life, l.config.Start = m.journal.allocateLife()*m.count+m.index, m.getLoadStart()
+	l.config.Incarnation, l.config.Start = m.journal.allocateIncarnation()*m.count+m.index, m.getLoadStart()
 	if m.Profile {
-		l.config.ProfilePrefix = filepath.Join(m.OutputDirectory, "profiles", l.name+"-"+strconv.Itoa(l.config.Life))
+		profileName := l.name + "-" + strconv.Itoa(l.config.Incarnation)
+		l.config.ProfilePrefix = filepath.Join(m.OutputDirectory, "profiles", profileName)
 	}
 	command, err := newSelfCommand(NodeSubcommand)
 	if err != nil {

@@ -20,7 +20,7 @@ const (
 	powerLossTimeout = 10 * time.Second
 )
 
-// supervisor runs one child process through its lives, and applies the scheduled actions to it. Faults may overlap: the
+// supervisor runs one child process, and applies the scheduled actions, such as restarts, to it. Faults may overlap: the
 // process is down while any fault stops it, and paused while any fault pauses it.
 type supervisor struct {
 	machine *machine

@@ -78,7 +78,7 @@ func TestRebuildCausesNoElection(t *testing.T) {
 	for name, isBalancing := range map[string]bool{"balancing": true, "no balancing": false} {
 		t.Run(name, func(t *testing.T) {
 			settings := getBalancedSettings(100)
-			settings.disableBalancing, settings.ballastBytes = !isBalancing, 20<<10
+			settings.disableBalancing, settings.snapshotPaddingBytes = !isBalancing, 20<<10
 			runScript(t, settings, 3, func(s *script) {
 				s.startClients()
 				s.runFor(5 * electionTimeout)

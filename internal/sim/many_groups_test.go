@@ -65,7 +65,7 @@ func TestF32_HeartbeatsAreMergedButExact(t *testing.T) {
 // A host returns behind in 200 groups, on a link that needs many election timeouts for their snapshots.
 func TestF36_CatchUpOnASlowLink(t *testing.T) {
 	settings := getManyGroupsSettings(3, 200)
-	settings.ballastBytes, settings.limits.ChunkBytes = 20<<10, 8<<10
+	settings.snapshotPaddingBytes, settings.limits.ChunkBytes = 20<<10, 8<<10
 	runScript(t, settings, 1, func(s *script) {
 		h := s.getHost(3)
 		h.crash(false)

@@ -25,8 +25,8 @@ type settings struct {
 	networkDelay, diskDelay, applyDelay time.Duration
 
 	// callInterval is the upper bound of the time between two client calls.
-	callInterval                  time.Duration
-	maxPayloadBytes, ballastBytes int
+	callInterval                          time.Duration
+	maxPayloadBytes, snapshotPaddingBytes int
 
 	faultDuration, faultInterval time.Duration
 	// A fault kind that is listed several times is drawn more often.
@@ -66,7 +66,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.applyDelay = timeout / pick[time.Duration](random, 10000, 100, 20)
 	s.callInterval = timeout / pick[time.Duration](random, 2, 8, 20)
 	s.faultInterval = timeout * time.Duration(pick(random, 1, 3, 8)) / 2
-	s.maxPayloadBytes, s.ballastBytes = pick(random, 16, 200, 1000), pick(random, 0, 0, 300, 3000)
+	s.maxPayloadBytes, s.snapshotPaddingBytes = pick(random, 16, 200, 1000), pick(random, 0, 0, 300, 3000)
 	s.segmentBytes, s.inlineBytes = pick(random, 2048, 8192, 32768), pick(random, 16, 512, 4096)
 	s.limits.SnapshotLogBytes = pick(random, 100, 1000, 20000)
 	if s.isGraceful = random.IntN(12) == 0; s.isGraceful {

@@ -12,7 +12,7 @@ import (
 // getSnapshotSettings returns snapshots that take a file and 20 chunks.
 func getSnapshotSettings() settings {
 	s := getScriptSettings(3)
-	s.ballastBytes, s.inlineBytes, s.limits.ChunkBytes = 2000, 16, 100
+	s.snapshotPaddingBytes, s.inlineBytes, s.limits.ChunkBytes = 2000, 16, 100
 	return s
 }
 

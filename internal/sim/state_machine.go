@@ -49,7 +49,7 @@ func (m *stateMachine) Apply(position wire.Position, data []byte) any {
 
 func (m *stateMachine) encode() []byte {
 	header := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)
-	return bytes.Repeat(header, 1+m.replica.process.host.world.settings.ballastBytes/len(header))
+	return bytes.Repeat(header, 1+m.replica.process.host.world.settings.snapshotPaddingBytes/len(header))
 }
 
 // Snapshot implements apply.StateMachine.

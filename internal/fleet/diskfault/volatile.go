@@ -93,7 +93,7 @@ func (v *VolatileFS) forgetFileLocked(identity vfs.Identity, isSynced func(chang
 	}
 }
 
-// unlinkFile calls unlink, which ends the life of the file at path if there is one. It reports whether there was.
+// unlinkFile calls unlink, which deletes or replaces the file at path if there is one. It reports whether there was.
 func (v *VolatileFS) unlinkFile(path string, unlink func() error) (bool, error) {
 	info, statError := v.Stat(path)
 	if err := unlink(); err != nil || statError != nil {

@@ -127,9 +127,9 @@ func (h *host) cutPowerOnSignal(signals <-chan os.Signal, volatile *diskfault.Vo
 	if err != nil {
 		h.sendViolation("fleet", fmt.Sprintf("host %d: undo unsynced writes: %v", h.Host, err))
 	}
-	// The negative life keeps this count apart from the process's cumulative progress.
+	// The negative incarnation keeps this count apart from the process's cumulative progress.
 	extra := report.Extra{Name: "power_loss_lost_bytes", Value: float64(lostBytes), Merge: report.MergeSum}
-	h.sendMessage(Message{Progress: &Progress{Life: -h.Life, Extras: []report.Extra{extra}}})
+	h.sendMessage(Message{Progress: &Progress{Incarnation: -h.Incarnation, Extras: []report.Extra{extra}}})
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
 }
 

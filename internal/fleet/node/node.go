@@ -91,7 +91,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		return err
 	}
 	driverConfig := workload.Config{
-		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Life), Recorder: n.recorder,
+		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Incarnation), Recorder: n.recorder,
 	}
 	if n.Host == history.NoHost {
 		return n.openClient(driverConfig)

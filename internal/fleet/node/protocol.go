@@ -21,15 +21,15 @@ type Addresses struct {
 	Peer, Client string
 }
 
-// Config describes one life of a child process.
+// Config describes one incarnation of a child process.
 type Config struct {
 	Scenario     *scenario.Scenario
 	MachineCount int
 	ClusterID    string
 	// Host is the host's index, or history.NoHost in a client.
 	Host int
-	// Life differs for every process that the fleet starts.
-	Life int
+	// Incarnation differs for every process that the fleet starts.
+	Incarnation int
 	// Start is time 0 if the load has begun, and otherwise 0.
 	Start history.Time
 
@@ -74,9 +74,9 @@ type Command struct {
 	Start, Deadline history.Time
 }
 
-// Progress has the cumulative counts of one life of a process.
+// Progress has the cumulative counts of one incarnation of a process.
 type Progress struct {
-	Life               int
+	Incarnation        int
 	Offered, Committed int64
 	Extras             []report.Extra
 }

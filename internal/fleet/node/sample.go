@@ -79,7 +79,7 @@ func (n *node) sampleEverySecond(ctx context.Context) {
 }
 
 func (n *node) sendSample(stage report.Stage) {
-	message := Message{Progress: &Progress{Life: n.Life}}
+	message := Message{Progress: &Progress{Incarnation: n.Incarnation}}
 	if n.driver != nil {
 		n.addDriverProgress(message.Progress)
 	}
@@ -117,7 +117,7 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	usage := readUsage()
 	descriptorCount, socketCount := countDescriptors()
 	sample := &report.Sample{
-		Host: h.Host, Life: h.Life, Time: history.Now(), Stage: stage,
+		Host: h.Host, Incarnation: h.Incarnation, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(usage),

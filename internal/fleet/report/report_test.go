@@ -82,11 +82,11 @@ func TestCountersSpanRestarts(t *testing.T) {
 	m := newMachine(t, 0, 1, 2*time.Second, 2*time.Second)
 	m.commitWrite(0, 0.1)
 	m.run.Samples[0].CPU, m.run.Samples[0].LeaderChanges = time.Second, 60
-	m.run.Samples[1].Life, m.run.Samples[1].CPU, m.run.Samples[1].LeaderChanges = 1, 9*time.Second, 99
+	m.run.Samples[1].Incarnation, m.run.Samples[1].CPU, m.run.Samples[1].LeaderChanges = 1, 9*time.Second, 99
 	m.run.Samples = append(m.run.Samples,
 		Sample{Time: toTime(1), CPU: 2 * time.Second, LeaderChanges: 62, RSSBytes: 500, Leaders: 62},
-		Sample{Time: toTime(3), Life: 1, CPU: 500 * time.Millisecond, LeaderChanges: 3},
-		Sample{Time: toTime(4), Life: 1, CPU: 750 * time.Millisecond, LeaderChanges: 7})
+		Sample{Time: toTime(3), Incarnation: 1, CPU: 500 * time.Millisecond, LeaderChanges: 3},
+		Sample{Time: toTime(4), Incarnation: 1, CPU: 750 * time.Millisecond, LeaderChanges: 7})
 	m.run.Extras = []Extra{{"sum", 1, MergeSum}, {"max", 5, MergeMax}, {"sum", 2, MergeSum}, {"max", 3, MergeMax}}
 	report := m.buildReport()
 	expectEqual(t, "host_cpu_seconds", report.HostCPUSeconds, 1.75)

@@ -22,10 +22,10 @@ const (
 
 // Sample is the resource use of one host process at one time.
 type Sample struct {
-	Host  int
-	Life  int // differs after each restart
-	Time  history.Time
-	Stage Stage
+	Host        int
+	Incarnation int // differs after each restart
+	Time        history.Time
+	Stage       Stage
 
 	Goroutines, Threads, Descriptors int64
 	HeapBytes                        int64 // live heap
@@ -116,7 +116,7 @@ func (s *summarizer) addSamples() {
 func (s *summarizer) addCounters(samples []Sample) {
 	for i, sample := range samples {
 		previous := Sample{Time: sample.Time.Add(-time.Second)}
-		if i > 0 && samples[i-1].Life == sample.Life {
+		if i > 0 && samples[i-1].Incarnation == sample.Incarnation {
 			previous = samples[i-1]
 		}
 		if sample.Stage == StageBefore || sample.Time <= s.run.Start || previous.Time >= s.run.End {

@@ -30,8 +30,8 @@ func GetHostIndex(id termraft.HostID) int { return int(id) - 1 }
 // GetHostIDs applies GetHostID to each of hosts.
 func GetHostIDs(hosts []int) []termraft.HostID {
 	ids := make([]termraft.HostID, len(hosts))
-	for position, host := range hosts {
-		ids[position] = GetHostID(host)
+	for index, host := range hosts {
+		ids[index] = GetHostID(host)
 	}
 	return ids
 }

@@ -36,7 +36,7 @@ type sender interface {
 type Config struct {
 	Scenario    *scenario.Scenario
 	Assignments []Assignment
-	// Source differs for every life of every process in the fleet. It is below 1<<31.
+	// Source differs for every incarnation of every process in the fleet. It is below 1<<31.
 	Source   uint64
 	Recorder *history.Recorder
 }
@@ -135,22 +135,22 @@ func (d *Driver) convertToTaskCommand(op *operation) bool {
 
 // runOperations sends count operations, at most concurrency at a time, and returns their final replies.
 func (d *Driver) runOperations(
-	ctx context.Context, count, concurrency int, build func(position int) *operation,
+	ctx context.Context, count, concurrency int, build func(index int) *operation,
 ) ([]replySummary, error) {
 	replies := make([]replySummary, count)
 	done := make(chan struct{}, concurrency)
-	for position := 0; position < count+min(concurrency, count); position++ {
-		if position >= min(concurrency, count) {
+	for index := 0; index < count+min(concurrency, count); index++ {
+		if index >= min(concurrency, count) {
 			select {
 			case <-done:
 			case <-ctx.Done():
 				return nil, ctx.Err()
 			}
 		}
-		if position < count {
-			op := build(position)
+		if index < count {
+			op := build(index)
 			op.onDone = func(reply *scheduler.Reply) {
-				replies[position] = replySummary{reply.Code, reply.Err}
+				replies[index] = replySummary{reply.Code, reply.Err}
 				done <- struct{}{}
 			}
 			d.startOperation(op)
@@ -167,20 +167,20 @@ type replySummary struct {
 // repeatUntilApplied sends count idempotent commands, and repeats those that fail until ctx is done.
 func (d *Driver) repeatUntilApplied(ctx context.Context, count, concurrency int, build func(int) *operation) error {
 	remaining := make([]int, count)
-	for position := range remaining {
-		remaining[position] = position
+	for index := range remaining {
+		remaining[index] = index
 	}
 	for len(remaining) > 0 {
-		replies, err := d.runOperations(ctx, len(remaining), concurrency, func(position int) *operation {
-			return build(remaining[position])
+		replies, err := d.runOperations(ctx, len(remaining), concurrency, func(index int) *operation {
+			return build(remaining[index])
 		})
 		if err != nil {
 			return fmt.Errorf("%d of %d commands are not confirmed: %w", len(remaining), count, err)
 		}
 		var failed []int
-		for position, reply := range replies {
+		for index, reply := range replies {
 			if reply.err != nil {
-				failed = append(failed, remaining[position])
+				failed = append(failed, remaining[index])
 			} else if err := reply.code.Err(); err != nil {
 				return err
 			}
@@ -198,8 +198,8 @@ type groupWorker struct {
 func (d *Driver) selectWorkers(isSelected func(worker *worker) bool) []groupWorker {
 	var selected []groupWorker
 	for _, group := range d.groups {
-		for position := range group.workers {
-			if worker := &group.workers[position]; isSelected(worker) {
+		for index := range group.workers {
+			if worker := &group.workers[index]; isSelected(worker) {
 				selected = append(selected, groupWorker{group, worker})
 			}
 		}
@@ -210,11 +210,11 @@ func (d *Driver) selectWorkers(isSelected func(worker *worker) bool) []groupWork
 // Prepare stores the ballast, if this driver has the first worker of group 0, and registers the workers.
 func (d *Driver) Prepare(ctx context.Context) error {
 	hasFirstWorker := func(group *groupState) bool { return group.workers[0].number == 0 }
-	if position := slices.IndexFunc(d.groups, hasFirstWorker); position >= 0 {
+	if index := slices.IndexFunc(d.groups, hasFirstWorker); index >= 0 {
 		total := int(d.scenario.BallastBytes)
 		taskCount := (total + ballastTaskBytes - 1) / ballastTaskBytes
 		err := d.repeatUntilApplied(ctx, taskCount, ballastConcurrency, func(task int) *operation {
-			op := d.newRequest(submitBallast, d.groups[position], nil, history.Now())
+			op := d.newRequest(submitBallast, d.groups[index], nil, history.Now())
 			op.id, op.size = uint64(task), min(ballastTaskBytes, total-task*ballastTaskBytes)
 			return op
 		})
@@ -223,8 +223,8 @@ func (d *Driver) Prepare(ctx context.Context) error {
 		}
 	}
 	workers := d.selectWorkers(func(*worker) bool { return true })
-	err := d.repeatUntilApplied(ctx, len(workers), setupConcurrency, func(position int) *operation {
-		return d.newRequest(registerWorker, workers[position].group, workers[position].worker, history.Now())
+	err := d.repeatUntilApplied(ctx, len(workers), setupConcurrency, func(index int) *operation {
+		return d.newRequest(registerWorker, workers[index].group, workers[index].worker, history.Now())
 	})
 	if err != nil {
 		return fmt.Errorf("register workers: %w", err)
@@ -248,8 +248,8 @@ func (d *Driver) Finish(ctx context.Context, origin time.Time) error {
 	// The scheduler expires a worker within 1.125 leases.
 	expiryCutoff := time.Since(origin) - d.scenario.Lease.Duration()*3/2
 	dead := d.selectWorkers(func(worker *worker) bool { return worker.stopsAt <= expiryCutoff })
-	replies, err := d.runOperations(ctx, len(dead), max(len(dead), 1), func(position int) *operation {
-		return d.newRequest(pollWorker, dead[position].group, dead[position].worker, history.Now())
+	replies, err := d.runOperations(ctx, len(dead), max(len(dead), 1), func(index int) *operation {
+		return d.newRequest(pollWorker, dead[index].group, dead[index].worker, history.Now())
 	})
 	d.counters.deadWorkers.Add(int64(len(dead)))
 	for _, reply := range replies {

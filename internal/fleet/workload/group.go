@@ -54,12 +54,12 @@ func newGroupState(s *scenario.Scenario, assignment Assignment) *groupState {
 	ownedCount := max(1, (workerCount+assignment.PartCount-1-assignment.Part)/assignment.PartCount)
 	group := &groupState{id: GetGroupID(assignment.Group), workers: make([]worker, ownedCount)}
 	random := s.NewRandom(scenario.StreamWorkers, uint64(assignment.Group)<<20|uint64(assignment.Part))
-	for position := range group.workers {
-		worker := &group.workers[position]
-		worker.number = uint32((position*assignment.PartCount+assignment.Part)*s.Groups + assignment.Group)
+	for index := range group.workers {
+		worker := &group.workers[index]
+		worker.number = uint32((index*assignment.PartCount+assignment.Part)*s.Groups + assignment.Group)
 		worker.name = "w" + strconv.Itoa(int(worker.number))
 		worker.stopsAt = neverStops
-		if position > 0 {
+		if index > 0 {
 			worker.stopsAt = drawStopTime(s, random)
 		}
 	}
