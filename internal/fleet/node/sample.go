@@ -2,74 +2,18 @@ package node
 
 import (
 	"context"
-	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
-	"runtime/pprof"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/load"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 )
-
-// measurements collects a host's figures for the report's extras.
-type measurements struct {
-	mutex     sync.Mutex
-	extras    map[string]report.Extra
-	jobStarts load.Histogram
-}
-
-func (m *measurements) updateExtra(name string, rule report.MergeRule, update func(previous float64) float64) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.extras == nil {
-		m.extras = map[string]report.Extra{}
-	}
-	m.extras[name] = report.Extra{Name: name, Value: update(m.extras[name].Value), Merge: rule}
-}
-
-func (m *measurements) addCount(name string, count float64) {
-	m.updateExtra(name, report.MergeSum, func(previous float64) float64 { return previous + count })
-}
-
-// recordDuration keeps the longest duration of the given name.
-func (m *measurements) recordDuration(name string, duration time.Duration) {
-	milliseconds := float64(duration.Microseconds()) / 1000
-	m.updateExtra(name, report.MergeMax, func(previous float64) float64 { return max(previous, milliseconds) })
-}
-
-func (m *measurements) recordJobStart(duration time.Duration) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.jobStarts.RecordDuration(duration)
-}
-
-func (m *measurements) listExtras() []report.Extra {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return appendPercentiles(slices.Collect(maps.Values(m.extras)), "job_first_commit", &m.jobStarts)
-}
-
-// appendPercentiles reports a histogram; the merged report has the figures of the worst process.
-func appendPercentiles(extras []report.Extra, name string, histogram *load.Histogram) []report.Extra {
-	if histogram.Count == 0 {
-		return extras
-	}
-	for suffix, percentile := range map[string]float64{"_p50_ms": 50, "_p99_ms": 99, "_max_ms": 100} {
-		milliseconds := float64(histogram.GetPercentile(percentile).Microseconds()) / 1000
-		extras = append(extras, report.Extra{Name: name + suffix, Value: milliseconds, Merge: report.MergeMax})
-	}
-	return extras
-}
 
 func (n *node) sampleEverySecond(ctx context.Context) {
 	// Samples fall on the whole seconds of the run, where the timeline has its boundaries.
@@ -170,35 +114,4 @@ func measureDiskUse(directory string) (total int64) {
 		return nil
 	})
 	return total
-}
-
-// profile writes a CPU profile from start to stop, and a heap profile at stop.
-type profile struct {
-	prefix  string
-	cpuFile *os.File
-}
-
-func (p *profile) start(prefix string) (err error) {
-	if prefix == "" {
-		return nil
-	}
-	p.prefix = prefix
-	if p.cpuFile, err = os.Create(prefix + ".cpu.prof"); err != nil {
-		return err
-	}
-	return pprof.StartCPUProfile(p.cpuFile)
-}
-
-func (p *profile) stop() error {
-	if p.cpuFile == nil {
-		return nil
-	}
-	pprof.StopCPUProfile()
-	closeError := p.cpuFile.Close()
-	p.cpuFile = nil
-	heapFile, err := os.Create(p.prefix + ".heap.prof")
-	if err != nil {
-		return err
-	}
-	return errors.Join(closeError, pprof.WriteHeapProfile(heapFile), heapFile.Close())
 }

@@ -103,11 +103,12 @@ func (h *histogram) computeQuantile(quantile float64, slowest time.Duration) tim
 
 func (h *histogram) computeLatency(slowest time.Duration) Latency {
 	return Latency{
-		P50:  toMilliseconds(h.computeQuantile(0.5, slowest)),
-		P99:  toMilliseconds(h.computeQuantile(0.99, slowest)),
-		P999: toMilliseconds(h.computeQuantile(0.999, slowest)),
-		Max:  toMilliseconds(h.computeQuantile(1, slowest)),
+		P50:  ToMilliseconds(h.computeQuantile(0.5, slowest)),
+		P99:  ToMilliseconds(h.computeQuantile(0.99, slowest)),
+		P999: ToMilliseconds(h.computeQuantile(0.999, slowest)),
+		Max:  ToMilliseconds(h.computeQuantile(1, slowest)),
 	}
 }
 
-func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+// ToMilliseconds converts duration to the unit of a report, truncated to whole microseconds.
+func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
