@@ -20,8 +20,8 @@ const (
 	powerLossTimeout = 10 * time.Second
 )
 
-// supervisor runs one child process, and applies the scheduled actions, such as restarts, to it. Faults may overlap: the
-// process is down while any fault stops it, and paused while any fault pauses it.
+// supervisor runs one child process, and applies the scheduled actions, such as restarts, to it. Faults may overlap:
+// the process is down while any fault stops it, and paused while any fault pauses it.
 type supervisor struct {
 	machine *machine
 	launch  launch

@@ -82,11 +82,12 @@ func (s *Summary) buildReport() *Report {
 		Name: s.Name, Violations: s.listViolations(), MachineCount: s.MachineCount, MissingMachines: []int{},
 		MaxCallMs: ToMilliseconds(s.MaxCall), RecoveryMs: ToMilliseconds(s.Recovery),
 		StalledCalls: s.Findings[history.RuleCallDuration].Stalled,
-		Goroutines:   Change{s.Before.Goroutines, s.After.Goroutines}, Threads: Change{s.Before.Threads, s.After.Threads},
-		Descriptors: Change{s.Before.Descriptors, s.After.Descriptors},
-		HeapBytes:   Change{s.Before.HeapBytes, s.After.HeapBytes},
-		DiskBytes:   Change{s.Before.DiskBytes, s.After.DiskBytes},
-		MaxRSSBytes: s.MaxRSSBytes, Extras: make(map[string]float64), Checks: s.listChecks(), Faults: s.listFaults(),
+		Goroutines:   Change{s.Before.Goroutines, s.After.Goroutines},
+		Threads:      Change{s.Before.Threads, s.After.Threads},
+		Descriptors:  Change{s.Before.Descriptors, s.After.Descriptors},
+		HeapBytes:    Change{s.Before.HeapBytes, s.After.HeapBytes},
+		DiskBytes:    Change{s.Before.DiskBytes, s.After.DiskBytes},
+		MaxRSSBytes:  s.MaxRSSBytes, Extras: make(map[string]float64), Checks: s.listChecks(), Faults: s.listFaults(),
 		TimelineWindowSeconds: s.Series.WindowSeconds,
 	}
 	report.Passed = len(report.Violations) == 0 && len(report.ListUnverifiedChecks()) == 0
