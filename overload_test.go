@@ -1,7 +1,10 @@
 package termraft_test
 
 import (
+	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,5 +75,43 @@ func TestGroupWithAFullWindowDoesNotDelayOthers(t *testing.T) {
 		c.HealNetwork()
 		healthy.finishWithoutErrors(2, electionTimeout/10)
 		stuck.finish(2)
+	})
+}
+
+// resettingConn closes itself at the first large write after shouldReset is set.
+type resettingConn struct {
+	net.Conn
+	shouldReset *atomic.Bool
+}
+
+func (c resettingConn) Write(data []byte) (int, error) {
+	if len(data) > 16<<10 && c.shouldReset.CompareAndSwap(true, false) {
+		return 0, errors.Join(errInjected, c.Close())
+	}
+	return c.Conn.Write(data)
+}
+
+// A connection reset loses a forwarded entry that is larger than the window. The leader and its term stay.
+func TestLostForwardDoesNotBlockLaterProposals(t *testing.T) {
+	var shouldReset atomic.Bool
+	configure := func(config *termraft.Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
+			conn, err := dial(ctx, to, address)
+			if err != nil {
+				return nil, err
+			}
+			return resettingConn{conn, &shouldReset}, nil
+		}
+	}
+	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		shouldReset.Store(true)
+		lost := c.getReplica(2).ProposeAsync(newPayload(3 << 20))
+		time.Sleep(electionTimeout / 50)
+		l := c.startLoad(2)
+		result, _ := lost.Wait()
+		expectEqual(t, "outcome of the lost proposal", result.Outcome, termraft.Unknown)
+		l.finishWithoutErrors(2, electionTimeout/2)
 	})
 }

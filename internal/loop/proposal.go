@@ -214,11 +214,11 @@ func (l *Loop) resolveAttempts(r *replica) {
 		a.request.MarkCommitted(entries[i].Position())
 		latency := l.environment.Now - a.request.StartedAt
 		l.stats.CommitLatency.record(latency)
-		// A call that waited for a leader, or through a pause, says nothing about the host's queue.
-		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt) {
+		l.widenWindow(r, a)
+		// A call that waited for a leader, through a pause or behind a lost attempt says nothing about the host's queue.
+		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt, p.window.lossFoundAt) {
 			l.recordCommitLatency(latency)
 		}
-		l.widenWindow(r, a.size)
 		p.committed.Push(indexWaiter{request: l.releaseAttempt(r, a), index: entries[i].Index})
 		if a == &p.attempts.GetItems()[0] {
 			p.attempts.Drop(1) // so that findAttempt finds the next one without a search

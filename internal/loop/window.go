@@ -19,15 +19,25 @@ type attemptWindow struct {
 	decayedAt   time.Duration
 	// committedAt is the time of the last commit, and progressSince that of the first one after an interruption.
 	committedAt, progressSince time.Duration
+	// attemptedAt is the time of the last attempt, and lossFoundAt that of the last commit that overtook one.
+	attemptedAt, lossFoundAt time.Duration
 }
 
-// hasWindow reports whether r may make another attempt. If not, it has one in progress, whose end flushes r again.
+// hasWindow reports whether r may make another attempt. If not, the end of an attempt or the next housekeeping flushes
+// r again.
 //
 // A replica may use what it has recently committed, so its window doubles with each round trip until a queue builds
 // up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount.
 func (l *Loop) hasWindow(r *replica) bool {
 	w, limit := &r.proposals.window, l.config.Limits.AttemptWindowBytes
-	return l.attemptBytes < limit || w.usedBytes <= w.recentBytes+limit/len(l.running)
+	return l.attemptBytes < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) || l.mayHaveLostAttempts(r)
+}
+
+// mayHaveLostAttempts reports whether r forwards, and has neither made nor committed an attempt for a quarter of an
+// election timeout. A connection reset loses attempts silently, and only the commit of a later one shows that.
+func (l *Loop) mayHaveLostAttempts(r *replica) bool {
+	w, e := &r.proposals.window, &l.environment
+	return e.Now-max(w.attemptedAt, w.committedAt) >= e.ElectionTimeout/4 && !r.raft.IsLeader()
 }
 
 // filterWithinWindow passes the pending proposals to attempt while r has a window, and keeps those that it reports.
@@ -39,7 +49,13 @@ func (l *Loop) filterWithinWindow(r *replica, attempt func(*pendingProposal) (st
 func (l *Loop) addAttempt(r *replica, call *request.Request, sequence, term uint64) {
 	size := request.GetSize(call.Data)
 	r.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, size: int32(size)})
-	r.proposals.window.usedBytes += size
+	r.proposals.window.attemptedAt = l.environment.Now
+	l.addUsedBytes(&r.proposals.window, size)
+}
+
+// addUsedBytes adds size, which may be negative, to the use of w and to that of the host.
+func (l *Loop) addUsedBytes(w *attemptWindow, size int) {
+	w.usedBytes += size
 	l.attemptBytes += size
 }
 
@@ -47,9 +63,19 @@ func (l *Loop) addAttempt(r *replica, call *request.Request, sequence, term uint
 func (l *Loop) releaseAttempt(r *replica, a *attempt) *request.Request {
 	call := a.request
 	a.request = nil
-	r.proposals.window.usedBytes -= int(a.size)
-	l.attemptBytes -= int(a.size)
+	l.addUsedBytes(&r.proposals.window, -int(a.size))
 	return call
+}
+
+// discountLostAttempts frees the window of the attempts that committed has overtaken. Their calls keep waiting.
+func (l *Loop) discountLostAttempts(r *replica, committed *attempt) {
+	w, attempts := &r.proposals.window, r.proposals.attempts.GetItems()
+	for i := 0; attempts[i].sequence < committed.sequence; i++ {
+		if a := &attempts[i]; a.request != nil {
+			l.addUsedBytes(w, -int(a.size))
+			a.size, w.lossFoundAt = 0, l.environment.Now
+		}
+	}
 }
 
 // filterAttempts drops the resolved attempts, and those for whose call keep returns false.
@@ -62,13 +88,16 @@ func (l *Loop) filterAttempts(r *replica, keep func(*request.Request) bool) {
 	})
 }
 
-// widenWindow records the commit of an attempt of size bytes.
-func (l *Loop) widenWindow(r *replica, size int32) {
+// widenWindow records the commit of a.
+func (l *Loop) widenWindow(r *replica, a *attempt) {
 	w, now := &r.proposals.window, l.environment.Now
 	if !l.isCommitting(w) {
 		w.progressSince = now
 	}
-	w.recentBytes, w.committedAt = w.recentBytes+int(size), now
+	if now-w.committedAt >= l.environment.ElectionTimeout/4 {
+		l.discountLostAttempts(r, a)
+	}
+	w.recentBytes, w.committedAt = w.recentBytes+int(a.size), now
 }
 
 func (l *Loop) isCommitting(w *attemptWindow) bool {

@@ -78,7 +78,7 @@ var defects = []defect{
 	{"skip the fence", "loop/proposal.go", "call.Fence != 0 && call.Fence != r.getLeaderTerm()", "false"},
 	{"fenced proposal is forwarded", "loop/proposal.go", "r.enforceFence(item.request) && ", ""},
 	{"fenced proposal waits for a leader", "loop/proposal.go", "case p.hasFenced:", "case false:"},
-	{"resolved attempt keeps its window", "loop/window.go", "l.attemptBytes -= int(a.size)", ""},
+	{"resolved attempt keeps its window", "loop/window.go", "l.addUsedBytes(&r.proposals.window, -int(a.size))", ""},
 	{
 		"re-propose on truncation", "loop/proposal.go",
 		"commitTerm := r.raft.GetCommitTerm()",
