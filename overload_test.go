@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // The burst is four election timeouts of work for the links, and fits the default MaxPendingBytes.
@@ -74,6 +75,34 @@ func TestGroupWithAFullWindowDoesNotDelayOthers(t *testing.T) {
 		healthy.stop()
 		c.HealNetwork()
 		healthy.finishWithoutErrors(2, electionTimeout/10)
+		stuck.finish(2)
+	})
+}
+
+// Among many groups the equal share is a few entries, and a window that grows from there needs many slow commits.
+func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
+	runCluster(t, options{groupCount: 100}, func(t *testing.T, c *fixture) {
+		const syncLatency = electionTimeout / 10
+		c.setLeader(1)
+		c.SetLeader(2, 2)
+		for _, host := range c.GetHostIDs() {
+			c.SetDiskHook(host, func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
+					time.Sleep(syncLatency)
+				}
+				return nil
+			})
+		}
+		c.CutLink(1, 2)
+		stuck, healthy := c.newLoad(), c.newLoad()
+		stuck.submit(c.GetGroup(2, 1).ProposeAsync, newPayload(3<<20))
+		time.Sleep(time.Millisecond)
+		for range 750 {
+			healthy.submit(c.GetGroup(2, 2).ProposeAsync, newPayload(1<<10))
+		}
+		healthy.stop()
+		c.HealNetwork()
+		healthy.finishWithoutErrors(2, 7*syncLatency)
 		stuck.finish(2)
 	})
 }

@@ -120,7 +120,7 @@ type Loop struct {
 	boot        wire.BootID
 	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
 	stepCount, attemptCount uint64
-	attemptBytes            int // the sum of the replicas' attemptWindow.usedBytes
+	attemptBytes            int // the use of the replicas' attempt windows; see addUsedBytes
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica

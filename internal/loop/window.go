@@ -30,7 +30,8 @@ type attemptWindow struct {
 // up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount.
 func (l *Loop) hasWindow(r *replica) bool {
 	w, limit := &r.proposals.window, l.config.Limits.AttemptWindowBytes
-	return l.attemptBytes < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) || l.mayHaveLostAttempts(r)
+	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) ||
+		l.mayHaveLostAttempts(r)
 }
 
 // mayHaveLostAttempts reports whether r forwards, and has neither made nor committed an attempt for a quarter of an
@@ -53,10 +54,12 @@ func (l *Loop) addAttempt(r *replica, call *request.Request, sequence, term uint
 	l.addUsedBytes(&r.proposals.window, size)
 }
 
-// addUsedBytes adds size, which may be negative, to the use of w and to that of the host.
+// addUsedBytes adds size, which may be negative, to the use of w and to that of the host. One replica counts for at
+// most half of the host's limit, so that a stuck or busy group leaves the rest for the bursts of the others.
 func (l *Loop) addUsedBytes(w *attemptWindow, size int) {
+	maxBytes := l.config.Limits.AttemptWindowBytes/2 + 1
+	l.attemptBytes += min(w.usedBytes+size, maxBytes) - min(w.usedBytes, maxBytes)
 	w.usedBytes += size
-	l.attemptBytes += size
 }
 
 // releaseAttempt marks a as resolved, and returns its call.
