@@ -18,7 +18,7 @@ type proposals struct {
 	window    attemptWindow
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
-	// hasFenced says that pending may hold a fenced proposal. It only lets that end without waiting for a leader.
+	// hasFenced says that pending may hold a fenced proposal. It lets that end without a leader or a window.
 	hasFenced bool
 }
 
@@ -56,7 +56,8 @@ func (l *Loop) dispatchProposals(r *replica) {
 		}
 	case r.raft.CanForward():
 		l.forwardProposals(r)
-	case p.hasFenced:
+	}
+	if p.hasFenced && !r.raft.IsLeader() {
 		p.hasFenced = false
 		p.pending.Filter(func(item *pendingProposal) bool { return r.enforceFence(item.request) })
 	}

@@ -77,7 +77,7 @@ var defects = []defect{
 	// Proposals and reads.
 	{"skip the fence", "loop/proposal.go", "call.Fence != 0 && call.Fence != r.getLeaderTerm()", "false"},
 	{"fenced proposal is forwarded", "loop/proposal.go", "r.enforceFence(item.request) && ", ""},
-	{"fenced proposal waits for a leader", "loop/proposal.go", "case p.hasFenced:", "case false:"},
+	{"fenced proposal waits for a leader", "loop/proposal.go", "if p.hasFenced &&", "if false &&"},
 	{"resolved attempt keeps its window", "loop/window.go", "l.addUsedBytes(&r.proposals.window, -int(a.size))", ""},
 	{
 		"re-propose on truncation", "loop/proposal.go",

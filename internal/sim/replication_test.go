@@ -302,6 +302,30 @@ func TestFencedProposalInTheLastStepOfATermIsNotForwarded(t *testing.T) {
 	})
 }
 
+// Host 1 learns of the next term from the successor's entries, and forwards until its window is full.
+func TestFencedProposalBehindAFullWindowEndsWithItsTerm(t *testing.T) {
+	settings := getScriptSettings(3)
+	settings.limits.AttemptWindowBytes = 0
+	runScript(t, settings, 5, func(s *script) {
+		r := s.getReplica(1)
+		lost := s.holdFrames(func(m message) bool {
+			return m.receiver == 1 && (m.Kind == wire.KindVoteRequest || m.Kind == wire.KindCommitNotice)
+		})
+		timeouts := s.holdFrames(func(m message) bool { return m.Kind == wire.KindTimeoutNow })
+		r.transferTo(2)
+		s.waitUntil(electionTimeout, "TimeoutNow", func() bool { return len(timeouts.frames) > 0 })
+		for range 20 {
+			r.propose(0)
+		}
+		fenced := r.propose(r.leadingTerm)
+		s.runFor(time.Millisecond)
+		s.deliverFrames(timeouts.stop().frames...)
+		s.waitUntil(electionTimeout, "the end of the term", func() bool { return r.leadingTerm == 0 })
+		s.require(fenced.request.IsDone(), "the call has outlasted its term")
+		lost.stop()
+	})
+}
+
 // A transfer holds a fenced proposal until its term ends. Host 1 learns of the next term either from the successor's
 // entries, so that it can forward at once, or from a vote request, so that it has no leader.
 func TestFencedProposalThatATransferHoldsEndsWithItsTerm(t *testing.T) {
