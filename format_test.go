@@ -19,6 +19,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -239,10 +240,13 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 
 			config := newArchiveConfig(t, 1, filepath.Join(root, "restored"))
 			config.ClusterID = "restored"
-			_, err := termraft.RestoreDataDir( // UsedTerm makes the result independent of this machine's clock
-				termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1, UsedTerm: 1},
-				bytes.NewReader(readWholeFile(t, root, "backup")))
-			requireNoError(t, err)
+			synctest.Test(t, func(t *testing.T) { // a restore refuses a clock that is behind the archive's time
+				time.Sleep(time.Until(time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)))
+				_, err := termraft.RestoreDataDir(
+					termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1},
+					bytes.NewReader(readWholeFile(t, root, "backup")))
+				requireNoError(t, err)
+			})
 			expectArchivedState(t, openHost(t, config), root)
 		})
 	}

@@ -77,6 +77,10 @@ var defects = []defect{
 	// Proposals and reads.
 	{"skip the fence", "loop/proposal.go", "call.Fence != 0 && call.Fence != r.getLeaderTerm()", "false"},
 	{"fenced proposal is forwarded", "loop/proposal.go", "r.enforceFence(item.request) && ", ""},
+	{
+		"fenced proposal is re-proposed", "loop/proposal.go", "case call.Fence != 0:\n\t\t\tcall.Abort(request.ErrTermEnded)",
+		"case call.Fence != 0:\ncall.Fence = 0\np.pending.Push(pendingProposal{request: call})",
+	},
 	{"fenced proposal waits for a leader", "loop/proposal.go", "if p.hasFenced &&", "if false &&"},
 	{"resolved attempt keeps its window", "loop/window.go", "l.addUsedBytes(&r.proposals.window, -int(a.size))", ""},
 	{

@@ -37,6 +37,7 @@ func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 		return request.encode()
 	}
 	for cause, request := range map[string][]byte{
+		"protocol version 1":   encodeWith(func(h *hello) { h.version = 1 }),
 		"protocol version 2":   encodeWith(func(h *hello) { h.version = 2 }),
 		"protocol version 4":   encodeWith(func(h *hello) { h.version = 4 }),
 		"dialer is in cluster": encodeWith(func(h *hello) { h.clusterID = "other" }),
