@@ -228,6 +228,31 @@ func TestInitialVotersThatAreWipedTogetherDoNotFormTheGroupAgain(t *testing.T) {
 	})
 }
 
+// The address book has no other host to query, so the last voter may campaign before any frame has told it of its wipe.
+func TestInitialVoterThatLearnsOfItsWipeAbandonsItsCampaign(t *testing.T) {
+	runCases(t, options{}, map[string][]hostID{
+		"host 1 last": {2, 3, 1}, "host 2 last": {1, 3, 2}, "host 3 last": {1, 2, 3},
+	}, func(t *testing.T, c *fixture, order []hostID) {
+		c.setLeader(order[0]) // a surviving leader would copy its log to the wiped hosts
+		c.commit(3, 0)
+		time.Sleep(electionTimeout)
+		for _, hosts := range [][]hostID{order[:2], order[2:]} {
+			for _, host := range hosts {
+				c.CrashHost(host)
+			}
+			for _, host := range hosts {
+				c.WipeHost(host)
+			}
+			time.Sleep(10 * electionTimeout)
+		}
+		for _, host := range order {
+			err := c.getReplica(host).ReadBarrier(t.Context())
+			expectTrue(t, err != nil, "host %d serves a read from an empty state", host)
+		}
+		expectMessage(t, c.getStatus(order[2]).Err, "lost data", "accept-loss")
+	})
+}
+
 // Host 1 does not campaign after its loss, so it must ask the other initial voters whether it is still a member.
 func TestRemovedInitialVoterLearnsOfItsRemovalAfterALoss(t *testing.T) {
 	runCases(t, options{}, map[string]func(*vfs.Memory) *vfs.Memory{

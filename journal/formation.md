@@ -107,6 +107,13 @@ that is not built.
 
 The first version looked only at running replicas. After a restart, a tick between two calls of `StartGroup` cleared the flag.
 
+The loss was checked only before a campaign. With no other host to query, the first initial voter campaigns as soon as it
+starts, learns of its wipe from the frames that bring the votes, and still won. A campaign now ends at that point.
+
+A rollout that replaces each disk and also adds a group leaves the flag on all of its voters, so that group needs
+`accept-loss`. An initial voter without a loss could vouch that the group is new, but one that was wiped a moment ago does
+not know of its loss yet; that is not built.
+
 A host that may not campaign got no refusals, and so never found out that the other initial voters had removed it. It now
 probes them.
 

@@ -123,6 +123,10 @@ func (r *Replica) recordReplacedVoter(voter wire.Member) {
 
 // advanceCampaign moves from pre-vote to vote, and from vote to leadership once the own vote is durable.
 func (r *Replica) advanceCampaign() {
+	if r.log.last == 0 && r.mayHaveLostGroup() {
+		r.campaign = nil // the frames that bring the votes may be the first to reveal the loss
+		return
+	}
 	if r.campaign.request.PreVote && r.hasWon() {
 		r.startVote(false)
 	}
