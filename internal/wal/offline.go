@@ -16,8 +16,7 @@ type Description struct {
 	HostID           wire.HostID // zero if the metadata is damaged
 	Host             wire.StoredHost
 	Findings         []string // the evidence for a Host.Loss that no Open has recorded yet
-	SegmentFileCount int
-	DiskBytes        int64 // of the segment files
+	DiskBytes        int64    // of the segment files
 	QuarantinedFiles []string
 }
 
@@ -45,7 +44,7 @@ func Inspect(filesystem vfs.FS, directory string) (Description, error) {
 		}
 		description = Description{
 			ClusterID: r.metadata.clusterID, HostID: r.metadata.hostID, Host: r.buildStoredHost(), Findings: r.findings,
-			SegmentFileCount: len(r.files), QuarantinedFiles: r.listing.quarantinedNames,
+			QuarantinedFiles: r.listing.quarantinedNames,
 		}
 		if r.hasMetadata {
 			description.FormatVersion = formatVersion

@@ -29,7 +29,7 @@ var palette = []string{
 type chart struct {
 	Title                      string
 	Width, Height, Left, Right int
-	PlotWidth, PlotHeight      int
+	PlotHeight                 int
 	AxisY                      int
 	Seconds                    []tick
 	PhaseStarts                []float64
@@ -70,7 +70,7 @@ type line struct {
 func (r *Report) buildChart() chart {
 	c := chart{
 		Title: r.Name, Width: chartWidth, Left: plotLeft, Right: plotLeft + plotWidth,
-		PlotWidth: plotWidth, PlotHeight: plotHeight,
+		PlotHeight: plotHeight,
 	}
 	duration := float64(len(r.Timeline))
 	toX := func(seconds float64) float64 {

@@ -14,8 +14,7 @@ import (
 const (
 	// maxRetryQueueLength bounds the failed operations that wait for a retry; others are abandoned. With maxRetryRate,
 	// it keeps an overload from multiplying itself.
-	maxRetryQueueLength    = 1 << 14
-	maxRetainedBatchLength = 1 << 14
+	maxRetryQueueLength = 1 << 14
 	// Failed operations collect for retryInterval before they are sent again, at maxRetryRate a second at most.
 	retryInterval = 20 * time.Millisecond
 	maxRetryRate  = 40_000
@@ -79,10 +78,7 @@ func (s *embeddedSender) receiveCompletions(ctx context.Context) {
 				s.driver.releaseOperation(op, reply.Err == nil)
 			}
 		}
-		// The buffer of a backlog would otherwise count as growth of the host's heap.
-		if clear(batch); cap(batch) > maxRetainedBatchLength {
-			batch = nil
-		}
+		clear(batch)
 	}
 }
 
