@@ -64,12 +64,13 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *Fut
 
 // admit charges a call to the group's share of memory and copies its data, or returns the cause of its refusal.
 func (g *Group) admit(call *request.Request, isBatchTail bool) error {
+	isCharged := call.Kind == request.KindPropose || call.Kind == request.KindRead
 	switch {
 	case call.IsDone():
 		return call.GetResult().Err
 	case g.host.isClosed.Load():
 		return ErrClosed
-	case call.Kind <= request.KindRead && !g.account.Charge(call, isBatchTail):
+	case isCharged && !g.account.Charge(call, isBatchTail):
 		return ErrOverloaded
 	}
 	call.Data = bytes.Clone(call.Data)

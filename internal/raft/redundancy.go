@@ -42,7 +42,7 @@ func (r *Replica) flushRedundancyChecks() {
 	e, l := r.environment, r.leadership
 	l.checks = slices.DeleteFunc(l.checks, func(check redundancyCheck) bool {
 		switch f := check.requester; {
-		case !r.hasPassed(&check):
+		case !r.hasCheckPassed(&check):
 			return e.Now-check.startedAt >= e.ElectionTimeout
 		case f != nil:
 			SendTo(r, f.link, f.replica, wire.LaneControl, wire.RedundancyResponse{ID: check.id})
@@ -53,7 +53,7 @@ func (r *Replica) flushRedundancyChecks() {
 	})
 }
 
-func (r *Replica) hasPassed(check *redundancyCheck) bool {
+func (r *Replica) hasCheckPassed(check *redundancyCheck) bool {
 	excluded := r.environment.Host
 	if check.requester != nil {
 		excluded = check.requester.link.Host

@@ -99,7 +99,8 @@ func DecodeRedundancyRequest(d *Decoder) RedundancyRequest {
 	return RedundancyRequest{ID: DecodeAttemptID(d)}
 }
 
-// RedundancyResponse says that such a quorum has answered the leader since the RedundancyRequest arrived.
+// RedundancyResponse says that a healthy quorum without the recipient has answered the leader since the
+// RedundancyRequest arrived, and has stored the entries that were committed then.
 type RedundancyResponse struct {
 	ID AttemptID
 }
