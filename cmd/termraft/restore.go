@@ -30,7 +30,8 @@ func newRestoreCommand() *cobra.Command {
 
 Run it for every host, with the same backups, --cluster-id and --voters, then start the hosts with
 that cluster ID. A host gets the groups of which it is a voter. If a group is in several backups, the
-newest copy is used. A truncated or damaged backup, or a directory that is not empty, is refused.
+newest copy is used. A truncated or damaged backup, or a directory that is not empty, is refused. So are
+unrelated groups with one ID, and without --used-term a clock that is over a minute behind a backup.
 
 Do not restore one host of a running cluster: start it with an empty directory, and it catches up.
 
