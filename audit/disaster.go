@@ -35,12 +35,12 @@ type backup struct {
 	fork record.Event
 }
 
-// runDisasterScenario takes backups, and runs a recovery, a restore and one of three further steps in random order. So
+// runDisasterScenario takes backups, and runs a recovery, a restore and one of four further steps in random order. So
 // a restore often follows a step that has raised the terms far above those in the backups.
 func (c *cluster) runDisasterScenario(random *rand.Rand) {
 	s := &disasterScenario{cluster: c, random: random, initialVoters: maps.Clone(c.voters)}
 	steps := []func(){s.recoverSurvivors, s.restoreCluster}
-	steps = append(steps, drawElement(random, s.recoverSurvivors, s.restoreCluster, s.recreateGroup))
+	steps = append(steps, drawElement(random, s.recoverSurvivors, s.restoreCluster, s.recreateGroup, s.moveDirectories))
 	random.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
 	s.takeBackups()
 	c.runSteps(steps...)

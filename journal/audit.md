@@ -1,0 +1,51 @@
+# Auditing the operator's promises
+
+The audit checked one log for each group, so it could not follow a restore, a recovery or an accepted loss. It also never
+had more than five hosts in an address book, never called `CheckSafeToStop`, and met overload only by accident.
+
+## Following a new log
+
+| Option | Verdict |
+|---|---|
+| A new record for each restored cluster | It loses the comparison that matters: terms and entries before and after |
+| Derive the kept prefix from the first state that a replica shows | It cannot fail: any prefix would do |
+| **A `Fork` event that names the kept prefix, and the time before which commits must be in it** | Chosen. The new log starts with that prefix, and every existing rule applies to it |
+
+A restore may continue a log that a recovery has replaced meanwhile, so a fork names its base by time. That order, and a
+second restore, are what test the terms: without the clock, the first restore still adds a million.
+
+## A large address book
+
+Forty processes do not fit on eight cores. Only the eight hosts after each candidate must answer, so those run in the
+controller without groups, and the rest are closed ports. That checks both ends of the sample: the eighth host blocks a
+formation, and the ninth does not.
+
+## What the new stages found
+
+- **An emptied member that was no initial voter had no `Status.Err`** in a group without a majority. The formation
+  scenario had only ever emptied initial voters. One of the first six seeds found it.
+- **`CheckSafeToStop` answered from old heartbeats.** It returned nil while three of five hosts were paused. It now asks for
+  new replies.
+- **It counted a leader whose disk was stalled,** until the write had lasted one ET. The first fix compared the leader's
+  disk with the commit index of the last tick. That left a follower whose write had just failed, which made a test fail
+  in 3 of 400 runs. Requiring of every voter the commit index at the start of the check covers both: 0 of 1,500.
+
+## Wrong guesses
+
+- "`Close` takes at most 6 ET." It waits twice for at least a second, as documented, if `Apply` stays stuck. No earlier
+  fault lasted that long. The longer limit applies only on a host that an overload round has blocked.
+- "`ErrOverloaded` is always `NotLeader`." By the code, a call that was sent to one leader stays `Unknown` if the next
+  one refuses it. The rule allows that only if the caller's term changed during an unfenced call.
+
+## Planted defects
+
+Each was built into the library alone, and run with six seeds of one stage, `-duration 40s` and an ET of 150 ms.
+
+| Defect | Stage | Seeds that fail | Rule |
+|---|---|---|---|
+| Terms do not continue from the clock | `disaster` | 5 | `fork term` |
+| `Backup` makes no read barrier | `disaster` | 5 | `fork durability` |
+| `AcceptDataLoss` accepts a group with entries | `disaster` | 2 | `accept loss` |
+| The sample has seven hosts | `large-book` | 6 | `P5 formation`, `P5 status` |
+| `CheckSafeToStop` needs no new replies | `safe-to-stop` | 3 | `safe to stop` |
+| One group may take all of `MaxPendingBytes` | `overload` | 3 | `fairness` |
