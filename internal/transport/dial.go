@@ -40,7 +40,7 @@ func (s *sender) dialWithProbes() (*outbound, error) {
 		case <-ctx.Done():
 		}
 	})
-	attemptWait.Go(func() { results <- s.dialOnce(ctx, config.getHandshakeTimeout()) })
+	attemptWait.Go(func() { results <- s.dialOnce(ctx, ctx) })
 	first := <-results
 	cancel()
 	attemptWait.Wait()
@@ -51,20 +51,23 @@ func (s *sender) dialWithProbes() (*outbound, error) {
 	return first.connection, first.err
 }
 
-// runProbes dials repeatedly until an attempt ends other than by its own timeout or a redial request.
+// runProbes dials repeatedly until an attempt ends other than by its own timeout or a redial request. Such a request
+// ends only the wait for a connection: every inbound connection makes one, so peers that reconnect at the same time
+// would keep ending each other's handshakes.
 func (s *sender) runProbes(ctx context.Context) dialResult {
 	timeout := s.transport.config.Timeout
 	for {
 		probeCtx, cancel := context.WithTimeout(ctx, max(timeout, minProbeTimeout))
+		connectCtx, cancelConnect := context.WithTimeout(probeCtx, timeout)
 		var requestWait sync.WaitGroup
 		requestWait.Go(func() {
+			defer cancelConnect()
 			select {
 			case <-s.redial:
-				cancel()
-			case <-probeCtx.Done():
+			case <-connectCtx.Done():
 			}
 		})
-		result := s.dialOnce(probeCtx, timeout)
+		result := s.dialOnce(probeCtx, connectCtx)
 		cancel()
 		requestWait.Wait()
 		if result.err == nil {
@@ -78,14 +81,12 @@ func (s *sender) runProbes(ctx context.Context) dialResult {
 	}
 }
 
-// dialOnce connects within connectTimeout, and runs the handshake until ctx is done.
-func (s *sender) dialOnce(ctx context.Context, connectTimeout time.Duration) dialResult {
+// dialOnce connects until connectCtx is done, and runs the handshake until ctx is done.
+func (s *sender) dialOnce(ctx, connectCtx context.Context) dialResult {
 	address := s.transport.getAddress(s.peer)
 	if address == "" {
 		return dialResult{err: errNoAddress}
 	}
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	conn, err := s.transport.config.Dial(connectCtx, s.peer, address)
 	if err != nil {
 		// A dialer that copies the deadline to its socket can time out an instant before the context does.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -186,6 +187,38 @@ func TestHandshakeMayTakeManyTimeouts(t *testing.T) {
 		target := startHost(t, network, 2, withTimeout(timeout))
 		source.sendText(2, "frame")
 		time.Sleep(60 * timeout)
+		target.expectFrames(t, "frame")
+	})
+}
+
+// Under TLS on a busy host, restarting the handshake at each of the peer's connections multiplies the work.
+func TestInboundConnectionsDoNotRestartAHandshake(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		delayHello := withWriteHook(func(conn net.Conn, data []byte) (int, error) {
+			if strings.HasPrefix(string(data), handshakeMagic) {
+				time.Sleep(testTimeout / 2)
+			}
+			return conn.Write(data)
+		})
+		var hasDialed atomic.Bool
+		blockFirstDial := func(c *Config) {
+			dial := c.Dial
+			c.Dial = func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error) {
+				if !hasDialed.Swap(true) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dial(ctx, peer, address)
+			}
+		}
+		source, target := startHost(t, network, 1, delayHello, blockFirstDial), startHost(t, network, 2)
+		source.sendText(2, "frame")
+		time.Sleep(testTimeout * 6 / 10) // the first probe has connected
+		for lane := range wire.LaneCount {
+			target.Send(1, lane, []byte("opens a connection"))
+			time.Sleep(testTimeout / 10)
+		}
+		time.Sleep(testTimeout / 5)
 		target.expectFrames(t, "frame")
 	})
 }
