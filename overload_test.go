@@ -144,3 +144,36 @@ func TestLostForwardDoesNotBlockLaterProposals(t *testing.T) {
 		l.finishWithoutErrors(2, electionTimeout/2)
 	})
 }
+
+// The initial window is several seconds of work for the links, so most of it times out while it is still queued.
+func TestOverloadOfSlowLinksKeepsCommitting(t *testing.T) {
+	const bytesPerSecond, payloadBytes, seconds = 768 << 10, 16 << 10, 20
+	limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
+	configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
+	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		l := c.newLoad()
+		l.addClient(1, 1, time.Millisecond, payloadBytes)
+		time.Sleep(seconds * time.Second)
+		counts := l.finish(1)
+		expectTrue(t, counts[termraft.Committed] > seconds*bytesPerSecond/payloadBytes*3/4,
+			"the outcomes are %v, expected commits for three quarters of the links' capacity", counts)
+	})
+}
+
+func TestCancelledCallsLeaveNoWorkBehind(t *testing.T) {
+	const bytesPerSecond, payloadBytes = 8 << 20, 64 << 10
+	limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
+	configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
+	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+		replica := c.setLeader(1)
+		for range 5000 {
+			go func() { _, _ = replica.Propose(newTimeout(t, 20*time.Millisecond), newPayload(payloadBytes)) }()
+			time.Sleep(time.Millisecond)
+		}
+		startedAt := time.Now()
+		_, err := replica.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		c.expectWithin("a proposal after the overload", startedAt, electionTimeout*6/10)
+	})
+}

@@ -20,17 +20,23 @@ type congestion struct {
 	// minLatency is the fastest commit since the last tick, and baseLatency that of the recent uncongested ticks.
 	minLatency, baseLatency  time.Duration
 	succeededBytes, refusals uint64 // the ledger's totals at the previous tick
+	// targetFactor stretches the target, from 1 to maxTargetFactor, while the host's commits are not slow.
+	// Otherwise one slow tick would leave a load that needs a slightly longer queue refused for ever.
+	targetFactor float64
 	// meanRate is the moving average of the bytes per second of successful calls.
 	meanRate float64
 	// stalledTickCount counts the consecutive ticks with calls in progress, no success, and too little CPU time.
 	stalledTickCount int
-	// hasOverdueProposals says that since the last tick a proposal has waited too long for its attemptWindow.
-	hasOverdueProposals bool
-	isActive            bool
+	// hasOverdueProposals says that markOverloaded has run since the last tick, and hadOverdueProposals that it has
+	// since isActive was set.
+	hasOverdueProposals, hadOverdueProposals bool
+	isActive                                 bool
 }
 
 // maxStalledTicks allows for the late tick after a pause, and for the first commit of a burst on a small machine.
 const maxStalledTicks = 3
+
+const maxTargetFactor = 3
 
 // GetMinCongestedBytes returns the least limit of a congested host's ledger.
 func (l *Limits) GetMinCongestedBytes() int64 { return int64(l.GroupWindowBytes) }
@@ -65,16 +71,32 @@ func (l *Loop) tickCongestion() {
 	elapsed := e.Now - l.getPreviousTickTime()
 	rate := float64(succeededBytes-c.succeededBytes) / elapsed.Seconds()
 	c.meanRate += (rate - c.meanRate) * min(0.5, elapsed.Seconds()/e.ElectionTimeout.Seconds())
+	if wasActive && !isSlow && !isStarved && hasCommits {
+		c.targetFactor = min(c.targetFactor*1.25, maxTargetFactor)
+	} else {
+		c.targetFactor = max(c.targetFactor/2, 1)
+	}
+	c.hadOverdueProposals = c.isActive && (c.hadOverdueProposals || c.hasOverdueProposals)
 	limit := int64(0)
 	if c.isActive {
-		minLimit := l.config.Limits.GetMinCongestedBytes()
-		if isStarved {
-			// Even the usual minimum can be more than a starved host finishes before the deadline.
-			minLimit = min(minLimit, max(minLimit/16, int64(c.meanRate*e.ElectionTimeout.Seconds())))
-		}
 		// The factor of two is there because budget.Fits gives a single group three eighths of the limit.
-		limit = max(int64(2*rate*target.Seconds()), minLimit)
+		limit = max(int64(2*rate*target.Seconds()*c.targetFactor), l.getMinCongestedLimit(isStarved))
 	}
 	ledger.CongestedLimitBytes.Store(limit)
-	c.minLatency, c.succeededBytes, c.refusals, c.hasOverdueProposals = raft.Never, succeededBytes, refusals, false
+	c.succeededBytes, c.refusals = succeededBytes, refusals
+	c.minLatency, c.hasOverdueProposals = raft.Never, false
+}
+
+// getMinCongestedLimit returns the least limit. The usual one can be more than a starved host, or one whose proposals
+// have been overdue, finishes before the deadline. Theirs follows the mean rate.
+func (l *Loop) getMinCongestedLimit(isStarved bool) int64 {
+	usualLimit, duration := l.config.Limits.GetMinCongestedBytes(), l.environment.ElectionTimeout
+	switch {
+	case isStarved:
+	case l.congestion.hadOverdueProposals:
+		duration *= 2
+	default:
+		return usualLimit
+	}
+	return min(usualLimit, max(usualLimit/16, int64(l.congestion.meanRate*duration.Seconds())))
 }

@@ -60,7 +60,8 @@ func TestCongestionLimitFollowsTheLoad(t *testing.T) {
 		{"latency at the threshold", tickLoad{commitLatencies: []time.Duration{time.Second / 8}}, 0},
 		// The limit is twice what the host releases in the target time, which is half a tick.
 		{"only slow commits", tickLoad{commitLatencies: slow, succeededBytes: 10 << 20}, 10 << 20},
-		{"fast commits with refusals", tickLoad{commitLatencies: fast, succeededBytes: 20 << 20, refusals: 1}, 20 << 20},
+		// Each tick without slow commits stretches the target by a quarter.
+		{"fast commits with refusals", tickLoad{commitLatencies: fast, succeededBytes: 20 << 20, refusals: 1}, 25 << 20},
 		{"no progress keeps one group window", tickLoad{refusals: 1}, 4 << 20},
 		{"no refusals", tickLoad{commitLatencies: fast, succeededBytes: 20 << 20}, 0},
 	} {
@@ -171,6 +172,26 @@ func TestStarvedHostLimitsAdmissionToItsMeanRate(t *testing.T) {
 		}
 		if duration := h.environment.Now - lateTickAt; duration != 3*time.Second {
 			t.Errorf("the limit was lifted %v after the last late tick, expected 3s", duration)
+		}
+	}
+}
+
+func TestCongestionLimitGrowsUntilCommitsAreSlow(t *testing.T) {
+	const baseLimit = 10 << 20
+	fast := tickLoad{commitLatencies: []time.Duration{time.Second / 10}, succeededBytes: baseLimit, refusals: 1}
+	slow := tickLoad{commitLatencies: []time.Duration{time.Second / 5}, succeededBytes: baseLimit, refusals: 1}
+	h := newLoadedHost()
+	for _, step := range []struct {
+		load          tickLoad
+		expectedBytes int64
+	}{{slow, baseLimit}, {fast, 3 * baseLimit}, {slow, baseLimit}} {
+		limit := int64(0)
+		for range 10 {
+			limit = h.runTick(step.load)
+		}
+		if limit < step.expectedBytes-1 || limit > step.expectedBytes {
+			t.Fatalf("at a latency of %v the limit is %d bytes, expected %d",
+				step.load.commitLatencies[0], limit, step.expectedBytes)
 		}
 	}
 }

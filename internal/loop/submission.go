@@ -61,10 +61,12 @@ func (l *Loop) enableRetries(r *replica) {
 }
 
 func (l *Loop) abortRequests(r *replica, cause error) {
-	l.filterRequests(r, func(call *request.Request) bool {
+	abort := func(call *request.Request) bool {
 		call.Abort(cause)
 		return false
-	})
+	}
+	r.filterRequests(abort)
+	l.filterAttempts(r, abort)
 }
 
 // abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
@@ -82,11 +84,10 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 	})
 }
 
-// filterRequests drops the waiting calls for which keep returns false.
-func (l *Loop) filterRequests(r *replica, keep func(*request.Request) bool) {
+// filterRequests drops the waiting calls for which keep returns false, except for the attempts.
+func (r *replica) filterRequests(keep func(*request.Request) bool) {
 	p := &r.proposals
 	p.pending.Filter(func(item *pendingProposal) bool { return keep(item.request) })
-	l.filterAttempts(r, keep)
 	p.committed.Filter(func(item *indexWaiter) bool { return keep(item.request) })
 	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
 	r.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })

@@ -14,23 +14,28 @@ import (
 // journal/attempt-window.md.
 type attemptWindow struct {
 	usedBytes int
-	// recentBytes is a decaying sum of the committed attempts: about those of the last eighth of an election timeout.
+	// recentBytes is a decaying sum of the committed attempts: about those of the last tenth of an election timeout.
 	recentBytes int
 	decayedAt   time.Duration
 	// committedAt is the time of the last commit, and progressSince that of the first one after an interruption.
 	committedAt, progressSince time.Duration
 	// attemptedAt is the time of the last attempt, and lossFoundAt that of the last commit that overtook one.
 	attemptedAt, lossFoundAt time.Duration
+	overloadedUntil          time.Duration // see markOverloaded
 }
 
 // hasWindow reports whether r may make another attempt. If not, the end of an attempt or the next housekeeping flushes
 // r again.
 //
-// A replica may use what it has recently committed, so its window doubles with each round trip until a queue builds
-// up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount.
+// A replica may use twice what it has recently committed, so its window grows with each round trip until a queue builds
+// up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount. An
+// overloaded replica has neither, because even that amount can take longer than a call's deadline.
 func (l *Loop) hasWindow(r *replica) bool {
 	w, limit := &r.proposals.window, l.config.Limits.AttemptWindowBytes
-	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) ||
+	if l.environment.Now < w.overloadedUntil {
+		limit = 0
+	}
+	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= 2*w.recentBytes+limit/len(l.running) ||
 		l.mayHaveLostAttempts(r)
 }
 
@@ -41,9 +46,9 @@ func (l *Loop) mayHaveLostAttempts(r *replica) bool {
 	return e.Now-max(w.attemptedAt, w.committedAt) >= e.ElectionTimeout/4 && !r.raft.IsLeader()
 }
 
-// filterWithinWindow passes the pending proposals to attempt while r has a window, and keeps those that it reports.
-func (l *Loop) filterWithinWindow(r *replica, attempt func(*pendingProposal) (staysPending bool)) {
-	r.proposals.pending.FilterWhile(func() bool { return l.hasWindow(r) }, attempt)
+// filterWithinWindow passes the pending proposals to dispatch while r has a window.
+func (l *Loop) filterWithinWindow(r *replica, dispatch func(*pendingProposal) (staysPending bool)) {
+	r.proposals.pending.FilterWhile(func() bool { return l.hasWindow(r) }, dispatch)
 }
 
 // addAttempt records that call has been appended or forwarded in term.
@@ -100,7 +105,15 @@ func (l *Loop) widenWindow(r *replica, a *attempt) {
 	if now-w.committedAt >= l.environment.ElectionTimeout/4 {
 		l.discountLostAttempts(r, a)
 	}
+	if now-max(a.request.StartedAt, w.progressSince) > l.environment.ElectionTimeout {
+		l.markOverloaded(w)
+	}
 	w.recentBytes, w.committedAt = w.recentBytes+int(a.size), now
+}
+
+// markOverloaded records that a proposal has waited too long although its group kept committing.
+func (l *Loop) markOverloaded(w *attemptWindow) {
+	l.congestion.hasOverdueProposals, w.overloadedUntil = true, l.environment.Now+3*l.environment.ElectionTimeout
 }
 
 func (l *Loop) isCommitting(w *attemptWindow) bool {
@@ -112,7 +125,7 @@ func (l *Loop) isCommitting(w *attemptWindow) bool {
 // from an election drains by itself.
 func (l *Loop) maintainWindow(r *replica) {
 	w, e := &r.proposals.window, &l.environment
-	period := e.ElectionTimeout / 8
+	period := e.ElectionTimeout / 20
 	w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
 	w.decayedAt = e.Now
 	cutoff := e.Now - e.ElectionTimeout*3/4
@@ -124,7 +137,7 @@ func (l *Loop) maintainWindow(r *replica) {
 		if call.StartedAt > cutoff {
 			return true
 		}
-		l.congestion.hasOverdueProposals = true
+		l.markOverloaded(w)
 		if call.Fence == 0 { // leader jobs must get their work done while clients are being refused
 			call.Abort(request.ErrOverloaded)
 		}
