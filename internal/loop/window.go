@@ -14,7 +14,7 @@ import (
 // journal/attempt-window.md.
 type attemptWindow struct {
 	usedBytes int
-	// recentBytes is a decaying sum of the committed attempts: about those of the last tenth of an election timeout.
+	// recentBytes is a decaying sum of the committed attempts: about those of the last eighth of an election timeout.
 	recentBytes int
 	decayedAt   time.Duration
 	// committedAt is the time of the last commit, and progressSince that of the first one after an interruption.
@@ -27,7 +27,7 @@ type attemptWindow struct {
 // hasWindow reports whether r may make another attempt. If not, the end of an attempt or the next housekeeping flushes
 // r again.
 //
-// A replica may use twice what it has recently committed, so its window grows with each round trip until a queue builds
+// A replica may use what it has recently committed, so its window grows with each round trip until a queue builds
 // up. It also has an equal share of AttemptWindowBytes, and for a burst whatever the host has left of that amount. An
 // overloaded replica has neither, because even that amount can take longer than a call's deadline.
 func (l *Loop) hasWindow(r *replica) bool {
@@ -35,7 +35,7 @@ func (l *Loop) hasWindow(r *replica) bool {
 	if l.environment.Now < w.overloadedUntil {
 		limit = 0
 	}
-	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= 2*w.recentBytes+limit/len(l.running) ||
+	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) ||
 		l.mayHaveLostAttempts(r)
 }
 
@@ -125,7 +125,7 @@ func (l *Loop) isCommitting(w *attemptWindow) bool {
 // from an election drains by itself.
 func (l *Loop) maintainWindow(r *replica) {
 	w, e := &r.proposals.window, &l.environment
-	period := e.ElectionTimeout / 20
+	period := e.ElectionTimeout / 8
 	w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
 	w.decayedAt = e.Now
 	cutoff := e.Now - e.ElectionTimeout*3/4
