@@ -37,7 +37,7 @@ latency.
 
 ## Cleanup
 
-A killed parent runs no deferred calls. A janitor process holds the read end of a pipe whose write end the parent and all
+A killed parent runs no deferred calls. A cleanup process process holds the read end of a pipe whose write end the parent and all
 children inherit, and deletes the directories at end of file. Paused children cannot notice a closed pipe, so on Linux
 they also have a parent-death signal.
 

@@ -135,21 +135,50 @@ threads let the kernel run the timer. They also raise the process's share of a c
 separated. So admission (B, C) saves timeouts and memory, while D and E keep the promises.
 
 With one thread and the window, A to D broke P4 more often than the code before. In the two such runs that were read, the gaps
-were simultaneous and in groups with one client. C multiplies refusals by about ten, and their retries load that client. Whether
-C causes the gaps was not isolated.
+were simultaneous and in groups with one client. C multiplies refusals by about ten, and their retries load that client. That was
+not the cause: see "The gaps with one thread".
 
 Other effects, on one computer with loopback:
 
 - **The onset of overload** (`bench/peers -workload overload -rate 900000 -duration 2s`, three alternating rounds, idle cores):
   peak resident memory fell from 1,165 (worst 1,213) to 773 (807) MiB, and commits rose from 562,000 to 633,000 a second. With
   other work on the same cores both versions sometimes collapse: the worst rounds committed 100,000 before and 3,000 after.
+  `attempt-window.md` has the cause.
 - **Admission cannot bring that to 256 MiB.** At the onset the ledger held at most 45 MiB, while 130-300 MiB were live: log
   arrays, byte buffers, the completion queue and the inbox. The collector doubles that.
 - **A burst of 100,000 proposals** of 128 bytes had no refusal in 24 trials, on ten cores and on two. With three hosts on two
   busy cores a burst takes 300 ms to submit, and 1 trial in 21 had refusals, before and after A. A threshold of two ticks
   instead of four made that 6 in 21, against 2.
 - **`one-group` gets refusals, before and after:** in 3 and 2 of 4 rounds. Its closed loop has 85 ms of latency. Presumably one slow
-  tick starts the limit, and its retries then keep it in force. This is not solved.
+  tick starts the limit, and its retries then keep it in force. `attempt-window.md` confirms and solves that.
+
+## The gaps with one thread
+
+With `GOMAXPROCS=1` and a busy loop added to each of the ten machines, 3 of 8 runs broke P4, with gaps of 6 to 8 s. A temporary probe
+in the checker listed the attempts around each long gap. It found two kinds.
+
+**Every violation was the scheduler's client.** All six groups of one client had their gap together. The hosts had finished those
+calls within 0.4 s, and the client read the replies 7 s later, while its timers ran on time. The gaps began about `RetryTimeout` after
+the queue behind the hottest group's window had started to grow. `releaseSlot` then failed all expired calls, over 100,000, in one
+loop under the client's mutex, and the queue kept expiring meanwhile. They now fail 256 at a time, from the timer's goroutine. Four
+threads had only given the client a larger share of the core.
+
+**The other kind, of 2 to 4 s, was the hosts'.** Thousands of calls ended `Unknown` in one group, because ended calls reopened
+admission while their entries were still queued. `attempt-window.md` has that.
+
+Eight runs of each variant, rotated over four sets of machines, with the busy loop. One machine's output was not collected, so two runs
+of each variant are incomplete.
+
+| Variant | Broke P4 | Longest gaps, s |
+|---|--:|---|
+| Before (dd8df4e) | 1 | 7.2, 1.8, 1.7, 1.4 |
+| The first attempt window, and the client's fix | 0 | 4.1, 3.7, 3.4, 1.1 |
+| ... and one attempt at a time after a timeout | 0 | 1.7, 1.5, 1.3, 1.3 |
+| ... and a window of 512 KiB | 1 | 5.5, 2.8, 2.0, 1.5 |
+
+Both violations were in the first run on new machines, as were all three of the probe's. Without the busy loop, 16 of 16 runs passed, half of them
+before the changes. On one computer with 24 busy loops on each core, the load generator falls 20 s behind its schedule, the
+other machines end the run without it, and the run fails before and after.
 
 ## Requests that never commit
 
@@ -177,3 +206,7 @@ a stall above that. A deadline of 2.05 ET fails the test. With `-race`, on two c
 80 to 130, five fleets at once failed 7 of 24 runs, on P4 or P1. "Kill and wipe" then took up to 6.8 s to recover.
 With one fleet a core it took at most 0.33 s and 12 of 12 runs passed, so the cause is the shortage of CPU time. The test keeps
 five.
+
+The kernel's scheduler statistics confirm that. With 1 to 7 busy loops on each of the two cores, 7 of 7 runs passed. With busy loops that
+have scheduling groups of their own, 1 of 3 runs failed P4. Its processes, built with the race detector, each got 1.4% of a core. They were
+runnable in 97% of the samples, and their threads waited 216 times as long as they ran. One host needed 56 s to start.
