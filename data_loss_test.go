@@ -233,7 +233,9 @@ func TestInitialVoterThatLearnsOfItsWipeAbandonsItsCampaign(t *testing.T) {
 	runCases(t, options{}, map[string][]hostID{
 		"host 1 last": {2, 3, 1}, "host 2 last": {1, 3, 2}, "host 3 last": {1, 2, 3},
 	}, func(t *testing.T, c *fixture, order []hostID) {
-		c.setLeader(order[0]) // a surviving leader would copy its log to the wiped hosts
+		// A surviving leader would copy its log to the wiped hosts. The leader crashes second, or the other two could
+		// elect one between the crashes.
+		c.setLeader(order[1])
 		c.commit(3, 0)
 		time.Sleep(electionTimeout)
 		for _, hosts := range [][]hostID{order[:2], order[2:]} {
