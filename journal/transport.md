@@ -40,6 +40,11 @@ backoff when the network heals. So one attempt has max(2 ET, 3 s), and from ET/2
 run beside it. After a 60 s cut between two network namespaces (a wrong neighbour entry, TLS, ten pairs each), a new
 frame arrived 10 to 456 ms after the heal at ET = 1 s, and 7 to 29 ms after it at ET = 50 ms. The worst case is about ET.
 
+A connection from the peer used to restart a probe at any stage, so busy hosts that reconnected together kept ending each
+other's TLS handshakes, and the fleet test "one way with TLS" sometimes missed P4. Now it restarts only a probe that has
+not connected. In nine alternating runs each of the fleet tests, under the race detector on two cores, the median count
+of abandoned handshakes fell from 28 to 16, and the median recovery from 2.2 to 1.6 s. The worst was 3.5 s in both.
+
 Parallel attempts can both complete, so a connection replaces its predecessor only with its first frame. The acceptor
 then waits for the predecessor's last `Deliver`, which keeps frames ordered across reconnects.
 
