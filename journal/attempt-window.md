@@ -50,6 +50,13 @@ it saves memory, and no time.
 | ... and the least congested limit follows the mean rate | 90% and 94% |
 | The congested limit grows, up to threefold, while commits are not slow | See below |
 
+**One overdue proposal could keep a follower on long links overloaded for ever.** Its window was the commits of ET/8, less than
+what two round trips hold. So the window shrank to a few entries, and the refusals behind it renewed the mark. In virtual time, with
+100 proposals of 2 KiB in each ET, a cut of 0.48 ET left 73% of the calls refused 20 ET later (round trip 30 ms, ET 100 ms), or 97%
+(100 ms, 300 ms). The window's period and the overdue age now include the links' least round trip, and no call is refused. That estimate
+rises only while a link carries no data: following a busy link would make the window follow its own queue. So it misses a delay that
+begins under continuous load.
+
 **One slow tick could keep a closed loop refused for ever.** Congestion starts at a latency of ET/8, but then admitted only 37 ms of
 work for one group. `-workload one-group` needs 60-100 ms. After a burst of contention in the warm-up, three runs committed
 419,000-441,000 a second at a p99 of 1.6 s, with 2.5 million refusals. With the growing limit: 610,000-623,000, 160 ms, and none.

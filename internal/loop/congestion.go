@@ -94,7 +94,7 @@ func (l *Loop) getMinCongestedLimit(isStarved bool) int64 {
 	switch {
 	case isStarved:
 	case l.congestion.hadOverdueProposals:
-		duration *= 2
+		duration = 2 * (duration + 2*l.slowness.minRoundTrip) // a forwarded proposal takes two round trips
 	default:
 		return usualLimit
 	}

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -31,17 +32,20 @@ const (
 // slowness is the state of the host's comparison of its own delay with its peers'.
 type slowness struct {
 	delay time.Duration
+	// minRoundTrip is the median of the active peers' minRoundTrip.
+	minRoundTrip time.Duration
 	// outlierDuration grows while delay is an outlier, and shrinks while it is not.
-	outlierDuration, slowUntil time.Duration
-	holdDuration               time.Duration
-	syncCount, syncNanoseconds uint64 // the totals at the previous tick
-	roundTrips, peerDelays     []time.Duration
+	outlierDuration, slowUntil            time.Duration
+	holdDuration                          time.Duration
+	syncCount, syncNanoseconds            uint64 // the totals at the previous tick
+	roundTrips, minRoundTrips, peerDelays []time.Duration
 }
 
 // peerTiming is the exchange of wire.Timing with one peer.
 type peerTiming struct {
 	received              wire.Timing
 	receivedAt, roundTrip time.Duration
+	minRoundTrip          time.Duration // the least roundTrip since the data lane was idle, so without a queue
 	// isDue says that the next frame on lane carries a Timing. That is the data lane while it is in use, because packet
 	// loss stalls a busy connection far more often than an idle one.
 	isDue, hasSentData bool
@@ -56,6 +60,7 @@ func (l *Loop) handleTiming(p *peer, timing *wire.Timing) {
 	t.received, t.receivedAt, p.link.Slow = *timing, now, timing.Slow
 	if timing.EchoAt > 0 && timing.EchoAt <= now {
 		t.roundTrip = now - timing.EchoAt
+		t.minRoundTrip = max(min(cmp.Or(t.minRoundTrip, t.roundTrip), t.roundTrip), 1) // zero means unmeasured
 	}
 }
 
@@ -81,23 +86,27 @@ func (l *Loop) isActive(p *peer, timeout time.Duration) bool {
 
 func (l *Loop) tickSlowness() {
 	s, e := &l.slowness, &l.environment
-	s.roundTrips, s.peerDelays = s.roundTrips[:0], s.peerDelays[:0]
+	s.roundTrips, s.minRoundTrips, s.peerDelays = s.roundTrips[:0], s.minRoundTrips[:0], s.peerDelays[:0]
 	slowPeerCount := 0
 	for _, link := range e.Links {
 		p := l.getPeer(link)
 		t := &p.timing
 		t.lane = wire.LaneControl
-		if t.hasSentData {
+		if t.hasSentData && t.minRoundTrip != 0 { // the first measurement must not wait behind data
 			t.lane = wire.LaneData
+		} else if l.attemptBytes == 0 {
+			t.minRoundTrip += (t.roundTrip - t.minRoundTrip) / 4 // without data, an increase is the network's
 		}
 		t.isDue, t.hasSentData = true, false
 		if l.isActive(p, 3*e.ElectionTimeout) {
 			s.roundTrips, s.peerDelays = append(s.roundTrips, t.roundTrip), append(s.peerDelays, t.received.Delay)
+			s.minRoundTrips = append(s.minRoundTrips, t.minRoundTrip)
 			if link.Slow {
 				slowPeerCount++
 			}
 		}
 	}
+	s.minRoundTrip = computeLowerMedian(s.minRoundTrips)
 	s.delay = computeLowerMedian(s.roundTrips) + l.measureWriteDelay()
 	peerDelay := computeLowerMedian(s.peerDelays)
 	// Under overload, each host that handed over would make the next one slow. So a saturated host keeps its groups,

@@ -14,7 +14,8 @@ import (
 // journal/attempt-window.md.
 type attemptWindow struct {
 	usedBytes int
-	// recentBytes is a decaying sum of the committed attempts: about those of the last eighth of an election timeout.
+	// recentBytes is a decaying sum of the committed attempts: about those of the last eighth of an election timeout
+	// plus getNetworkDelay.
 	recentBytes int
 	decayedAt   time.Duration
 	// committedAt is the time of the last commit, and progressSince that of the first one after an interruption.
@@ -105,10 +106,21 @@ func (l *Loop) widenWindow(r *replica, a *attempt) {
 	if now-w.committedAt >= l.environment.ElectionTimeout/4 {
 		l.discountLostAttempts(r, a)
 	}
-	if now-max(a.request.StartedAt, w.progressSince) > l.environment.ElectionTimeout {
+	waitTime := now - max(a.request.StartedAt, w.progressSince)
+	if waitTime > l.environment.ElectionTimeout && waitTime > l.environment.ElectionTimeout+l.getNetworkDelay(r) {
 		l.markOverloaded(w)
 	}
 	w.recentBytes, w.committedAt = w.recentBytes+int(a.size), now
+}
+
+// getNetworkDelay estimates the time for which an attempt of r is in transit when nothing is queued. A window that did
+// not cover it would shrink with every round trip, and its own backlog would keep r marked as overloaded.
+func (l *Loop) getNetworkDelay(r *replica) time.Duration {
+	leader := r.raft.GetLeader()
+	if leader == 0 || leader == l.config.Host {
+		return l.slowness.minRoundTrip
+	}
+	return 2 * max(l.slowness.minRoundTrip, l.getPeer(l.environment.GetLink(leader)).timing.minRoundTrip)
 }
 
 // markOverloaded records that a proposal has waited too long although its group kept committing.
@@ -125,7 +137,7 @@ func (l *Loop) isCommitting(w *attemptWindow) bool {
 // from an election drains by itself.
 func (l *Loop) maintainWindow(r *replica) {
 	w, e := &r.proposals.window, &l.environment
-	period := e.ElectionTimeout / 8
+	period := e.ElectionTimeout/8 + l.getNetworkDelay(r)
 	w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
 	w.decayedAt = e.Now
 	cutoff := e.Now - e.ElectionTimeout*3/4
