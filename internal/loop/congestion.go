@@ -27,10 +27,12 @@ type congestion struct {
 	meanRate float64
 	// stalledTickCount counts the consecutive ticks with calls in progress, no success, and too little CPU time.
 	stalledTickCount int
-	// hasOverdueProposals says that markOverloaded has run since the last tick, and hadOverdueProposals that it has
-	// since isActive was set.
-	hasOverdueProposals, hadOverdueProposals bool
-	isActive                                 bool
+	// reducedUntil is the end of the lower limit that an overdue proposal starts, and that refusals extend. It cannot
+	// depend on isActive alone, which stays set on long links.
+	reducedUntil time.Duration
+	// hasOverdueProposals says that markOverloaded has run since the last tick.
+	hasOverdueProposals bool
+	isActive            bool
 }
 
 // maxStalledTicks allows for the late tick after a pause, and for the first commit of a burst on a small machine.
@@ -76,7 +78,11 @@ func (l *Loop) tickCongestion() {
 	} else {
 		c.targetFactor = max(c.targetFactor/2, 1)
 	}
-	c.hadOverdueProposals = c.isActive && (c.hadOverdueProposals || c.hasOverdueProposals)
+	if !c.isActive {
+		c.reducedUntil = 0
+	} else if c.hasOverdueProposals || hasRefusals && e.Now < c.reducedUntil {
+		c.reducedUntil = e.Now + overloadDuration*e.ElectionTimeout
+	}
 	limit := int64(0)
 	if c.isActive {
 		// The factor of two is there because budget.Fits gives a single group three eighths of the limit.
@@ -93,7 +99,7 @@ func (l *Loop) getMinCongestedLimit(isStarved bool) int64 {
 	usualLimit, duration := l.config.Limits.GetMinCongestedBytes(), l.environment.ElectionTimeout
 	switch {
 	case isStarved:
-	case l.congestion.hadOverdueProposals:
+	case l.environment.Now < l.congestion.reducedUntil:
 		duration = 2 * (duration + 2*l.slowness.minRoundTrip) // a forwarded proposal takes two round trips
 	default:
 		return usualLimit

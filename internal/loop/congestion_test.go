@@ -195,3 +195,24 @@ func TestCongestionLimitGrowsUntilCommitsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// Every commit takes longer than the largest target, as on long links, so the host never stops being congested.
+func TestLimitAfterAnOverdueProposalEndsWithTheRefusals(t *testing.T) {
+	h := newLoadedHost()
+	load := tickLoad{commitLatencies: []time.Duration{time.Second / 3}, succeededBytes: 1 << 10}
+	usualLimit := h.config.Limits.GetMinCongestedBytes()
+	h.markOverloaded(&attemptWindow{})
+	for _, step := range []struct {
+		refusals      uint64
+		expectedBytes int64
+	}{{1, usualLimit / 16}, {0, usualLimit}, {1, usualLimit}} {
+		limit := int64(0)
+		load.refusals = step.refusals
+		for range 50 {
+			limit = h.runTick(load)
+		}
+		if limit != step.expectedBytes {
+			t.Fatalf("with %d refusals a tick the limit is %d bytes, expected %d", step.refusals, limit, step.expectedBytes)
+		}
+	}
+}

@@ -6,6 +6,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
+// overloadDuration is the time, in election timeouts, for which the last sign of an overload has effect.
+const overloadDuration = 3
+
 // attemptWindow limits the proposals of one replica that are appended or forwarded, and not yet committed.
 //
 // An appended entry must be replicated even after its call has timed out, and delays all later ones. So the start of an
@@ -125,7 +128,8 @@ func (l *Loop) getNetworkDelay(r *replica) time.Duration {
 
 // markOverloaded records that a proposal has waited too long although its group kept committing.
 func (l *Loop) markOverloaded(w *attemptWindow) {
-	l.congestion.hasOverdueProposals, w.overloadedUntil = true, l.environment.Now+3*l.environment.ElectionTimeout
+	e := &l.environment
+	l.congestion.hasOverdueProposals, w.overloadedUntil = true, e.Now+overloadDuration*e.ElectionTimeout
 }
 
 func (l *Loop) isCommitting(w *attemptWindow) bool {
