@@ -118,8 +118,8 @@ func (h *Host) waitUntil(ctx context.Context, interval time.Duration, isDone fun
 }
 
 // Close hands over every leadership, lets the calls in progress finish, stops all groups and releases the data
-// directory. It returns within about five election timeouts. If a job, a state machine or the disk is stuck, it waits
-// at least a second for it, and returns an error. It may be called repeatedly.
+// directory. It returns within about five election timeouts. If a job, a state machine or the disk is stuck, it returns
+// an error, and two of those five last at least a second each. It may be called repeatedly.
 func (h *Host) Close() error { return h.close() }
 
 func (h *Host) shutDown() error {
