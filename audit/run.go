@@ -74,7 +74,7 @@ var stages = []stage{
 	{"rounds", newDefaultCluster, (*cluster).runRound, 0.5, false},
 	{"quiet", newMembersOnlyCluster, (*cluster).runQuietRound, 0.25, false},
 	{"formation", func(*rand.Rand) *cluster { return &cluster{voters: newFullGroup()} },
-		(*cluster).runFormationScenario, 0.125, true},
+		(*cluster).runFormationScenario, 0.25, true},
 	{"large-book", func(*rand.Rand) *cluster { return &cluster{voters: newFullGroup(), hasLargeBook: true} },
 		(*cluster).runLargeBookScenario, 0.125, true},
 	{"safe-to-stop", newMembersOnlyCluster, (*cluster).runSafeToStopRound, 0.125, false},
