@@ -49,9 +49,10 @@ func (d *checkDelays) addDelay(delay time.Duration) {
 	d.highest = max(d.highest*63/64, delay)
 }
 
-// getCallTimeout leaves four times the watchdog's recent delay until the bound of two election timeouts.
+// getCallTimeout leaves four times the watchdog's recent delay until the bound of two election timeouts, and at least
+// three tenths of one, for a first delay.
 func (w *watchdog) getCallTimeout(isLoopLate bool) time.Duration {
-	safeTimeout := 2*w.electionTimeout - w.getCheckInterval() - 4*w.delays.repeated
+	safeTimeout := 2*w.electionTimeout - w.getCheckInterval() - max(4*w.delays.repeated, w.electionTimeout*3/10)
 	return min(loop.GetCallTimeout(w.electionTimeout, isLoopLate), max(safeTimeout, w.electionTimeout*7/10))
 }
 

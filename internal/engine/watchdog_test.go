@@ -99,11 +99,11 @@ func TestRepeatedDelaysOfTheWatchdogShortenTheCallTimeout(t *testing.T) {
 		delays          []time.Duration
 		expectedTimeout time.Duration
 	}{
-		"short delays":    {[]time.Duration{50 * millisecond, 50 * millisecond}, 1700 * millisecond},
-		"one pause":       {[]time.Duration{0, time.Minute, 0}, 1700 * millisecond},
+		"short delays":    {[]time.Duration{50 * millisecond, 50 * millisecond}, 1600 * millisecond},
+		"one pause":       {[]time.Duration{0, time.Minute, 0}, 1600 * millisecond},
 		"repeated delays": {[]time.Duration{300 * millisecond, 0, 200 * millisecond}, 1100 * millisecond},
 		"long delays":     {longDelays, 700 * millisecond},
-		"old delays":      {append(longDelays, make([]time.Duration, 200)...), 1700 * millisecond},
+		"old delays":      {append(longDelays, make([]time.Duration, 200)...), 1600 * millisecond},
 	} {
 		w := watchdog{electionTimeout: time.Second}
 		for _, delay := range test.delays {
@@ -133,8 +133,8 @@ func TestOnePauseDuringACheckKeepsTheCallTimeout(t *testing.T) {
 			w.mutex.Lock()
 			timeout := w.getCallTimeout(false)
 			w.mutex.Unlock()
-			if timeout != 1700*time.Millisecond {
-				t.Errorf("after a pause before clock reading %d the timeout is %v, expected 1.7s", pauseIndex, timeout)
+			if timeout != 1600*time.Millisecond {
+				t.Errorf("after a pause before clock reading %d the timeout is %v, expected 1.6s", pauseIndex, timeout)
 			}
 			call.Abort(request.ErrTimeout)
 			time.Sleep(time.Second)
