@@ -166,7 +166,7 @@ func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
 // of data cannot tell a new group from one that it has lost, so it forms none until this call. Afterwards a lost group
 // that no other host has starts again empty, with indexes and terms from 1.
 //
-// A group that has left a tombstone forms again only if groups lists it, on each initial voter that has the tombstone.
+// A group that has left a tombstone forms again only if groups lists it, on each host that has the tombstone.
 // A listed group that has entries is an error, and then nothing changes.
 func AcceptDataLoss(path string, groups ...GroupID) error {
 	ids := make([]wire.GroupID, len(groups))

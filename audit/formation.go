@@ -209,12 +209,19 @@ func (s *formationScenario) removeLostGroups() map[termraft.GroupID][]*host {
 // acceptDataLoss lets one victim form erasedGroup again. That must not revive the groups of which a copy is left.
 func (s *formationScenario) acceptDataLoss() {
 	voters := s.initialVoters[s.erasedGroup]
-	h := drawElement(s.random, voters...)
-	s.stopHost(s.random, h)
-	s.recordFault("accepted data loss", h)
-	s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory))
+	hosts := []*host{drawElement(s.random, voters...)}
+	var tombstones []termraft.GroupID
+	if s.damaged != nil {
+		// Damage may have left a tombstone of the empty replica there, which the sole voter copies when it is vetoed.
+		hosts, tombstones = append(hosts, s.damaged), append(tombstones, s.erasedGroup)
+	}
+	runOnHosts(s.random, hosts, s.stopHost)
+	for _, h := range hosts {
+		s.recordFault("accepted data loss", h)
+		s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory, tombstones...))
+	}
 	s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByAcceptance})
-	s.restartHost(s.random, h)
+	runOnHosts(s.random, hosts, s.restartHost)
 	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
 	s.waitForNewGroup(s.erasedGroup, voters)
 	time.Sleep(4 * s.ElectionTimeout) // the other groups' turn to form comes within three
