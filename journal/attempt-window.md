@@ -48,6 +48,8 @@ it saves memory, and no time.
 | An attempt keeps its part of the window after its call has ended | Callers with a timeout of 20 ms reopened the window at every tick, and the backlog grew without limit |
 | After an overdue proposal, a group's window is only its recent commits | On links of 768 KiB/s and 1 MiB/s, the successful calls filled 7% and 7% of the link before, and 14% and 60% with this and the previous row |
 | ... and the least congested limit follows the mean rate | 90% and 94% |
+| The window's period, the overdue age and that limit include the least round trip | A follower on long links (30 ms at an ET of 100 ms) still refused 73% of a light load 20 ET after a short cut. Its window held less than two round trips, and its own backlog kept it marked as overloaded |
+| The lower limit ends 3 ET after the last refusal | On such links a host is always congested, so one overdue proposal had cut its capacity for bursts for good |
 | The congested limit grows, up to threefold, while commits are not slow | See below |
 
 **One overdue proposal could keep a follower on long links overloaded for ever.** Its window was the commits of ET/8, less than

@@ -210,3 +210,7 @@ five.
 The kernel's scheduler statistics confirm that. With 1 to 7 busy loops on each of the two cores, 7 of 7 runs passed. With busy loops that
 have scheduling groups of their own, 1 of 3 runs failed P4. Its processes, built with the race detector, each got 1.4% of a core. They were
 runnable in 97% of the samples, and their threads waited 216 times as long as they ran. One host needed 56 s to start.
+
+Without busy loops, 1 of 12 runs with `-race` on two cores then had a call of 2.003 s. The watchdog's check came up to 1.8 ET after a call's
+start, which left 0.2 ET, and the checker excuses only stalls above 0.175 ET less the process's CPU time. The watchdog now ends calls
+between 1.6 and 1.7 ET. The checker is unchanged.
