@@ -47,7 +47,11 @@ type cluster struct {
 	startsOnlyMembers bool
 	// hasLargeBook adds the bystanders and hosts that never run to the address book.
 	hasLargeBook bool
-	bystanders   map[termraft.HostID]*termraft.Host
+	// isReconfigured makes the hosts join groups on demand, and omits the session clients, which would be evicted.
+	isReconfigured bool
+	// sockets reserves the addresses that the hosts have had.
+	sockets    []*os.File
+	bystanders map[termraft.HostID]*termraft.Host
 	// ctx is cancelled when the run cannot continue. Its cause is errViolation or a failure of the audit itself.
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -112,10 +116,11 @@ func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
 	c.mutex.Lock()
 	c.lastBoot++
 	prefix := filepath.Join(c.directory, fmt.Sprintf("host%d-boot%03d", h.id, c.lastBoot))
+	c.writeEvent(record.Event{Kind: record.Launch, Host: uint64(h.id), Boot: c.lastBoot})
 	p, err := startProcess(node.Config{
 		Settings: c.Settings, Host: h.id, Boot: c.lastBoot, Links: c.getLinks(h), LosePowerAtOpen: losePowerAtOpen,
 		DataDirectory: h.dataDirectory, LinkDirectory: h.linkDirectory, RecordPath: prefix + ".jsonl",
-		InitialVoters: h.initialVoters, IsQuiet: c.isQuiet,
+		InitialVoters: h.initialVoters, IsQuiet: c.isQuiet, JoinsOnDemand: c.isReconfigured,
 	}, prefix+".log", func(err error) { c.reportDefect("process", err) })
 	if p != nil {
 		h.process.Store(p)

@@ -3,10 +3,8 @@
 package main
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -27,6 +25,8 @@ type disasterScenario struct {
 	// initialVoters is also the membership in the backups.
 	initialVoters votersByGroup
 	backups       []backup
+	// usedTerm is the UsedTerm of the latest restore or recovery.
+	usedTerm uint64
 }
 
 type backup struct {
@@ -85,19 +85,14 @@ func (s *disasterScenario) restoreCluster() {
 	runOnHosts(s.random, s.hosts, s.stopHost)
 	s.ClusterID += "-restored"
 	voters := drawElement(s.random, nil, listHostIDs(s.hosts))
-	runConcurrently(s.hosts, func(h *host) {
-		var readers []io.Reader
-		for _, b := range s.backups {
-			readers = append(readers, bytes.NewReader(b.content))
-		}
-		s.abortOnError(os.RemoveAll(h.dataDirectory))
-		_, err := termraft.RestoreDataDir(termraft.RestoreOptions{
-			DataDir: h.dataDirectory, ClusterID: s.ClusterID, HostID: h.id, Voters: voters,
-		}, readers...)
-		s.reportFailure("restore", err)
-	})
+	if s.UsesTLS() {
+		s.Authority = newAuthority(s.ClusterID)
+	}
+	s.drawUsedTerm()
+	runOnHosts(s.random, s.hosts, func(random *rand.Rand, h *host) { s.restoreHost(random, h, voters) })
 	for _, b := range s.backups {
 		s.writeEvent(record.Event{Kind: record.MajorityLost, Group: b.fork.Group})
+		b.fork.Value = s.usedTerm
 		s.writeEvent(b.fork)
 		group, members := termraft.GroupID(b.fork.Group), s.hosts
 		if voters == nil {
@@ -169,7 +164,8 @@ func (s *disasterScenario) recoverSurvivors() {
 func (s *disasterScenario) recoverDirectories(
 	survivors, lost []*host, lostGroups []termraft.GroupID, retainedTime time.Duration,
 ) error {
-	options := termraft.RecoveryOptions{LostHosts: listHostIDs(lost)}
+	s.drawUsedTerm()
+	options := termraft.RecoveryOptions{LostHosts: listHostIDs(lost), UsedTerm: s.usedTerm}
 	for _, h := range survivors {
 		report, err := termraft.InspectDataDir(h.dataDirectory)
 		if err != nil {
@@ -180,10 +176,7 @@ func (s *disasterScenario) recoverDirectories(
 	var promotedGroups []termraft.GroupID
 	for _, h := range survivors {
 		options.DataDir = h.dataDirectory
-		plan, err := termraft.RecoverDataDir(options)
-		if err == nil && s.random.IntN(2) == 0 {
-			_, err = termraft.RecoverDataDir(options) // it is safe to repeat
-		}
+		plan, err := s.recoverHost(h, options)
 		if err != nil {
 			return err
 		}
@@ -193,7 +186,7 @@ func (s *disasterScenario) recoverDirectories(
 				s.writeEvent(record.Event{
 					Kind: record.Fork, Text: record.ForkByRecovery, Group: uint64(group.Replica.Group),
 					Start: retainedTime, CommitIndex: max(group.SourceCommitIndex, group.Replica.SnapshotIndex),
-					Index: group.SourceLast.Index, Term: group.SourceLast.Term,
+					Index: group.SourceLast.Index, Term: group.SourceLast.Term, Value: s.usedTerm,
 				})
 			}
 		}
@@ -227,6 +220,7 @@ func (s *disasterScenario) recreateGroup() {
 	runConcurrently(members, func(h *host) {
 		_, err := s.sendCommand(h, node.Command{Action: node.DeleteGroup, Group: group})
 		s.reportFailure("delete", err)
+		s.waitForObservation(h, group, "watch", checkObserversEnded)
 	})
 	s.removeGroup(group)
 	s.losePowerEverywhere(s.random)

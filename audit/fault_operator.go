@@ -119,6 +119,7 @@ func (c *cluster) moveGroup(random *rand.Rand, group termraft.GroupID, voters []
 			callers = slices.Concat(members, nextLeaving)
 		}
 		c.retryUntilSuccess("membership", func() error {
+			command.IsFenced = random.IntN(2) == 0
 			if _, err := c.sendCommand(drawElement(random, callers...), command); err != nil {
 				return fmt.Errorf("%+v: %w", command, err)
 			}

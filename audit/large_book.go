@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
@@ -33,9 +34,11 @@ func (c *cluster) startBystanders() (stop func()) {
 }
 
 func (c *cluster) startBystander(id termraft.HostID) {
+	tlsConfig, err := node.NewTLSConfig(c.Authority, id)
+	c.abortOnError(err)
 	bystander, err := termraft.Open(termraft.Config{
 		ClusterID: c.ClusterID, HostID: id, DataDir: filepath.Join(c.directory, fmt.Sprintf("host%d-data", id)),
-		Peers: c.Peers, ElectionTimeout: c.ElectionTimeout, Logger: slog.New(slog.DiscardHandler),
+		Peers: c.Peers, ElectionTimeout: c.ElectionTimeout, Logger: slog.New(slog.DiscardHandler), TLS: tlsConfig,
 	})
 	if c.abortOnError(err); err == nil {
 		c.bystanders[id] = bystander

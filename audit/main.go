@@ -103,8 +103,8 @@ func runAudit(o options, output io.Writer) (*check.Report, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.AddReport(report)
-			_, _ = fmt.Fprintf(output, "seed %d: election timeout %v, %d calls, %d faults, %d%% stalled, %d violations\n",
-				seed, settings.ElectionTimeout, report.Counts["calls"], report.Counts["faults"],
+			_, _ = fmt.Fprintf(output, "seed %d: ET %v, TLS %t, %d calls, %d faults, %d%% stalled, %d violations\n",
+				seed, settings.ElectionTimeout, settings.UsesTLS(), report.Counts["calls"], report.Counts["faults"],
 				100*report.Counts[check.StalledMilliseconds]/max(1, report.Counts[check.ProcessMilliseconds]),
 				len(report.Violations))
 			printViolations(output, report)

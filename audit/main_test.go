@@ -27,6 +27,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	for _, name := range []string{
 		"proposal outcomes: committed", "successful reads", "terms with a job", "recoveries of a group",
 		"faults: power loss", "calls: ProposeOnce", "events: quiet", "faults: group creation",
+		"events: watched", "events: awaited", "events: min app version",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("Counts[%q] is 0", name)
@@ -42,14 +43,15 @@ func TestOperationsFindNoViolation(t *testing.T) {
 	report, err := runAudit(options{
 		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1,
 		electionTimeout: 200 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
-		stageNames: []string{"large-book", "safe-to-stop", "overload", "disaster"},
+		stageNames: []string{"large-book", "safe-to-stop", "overload", "disaster", "reconfiguration"},
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range []string{
 		"faults: silent sample of a large address book", "calls: CheckSafeToStop", "logs begun by RestoreDataDir",
-		"terms compared with those before a fork",
+		"terms compared with those before a fork", "faults: damaged backup", "faults: new address",
+		"faults: start through OnUnknownGroup", "calls refused for their client or sequence",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("Counts[%q] is 0", name)

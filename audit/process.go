@@ -90,15 +90,20 @@ func (p *process) sendCommand(command node.Command) (node.Reply, error) {
 	p.inputMutex.Unlock()
 	select {
 	case reply := <-waiter:
-		if reply.Error != "" {
-			return reply, errors.New(reply.Error)
-		}
-		return reply, nil
+		return reply, parseError(reply.Error)
 	case <-p.exited:
 		return node.Reply{}, errExited
 	case <-time.After(commandTimeout):
 		return node.Reply{}, errUnresponsive
 	}
+}
+
+// parseError returns nil for an empty text.
+func parseError(text string) error {
+	if text == "" {
+		return nil
+	}
+	return errors.New(text)
 }
 
 func (p *process) sendSignal(signal syscall.Signal) {

@@ -34,6 +34,9 @@ func drawSettings(seed uint64, o options) node.Settings {
 		MaxPayloadBytes:        drawElement(random, 4<<10, 64<<10, record.MaxEntryBytes, record.MaxEntryBytes),
 		DisableLeaderBalancing: random.IntN(3) == 0,
 	}
+	if random.IntN(2) == 0 {
+		settings.Authority = newAuthority(settings.ClusterID)
+	}
 	return settings
 }
 
@@ -80,6 +83,7 @@ var stages = []stage{
 	{"safe-to-stop", newMembersOnlyCluster, (*cluster).runSafeToStopRound, 0.125, false},
 	{"overload", newOverloadCluster, (*cluster).runOverloadRound, 0.125, false},
 	{"disaster", newDefaultCluster, (*cluster).runDisasterScenario, 0.125, true},
+	{"reconfiguration", newReconfiguredCluster, (*cluster).runReconfigurationRound, 0.0625, false},
 }
 
 func listStageNames() (names []string) {
@@ -146,13 +150,12 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 	}
 	defer func() { _ = c.writer.Close() }()
 	c.Peers = map[termraft.HostID]string{}
+	defer c.releaseAddresses()
 	for id := termraft.HostID(1); id <= hostCount || c.hasLargeBook && id <= largeBookSize; id++ {
-		address, socket, err := reserveAddress()
-		if err != nil {
+		if err := c.assignAddress(id); err != nil {
 			return err
 		}
-		defer func() { _ = socket.Close() }()
-		if c.Peers[id] = address; id > hostCount {
+		if id > hostCount {
 			continue
 		}
 		prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
@@ -168,7 +171,7 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 		defer c.startBystanders()()
 	}
 	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
-	c.runSteps(c.waitUntilSettled, func() { runConcurrently(c.getGroups(), c.startSessionClient) },
+	c.runSteps(c.waitUntilSettled, c.startSessionClients,
 		scenario, func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
 	err = context.Cause(c.ctx)
 	c.abort(nil)
@@ -281,6 +284,7 @@ func (c *cluster) waitUntilSettled() {
 					c.checkStatus(h, group, members))
 			})
 		})
+		runConcurrently(members, func(h *host) { c.waitForObservers(h, group, members) })
 	})
 	if c.ctx.Err() == nil {
 		c.writeEvent(record.Event{Kind: record.Settled, Start: start})

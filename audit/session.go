@@ -11,6 +11,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
+func (c *cluster) startSessionClients() {
+	if !c.isReconfigured {
+		runConcurrently(c.getGroups(), c.startSessionClient)
+	}
+}
+
 // startSessionClient returns once the client is registered, so that every later backup includes it.
 func (c *cluster) startSessionClient(group termraft.GroupID) {
 	c.retryUntilSuccess("session", func() error {

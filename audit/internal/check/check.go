@@ -82,6 +82,7 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 	c.checkIdleElections()
 	c.checkIdleLeaders()
 	c.checkSafeToStop()
+	c.checkAppVersions()
 	delete(byGroup, 0)
 	for _, id := range slices.Sorted(maps.Keys(byGroup)) {
 		var earlier []*group
@@ -92,6 +93,9 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 			g.checkRealTimeOrder()
 			g.checkFences()
 			g.checkJobs()
+			g.checkChildren()
+			g.checkWatchedLeaders()
+			g.checkAppliedIndexes()
 			g.checkRecovery()
 			g.checkLostMajority()
 			g.checkVeto()
@@ -113,6 +117,9 @@ func (c *checker) countEvent(event *record.Event) {
 		if event.Class&record.ClassOverloaded != 0 {
 			c.Counts["calls refused with ErrOverloaded"]++
 		}
+		if event.Class&record.ClassSessionLost != 0 {
+			c.Counts["calls refused for their client or sequence"]++
+		}
 		if event.Fence != 0 && event.IsExpired {
 			c.Counts["calls through an ended Term"]++
 		}
@@ -122,7 +129,8 @@ func (c *checker) countEvent(event *record.Event) {
 	case record.Fork:
 		c.Counts["logs begun by "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
-		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed, record.StaleHost:
+		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed, record.StaleHost,
+		record.ChildEnd, record.Watched, record.Awaited, record.MinAppVersion:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }

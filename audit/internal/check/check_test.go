@@ -151,6 +151,22 @@ func (h history) addStuckClose(host uint64, duration time.Duration) {
 	h.addEvent("stuck", 4000*ms, record.Event{Kind: record.StuckApply, Boot: host, Start: 390 * ms})
 }
 
+// addChild ends a child of the first job at end.
+func (h history) addChild(end time.Duration) {
+	h["job"].Call, h["next job"].Call = 101, 102
+	h.addEvent("child", end, record.Event{Kind: record.ChildEnd, Call: 101})
+}
+
+// addObservations adds correct answers of Watch, WaitApplied and MinAppVersion. Host 1 is upgraded to version 7.
+func (h history) addObservations() {
+	h.addEvent("watched", 25*ms, record.Event{Kind: record.Watched, Term: 2, Value: 1, Index: 11, Count: 1, Digest: 1})
+	h.addEvent("next watched", 26*ms, record.Event{Kind: record.Watched, Term: 3})
+	h.addEvent("awaited", 39*ms, record.Event{Kind: record.Awaited, Index: 13, Count: 3, Digest: 3})
+	h.addEvent("launch", 0, record.Event{Kind: record.Launch})
+	h["upgrade"] = &record.Event{Kind: record.Launch, Time: 70 * ms, Host: 1, Boot: 7}
+	h.addEvent("version", 80*ms, record.Event{Kind: record.MinAppVersion, Value: 7})
+}
+
 // falsifications change the correct record. An empty rule means that the record stays correct.
 var falsifications = []struct {
 	name, rule string
@@ -278,6 +294,24 @@ var falsifications = []struct {
 	{"Close with a stuck state machine", "", func(h history) { h.addStuckClose(1, 2400*ms) }},
 	{"late Close with a stuck state machine", "close bound", func(h history) { h.addStuckClose(1, 2401*ms) }},
 	{"late Close with one stuck elsewhere", "close bound", func(h history) { h.addStuckClose(2, 601*ms) }},
+	{"child", "", func(h history) { h.addChild(62 * ms) }},
+	{"child outlasts its run", "P3 child", func(h history) { h.addChild(64 * ms) }},
+	{"membership call through an ended term", "P3 ended term", func(h history) {
+		h.addCall("add", 70*ms, 80*ms, record.Event{Operation: record.TermAddMember, Fence: 2, IsExpired: true})
+	}},
+	{"terms above UsedTerm", "", func(h history) { h.addFork(record.ForkByRestore); h["fork"].Value = 3 }},
+	{"UsedTerm is reused", "used term", func(h history) { h.addFork(record.ForkByRecovery); h["fork"].Value = 4 }},
+	{"observations", "", history.addObservations},
+	{"Watch names another leader", "watch", func(h history) { h.addObservations(); h["watched"].Value = 2 }},
+	{"Watch regresses", "watch", func(h history) { h.addObservations(); h["next watched"].Term = 1 }},
+	{"Watch is ahead of Apply", "watch", func(h history) { h.addObservations(); h["watched"].Index++ }},
+	{"WaitApplied is early", "wait applied", func(h history) { h.addObservations(); h["awaited"].Index++ }},
+	{"version too high", "app version", func(h history) { h.addObservations(); h["version"].Value++ }},
+	{"version before the upgrade", "app version", func(h history) { h.addObservations(); h["upgrade"].Time = 99 * ms }},
+	{"expected eviction", "", func(h history) {
+		h["timeout"].Class, h["timeout"].IsSessionInvalid = record.ClassUnknown|record.ClassSessionLost, true
+	}},
+	{"evicted client's entry applies", "eviction", func(h history) { h["first begin"].IsSessionInvalid = true }},
 	{"direct observation", "process", func(h history) {
 		h.addEvent("defect", 5*ms, record.Event{Kind: record.Defect, Rule: "process"})
 	}},

@@ -66,7 +66,7 @@ func (g *group) checkTermsAfterFork(earlier []*group) {
 	highest := &record.Event{}
 	for _, other := range earlier {
 		for _, event := range other.events {
-			if event.Term > highest.Term {
+			if event.Term > highest.Term && event.Kind != record.Watched {
 				highest = event
 			}
 		}
@@ -78,6 +78,10 @@ func (g *group) checkTermsAfterFork(earlier []*group) {
 			continue
 		}
 		g.Counts["terms compared with those before a fork"]++
+		if event.Term <= g.fork.Value {
+			g.addViolation("used term", "the term is not above UsedTerm", g.fork, event)
+			return
+		}
 		if event.Term <= highest.Term {
 			g.addViolation("fork term", "the term is not above every term before the fork", highest, g.fork, event)
 			return

@@ -54,3 +54,16 @@ func (g *group) checkJobs() {
 	}
 	g.Counts["terms with a job"] += len(byTerm)
 }
+
+// checkChildren verifies that the children of a job's run return before its next run starts.
+func (g *group) checkChildren() {
+	latestRuns := map[uint64]*record.Event{} // by boot
+	for _, event := range g.events {
+		if event.Kind == record.JobStart {
+			latestRuns[event.Boot] = event
+		}
+		if run := latestRuns[event.Boot]; event.Kind == record.ChildEnd && run != nil && run.Call != event.Call {
+			g.addViolation("P3 child", "the job started while a child of its earlier run was running", run, event)
+		}
+	}
+}

@@ -17,7 +17,7 @@ func (c *checker) checkErrors() {
 			}
 			c.addViolation(rule, "a call made after its context was done is not NotLeader", call)
 		}
-		if hasClass(record.ClassSessionLost) {
+		if hasClass(record.ClassSessionLost) && !call.IsSessionInvalid {
 			c.addViolation("session", "a registered client, or its repeated data, was refused", call)
 		}
 		if call.Entry == 0 {
@@ -77,6 +77,8 @@ func (g *group) checkOutcomes() {
 			g.addViolation("P2 validity", "no client proposed this entry to this group", applied)
 		} else if p.possibleAppends == 0 {
 			g.addViolation("P1 not leader", "every call for this entry was NotLeader", p.latest, applied)
+		} else if p.first.IsSessionInvalid {
+			g.addViolation("eviction", "an entry of an evicted client or a reused sequence was applied", p.first, applied)
 		}
 	}
 }

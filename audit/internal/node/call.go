@@ -101,16 +101,20 @@ func (r *replica) executeOperation(command Command, reply *Reply) error {
 		})
 	case record.ProposeOnce:
 		call.Entry, call.Bytes = command.Entry, command.Bytes
+		call.IsSessionInvalid = command.IsSessionInvalid
 		return r.recordProposal(call, func(payload []byte) (termraft.Result, error) {
 			return r.group.ProposeOnce(ctx, command.Client, command.Sequence, payload)
 		})
+	}
+	if term, isLeader := r.group.CurrentTerm(); isLeader && command.IsFenced {
+		return r.changeMembersFenced(term, command)
 	}
 	return r.recordCall(call, func() (err error) {
 		switch command.Operation {
 		case record.ReadBarrier:
 			return r.group.ReadBarrier(ctx)
 		case record.RegisterClient:
-			reply.Client, err = r.group.RegisterClient(ctx, 1)
+			reply.Client, err = r.group.RegisterClient(ctx, max(1, command.Window))
 			return err
 		case record.AddMember:
 			return r.group.AddMember(ctx, command.Target)

@@ -204,13 +204,19 @@ func (d *disk) schedulePowerLoss(syncCount int, delay time.Duration) {
 		}
 		time.Sleep(delay)
 		lossRate := []float64{1, 1, 0.5, 0.05}[rand.IntN(4)]
-		if err := d.discardUnsynced(lossRate); err != nil {
-			panic(err)
-		}
-		if err := syscall.Kill(os.Getpid(), syscall.SIGKILL); err != nil {
-			panic(err)
-		}
+		d.crashProcess(lossRate)
 	}()
+}
+
+// crashProcess does not return. A lossRate of zero is a kill.
+func (d *disk) crashProcess(lossRate float64) {
+	if err := d.discardUnsynced(lossRate); err != nil {
+		panic(err)
+	}
+	if err := syscall.Kill(os.Getpid(), syscall.SIGKILL); err != nil {
+		panic(err)
+	}
+	select {}
 }
 
 // discardUnsynced blocks all further modifications. It undoes each unsynced sector and size with probability lossRate,

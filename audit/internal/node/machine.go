@@ -47,6 +47,9 @@ type machine struct {
 	exclusiveCalls atomic.Int32
 	retained       [16][]byte
 	applyGate      gate
+	shouldPanic    atomic.Bool
+	// isRetired says that Apply has panicked or Group.Stop has returned, so that no method may be called again.
+	isRetired atomic.Bool
 
 	mutex sync.Mutex
 	state state
@@ -75,6 +78,9 @@ func (m *machine) enterMethod() (leave func()) {
 	if m.exclusiveCalls.Add(1) != 1 {
 		m.reportDefect("two StateMachine methods run at once")
 	}
+	if m.isRetired.Load() {
+		m.reportDefect("a StateMachine method runs after a panic of Apply, or after Group.Stop")
+	}
 	return func() { m.exclusiveCalls.Add(-1) }
 }
 
@@ -82,6 +88,10 @@ func (m *machine) Apply(entry termraft.Entry) any {
 	defer m.enterMethod()()
 	m.node.applyGate.waitUntilOpen()
 	m.applyGate.waitUntilOpen()
+	if m.shouldPanic.Load() {
+		m.isRetired.Store(true)
+		panic("injected Apply panic")
+	}
 	current, id := m.getState(), getPayloadID(entry.Data)
 	slot := &m.retained[current.Count%uint64(len(m.retained))]
 	if id == 0 || *slot != nil && getPayloadID(*slot) == 0 {

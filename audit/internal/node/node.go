@@ -21,7 +21,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
-// storageTimeout bounds Backup and DeleteGroup, which have no bound of their own.
+// storageTimeout bounds Backup, Stop and DeleteGroup, which have no bound of their own.
 const storageTimeout = 20 * time.Second
 
 type node struct {
@@ -33,6 +33,9 @@ type node struct {
 
 	replicaMutex sync.Mutex
 	replicas     map[termraft.GroupID]*replica
+	// joiningReplicas holds what joinGroup has returned. It is nil until the stored groups have started.
+	joiningReplicas map[termraft.GroupID]*replica
+	joinCalls       atomic.Int32
 	// quietMutex is shared by the calls of clients and jobs, and held exclusively while isQuiet is set.
 	quietMutex sync.RWMutex
 	isQuiet    atomic.Bool
@@ -48,6 +51,9 @@ func Run(input io.Reader, output io.Writer) error {
 	decoder := json.NewDecoder(input)
 	if err := decoder.Decode(&n.Config); err != nil {
 		return fmt.Errorf("read Config: %w", err)
+	}
+	if n.Offline != nil {
+		return n.Offline.runUntilCrash(newDisk(n.LinkDirectory))
 	}
 	if err := n.openHost(); err != nil {
 		return err
@@ -84,7 +90,16 @@ func (n *node) openHost() (err error) {
 	if n.LosePowerAtOpen {
 		n.disk.schedulePowerLoss(rand.IntN(16), time.Millisecond)
 	}
+	tlsConfig, err := NewTLSConfig(n.Authority, n.Host)
+	if err != nil {
+		return err
+	}
+	var onUnknownGroup func(termraft.GroupID) (termraft.GroupConfig, bool)
+	if n.JoinsOnDemand {
+		onUnknownGroup = n.joinGroup
+	}
 	n.host, err = termraft.Open(termraft.Config{
+		TLS: tlsConfig, AppVersion: n.Boot, OnUnknownGroup: onUnknownGroup,
 		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
 		ElectionTimeout: n.ElectionTimeout, MaxEntryBytes: record.MaxEntryBytes, MaxPendingBytes: n.MaxPendingBytes,
 		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
@@ -98,6 +113,9 @@ func (n *node) openHost() (err error) {
 		if err := n.startReplica(id, voters); err != nil {
 			return err
 		}
+	}
+	if err := n.startStoredReplicas(); err != nil {
+		return err
 	}
 	go func() {
 		for n.host.Stats().IdentityResets == 0 {
@@ -137,17 +155,26 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	n.replicaMutex.Lock()
 	r := n.replicas[command.Group]
 	n.replicaMutex.Unlock()
+	if r == nil && command.Group != 0 && n.JoinsOnDemand {
+		return fmt.Errorf("group %d does not run here", command.Group)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), n.ElectionTimeout)
 	defer cancel()
 	switch command.Action {
 	case GetStatus:
-		reply.Status = r.group.Status()
+		reply.Status, reply.Observers = r.group.Status(), r.sampleObservers()
 		if reply.Status.Err != nil {
 			reply.StatusError, reply.Status.Err = reply.Status.Err.Error(), nil
 		}
 		if err := n.host.Stats().DiskErr; err != nil {
 			reply.DiskError = err.Error()
 		}
+	case SetPeerAddress:
+		err = n.host.SetPeerAddress(command.Target, command.Address)
+	case StopGroup:
+		err = r.stopGroup()
+	case PanicInApply:
+		r.shouldPanic.Store(true)
 	case SetQuiet:
 		n.setQuiet(command.IsEnabled)
 	case StartGroup:

@@ -4,9 +4,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,31 +26,13 @@ type replica struct {
 	machine
 	group        *termraft.Group
 	previousTerm atomic.Pointer[termraft.Term]
+	// started is closed once group is set.
+	started   chan struct{}
+	observers observerState
+	// isStopping says that Group.Stop has been called.
+	isStopping atomic.Bool
 	// floodVersion counts the calls of setFlood.
 	floodVersion atomic.Uint64
-}
-
-func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) (err error) {
-	n.replicaMutex.Lock()
-	defer n.replicaMutex.Unlock()
-	if n.replicas[id] != nil {
-		return nil
-	}
-	r := &replica{machine: machine{node: n, groupID: id}}
-	if !slices.Contains(voters, n.Host) {
-		voters = nil
-	}
-	r.group, err = n.host.StartGroup(termraft.GroupConfig{
-		ID: id, InitialVoters: voters, StateMachine: &r.machine, Jobs: []termraft.Job{{Name: "audit", Run: r.runJob}},
-	})
-	if err != nil {
-		return err
-	}
-	n.replicas[id] = r
-	for range clientsPerReplica {
-		go r.runClient()
-	}
-	return nil
 }
 
 // newProposal draws a size: mostly small, sometimes up to sizeLimit, and rarely just over MaxEntryBytes.
@@ -80,8 +60,9 @@ func (r *replica) drawContext() (context.Context, context.CancelFunc) {
 	return context.WithCancel(context.Background())
 }
 
+// runClient makes some more calls after the replica has stopped.
 func (r *replica) runClient() {
-	for {
+	for !r.isStopping.Load() || rand.IntN(4) > 0 {
 		time.Sleep(rand.N(2 * r.node.CallInterval))
 		if sizeLimit := int(r.node.payloadLimit.Load()); sizeLimit > 0 {
 			r.node.runUnlessQuiet(func() { r.makeClientCall(sizeLimit) })
@@ -109,7 +90,12 @@ func (r *replica) makeClientCall(sizeLimit int) {
 		// WaitReady is a read of every group of which this host is a member, and only its context bounds it.
 		ctx, cancel := context.WithTimeout(context.Background(), r.node.ElectionTimeout)
 		defer cancel()
-		_ = r.recordCall(record.Event{Operation: record.WaitReady}, func() error { return r.node.host.WaitReady(ctx) })
+		_ = r.recordCall(record.Event{Operation: record.WaitReady}, func() error {
+			if err := r.node.host.WaitReady(ctx); err != nil || !r.isStopping.Load() {
+				return err
+			}
+			return termraft.ErrClosed // the call did not cover this replica
+		})
 	case draw < 18:
 		_ = r.recordCall(record.Event{Operation: record.ReadBarrier}, func() error { return r.group.ReadBarrier(ctx) })
 	default:
@@ -208,48 +194,5 @@ func (r *replica) proposeBatch(ctx context.Context, term *termraft.Term, sizeLim
 		call.Start, call.Time = start, end
 		r.endCall(call, results[i], err)
 		clear(payloads[i])
-	}
-}
-
-func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
-	current := r.getState()
-	event := record.Event{Group: uint64(r.groupID), Term: term.Number(), Count: current.Count, Digest: current.Digest}
-	event.Kind = record.JobStart
-	r.node.writeEvent(event)
-	event.Kind = record.JobEnd
-	defer r.node.writeEvent(event)
-	if previous := r.previousTerm.Swap(term); previous != nil {
-		r.node.runUnlessQuiet(func() { r.proposeFenced(context.Background(), previous, 0) })
-	}
-	// The last iteration runs after the cancellation, and no call uses ctx, so only the fence protects the calls.
-	for isLast := false; !isLast; {
-		r.node.jobGate.waitUntilOpen()
-		select {
-		case <-ctx.Done():
-			isLast = true
-		case <-time.After(rand.N(2 * r.node.CallInterval)):
-		}
-		r.node.runUnlessQuiet(func() { r.makeJobCall(term) })
-		if rand.IntN(500) == 0 && !r.node.isQuiet.Load() {
-			return errors.New("injected job failure")
-		}
-	}
-	return nil
-}
-
-func (r *replica) makeJobCall(term *termraft.Term) {
-	ctx, cancel := r.drawContext()
-	defer cancel()
-	switch sizeLimit := int(r.node.payloadLimit.Load()); rand.IntN(5) {
-	case 0:
-		r.proposePipeline(term, sizeLimit)
-	case 1:
-		r.proposeBatch(ctx, term, sizeLimit)
-	case 2:
-		call := record.Event{Operation: record.TermBarrier}
-		setFence(&call, term)
-		_ = r.recordCall(call, func() error { return term.Barrier(ctx) })
-	default:
-		r.proposeFenced(ctx, term, sizeLimit)
 	}
 }

@@ -15,20 +15,25 @@ type Kind string
 
 // The kinds that a host writes.
 const (
-	Begin         Kind = "begin"          // a call is about to be made
-	End           Kind = "end"            // a call that was made at Start has returned
-	Apply         Kind = "apply"          // the state machine has applied Entry
-	Restore       Kind = "restore"        // the state machine has loaded a snapshot
-	JobStart      Kind = "job start"      // a job of Term has started
-	JobEnd        Kind = "job end"        // that job is about to return
-	Stall         Kind = "stall"          // the process or one of its threads did not run from Start to Time
-	Tick          Kind = "tick"           // every Stall before Time has been recorded
-	IdentityReset Kind = "identity reset" // the host, started at Start, has reported lost data
+	Begin         Kind = "begin"           // a call is about to be made
+	End           Kind = "end"             // a call that was made at Start has returned
+	Apply         Kind = "apply"           // the state machine has applied Entry
+	Restore       Kind = "restore"         // the state machine has loaded a snapshot, or a new one replaces it
+	JobStart      Kind = "job start"       // a job of Term has started
+	JobEnd        Kind = "job end"         // that job is about to return
+	Stall         Kind = "stall"           // the process or one of its threads did not run from Start to Time
+	Tick          Kind = "tick"            // every Stall before Time has been recorded
+	IdentityReset Kind = "identity reset"  // the host, started at Start, has reported lost data
+	ChildEnd      Kind = "child end"       // a child from Term.Go of the run with this Call is about to return
+	Watched       Kind = "watched"         // Watch has yielded Term, the leader in Value and the applied Index
+	Awaited       Kind = "awaited"         // WaitApplied has returned nil for Index
+	MinAppVersion Kind = "min app version" // Term.MinAppVersion of the group of all hosts has returned Value
 )
 
 // The kinds that the controller writes. A host writes Defect too.
 const (
 	Defect   Kind = "defect"    // a direct observation, Text, that violates Rule
+	Launch   Kind = "launch"    // the process Boot of Host, whose AppVersion is Boot, is about to start
 	Fault    Kind = "fault"     // the fault named in Text has begun
 	Pause    Kind = "pause"     // Boot was stopped by a signal from Start to Time
 	DataLoss Kind = "data loss" // the disk of Host was wiped, replaced or damaged
@@ -48,7 +53,8 @@ const (
 	// StuckApply says that a state machine on Host was blocked from Start to Time, which may exceed 5 ET.
 	StuckApply Kind = "stuck apply"
 	// Fork begins a new log of Group, by the method in Text. That log continues the one that was current at Start. It
-	// keeps what was committed before Start, the entries up to CommitIndex, and those of Term up to Index.
+	// keeps what was committed before Start, the entries up to CommitIndex, and those of Term up to Index. Value
+	// is the UsedTerm.
 	Fork Kind = "fork"
 	// StaleHost says that Host ran from Start to Time on a disk that predates the last Fork of Group.
 	StaleHost Kind = "stale host"
@@ -66,24 +72,27 @@ type Operation string
 
 // The operations.
 const (
-	Propose          Operation = "Propose"
-	ProposeAsync     Operation = "ProposeAsync"
-	ProposeOnce      Operation = "ProposeOnce"
-	TermPropose      Operation = "Term.Propose"
-	TermProposeAsync Operation = "Term.ProposeAsync"
-	TermProposeBatch Operation = "Term.ProposeBatch"
-	TermBarrier      Operation = "Term.Barrier"
-	ReadBarrier      Operation = "ReadBarrier"
-	ReadBarrierAsync Operation = "ReadBarrierAsync"
-	RegisterClient   Operation = "RegisterClient"
-	AddMember        Operation = "AddMember"
-	RemoveMember     Operation = "RemoveMember"
-	ReplaceMember    Operation = "ReplaceMember"
-	StepDown         Operation = "StepDown"
-	Transfer         Operation = "TransferLeadership"
-	Close            Operation = "Close"
-	WaitReady        Operation = "WaitReady"
-	CheckSafeToStop  Operation = "CheckSafeToStop"
+	Propose           Operation = "Propose"
+	ProposeAsync      Operation = "ProposeAsync"
+	ProposeOnce       Operation = "ProposeOnce"
+	TermPropose       Operation = "Term.Propose"
+	TermProposeAsync  Operation = "Term.ProposeAsync"
+	TermProposeBatch  Operation = "Term.ProposeBatch"
+	TermBarrier       Operation = "Term.Barrier"
+	ReadBarrier       Operation = "ReadBarrier"
+	ReadBarrierAsync  Operation = "ReadBarrierAsync"
+	RegisterClient    Operation = "RegisterClient"
+	AddMember         Operation = "AddMember"
+	RemoveMember      Operation = "RemoveMember"
+	ReplaceMember     Operation = "ReplaceMember"
+	TermAddMember     Operation = "Term.AddMember"
+	TermRemoveMember  Operation = "Term.RemoveMember"
+	TermReplaceMember Operation = "Term.ReplaceMember"
+	StepDown          Operation = "StepDown"
+	Transfer          Operation = "TransferLeadership"
+	Close             Operation = "Close"
+	WaitReady         Operation = "WaitReady"
+	CheckSafeToStop   Operation = "CheckSafeToStop"
 )
 
 // The values of Event.Outcome.
@@ -134,6 +143,8 @@ type Event struct {
 	HasNewTerm bool   `json:",omitzero"`
 	// Predecessor is the Entry that was passed to the same Term just before, in one batch or pipeline.
 	Predecessor uint64 `json:",omitzero"`
+	// IsSessionInvalid says that the client was evicted before the call, or has used the sequence for another Entry.
+	IsSessionInvalid bool `json:",omitzero"`
 	// IsExpired says that the call's context, or that of its Term, was done before the call.
 	IsExpired bool       `json:",omitzero"`
 	Outcome   string     `json:",omitzero"`

@@ -1,0 +1,129 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/audit/internal/node"
+	"github.com/lorimer-scheduling/termraft/certs"
+)
+
+func newAuthority(clusterID string) certs.KeyPair {
+	authority, err := certs.NewAuthority(clusterID, 0)
+	if err != nil {
+		panic(err) // the audit's cluster ids are valid
+	}
+	return authority.KeyPair()
+}
+
+// runForeignHost runs a misconfigured host with the id of h and the address book of settings. It belongs to another
+// cluster or, if the cluster uses TLS, may instead have a certificate of another authority, or none.
+func (c *cluster) runForeignHost(random *rand.Rand, h *host, settings node.Settings) {
+	config := termraft.Config{
+		ClusterID: settings.ClusterID, HostID: h.id, DataDir: h.dataDirectory + "-foreign", Peers: settings.Peers,
+		ElectionTimeout: settings.ElectionTimeout,
+	}
+	const otherCluster, otherAuthority, noTLS = "of another cluster", "of another authority", "without TLS"
+	kind := otherCluster
+	if settings.UsesTLS() {
+		kind = drawElement(random, otherCluster, otherAuthority, noTLS)
+	}
+	if kind == otherCluster {
+		config.ClusterID += "-foreign"
+	}
+	if settings.UsesTLS() && kind != noTLS {
+		var err error
+		config.TLS, err = newForeignTLSConfig(config.ClusterID, h.id, settings.Authority)
+		c.abortOnError(err)
+	}
+	c.recordFault("host "+kind, h)
+	foreign, err := startForeignHost(config)
+	if c.abortOnError(err); err != nil {
+		return
+	}
+	// Hosts that are down or paused cannot refuse it, so the time begins at its first connection.
+	c.retryUntilSuccess("foreign host", func() error {
+		if foreign.dialCount.Load() == 0 {
+			return errors.New("the foreign host has opened no connection")
+		}
+		return nil
+	})
+	for end := time.Now().Add(2 * c.ElectionTimeout); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		c.reportFailure("foreign host", foreign.checkIsolation())
+	}
+	c.abortOnError(errors.Join(foreign.Close(), os.RemoveAll(config.DataDir)))
+}
+
+// newForeignTLSConfig presents a certificate of a new authority. It trusts the cluster's too, so that only the
+// cluster's hosts can refuse the chain.
+func newForeignTLSConfig(clusterID string, id termraft.HostID, trusted certs.KeyPair) (*tls.Config, error) {
+	authority, err := certs.NewAuthority(clusterID, 0)
+	if err != nil {
+		return nil, err
+	}
+	hostKeys, issueErr := authority.IssueHost(uint64(id), certs.Options{})
+	certificate, parseErr := tls.X509KeyPair(hostKeys.CertificatePEM, hostKeys.KeyPEM)
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(slices.Concat(trusted.CertificatePEM, authority.KeyPair().CertificatePEM))
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS13},
+		errors.Join(issueErr, parseErr)
+}
+
+// foreignHost runs in the controller. It is the state machine of its fullGroup, which it tries to form with all hosts.
+type foreignHost struct {
+	*termraft.Host
+	dialCount, callCount atomic.Int64
+}
+
+func startForeignHost(config termraft.Config) (f *foreignHost, err error) {
+	f = new(foreignHost)
+	config.Logger = slog.New(slog.DiscardHandler)
+	config.Dial = func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			f.dialCount.Add(1)
+		}
+		return connection, err
+	}
+	if f.Host, err = termraft.Open(config); err != nil {
+		return nil, err
+	}
+	voters := slices.Sorted(maps.Keys(config.Peers))
+	if _, err := f.StartGroup(termraft.GroupConfig{ID: fullGroup, InitialVoters: voters, StateMachine: f}); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *foreignHost) checkIsolation() error {
+	if stats := f.Stats(); stats.ConnectedPeers > 0 || stats.BytesReceived > 0 || f.callCount.Load() > 0 {
+		return fmt.Errorf("the foreign host has %d peers, has received %d bytes, and has had %d calls of Apply or Restore",
+			stats.ConnectedPeers, stats.BytesReceived, f.callCount.Load())
+	}
+	return nil
+}
+
+func (f *foreignHost) Apply(termraft.Entry) any { return f.callCount.Add(1) }
+
+func (f *foreignHost) Snapshot() (io.WriterTo, error) { return strings.NewReader(""), nil }
+
+func (f *foreignHost) Restore(io.Reader) error {
+	f.callCount.Add(1)
+	return nil
+}
