@@ -14,7 +14,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// ErrInvalidBackup says that the input is not a complete, undamaged backup.
+// ErrInvalidBackup says that the input is not a complete, undamaged backup. That includes a backup of a later
+// format version, which a newer build may be able to read; the error's text then names the version.
 var ErrInvalidBackup = storage.ErrInvalidBackup
 
 // BackupOptions configures [Host.Backup].

@@ -130,8 +130,8 @@ func TestVerifyBackupRefusesEveryTruncationAndBitFlip(t *testing.T) {
 		for bit := range 8 * len(backup) {
 			damaged := slices.Clone(backup)
 			damaged[bit/8] ^= 1 << (bit % 8)
-			if _, err := termraft.VerifyBackup(bytes.NewReader(damaged)); err == nil {
-				c.Fatalf("a flip of bit %d was accepted", bit)
+			if _, err := termraft.VerifyBackup(bytes.NewReader(damaged)); !errors.Is(err, termraft.ErrInvalidBackup) {
+				c.Fatalf("a flip of bit %d gave %v, expected ErrInvalidBackup", bit, err)
 			}
 		}
 		_, err := termraft.VerifyBackup(bytes.NewReader(slices.Concat(backup, backup)))

@@ -108,8 +108,9 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 		return nil, fmt.Errorf("%w: it starts with %q, expected %q", ErrInvalidBackup, magic, backupMagic)
 	}
 	if version := binary.LittleEndian.Uint32(prefix[len(backupMagic):]); version != backupVersion {
-		return nil, fmt.Errorf("the backup has format version %d, but this build reads only version %d",
-			version, backupVersion)
+		// No checksum covers the version, so damage to it cannot be told from a later format.
+		return nil, fmt.Errorf("%w, or from a newer build: it has format version %d, but this build reads only version %d",
+			ErrInvalidBackup, version, backupVersion)
 	}
 	kind, body, err := r.readRecord()
 	if err != nil {
