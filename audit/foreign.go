@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -32,17 +31,23 @@ func newAuthority(clusterID string) certs.KeyPair {
 	return authority.KeyPair()
 }
 
-// runForeignHost runs a misconfigured host with the id of h and the address book of settings. It belongs to another
-// cluster or, if the cluster uses TLS, may instead have a certificate of another authority, or none.
-func (c *cluster) runForeignHost(random *rand.Rand, h *host, settings node.Settings) {
+// The kinds of foreign hosts. The last two have the cluster's id.
+const otherCluster, otherAuthority, noTLS = "of another cluster", "of another authority", "without TLS"
+
+// runForeignHosts runs, one after the other, each kind of host that the cluster must refuse.
+func (c *cluster) runForeignHosts(h *host, settings node.Settings) {
+	c.runForeignHost(otherCluster, h, settings)
+	if settings.UsesTLS() {
+		c.runForeignHost(otherAuthority, h, settings)
+		c.runForeignHost(noTLS, h, settings)
+	}
+}
+
+// runForeignHost runs a misconfigured host with the id of h and the address book of settings.
+func (c *cluster) runForeignHost(kind string, h *host, settings node.Settings) {
 	config := termraft.Config{
 		ClusterID: settings.ClusterID, HostID: h.id, DataDir: h.dataDirectory + "-foreign", Peers: settings.Peers,
 		ElectionTimeout: settings.ElectionTimeout,
-	}
-	const otherCluster, otherAuthority, noTLS = "of another cluster", "of another authority", "without TLS"
-	kind := otherCluster
-	if settings.UsesTLS() {
-		kind = drawElement(random, otherCluster, otherAuthority, noTLS)
 	}
 	if kind == otherCluster {
 		config.ClusterID += "-foreign"
@@ -64,7 +69,7 @@ func (c *cluster) runForeignHost(random *rand.Rand, h *host, settings node.Setti
 		}
 		return nil
 	})
-	for end := time.Now().Add(2 * c.ElectionTimeout); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+	for end := time.Now().Add(c.ElectionTimeout); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 		c.reportFailure("foreign host", foreign.checkIsolation())
 	}
 	c.abortOnError(errors.Join(foreign.Close(), os.RemoveAll(config.DataDir)))

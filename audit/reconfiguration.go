@@ -95,7 +95,7 @@ func (c *cluster) moveAddress(random *rand.Rand) {
 	c.abortOnError(c.assignAddress(h.id))
 	c.restartHost(random, h)
 	unlock()
-	c.runForeignHost(random, h, oldSettings)
+	c.runForeignHosts(h, oldSettings)
 	command := node.Command{Action: node.SetPeerAddress, Target: h.id, Address: c.getSettings().Peers[h.id]}
 	runConcurrently(excludeHosts(c.hosts, h), func(other *host) {
 		c.retryUntilSuccess("address", func() error {

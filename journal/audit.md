@@ -49,3 +49,25 @@ Each was built into the library alone, and run with six seeds of one stage, `-du
 | The sample has seven hosts | `large-book` | 6 | `P5 formation`, `P5 status` |
 | `CheckSafeToStop` needs no new replies | `safe-to-stop` | 3 | `safe to stop` |
 | One group may take all of `MaxPendingBytes` | `overload` | 3 | `fairness` |
+| `UsedTerm` is ignored | `disaster`* | 4 | `used term` |
+| A backup record's checksum is not compared | `disaster`* | 2 | `damaged backup` |
+| A restore writes two batches | `disaster`* | 1 | `restore` |
+| `WaitApplied` waits for the index before | `reconfiguration`* | 6 | `wait applied` |
+| `MinAppVersion` is the maximum | `reconfiguration`* | 6 | `app version` |
+| An evicted client's entry is applied | `reconfiguration`* | 6 | `eviction`, `at most once` |
+| The handshake ignores the cluster id | `reconfiguration`* | 2 | `foreign host`, `P5 false loss` |
+| TLS does not verify the chain | `reconfiguration`* | 4 | `foreign host` |
+| A cancelled run is not awaited | `rounds`, `-duration 16s` | 4 | `P3 child`, `P3 overlap` |
+
+\* One round for each seed.
+
+The TLS defect first failed no seed, because a round drew one of three kinds of foreign host. It now runs all three. The
+defect of the runs failed no seed of `reconfiguration`, which has few leader changes, with children that lasted up to
+ET/20. They now last up to ET/4.
+
+## Damaged backups
+
+Damaging a backup before every restore found one bug. No checksum covers the version field, so a flipped bit there was
+refused as a later format, without `ErrInvalidBackup`. The test of every bit flip had asked only for some error. A checksum
+would change the format, and a lost range of bytes would defeat any guess from the next record. So an unknown version now
+wraps `ErrInvalidBackup`, and its text names both causes.

@@ -62,7 +62,7 @@ func injectJobFailure(context.Context) error {
 // runChild outlasts its cancellation, and often its parent, so that a premature next run would overlap it.
 func (r *replica) runChild(ctx context.Context, term *termraft.Term, run record.Event) error {
 	<-ctx.Done()
-	time.Sleep(rand.N(r.node.ElectionTimeout / 20))
+	time.Sleep(rand.N(r.node.ElectionTimeout >> (2 + rand.IntN(4))))
 	r.node.runUnlessQuiet(func() { r.proposeFenced(context.Background(), term, 0) })
 	run.Kind = record.ChildEnd
 	r.node.writeEvent(run)
