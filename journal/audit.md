@@ -55,6 +55,7 @@ Each was built into the library alone, and run with six seeds of one stage, `-du
 | `WaitApplied` waits for the index before | `reconfiguration`* | 6 | `wait applied` |
 | `MinAppVersion` is the maximum | `reconfiguration`* | 6 | `app version` |
 | An evicted client's entry is applied | `reconfiguration`* | 6 | `eviction`, `at most once` |
+| A `Term`'s membership calls are not fenced | `reconfiguration`* | 5 | `P3 ended term`, `catch-up` |
 | The handshake ignores the cluster id | `reconfiguration`* | 2 | `foreign host`, `P5 false loss` |
 | TLS does not verify the chain | `reconfiguration`* | 4 | `foreign host` |
 | A cancelled run is not awaited | `rounds`, `-duration 16s` | 4 | `P3 child`, `P3 overlap` |
