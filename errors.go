@@ -56,19 +56,34 @@ func IsRetryable(err error) bool {
 	return errors.Is(err, ErrNotLeader)
 }
 
-// errOverloadRefusal is prepared once, because an overloaded host must refuse cheaply.
-var errOverloadRefusal = fmt.Errorf("%w: %w", ErrNotLeader, ErrOverloaded)
+// outcomeErrors holds the error that says what is certain, for each outcome.
+var outcomeErrors = [...]error{
+	request.Unknown: ErrOutcomeUnknown, request.NotLeader: ErrNotLeader, request.Committed: ErrApplyTimeout,
+}
+
+// These errors are prepared once. An overloaded host must refuse cheaply, and a call that has reached its deadline must
+// not allocate, which could make it wait for the garbage collector.
+var (
+	errOverloadRefusal = joinOutcomeAndCause(request.NotLeader, ErrOverloaded)
+	timeoutErrors      = [...]error{
+		request.Unknown:   joinOutcomeAndCause(request.Unknown, ErrTimeout),
+		request.NotLeader: joinOutcomeAndCause(request.NotLeader, ErrTimeout),
+		request.Committed: joinOutcomeAndCause(request.Committed, ErrTimeout),
+	}
+)
+
+func joinOutcomeAndCause(outcome request.Outcome, cause error) error {
+	return fmt.Errorf("%w: %w", outcomeErrors[outcome], cause)
+}
 
 func classifyError(result *request.Result) error {
 	switch {
 	case result.IsApplied:
 		return result.Err
-	case result.Outcome == request.Committed:
-		return fmt.Errorf("%w: %w", ErrApplyTimeout, result.Err)
-	case result.Outcome == request.Unknown:
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, result.Err)
-	case errors.Is(result.Err, ErrOverloaded):
+	case errors.Is(result.Err, ErrTimeout):
+		return timeoutErrors[result.Outcome]
+	case result.Outcome == request.NotLeader && errors.Is(result.Err, ErrOverloaded):
 		return errOverloadRefusal
 	}
-	return fmt.Errorf("%w: %w", ErrNotLeader, result.Err)
+	return joinOutcomeAndCause(result.Outcome, result.Err)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,9 @@ import (
 // watchdog enforces the calls' deadline outside the loop. The loop ends calls only in housekeeping, and only those
 // that it has taken from the inbox; on a host that gets a tenth of a core, one step can outlast an election timeout.
 // See journal/fleet-starvation.md.
+//
+// A check allocates nothing, and nothing allocates while it holds a lock that a check needs: a goroutine that allocates
+// during a garbage collection can be parked for tens of milliseconds. See journal/deadline-allocation.md.
 type watchdog struct {
 	electionTimeout time.Duration
 	getTime         func() time.Duration
@@ -23,15 +25,15 @@ type watchdog struct {
 	minCongestedBytes int64
 
 	mutex sync.Mutex
-	// chunks holds the calls since the last check. usedCount is the number of used slots in the last chunk.
-	chunks    []*watchChunk
-	usedCount int
+	// chunks holds the calls since the last check. freeCount is the number of unused slots in the last chunk.
+	chunks    chunkList
+	freeCount int
 	// timer is nil unless a check is scheduled or running, so an idle host has no additional wake-up.
 	timer *time.Timer
 
 	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check, and
 	// so do wasLoopLate and delays.
-	watched     []*watchChunk
+	watched     chunkList
 	wasLoopLate bool
 	delays      checkDelays
 }
@@ -56,10 +58,6 @@ func (w *watchdog) getCallTimeout(isLoopLate bool) time.Duration {
 	return min(loop.GetCallTimeout(w.electionTimeout, isLoopLate), max(safeTimeout, w.electionTimeout*7/10))
 }
 
-// watchChunk holds calls in progress. A call clears its slot when it ends, so the watchdog neither keeps it in memory
-// nor has to read it. A slot is used once.
-type watchChunk [64]atomic.Pointer[request.Request]
-
 func (w *watchdog) getCheckInterval() time.Duration { return w.electionTimeout / 10 }
 
 // watchCall adds call, with the rest of its batch.
@@ -67,14 +65,22 @@ func (w *watchdog) watchCall(call *request.Request) {
 	if !call.HasDeadline() {
 		return
 	}
+	batch := call.ListBatch()
+	var spare chunkList
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, member := range call.ListBatch() {
-		if len(w.chunks) == 0 || w.usedCount == len(watchChunk{}) {
-			w.chunks, w.usedCount = append(w.chunks, new(watchChunk)), 0
+	for spareCount := 0; w.freeCount+spareCount < len(batch); spareCount += slotsPerChunk {
+		w.mutex.Unlock()
+		spare.pushChunk(new(watchChunk))
+		w.mutex.Lock()
+	}
+	for _, member := range batch {
+		if w.freeCount == 0 {
+			w.chunks.pushChunk(spare.popChunk())
+			w.freeCount = slotsPerChunk
 		}
-		member.PublishUntilDone(&w.chunks[len(w.chunks)-1][w.usedCount])
-		w.usedCount++
+		member.PublishUntilDone(&w.chunks.last.slots[slotsPerChunk-w.freeCount])
+		w.freeCount--
 	}
 	if w.timer == nil {
 		w.timer = time.AfterFunc(w.getCheckInterval(), w.checkCalls)
@@ -85,7 +91,7 @@ func (w *watchdog) watchCall(call *request.Request) {
 func (w *watchdog) checkCalls() {
 	w.mutex.Lock()
 	chunks := w.chunks
-	w.chunks = nil
+	w.chunks, w.freeCount = chunkList{}, 0
 	w.mutex.Unlock()
 
 	now := w.getTime()
@@ -96,9 +102,10 @@ func (w *watchdog) checkCalls() {
 	}
 	w.wasLoopLate = isLoopLate
 	expiredBefore := now - w.getCallTimeout(isLoopLate)
-	w.watched = slices.DeleteFunc(append(w.watched, chunks...), func(chunk *watchChunk) bool {
-		return !chunk.expireCalls(expiredBefore)
-	})
+	var remaining chunkList
+	remaining.expireAndTake(&w.watched, expiredBefore)
+	remaining.expireAndTake(&chunks, expiredBefore)
+	w.watched = remaining
 	endedAt := w.getTime()
 	if w.delays.previousCheckAt != 0 {
 		w.delays.addDelay(endedAt - w.delays.previousCheckAt - w.getCheckInterval())
@@ -107,23 +114,9 @@ func (w *watchdog) checkCalls() {
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.watched) == 0 && len(w.chunks) == 0 {
-		w.timer, w.watched, w.wasLoopLate, w.delays = nil, nil, false, checkDelays{}
+	if w.watched.first == nil && w.chunks.first == nil {
+		w.timer, w.wasLoopLate, w.delays = nil, false, checkDelays{}
 	} else {
 		w.timer.Reset(w.getCheckInterval())
 	}
-}
-
-// expireCalls ends the calls that started at or before expiredBefore, and reports whether any other is in progress.
-func (c *watchChunk) expireCalls(expiredBefore time.Duration) (hasCalls bool) {
-	for i := range c {
-		switch call := c[i].Load(); {
-		case call == nil:
-		case call.StartedAt <= expiredBefore:
-			call.Abort(request.ErrTimeout)
-		default:
-			hasCalls = true
-		}
-	}
-	return hasCalls
 }

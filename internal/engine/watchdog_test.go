@@ -141,3 +141,32 @@ func TestOnePauseDuringACheckKeepsTheCallTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestCheckThatEndsCallsDoesNotAllocate(t *testing.T) {
+	const runCount, callsPerRun = 20, 3 * slotsPerChunk
+	w := watchdog{electionTimeout: time.Hour, getTime: func() time.Duration { return 10 * time.Hour }}
+	unexpired := &request.Request{StartedAt: 10 * time.Hour}
+	w.watchCall(unexpired)
+	defer w.timer.Stop()
+	// Each run finds new chunks, as if its calls had been made since the previous check.
+	calls, lists := make([]request.Request, (runCount+1)*callsPerRun), []chunkList{}
+	w.checkCalls()
+	for i := range calls {
+		if w.watchCall(&calls[i]); (i+1)%callsPerRun == 0 {
+			lists, w.chunks = append(lists, w.chunks), chunkList{}
+		}
+	}
+	allocations := testing.AllocsPerRun(runCount, func() {
+		w.chunks, lists = lists[0], lists[1:]
+		w.checkCalls()
+	})
+	if allocations != 0 {
+		t.Errorf("a check allocates %v times, expected 0", allocations)
+	}
+	for i := range calls {
+		if !calls[i].IsDone() || unexpired.IsDone() {
+			t.Fatalf("call %d has ended: %t, and the recent call: %t; expected true and false",
+				i, calls[i].IsDone(), unexpired.IsDone())
+		}
+	}
+}
