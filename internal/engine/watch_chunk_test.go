@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// orderListener counts down remaining, and fails the test if its call ends before the first of the batch.
+type orderListener struct {
+	t         *testing.T
+	first     *request.Request
+	remaining *sync.WaitGroup
+}
+
+func (l *orderListener) HandleDone() {
+	if !l.first.IsDone() {
+		l.t.Error("a later call of a batch ended before the first")
+	}
+	l.remaining.Done()
+}
+
+// watchCall releases its lock to allocate chunks, so other callers and checks change freeCount meanwhile. Each call is
+// overdue at once. Its batch has been attempted, so the end of the first call does not end the others.
+func TestConcurrentBatchesEndCompletelyAndInOrder(t *testing.T) {
+	w := watchdog{electionTimeout: 100 * time.Microsecond, getTime: func() time.Duration { return time.Hour }}
+	var remaining sync.WaitGroup
+	for range 8 {
+		remaining.Go(func() {
+			for size := 1; size <= 3*slotsPerChunk; size++ {
+				batch := make([]*request.Request, size)
+				remaining.Add(size)
+				for i := range batch {
+					batch[i] = &request.Request{}
+					batch[i].SetListener(&orderListener{t: t, first: batch[0], remaining: &remaining})
+				}
+				batch[0].Batch = &batch
+				batch[0].BeginAttempt()
+				w.watchCall(batch[0])
+			}
+		})
+	}
+	allEnded := make(chan struct{})
+	go func() {
+		remaining.Wait()
+		close(allEnded)
+	}()
+	select {
+	case <-allEnded:
+	case <-time.After(time.Minute):
+		t.Fatal("a call has not ended after a minute")
+	}
+}
