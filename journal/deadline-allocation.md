@@ -34,3 +34,10 @@ The path from the deadline to the caller's return no longer allocates:
 - The three errors of a timeout are prepared once. Formatting one took four allocations, on the caller's goroutine.
 
 Two tests count the allocations. A caller can still be parked while it starts a call, which matters only if that lasts about 2 ET.
+
+Three allocations remain, and their effect was not measured:
+
+- A check adds an ended call to its `CompletionQueue`, whose buffer may have to grow. That can park the check for all calls.
+- A caller's first wait creates the call's channel under the call's mutex, which a check takes to end that call. It matters if the
+  wait begins just before the deadline.
+- A membership call that has committed and not finished formats its error after the deadline.
