@@ -75,6 +75,11 @@ It made no difference to 3,000 groups near their limit, and true overload commit
 
 ## What it costs
 
+On a quiet VM the collapse is occasional, and the window costs some of the best case. The first 3 s of 3,200,000 proposals a second, in three
+alternating runs: 1,170, 354 and 1,085 thousand commits a second before (dd8df4e), with 1.19 million `Unknown` in the second; 1,025, 940 and
+963 at e0ad32c, with none. With 0, 1 and 4 busy loops on each core of a shared machine, 90e5b87 committed 1.4, 2.3 and 6.5 times as much as
+before. 30,000 groups survived a burst of contention in three of three runs before and after, so their collapse was not reproduced.
+
 A burst needs several round trips instead of one, which matters when they are slow. The share of calls that succeed, in virtual
 time, before and after:
 

@@ -41,3 +41,6 @@ Three allocations remain, and their effect was not measured:
 - A caller's first wait creates the call's channel under the call's mutex, which a check takes to end that call. It matters if the
   wait begins just before the deadline.
 - A membership call that has committed and not finished formats its error after the deadline.
+
+At e0ad32c, 123 seeds had no violation, 81 of them at 50 or 75 ms. The five failed seeds are among them, but a seed does not fix the
+timing. Before the change, 2 of 72 seeds at 50 ms had failed, so this result alone could be chance: about one time in eight.

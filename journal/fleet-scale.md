@@ -109,6 +109,10 @@ scenario passed again with the client's window: p99 around the total power loss 
 to none. The outside measure of CPU use is an average over about 30 s, so for runs of 30 s it read anything from 23% to 97%; only
 the long run's reading is reported.
 
+At 90e5b87 the scenarios for power, network, a replaced machine, 50 machines and 200 machines with rack faults ran again, and passed. The
+total power loss left 84,211 requests uncommitted for the first time. This client machine had two cores and so one client, whose `MaxInFlight`
+holds 4.4 s of the load. The ramp's peak on 50 machines was 3.33 million a second, against 2.71 on other machines before.
+
 ## A false gap in the checker
 
 A request of embedded load that is in flight when its host is killed has no recorded end, and waits until the host's outage

@@ -13,8 +13,8 @@ import (
 // that it has taken from the inbox; on a host that gets a tenth of a core, one step can outlast an election timeout.
 // See journal/fleet-starvation.md.
 //
-// A check allocates nothing, and nothing allocates while it holds a lock that a check needs: a goroutine that allocates
-// during a garbage collection can be parked for tens of milliseconds. See journal/deadline-allocation.md.
+// A check's own work allocates nothing, and chunks are allocated outside the mutex: a goroutine that allocates during a
+// garbage collection can be parked for tens of milliseconds. See journal/deadline-allocation.md.
 type watchdog struct {
 	electionTimeout time.Duration
 	getTime         func() time.Duration

@@ -12,8 +12,8 @@ const shortElectionTimeout = 150 * time.Millisecond
 // maxAttemptAge is the age, in election timeouts, at which an unresolved attempt is taken to be lost.
 const maxAttemptAge = 4
 
-// GetCallTimeout returns the age from which a call is ended. The first check after 1.7 election timeouts comes at most
-// 0.125 later, and so leaves 0.175 for scheduling delays. A host that is short of CPU time needs a wider margin.
+// GetCallTimeout returns the age from which the loop ends a call. Its first check after 1.7 election timeouts comes at
+// most 0.125 later. A host that is short of CPU time needs a wider margin. The engine's watchdog may end it earlier.
 func GetCallTimeout(electionTimeout time.Duration, isShortOfCPU bool) time.Duration {
 	if isShortOfCPU || electionTimeout < shortElectionTimeout {
 		return electionTimeout * 14 / 10
