@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 )
 
 const (
@@ -112,9 +111,9 @@ func (q *CompletionQueue[T]) collectResults(ready []*queuedFuture[T], completion
 			Tag: item.tag, Result: result, Err: err, Duration: item.duration,
 		})
 	}
-	ready = loop.Reuse(ready)
+	clear(ready)
 	q.mutex.Lock()
-	q.spare = ready
+	q.spare = ready[:0]
 	q.mutex.Unlock()
 	return completions
 }

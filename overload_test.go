@@ -12,14 +12,21 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// limitFollowerBandwidth returns a configuration step under which hosts 2 and 3 each receive bytesPerSecond.
+func limitFollowerBandwidth(bytesPerSecond int) func(*termraft.Config) {
+	limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
+	return func(config *termraft.Config) {
+		limitSecond(config)
+		limitThird(config)
+	}
+}
+
 // The burst is four election timeouts of work for the links, and fits the default MaxPendingBytes.
 func TestOnsetOfOverloadLeavesNoWorkBehind(t *testing.T) {
 	const bytesPerSecond, payloadBytes, burstCount = 16 << 20, 64 << 10, 1024
 	for name, host := range map[string]hostID{"on the leader": 1, "on a follower": 2} {
 		t.Run(name, func(t *testing.T) {
-			limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
-			configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
-			runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+			runCluster(t, options{configure: limitFollowerBandwidth(bytesPerSecond)}, func(t *testing.T, c *fixture) {
 				c.setLeader(1)
 				replica, l := c.GetGroup(host, 1), c.newLoad()
 				for range burstCount {
@@ -148,9 +155,7 @@ func TestLostForwardDoesNotBlockLaterProposals(t *testing.T) {
 // The initial window is several seconds of work for the links, so most of it times out while it is still queued.
 func TestOverloadOfSlowLinksKeepsCommitting(t *testing.T) {
 	const bytesPerSecond, payloadBytes, seconds = 768 << 10, 16 << 10, 20
-	limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
-	configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
-	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{configure: limitFollowerBandwidth(bytesPerSecond)}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		l := c.newLoad()
 		l.addClient(1, 1, time.Millisecond, payloadBytes)
@@ -163,9 +168,7 @@ func TestOverloadOfSlowLinksKeepsCommitting(t *testing.T) {
 
 func TestCancelledCallsLeaveNoWorkBehind(t *testing.T) {
 	const bytesPerSecond, payloadBytes = 8 << 20, 64 << 10
-	limitSecond, limitThird := limitBandwidth(2, bytesPerSecond), limitBandwidth(3, bytesPerSecond)
-	configure := func(config *termraft.Config) { limitSecond(config); limitThird(config) }
-	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{configure: limitFollowerBandwidth(bytesPerSecond)}, func(t *testing.T, c *fixture) {
 		replica := c.setLeader(1)
 		for range 5000 {
 			go func() { _, _ = replica.Propose(newTimeout(t, 20*time.Millisecond), newPayload(payloadBytes)) }()

@@ -46,9 +46,12 @@ func (l *Loop) hasWindow(r *replica) bool {
 // mayHaveLostAttempts reports whether r forwards, and has neither made nor committed an attempt for a quarter of an
 // election timeout. A connection reset loses attempts silently, and only the commit of a later one shows that.
 func (l *Loop) mayHaveLostAttempts(r *replica) bool {
-	w, e := &r.proposals.window, &l.environment
-	return e.Now-max(w.attemptedAt, w.committedAt) >= e.ElectionTimeout/4 && !r.raft.IsLeader()
+	w := &r.proposals.window
+	return l.environment.Now-max(w.attemptedAt, w.committedAt) >= l.getLossTimeout() && !r.raft.IsLeader()
 }
+
+// getLossTimeout returns the time without a commit after which attempts may have been lost.
+func (l *Loop) getLossTimeout() time.Duration { return l.environment.ElectionTimeout / 4 }
 
 // filterWithinWindow passes the pending proposals to dispatch while r has a window.
 func (l *Loop) filterWithinWindow(r *replica, dispatch func(*pendingProposal) (staysPending bool)) {
@@ -106,7 +109,7 @@ func (l *Loop) widenWindow(r *replica, a *attempt) {
 	if !l.isCommitting(w) {
 		w.progressSince = now
 	}
-	if now-w.committedAt >= l.environment.ElectionTimeout/4 {
+	if now-w.committedAt >= l.getLossTimeout() {
 		l.discountLostAttempts(r, a)
 	}
 	waitTime := now - max(a.request.StartedAt, w.progressSince)
@@ -141,8 +144,10 @@ func (l *Loop) isCommitting(w *attemptWindow) bool {
 // from an election drains by itself.
 func (l *Loop) maintainWindow(r *replica) {
 	w, e := &r.proposals.window, &l.environment
-	period := e.ElectionTimeout/8 + l.getNetworkDelay(r)
-	w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
+	if w.recentBytes > 0 { // most replicas make no proposals
+		period := e.ElectionTimeout/8 + l.getNetworkDelay(r)
+		w.recentBytes = int(float64(w.recentBytes) * float64(period) / float64(period+e.Now-w.decayedAt))
+	}
 	w.decayedAt = e.Now
 	cutoff := e.Now - e.ElectionTimeout*3/4
 	if w.progressSince > cutoff || !l.isCommitting(w) || l.hasWindow(r) {
