@@ -19,6 +19,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 const (
@@ -41,8 +42,8 @@ type adminFlags struct {
 func (f *adminFlags) addTo(command *cobra.Command, defaultTimeout time.Duration) {
 	f.outputFlags.addTo(command)
 	flags := command.PersistentFlags()
-	addresses := strings.Split(cmp.Or(os.Getenv("TERMRAFT_ADDRESS"), "127.0.0.1:7101"), ",")
-	flags.StringSliceVarP(&f.addresses, "address", "a", addresses,
+	addresses := input.SplitList(cmp.Or(os.Getenv("TERMRAFT_ADDRESS"), "127.0.0.1:7101"))
+	flags.VarP(newStringListValue(&f.addresses, addresses...), "address", "a",
 		"HTTP `HOST:PORT` of a host, or the URL of an admin handler; $TERMRAFT_ADDRESS")
 	flags.StringVar(&f.tlsFiles.CA, "tls-ca", os.Getenv("TERMRAFT_TLS_CA"),
 		"PEM `file` of the cluster's authority; $TERMRAFT_TLS_CA")
@@ -88,7 +89,7 @@ func (f *adminFlags) newClients() (clients []*adminClient, err error) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	for _, address := range f.addresses {
-		text := strings.TrimSpace(address)
+		text := address
 		if !strings.Contains(text, "://") {
 			text = scheme + text
 		}

@@ -25,8 +25,7 @@ type groupSelection struct {
 }
 
 func addGroupFlag(command *cobra.Command, ids *[]uint, usage string) {
-	command.Flags().UintSliceVarP(ids, "group", "g", nil, usage)
-	command.Flags().Lookup("group").DefValue = "" // instead of "[]" in the help
+	command.Flags().VarP(newDecimalListValue(ids), "group", "g", usage)
 	addCompletions(command, "group")
 }
 

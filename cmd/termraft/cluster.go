@@ -43,7 +43,7 @@ are down at once, the command exits with an error.`,
 	f.addTo(command, slog.LevelWarn)
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "termraft-data", "directory that holds each host's data directory")
-	flags.Uint16Var(&f.basePort, "base-port", 7100,
+	flags.Var(newDecimalValue(&f.basePort, 7100), "base-port",
 		"host N listens on this port +N (HTTP), +100+N (pipelined) and +200+N (peers); 0 picks free ports")
 	flags.DurationVar(&f.restartDelay, "restart-delay", 5*time.Second, "delay before a host that exited is restarted")
 	return command

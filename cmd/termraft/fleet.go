@@ -46,7 +46,8 @@ func addFleetFlags(command *cobra.Command, options *fleet.Options) {
 		"directory under which the hosts keep their data during the run (default: the output directory)")
 	flags.StringVar(&options.HistoryDirectory, "history", "",
 		"directory under which the history is recorded (default: shared memory if it fits, else the data directory)")
-	flags.IntVar(&options.CoresPerHost, "cores-per-host", 0, "pin each host to this many cores, clients to the rest")
+	flags.Var(newDecimalValue(&options.CoresPerHost, 0), "cores-per-host",
+		"pin each host to this many cores, clients to the rest")
 	flags.BoolVar(&options.Profile, "profile", false, "write CPU and heap profiles of each process to OUTPUT/profiles")
 }
 
@@ -116,9 +117,10 @@ func newFleetMachineCommand() *cobra.Command {
 	}
 	addFleetFlags(command, &options)
 	flags := command.Flags()
-	flags.StringSliceVar(&membership.Machines, "machines", nil, "name or address of every machine, in index order")
-	flags.IntVar(&membership.Index, "index", 0, "this machine's index in --machines, from 0")
-	flags.IntVar(&membership.BasePort, "base-port", 7400, "lowest TCP port; each host uses two, all below 16384")
+	flags.Var(newStringListValue(&membership.Machines), "machines", "name or address of every machine, in index order")
+	flags.Var(newDecimalValue(&membership.Index, 0), "index", "this machine's index in --machines, from 0")
+	flags.Var(newDecimalValue(&membership.BasePort, 7400), "base-port",
+		"lowest TCP port; each host uses two, all below 16384")
 	flags.StringVar(&startAt, "start-at", "", "time 0, in RFC 3339 format or as Unix seconds")
 	for _, name := range []string{"machines", "index", "start-at"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))

@@ -39,7 +39,8 @@ Exit codes: 0 listed, 1 error.`,
 		},
 	}
 	addGroupFlag(command, &groups, "only these group `IDs`")
-	command.Flags().Uint64Var(&member, "member", 0, "only the groups of which the host with this `ID` is a member")
+	command.Flags().Var(newDecimalValue(&member, 0), "member",
+		"only the groups of which the host with this `ID` is a member")
 	addCompletions(command, "member")
 	return command
 }

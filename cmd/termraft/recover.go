@@ -48,7 +48,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 	}
 	f.addTo(command)
 	flags := command.Flags()
-	flags.UintSliceVar(&f.lostHosts, "lost", nil, "`IDs` of the hosts whose disks are given up, comma-separated")
+	flags.Var(newDecimalListValue(&f.lostHosts), "lost", "`IDs` of the hosts whose disks are given up, comma-separated")
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
 	addUsedTermFlag(command, &f.usedTerm)

@@ -46,8 +46,9 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory to create; it must be empty or absent")
 	flags.StringVar(&f.clusterID, "cluster-id", "", "name of the new cluster, which must not have been used before")
-	flags.Uint64Var(&f.hostID, "id", 0, "this host's ID in the new cluster")
-	flags.UintSliceVar(&f.voters, "voters", nil, "host `IDs` that become every group's voters, instead of the backup's")
+	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID in the new cluster")
+	flags.Var(newDecimalListValue(&f.voters), "voters",
+		"host `IDs` that become every group's voters, instead of the backup's")
 	addUsedTermFlag(command, &f.usedTerm)
 	flags.BoolVar(&f.verifyOnly, "verify", false, "only verify and describe the backups")
 	command.MarkFlagsRequiredTogether("data-dir", "cluster-id", "id")
@@ -57,7 +58,7 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 }
 
 func addUsedTermFlag(command *cobra.Command, usedTerm *uint64) {
-	command.Flags().Uint64Var(usedTerm, "used-term", 0,
+	command.Flags().Var(newDecimalValue(usedTerm, 0), "used-term",
 		"highest `term` in use as a fencing token; the new terms exceed it, whatever the clock says")
 }
 

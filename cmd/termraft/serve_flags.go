@@ -26,8 +26,8 @@ const maxServeGroupCount = 100_000
 
 func (f *schedulerFlags) addTo(command *cobra.Command, defaultLogLevel slog.Level) {
 	flags := command.Flags()
-	flags.IntVar(&f.groupCount, "groups", 300, "number of groups; their IDs start at 1")
-	flags.IntVar(&f.replicaCount, "replicas", 5, "replicas of each group, at most one on each host")
+	flags.Var(newDecimalValue(&f.groupCount, 300), "groups", "number of groups; their IDs start at 1")
+	flags.Var(newDecimalValue(&f.replicaCount, 5), "replicas", "replicas of each group, at most one on each host")
 	flags.DurationVar(&f.electionTimeout, "election-timeout", time.Second, "Raft election timeout")
 	flags.DurationVar(&f.leaseDuration, "lease-duration", scheduler.DefaultLeaseDuration,
 		"time after a worker's latest renewal at which it expires")
@@ -83,8 +83,9 @@ flight and hands over its leaderships.`,
 	}
 	f.addTo(command, slog.LevelInfo)
 	flags := command.Flags()
-	flags.Uint64Var(&f.hostID, "id", 0, "this host's ID, which --peers must list (required)")
-	flags.StringSliceVar(&f.peers, "peers", nil, "`ID=HOST:PORT` of every host's peer port, comma-separated (required)")
+	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID, which --peers must list (required)")
+	flags.Var(newStringListValue(&f.peers), "peers",
+		"`ID=HOST:PORT` of every host's peer port, comma-separated (required)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory, created if absent (required)")
 	flags.StringVar(&f.clusterID, "cluster-id", "termraft-scheduler", "cluster name; peers with another are refused")
 	flags.StringVar(&f.listenAddress, "listen", "", "address of the peer port (default: this host's entry in --peers)")
@@ -111,7 +112,7 @@ flight and hands over its leaderships.`,
 func (f *serveFlags) parsePeers() (map[termraft.HostID]string, error) {
 	peers := map[termraft.HostID]string{}
 	for _, entry := range f.peers {
-		idText, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		idText, address, _ := strings.Cut(entry, "=")
 		id, idErr := strconv.ParseUint(idText, 10, 64)
 		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil || id == 0 {
 			return nil, fmt.Errorf("--peers has the entry %q, expected ID=HOST:PORT with a positive ID", entry)

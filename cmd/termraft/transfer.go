@@ -41,7 +41,7 @@ list the leader. To keep leadership off a host, use "termraft drain".
 	}
 	flags.addTo(command, time.Minute)
 	selection.addTo(command)
-	command.Flags().Uint64Var(&target, "to", 0, "`ID` of the host that is to lead; it must be a voter")
+	command.Flags().Var(newDecimalValue(&target, 0), "to", "`ID` of the host that is to lead; it must be a voter")
 	command.Flags().BoolVar(&shouldStepDown, "step-down", false, "hand over to the best follower")
 	addCompletions(command, "to")
 	command.MarkFlagsOneRequired("to", "step-down")
