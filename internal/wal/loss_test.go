@@ -348,8 +348,8 @@ func TestOpenRefusesForeignDirectoryAndChangesNothing(t *testing.T) {
 			_, err := o.FS.LockDirectory(o.Directory)
 			requireNoError(t, err)
 		},
-		"format version is 2": func(o *Options) {
-			content := append(binary.LittleEndian.AppendUint32([]byte(metadataMagic), 2), "other fields"...)
+		"format version is 3": func(o *Options) {
+			content := append(binary.LittleEndian.AppendUint32([]byte(metadataMagic), 3), "other fields"...)
 			content = binary.LittleEndian.AppendUint32(content, wire.UpdateChecksum(0, content))
 			overwriteFile(t, o.FS, filepath.Join(o.Directory, metadataName), content)
 		},

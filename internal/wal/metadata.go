@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	formatVersion = 1
-	metadataMagic = "termraft"
+	// formatVersion covers the whole directory. Records of every version from oldestFormatVersion on decode unchanged.
+	formatVersion       = 2
+	oldestFormatVersion = 1
+	metadataMagic       = "termraft"
 )
 
 // fileRecord is what the metadata stores about a segment file.
@@ -25,6 +27,7 @@ type fileRecord struct {
 
 // metadata is the content of the metadata file.
 type metadata struct {
+	version   uint32 // as decoded; encode always writes formatVersion
 	clusterID string
 	hostID    wire.HostID
 	logID     uint64
@@ -68,12 +71,13 @@ func decodeMetadata(content []byte) (metadata, error) {
 		return metadata{}, fmt.Errorf("%w: file %q failed its checksum", ErrCorrupt, metadataName)
 	}
 	d := wire.NewDecoder(content[len(metadataMagic):end])
-	if version := d.ReadFixed32(); version != formatVersion {
-		return metadata{}, fmt.Errorf("the format version is %d, but this build reads only version %d",
-			version, formatVersion)
+	version := d.ReadFixed32()
+	if version < oldestFormatVersion || version > formatVersion {
+		return metadata{}, fmt.Errorf("the format version is %d, but this build reads only versions %d to %d",
+			version, oldestFormatVersion, formatVersion)
 	}
 	m := metadata{
-		clusterID: string(d.ReadBytes()), hostID: wire.HostID(d.ReadUvarint()), logID: d.ReadFixed64(),
+		version: version, clusterID: string(d.ReadBytes()), hostID: wire.HostID(d.ReadUvarint()), logID: d.ReadFixed64(),
 		loss: wire.Loss(d.ReadUint8()), lossCount: d.ReadFixed32(),
 		identity: decodeIdentity(&d), markerIdentity: decodeIdentity(&d), markerTime: int64(d.ReadFixed64()),
 	}

@@ -44,10 +44,7 @@ func Inspect(filesystem vfs.FS, directory string) (Description, error) {
 		}
 		description = Description{
 			ClusterID: r.metadata.clusterID, HostID: r.metadata.hostID, Host: r.buildStoredHost(), Findings: r.findings,
-			QuarantinedFiles: r.listing.quarantinedNames,
-		}
-		if r.hasMetadata {
-			description.FormatVersion = formatVersion
+			FormatVersion: int(r.metadata.version), QuarantinedFiles: r.listing.quarantinedNames,
 		}
 		for _, file := range r.files {
 			description.DiskBytes += file.size

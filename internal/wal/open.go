@@ -145,8 +145,8 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	return host, l.advanceMarker()
 }
 
-// commitLoss makes the detected loss durable, together with the present identity of all files.
-func (l *Log) commitLoss(listing *directoryListing) error {
+// commitRecovery atomically stores any detected loss, the present identity of all files, and formatVersion.
+func (l *Log) commitRecovery(listing *directoryListing) error {
 	if err := l.directory.recordMarkerIdentity(listing, &l.metadata); err != nil {
 		return err
 	}
@@ -170,7 +170,10 @@ func (l *Log) resumeLog(r *recovery) error {
 				return err
 			}
 		}
-		if err := l.commitLoss(&r.listing); err != nil {
+	}
+	// An earlier build must refuse the directory before it holds a record that this build has encoded.
+	if r.detectedLoss != wire.LossNone || r.metadata.version < formatVersion {
+		if err := l.commitRecovery(&r.listing); err != nil {
 			return err
 		}
 	}

@@ -23,7 +23,7 @@ func (l *Log) rebuildLog(r *recovery, host *wire.StoredHost, logID uint64) error
 		return err
 	}
 	l.deferMetadata = false
-	if err := l.commitLoss(&r.listing); err != nil {
+	if err := l.commitRecovery(&r.listing); err != nil {
 		return err
 	}
 	return l.directory.removeUnlistedFiles(&r.listing, l.files, true)
