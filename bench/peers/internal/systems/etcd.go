@@ -37,6 +37,8 @@ const (
 	etcdTick
 	// etcdWakeUp starts another iteration for groups that became ready during the last one.
 	etcdWakeUp
+	// etcdWriteDone reports that the write in flight is durable.
+	etcdWriteDone
 )
 
 type etcdEvent struct {
@@ -59,10 +61,13 @@ type etcdGroup struct {
 	isLeader     atomic.Bool
 	isDirty      bool
 	requests     []load.Request
-	ready        raft.Ready
 	appliedIndex uint64
 	// compactIndex is known to be on all replicas.
 	compactIndex uint64
+	// isDeferred is set while requests wait for the end of the write in flight.
+	isDeferred bool
+	// mayProbe is set if, since the last Ready, the group received a message that an empty append may have to answer.
+	mayProbe bool
 }
 
 type etcdAttempt struct {
@@ -70,41 +75,47 @@ type etcdAttempt struct {
 	deadline time.Duration
 }
 
-// etcd drives one RawNode per group from one loop, with one log file and one fdatasync per iteration. It has no
-// recovery, checksums or snapshots, and acknowledges a proposal directly from the loop.
+// etcd drives one RawNode per group from one loop. A second goroutine writes and syncs one log file for all groups. It
+// has no recovery, checksums or snapshots, and acknowledges a proposal directly from the loop.
 type etcd struct {
 	environment Environment
 	mesh        *datapath.Mesh
-	logFile     *datapath.LogFile
+	writes      chan []byte
 	events      *load.Queue[etcdEvent]
 	groups      []etcdGroup
 	// The remaining fields belong to the loop.
-	dirtyGroups []*etcdGroup
-	readyGroups []*etcdGroup
-	attempts    []etcdAttempt
-	logBuffer   []byte
-	sendBuffers [load.HostCount][]byte
+	dirtyGroups    []*etcdGroup
+	readyGroups    []*etcdGroup
+	deferredGroups []*etcdGroup
+	attempts       []etcdAttempt
+	sendBuffers    [load.HostCount][]byte
+	// nextWrite accumulates while currentWrite is in flight.
+	nextWrite    etcdWrite
+	currentWrite etcdWrite
+	isWriting    bool
 }
 
 func openEtcd(environment Environment) (load.System, error) {
 	debug.SetGCPercent(peerGCPercent)
 	e := &etcd{
 		environment: environment,
+		writes:      make(chan []byte, 1),
 		events:      load.NewQueue[etcdEvent](),
 		groups:      make([]etcdGroup, environment.GroupCount),
 	}
-	var err error
 	for index := range e.groups {
-		if err = e.startGroup(index); err != nil {
+		if err := e.startGroup(index); err != nil {
 			return nil, err
 		}
 	}
-	if e.logFile, err = datapath.CreateLogFile(environment.DataDirectory); err != nil {
+	logFile, err := datapath.CreateLogFile(environment.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	if e.mesh, err = datapath.OpenMesh(environment.Addresses, environment.Host, e.receiveMessages); err != nil {
 		return nil, err
 	}
+	go e.runWriter(logFile)
 	go e.events.ConsumeBatches(e.handleEvents)
 	go func() {
 		for range time.Tick(tickInterval) {
@@ -128,15 +139,16 @@ func (e *etcd) startGroup(index int) error {
 		return err
 	}
 	group.node, err = raft.NewRawNode(&raft.Config{
-		ID:              uint64(e.environment.Host + 1),
-		ElectionTick:    ticksPerElection,
-		HeartbeatTick:   1,
-		Storage:         group.storage,
-		MaxSizePerMsg:   1 << 20,
-		MaxInflightMsgs: 256,
-		CheckQuorum:     true,
-		PreVote:         true,
-		Logger:          &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		ID:                 uint64(e.environment.Host + 1),
+		ElectionTick:       ticksPerElection,
+		HeartbeatTick:      1,
+		Storage:            group.storage,
+		MaxSizePerMsg:      1 << 20,
+		MaxInflightMsgs:    256,
+		CheckQuorum:        true,
+		PreVote:            true,
+		AsyncStorageWrites: true,
+		Logger:             &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil || load.GetHomeHost(index) != e.environment.Host {
 		return err
@@ -175,22 +187,37 @@ func (e *etcd) handleEvents(events []etcdEvent) {
 	for _, event := range events {
 		switch event.kind {
 		case etcdWakeUp:
+		case etcdWriteDone:
+			e.finishWrite()
 		case etcdTick:
 			e.tickGroups()
 		case etcdMessage:
 			group := &e.groups[event.envelope.group]
 			group.compactIndex = max(group.compactIndex, event.envelope.compactIndex)
+			group.mayProbe = group.mayProbe || !isAppendAcceptance(event.envelope.message)
 			_ = group.node.Step(event.envelope.message) // A dropped forwarded proposal times out on its sender.
 			e.markDirty(group)
 		case etcdProposal:
-			group := &e.groups[event.request.Group]
-			group.requests = append(group.requests, event.request)
-			e.markDirty(group)
+			e.queueRequest(event.request)
 		}
 	}
 	e.processReadyGroups()
 	if len(e.dirtyGroups) > 0 {
 		e.events.Push(etcdEvent{kind: etcdWakeUp})
+	}
+}
+
+// queueRequest defers a request while a write is in flight. It could not be written any sooner, and all of a group's
+// deferred requests then share one append message for each follower.
+func (e *etcd) queueRequest(request load.Request) {
+	group := &e.groups[request.Group]
+	group.requests = append(group.requests, request)
+	switch {
+	case !e.isWriting:
+		e.markDirty(group)
+	case !group.isDeferred:
+		group.isDeferred = true
+		e.deferredGroups = append(e.deferredGroups, group)
 	}
 }
 
@@ -241,71 +268,4 @@ func (e *etcd) proposeRequests(group *etcdGroup) {
 		}
 	}
 	group.requests = group.requests[:0]
-}
-
-// processReadyGroups handles one Ready of each dirty group. Only votes and append responses wait for the sync.
-func (e *etcd) processReadyGroups() {
-	e.readyGroups, e.logBuffer = e.readyGroups[:0], e.logBuffer[:0]
-	for _, group := range e.dirtyGroups {
-		group.isDirty = false
-		if len(group.requests) > 0 {
-			e.proposeRequests(group)
-		}
-		if group.node.HasReady() {
-			group.ready = group.node.Ready()
-			e.readyGroups = append(e.readyGroups, group)
-		}
-	}
-	e.dirtyGroups = e.dirtyGroups[:0]
-	e.sendMessages(false)
-	for _, group := range e.readyGroups {
-		e.storeAndApply(group)
-	}
-	if len(e.logBuffer) > 0 {
-		e.logFile.WriteDurably(e.logBuffer)
-	}
-	e.sendMessages(true)
-	for _, group := range e.readyGroups {
-		group.node.Advance(group.ready)
-		group.ready = raft.Ready{}
-		if group.node.HasReady() {
-			e.markDirty(group)
-		}
-	}
-}
-
-func (e *etcd) storeAndApply(group *etcdGroup) {
-	ready := &group.ready
-	if ready.SoftState != nil {
-		group.isLeader.Store(ready.RaftState == raft.StateLeader)
-	}
-	if ready.MustSync {
-		e.logBuffer = appendUvarints(e.logBuffer, uint64(group.index), ready.GetTerm(), ready.GetVote())
-		e.logBuffer = appendEtcdEntries(e.logBuffer, ready.Entries)
-	}
-	_ = group.storage.Append(ready.Entries) // MemoryStorage.Append always returns nil.
-	for _, entry := range ready.CommittedEntries {
-		group.appliedIndex = entry.GetIndex()
-		if len(entry.Data) > 0 {
-			e.environment.Tracker.GetStateMachine(group.index).ApplyAndAcknowledge(entry.Data)
-		}
-	}
-}
-
-// sendMessages sends the ready groups' messages that require the sync, or those that do not.
-func (e *etcd) sendMessages(isAfterSync bool) {
-	for _, group := range e.readyGroups {
-		for _, message := range group.ready.Messages {
-			kind := message.GetType()
-			needsSync := kind == raftpb.MsgAppResp || kind == raftpb.MsgVoteResp || kind == raftpb.MsgVote
-			if needsSync == isAfterSync {
-				buffer := &e.sendBuffers[message.GetTo()-1]
-				*buffer = appendEtcdEnvelope(*buffer, etcdEnvelope{group.index, group.compactIndex, message})
-			}
-		}
-	}
-	for peer, buffer := range e.sendBuffers {
-		e.mesh.Send(peer, buffer)
-		e.sendBuffers[peer] = buffer[:0]
-	}
 }
