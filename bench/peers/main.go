@@ -13,6 +13,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +22,16 @@ import (
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/host"
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/systems"
 )
+
+const synopsis = `Usage:
+  peers [flags]
+        run five hosts on this machine
+  peers machine -machines A,B,C,D,E -index I -start-at TIME -output DIRECTORY [flags]
+        run one host; give every machine the same arguments, except for -index and directories
+  peers merge [-timeline] FILE...
+        check the five machines' result files, and print their tables
+Flags:
+`
 
 func main() {
 	host.ServeIfRequested()
@@ -41,9 +52,14 @@ type arguments struct {
 	workloadNames []string
 	// workload receives the flags that override a workload's settings.
 	workload driver.Workload
+	// machine is nil unless the subcommand is machine.
+	machine *driver.MachineOptions
 }
 
 func runCommand(ctx context.Context, commandLine []string, tables, progress io.Writer) error {
+	if len(commandLine) > 0 && commandLine[0] == "merge" {
+		return runMerge(commandLine[1:], tables, progress)
+	}
 	common, err := parseArguments(commandLine, driver.Workload{}, progress)
 	if err != nil {
 		return err
@@ -61,6 +77,9 @@ func runCommand(ctx context.Context, commandLine []string, tables, progress io.W
 		}
 		workloads = append(workloads, specific.workload)
 	}
+	if common.machine != nil {
+		return driver.RunMachine(ctx, common.options, *common.machine, workloads)
+	}
 	var failures []error
 	for _, workload := range workloads {
 		if ctx.Err() == nil {
@@ -70,11 +89,55 @@ func runCommand(ctx context.Context, commandLine []string, tables, progress io.W
 	return errors.Join(failures...)
 }
 
+func runMerge(commandLine []string, tables, progress io.Writer) error {
+	options := driver.Options{Tables: log.New(tables, "", 0), Progress: log.New(progress, "", 0)}
+	flags := newFlagSet(&options, progress)
+	if err := flags.Parse(commandLine); err != nil {
+		return err
+	}
+	return driver.MergeMachines(options, flags.Args())
+}
+
+// newFlagSet returns the flags that all subcommands have.
+func newFlagSet(options *driver.Options, output io.Writer) *flag.FlagSet {
+	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
+	flags.SetOutput(output)
+	flags.Usage = func() {
+		_, _ = io.WriteString(output, synopsis)
+		flags.PrintDefaults()
+	}
+	flags.BoolVar(&options.PrintTimeline, "timeline", false, "print a per-second table of each trial")
+	return flags
+}
+
+func defineMachineFlags(flags *flag.FlagSet) *driver.MachineOptions {
+	machine := &driver.MachineOptions{}
+	flags.Func("machines", "comma-separated `addresses` of the five machines, without ports", func(text string) error {
+		machine.Machines = strings.Split(text, ",")
+		return nil
+	})
+	flags.IntVar(&machine.Index, "index", -1, "this machine's index in -machines, from 0")
+	flags.Func("start-at", "`time` of the first trial, in RFC 3339 format or as Unix seconds", func(text string) error {
+		if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+			machine.StartTime = time.Unix(seconds, 0)
+			return nil
+		}
+		return machine.StartTime.UnmarshalText([]byte(text))
+	})
+	flags.IntVar(&machine.BasePort, "base-port", 7600, "TCP port of the first trial; each further trial uses the next")
+	flags.DurationVar(&machine.SetupTime, "setup-time", 10*time.Second, "time to start hosts and assign leaders")
+	flags.DurationVar(&machine.DrainTime, "drain-time", 10*time.Second, "time for replicas to converge after the load")
+	return machine
+}
+
 // parseArguments parses commandLine, with defaults as the value of each workload setting that it omits.
 func parseArguments(commandLine []string, defaults driver.Workload, output io.Writer) (arguments, error) {
 	parsed := arguments{workloadNames: []string{"calm"}, workload: defaults}
-	flags := flag.NewFlagSet("peers", flag.ContinueOnError)
-	flags.SetOutput(output)
+	flags := newFlagSet(&parsed.options, output)
+	if len(commandLine) > 0 && commandLine[0] == "machine" {
+		parsed.machine = defineMachineFlags(flags)
+		commandLine = commandLine[1:]
+	}
 	defineList := func(target *[]string, name, usage string) {
 		flags.Func(name, usage, func(text string) error {
 			*target = strings.Split(text, ",")
@@ -83,7 +146,7 @@ func parseArguments(commandLine []string, defaults driver.Workload, output io.Wr
 	}
 	workloadUsage := "comma-separated `names` (default calm), which set the defaults of the load:"
 	for _, workload := range driver.ListWorkloads() {
-		workloadUsage += fmt.Sprintf("\n  %-10s %s", workload.Name, workload.Description)
+		workloadUsage += fmt.Sprintf("\n  %-14s %s", workload.Name, workload.Description)
 	}
 	defineList(&parsed.workloadNames, "workload", workloadUsage)
 	defineList(&parsed.workload.Systems, "systems",
@@ -91,7 +154,7 @@ func parseArguments(commandLine []string, defaults driver.Workload, output io.Wr
 
 	config := &parsed.workload.Config
 	flags.Float64Var(&config.Rate, "rate", config.Rate,
-		"proposals per second over all hosts; the first rate of a search; the sustainable rate of overload")
+		"proposals/s over all hosts; the first rate of max-rate; replaces the search of overload and sustained-rate")
 	flags.IntVar(&config.Window, "window", config.Window, "closed loop: outstanding proposals per proposing host")
 	flags.IntVar(&config.GroupCount, "groups", config.GroupCount, "number of groups")
 	flags.IntVar(&config.PayloadBytes, "payload", config.PayloadBytes, "bytes per proposal, at least 16")
@@ -110,7 +173,6 @@ func parseArguments(commandLine []string, defaults driver.Workload, output io.Wr
 	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for the hosts' profiles and logs")
 	defineList(&options.Profiles, "profile", fmt.Sprintf("comma-separated `names` from %v", host.ProfileNames))
 	flags.StringVar(&options.HostEnvironment, "host-env", "", "space-separated `NAME=VALUE` pairs for the hosts")
-	flags.BoolVar(&options.PrintTimeline, "timeline", false, "print a per-second table of each trial")
 	if err := flags.Parse(commandLine); err != nil {
 		return arguments{}, err
 	}

@@ -31,8 +31,14 @@ func runTinyLoad(t *testing.T, system, workload string) map[string]float64 {
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("data directory has entries %v (error %v), expected none", entries, err)
 	}
+	return parseCompletedTable(t, tables.String())
+}
+
+// parseCompletedTable returns the first column of table by row name, and checks that all requests completed.
+func parseCompletedTable(t *testing.T, table string) map[string]float64 {
+	t.Helper()
 	values := map[string]float64{}
-	for line := range strings.Lines(tables.String()) {
+	for line := range strings.Lines(table) {
 		if cells := strings.Split(line, "|"); len(cells) > 2 {
 			if value, err := strconv.ParseFloat(strings.NewReplacer(" ", "", ",", "").Replace(cells[2]), 64); err == nil {
 				values[strings.TrimSpace(cells[1])] = value
@@ -40,7 +46,7 @@ func runTinyLoad(t *testing.T, system, workload string) map[string]float64 {
 		}
 	}
 	if count, isPresent := values["Requests never completed"]; !isPresent || count != 0 || values["p50, ms"] <= 0 {
-		t.Errorf("expected all requests to complete:\n%s", tables.String())
+		t.Errorf("expected all requests to complete:\n%s", table)
 	}
 	return values
 }
@@ -63,7 +69,7 @@ func TestKillShowsAsCommitGap(t *testing.T) {
 }
 
 func TestInvalidArgumentsAreNamed(t *testing.T) {
-	for commandLine, expected := range map[string]string{
+	checkCommandErrors(t, map[string]string{
 		"-workload unknown": `unknown workload "unknown"`,
 		"-systems unknown":  `unknown system "unknown"`,
 		"-payload 15":       "payload is 15",
@@ -72,7 +78,12 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		"-rate -1":          "rate is -1",
 		"-profile cpu":      "requires an output directory",
 		"calm":              `unexpected argument "calm"`,
-	} {
+	})
+}
+
+func checkCommandErrors(t *testing.T, expectedErrors map[string]string) {
+	t.Helper()
+	for commandLine, expected := range expectedErrors {
 		err := runCommand(t.Context(), strings.Fields(commandLine), io.Discard, io.Discard)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v, expected it to contain %q", commandLine, err, expected)

@@ -36,10 +36,11 @@ type hostProcess struct {
 	client  *rpc.Client
 }
 
-// cluster is the host processes of one trial, and their working directory.
+// cluster is this machine's host processes of one trial, and their working directory.
 type cluster struct {
 	directory string
-	processes []hostProcess
+	// processes is keyed by host index.
+	processes map[int]hostProcess
 }
 
 // selectCores returns the cores of all hosts, or nil if fewer than needed are available from firstCore on.
@@ -92,8 +93,10 @@ func (c *cluster) getLogPath(index int) string {
 	return filepath.Join(c.directory, fmt.Sprintf("host%d.log", index))
 }
 
-// startProcess starts the next host, pinned to cores unless that is empty.
-func (c *cluster) startProcess(executable string, environment []string, cores []int, counters *os.File) error {
+// startProcess starts the host with the given index, pinned to cores unless that is empty.
+func (c *cluster) startProcess(
+	index int, executable string, environment []string, cores []int, counters *os.File,
+) error {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err != nil {
 		return fmt.Errorf("socketpair: %w", err)
@@ -101,7 +104,7 @@ func (c *cluster) startProcess(executable string, environment []string, cores []
 	client := rpc.NewClient(os.NewFile(uintptr(descriptors[0]), "control"))
 	hostSocket := os.NewFile(uintptr(descriptors[1]), "control")
 	defer func() { _ = hostSocket.Close() }()
-	output, err := os.Create(c.getLogPath(len(c.processes)))
+	output, err := os.Create(c.getLogPath(index))
 	if err != nil {
 		return errors.Join(err, client.Close())
 	}
@@ -113,7 +116,7 @@ func (c *cluster) startProcess(executable string, environment []string, cores []
 	if err := startPinned(command, cores); err != nil {
 		return errors.Join(err, client.Close())
 	}
-	c.processes = append(c.processes, hostProcess{command, client})
+	c.processes[index] = hostProcess{command, client}
 	return nil
 }
 

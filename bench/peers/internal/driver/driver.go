@@ -93,20 +93,13 @@ func (o *Options) prepareOptions() (err error) {
 // RunWorkload runs the workload's systems alternately for each round, and prints its table. A system that fails runs no
 // further rounds, and the error is returned after the table. A system that does not support the workload is omitted.
 func RunWorkload(ctx context.Context, options Options, workload Workload) error {
-	if err := errors.Join(options.prepareOptions(), workload.validateConfig()); err != nil {
+	candidates, err := workload.prepareCandidates()
+	if err := errors.Join(options.prepareOptions(), err); err != nil {
 		return err
 	}
-	workload.Config.ChurnGroupCount = min(workload.Config.ChurnGroupCount, workload.Config.GroupCount)
 	cores, err := selectCores(options.FirstCore)
 	if err != nil {
 		return err
-	}
-	candidates := make([]candidate, len(workload.Systems))
-	for index, text := range workload.Systems {
-		if candidates[index], err = parseCandidate(text); err != nil {
-			return err
-		}
-		candidates[index].err = candidates[index].CheckSupport(workload.Config)
 	}
 	var failures []error
 	for round := range options.RoundCount {
@@ -115,11 +108,8 @@ func RunWorkload(ctx context.Context, options Options, workload Workload) error 
 			if next.err != nil || ctx.Err() != nil {
 				continue
 			}
-			template := trial{
-				options: &options, candidate: *next, config: workload.Config, cores: cores,
-				name: fmt.Sprintf("%s-%s-round%d", workload.Name, next.label, round+1),
-			}
-			template.config.Seed = options.Seed + uint64(round)
+			template := newTrial(&options, workload, *next, round)
+			template.cores = cores
 			if result, err := runRound(ctx, template, workload.procedure); err != nil {
 				next.err = fmt.Errorf("%s: %w", template.name, err)
 				failures = append(failures, next.err)
@@ -129,7 +119,7 @@ func RunWorkload(ctx context.Context, options Options, workload Workload) error 
 			}
 		}
 	}
-	printHeading(options, workload, cores)
+	printHeading(options, workload, describePinning(cores))
 	printComparison(options.Tables, candidates)
 	return errors.Join(append(failures, ctx.Err())...)
 }
@@ -148,15 +138,16 @@ func runRound(ctx context.Context, template trial, steps procedure) (*measuremen
 		next.name += fmt.Sprintf("-rate%.0f", rate)
 		return runAndPrintTrial(ctx, next)
 	}
-	// For an overload, a configured rate replaces the search.
-	overload := template.config
-	rate := overload.Rate
-	if steps == searchRate || rate == 0 {
-		if rounds := template.candidate.rounds; len(rounds) > 0 {
-			rate = rounds[len(rounds)-1].searchRate
-		}
-		if steps == exceedRate {
-			template.config.WarmUp, template.config.Duration = searchWarmUp, searchDuration
+	config := template.config
+	rate := config.Rate
+	if rounds := template.candidate.rounds; len(rounds) > 0 {
+		rate = rounds[len(rounds)-1].searchRate
+	}
+	// A configured rate replaces a preliminary search. For sustainRate, so does the previous round's rate.
+	if steps == searchRate || rate == 0 || steps == exceedRate && config.Rate == 0 {
+		if steps != searchRate {
+			template.config.WarmUp = searchWarmUp
+			template.config.Duration = searchDuration
 		}
 		best, err := searchHighestRate(cmp.Or(rate, template.candidate.SearchStartRate), measureRate)
 		if err != nil || steps == searchRate {
@@ -164,7 +155,10 @@ func runRound(ctx context.Context, template trial, steps procedure) (*measuremen
 		}
 		rate = best.searchRate
 	}
-	template.config = overload
+	template.config = config
+	if steps == sustainRate {
+		return confirmRate(rate, measureRate)
+	}
 	template.config.DisableRetries = true
 	result, err := measureRate(rate * overloadFactor)
 	if err != nil {
@@ -180,33 +174,42 @@ func runAndPrintTrial(ctx context.Context, next trial) (*measurement, error) {
 	if err != nil {
 		return nil, err
 	}
-	latency := result.total.Writes.Latency
-	next.options.Progress.Printf("%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores, others %.1f (took %.1f s)",
-		next.name, formatValue(result.getCommitRate()), formatValue(latency.GetPercentile(50)),
-		formatValue(latency.GetPercentile(99)), formatValue(latency.GetPercentile(99.9)),
-		formatValue(result.getCores()), result.getOtherCores(), time.Since(start).Seconds())
-	for _, hostResult := range result.hosts {
-		if message := hostResult.Report.FirstError; message != "" {
-			next.options.Progress.Printf("  first failed attempt: %s\n", message)
-			break
-		}
-	}
-	if next.options.PrintTimeline {
-		printTimeline(next.options.Tables, next.name, result)
-	}
+	next.printResult(result, fmt.Sprintf(" (took %.1f s)", time.Since(start).Seconds()))
 	return result, nil
 }
 
-func printHeading(options Options, workload Workload, cores []int) {
-	pinning := fmt.Sprintf("not pinned (%d cores available)", runtime.NumCPU())
-	if len(cores) > 0 {
-		pinning = fmt.Sprintf("pinned in pairs to cores %v", cores)
+// printResult prints the trial's line of progress, which ends with suffix, and its timeline if that is requested.
+func (t *trial) printResult(result *measurement, suffix string) {
+	latency := result.total.Writes.Latency
+	t.options.Progress.Printf("%s: %s/s, p50 %s ms, p99 %s ms, p99.9 %s ms, %s cores, others %.1f%s",
+		t.name, formatValue(result.getCommitRate()), formatValue(latency.GetPercentile(50)),
+		formatValue(latency.GetPercentile(99)), formatValue(latency.GetPercentile(99.9)),
+		formatValue(result.getCores()), result.getOtherCores(), suffix)
+	for _, hostResult := range result.hosts {
+		if message := hostResult.Report.FirstError; message != "" {
+			t.options.Progress.Printf("  first failed attempt: %s\n", message)
+			break
+		}
 	}
+	if t.options.PrintTimeline {
+		printTimeline(t.options.Tables, t.name, result)
+	}
+}
+
+func describePinning(cores []int) string {
+	if len(cores) == 0 {
+		return fmt.Sprintf("not pinned (%d cores available)", runtime.NumCPU())
+	}
+	return fmt.Sprintf("pinned in pairs to cores %v", cores)
+}
+
+func printHeading(options Options, workload Workload, placement string) {
 	if options.HostEnvironment != "" {
-		pinning += ", with " + options.HostEnvironment
+		placement += ", with " + options.HostEnvironment
 	}
-	options.Tables.Printf("\n## %s: %s\n\n%s.\n%d hosts, %s; %s. Median (worst) of %d rounds.\n\n", workload.Name,
-		workload.Description, workload.describeConfig(), load.HostCount, pinning, runtime.Version(), options.RoundCount)
+	options.Tables.Printf("\n## %s: %s\n\n%s.\n%d hosts, %s; %s. Median (worst) of %d rounds.\n\n",
+		workload.Name, workload.Description, workload.describeConfig(), load.HostCount, placement, runtime.Version(),
+		options.RoundCount)
 }
 
 func summarizeError(err error) string {

@@ -97,7 +97,7 @@ func (m *measurement) getCores() float64 { return m.sumPerSecond(getCPUSeconds) 
 
 // getOtherCores returns the CPU use of everything but the hosts, including kernel threads. It exposes a busy machine.
 func (m *measurement) getOtherCores() float64 {
-	return max(0, m.hosts[0].Usage.MachineSeconds/m.config.Duration.Seconds()-m.getCores())
+	return max(0, m.machineSeconds/m.config.Duration.Seconds()-m.getCores())
 }
 
 func (m *measurement) sumHosts(getValue func(host.Result) float64) float64 {

@@ -34,7 +34,7 @@ func searchHighestRate(startRate float64, measure func(rate float64) (*measureme
 		if err != nil {
 			return nil, err
 		}
-		if result.total.Writes.Latency.GetPercentile(99) <= maxSearchP99 {
+		if result.meetsLatencyLimit() {
 			best, passingRate = result, rate
 		} else {
 			failingRate = rate
@@ -53,4 +53,24 @@ func searchHighestRate(startRate float64, measure func(rate float64) (*measureme
 	}
 	best.searchRate = passingRate
 	return best, nil
+}
+
+// confirmRate returns the first measurement with a p99 of at most maxSearchP99. It starts at startRate, and divides the
+// rate by searchPrecision after each failure, so no rate is tried twice.
+func confirmRate(startRate float64, measure func(rate float64) (*measurement, error)) (*measurement, error) {
+	for rate := startRate; rate >= minRate; rate = math.Floor(rate / searchPrecision) {
+		result, err := measure(rate)
+		if err != nil {
+			return nil, err
+		}
+		if result.meetsLatencyLimit() {
+			result.searchRate = rate
+			return result, nil
+		}
+	}
+	return nil, fmt.Errorf("no rate from %.0f/s down to %d/s has a p99 within %d ms", startRate, minRate, maxSearchP99)
+}
+
+func (m *measurement) meetsLatencyLimit() bool {
+	return m.total.Writes.Latency.GetPercentile(99) <= maxSearchP99
 }

@@ -28,3 +28,24 @@ func TestSearchFindsCapacityFromEitherSide(t *testing.T) {
 		}
 	}
 }
+
+func TestConfirmationLowersRateUntilTrialPasses(t *testing.T) {
+	for limit, expected := range map[float64]float64{5000: 1000, 1000: 1000, 999: 900, 850: 810, minRate - 1: 0} {
+		result, err := confirmRate(1000, func(rate float64) (*measurement, error) {
+			result := &measurement{total: load.NewInterval()}
+			latency := time.Millisecond
+			if rate > limit {
+				latency = time.Second
+			}
+			result.total.Writes.Latency.RecordDuration(latency)
+			return result, nil
+		})
+		var confirmed float64
+		if err == nil {
+			confirmed = result.searchRate
+		}
+		if confirmed != expected {
+			t.Errorf("limit %v: confirmed rate is %v (error %v), expected %v", limit, confirmed, err, expected)
+		}
+	}
+}

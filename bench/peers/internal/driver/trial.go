@@ -35,9 +35,27 @@ type trial struct {
 	candidate candidate
 	config    load.Config
 	// name is the prefix of the trial's profiles and logs.
-	name    string
-	cores   []int
-	cluster cluster
+	name string
+	// localHosts has the indexes of the hosts that run on this machine.
+	localHosts []int
+	cores      []int
+	cluster    cluster
+}
+
+// newTrial returns a trial whose hosts all run on this machine, unpinned. round starts at 0.
+func newTrial(options *Options, workload Workload, system candidate, round int) trial {
+	config := workload.Config
+	config.Seed = options.Seed + uint64(round)
+	config.Forward = config.Forward || system.UsesAnyReplica
+	config.ChurnGroupCount = min(config.ChurnGroupCount, config.GroupCount)
+	var hosts []int
+	for index := range load.HostCount {
+		hosts = append(hosts, index)
+	}
+	return trial{
+		options: options, candidate: system, config: config, localHosts: hosts,
+		name: fmt.Sprintf("%s-%s-round%d", workload.Name, system.label, round+1),
+	}
 }
 
 // measurement is the merged result of a trial's hosts, except a killed one.
@@ -50,37 +68,48 @@ type measurement struct {
 	// searchRate is the result of the search for the highest rate, if the workload has one.
 	searchRate    float64
 	peakDiskBytes int64
+	// machineSeconds is the CPU time of all processes on the hosts' machines.
+	machineSeconds float64
 }
 
-// runTrial starts the cluster, runs the load, checks the results, and removes the processes and their data.
-func (t *trial) runTrial(ctx context.Context) (result *measurement, err error) {
-	if t.cluster.directory, err = os.MkdirTemp(t.options.DataDirectory, "termraft-bench-"); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	var peakDiskBytes int64
-	var monitor sync.WaitGroup
-	monitor.Go(func() { peakDiskBytes = t.monitorDisk(ctx, cancel) })
-	defer func() {
-		cancel(nil)
-		monitor.Wait()
-		t.cluster.stopProcesses()
-		if result != nil {
-			result.peakDiskBytes = max(peakDiskBytes, t.cluster.measureDiskBytes())
+// runTrial starts all hosts on loopback, runs the load, and checks the results.
+func (t *trial) runTrial(ctx context.Context) (*measurement, error) {
+	var results []host.Result
+	peakDiskBytes, err := t.runWithCleanup(ctx, func(ctx context.Context) (err error) {
+		if err := t.startLoopbackCluster(ctx); err != nil {
+			return err
 		}
-		err = errors.Join(err, t.saveLogs(), t.cluster.removeDirectory())
-	}()
-	if err := t.startHosts(ctx); err != nil {
-		return nil, err
-	}
-	results, err := t.runLoad(ctx)
+		if results, err = t.runLoad(ctx, time.Now().Add(startDelay+t.config.WarmUp)); err != nil {
+			return err
+		}
+		return t.checkResults(ctx, results)
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := t.checkResults(ctx, results); err != nil {
-		return nil, err
+	merged := mergeResults(t.config, results)
+	merged.peakDiskBytes = peakDiskBytes
+	merged.machineSeconds = results[0].Usage.MachineSeconds
+	return merged, nil
+}
+
+// runWithCleanup creates the cluster's directory, calls run while it monitors the directory's size, and then removes
+// the processes and their data.
+func (t *trial) runWithCleanup(ctx context.Context, run func(context.Context) error) (peakDiskBytes int64, err error) {
+	if t.cluster.directory, err = os.MkdirTemp(t.options.DataDirectory, "termraft-bench-"); err != nil {
+		return 0, err
 	}
-	return mergeResults(t.config, results), nil
+	t.cluster.processes = map[int]hostProcess{}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitoredBytes int64
+	var monitor sync.WaitGroup
+	monitor.Go(func() { monitoredBytes = t.monitorDisk(ctx, cancel) })
+	err = run(ctx)
+	cancel(nil)
+	monitor.Wait()
+	t.cluster.stopProcesses()
+	peakDiskBytes = max(monitoredBytes, t.cluster.measureDiskBytes())
+	return peakDiskBytes, errors.Join(err, t.saveLogs(), t.cluster.removeDirectory())
 }
 
 func (t *trial) monitorDisk(ctx context.Context, cancel context.CancelCauseFunc) (peakBytes int64) {
@@ -101,15 +130,9 @@ func sleepUnlessDone(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// listHosts returns the indexes of all hosts but excludedHost.
-func listHosts(excludedHost int) []int {
-	var hosts []int
-	for index := range load.HostCount {
-		if index != excludedHost {
-			hosts = append(hosts, index)
-		}
-	}
-	return hosts
+// listSurvivors returns the indexes of the local hosts that the trial does not kill.
+func (t *trial) listSurvivors() []int {
+	return slices.DeleteFunc(slices.Clone(t.localHosts), func(index int) bool { return index == t.config.KilledHost })
 }
 
 func (t *trial) getOutputPrefix(index int) string {
@@ -132,8 +155,8 @@ func (t *trial) saveLogs() error {
 	return nil
 }
 
-// startHosts returns when every group is led by its home host.
-func (t *trial) startHosts(ctx context.Context) error {
+// startLoopbackCluster returns when every group is led by its home host.
+func (t *trial) startLoopbackCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, t.options.StartTimeout,
 		fmt.Errorf("the groups did not have their leaders within the start timeout of %v", t.options.StartTimeout))
 	defer cancel()
@@ -141,6 +164,21 @@ func (t *trial) startHosts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = t.openHosts(ctx, addresses)
+	// Two consecutive polls must agree, because a transfer requested before the first can still be in progress.
+	for stableCount := 0; err == nil && stableCount < 2; {
+		time.Sleep(pollInterval)
+		var displacedCount int
+		displacedCount, err = t.assignLeaders(ctx)
+		if stableCount++; displacedCount > 0 {
+			stableCount = 0
+		}
+	}
+	return err
+}
+
+// openHosts starts the local hosts. addresses has one element for each host of the cluster.
+func (t *trial) openHosts(ctx context.Context, addresses []string) error {
 	if prepare := t.candidate.Prepare; prepare != nil {
 		if err := prepare(t.cluster.directory, t.config); err != nil {
 			return err
@@ -152,61 +190,73 @@ func (t *trial) startHosts(ctx context.Context) error {
 	}
 	defer func() { _ = counters.Close() }()
 	environment := getHostEnvironment(strings.Fields(t.options.HostEnvironment))
-	for index := range load.HostCount {
+	for _, index := range t.localHosts {
 		coreCount := len(t.cores) / load.HostCount
 		cores := t.cores[index*coreCount:][:coreCount]
-		if err := t.cluster.startProcess(t.candidate.executable, environment, cores, counters); err != nil {
+		if err := t.cluster.startProcess(index, t.candidate.executable, environment, cores, counters); err != nil {
 			return err
 		}
 	}
-	hosts := listHosts(load.NoHost)
-	_, err = callHosts[host.Settings, struct{}](ctx, &t.cluster, hosts, "Open", func(index int) host.Settings {
+	_, err = callHosts[host.Settings, struct{}](ctx, &t.cluster, t.localHosts, "Open", func(index int) host.Settings {
 		return host.Settings{
 			Load: t.config, System: t.candidate.Name, Host: index, Addresses: addresses,
 			Profiles: t.options.Profiles, ProfilePrefix: t.getOutputPrefix(index),
 		}
 	})
-	// Two consecutive polls must agree, because a transfer requested before the first can still be in progress.
-	for stableCount := 0; err == nil && stableCount < 2; {
-		time.Sleep(pollInterval)
-		var displacedCounts []int
-		displacedCounts, err = callHosts[struct{}, int](ctx, &t.cluster, hosts, "AssignLeaders", getNoArgument)
-		if stableCount++; err == nil && slices.Max(displacedCounts) > 0 {
-			stableCount = 0
-		}
-	}
 	return err
 }
 
-// runLoad runs the load on the hosts that survive, and kills the other after a quarter of the duration.
-func (t *trial) runLoad(ctx context.Context) ([]host.Result, error) {
-	origin := time.Now().Add(startDelay + t.config.WarmUp)
-	ctx, cancel := context.WithDeadline(ctx, origin.Add(t.config.Duration+finishTimeout))
-	defer cancel()
-	if t.config.KilledHost != load.NoHost {
-		process := t.cluster.processes[t.config.KilledHost].command.Process
-		// Kill fails only if the process has already ended.
-		defer time.AfterFunc(time.Until(origin)+t.config.Duration/4, func() { _ = process.Kill() }).Stop()
+// assignLeaders requests a transfer of each locally led group to its home host. It returns the largest number of groups
+// that a local host should lead and does not.
+func (t *trial) assignLeaders(ctx context.Context) (displacedCount int, err error) {
+	counts, err := callHosts[struct{}, int](ctx, &t.cluster, t.localHosts, "AssignLeaders", getNoArgument)
+	if err != nil {
+		return 0, err
 	}
-	return callHosts[time.Time, host.Result](
-		ctx, &t.cluster, listHosts(t.config.KilledHost), "Run", func(int) time.Time { return origin })
+	return slices.Max(counts), nil
 }
 
-// checkResults waits until the replicas pass checkDigests, or returns its error after finishTimeout.
-func (t *trial) checkResults(ctx context.Context, results []host.Result) error {
+// runLoad runs the load on the local hosts that survive, and kills the other after a quarter of the duration. The
+// warm-up ends at origin.
+func (t *trial) runLoad(ctx context.Context, origin time.Time) ([]host.Result, error) {
+	ctx, cancel := context.WithDeadline(ctx, origin.Add(t.config.Duration+finishTimeout))
+	defer cancel()
+	if victim, isLocal := t.cluster.processes[t.config.KilledHost]; isLocal {
+		var killer sync.WaitGroup
+		defer killer.Wait()
+		killer.Go(func() {
+			if sleepUnlessDone(ctx, time.Until(origin)+t.config.Duration/4) == nil {
+				_ = victim.command.Process.Kill() // Fails only if the process has already ended.
+			}
+		})
+	}
+	return callHosts[time.Time, host.Result](
+		ctx, &t.cluster, t.listSurvivors(), "Run", func(int) time.Time { return origin })
+}
+
+func (t *trial) readDigests(ctx context.Context) ([][]load.Digest, error) {
+	ctx, cancel := context.WithTimeout(ctx, finishTimeout)
+	defer cancel()
+	return callHosts[struct{}, []load.Digest](ctx, &t.cluster, t.listSurvivors(), "GetDigests", getNoArgument)
+}
+
+func listReports(results []host.Result) []load.Report {
 	var reports []load.Report
 	for _, result := range results {
 		reports = append(reports, result.Report)
 	}
+	return reports
+}
+
+// checkResults waits until the replicas pass checkDigests, or returns its error after finishTimeout.
+func (t *trial) checkResults(ctx context.Context, results []host.Result) error {
+	reports := listReports(results)
 	if err := checkReports(reports); err != nil || t.candidate.Kind == systems.Harness {
 		return err
 	}
 	deadline := time.Now().Add(finishTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline.Add(finishTimeout))
-	defer cancel()
 	for {
-		digests, err := callHosts[struct{}, []load.Digest](
-			ctx, &t.cluster, listHosts(t.config.KilledHost), "GetDigests", getNoArgument)
+		digests, err := t.readDigests(ctx)
 		if err != nil {
 			return err
 		}

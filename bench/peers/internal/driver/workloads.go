@@ -21,6 +21,8 @@ const (
 	searchRate
 	// exceedRate is searchRate, followed by a trial at overloadFactor times the result, without retries.
 	exceedRate
+	// sustainRate is searchRate in the first round only, followed by long trials at decreasing rates until one passes.
+	sustainRate
 )
 
 // Workload is a named load, with the systems that run it by default.
@@ -55,6 +57,12 @@ func ListWorkloads() []Workload {
 	return []Workload{
 		define("calm", "open loop without faults", all, runOnce, nil),
 		define("max-rate", "highest rate with p99 at most 20 ms", all, searchRate, nil),
+		define("sustained-rate", "highest rate with p99 at most 20 ms in long trials; the worst round counts",
+			[]string{"termraft", "termraft-blocking-any", "etcd", "dragonboat"}, sustainRate,
+			func(c *load.Config) {
+				c.Rate = 0
+				c.Duration = 30 * time.Second
+			}),
 		define("tenfold", "ten times the groups and the rate", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 600_000 }),
 		define("one-group", "closed loop on one group", all, runOnce,
@@ -74,8 +82,8 @@ func ListWorkloads() []Workload {
 		define("overload", "four times the highest rate, without retries", []string{"termraft"}, exceedRate,
 			// The warm-up lets the queues fill, and the first deadlines expire.
 			func(c *load.Config) { c.Rate, c.WarmUp = 0, 3*load.ElectionTimeout }),
-		define("blocking", "Group.Propose from 4,096 goroutines per host",
-			[]string{"termraft", "termraft-blocking"}, runOnce, nil),
+		define("blocking", "Group.Propose from 4,096 goroutines per host, on the leader and on any replica",
+			[]string{"termraft", "termraft-blocking", "termraft-blocking-any"}, runOnce, nil),
 		define("batch", "Term.ProposeBatch", []string{"termraft", "termraft-batch"}, runOnce, nil),
 	}
 }
@@ -90,6 +98,23 @@ func FindWorkload(name string) (Workload, error) {
 		names = append(names, workload.Name)
 	}
 	return Workload{}, fmt.Errorf("unknown workload %q: expected one of %v", name, names)
+}
+
+// prepareCandidates validates the workload, and returns its systems. One that cannot run it has its error set.
+func (w Workload) prepareCandidates() ([]candidate, error) {
+	if err := w.validateConfig(); err != nil {
+		return nil, err
+	}
+	var candidates []candidate
+	for _, text := range w.Systems {
+		next, err := parseCandidate(text)
+		if err != nil {
+			return nil, err
+		}
+		next.err = next.CheckSupport(w.Config)
+		candidates = append(candidates, next)
+	}
+	return candidates, nil
 }
 
 func (w Workload) validateConfig() error {

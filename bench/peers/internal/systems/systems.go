@@ -19,7 +19,7 @@ type Environment struct {
 	load.Config
 	Host      int
 	Addresses []string
-	// DataDirectory exists and is empty. It is in the process's working directory, which all hosts share.
+	// DataDirectory exists and is empty. It is in the process's working directory, which a machine's hosts share.
 	DataDirectory string
 	Tracker       *load.Tracker
 }
@@ -44,6 +44,8 @@ type Definition struct {
 	Kind Kind
 	// CanForward is set if a proposal may be submitted on a follower.
 	CanForward bool
+	// UsesAnyReplica sets load.Config.Forward for this system, whatever the workload.
+	UsesAnyReplica bool
 	// CanRead is set if the adapter implements linearizable reads.
 	CanRead bool
 	// SearchStartRate is the first rate, in proposals per second, of a search for the highest rate.
@@ -57,11 +59,16 @@ type Definition struct {
 }
 
 var definitions = append(listTermraftDefinitions(), []Definition{
+	// Defined outside the adapter's file, so that it also exists in the builds of build-revision.
+	{
+		Name: "termraft-blocking-any", Kind: Subject, CanForward: true, UsesAnyReplica: true, CanRead: true,
+		SearchStartRate: 250_000, Open: openTermraftBlocking,
+	},
 	{
 		Name: "dragonboat", Kind: Peer, CanForward: true, SearchStartRate: 20_000,
 		IdleWarmUp: dragonboatQuiesceDelay, Prepare: writeDragonboatSettings, Open: openDragonboat,
 	},
-	{Name: "etcd", Kind: Peer, CanForward: true, SearchStartRate: 200_000, Open: openEtcd},
+	{Name: "etcd", Kind: Peer, CanForward: true, SearchStartRate: 300_000, Open: openEtcd},
 	{Name: "hashicorp", Kind: Peer, SearchStartRate: 2_000, Open: openHashicorp},
 	{Name: "floor", Kind: Floor, SearchStartRate: 1_000_000, Open: openFloor},
 	{Name: "harness", Kind: Harness, SearchStartRate: 8_000_000, Open: openHarnessOnly},

@@ -1,0 +1,21 @@
+//go:build linux
+
+package driver
+
+import "testing"
+
+func TestOnlyAnyReplicaSystemForwardsInBlockingWorkload(t *testing.T) {
+	workload, err := FindWorkload("blocking")
+	if err != nil {
+		t.Fatal(err)
+	}
+	trials, _, err := listTrials(&Options{RoundCount: 1}, workload)
+	if err != nil || len(trials) != 3 {
+		t.Fatalf("workload has %d trials (error %v), expected 3", len(trials), err)
+	}
+	for _, next := range trials {
+		if expected := next.candidate.Name == "termraft-blocking-any"; next.config.Forward != expected {
+			t.Errorf("%s: Forward is %t, expected %t", next.name, next.config.Forward, expected)
+		}
+	}
+}
