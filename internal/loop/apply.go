@@ -39,6 +39,8 @@ type applier struct {
 
 	haltErr error // permanent for this run
 	err     error // of the last restore or disk read
+	// assertionErr is permanent too. The state machine still gets the committed entries, so that a backup can save them.
+	assertionErr error
 }
 
 // observeApplied releases what waited for the state machine.
@@ -88,10 +90,11 @@ func (l *Loop) watchApply(r *replica) {
 	}
 }
 
-// needsApplyProgress reports whether a read, the next disk read, the term's jobs or an eviction waits for an apply.
+// needsApplyProgress reports whether a read, the next disk read, the term's jobs, an eviction or a promotion waits for
+// an apply.
 func (r *replica) needsApplyProgress() bool {
 	return r.hasCalls && r.reads.waiters.GetLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
-		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory()
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog()
 }
 
 // dispatchApply hands the state machine the next committed entries: from memory, as a snapshot, or from disk.
@@ -156,7 +159,12 @@ func (l *Loop) handleApplyRead(r *replica, task *ReadEntriesTask) {
 	r.applier.isWaiting = false
 	if task.Err == nil {
 		r.applier.err, r.raft.RepairIndex = nil, 0
-		l.dispatchEntries(r, task.Entries)
+		if r.raft.ObserveEntries(task.Entries) {
+			l.dispatchEntries(r, task.Entries)
+		} else {
+			// Entries of the other leader may already follow these, so no state can be built from the log.
+			r.applier.haltErr = newHaltError(r.raft.GetHaltError())
+		}
 	} else if task.First > r.raft.GetSnapshot().Position.Index && !r.stored.hasSnapshot() {
 		l.handleApplyError(r, fmt.Errorf("read entries %d to %d: %w", task.First, task.Last, task.Err), task.Last)
 	}
@@ -165,6 +173,7 @@ func (l *Loop) handleApplyRead(r *replica, task *ReadEntriesTask) {
 // handleApplyError schedules a retry. If data is damaged, the leader is also asked for a snapshot that covers index.
 func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	r.applier.err, r.applier.retryAt = err, l.environment.Now+l.environment.ElectionTimeout
+	r.raft.ApplyFaulty = true
 	if isDamage(err) {
 		r.raft.RepairIndex = index
 	}
@@ -204,9 +213,33 @@ type Halted struct {
 
 func (event Halted) handle(l *Loop) {
 	if r := event.Group.replica; r != nil {
-		r.applier.haltErr, r.raft.Unfit = fmt.Errorf("%w: %w", request.ErrHalted, event.Err), true
-		l.notify(Notice{Level: slog.LevelError, Message: "state machine halted", Group: r.id, Err: event.Err})
-		l.publishView(r, true)
-		l.abortRequests(r, r.applier.haltErr)
+		r.applier.haltErr = newHaltError(event.Err)
+		l.reportHalt(r, "state machine halted", event.Err)
 	}
+}
+
+// handleFailedAssertion stops serving a replica whose protocol state has halted with cause.
+func (l *Loop) handleFailedAssertion(r *replica, cause error) {
+	if r.applier.assertionErr != nil {
+		return
+	}
+	// A snapshot of the conflicting log must not replace this replica's data.
+	l.abandonReceive(r)
+	if pending := r.stored.pending; pending != nil && !pending.discardsLog {
+		l.removeSnapshotFile(r.id, pending.snapshot.File)
+		r.stored.pending = nil
+	}
+	r.applier.assertionErr = newHaltError(cause)
+	l.reportHalt(r, "replica halted by a failed assertion", cause)
+}
+
+func newHaltError(cause error) error { return fmt.Errorf("%w: %w", request.ErrHalted, cause) }
+
+// reportHalt logs message and cause, publishes the status, and ends the waiting calls.
+func (l *Loop) reportHalt(r *replica, message string, cause error) {
+	r.raft.Unfit = true
+	r.raft.ApplyFaulty = true
+	l.notify(Notice{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
+	l.publishView(r, true)
+	l.abortRequests(r, newHaltError(cause))
 }

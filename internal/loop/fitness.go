@@ -8,24 +8,36 @@ var (
 	errJobStuck      = errors.New("a leader job is stuck or keeps failing")
 )
 
-// updateFitness decides whether the replica is fit to lead.
+// updateFitness decides whether the replica is fit to lead, and whether its state machine works.
 func (l *Loop) updateFitness(r *replica) {
 	a, e := &r.applier, &l.environment
 	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
 		a.lagIndex, a.lagSince = r.raft.GetCommit(), l.getRunningTime()
 	}
 	r.raft.Unfit = l.getFitnessError(r) != nil
+	r.raft.ApplyFaulty = l.getApplyError(r) != nil
 }
 
-// getFitnessError returns why the replica is unfit to lead, or nil.
-func (l *Loop) getFitnessError(r *replica) error {
+// getApplyError returns why the replica cannot apply entries, or nil.
+func (l *Loop) getApplyError(r *replica) error {
 	switch a := &r.applier; {
+	case a.assertionErr != nil:
+		return a.assertionErr
 	case a.haltErr != nil:
 		return a.haltErr
 	case a.err != nil:
 		return a.err
 	case r.raft.Applied < a.lagIndex && l.getRunningTime()-a.lagSince >= l.environment.ElectionTimeout:
 		return errApplyStuck
+	}
+	return nil
+}
+
+// getFitnessError returns why the replica is unfit to lead, or nil.
+func (l *Loop) getFitnessError(r *replica) error {
+	switch err := l.getApplyError(r); {
+	case err != nil:
+		return err
 	case l.environment.Now < r.raft.AbstainUntil:
 		return errLogUnreadable
 	case r.group.JobsUnfit.Load():

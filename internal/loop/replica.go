@@ -106,6 +106,9 @@ func (l *Loop) flushReplica(r *replica) {
 	} else {
 		r.raft.Flush()
 	}
+	if err := r.raft.GetHaltError(); err != nil {
+		l.handleFailedAssertion(r, err)
+	}
 	if !l.canDeferApply(r) {
 		r.publishCommit()
 		l.dispatchApply(r)

@@ -31,6 +31,8 @@ func (l *Loop) handleSubmission(submission Submission) {
 	switch {
 	case r.applier.haltErr != nil:
 		call.Abort(r.applier.haltErr)
+	case r.applier.assertionErr != nil && call.Kind != request.KindSnapshot:
+		call.Abort(r.applier.assertionErr)
 	case call.Kind == request.KindWaitApplied:
 		r.awaitIndex(call, call.Argument)
 	case call.Kind == request.KindSnapshot:

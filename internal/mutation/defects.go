@@ -112,7 +112,7 @@ var defects = []defect{
 	{"truncation keeps a membership", "raft/log.go", "l.getMembership().Position.Index > last {", "false {"},
 	{
 		"learner is promoted at once", "raft/membership.go",
-		"f.hasReportedHealth && r.isCaughtUp(f) && f.match >= r.membership.Position.Index", "f.replica != 0",
+		"r.isServing(f) && f.match >= r.membership.Position.Index", "f.replica != 0",
 	},
 	{
 		"learner refuses to vote", "raft/voter.go",

@@ -134,5 +134,7 @@ func (r *Replica) needsCommitNotice(f *follower) bool {
 
 func (r *Replica) sendCommitNotice(f *follower) {
 	f.sentCommit = r.commit
-	SendTo(r, f.link, f.replica, wire.LaneData, wire.CommitNotice{Commit: r.commit})
+	SendTo(r, f.link, f.replica, wire.LaneData, wire.CommitNotice{
+		Commit: r.commit, Starts: r.listTermStarts(f, r.state.Term),
+	})
 }

@@ -28,6 +28,9 @@ type following struct {
 	isKeepingUp bool
 	lagIndex    uint64
 	lagSince    time.Duration
+
+	lineage uint64              // of the leader with leaderID
+	offer   *wire.SnapshotOffer // the latest one that the loop was asked to fetch
 }
 
 // acceptLeader reports whether a message comes from the leader of the current or a later term, and follows it if so.
@@ -39,14 +42,15 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 	if envelope.Term > r.state.Term {
 		r.setTerm(envelope.Term)
 	}
-	if r.leadership != nil {
-		return false
-	}
 	f, e := &r.following, r.environment
-	if f.leader != from {
+	if f.leader != from || f.leaderID != envelope.From {
+		if !r.assertSoleLeader(from, envelope) {
+			return false
+		}
 		if f.leaderID != 0 && f.leaderID != envelope.From {
 			*f = following{} // an empty replica accepts any lineage, and each has its own leader of this term
 		}
+		f.lineage = envelope.Lineage
 		f.leader, f.frameSequence = from, 0
 		r.campaign, r.removed, r.timer = nil, false, electionTimer{}
 	}
@@ -61,13 +65,23 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 		return false
 	}
 	f := &r.following
-	// Committed entries match every later leader's, including those that have been compacted.
-	if m.Previous.Index > r.commit && !r.log.contains(m.Previous) {
-		r.rejectAppend(m, false)
+	if !r.assertTermStarts(m.Starts) {
 		return true
+	}
+	if !r.log.contains(m.Previous) {
+		if !r.assertCompatible(m.Previous) {
+			return true
+		}
+		if m.Previous.Index > r.commit { // otherwise the entry has been compacted
+			r.rejectAppend(m, false)
+			return true
+		}
 	}
 	entries := m.Entries
 	for len(entries) > 0 && (entries[0].Index <= r.commit || r.log.contains(entries[0].Position())) {
+		if !r.assertCompatible(entries[0].Position()) {
+			return true
+		}
 		entries = entries[1:]
 	}
 	if len(entries) > 0 && entries[0].Index <= f.verified {
@@ -84,22 +98,30 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 		return true
 	}
 	f.refusedBytes = 0
-	if len(entries) > 0 {
-		if entries[0].Index <= r.log.last {
-			r.log.truncate(entries[0].Index - 1)
-			r.refreshMembership()
-		}
-		wire.CloneData(entries)
-		for i := range entries {
-			r.log.append(&entries[i])
-			if entries[i].Kind == wire.EntryMembership {
-				r.refreshMembership()
-			}
-		}
+	if len(entries) > 0 && !r.appendAsFollower(entries) {
+		return true
 	}
 	f.verified = max(f.verified, m.Previous.Index+uint64(len(m.Entries)))
 	f.responseDue = true
 	r.followCommit(m.Commit)
+	return true
+}
+
+// appendAsFollower replaces the log from the first of entries on. It reports false if an assertion has failed.
+func (r *Replica) appendAsFollower(entries []wire.Entry) bool {
+	if entries[0].Index <= r.log.last && !r.truncateLog(entries[0].Index-1) {
+		return false
+	}
+	wire.CloneData(entries)
+	for i := range entries {
+		entry := &entries[i]
+		r.log.append(entry)
+		if entry.Kind == wire.EntryMembership {
+			r.refreshMembership()
+		} else if entry.Kind == wire.EntryNoop && !r.observeNoop(entry) {
+			return false
+		}
+	}
 	return true
 }
 
@@ -140,6 +162,9 @@ func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
 // followCommit advances the commit index over the entries that are known to match the leader's.
 func (r *Replica) followCommit(leaderCommit uint64) {
 	f := &r.following
+	if r.applyTarget == 0 {
+		r.applyTarget = leaderCommit
+	}
 	// Only this leader creates entries of this term, so a log that ends with one is a prefix of the leader's log.
 	if f.verified < r.log.last && r.log.getTerm(r.log.last) == r.state.Term {
 		f.verified = r.log.last
@@ -151,7 +176,16 @@ func (r *Replica) followCommit(leaderCommit uint64) {
 	}
 }
 
+func (r *Replica) handleCommitNotice(m wire.CommitNotice) {
+	if r.assertTermStarts(m.Starts) {
+		r.followCommit(m.Commit)
+	}
+}
+
 func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
+	if !r.assertTermStarts(m.Starts) {
+		return
+	}
 	r.followCommit(m.Commit)
 	lane := wire.LaneControl
 	if m.ForRead {
@@ -159,6 +193,7 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
 		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit, Behind: !r.following.synchronized,
+		CanApply: r.canApply(), Applied: r.Applied,
 	})
 }
 
@@ -171,6 +206,9 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	if position.Index == 0 || position.Index >= maxIndex || position.Term == 0 || position.Term > r.state.Term {
 		return false
 	}
+	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) {
+		return true
+	}
 	isCovered := position.Index <= r.commit || r.log.contains(position)
 	if isCovered {
 		r.following.verified, r.following.responseDue = max(r.following.verified, position.Index), true
@@ -178,6 +216,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	}
 	if !isCovered || r.RepairIndex != 0 && position.Index >= r.RepairIndex {
 		r.Offer, r.OfferSource = &m.Snapshot, r.following.leader
+		r.following.offer = &m
 	}
 	return true
 }
@@ -213,6 +252,10 @@ func (r *Replica) flushFollower() {
 	isComplete := f.responseDue && match >= f.verified
 	if f.leader != nil && (match > f.acknowledged || isComplete) {
 		f.acknowledged, f.responseDue = match, f.responseDue && !isComplete
-		SendToLeader(r, wire.LaneData, wire.AppendResponse{Match: match})
+		response := wire.AppendResponse{Match: match, CanApply: r.canApply()}
+		if match >= r.log.base.Index {
+			response.Term = r.log.getTerm(match)
+		}
+		SendToLeader(r, wire.LaneData, response)
 	}
 }

@@ -60,7 +60,9 @@ func (r *Replica) becomeLeader() {
 		return
 	}
 	r.refreshFollowers()
-	r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop})
+	first := wire.Entry{Kind: wire.EntryNoop, Origin: wire.AttemptID{Boot: wire.BootID(c.request.Campaign)}}
+	r.appendAsLeader(&first)
+	r.observeNoop(&first)
 }
 
 func (r *Replica) endLeadership() {
@@ -168,7 +170,9 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	for _, f := range l.followers {
-		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{Commit: r.commit, Round: l.reads.round})
+		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
+			Commit: r.commit, Round: l.reads.round, Starts: r.listTermStarts(f, r.state.Term),
+		})
 		r.tickReplication(f)
 	}
 	if !r.canServe() {
@@ -185,17 +189,19 @@ func (r *Replica) hasRecentQuorum() bool {
 	})
 }
 
-// isHealthyVoter reports whether voter is ready to commit.
+// isHealthyVoter reports whether voter is ready to commit, apply and serve.
 func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 	if voter == r.getSelf() {
-		return !r.environment.Draining && !r.environment.DiskFaulty
+		return !r.environment.Draining && !r.environment.DiskFaulty && r.canApply()
 	}
 	f := r.leadership.findVoter(voter)
-	return f != nil && !f.link.Unavailable && r.isCaughtUp(f)
+	return f != nil && !f.link.Unavailable && r.isServing(f)
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
 	f.unfit, f.behind, f.repairIndex = m.Unfit, m.Behind, m.RepairIndex
-	f.isDamaged, f.hasReportedHealth = m.RepairIndex != 0, true
+	f.isDamaged = m.RepairIndex != 0
+	f.canApply = m.CanApply
+	r.recordApplied(f, m.Applied)
 	f.round = max(f.round, min(m.Round, r.leadership.reads.round))
 }

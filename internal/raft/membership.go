@@ -94,6 +94,9 @@ func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid b
 	if i := findLearner(membership, host); i < 0 {
 		membership.Learners = append(membership.Learners, wire.Learner{Host: host, Replaces: replaces})
 	} else if replaces != 0 {
+		if pending := membership.Learners[i].Replaces; pending != 0 && pending != replaces {
+			return false // a learner replaces one voter, and an earlier call has been promised that one
+		}
 		membership.Learners[i].Replaces = replaces
 	}
 	return true
@@ -128,9 +131,9 @@ func (r *Replica) listPromotable() []wire.Member {
 			members = append(members, member)
 		}
 	}
-	consider(r.getSelf(), true)
+	consider(r.getSelf(), r.canApply())
 	for _, f := range r.leadership.followers {
-		isReady := f.hasReportedHealth && r.isCaughtUp(f) && f.match >= r.membership.Position.Index
+		isReady := r.isServing(f) && f.match >= r.membership.Position.Index
 		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
 	}
 	return members

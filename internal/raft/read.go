@@ -37,6 +37,9 @@ func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 }
 
 func (r *Replica) handleReadResponse(m wire.ReadResponse) {
+	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(wire.Position{Index: m.Index, Term: r.state.Term}) {
+		return
+	}
 	r.followCommit(m.Index)
 	r.ConfirmedRead = m
 }
@@ -46,7 +49,9 @@ func (r *Replica) startRound() {
 	q := &r.leadership.reads
 	q.round++
 	for _, f := range r.leadership.followers {
-		SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{Commit: r.commit, Round: q.round, ForRead: true})
+		SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{
+			Commit: r.commit, Round: q.round, ForRead: true, Starts: r.listTermStarts(f, r.state.Term),
+		})
 	}
 }
 
@@ -81,6 +86,7 @@ func (r *Replica) flushReads() {
 		read := &q.pending[count]
 		response := wire.ReadResponse{ID: read.id, Index: r.commit}
 		if f := read.requester; f != nil {
+			response.Starts = r.listTermStarts(f, r.state.Term)
 			SendTo(r, f.link, f.replica, wire.LaneData, response)
 		} else {
 			r.ConfirmedRead = response

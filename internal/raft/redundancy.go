@@ -11,8 +11,10 @@ import (
 type redundancyCheck struct {
 	pendingRead
 	startedAt time.Duration
-	// commit is the commit index at startedAt. A voter counts only once that entry is on its disk.
+	// commit is the commit index at startedAt. A voter counts only once it has stored and applied that entry.
 	commit uint64
+	// appliedBy lists the followers that have reported an applied index of at least commit.
+	appliedBy []*follower
 }
 
 // RequestRedundancyCheck asks the leader, which must be known, whether the group has a healthy quorum without this
@@ -34,6 +36,15 @@ func (r *Replica) startRedundancyCheck(requester *follower, id wire.AttemptID) {
 			pendingRead: pendingRead{requester: requester, id: id, round: l.reads.round}, startedAt: r.environment.Now,
 			commit: r.commit,
 		})
+	}
+}
+
+// recordApplied passes the applied index of f to the waiting checks.
+func (r *Replica) recordApplied(f *follower, applied uint64) {
+	for i := range r.leadership.checks {
+		if check := &r.leadership.checks[i]; applied >= check.commit && !slices.Contains(check.appliedBy, f) {
+			check.appliedBy = append(check.appliedBy, f)
+		}
 	}
 }
 
@@ -60,7 +71,9 @@ func (r *Replica) hasCheckPassed(check *redundancyCheck) bool {
 	}
 	return hasQuorum(r.membership, func(voter wire.Member) bool {
 		match, _ := r.GetProgress(voter.Host)
+		hasApplied := voter == r.getSelf() && r.Applied >= check.commit ||
+			slices.Contains(check.appliedBy, r.leadership.findVoter(voter))
 		return voter.Host != excluded && r.isHealthyVoter(voter) && r.getAnsweredRound(voter) >= check.round &&
-			match >= check.commit
+			match >= check.commit && hasApplied
 	})
 }

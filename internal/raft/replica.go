@@ -28,6 +28,7 @@ type Replica struct {
 	state wire.HardState
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
 	stateDirty, stateWriting bool
+	commitDirty              bool // the commit index must be stored even without entries
 	removed                  bool
 	grant                    grant // a vote that waits for its write
 	following                following
@@ -36,6 +37,10 @@ type Replica struct {
 
 	// Applied is the last index that the state machine has applied. The loop sets it.
 	Applied uint64
+	// applyTarget is the first commit index that a leader has sent since Start.
+	applyTarget uint64
+	checked     checkedState
+	haltErr     error
 	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
 	LogReads []LogRead
 	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
@@ -46,6 +51,8 @@ type Replica struct {
 	// Unfit says that the state machine, a job or the log has a fault, so the replica should not lead.
 	// The loop sets it.
 	Unfit bool
+	// ApplyFaulty says that the state machine has halted, is stuck or cannot be restored. The loop sets it.
+	ApplyFaulty bool
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
 	RepairIndex uint64
 	// AbstainUntil keeps the replica from campaigning, because it could not replicate its log. The loop sets it.
@@ -56,6 +63,8 @@ type Replica struct {
 	ConfirmedRead wire.ReadResponse
 	// ConfirmedRedundancy is the id of the latest RequestRedundancyCheck call that has passed.
 	ConfirmedRedundancy wire.AttemptID
+	// termStarts holds the known starts of the latest terms of the log, in ascending order.
+	termStarts []wire.TermStart
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one
@@ -89,6 +98,10 @@ func (r *Replica) Stop() {
 	r.becomeFollower()
 	r.following, r.grant, r.timer.deadline = following{}, grant{}, Never
 	r.Applied, r.Unfit, r.RepairIndex, r.Offer, r.LogReads = 0, false, 0, nil, nil
+	r.ApplyFaulty = false
+	r.applyTarget = 0
+	r.checked.applied = 0
+	r.haltErr = nil
 }
 
 // Delete drops the log of a stopped replica, and leaves a tombstone with a new id.
@@ -139,6 +152,9 @@ func (r *Replica) isSteady() bool {
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.
 func (r *Replica) Flush() {
+	if r.haltErr != nil || !r.assertMonotonic() {
+		return
+	}
 	if r.campaign != nil {
 		r.advanceCampaign()
 	}

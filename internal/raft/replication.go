@@ -40,8 +40,8 @@ type follower struct {
 	paused, reading bool
 	unfit, behind   bool
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
-	// hasReportedHealth says that any heartbeat response has arrived.
-	isDamaged, hasReportedHealth bool
+	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
+	isDamaged, canApply bool
 }
 
 type inflightAppend struct {
@@ -144,7 +144,7 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	entries, size := limitEntries(entries, r.environment.Limits.AppendBytes)
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.Append{
 		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
-		Commit: r.commit, Entries: entries,
+		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries,
 	})
 	f.sentCommit = r.commit
 	if len(entries) == 0 {
@@ -160,7 +160,9 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 }
 
 func (r *Replica) sendOffer(f *follower) {
-	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{Snapshot: r.snapshot})
+	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{
+		Snapshot: r.snapshot, Starts: r.listTermStarts(f, 0),
+	})
 }
 
 // releaseInflight frees the window that the appends up to index hold.
@@ -185,9 +187,11 @@ func (r *Replica) startProbing(f *follower, index uint64) {
 
 // handleAppendResponse reports whether a Flush is due.
 func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool {
-	if m.Match > r.log.last {
-		return false
+	if m.Match > r.log.last || m.Term != 0 && m.Match >= r.log.base.Index && m.Term != r.log.getTerm(m.Match) {
+		r.handleConflictingMatch(f, m)
+		return true
 	}
+	f.canApply = m.CanApply
 	if m.Match > f.match {
 		f.match, f.progressAt = m.Match, r.environment.Now
 	}
@@ -203,6 +207,20 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
 	}
 	return r.recordMatch(m.Match) || f.next <= r.log.last || r.leadership.transfer.deadline != 0
+}
+
+// handleConflictingMatch handles the acknowledgement of an entry that the leader lacks. A follower acknowledges its
+// committed entries without a comparison, so this one has diverged. The probe gives it the evidence to halt.
+func (r *Replica) handleConflictingMatch(f *follower, m wire.AppendResponse) {
+	if m.Term == r.state.Term && m.Match > r.log.last {
+		// Another leader of this term created the entry. A probe would match, but the next term's first entry will not.
+		r.Resign()
+		return
+	}
+	index := min(m.Match, r.log.last)
+	if f.mode != modeProbe || f.next != index+1 {
+		r.startProbing(f, index)
+	}
 }
 
 func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {

@@ -50,6 +50,9 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.Identity{Expected: envelope.To})
 		return
 	}
+	if r.haltErr != nil {
+		return
+	}
 	switch envelope.Kind {
 	case wire.KindVoteRequest:
 		wire.Dispatch(body, wire.DecodeVoteRequest, func(m wire.VoteRequest) { r.handleVoteRequest(from, envelope, m) })
@@ -86,7 +89,7 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 	case wire.KindHeartbeat:
 		wire.Dispatch(body, wire.DecodeHeartbeat, r.handleHeartbeat)
 	case wire.KindCommitNotice:
-		wire.Dispatch(body, wire.DecodeCommitNotice, func(m wire.CommitNotice) { r.followCommit(m.Commit) })
+		wire.Dispatch(body, wire.DecodeCommitNotice, r.handleCommitNotice)
 	case wire.KindSnapshotOffer:
 		if m := wire.DecodeSnapshotOffer(body); body.Err() == nil && !r.handleSnapshotOffer(m) {
 			body.Fail()

@@ -8,19 +8,24 @@ type Write struct {
 	HasState bool
 	Entries  []wire.Entry
 	Commit   uint64
+	// HasCommit says that Commit must be stored even if Entries is empty.
+	HasCommit bool
 }
 
 // HasWrite reports whether TakeWrite would return anything.
-func (r *Replica) HasWrite() bool { return r.stateDirty || r.log.submitted < r.log.last }
+func (r *Replica) HasWrite() bool {
+	return r.stateDirty || r.commitDirty || r.log.submitted < r.log.last
+}
 
 // TakeWrite returns the changes since the previous write, which must have completed. After InstallSnapshot has
 // discarded the log, the caller stores the snapshot in the same batch, before the entries.
 func (r *Replica) TakeWrite() Write {
 	write := Write{
-		State: r.state, HasState: r.stateDirty, Commit: r.commit,
+		State: r.state, HasState: r.stateDirty, Commit: r.commit, HasCommit: r.commitDirty,
 		Entries: r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1),
 	}
 	r.stateDirty, r.stateWriting, r.log.submitted = false, r.stateDirty, r.log.last
+	r.commitDirty = false
 	return write
 }
 
@@ -92,8 +97,11 @@ func (r *Replica) GetSnapshot() *wire.Snapshot { return &r.snapshot }
 func (r *Replica) SetSnapshot(snapshot *wire.Snapshot) { r.snapshot = *snapshot }
 
 // InstallSnapshot takes a snapshot that another replica made. It reports whether the log conflicted with the snapshot,
-// or ended before it, and was discarded.
+// or ended before it, and was discarded. Otherwise the caller must not store the snapshot if the replica is halted.
 func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
+	if r.haltErr != nil || !r.assertCompatible(snapshot.Position) {
+		return false
+	}
 	index := snapshot.Position.Index
 	if index > r.commit && !r.log.contains(snapshot.Position) {
 		// A leader of an old term can hold a log that a later leader's snapshot contradicts.
@@ -102,6 +110,7 @@ func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
 		r.log.replace(snapshot, r.commit)
 		r.refreshMembership()
 		r.following.verified = min(r.following.verified, r.commit)
+		r.adoptOfferedStart(snapshot)
 		discardedLog = true
 	}
 	if r.leadership == nil {

@@ -67,6 +67,7 @@ func (r *Replica) SuspectHost(link *Link) {
 	if r.leadership != nil {
 		if f := r.leadership.findFollower(link.Host); f != nil {
 			f.unfit = true
+			f.canApply = false
 		}
 	}
 	if r.following.leader == link || r.timer.awaited == link {

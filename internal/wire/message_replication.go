@@ -1,10 +1,38 @@
 package wire
 
+// TermStart describes the first entry of a term. After a disk rollback that nobody has detected, two leaders may have
+// had the same term, and only ID tells their entries apart.
+//
+// A leader's messages list the latest TermStarts of its log, in ascending order, until the recipient has acknowledged
+// the first entry of the leader's own term. In the steady state the lists are empty.
+type TermStart struct {
+	Position Position
+	ID       uint64 // random; the entry stores it as Origin.Boot, with Origin.Sequence zero
+}
+
+const minTermStartBytes = 10
+
+func appendTermStarts(buffer []byte, starts []TermStart) []byte {
+	buffer = AppendUvarint(buffer, uint64(len(starts)))
+	for _, start := range starts {
+		buffer = AppendFixed64(start.Position.AppendTo(buffer), start.ID)
+	}
+	return buffer
+}
+
+func decodeTermStarts(d *Decoder) (starts []TermStart) {
+	for range d.ReadCount(minTermStartBytes) {
+		starts = append(starts, TermStart{Position: DecodePosition(d), ID: d.ReadFixed64()})
+	}
+	return starts
+}
+
 // Append carries the entries that follow Previous. Without entries it tests whether the logs match.
 type Append struct {
 	Epoch    uint64 // lets the leader ignore rejections of appends that it has given up on
 	Previous Position
 	Commit   uint64
+	Starts   []TermStart
 	Entries  []Entry
 }
 
@@ -16,6 +44,7 @@ func (m Append) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Epoch)
 	buffer = m.Previous.AppendTo(buffer)
 	buffer = AppendUvarint(buffer, m.Commit)
+	buffer = appendTermStarts(buffer, m.Starts)
 	return AppendEntries(buffer, m.Entries)
 }
 
@@ -25,24 +54,31 @@ func DecodeAppend(d *Decoder) Append {
 		Epoch:    d.ReadUvarint(),
 		Previous: DecodePosition(d),
 		Commit:   d.ReadUvarint(),
+		Starts:   decodeTermStarts(d),
 		Entries:  d.readScratchEntries(),
 	}
 }
 
 // AppendResponse says that the sender's log matches the leader's, and is durable, up to Match.
 type AppendResponse struct {
-	Match uint64
+	Match    uint64
+	Term     uint64 // of the sender's entry at Match, or zero if a snapshot has replaced that entry
+	CanApply bool   // as in HeartbeatResponse, so that a new leader need not wait for its first heartbeat
 }
 
 // Kind implements Body.
 func (AppendResponse) Kind() MessageKind { return KindAppendResponse }
 
 // AppendTo implements Body.
-func (m AppendResponse) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Match) }
+func (m AppendResponse) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(buffer, m.Match)
+	buffer = AppendUvarint(buffer, m.Term)
+	return AppendBool(buffer, m.CanApply)
+}
 
 // DecodeAppendResponse reads the body of a KindAppendResponse message.
 func DecodeAppendResponse(d *Decoder) AppendResponse {
-	return AppendResponse{Match: d.ReadUvarint()}
+	return AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool()}
 }
 
 // AppendRejection refuses an Append.
@@ -72,6 +108,7 @@ type Heartbeat struct {
 	Commit  uint64
 	Round   uint64 // the latest read confirmation round
 	ForRead bool   // sent on the data lane for reads or a redundancy check, not by the timer
+	Starts  []TermStart
 }
 
 // Kind implements Body.
@@ -81,7 +118,8 @@ func (Heartbeat) Kind() MessageKind { return KindHeartbeat }
 func (m Heartbeat) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Commit)
 	buffer = AppendUvarint(buffer, m.Round)
-	return AppendBool(buffer, m.ForRead)
+	buffer = AppendBool(buffer, m.ForRead)
+	return appendTermStarts(buffer, m.Starts)
 }
 
 // DecodeHeartbeat reads the body of a KindHeartbeat message.
@@ -90,6 +128,7 @@ func DecodeHeartbeat(d *Decoder) Heartbeat {
 		Commit:  d.ReadUvarint(),
 		Round:   d.ReadUvarint(),
 		ForRead: d.ReadBool(),
+		Starts:  decodeTermStarts(d),
 	}
 }
 
@@ -99,6 +138,8 @@ type HeartbeatResponse struct {
 	RepairIndex uint64 // if not zero, the sender has damaged data and needs a snapshot at or after this index
 	Unfit       bool   // the sender cannot serve as leader
 	Behind      bool   // the sender lacks committed entries
+	CanApply    bool   // the sender's state machine works, and has caught up with its log
+	Applied     uint64 // the sender's applied index
 }
 
 // Kind implements Body.
@@ -109,7 +150,9 @@ func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Round)
 	buffer = AppendUvarint(buffer, m.RepairIndex)
 	buffer = AppendBool(buffer, m.Unfit)
-	return AppendBool(buffer, m.Behind)
+	buffer = AppendBool(buffer, m.Behind)
+	buffer = AppendBool(buffer, m.CanApply)
+	return AppendUvarint(buffer, m.Applied)
 }
 
 // DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
@@ -119,39 +162,47 @@ func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 		RepairIndex: d.ReadUvarint(),
 		Unfit:       d.ReadBool(),
 		Behind:      d.ReadBool(),
+		CanApply:    d.ReadBool(),
+		Applied:     d.ReadUvarint(),
 	}
 }
 
 // CommitNotice advances the recipient's commit index. It has no response.
 type CommitNotice struct {
 	Commit uint64
+	Starts []TermStart
 }
 
 // Kind implements Body.
 func (CommitNotice) Kind() MessageKind { return KindCommitNotice }
 
 // AppendTo implements Body.
-func (m CommitNotice) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Commit) }
+func (m CommitNotice) AppendTo(buffer []byte) []byte {
+	return appendTermStarts(AppendUvarint(buffer, m.Commit), m.Starts)
+}
 
 // DecodeCommitNotice reads the body of a KindCommitNotice message.
 func DecodeCommitNotice(d *Decoder) CommitNotice {
-	return CommitNotice{Commit: d.ReadUvarint()}
+	return CommitNotice{Commit: d.ReadUvarint(), Starts: decodeTermStarts(d)}
 }
 
 // SnapshotOffer tells a follower to fetch a snapshot with ChunkRequest messages.
 type SnapshotOffer struct {
 	Snapshot Snapshot
+	Starts   []TermStart
 }
 
 // Kind implements Body.
 func (SnapshotOffer) Kind() MessageKind { return KindSnapshotOffer }
 
 // AppendTo implements Body.
-func (m SnapshotOffer) AppendTo(buffer []byte) []byte { return m.Snapshot.AppendTo(buffer) }
+func (m SnapshotOffer) AppendTo(buffer []byte) []byte {
+	return appendTermStarts(m.Snapshot.AppendTo(buffer), m.Starts)
+}
 
 // DecodeSnapshotOffer reads the body of a KindSnapshotOffer message.
 func DecodeSnapshotOffer(d *Decoder) SnapshotOffer {
-	return SnapshotOffer{Snapshot: DecodeSnapshot(d)}
+	return SnapshotOffer{Snapshot: DecodeSnapshot(d), Starts: decodeTermStarts(d)}
 }
 
 // ChunkRequest asks for the part of a snapshot's payload that starts at Offset.

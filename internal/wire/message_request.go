@@ -65,8 +65,9 @@ func DecodeReadRequest(d *Decoder) ReadRequest {
 
 // ReadResponse gives an index that covers every entry committed before the ReadRequest was sent.
 type ReadResponse struct {
-	ID    AttemptID
-	Index uint64
+	ID     AttemptID
+	Index  uint64 // of an entry of the leader's term
+	Starts []TermStart
 }
 
 // Kind implements Body.
@@ -75,12 +76,13 @@ func (ReadResponse) Kind() MessageKind { return KindReadResponse }
 // AppendTo implements Body.
 func (m ReadResponse) AppendTo(buffer []byte) []byte {
 	buffer = m.ID.AppendTo(buffer)
-	return AppendUvarint(buffer, m.Index)
+	buffer = AppendUvarint(buffer, m.Index)
+	return appendTermStarts(buffer, m.Starts)
 }
 
 // DecodeReadResponse reads the body of a KindReadResponse message.
 func DecodeReadResponse(d *Decoder) ReadResponse {
-	return ReadResponse{ID: DecodeAttemptID(d), Index: d.ReadUvarint()}
+	return ReadResponse{ID: DecodeAttemptID(d), Index: d.ReadUvarint(), Starts: decodeTermStarts(d)}
 }
 
 // RedundancyRequest asks the leader whether the group has a healthy quorum without the sender.

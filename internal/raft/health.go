@@ -1,0 +1,14 @@
+package raft
+
+// HasApplyBacklog reports whether the state machine has yet to restore the snapshot, or to apply the entries that were
+// committed when a leader first contacted this run of the replica. That target does not move with the commit index, so
+// a replica reaches it under continuous load. ApplyFaulty covers one that falls behind afterwards.
+func (r *Replica) HasApplyBacklog() bool { return r.Applied < max(r.applyTarget, r.log.base.Index) }
+
+// canApply reports whether the state machine works and has caught up. Unlike Unfit, it does not depend on leader jobs.
+func (r *Replica) canApply() bool {
+	return !r.ApplyFaulty && r.RepairIndex == 0 && !r.HasApplyBacklog()
+}
+
+// isServing reports whether both the log and the state machine of f have caught up.
+func (r *Replica) isServing(f *follower) bool { return f.canApply && r.isCaughtUp(f) }

@@ -1,0 +1,105 @@
+package raft
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Raft identifies an entry by its index and term. An undetected rollback breaks that:
+//
+//  1. Hosts 1, 2 and 3 elect host 1 in term 2, and commit entry 5.
+//  2. The disk of host 3 is rolled back to term 1.
+//  3. Hosts 3, 4 and 5 elect host 4 in term 2, and commit a different entry 5.
+//
+// So the first entry of each term holds a random id, which a follower compares before it relies on a match. A replica
+// learns the ids from the entries that it appends or replays, and from its leaders. Snapshots do not store them.
+
+// maxTermStarts bounds the memory of Replica.termStarts, which outlive compaction.
+const maxTermStarts = 8
+
+func (r *Replica) findTermStart(term uint64) (i int, isKnown bool) {
+	return slices.BinarySearchFunc(r.termStarts, term, func(start wire.TermStart, term uint64) int {
+		return cmp.Compare(start.Position.Term, term)
+	})
+}
+
+// listTermStarts returns the starts for a message to f: those from firstTerm on until f has matched this leader's log,
+// and then none. A restarted follower gets all of them again until it has replayed its log, because an earlier run may
+// have acknowledged entries before its replay reached the ids.
+func (r *Replica) listTermStarts(f *follower, firstTerm uint64) []wire.TermStart {
+	switch {
+	case f.match < r.leadership.firstIndex:
+		i, _ := r.findTermStart(firstTerm)
+		return r.termStarts[i:]
+	case f.canApply || f.link.Down:
+		return nil
+	}
+	return r.termStarts
+}
+
+// dropTermStarts forgets the terms that start after index last.
+func (r *Replica) dropTermStarts(last uint64) {
+	r.termStarts = slices.DeleteFunc(r.termStarts, func(s wire.TermStart) bool { return s.Position.Index > last })
+}
+
+// assertTermStarts compares the starts in a leader's message with this replica's log.
+func (r *Replica) assertTermStarts(starts []wire.TermStart) bool {
+	for _, start := range starts {
+		if !r.assertCompatible(start.Position) || !r.recordTermStart(start) {
+			return false
+		}
+	}
+	return true
+}
+
+// recordTermStart remembers start if the log has entries of its term. It asserts that they are of the same leader.
+func (r *Replica) recordTermStart(start wire.TermStart) bool {
+	l, position := &r.log, start.Position
+	if position.Term == 0 || l.findPossibleMatch(wire.Position{Index: l.last, Term: position.Term}).Term != position.Term {
+		return true
+	}
+	isFirst := position.Term == l.base.Term
+	if position.Index > l.base.Index {
+		isFirst = l.contains(position) && l.getTerm(position.Index-1) < position.Term
+	}
+	i, isKnown := r.findTermStart(position.Term)
+	if !isFirst || isKnown && r.termStarts[i] != start {
+		r.haltWithCause(fmt.Errorf("term %d has had two leaders, and this replica's entries conflict with the leader's",
+			position.Term))
+		return false
+	}
+	if !isKnown {
+		r.termStarts = slices.Insert(r.termStarts, i, start)
+		r.termStarts = slices.Delete(r.termStarts, 0, max(0, len(r.termStarts)-maxTermStarts))
+	}
+	return true
+}
+
+// ObserveEntries learns the term ids in entries of this replica's log, which the loop has read from disk. It reports
+// false if one differs from what a leader has said, which halts the replica.
+func (r *Replica) ObserveEntries(entries []wire.Entry) bool {
+	for i := range entries {
+		if entries[i].Kind == wire.EntryNoop && !r.observeNoop(&entries[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Replica) observeNoop(entry *wire.Entry) bool {
+	hasID := entry.Origin.Boot != 0 && entry.Origin.Sequence == 0
+	return !hasID || r.recordTermStart(wire.TermStart{Position: entry.Position(), ID: uint64(entry.Origin.Boot)})
+}
+
+// adoptOfferedStart learns the id of the last term of snapshot, which has replaced the log, from the leader's offer.
+func (r *Replica) adoptOfferedStart(snapshot *wire.Snapshot) {
+	r.dropTermStarts(r.commit)
+	if offer := r.following.offer; offer != nil && offer.Snapshot.Membership.Lineage == snapshot.Membership.Lineage {
+		for _, start := range offer.Starts {
+			r.recordTermStart(start)
+		}
+	}
+}
