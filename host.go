@@ -33,6 +33,7 @@ type Host struct {
 	pool        *apply.Pool
 	ledger      request.Ledger
 	jobCounters job.Counters
+	certificate *transport.CertificateMonitor // nil without TLS
 
 	isClosed      atomic.Bool
 	close         func() error
@@ -96,6 +97,7 @@ func openHost(config *Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Log.Close())
 	}
+	h.startCertificateChecks()
 	if config.OnUnknownGroup != nil {
 		go h.startUnknownGroups()
 	}

@@ -88,6 +88,8 @@ type Stats struct {
 
 	ConnectedPeers                          int
 	BytesSent, BytesReceived, FramesDropped uint64
+
+	Certificate CertificateStatus
 }
 
 // Stats returns the host's counters and gauges. It never blocks.
@@ -107,6 +109,7 @@ func (h *Host) Stats() Stats {
 		StuckJobs:      int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
 		BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
+		Certificate: h.getCertificateStatus(),
 	}
 	if err := s.DiskErr.Load(); err != nil {
 		stats.DiskErr = *err

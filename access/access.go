@@ -1,13 +1,17 @@
 // Package access is the default authorization of client-facing ports.
 //
-// A caller is authorized if it presented a client certificate that the listener's TLS configuration verified, or if it
-// connected from a loopback address. HTTP requests are also protected against cross-site requests and DNS rebinding,
-// through which a web page could use the loopback address or the certificate of the browser that shows it.
+// A caller that presents a client certificate, which the listener's TLS configuration has verified, is judged by that
+// certificate alone. Under a [Policy], such as those of the admin handler and the scheduler, it needs the policy's role
+// in the policy's cluster. Elsewhere it needs any role in a cluster of which this process has opened a host. A process
+// that has never opened a host knows no cluster, and without a Policy accepts every verified certificate.
+//
+// A caller without such a certificate must connect from a loopback address. HTTP requests are also protected against
+// cross-site requests and DNS rebinding, through which a web page could use the loopback address or the certificate of
+// the browser that shows it.
 package access
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -25,13 +29,12 @@ var ErrForbidden = errors.New("forbidden")
 // A browser can send an HTTP request to any loopback port, so the protocol on conn must start with bytes that no HTTP
 // request starts with.
 func CheckConnection(ctx context.Context, conn net.Conn) error {
-	if tlsConn, ok := conn.(*tls.Conn); ok {
-		if err := tlsConn.HandshakeContext(ctx); err != nil {
-			return fmt.Errorf("%w: TLS handshake with %s: %w", ErrForbidden, conn.RemoteAddr(), err)
-		}
-		if len(tlsConn.ConnectionState().VerifiedChains) > 0 {
-			return nil
-		}
+	leaf, err := completeHandshake(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if leaf != nil {
+		return checkLeaf(ctx, leaf)
 	}
 	return checkRemoteAddress(conn.RemoteAddr().String())
 }
@@ -46,8 +49,8 @@ func CheckRequest(request *http.Request) error {
 	if err := CheckOrigin(request); err != nil {
 		return err
 	}
-	if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
-		return nil
+	if leaf := getVerifiedLeaf(request.TLS); leaf != nil {
+		return checkLeaf(request.Context(), leaf)
 	}
 	if err := checkRemoteAddress(request.RemoteAddr); err != nil {
 		return err

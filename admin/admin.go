@@ -15,15 +15,16 @@ import (
 	"net/http"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/access"
 )
 
 // Options configures NewHandler. The zero value is safe.
 type Options struct {
-	// Authorize returns nil if the caller may make changes and download backups. The default is [access.CheckRequest].
-	// Cross-site requests from browsers are refused whatever it returns.
+	// Authorize returns nil if the caller may make changes and download backups. The default is [access.CheckRequest],
+	// which here requires [certs.RoleOperator] in the host's cluster. Cross-site requests from browsers and
+	// certificates of other clusters are refused whatever it returns.
 	Authorize func(request *http.Request) error
-	// AuthorizeRead returns nil if the caller may read the status. The default is Authorize.
+	// AuthorizeRead returns nil if the caller may read the status. The default is Authorize. Here
+	// [access.CheckRequest] also accepts [certs.RoleMonitor].
 	AuthorizeRead func(request *http.Request) error
 	// Logger records each change and its caller at Info. The default is [slog.Default].
 	Logger *slog.Logger
@@ -37,12 +38,6 @@ type handler struct {
 // NewHandler returns the handler of host. It serves the page at "/" and the API under "/api/". All its links are
 // relative, so it works under any prefix that [http.StripPrefix] removes.
 func NewHandler(host *termraft.Host, options Options) http.Handler {
-	if options.Authorize == nil {
-		options.Authorize = access.CheckRequest
-	}
-	if options.AuthorizeRead == nil {
-		options.AuthorizeRead = options.Authorize
-	}
 	h := &handler{host: host, logger: cmp.Or(options.Logger, slog.Default())}
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]handlerFunc{
@@ -50,23 +45,22 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		"GET /api/status":       h.serveStatus,
 		"GET /api/ready":        h.newCheckHandler(host.WaitReady),
 		"GET /api/safe-to-stop": h.newCheckHandler(host.CheckSafeToStop),
+		"POST /{$}":             h.servePageChange,
+		"POST /api/backup":      h.serveBackup,
 	} {
-		mux.Handle(pattern, access.ProtectWith(options.AuthorizeRead, serve))
+		mux.Handle(pattern, serve)
 	}
-	posts := map[string]handlerFunc{"POST /{$}": h.servePageChange, "POST /api/backup": h.serveBackup}
 	for action := range parametersByAction {
-		posts["POST /api/"+string(action)] = h.newChangeHandler(action)
+		mux.Handle("POST /api/"+string(action), h.newChangeHandler(action))
 	}
-	for pattern, serve := range posts {
-		mux.Handle(pattern, access.ProtectWith(access.CheckOrigin, access.ProtectWith(options.Authorize, serve)))
-	}
+	protected := protectRoutes(mux, host.Info().ClusterID, options)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Cache-Control", "no-store")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; "+
 			"form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
-		mux.ServeHTTP(writer, request)
+		protected.ServeHTTP(writer, request)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 func newLocalRequest(method, target string) *http.Request {
@@ -96,6 +97,7 @@ func TestVerifiedCertificateIsAuthorizedAndLogged(t *testing.T) {
 		host := healthtest.StartCluster(t, 3, 1).GetHost(1)
 		request, certificate := newLocalRequest(http.MethodPost, "/api/drain"), &x509.Certificate{}
 		certificate.Subject.CommonName = "operator"
+		certificate.URIs = append(certificate.URIs, trust.MakeClientURI(host.Info().ClusterID, "operator"))
 		request.RemoteAddr = "192.0.2.1:1"
 		request.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{certificate}}}
 		var log strings.Builder

@@ -1,7 +1,8 @@
 // Package certs issues and loads the certificates for a cluster's mutual TLS.
 //
 // A host certificate carries the URI name termraft://host/CLUSTER/ID, which peers check on every connection. A client
-// certificate carries termraft://client/CLUSTER/NAME, so it can call a host's HTTPS ports but cannot act as a peer.
+// certificate carries termraft://client/CLUSTER/NAME, and termraft://ROLE/CLUSTER/NAME for each [Role]. It can call
+// those of a host's client ports that its roles allow, and cannot act as a peer.
 package certs
 
 import (
@@ -19,6 +20,7 @@ import (
 	"net"
 	"net/url"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
@@ -109,12 +111,31 @@ func (a *Authority) IssueHost(hostID uint64, options Options) (KeyPair, error) {
 	return issueCertificate(a, options.Validity, DefaultValidity, template)
 }
 
-// IssueClient issues a certificate for an operator or another HTTPS client. A validity of 0 means DefaultValidity.
+// IssueClient is IssueClientWithRoles with default roles: RoleOperator for the name "operator", and RoleWorker and
+// RoleMonitor for any other name.
 func (a *Authority) IssueClient(name string, validity time.Duration) (KeyPair, error) {
+	if name == string(RoleOperator) {
+		return a.IssueClientWithRoles(name, validity, RoleOperator)
+	}
+	return a.IssueClientWithRoles(name, validity, RoleWorker, RoleMonitor)
+}
+
+// IssueClientWithRoles issues a client certificate with one or more roles. A validity of 0 means DefaultValidity.
+func (a *Authority) IssueClientWithRoles(name string, validity time.Duration, roles ...Role) (KeyPair, error) {
 	if name == "" {
 		return KeyPair{}, errors.New("client name is empty")
 	}
+	if len(roles) == 0 {
+		return KeyPair{}, fmt.Errorf("roles is empty, expected one or more of %v", validRoles)
+	}
 	template := a.makeLeafTemplate(name, trust.MakeClientURI(a.ClusterID(), name))
+	for _, role := range roles {
+		if !slices.Contains(validRoles, role) {
+			return KeyPair{}, fmt.Errorf("role is %q, expected one of %v", role, validRoles)
+		}
+		identity := trust.Identity{Kind: string(role), ClusterID: a.ClusterID(), Name: name}
+		template.URIs = append(template.URIs, identity.MakeURI())
+	}
 	return issueCertificate(a, validity, DefaultValidity, template)
 }
 
@@ -125,9 +146,7 @@ func (a *Authority) NewTLSConfig(keyPair KeyPair) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := x509.NewCertPool()
-	pool.AddCert(a.certificate)
-	return makeTLSConfig(certificate, pool), nil
+	return makeTLSConfig(certificate, trust.MakePool([]*x509.Certificate{a.certificate})), nil
 }
 
 func makeTLSConfig(certificate *tls.Certificate, pool *x509.CertPool) *tls.Config {

@@ -108,8 +108,9 @@ func TestHTTPSServerFollowsReplacedFiles(t *testing.T) {
 	replaceFile("host.crt")
 	expectAccess("old client while the key does not match", oldClient, true)
 	replaceFile("host.key")
-	expectAccess("old client against the new leaf", oldClient, false)
+	expectAccess("old client while the bundle lacks the new leaf's authority", oldClient, true)
 	replaceFile("ca.crt")
+	expectAccess("old client against the new leaf", oldClient, false)
 	expectAccess("new client after the rotation", newClient, true)
 	oldClient.RootCAs = newClient.RootCAs
 	expectAccess("certificate of the removed authority", oldClient, false)
@@ -126,6 +127,8 @@ func TestInvalidInputIsNamed(t *testing.T) {
 		"hostID is 0":        getError(authority.IssueHost(0, certs.Options{})),
 		`"a.example:80"`:     getError(authority.IssueHost(1, certs.Options{Names: []string{"a.example:80"}})),
 		"name is empty":      getError(authority.IssueClient("", 0)),
+		"roles is empty":     getError(authority.IssueClientWithRoles("a", 0)),
+		`role is "host"`:     getError(authority.IssueClientWithRoles("1", 0, "host")),
 		"is not a CA":        getError(certs.ParseAuthority(host)),
 		"path separator":     host.WriteFiles(directory, "../host"),
 		"missing.key":        getError(certs.LoadTLSConfig(certs.LocateFiles(directory, "missing"))),

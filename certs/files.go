@@ -82,7 +82,7 @@ func createFile(path string, content []byte, mode os.FileMode) error {
 }
 
 func readKeyPair(files Files) (KeyPair, error) {
-	certificatePEM, certificateErr := os.ReadFile(files.Certificate)
-	keyPEM, keyErr := os.ReadFile(files.Key)
+	certificatePEM, certificateErr := readPEMFile(files.Certificate)
+	keyPEM, keyErr := readPEMFile(files.Key)
 	return KeyPair{CertificatePEM: certificatePEM, KeyPEM: keyPEM}, errors.Join(certificateErr, keyErr)
 }

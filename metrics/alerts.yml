@@ -116,3 +116,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has been drained for an hour"
           description: A drained host blocks the safe-to-stop check of others. Undrain it.
+      - alert: TermraftCertificateUnusable
+        expr: termraft_certificate_unusable == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Peers refuse the certificate of {{ $labels.instance }} on every new connection"
+          description: Replace the certificate now, and restart no host before that. The log has the cause.
+      - alert: TermraftCertificateExpiryImminent
+        expr: >-
+          termraft_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+          or termraft_certificate_authority_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate chain of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: Renew the certificate, or replace the authority. After the expiry no peer can reconnect.
+      - alert: TermraftCertificateExpiring
+        expr: termraft_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: Renew it, and the clients' certificates. The host needs no restart.
+      - alert: TermraftCertificateAuthorityExpiring
+        expr: termraft_certificate_authority_expiry_timestamp_seconds - time() < 90 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate authority of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: Replace the authority on every host and client.

@@ -24,3 +24,37 @@ tests:
           - {labels: '{alertname="TermraftLeadersUnstable",instance="a"}', value: 1}
           - {labels: '{alertname="TermraftReplicasFailing",instance="a"}', value: 1}
           - {labels: '{alertname="TermraftDiskFaulty",instance="b"}', value: 1}
+  - name: certificate alerts fire by the remaining time, which counts from Unix time 0
+    interval: 1m
+    input_series:
+      # The certificate has 31 days left, and the authority 91.
+      - {series: 'termraft_certificate_expiry_timestamp_seconds{instance="valid"}', values: 2678400+0x30}
+      - {series: 'termraft_certificate_authority_expiry_timestamp_seconds{instance="valid"}', values: 7862400+0x30}
+      - {series: 'termraft_certificate_unusable{instance="valid"}', values: 0+0x30}
+      # The certificate has 29 days left, and the authority 91.
+      - {series: 'termraft_certificate_expiry_timestamp_seconds{instance="leaf"}', values: 2505600+0x30}
+      - {series: 'termraft_certificate_authority_expiry_timestamp_seconds{instance="leaf"}', values: 7862400+0x30}
+      - {series: 'termraft_certificate_unusable{instance="leaf"}', values: 0+0x30}
+      # The certificate has 31 days left, and the authority 89.
+      - {series: 'termraft_certificate_expiry_timestamp_seconds{instance="ca"}', values: 2678400+0x30}
+      - {series: 'termraft_certificate_authority_expiry_timestamp_seconds{instance="ca"}', values: 7689600+0x30}
+      - {series: 'termraft_certificate_unusable{instance="ca"}', values: 0+0x30}
+      # The certificate has 31 days left, and the authority 6.
+      - {series: 'termraft_certificate_expiry_timestamp_seconds{instance="issuer"}', values: 2678400+0x30}
+      - {series: 'termraft_certificate_authority_expiry_timestamp_seconds{instance="issuer"}', values: 518400+0x30}
+      - {series: 'termraft_certificate_unusable{instance="issuer"}', values: 0+0x30}
+      # The certificate has 0 days left, and the authority 91.
+      - {series: 'termraft_certificate_expiry_timestamp_seconds{instance="expired"}', values: 0+0x30}
+      - {series: 'termraft_certificate_authority_expiry_timestamp_seconds{instance="expired"}', values: 7862400+0x30}
+      - {series: 'termraft_certificate_unusable{instance="expired"}', values: 1+0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TermraftCertificateExpiring",instance="leaf"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateAuthorityExpiring",instance="ca"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateAuthorityExpiring",instance="issuer"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateExpiryImminent",instance="issuer"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateExpiring",instance="expired"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateExpiryImminent",instance="expired"}', value: 1}
+          - {labels: '{alertname="TermraftCertificateUnusable",instance="expired"}', value: 1}

@@ -64,7 +64,8 @@ func NewCollector(host *termraft.Host, options Options) prometheus.Collector {
 	describe := func(name, help string, labels ...string) {
 		c.descriptions[name] = prometheus.NewDesc("termraft_"+name, help, labels, options.Labels)
 	}
-	for _, value := range listHostValues(&hostSample{}) {
+	var sample hostSample
+	for _, value := range append(listHostValues(&sample), listCertificateValues(&sample.Certificate)...) {
 		describe(value.name, value.help)
 	}
 	describe(proposalsName, "Proposals made on this host that have finished, by outcome.", "outcome")
@@ -101,6 +102,9 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	emitValues(listHostValues(&sample))
+	if !sample.Certificate.ExpiresAt.IsZero() || sample.Certificate.Err != nil {
+		emitValues(listCertificateValues(&sample.Certificate))
+	}
 	for outcome, count := range map[string]uint64{
 		"committed": sample.Committed, "not_leader": sample.NotLeader, "unknown": sample.Unknown,
 	} {

@@ -158,7 +158,7 @@ func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 
 func TestAlertsAndManualNameExistingMetrics(t *testing.T) {
 	exported := map[string]bool{}
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 1)
+	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test", TLS: newTLSConfig(t, 0)}, 1)
 	for series := range scrapeHost(t, host, Options{PerGroup: true}) {
 		name, _, _ := strings.Cut(series, "/")
 		exported[name] = true

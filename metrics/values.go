@@ -69,6 +69,17 @@ func listHostValues(s *hostSample) []value {
 	}
 }
 
+// listCertificateValues returns the values that only a host with TLS exports: a timestamp of 0 would fire alerts.
+func listCertificateValues(s *termraft.CertificateStatus) []value {
+	return []value{
+		newGauge("certificate_expiry_timestamp_seconds", s.ExpiresAt.Unix(),
+			"Unix time at which this host's certificate expires."),
+		newGauge("certificate_authority_expiry_timestamp_seconds", s.AuthorityExpiresAt.Unix(),
+			"Unix time at which the first issuer in the chain of this host's certificate expires."),
+		newGauge("certificate_unusable", convertBool(s.Err != nil), "1 while peers must refuse the certificate."),
+	}
+}
+
 func listGroupValues(r *health.Replica) []value {
 	return []value{
 		newGauge("group_is_leader", convertBool(r.Role == termraft.Leader), "1 if this replica leads."),

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 	maxJSONBodyBytes = 4096
 )
 
-// NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It does no authorization: wrap it in
-// access.Protect.
+// NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It refuses a verified client certificate
+// that lacks certs.RoleWorker in the host's cluster. It accepts callers without one: wrap it in access.Protect.
 func (s *Service) NewHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]func(*httpCall) error{
@@ -47,7 +48,7 @@ func (s *Service) NewHTTPHandler() http.Handler {
 			}
 		})
 	}
-	return mux
+	return access.ProtectWith(s.getAccessPolicy().CheckCertificate, mux)
 }
 
 // httpCall is one HTTP request with its parsed path.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/certs"
 )
 
 // acceptRetryDelay is the delay after an accept error, such as a lack of file descriptors.
@@ -16,7 +17,8 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
-	// Authorize is called for each connection before any request is read. The default is access.CheckConnection.
+	// Authorize is called for each connection before any request is read. The default is access.CheckConnection,
+	// which here requires certs.RoleWorker in the host's cluster. Certificates of other clusters are always refused.
 	Authorize func(ctx context.Context, conn net.Conn) error
 }
 
@@ -38,9 +40,14 @@ func (s *Service) NewServer(options ServerOptions) *Server {
 	if server.authorize == nil {
 		server.authorize = access.CheckConnection
 	}
+	server.authorize = s.getAccessPolicy().WrapConnectionCheck(server.authorize)
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.closed, server.forceStop = context.WithCancel(context.Background())
 	return server
+}
+
+func (s *Service) getAccessPolicy() access.Policy {
+	return access.Policy{ClusterID: s.host.Info().ClusterID, Role: certs.RoleWorker}
 }
 
 // Serve accepts connections until Shutdown, which closes listener and makes Serve return nil. For TLS, pass the result

@@ -9,17 +9,19 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/metrics"
 )
 
-// mountAdminHandlers adds the status page and the metrics. The caller authorizes reads for the whole mux. Changes keep
-// the default check, so --insecure-remote-clients does not open them.
+// mountAdminHandlers adds the status page and the metrics. The caller authorizes reads without a certificate for the
+// whole mux. Changes keep the default check, so --insecure-remote-clients does not open them.
 func (s *servedHost) mountAdminHandlers(mux *http.ServeMux) {
-	options := admin.Options{AuthorizeRead: access.CheckOrigin, Authorize: access.CheckRequest, Logger: s.logger}
+	checkMonitor := access.Policy{ClusterID: s.host.Info().ClusterID, Role: certs.RoleMonitor}.CheckCertificate
+	options := admin.Options{AuthorizeRead: checkMonitor, Logger: s.logger}
 	mux.Handle(adminPath+"/", http.StripPrefix(adminPath, admin.NewHandler(s.host, options)))
 	mux.Handle("GET /{$}", http.RedirectHandler(adminPath+"/", http.StatusFound))
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics.NewCollector(s.host, metrics.Options{}),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", access.ProtectWith(checkMonitor, promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 type certsFlags struct {
@@ -19,26 +20,31 @@ type certsFlags struct {
 }
 
 func newCertsCommand() *cobra.Command {
-	var f certsFlags
+	f := certsFlags{validity: certs.DefaultValidity}
 	command := &cobra.Command{
 		Use:   "certs",
 		Short: "Create and renew a cluster's certificates",
 		Long: `Create and renew the certificates for a cluster's mutual TLS.
 
 The directory holds ca.crt and ca.key, host-ID.crt and host-ID.key for each host, and NAME.crt and
-NAME.key for each operator. Give a host or an operator ca.crt and its own two files. Keep ca.key
-off the hosts. A running host uses replaced files for its next connection.`,
+NAME.key for each client. Give a host or a client ca.crt and its own two files. Keep ca.key
+off the hosts. A running host uses replaced files for its next connection.
+
+An operator may do everything, a worker may only call the scheduler, and a monitor may only read
+the status and the metrics.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	f.addTo(command)
 	command.PersistentFlags().StringVar(&f.directory, "dir", "termraft-certs", "certificate directory")
 	issuers := []*cobra.Command{
-		newCertsCreateCommand(&f), newCertsAddHostCommand(&f), newCertsAddOperatorCommand(&f), newCertsRenewCommand(&f),
+		newCertsCreateCommand(&f), newCertsAddHostCommand(&f), newCertsRenewCommand(&f),
+		newCertsAddClientCommand(&f, certs.RoleOperator, "on-call", "change the cluster and download its backups"),
+		newCertsAddClientCommand(&f, certs.RoleWorker, "worker-17", "only call the scheduler"),
+		newCertsAddClientCommand(&f, certs.RoleMonitor, "prometheus", "only read the status and the metrics"),
 	}
 	for _, issuer := range issuers {
-		issuer.Flags().DurationVar(&f.validity, "validity", certs.DefaultValidity,
-			"lifetime of host and operator certificates")
+		issuer.Flags().Var((*validityValue)(&f.validity), "validity", "lifetime of host and client certificates")
 	}
 	command.AddCommand(append(issuers, newCertsListCommand(&f))...)
 	return command
@@ -48,7 +54,7 @@ const certificateNamesUsage = "DNS `name` or IP address of the HTTPS ports, besi
 
 func newCertsCreateCommand(flags *certsFlags) *cobra.Command {
 	var clusterID string
-	var hostIDs []uint
+	var hostIDs []uint64
 	var operators, dnsNames []string
 	command := &cobra.Command{
 		Use:     "create --cluster-id NAME --hosts ID,...",
@@ -63,22 +69,23 @@ func newCertsCreateCommand(flags *certsFlags) *cobra.Command {
 			}
 			var subjects []certificateSubject
 			for _, id := range hostIDs {
-				subjects = append(subjects, newHostSubject(uint64(id), dnsNames))
+				subjects = append(subjects, newHostSubject(id, dnsNames))
 			}
 			for _, name := range operators {
-				subjects = append(subjects, certificateSubject{Name: name})
+				subjects = append(subjects, newClientSubject(name, certs.RoleOperator))
 			}
 			keyPairs, err := issueKeyPairs(authority, subjects, flags.validity)
 			if err != nil {
 				return err
 			}
-			return flags.addKeyPairs(command, append([]namedKeyPair{{certs.AuthorityName, authority.KeyPair()}}, keyPairs...))
+			keyPairs = slices.Insert(keyPairs, 0, namedKeyPair{certs.AuthorityName, authority.KeyPair()})
+			return flags.addKeyPairs(command, keyPairs)
 		},
 	}
 	command.Flags().StringVar(&clusterID, "cluster-id", "", "cluster name, as the hosts are given it (required)")
-	command.Flags().UintSliceVar(&hostIDs, "hosts", nil, "host `IDs`, comma-separated (required)")
-	command.Flags().StringSliceVar(&operators, "operators", []string{"operator"}, "operator `names`, comma-separated")
-	command.Flags().StringSliceVar(&dnsNames, "name", nil, certificateNamesUsage)
+	command.Flags().Var(newDecimalListValue(&hostIDs), "hosts", "host `IDs`, comma-separated (required)")
+	command.Flags().Var(newStringListValue(&operators, "operator"), "operators", "operator `names`, comma-separated")
+	command.Flags().Var(newStringListValue(&dnsNames), "name", certificateNamesUsage)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster-id"), command.MarkFlagRequired("hosts")))
 	return command
 }
@@ -95,20 +102,20 @@ func newCertsAddHostCommand(flags *certsFlags) *cobra.Command {
 			return flags.addSubject(command, newHostSubject(hostID, dnsNames))
 		},
 	}
-	command.Flags().Uint64Var(&hostID, "id", 0, "the host's ID (required)")
-	command.Flags().StringSliceVar(&dnsNames, "name", nil, certificateNamesUsage)
+	command.Flags().Var(newDecimalValue(&hostID, 0), "id", "the host's ID (required)")
+	command.Flags().Var(newStringListValue(&dnsNames), "name", certificateNamesUsage)
 	cobra.CheckErr(command.MarkFlagRequired("id"))
 	return command
 }
 
-func newCertsAddOperatorCommand(flags *certsFlags) *cobra.Command {
+func newCertsAddClientCommand(flags *certsFlags, role certs.Role, exampleName, rights string) *cobra.Command {
 	return &cobra.Command{
-		Use:     "add-operator NAME",
-		Short:   "Issue a client certificate, which cannot act as a peer",
-		Example: "  termraft certs add-operator on-call --validity 720h",
+		Use:     fmt.Sprintf("add-%s NAME", role),
+		Short:   "Issue a client certificate that can " + rights,
+		Example: fmt.Sprintf("  termraft certs add-%s %s --validity 90d", role, exampleName),
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
-			return flags.addSubject(command, certificateSubject{Name: names[0]})
+			return flags.addSubject(command, newClientSubject(names[0], role))
 		},
 	}
 }
@@ -118,7 +125,8 @@ func newCertsRenewCommand(flags *certsFlags) *cobra.Command {
 		Use:   "renew [NAME...]",
 		Short: "Replace certificates and their keys, keeping their identities and names",
 		Long: `Replace the named certificates, or all but the authority's, with new ones that have new keys and the
-same identities and names. The old ones stay valid until they expire. If interrupted, run it again.`,
+same identities, roles and names. The old ones stay valid until they expire. If interrupted, run it
+again.`,
 		Example: "  termraft certs renew\n  termraft certs renew host-2 operator",
 		RunE: func(command *cobra.Command, names []string) error {
 			renewedNames, err := renewCertificates(flags.directory, names, flags.validity)
@@ -131,9 +139,6 @@ same identities and names. The old ones stay valid until they expire. If interru
 	}
 }
 
-// renewalPeriod is the time before its expiry from which `certs list` reports a certificate.
-const renewalPeriod = 30 * 24 * time.Hour
-
 func newCertsListCommand(flags *certsFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
@@ -143,7 +148,7 @@ func newCertsListCommand(flags *certsFlags) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			subjects, err := flags.printCertificates(command, nil)
 			if i := slices.IndexFunc(subjects, func(subject certificateSubject) bool {
-				return time.Until(subject.ExpiresAt) < renewalPeriod
+				return time.Until(subject.ExpiresAt) < trust.RenewalPeriod
 			}); err == nil && i >= 0 {
 				return attentionError{fmt.Errorf("%s expires at %v", subjects[i].Name, subjects[i].ExpiresAt)}
 			}
@@ -165,17 +170,10 @@ func (f *certsFlags) addSubject(command *cobra.Command, subject certificateSubje
 }
 
 func (f *certsFlags) addKeyPairs(command *cobra.Command, keyPairs []namedKeyPair) error {
-	var names []string
-	for _, keyPair := range keyPairs {
-		if err := keyPair.WriteFiles(f.directory, keyPair.name); err != nil {
-			for _, name := range names {
-				err = errors.Join(err, removeKeyPair(f.directory, name))
-			}
-			return err
-		}
-		names = append(names, keyPair.name)
+	names, err := writeKeyPairs(f.directory, keyPairs)
+	if err == nil {
+		_, err = f.printCertificates(command, names)
 	}
-	_, err := f.printCertificates(command, names)
 	return err
 }
 
@@ -186,9 +184,10 @@ func (f *certsFlags) printCertificates(command *cobra.Command, names []string) (
 		return nil, err
 	}
 	return subjects, f.printResult(command, subjects, func(output *strings.Builder) {
-		fmt.Fprintln(output, "CERTIFICATE\tCLUSTER\tEXPIRES\tNAMES")
+		fmt.Fprintln(output, "CERTIFICATE\tCLUSTER\tEXPIRES\tROLES\tNAMES")
 		for _, subject := range subjects {
-			fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", subject.Path, subject.ClusterID, subject.ExpiresAt.Format(time.RFC3339),
+			fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", subject.Path, subject.ClusterID,
+				subject.ExpiresAt.Format(time.RFC3339), joinValues(subject.Roles, ","),
 				strings.Join(subject.DNSNames, ","))
 		}
 	})

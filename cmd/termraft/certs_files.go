@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,8 +19,10 @@ import (
 // certificateSubject describes the certificate in NAME.crt. The fields after DNSNames are set only when it is read.
 type certificateSubject struct {
 	Name string `json:"name"`
-	// HostID is nil for an operator and for the authority.
+	// HostID is nil for a client and for the authority.
 	HostID *uint64 `json:"host_id,omitempty"`
+	// Roles is empty for the authority.
+	Roles []certs.Role `json:"roles,omitempty"`
 	// DNSNames also holds IP addresses, and omits the loopback names that every host certificate has.
 	DNSNames  []string  `json:"names,omitempty"`
 	Path      string    `json:"path"`
@@ -34,6 +34,10 @@ func newHostSubject(hostID uint64, dnsNames []string) certificateSubject {
 	return certificateSubject{Name: certs.FormatHostName(hostID), HostID: &hostID, DNSNames: dnsNames}
 }
 
+func newClientSubject(name string, role certs.Role) certificateSubject {
+	return certificateSubject{Name: name, Roles: []certs.Role{role}}
+}
+
 type namedKeyPair struct {
 	name string
 	certs.KeyPair
@@ -43,33 +47,52 @@ type namedKeyPair struct {
 const temporaryNamePrefix = ".new-"
 
 var (
-	operatorNamePattern = regexp.MustCompile(`^\w[\w.@-]*$`)
+	clientNamePattern   = regexp.MustCompile(`^\w[\w.@-]*$`)
 	reservedNamePattern = regexp.MustCompile(`^(ca|host-\d+)$`)
 )
 
 func issueKeyPairs(
 	authority *certs.Authority, subjects []certificateSubject, validity time.Duration,
 ) ([]namedKeyPair, error) {
-	if validity <= 0 {
-		return nil, fmt.Errorf("--validity is %v, expected a positive duration", validity)
-	}
+	isIssued := map[string]bool{}
 	keyPairs := make([]namedKeyPair, len(subjects))
 	for i, subject := range subjects {
 		var err error
 		switch keyPairs[i].name = subject.Name; {
+		case isIssued[subject.Name]:
+			err = errors.New("it is listed twice")
 		case subject.HostID != nil:
 			options := certs.Options{Validity: validity, Names: subject.DNSNames}
 			keyPairs[i].KeyPair, err = authority.IssueHost(*subject.HostID, options)
-		case !operatorNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
-			err = errors.New(`expected an operator name of letters, digits and _.@-, other than "ca" and "host-ID"`)
+		case !clientNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
+			err = errors.New(`expected a client name of letters, digits and _.@-, other than "ca" and "host-ID"`)
 		default:
-			keyPairs[i].KeyPair, err = authority.IssueClient(subject.Name, validity)
+			keyPairs[i].KeyPair, err = authority.IssueClientWithRoles(subject.Name, validity, subject.Roles...)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("certificate %q: %w", subject.Name, err)
 		}
+		isIssued[subject.Name] = true
 	}
 	return keyPairs, nil
+}
+
+// writeKeyPairs writes new files and returns their base names. A failure removes them, and directory if it is new.
+func writeKeyPairs(directory string, keyPairs []namedKeyPair) (names []string, err error) {
+	_, statErr := os.Stat(directory)
+	for _, keyPair := range keyPairs {
+		if err := keyPair.WriteFiles(directory, keyPair.name); err != nil {
+			for _, name := range names {
+				err = errors.Join(err, removeKeyPair(directory, name))
+			}
+			if errors.Is(statErr, fs.ErrNotExist) {
+				_ = os.Remove(directory) // fails if it was never created, or if another process has written to it
+			}
+			return nil, err
+		}
+		names = append(names, keyPair.name)
+	}
+	return names, nil
 }
 
 // readSubjects reads the named certificates in directory, or all if names is empty.
@@ -97,19 +120,14 @@ func readSubjects(directory string, names []string) ([]certificateSubject, error
 }
 
 func (s *certificateSubject) readCertificate() error {
-	content, err := os.ReadFile(s.Path)
+	certificates, err := certs.ReadCertificates(s.Path)
 	if err != nil {
 		return err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return fmt.Errorf("%s holds no PEM certificate", s.Path)
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return err
-	}
-	s.ClusterID, s.ExpiresAt = strings.Join(certificate.Subject.OrganizationalUnit, ","), certificate.NotAfter
+	certificate := certificates[0]
+	s.ClusterID = strings.Join(certificate.Subject.OrganizationalUnit, ",")
+	s.ExpiresAt = certificate.NotAfter
+	s.Roles = certs.ListRoles(certificate, s.ClusterID)
 	s.DNSNames = certificate.DNSNames
 	for _, address := range certificate.IPAddresses {
 		s.DNSNames = append(s.DNSNames, address.String())

@@ -4,8 +4,12 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"path/filepath"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/certs"
 )
@@ -18,7 +22,7 @@ func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
 		arguments = append([]string{"certs", "--dir=" + directory}, arguments...)
 		return runOfflineCommand(t, expectedCode, expectedText, arguments...)
 	}
-	runCerts(exitFailure, "file exists", "create", "--cluster-id=test", "--hosts=2,2")
+	runCerts(exitFailure, "listed twice", "create", "--cluster-id=test", "--hosts=2,2")
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Fatalf("the failed command left %v, with the error %v", entries, err)
 	}
@@ -28,7 +32,7 @@ func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
 	runCerts(exitFailure, "file exists", "add-host", "--id=1")
 	runCerts(0, "on-call.crt", "add-operator", "on-call")
 	for _, name := range []string{"ca", "host-7", "../outside"} {
-		runCerts(exitFailure, "expected an operator name", "add-operator", name)
+		runCerts(exitFailure, "expected a client name", "add-operator", name)
 	}
 	runCerts(exitFailure, "cannot be renewed", "renew", "ca")
 	runCerts(exitFailure, "unknown command", "revoke")
@@ -58,5 +62,63 @@ func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
 	expiry := response.TLS.PeerCertificates[0].NotAfter
 	if response.StatusCode != http.StatusOK || !expiry.Equal(renewedExpiry) {
 		t.Fatalf("the status is %d and the expiry %v, expected 200 and %v", response.StatusCode, expiry, renewedExpiry)
+	}
+}
+
+func TestFailedCertsCreateLeavesNoDirectory(t *testing.T) {
+	t.Parallel()
+	for argument, cause := range map[string]string{
+		"--hosts=1":       "listed twice",
+		"--operators=a,a": "listed twice",
+		"--operators=" + strings.Repeat("a", 300): "too long",
+		"--validity=0d": "such as 365d",
+		"--validity=1y": "such as 365d",
+	} {
+		directory := filepath.Join(t.TempDir(), "pki")
+		output, err := newTermraftCommand(t,
+			"certs", "create", "--dir="+directory, "--cluster-id=test", "--hosts=1", argument).CombinedOutput()
+		_, statErr := os.Stat(directory)
+		if err == nil || !strings.Contains(string(output), cause) || !os.IsNotExist(statErr) {
+			t.Errorf("%.20s gave %v and %s, and Stat %v; expected %q and no directory",
+				argument, err, output, statErr, cause)
+		}
+	}
+}
+
+func TestCertsFlagsAcceptDecimalIDsListsAndDays(t *testing.T) {
+	t.Parallel()
+	common := []string{"certs", "--dir=" + t.TempDir(), "--json", "--validity=400d", "--name=a\r\nb\r\n"}
+	var names []string
+	for _, arguments := range [][]string{
+		{"create", "--cluster-id=test", "--hosts=1, 2\n010\n", "--operators=ann\nbob"}, {"add-host", "--id=011"},
+	} {
+		var subjects []certificateSubject
+		checkError(t, json.Unmarshal(runOfflineCommand(t, 0, "", slices.Concat(common, arguments)...), &subjects))
+		for _, subject := range subjects {
+			names = append(append(names, subject.Name), subject.DNSNames...)
+			validity := time.Until(subject.ExpiresAt).Round(time.Hour)
+			if subject.Name != "ca" && validity != 400*24*time.Hour {
+				t.Errorf("the validity of %s is %v, expected 400 days", subject.Name, validity)
+			}
+		}
+	}
+	const expected = "ca host-1 a b host-2 a b host-10 a b ann bob host-11 a b"
+	if actual := strings.Join(names, " "); actual != expected {
+		t.Errorf("the names are %q, expected %q", actual, expected)
+	}
+}
+
+func TestCertsRenewKeepsRoles(t *testing.T) {
+	t.Parallel()
+	directoryFlag := "--dir=" + t.TempDir()
+	runOfflineCommand(t, 0, "", "certs", "create", directoryFlag, "--cluster-id=test", "--hosts=1")
+	for _, role := range []string{"operator", "worker", "monitor"} {
+		runOfflineCommand(t, 0, "", "certs", "add-"+role, directoryFlag, role+"-2")
+		var subjects []struct{ Roles []string }
+		output := runOfflineCommand(t, 0, "", "certs", "renew", directoryFlag, "--json", role+"-2")
+		checkError(t, json.Unmarshal(output, &subjects))
+		if !slices.Equal(subjects[0].Roles, []string{role}) {
+			t.Errorf("the roles after the renewal are %v, expected %s", subjects[0].Roles, role)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -33,32 +34,54 @@ func checkTLSConfig(config *tls.Config, clusterID string, hostID wire.HostID) er
 			return fmt.Errorf("TLS.%s is empty or holds the system roots: set it to the cluster's CA", name)
 		}
 	}
-	if len(config.Certificates) == 0 {
-		return nil
-	}
-	if len(config.Certificates[0].Certificate) == 0 {
+	if len(config.Certificates) > 0 && len(config.Certificates[0].Certificate) == 0 {
 		return errors.New("TLS.Certificates[0] is empty")
 	}
-	leaf, err := x509.ParseCertificate(config.Certificates[0].Certificate[0])
-	if err == nil {
-		err = trust.CheckHostIdentity(leaf, clusterID, uint64(hostID))
-	}
-	if err != nil {
-		return fmt.Errorf("TLS.Certificates[0] is not a certificate of this host: %w", err)
+	if err := checkOwnCertificate(config, clusterID, hostID).Err; err != nil {
+		return fmt.Errorf("TLS has no usable certificate of this host: %w", err)
 	}
 	return nil
 }
 
+// peerVerifier accepts or refuses the other side of a handshake. config is the program's configuration for the
+// connection, and chainErr the result of the verification of the chain.
+type peerVerifier func(config *tls.Config, state tls.ConnectionState, chainErr error) error
+
 // makeClientTLSConfig returns the configuration for dialing peer.
 func makeClientTLSConfig(base *tls.Config, clusterID string, peer wire.HostID) *tls.Config {
-	config := makeVerifyingTLSConfig(base, cmp.Or(base.RootCAs, base.ClientCAs), x509.ExtKeyUsageServerAuth,
-		func(leaf *x509.Certificate) error { return trust.CheckHostIdentity(leaf, clusterID, uint64(peer)) })
-	config.ServerName = cmp.Or(config.ServerName, defaultServerName)
-	return config
+	return makeDialerConfig(base, func(config *tls.Config, state tls.ConnectionState, chainErr error) error {
+		identityErr := trust.CheckHostIdentity(state.PeerCertificates[0], clusterID, uint64(peer))
+		return runVerifyHooks(config, state, cmp.Or(chainErr, identityErr))
+	})
 }
 
 // makeServerTLSConfig returns the configuration for accepting. The dialer's identity is checked against its hello.
 func makeServerTLSConfig(base *tls.Config) *tls.Config {
+	return makeAcceptorConfig(base, runVerifyHooks)
+}
+
+// runVerifyHooks returns err if it is set, and otherwise the first error of the program's hooks.
+func runVerifyHooks(config *tls.Config, state tls.ConnectionState, err error) error {
+	if err == nil && config.VerifyPeerCertificate != nil {
+		var rawChain [][]byte
+		for _, certificate := range state.PeerCertificates {
+			rawChain = append(rawChain, certificate.Raw)
+		}
+		err = config.VerifyPeerCertificate(rawChain, state.VerifiedChains)
+	}
+	if err == nil && config.VerifyConnection != nil {
+		err = config.VerifyConnection(state)
+	}
+	return err
+}
+
+func makeDialerConfig(base *tls.Config, verify peerVerifier) *tls.Config {
+	config := makeVerifyingTLSConfig(base, cmp.Or(base.RootCAs, base.ClientCAs), x509.ExtKeyUsageServerAuth, verify)
+	config.ServerName = cmp.Or(config.ServerName, defaultServerName)
+	return config
+}
+
+func makeAcceptorConfig(base *tls.Config, verify peerVerifier) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		GetConfigForClient: func(info *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -71,16 +94,15 @@ func makeServerTLSConfig(base *tls.Config) *tls.Config {
 				selected = cmp.Or(override, base)
 			}
 			roots := cmp.Or(selected.ClientCAs, base.ClientCAs, base.RootCAs)
-			checkNothing := func(*x509.Certificate) error { return nil }
-			return makeVerifyingTLSConfig(selected, roots, x509.ExtKeyUsageClientAuth, checkNothing), nil
+			return makeVerifyingTLSConfig(selected, roots, x509.ExtKeyUsageClientAuth, verify), nil
 		},
 	}
 }
 
-// makeVerifyingTLSConfig returns a copy of base that verifies the peer's chain against roots, then calls checkLeaf and
-// the hooks of base. It replaces the verification of crypto/tls, which matches a DNS name rather than a host id.
+// makeVerifyingTLSConfig returns a copy of base that verifies the peer's chain against roots, and passes the result to
+// verify. It replaces the verification of crypto/tls, which matches a DNS name rather than a host id.
 func makeVerifyingTLSConfig(
-	base *tls.Config, roots *x509.CertPool, usage x509.ExtKeyUsage, checkLeaf func(*x509.Certificate) error,
+	base *tls.Config, roots *x509.CertPool, usage x509.ExtKeyUsage, verify peerVerifier,
 ) *tls.Config {
 	config := base.Clone()
 	config.MinVersion = tls.VersionTLS13
@@ -88,32 +110,21 @@ func makeVerifyingTLSConfig(
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true
 	config.InsecureSkipVerify = true
-	config.ClientAuth, config.ClientCAs = tls.RequireAnyClientCert, nil
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.ClientCAs = nil
 	config.VerifyPeerCertificate = nil
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		options := x509.VerifyOptions{
-			Roots: trust.RefreshPool(roots), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
-		}
-		if base.Time != nil {
-			options.CurrentTime = base.Time()
-		}
-		leaf := state.PeerCertificates[0] // crypto/tls has already refused an empty chain
-		rawChain := [][]byte{leaf.Raw}
-		for _, intermediate := range state.PeerCertificates[1:] {
-			options.Intermediates.AddCert(intermediate)
-			rawChain = append(rawChain, intermediate.Raw)
-		}
-		var err error
-		if state.VerifiedChains, err = leaf.Verify(options); err != nil {
-			return fmt.Errorf("verify certificate %q: %w", leaf.Subject, err)
-		}
-		if err = checkLeaf(leaf); err == nil && base.VerifyPeerCertificate != nil {
-			err = base.VerifyPeerCertificate(rawChain, state.VerifiedChains)
-		}
-		if err == nil && base.VerifyConnection != nil {
-			err = base.VerifyConnection(state)
-		}
-		return err
+		// crypto/tls has already refused an empty chain.
+		chains, err := trust.VerifyChain(state.PeerCertificates, trust.RefreshPool(roots), usage, getTLSTime(base))
+		state.VerifiedChains = chains
+		return verify(base, state, err)
 	}
 	return config
+}
+
+func getTLSTime(config *tls.Config) time.Time {
+	if config.Time != nil {
+		return config.Time()
+	}
+	return time.Now()
 }

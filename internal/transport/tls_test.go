@@ -29,14 +29,23 @@ func withTLS(authority *certs.Authority, id wire.HostID) func(*Config) {
 	return func(c *Config) { c.TLS = requireValue(authority.NewTLSConfig(issueHost(authority, id))) }
 }
 
-// withCertificateHooks presents keyPair through hooks, which New does not check.
+// withCertificateHooks presents keyPair through hooks, once New has checked the original certificate.
 func withCertificateHooks(keyPair certs.KeyPair) func(*Config) {
 	certificate := requireValue(tls.X509KeyPair(keyPair.CertificatePEM, keyPair.KeyPEM))
 	return func(c *Config) {
-		c.TLS.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
-		c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-			return &certificate, nil
+		c.TLS.GetCertificate = makeReplacingHook[tls.ClientHelloInfo](c, &certificate)
+		c.TLS.GetClientCertificate = makeReplacingHook[tls.CertificateRequestInfo](c, &certificate)
+	}
+}
+
+// makeReplacingHook returns a hook whose first call returns the certificate of c, and later calls replacement.
+func makeReplacingHook[Info any](c *Config, replacement *tls.Certificate) func(*Info) (*tls.Certificate, error) {
+	var wasCalled atomic.Bool
+	return func(*Info) (*tls.Certificate, error) {
+		if wasCalled.Swap(true) {
+			return replacement, nil
 		}
+		return &c.TLS.Certificates[0], nil
 	}
 }
 
@@ -88,7 +97,7 @@ func TestTLSRefusals(t *testing.T) {
 		},
 		"client certificate": {
 			presentKeyPair(func(a *certs.Authority) certs.KeyPair { return requireValue(a.IssueClient("1", 0)) }),
-			"[termraft://client/test/1]", "incompatible key usage",
+			"[termraft://client/test/1 ", "incompatible key usage",
 		},
 		"another authority": {
 			presentKeyPair(func(*certs.Authority) certs.KeyPair { return issueHost(makeAuthority(testClusterID), 1) }),
@@ -156,9 +165,7 @@ func TestTLSIsMutualWhateverClientAuthSays(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		authority := makeAuthority(testClusterID)
 		source := startHost(t, network, 1, withTLS(authority, 1), func(c *Config) {
-			c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-				return &tls.Certificate{}, nil
-			}
+			c.TLS.GetClientCertificate = makeReplacingHook[tls.CertificateRequestInfo](c, &tls.Certificate{})
 		})
 		target := startHost(t, network, 2, withTLS(authority, 2), func(c *Config) {
 			c.TLS.ClientAuth = tls.NoClientCert

@@ -1,5 +1,5 @@
-// Package trust holds the conventions that package certs and package transport share: the identity in a certificate,
-// and certificate pools that follow a file.
+// Package trust holds the conventions that packages access, certs and transport share: the identities in a
+// certificate, its verification, and certificate pools that follow a file.
 package trust
 
 import (
@@ -10,23 +10,66 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"time"
 	"weak"
 )
 
+// RenewalPeriod is the time before its expiry from which a certificate is reported.
+const RenewalPeriod = 30 * 24 * time.Hour
+
+const uriScheme = "termraft"
+
+// The kinds of identities. Any other kind is the name of a role.
+const (
+	KindHost   = "host"
+	KindClient = "client"
+)
+
+// Identity is the URI subject alternative name termraft://KIND/CLUSTER/NAME.
+type Identity struct {
+	Kind, ClusterID, Name string
+}
+
+// MakeURI returns the identity as a URI.
+func (i Identity) MakeURI() *url.URL {
+	return &url.URL{
+		Scheme: uriScheme, Host: i.Kind, Path: "/" + i.ClusterID + "/" + i.Name,
+		RawPath: "/" + url.PathEscape(i.ClusterID) + "/" + url.PathEscape(i.Name),
+	}
+}
+
+// ListIdentities returns an Identity for each termraft URI in certificate. That of a malformed URI is zero.
+func ListIdentities(certificate *x509.Certificate) []Identity {
+	var identities []Identity
+	for _, uri := range certificate.URIs {
+		if uri.Scheme == uriScheme {
+			identities = append(identities, parseIdentity(uri))
+		}
+	}
+	return identities
+}
+
+func parseIdentity(uri *url.URL) Identity {
+	clusterID, name, _ := strings.Cut(strings.TrimPrefix(uri.EscapedPath(), "/"), "/")
+	identity := Identity{Kind: uri.Host}
+	identity.ClusterID, _ = url.PathUnescape(clusterID) // EscapedPath returns only valid escapes
+	identity.Name, _ = url.PathUnescape(name)
+	if identity.ClusterID == "" || identity.Name == "" {
+		return Identity{}
+	}
+	return identity
+}
+
 // MakeHostURI returns the URI subject alternative name that identifies a host.
 func MakeHostURI(clusterID string, hostID uint64) *url.URL {
-	return makeURI("host", clusterID, strconv.FormatUint(hostID, 10))
+	return Identity{Kind: KindHost, ClusterID: clusterID, Name: strconv.FormatUint(hostID, 10)}.MakeURI()
 }
 
 // MakeClientURI returns the URI subject alternative name that identifies a client.
-func MakeClientURI(clusterID, name string) *url.URL { return makeURI("client", clusterID, name) }
-
-func makeURI(role, clusterID, name string) *url.URL {
-	return &url.URL{
-		Scheme: "termraft", Host: role, Path: "/" + clusterID + "/" + name,
-		RawPath: "/" + url.PathEscape(clusterID) + "/" + url.PathEscape(name),
-	}
+func MakeClientURI(clusterID, name string) *url.URL {
+	return Identity{Kind: KindClient, ClusterID: clusterID, Name: name}.MakeURI()
 }
 
 // CheckHostIdentity returns an error unless certificate names the host. It does not verify the certificate's chain.

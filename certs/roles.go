@@ -1,0 +1,42 @@
+package certs
+
+import (
+	"crypto/x509"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+)
+
+// Role is a set of rights in one cluster. The URI name termraft://ROLE/CLUSTER/NAME in a certificate grants it.
+type Role string
+
+const (
+	// RoleOperator may change the cluster and download backups, and has the rights of every other role.
+	RoleOperator Role = "operator"
+	// RoleWorker may call the service that runs on the cluster, such as the scheduler.
+	RoleWorker Role = "worker"
+	// RoleMonitor may read the status and the metrics.
+	RoleMonitor Role = "monitor"
+)
+
+var validRoles = []Role{RoleOperator, RoleWorker, RoleMonitor}
+
+// ListRoles returns the roles that certificate names in a cluster. It does not verify the certificate's chain.
+//
+// A host is an operator. So is a client whose certificate names no role at all, valid or not, in any cluster: that is
+// the form of the operators' certificates that releases without roles issued.
+func ListRoles(certificate *x509.Certificate, clusterID string) []Role {
+	identities := trust.ListIdentities(certificate)
+	namesRole := slices.ContainsFunc(identities, func(i trust.Identity) bool { return i.Kind != trust.KindClient })
+	var roles []Role
+	for _, identity := range identities {
+		role := Role(identity.Kind)
+		if identity.Kind == trust.KindHost || !namesRole {
+			role = RoleOperator
+		}
+		if identity.ClusterID == clusterID && slices.Contains(validRoles, role) {
+			roles = append(roles, role)
+		}
+	}
+	return roles
+}
