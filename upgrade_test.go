@@ -22,7 +22,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -188,13 +187,13 @@ func isReadOnly(operation vfs.Operation) bool {
 
 // inspectFormatVersion requires that the directory is intact, and that the inspection only reads.
 func inspectFormatVersion(t *testing.T, disk vfs.FS, id termraft.HostID) int {
-	description, err := wal.Inspect(vfs.WithFaults(disk, func(operation vfs.Operation, path string) error {
+	report, err := termraft.InspectDataDirFS(vfs.WithFaults(disk, func(operation vfs.Operation, path string) error {
 		expectTrue(t, isReadOnly(operation), "Inspect performed the operation %q on %s", operation, path)
 		return nil
 	}), getSampleDataDir(id))
 	requireNoError(t, err)
-	expectTrue(t, description.Host.Loss == wire.LossNone, "host %d has a loss: %q", id, description.Findings)
-	return description.FormatVersion
+	expectTrue(t, report.Condition == termraft.ConditionIntact, "host %d has a loss: %q", id, report.Findings)
+	return report.FormatVersion
 }
 
 func TestUpgradedClusterKeepsAcknowledgedWrites(t *testing.T) {

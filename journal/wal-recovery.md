@@ -39,6 +39,34 @@ restore that was given the same inode numbers passed as intact; the inode genera
 first open for writing copies a file up and changes its birth time, so an adoption was followed by two starts that
 reported a copy; files are now opened before their identity is read.
 
+## Identities that change although the file does not
+
+Identities were compared for equality. Under gVisor (`runsc` 20221219) `statx` claims a birth time and returns zero, and
+inodes are numbered in the order of access, so every start found a copy, also after an adoption. A birth time that becomes
+zero or appears had the same effect. When all hosts restart, that stops every group.
+
+| Option | Result |
+|---|---|
+| Never compare inode numbers | Rejected. On macOS copy tools preserve the birth time, and on NFS there is none |
+| Record a change time, and trust a file that still has it | Rejected on paper. Kubernetes changes a volume's group at every mount, with the same values, which is then a copy |
+| Compare the fields that are valid on both sides | Chosen. `vfs.OS` reports no inode number on 9P and FUSE unless a birth time or a generation comes with it |
+
+Under `runsc`, the original, a `cp -r` and a `cp -a` were all copies before. Now only the `cp -r` is one: no attribute
+there separates `cp -a` from `chown -R`.
+
+`rsync --inplace` was suspected of hiding a restore, since it keeps inodes. With a copy of a stopped host, all five
+variants tried on ext4 were detected (plain, `--delete`, `--delete-before`, `--existing`, and that with `--delete`), by
+the marker's name. It passed as intact, and lost an acknowledged write, in 3 of 3 runs in which the copy came from a
+running host that was killed before its marker advanced; with 12 s between the two it was detected. What is left then
+equals a crash at the time of the copy followed by `chown`, so no sound local check exists short of a rename and a
+directory sync for every batch.
+
+## Format 2
+
+Only the metadata's version changes, in the update that also records a loss. A separate rewrite before recovery would be
+simpler, but it renews the metadata's own identity, and so hides a replaced metadata file. Unpacking a sample makes it a
+copy, and adopting it would migrate it, so the samples list their files' original identities for the tests to report.
+
 ## Rewriting the last batch at start
 
 Rewriting it in place would touch synced blocks. It is copied into a new segment instead, which is the same path as the

@@ -16,6 +16,7 @@ const (
 )
 
 // OS returns the operating system's filesystem. File.Sync is fdatasync on Linux and F_FULLFSYNC on macOS.
+// A file or directory that root creates gets the owner of its parent directory, as by [InheritOwner].
 func OS() FS { return osFS{} }
 
 type osFS struct{}
@@ -31,7 +32,14 @@ func openOSFile(path string, flags int) (File, error) {
 }
 
 func (osFS) Create(path string) (File, error) {
-	return openOSFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	file, err := openOSFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return nil, err
+	}
+	if err = InheritOwner(file, filepath.Dir(path)); err != nil {
+		return nil, errors.Join(err, file.Close(), os.Remove(path))
+	}
+	return file, nil
 }
 
 func (osFS) Open(path string) (File, error) { return openOSFile(path, os.O_RDWR) }
@@ -51,10 +59,21 @@ func (o osFS) MakeDirectory(path string) error {
 	if err := o.MakeDirectory(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, directoryPermissions); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := createDirectory(path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return o.SyncDirectory(parent)
+}
+
+func createDirectory(path string) error {
+	if err := os.Mkdir(path, directoryPermissions); err != nil {
+		return err
+	}
+	directory, err := openOSFile(path, os.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW)
+	if err != nil {
+		return err
+	}
+	return errors.Join(InheritOwner(directory, filepath.Dir(path)), directory.Close())
 }
 
 func (osFS) ListDirectory(path string) ([]string, error) {

@@ -2,6 +2,9 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
+// canCopyBirthTime is true because setattrlist sets a birth time, and the system's copy tools use it.
+const canCopyBirthTime = true
+
 // osFile inherits Sync from os.File, which issues F_FULLFSYNC on macOS.
 
 func (osFS) Stat(path string) (FileInfo, error) {

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// canCopyBirthTime is false because Linux has no call that sets a birth time.
+const canCopyBirthTime = false
+
 // Sync holds a reference to the descriptor, so that a concurrent Close cannot pass its number on to another file.
 func (f osFile) Sync() error {
 	var syncErr error
@@ -46,14 +49,31 @@ func (osFS) Stat(path string) (FileInfo, error) {
 	}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.BirthTime = convertTimestamp(status.Btime)
-	} else if !info.IsDirectory {
-		generation, err := readInodeGeneration(path)
-		if err != nil {
-			return FileInfo{}, newPathError("read inode generation of", path, err)
+	}
+	if info.Identity.BirthTime == 0 && !info.IsDirectory {
+		var err error
+		if info.Identity, err = readIdentityWithoutBirthTime(path, status.Ino); err != nil {
+			return FileInfo{}, newPathError("read identity of", path, err)
 		}
-		info.Identity.BirthTime = int64(generation)
 	}
 	return info, nil
+}
+
+// constantGeneration makes inode numbers count on a filesystem that stores them but reports no generation, such as NFS.
+const constantGeneration = 1
+
+func readIdentityWithoutBirthTime(path string, inode uint64) (Identity, error) {
+	generation, err := readInodeGeneration(path)
+	if err != nil || generation != 0 {
+		return Identity{Inode: inode, BirthTime: int64(generation)}, err
+	}
+	// gVisor, which reports 9P, and FUSE by default number inodes in the order of access.
+	var status unix.Statfs_t
+	err = unix.Statfs(path, &status)
+	if err != nil || status.Type == unix.V9FS_MAGIC || status.Type == unix.FUSE_SUPER_MAGIC {
+		return Identity{}, err
+	}
+	return Identity{Inode: inode, BirthTime: constantGeneration}, nil
 }
 
 // getVersionRequest is FS_IOC_GETVERSION, which differs from FS_IOC_GETFLAGS in its type byte alone.

@@ -52,13 +52,6 @@ type File interface {
 	Sync() error
 }
 
-// Identity distinguishes a file from its copies. A reboot, remount, rename, chown or chmod does not change it.
-type Identity struct {
-	Inode uint64
-	// BirthTime is in nanoseconds. If the filesystem does not record it, it holds the inode's generation number, or zero.
-	BirthTime int64
-}
-
 // FileInfo describes a file or directory.
 type FileInfo struct {
 	Size             int64

@@ -100,6 +100,9 @@ func (d directory) createFile(name string, initialize func(vfs.File, vfs.FileInf
 		return vfs.FileInfo{}, err
 	}
 	info, err := d.fs.Stat(path)
+	if err == nil { // the directory may belong to root, and be writable by the service's group
+		err = vfs.InheritOwner(file, d.joinPath(metadataName))
+	}
 	if err == nil {
 		err = initialize(file, info)
 	}

@@ -172,7 +172,7 @@ func (l *Log) resumeLog(r *recovery) error {
 		}
 	}
 	// An earlier build must refuse the directory before it holds a record that this build has encoded.
-	if r.detectedLoss != wire.LossNone || r.metadata.version < formatVersion {
+	if r.detectedLoss != wire.LossNone || r.metadata.version < formatVersion || r.hasNewIdentity {
 		if err := l.commitRecovery(&r.listing); err != nil {
 			return err
 		}

@@ -29,6 +29,8 @@ type recovery struct {
 
 	detectedLoss wire.Loss
 	findings     []string // the evidence for detectedLoss
+	// hasNewIdentity says that a file's identity has a field that the metadata lacks, and that would reveal a later copy.
+	hasNewIdentity bool
 }
 
 // maxFindingCount bounds the description of a widely damaged directory.
@@ -115,8 +117,8 @@ func (r *recovery) openFiles(handles *handleCache) error {
 			return err
 		case info.Size < record.size:
 			r.reportLoss(wire.LossDamaged, "%s has %d bytes, expected at least %d", name, info.Size, record.size)
-		case r.hasMetadata && info.Identity != record.identity:
-			r.reportLoss(wire.LossCopied, "%s is a copy", name)
+		case r.hasMetadata:
+			r.checkIdentity(name, info.Identity, record.identity)
 		}
 		r.files = append(r.files, &segmentFile{handle: handle, fileRecord: fileRecord{
 			number: record.number, size: min(info.Size, math.MaxUint32), identity: info.Identity,
@@ -133,9 +135,7 @@ func (r *recovery) checkMetadataAndMarker() error {
 	if err != nil {
 		return err
 	}
-	if info.Identity != r.metadata.identity {
-		r.reportLoss(wire.LossCopied, "%s is a copy", metadataName)
-	}
+	r.checkIdentity(metadataName, info.Identity, r.metadata.identity)
 	if len(r.listing.markers) != 1 {
 		r.reportLoss(wire.LossCopied, "found %d progress markers, expected 1", len(r.listing.markers))
 		return nil
@@ -144,10 +144,19 @@ func (r *recovery) checkMetadataAndMarker() error {
 	if info, err = r.directory.fs.Stat(r.directory.joinPath(name)); err != nil {
 		return err
 	}
-	if info.Identity != r.metadata.markerIdentity || info.ModificationTime != r.metadata.markerTime {
-		r.reportLoss(wire.LossCopied, "%s is a copy or was overwritten", name)
+	r.checkIdentity(name, info.Identity, r.metadata.markerIdentity)
+	if info.ModificationTime != r.metadata.markerTime {
+		r.reportLoss(wire.LossCopied, "the modification time of %s has changed", name)
 	}
 	return nil
+}
+
+func (r *recovery) checkIdentity(name string, actual, recorded vfs.Identity) {
+	if actual.DiffersFrom(recorded) {
+		r.reportLoss(wire.LossCopied, "%s is a copy", name)
+	} else if actual != recorded && actual.BirthTime != 0 {
+		r.hasNewIdentity = true
+	}
 }
 
 // inferLogID takes the log id from the oldest file that starts with a valid header. It drops the files of other logs,
