@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
@@ -56,14 +57,21 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 				method, path, _ := strings.Cut(route, " ")
 				expectResponse(t, httpClient, method, "https://"+httpAddress+path, "", expectedStatus)
 			}
-			addresses := map[termraft.HostID]string{1: clientAddress}
-			client, err := scheduler.NewClient(scheduler.ClientConfig{TLS: tlsConfig, Addresses: addresses})
+			// The client retries a refused connection until RetryTimeout.
+			client, err := scheduler.NewClient(scheduler.ClientConfig{
+				TLS: tlsConfig, Addresses: map[termraft.HostID]string{1: clientAddress},
+				RetryTimeout: 200 * time.Millisecond,
+			})
 			checkError(t, err)
 			expectedErr := access.ErrForbidden
 			if strings.Contains(rights, "schedule") {
 				expectedErr = scheduler.ErrWorkerNotFound
 			}
-			if _, err := client.GetWorker(t.Context(), 1, "worker"); !errors.Is(err, expectedErr) {
+			waitUntil(t, "the pipelined port answers", func() bool {
+				_, err = client.GetWorker(t.Context(), 1, "worker")
+				return errors.Is(err, access.ErrForbidden) || errors.Is(err, scheduler.ErrWorkerNotFound)
+			})
+			if !errors.Is(err, expectedErr) {
 				t.Errorf("the pipelined port gave %v, expected %v", err, expectedErr)
 			}
 			checkError(t, client.Close())
