@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -43,12 +44,20 @@ type Config struct {
 	HostID    HostID
 	// DataDir holds the log and the snapshots of all groups. It is created if it does not exist, and locked.
 	DataDir string
-	// Peers is the address book, in the form host:port. It may list hosts that share no group with this one, but
-	// new groups wait for those that do not run; see [GroupConfig].InitialVoters.
+	// Peers holds addresses in the form host:port. A host that joins a cluster needs only enough of them to reach it,
+	// and learns the others. For [Host.InitCluster], the five lowest hosts must be the same on those five.
 	// This host listens on its own entry, unless ListenAddr or Listener is set.
 	Peers map[HostID]string
 	// ListenAddr is the address to listen on.
 	ListenAddr string
+	// AdvertiseAddr is the address that this host announces to the others. The default is its entry in Peers, or else
+	// the address on which it listens, unless that is unspecified.
+	AdvertiseAddr string
+	// Zone names the host's failure domain. The catalog spreads its voters over zones.
+	Zone string
+	// Metadata appears in [Host.DescribeCluster], for example to publish a service's own ports. With Zone, it may
+	// have at most 4 KiB of UTF-8.
+	Metadata map[string]string
 	// Listener accepts the peers' connections. The host closes it, even if Open fails.
 	Listener net.Listener
 	// Dial opens a connection to a peer. The default is TCP.
@@ -67,8 +76,9 @@ type Config struct {
 	Logger *slog.Logger
 	// AppVersion is the embedding program's version; see [Term.MinAppVersion].
 	AppVersion uint64
-	// OnUnknownGroup, if set, is called when a leader contacts a replica that is not running here. If it returns true,
-	// the host starts the group. Calls do not overlap, and repeat while the leader keeps asking.
+	// OnUnknownGroup, if set, is called for a group that does not run here, when its leader or a candidate contacts this
+	// host, or when the catalog or the stored log lists this host as a member. If it returns true, the host starts the
+	// group. Calls do not overlap, and repeat while the cause lasts. After [Group.Stop] there are none for that group.
 	OnUnknownGroup func(id GroupID) (GroupConfig, bool)
 
 	// MaxEntryBytes limits one proposal. A larger one fails with [ErrTooLarge].
@@ -86,6 +96,9 @@ type Config struct {
 	DisableLeaderBalancing bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
+
+	// protocolCodecs lets a test speak later versions of the peer protocol.
+	protocolCodecs map[uint64]transport.Codec
 }
 
 func (c *Config) applyDefaults() {
@@ -130,7 +143,15 @@ func (c *Config) validate() error {
 		return fmt.Errorf("Config.Peers has no address for this host (%d), and ListenAddr and Listener are unset",
 			c.HostID)
 	}
-	mustBeLoopback := c.TLS == nil && !c.InsecurePlaintext
+	if err := c.validateMetadata(); err != nil {
+		return err
+	}
+	mustBeLoopback := c.isLoopbackOnly()
+	if c.AdvertiseAddr != "" {
+		if err := transport.CheckAddress(c.AdvertiseAddr, mustBeLoopback); err != nil {
+			return fmt.Errorf("Config.AdvertiseAddr: %w", err)
+		}
+	}
 	if c.ListenAddr != "" {
 		if err := transport.CheckAddress(c.ListenAddr, mustBeLoopback); err != nil {
 			return fmt.Errorf("Config.ListenAddr: %w", err)
@@ -147,14 +168,44 @@ func (c *Config) validate() error {
 	return nil
 }
 
+// maxMetadataBytes is small because every host fetches the records of all hosts.
+const maxMetadataBytes = 4 << 10
+
+func (c *Config) validateMetadata() error {
+	size, isText := len(c.Zone), utf8.ValidString(c.Zone)
+	for key, value := range c.Metadata {
+		size += len(key) + len(value)
+		isText = isText && utf8.ValidString(key) && utf8.ValidString(value)
+	}
+	if size > maxMetadataBytes || !isText {
+		return fmt.Errorf("Config.Zone and Config.Metadata have %d bytes; they must be at most %d bytes of UTF-8",
+			size, maxMetadataBytes)
+	}
+	return nil
+}
+
+func (c *Config) isLoopbackOnly() bool { return c.TLS == nil && !c.InsecurePlaintext }
+
+// getGracePeriod returns the time that a real disk or state machine gets, however short the election timeout is.
+func (c *Config) getGracePeriod() time.Duration { return max(c.ElectionTimeout, time.Second) }
+
+// getAdvertisedAddress returns the address at which other hosts can reach this one, or "". Listener must be set.
+func (c *Config) getAdvertisedAddress() string {
+	for _, address := range []string{c.AdvertiseAddr, c.Peers[c.HostID], c.Listener.Addr().String()} {
+		host, port, _ := net.SplitHostPort(address)
+		if host != "" && port != "0" && !net.ParseIP(host).IsUnspecified() {
+			return address
+		}
+	}
+	return ""
+}
+
 // GroupConfig configures one replica. A program passes the same value on every start.
 type GroupConfig struct {
 	ID GroupID
-	// InitialVoters is used only to form the group, which needs all of them running with the same list. It is empty on
-	// a host that joins later through [Group.AddMember].
-	//
-	// Before the group forms, the other hosts of [Config].Peers are asked whether it exists already. At most half as
-	// many of them as there are initial voters may be silent; until then [Status].Err names them.
+	// InitialVoters creates the group unless the catalog has it, or has had it. That needs an initialized cluster (see
+	// [Host.InitCluster]), and all of them running with the same list; until then [Status].Err says what is missing.
+	// It is empty on a host that joins later through [Group.AddMember].
 	InitialVoters []HostID
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
 	StateMachine StateMachine
@@ -168,11 +219,8 @@ func (c *GroupConfig) validate() error {
 	case c.StateMachine == nil:
 		return fmt.Errorf("GroupConfig.StateMachine of group %d is nil", c.ID)
 	}
-	for i, voter := range c.InitialVoters {
-		if voter == 0 || slices.Contains(c.InitialVoters[:i], voter) {
-			return fmt.Errorf("GroupConfig.InitialVoters is %v; host ids must be positive and distinct",
-				c.InitialVoters)
-		}
+	if err := checkVoters("GroupConfig.InitialVoters", c.InitialVoters); err != nil {
+		return err
 	}
 	for i, job := range c.Jobs {
 		if job.Name == "" || slices.ContainsFunc(c.Jobs[:i], func(other Job) bool { return other.Name == job.Name }) {
@@ -180,6 +228,15 @@ func (c *GroupConfig) validate() error {
 		}
 		if job.Run == nil {
 			return fmt.Errorf("GroupConfig.Jobs[%d].Run of job %q is nil", i, job.Name)
+		}
+	}
+	return nil
+}
+
+func checkVoters(name string, voters []HostID) error {
+	for i, voter := range voters {
+		if voter == 0 || slices.Contains(voters[:i], voter) {
+			return fmt.Errorf("%s is %v; host ids must be positive and distinct", name, voters)
 		}
 	}
 	return nil

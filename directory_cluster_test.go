@@ -100,6 +100,7 @@ func runRecoveryTest(t *testing.T, hostCount, groupCount int, test func(c *direc
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", hostCount, groupCount)
 		c.startHosts(c.hostIDs...)
+		c.checkError(c.hosts[1].InitCluster(t.Context()))
 		c.waitForVoters(c.hostIDs...)
 		c.proposeToGroups(1, "first")
 		test(c)

@@ -28,20 +28,23 @@ type Group struct {
 	// promotionTerm is the term whose promotion job is running, or zero.
 	promotionTerm atomic.Uint64
 
+	machine machineIdentity
+	// isFromCallback says that Config.OnUnknownGroup has started the replica, and no StartGroup call has claimed it.
+	isFromCallback atomic.Bool
+	// isStopRequested says that the program has stopped the replica, and hasSnapshot that it had a snapshot then.
+	isStopRequested, hasSnapshot atomic.Bool
+
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
 	machineDone, done chan struct{}
 }
 
 func newGroup(h *Host, config *GroupConfig) *Group {
-	voters := make([]wire.HostID, len(config.InitialVoters))
-	for i, voter := range config.InitialVoters {
-		voters[i] = wire.HostID(voter)
-	}
+	voters := convertIDs[wire.HostID](config.InitialVoters)
 	slices.Sort(voters)
 	g := &Group{
 		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters), account: request.Account{Ledger: &h.ledger},
-		machineDone: make(chan struct{}), done: make(chan struct{}),
+		machineDone: make(chan struct{}), done: make(chan struct{}), machine: identifyMachine(config.StateMachine),
 	}
 	g.refusal.group = g
 	g.refusal.request.Abort(ErrOverloaded)
@@ -101,7 +104,38 @@ func (g *Group) Snapshot(ctx context.Context) (index uint64, err error) {
 //
 // Stop returns once the state machine and the jobs have returned; only then can the group be started again. If ctx is
 // done first, the stop continues in the background. A job must therefore not wait for its own group's Stop.
+//
+// If the replica has no snapshot, Stop first takes one, for at most half an election timeout. The next start then begins
+// with Restore, so it may use the same state machine. Without a snapshot, [Host.StartGroup] needs a new one.
 func (g *Group) Stop(ctx context.Context) error {
+	g.ensureSnapshot(ctx)
+	return g.stopAndWait(ctx)
+}
+
+func (g *Group) ensureSnapshot(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, g.host.config.ElectionTimeout/2)
+	defer cancel()
+	future := g.newFuture(request.KindSnapshot)
+	future.request.Argument = 1
+	if result, _ := g.callUnclassified(ctx, future); result.Index > 0 {
+		g.hasSnapshot.Store(true)
+	}
+}
+
+// stopForTakeover stops the replica. A restore may take any time, but a job that ignores its cancellation is given up.
+func (g *Group) stopForTakeover() {
+	g.ensureSnapshot(context.Background())
+	g.isStopRequested.Store(true)
+	g.beginStop()
+	select {
+	case <-g.machineDone:
+		runBounded(3*g.host.config.getGracePeriod(), g.stopAndWait)
+	case <-g.host.closed:
+	}
+}
+
+func (g *Group) stopAndWait(ctx context.Context) error {
+	g.isStopRequested.Store(true)
 	g.beginStop()
 	select {
 	case <-g.done:
@@ -130,16 +164,21 @@ func (g *Group) beginStop() {
 // groupDriver holds the methods through which the engine and the supervisor reach a Group.
 type groupDriver Group
 
-// getMailbox returns the queue in which the apply pool collects the entries of handle's group.
-func getMailbox(handle *loop.Group) *apply.Mailbox {
+func getGroup(handle *loop.Group) *Group {
 	driver, _ := handle.Driver.(*groupDriver)
-	return &driver.mailbox
+	return (*Group)(driver)
 }
+
+// getMailbox returns the queue in which the apply pool collects the entries of handle's group.
+func getMailbox(handle *loop.Group) *apply.Mailbox { return &getGroup(handle).mailbox }
 
 // HandleView implements loop.Driver.
 func (d *groupDriver) HandleView() {
 	d.supervisor.Refresh()
 	(*Group)(d).startPromotion()
+	if d.handle.IsStopped.Load() {
+		(*Group)(d).beginStop() // the loop stops a destroyed group by itself
+	}
 }
 
 // GetServingTerm implements job.Replica.

@@ -5,15 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -35,16 +35,21 @@ type Host struct {
 	jobCounters job.Counters
 	certificate *transport.CertificateMonitor // nil without TLS
 
+	registry *catalog.Registry
+	agent    *engine.AgentRunner
+
 	isClosed      atomic.Bool
 	close         func() error
 	closed        chan struct{}
-	unknownGroups chan GroupID
+	unknownGroups unknownGroups
 
-	mutex       sync.RWMutex
-	addressBook []wire.HostID // ascending, and never modified in place
-	groups      map[GroupID]*Group
+	mutex  sync.RWMutex
+	groups map[GroupID]*Group
+	// catalogRuns holds the runs of the catalog's replica that have not finished stopping. The last may be running.
+	catalogRuns []*Group
 	// stored holds the groups that have data here. The value says that Group.Stop was the last call on the group.
-	stored map[GroupID]bool
+	stored       map[GroupID]bool
+	usedMachines map[GroupID]usedMachine
 }
 
 // Open recovers or creates the data directory, and starts listening. No group runs until [Host.StartGroup].
@@ -76,30 +81,10 @@ func openHost(config *Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open Config.DataDir %q: %w", config.DataDir, err)
 	}
-	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
-	if config.Listener == nil {
-		config.Listener, err = net.Listen("tcp", cmp.Or(config.ListenAddr, config.Peers[config.HostID]))
-		if err != nil {
-			return nil, errors.Join(err, store.Log.Close())
-		}
-	}
+	stored.Migrate()
 	h := newHost(config, &stored)
-	h.engine, err = engine.Start(engine.Config{
-		Loop: loop.Config{
-			Host: wire.HostID(config.HostID), AddressBook: h.addressBook, ElectionTimeout: config.ElectionTimeout,
-			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes), Ledger: &h.ledger,
-		},
-		Transport: newTransportConfig(config), Storage: store, Stored: &stored, Logger: config.Logger,
-		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
-		EnqueueApplies:         h.pool.Enqueue, HandleUnknownGroup: h.queueUnknownGroup,
-	})
-	if err != nil {
+	if err := h.start(store, &stored); err != nil {
 		return nil, errors.Join(err, store.Log.Close())
-	}
-	h.startCertificateChecks()
-	if config.OnUnknownGroup != nil {
-		go h.startUnknownGroups()
 	}
 	return h, nil
 }
@@ -107,21 +92,48 @@ func openHost(config *Config) (*Host, error) {
 func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
 		config: *config, pool: apply.NewPool(getMailbox), ledger: request.Ledger{LimitBytes: config.MaxPendingBytes},
-		closed: make(chan struct{}), groups: make(map[GroupID]*Group), stored: make(map[GroupID]bool),
+		agent: engine.NewAgentRunner(), closed: make(chan struct{}), groups: make(map[GroupID]*Group),
+		stored: make(map[GroupID]bool), usedMachines: make(map[GroupID]usedMachine),
 	}
 	h.close = sync.OnceValue(h.shutDown)
-	if config.OnUnknownGroup != nil {
-		h.unknownGroups = make(chan GroupID, maxQueuedUnknownGroups)
-	}
-	for _, id := range slices.Sorted(maps.Keys(config.Peers)) {
-		h.addressBook = append(h.addressBook, wire.HostID(id))
-	}
 	for i := range stored.Groups {
-		if group := &stored.Groups[i]; group.LastIndex > 0 || !group.HardState.Tombstone {
+		group := &stored.Groups[i]
+		if group.ID != wire.CatalogGroup && (group.LastIndex > 0 || !group.HardState.Tombstone) {
 			h.stored[GroupID(group.ID)] = false
 		}
 	}
 	return h
+}
+
+// start starts the engine and the catalog agent.
+func (h *Host) start(store *storage.Storage, stored *wire.StoredHost) (err error) {
+	config := &h.config
+	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
+	if config.Listener == nil {
+		config.Listener, err = net.Listen("tcp", cmp.Or(config.ListenAddr, config.Peers[config.HostID]))
+		if err != nil {
+			return err
+		}
+	}
+	if err = h.loadRegistry(&stored.State); err != nil {
+		return errors.Join(err, config.Listener.Close())
+	}
+	h.engine, err = engine.Start(engine.Config{
+		Loop: loop.Config{
+			Host: wire.HostID(config.HostID), Contacts: h.registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
+			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
+			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes), Ledger: &h.ledger,
+		},
+		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger,
+		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.agent.Observe,
+	})
+	if err != nil {
+		return err
+	}
+	h.startAgent(stored)
+	h.startCertificateChecks()
+	h.engine.Log(loop.Notice{Level: slog.LevelInfo, Message: "listening for peers on " + config.Listener.Addr().String()})
+	return nil
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
@@ -130,17 +142,17 @@ func newLogOptions(fs vfs.FS, directory string) wal.Options {
 	return wal.Options{FS: fs, Directory: directory, Random: newRandom()}
 }
 
-func newTransportConfig(config *Config) transport.Config {
+func (h *Host) newTransportConfig() transport.Config {
+	config := &h.config
 	result := transport.Config{
-		ClusterID: config.ClusterID, HostID: wire.HostID(config.HostID), Peers: make(map[wire.HostID]string),
+		ClusterID: config.ClusterID, HostID: wire.HostID(config.HostID), GetAddresses: h.registry.GetAddresses,
+		GetGreeting: h.registry.GetGreeting, CheckGreeting: h.registry.CheckGreeting,
+		PeerUnreachable: h.agent.ReportUnreachable, GetVersions: h.getProtocolVersions, Codecs: config.protocolCodecs,
 		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,
 		Timeout: config.ElectionTimeout, Logger: config.Logger,
 		// The frame limit is the same on all hosts, so that MaxEntryBytes can be changed one host at a time. The queue
 		// has room for everything that admission and the replication windows allow.
 		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxQueueBytes: config.MaxPendingBytes + 32<<20,
-	}
-	for id, address := range config.Peers {
-		result.Peers[wire.HostID(id)] = address
 	}
 	if dial := config.Dial; dial != nil {
 		result.Dial = func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error) {
@@ -155,52 +167,8 @@ func newTransportConfig(config *Config) transport.Config {
 //
 // The host must not be running. Adopting a directory that lacks anything the host ever wrote can lose committed data.
 func AdoptDataDir(path string) error {
-	if err := storage.Adopt(newLogOptions(vfs.OS(), path)); err != nil {
-		return fmt.Errorf("termraft: adopt %q: %w", path, err)
-	}
-	return nil
+	return AdoptDataDirFS(vfs.OS(), path)
 }
 
 // ID returns the host's id.
 func (h *Host) ID() HostID { return h.config.HostID }
-
-// SetPeerAddress adds a host to the address book or changes its address. Addresses are not stored or replicated.
-func (h *Host) SetPeerAddress(id HostID, address string) error {
-	if id == 0 {
-		return errors.New("termraft: host id is 0; it must be positive")
-	}
-	if err := h.engine.Transport.SetPeerAddress(wire.HostID(id), address); err != nil {
-		return fmt.Errorf("termraft: address of host %d: %w", id, err)
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if i, isKnown := slices.BinarySearch(h.addressBook, wire.HostID(id)); !isKnown {
-		h.addressBook = slices.Insert(slices.Clone(h.addressBook), i, wire.HostID(id))
-		h.engine.PostEvent(loop.SetAddressBook{Hosts: h.addressBook})
-	}
-	return nil
-}
-
-// RemovePeerAddress removes a host that is gone for good from the address book, so that new groups no longer wait for
-// its answer before they form. It fails if the host is a member of a group that runs here.
-func (h *Host) RemovePeerAddress(id HostID) error {
-	for _, group := range h.Groups() {
-		if group.handle.GetView().Membership.HasHost(wire.HostID(id)) {
-			return fmt.Errorf("termraft: remove the address of host %d: it is a member of group %d", id, group.ID())
-		}
-	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if i, isKnown := slices.BinarySearch(h.addressBook, wire.HostID(id)); isKnown {
-		h.addressBook = slices.Concat(h.addressBook[:i], h.addressBook[i+1:])
-		h.engine.PostEvent(loop.SetAddressBook{Hosts: h.addressBook})
-	}
-	return nil
-}
-
-func (h *Host) hasAddress(id HostID) bool {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	_, isKnown := slices.BinarySearch(h.addressBook, wire.HostID(id))
-	return isKnown || id == h.config.HostID
-}

@@ -3,45 +3,107 @@ package termraft
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
+	"weak"
 
-	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+// ErrGroupRunning says that [Host.StartGroup] was called for a group that runs here, or has not finished stopping.
+var ErrGroupRunning = errors.New("that group is running or has not finished stopping")
+
 // StartGroup starts this host's replica of a group, from its stored data if there is any. It does not wait for a
 // leader. A program makes the same call on every start, also on an empty or restored disk.
+//
+// If [Config].OnUnknownGroup has started the group with another state machine, StartGroup stops that replica first, and
+// waits for its state machine.
 func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("termraft: %w", err)
 	}
 	group := newGroup(h, &config)
+	for {
+		running, err := h.registerGroup(group)
+		switch {
+		case err == nil:
+			return group, nil
+		case running == nil || !running.isFromCallback.Swap(false):
+			return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but %w", config.ID, err)
+		case running.machine.isSameAs(group.machine):
+			return running, nil
+		}
+		running.stopForTakeover()
+	}
+}
+
+var errMachineUsed = errors.New("GroupConfig.StateMachine has state from the group's previous run; pass a new one")
+
+// registerGroup starts group. If another replica with its id runs, it returns that with ErrGroupRunning.
+func (h *Host) registerGroup(group *Group) (running *Group, err error) {
+	id := group.ID()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isClosed.Load() {
-		return nil, fmt.Errorf("termraft: start group %d: %w", config.ID, ErrClosed)
+	_, isStored := h.stored[id]
+	used := h.usedMachines[id]
+	willRestore := used.hasSnapshot && isStored
+	switch {
+	case h.isClosed.Load():
+		return nil, ErrClosed
+	case h.groups[id] != nil:
+		return h.groups[id], ErrGroupRunning
+	case used.machine.isSameAs(group.machine) && !willRestore:
+		return nil, errMachineUsed
 	}
-	if h.groups[config.ID] != nil {
-		return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but that group is running or has not finished stopping",
-			config.ID)
-	}
-	h.groups[config.ID], h.stored[config.ID] = group, false
+	delete(h.usedMachines, id)
+	h.groups[id] = group
+	h.stored[id] = false
 	h.ledger.GroupCount.Add(1)
 	h.engine.PostEvent(loop.StartGroup{Group: group.handle})
-	return group, nil
+	return nil, nil
 }
 
 func (h *Host) unregisterGroup(group *Group) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if group.ID() == CatalogGroupID {
+		h.catalogRuns = slices.DeleteFunc(h.catalogRuns, func(run *Group) bool { return run == group })
+		return
+	}
 	delete(h.groups, group.ID())
-	h.stored[group.ID()] = true
 	h.ledger.GroupCount.Add(-1)
+	if _, isStored := h.stored[group.ID()]; isStored && group.isStopRequested.Load() {
+		h.stored[group.ID()] = true
+	}
+	if group.handle.AppliedIndex.Load() > 0 {
+		h.usedMachines[group.ID()] = usedMachine{machine: group.machine, hasSnapshot: group.hasSnapshot.Load()}
+	}
+}
+
+// usedMachine is the state machine of a stopped group. Only the restore of a snapshot makes it fit for another run.
+type usedMachine struct {
+	machine     machineIdentity
+	hasSnapshot bool
+}
+
+// machineIdentity identifies a state machine without keeping it in memory. It is zero unless that is a pointer to state.
+type machineIdentity weak.Pointer[byte]
+
+func identifyMachine(machine StateMachine) machineIdentity {
+	value := reflect.ValueOf(machine)
+	if value.Kind() != reflect.Pointer || value.Type().Elem().Size() == 0 {
+		return machineIdentity{}
+	}
+	return machineIdentity(weak.Make((*byte)(value.UnsafePointer())))
+}
+
+func (m machineIdentity) isSameAs(other machineIdentity) bool {
+	return m == other && m != machineIdentity{}
 }
 
 // Group returns the running replica of a group.
@@ -67,11 +129,16 @@ func (h *Host) StoredGroups() []GroupID {
 }
 
 // DeleteGroup stops this host's replica of a group and deletes its data. Remove the host from the group first, or the
-// group counts it as a lost disk. A tombstone stays, so the host can rejoin the group but never forms it anew.
+// group counts it as a lost disk. [Host.DestroyGroup] deletes a group on all hosts.
 // If the group is started again, its status is Removed once a member confirms that, and until then it is not ready.
+//
+// If ctx ends after the deletion has begun, the error wraps [ErrOutcomeUnknown]. After any other error the data is kept.
 func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
+	if err := cmp.Or(ctx.Err(), checkGroupID(id)); err != nil {
+		return wrapError(err, "delete group %d", id)
+	}
 	if group, isRunning := h.Group(id); isRunning {
-		if err := group.Stop(ctx); err != nil {
+		if err := group.stopAndWait(ctx); err != nil {
 			return fmt.Errorf("termraft: stop group %d: %w", id, err)
 		}
 	}
@@ -89,56 +156,12 @@ func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 	select {
 	case <-call.GetDoneChannel():
 	case <-ctx.Done():
-		call.Abort(ctx.Err())
+		call.Abort(joinOutcomeAndCause(request.Unknown, ctx.Err()))
 	case <-h.closed:
-		call.Abort(ErrClosed)
+		call.Abort(joinOutcomeAndCause(request.Unknown, ErrClosed))
 	}
 	if err := call.GetResult().Err; err != nil {
 		return fmt.Errorf("termraft: delete group %d: %w", id, err)
 	}
 	return nil
-}
-
-// maxQueuedUnknownGroups bounds the groups that wait for Config.OnUnknownGroup. Leaders ask again for dropped ones.
-const maxQueuedUnknownGroups = 1024
-
-func (h *Host) queueUnknownGroup(id wire.GroupID) {
-	select {
-	case h.unknownGroups <- GroupID(id):
-	default:
-	}
-}
-
-func (h *Host) startUnknownGroups() {
-	for {
-		select {
-		case id := <-h.unknownGroups:
-			if err := guard.Call(func() error { return h.startUnknownGroup(id) }); err != nil && !h.isClosed.Load() {
-				h.engine.Log(loop.Notice{
-					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: wire.GroupID(id), Err: err,
-				})
-			}
-		case <-h.closed:
-			return
-		}
-	}
-}
-
-func (h *Host) startUnknownGroup(id GroupID) error {
-	h.mutex.RLock()
-	isHandled := h.groups[id] != nil || h.stored[id]
-	h.mutex.RUnlock()
-	if isHandled {
-		return nil
-	}
-	config, shouldStart := h.config.OnUnknownGroup(id)
-	if !shouldStart {
-		return nil
-	}
-	config.ID = cmp.Or(config.ID, id)
-	if config.ID != id {
-		return fmt.Errorf("GroupConfig.ID is %d, but the call was for group %d", config.ID, id)
-	}
-	_, err := h.StartGroup(config)
-	return err
 }

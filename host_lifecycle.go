@@ -1,31 +1,77 @@
 package termraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// WaitReady returns once every running replica here, other than removed ones, is a voter and has applied everything
-// that was committed before the call. A rolling restart waits for it before it stops the next host.
+// WaitReady returns once this host has joined its cluster, and every group that lists it as a member runs here, is a
+// voter, and has applied everything that was committed before the call. Groups that the program has stopped are left
+// out. So is the catalog while it has no leader. A rolling restart waits for WaitReady before it stops the next host.
+//
+// A host that has lost data learns its groups from the catalog, so it is not ready before the catalog has answered.
 func (h *Host) WaitReady(ctx context.Context) error {
-	groups := h.Groups()
+	h.synchronizeCatalog(ctx)
+	var reason error
+	ready := make(map[*Group]bool)
 	err := h.waitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
-		groups = filterUnready(ctx, groups)
-		return len(groups) == 0
+		reason = cmp.Or(h.checkGroupsRunning(), h.checkGroupsReady(ctx, ready))
+		return reason == nil
 	})
 	if err == nil && h.isClosed.Load() {
 		return ErrClosed
 	}
-	if err != nil && len(groups) > 0 {
-		err = fmt.Errorf("termraft: %d groups are not ready, such as group %d: %w",
-			len(groups), groups[0].ID(), errors.Join(err, groups[0].Status().Err))
+	if err != nil {
+		return fmt.Errorf("termraft: %w: %w", reason, err)
+	}
+	return nil
+}
+
+// checkGroupsRunning returns an error if a group that lists this host has not been started.
+func (h *Host) checkGroupsRunning() (err error) {
+	var missing []wire.GroupID
+	h.agent.Use(func(agent *catalog.Agent) { missing, err = agent.ListMissingGroups() })
+	missing = slices.DeleteFunc(missing, func(id wire.GroupID) bool { return h.isStartedOrStopped(GroupID(id)) })
+	if len(missing) > 0 {
+		return fmt.Errorf("%d groups are not ready, because they list host %d and do not run on it, such as group %d",
+			len(missing), h.ID(), missing[0])
 	}
 	return err
+}
+
+// checkGroupsReady returns an error if a running group is not ready. It adds the others to ready, and skips those.
+func (h *Host) checkGroupsReady(ctx context.Context, ready map[*Group]bool) error {
+	groups := slices.DeleteFunc(h.listCheckedGroups(), func(group *Group) bool { return ready[group] })
+	unready := filterUnready(ctx, groups)
+	for _, group := range groups {
+		ready[group] = true
+	}
+	for _, group := range unready {
+		ready[group] = false
+	}
+	if len(unready) == 0 {
+		return nil
+	}
+	err := fmt.Errorf("%d groups are not ready, such as group %d", len(unready), unready[0].ID())
+	if cause := unready[0].Status().Err; cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
+}
+
+// listCheckedGroups returns the running groups, and the replica of the catalog if that has a leader.
+func (h *Host) listCheckedGroups() []*Group {
+	isLeaderless := func(group *Group) bool { return group.handle.GetView().Leader == 0 }
+	return append(h.Groups(), slices.DeleteFunc(h.listCatalogRuns(), isLeaderless)...)
 }
 
 // filterUnready returns the groups that are not caught-up voters.
@@ -52,10 +98,11 @@ func filterUnready(ctx context.Context, groups []*Group) []*Group {
 
 // CheckSafeToStop returns nil if every group here has a majority of reachable, caught-up voters on other hosts that
 // are not draining. Only voters that answer their leader during the call count, and a group gets up to one election
-// timeout for that. The call reserves nothing, so stop one host at a time.
+// timeout for that. The call reserves nothing, so stop one host at a time. The catalog counts as group 0 while it has
+// a leader.
 func (h *Host) CheckSafeToStop(ctx context.Context) error {
 	var checks []*Future
-	for _, group := range h.Groups() {
+	for _, group := range h.listCheckedGroups() {
 		if isMember(group) {
 			checks = append(checks, group.submit(group.newFuture(request.KindCheckRedundancy)))
 		}
@@ -135,17 +182,17 @@ func (h *Host) shutDown() error {
 	runBounded(timeout/10, func(ctx context.Context) error {
 		return h.waitUntil(ctx, time.Millisecond, func() bool { return !h.engine.Stats.IsWriting.Load() })
 	})
-	groups := h.Groups()
+	groups := append(h.Groups(), h.listCatalogRuns()...)
 	for _, group := range groups {
 		group.beginStop()
 	}
-	// Real disks and state machines need some time, however short the election timeout is.
-	grace := max(timeout, time.Second)
+	grace := h.config.getGracePeriod()
 	err := h.engine.Close(grace, func() {
 		for _, group := range groups {
 			<-group.machineDone
 		}
 	})
+	h.agent.Wait()
 	close(h.closed)
 	h.pool.Close()
 	deadline := time.After(grace)

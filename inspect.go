@@ -1,7 +1,6 @@
 package termraft
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -28,6 +27,8 @@ type DataDirReport struct {
 	ClusterID     string    `json:"cluster_id"`
 	HostID        HostID    `json:"host_id"`
 	Condition     Condition `json:"condition"`
+	// Incarnation is that of [ClusterStatus]. It is zero in format 1.
+	Incarnation uint64 `json:"incarnation,string,omitempty"`
 	// Findings is the evidence for a Condition other than intact.
 	Findings []string `json:"findings,omitempty"`
 	// LogBytes is the size of the write-ahead log's files, and Sequence counts the batches written to it.
@@ -36,7 +37,7 @@ type DataDirReport struct {
 	QuarantinedFiles []string `json:"quarantined_files,omitempty"`
 	// PeerGenerations holds the last generation seen of each peer. A host raises its generation when it has lost data.
 	PeerGenerations map[HostID]uint64 `json:"peer_generations"`
-	// Replicas ascends by group.
+	// Replicas ascends by group. It includes the catalog, as [CatalogGroupID].
 	Replicas []ReplicaReport `json:"replicas"`
 }
 
@@ -53,7 +54,9 @@ type ReplicaReport struct {
 	Lineage   uint64 `json:"lineage,string"`
 	ReplicaID uint64 `json:"replica_id,string"`
 	Term      uint64 `json:"term"`
-	// Tombstone says that the host never takes part in forming the group.
+	// Removed says that the host knows that it is no longer a member.
+	Removed bool `json:"removed,omitempty"`
+	// Tombstone says that the host has deleted or lost the group's data at some time.
 	Tombstone bool `json:"tombstone,omitempty"`
 
 	// CommitIndex is a lower bound: it is stored only together with later entries.
@@ -83,11 +86,7 @@ type MemberReport struct {
 // InspectDataDir verifies every checksum in the data directory at path and describes it. It changes nothing.
 // The error wraps [vfs.ErrLocked] if a host is running on the directory.
 func InspectDataDir(path string) (DataDirReport, error) {
-	report, err := inspectDataDir(vfs.OS(), path)
-	if err != nil {
-		return DataDirReport{}, fmt.Errorf("termraft: %w", err)
-	}
-	return report, nil
+	return InspectDataDirFS(vfs.OS(), path)
 }
 
 func inspectDataDir(filesystem vfs.FS, path string) (DataDirReport, error) {
@@ -102,7 +101,7 @@ func inspectDataDir(filesystem vfs.FS, path string) (DataDirReport, error) {
 	report := DataDirReport{
 		FormatVersion: description.FormatVersion, ClusterID: description.ClusterID, HostID: HostID(description.HostID),
 		Condition: conditions[stored.Loss], Findings: description.Findings, LogBytes: description.DiskBytes,
-		Sequence: stored.Sequence, QuarantinedFiles: description.QuarantinedFiles,
+		Incarnation: stored.State.Incarnation, Sequence: stored.Sequence, QuarantinedFiles: description.QuarantinedFiles,
 		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(stored.Groups)),
 	}
 	for _, peer := range stored.Peers {
@@ -123,7 +122,7 @@ func describeReplica(group *wire.StoredGroup) ReplicaReport {
 	report := ReplicaReport{
 		Group: GroupID(group.ID), Lineage: membership.Lineage, ReplicaID: uint64(state.Replica), Term: state.Term,
 		Tombstone: state.Tombstone, CommitIndex: group.CommitIndex, TermStarts: []Position{Position(group.Base)},
-		SnapshotIndex: group.Snapshot.Position.Index, SnapshotBytes: group.Snapshot.Size,
+		SnapshotIndex: group.Snapshot.Position.Index, SnapshotBytes: group.Snapshot.Size, Removed: state.Removed,
 		Voters: describeVoters(membership.Voters), OutgoingVoters: describeVoters(membership.Outgoing),
 	}
 	for _, start := range group.TermStarts {

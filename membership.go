@@ -11,25 +11,25 @@ import (
 )
 
 // AddMember adds the replica on host id as a learner, and returns when that is committed. The leader promotes it to
-// voter once it has caught up. That host must start the group, and every member needs its address.
+// voter once it has caught up. That host must start the group.
 //
 // Membership calls are idempotent, work on any replica, and have the time bound and the errors of [Group.Propose].
 // They take effect one at a time.
 func (g *Group) AddMember(ctx context.Context, id HostID) error {
-	return g.changeMembership(ctx, g.newChange(wire.ChangeAdd, 0, id))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, id))
 }
 
 // RemoveMember removes the replica on host id. The removal waits, and times out, while the remaining voters lack a
 // healthy majority. Once the call has returned nil, the group no longer needs that host, whose replica keeps its data
 // until [Host.DeleteGroup].
 func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
-	return g.changeMembership(ctx, g.newChange(wire.ChangeRemove, 0, id))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeRemove, 0, id))
 }
 
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
 // later leader promotes it and removes old in one change.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
-	return g.changeMembership(ctx, g.newChange(wire.ChangeAdd, 0, replacement, old))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
 }
 
 // AddMember is [Group.AddMember], fenced by the term.
@@ -48,12 +48,12 @@ func (t *Term) ReplaceMember(ctx context.Context, old, replacement HostID) error
 }
 
 func (t *Term) changeMembership(ctx context.Context, kind wire.ChangeKind, hosts ...HostID) error {
-	return t.group.changeMembership(ctx, t.checkActive(t.group.newChange(kind, t.Number(), hosts...)))
+	return t.group.changeMembership(ctx, t.checkActive(t.group.newChange(ctx, kind, t.Number(), hosts...)))
 }
 
 // newChange returns the proposal of a change. hosts holds its Host and then its Replaces, as far as kind uses them.
 // fence is zero or the only term in which the change may be appended.
-func (g *Group) newChange(kind wire.ChangeKind, fence uint64, hosts ...HostID) *Future {
+func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint64, hosts ...HostID) *Future {
 	var ids [2]wire.HostID
 	var err error
 	for i, host := range hosts {
@@ -62,15 +62,19 @@ func (g *Group) newChange(kind wire.ChangeKind, fence uint64, hosts ...HostID) *
 			err = fmt.Errorf("%w: host id is 0", ErrInvalidChange)
 		}
 	}
-	if err == nil && kind == wire.ChangeAdd && !g.host.hasAddress(hosts[0]) {
-		err = fmt.Errorf("%w: host %d has no address; call Host.SetPeerAddress first", ErrInvalidChange, hosts[0])
-	}
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1]}
 	future := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
+	if err == nil && kind == wire.ChangeAdd && !g.host.findAddress(ctx, hosts[0]) {
+		err = newNoAddressError(hosts[0])
+	}
 	if err != nil {
 		future.request.Abort(err)
 	}
 	return future
+}
+
+func newNoAddressError(id HostID) error {
+	return fmt.Errorf("%w: host %d has no address; start it, or call Host.SetPeerAddress first", ErrInvalidChange, id)
 }
 
 // changeMembership proposes a change. A change of voters is certain once its joint membership has committed, but the

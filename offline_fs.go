@@ -2,7 +2,9 @@ package termraft
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -27,12 +29,13 @@ func AdoptDataDirFS(filesystem vfs.FS, path string) error {
 
 // AcceptDataLossFS is [AcceptDataLoss] for a host whose [Config].FS is filesystem.
 func AcceptDataLossFS(filesystem vfs.FS, path string, groups ...GroupID) error {
-	ids := make([]wire.GroupID, len(groups))
-	for i, id := range groups {
-		ids[i] = wire.GroupID(id)
-	}
-	if err := storage.AcceptLoss(newLogOptions(filesystem, path), ids); err != nil {
-		return fmt.Errorf("termraft: accept the data loss of %q: %w", path, err)
-	}
-	return nil
+	err := storage.UpdateHostState(newLogOptions(filesystem, path), func(stored *wire.StoredHost) error {
+		for i := range stored.Groups {
+			if group := &stored.Groups[i]; group.LastIndex > 0 && slices.Contains(groups, GroupID(group.ID)) {
+				return fmt.Errorf("group %d has entries up to index %d; recover it instead", group.ID, group.LastIndex)
+			}
+		}
+		return catalog.AcceptLoss(&stored.State, convertIDs[wire.GroupID](groups))
+	})
+	return wrapError(err, "accept the data loss of %q", path)
 }

@@ -30,7 +30,7 @@ type RecoveryAction string
 
 // The actions.
 const (
-	// RecoveryKeep changes nothing: the group has a majority, the replica is empty, or it has been recovered already.
+	// RecoveryKeep changes nothing: the group has a majority, or the replica is empty, removed or recovered already.
 	RecoveryKeep RecoveryAction = "keep"
 	// RecoveryPromote makes the replica the only voter, commits its whole log, and makes the other members learners.
 	RecoveryPromote RecoveryAction = "promote"
@@ -136,6 +136,8 @@ func (o *RecoveryOptions) validate(own *DataDirReport) error {
 		switch report := &o.Reports[i]; {
 		case report.ClusterID != own.ClusterID:
 			return fmt.Errorf("report %d is of cluster %q, expected %q", i+1, report.ClusterID, own.ClusterID)
+		case report.Incarnation != own.Incarnation && report.Incarnation != 0 && own.Incarnation != 0:
+			return fmt.Errorf("report %d is of another cluster with the id %q", i+1, own.ClusterID)
 		case slices.Contains(o.LostHosts, report.HostID):
 			return fmt.Errorf("host %d is both a survivor and one of the lost hosts %v", report.HostID, o.LostHosts)
 		case slices.Contains(survivors, report.HostID):
@@ -162,19 +164,12 @@ func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
 	return generations
 }
 
-// AcceptDataLoss lets the stopped host of the data directory at path form groups again. A host that has detected a loss
-// of data cannot tell a new group from one that it has lost, so it forms none until this call. Afterwards a lost group
-// that no other host has starts again empty, with indexes and terms from 1.
+// AcceptDataLoss lets the next run of the stopped host of the data directory at path create lost groups again, empty and
+// with higher terms. It concerns each group that the host starts as an initial voter, and of which every member says
+// that it has no data. [Host.ForceDestroyGroup] and [Host.CreateGroup] do the same for one group, without a restart.
 //
-// A group that has left a tombstone forms again only if groups lists it, on each host that has the tombstone.
-// A listed group that has entries is an error, and then nothing changes.
+// A group of which this host has a tombstone is created again only if groups lists it. A listed group that has entries
+// is an error, and then nothing changes.
 func AcceptDataLoss(path string, groups ...GroupID) error {
-	ids := make([]wire.GroupID, len(groups))
-	for i, id := range groups {
-		ids[i] = wire.GroupID(id)
-	}
-	if err := storage.AcceptLoss(newLogOptions(vfs.OS(), path), ids); err != nil {
-		return fmt.Errorf("termraft: accept the data loss of %q: %w", path, err)
-	}
-	return nil
+	return AcceptDataLossFS(vfs.OS(), path, groups...)
 }

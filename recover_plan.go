@@ -21,7 +21,7 @@ type survivingReplica struct {
 type recoveryPlanner struct {
 	options  *RecoveryOptions
 	hostID   HostID
-	replicas map[GroupID][]survivingReplica // those that have a log, ascending by host
+	replicas map[GroupID][]survivingReplica // those of members, ascending by host
 	recovery storage.Recovery
 }
 
@@ -37,13 +37,21 @@ func newRecoveryPlanner(options *RecoveryOptions, own *DataDirReport) *recoveryP
 		return cmp.Compare(a.HostID, b.HostID)
 	})
 	for i := range reports {
+		p.recovery.Incarnation = cmp.Or(p.recovery.Incarnation, reports[i].Incarnation)
 		for j := range reports[i].Replicas {
-			if replica := &reports[i].Replicas[j]; replica.Last.Index > 0 {
+			if replica := &reports[i].Replicas[j]; replica.isOfMember(reports[i].HostID) {
 				p.replicas[replica.Group] = append(p.replicas[replica.Group], survivingReplica{replica, &reports[i]})
 			}
 		}
 	}
 	return p
+}
+
+// isOfMember reports whether the replica has a log, and host has not been removed from its group. The log of a removed
+// host says nothing about the group, which may have moved on to hosts that it does not name.
+func (r *ReplicaReport) isOfMember(host HostID) bool {
+	isHost := func(member MemberReport) bool { return member.HostID == host }
+	return !r.Removed && slices.ContainsFunc(slices.Concat(r.Voters, r.OutgoingVoters, r.Learners), isHost)
 }
 
 func findReplica(replicas []survivingReplica, host HostID) *survivingReplica {
@@ -60,7 +68,7 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 	plan := GroupRecovery{Action: RecoveryKeep, Replica: *current}
 	replicas := p.replicas[current.Group]
 	reported := findReplica(replicas, p.hostID)
-	if current.Last.Index == 0 || reported != nil && current.isRecoveryOf(reported.ReplicaReport) {
+	if !current.isOfMember(p.hostID) || reported != nil && current.isRecoveryOf(reported.ReplicaReport) {
 		return plan, nil
 	}
 	if reported == nil {
@@ -111,11 +119,14 @@ func selectNewest(replicas []survivingReplica) survivingReplica {
 // selectLatestLineage drops the replicas that an earlier recovery has superseded.
 func selectLatestLineage(replicas []survivingReplica) ([]survivingReplica, error) {
 	newest := selectNewest(replicas)
+	if newest.Group == CatalogGroupID { // catalogs are ordered by lineage
+		newest = slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.Lineage, b.Lineage) })
+	}
 	var selected []survivingReplica
 	for _, replica := range replicas {
 		if replica.Lineage == newest.Lineage {
 			selected = append(selected, replica)
-		} else if !newest.isRecoveryOf(replica.ReplicaReport) {
+		} else if newest.Group != CatalogGroupID && !newest.isRecoveryOf(replica.ReplicaReport) {
 			return nil, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
 				newest.host.HostID, replica.host.HostID)
 		}

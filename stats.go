@@ -12,7 +12,7 @@ type HostInfo struct {
 	ClusterID       string
 	ElectionTimeout time.Duration
 	AppVersion      uint64
-	// Peers is a copy of the address book, with the changes of [Host.SetPeerAddress].
+	// Peers is a copy of the address book, with the addresses that the host has been given or has learned.
 	Peers map[HostID]string
 }
 
@@ -22,7 +22,7 @@ func (h *Host) Info() HostInfo {
 		ClusterID: h.config.ClusterID, ElectionTimeout: h.config.ElectionTimeout, AppVersion: h.config.AppVersion,
 		Peers: make(map[HostID]string),
 	}
-	for id, address := range h.engine.Transport.GetAddresses() {
+	for id, address := range h.registry.GetAddressBook() {
 		info.Peers[HostID(id)] = address
 	}
 	return info

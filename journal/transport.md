@@ -53,6 +53,40 @@ A lost connection is redialed once even with nothing to send, which is what dete
 Later redials happen only on demand. A refusing acceptor waits for the dialer to close, because a reset that overtook
 the refusal would read as a dead host.
 
+## Several addresses
+
+The caller owns the address book, and gives each peer a list of candidates. The next one starts when one fails, or after
+min(ET/2, 250 ms), and the first complete handshake wins. Dialing them in turn was rejected, since a silent address would
+cost its whole 3 s timeout at each reconnect. A candidate that has failed is retried while another is still silent, or
+that timeout would hide a restarted peer. A working connection is not moved back to a preferred address.
+
+`PeerDown` starts elections, so every candidate must refuse. Another host at an old address is no evidence by itself,
+but it must not disable the detection at the current address either.
+
+`Disconnect` also covers connections in a handshake. Otherwise a greeting that passed just before the caller changed
+its mind would keep its connection.
+
+## Closing
+
+`Close` waited for every goroutine, so a listener that read a byte inside `Accept` blocked it forever. So did a `Dial`,
+`Read`, `Write` or `Close` that did not return. Go cannot interrupt such a call. `Close` now makes none itself, waits
+500 ms beyond the flush, and logs that it has abandoned one.
+
+A running transport does not abandon a `Dial` that ignores its context in order to start the next probe. With a plain
+`net.Dial`, which can take two minutes, that would hold thousands of sockets at ET = 50 ms.
+
+## Name servers
+
+With a silent first name server, a restarted host took 10 s to commit. The resolver waits 5 s for each server, which is
+longer than a dial may take, and the dial's timeout replaced the DNS error in the log.
+
+Chosen: after 200 ms without an answer, the default `Dial` starts one resolver for each name server, and the first to
+answer connects. With two mock name servers on loopback, the first of them silent, a dial takes 0.2 s. Only the system's
+resolver can fail a lookup, because it may have sources other than DNS. A custom `Dial` resolves names itself.
+
+Rejected without being built: a cache (empty after a restart); letting the lookup outlive the dial (still 5 s, for each
+search domain); a shorter query timeout (fails on a slow name server that works).
+
 ## Hot path
 
 | Benchmark | Plaintext | TLS |

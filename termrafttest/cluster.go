@@ -9,6 +9,7 @@ package termrafttest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -80,7 +81,8 @@ type node struct {
 	stall chan struct{}
 }
 
-// NewCluster starts the hosts and their groups, and does not wait for leaders. The end of the test closes the cluster.
+// NewCluster starts the hosts and their groups, initializes the cluster, and does not wait for leaders. The end of the
+// test closes the cluster.
 func NewCluster[M termraft.StateMachine](t TB, config Config[M]) *Cluster[M] {
 	t.Helper()
 	config.HostCount, config.GroupCount = cmp.Or(config.HostCount, 3), cmp.Or(config.GroupCount, 1)
@@ -109,6 +111,11 @@ func NewCluster[M termraft.StateMachine](t TB, config Config[M]) *Cluster[M] {
 	t.Cleanup(c.Close)
 	for _, id := range c.GetHostIDs() {
 		c.StartHost(id)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), max(time.Minute, 10*config.ElectionTimeout))
+	defer cancel()
+	if err := c.GetHost(1).InitCluster(ctx); err != nil && !errors.Is(err, termraft.ErrClusterExists) {
+		t.Fatalf("termrafttest: %v", err) // ConfigureHost may have supplied the disks of an existing cluster
 	}
 	return c
 }

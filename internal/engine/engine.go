@@ -23,9 +23,9 @@ type Config struct {
 	Logger    *slog.Logger
 	// SnapshotBytesPerSecond limits the writing of snapshot files.
 	SnapshotBytesPerSecond int
-	// EnqueueApplies and HandleUnknownGroup are called on the loop's goroutine, and must not block.
-	EnqueueApplies     func(batches []loop.ApplyBatch)
-	HandleUnknownGroup func(id wire.GroupID)
+	// EnqueueApplies and Observe are called on the loop's goroutine, and must not block.
+	EnqueueApplies func(batches []loop.ApplyBatch)
+	Observe        func(observations *loop.Observations)
 }
 
 // Engine is a running host.
@@ -162,8 +162,8 @@ func (e *Engine) dispatch(output *loop.Output) {
 	for _, task := range output.Tasks {
 		e.StartTask(task)
 	}
-	for _, id := range output.UnknownGroups {
-		e.config.HandleUnknownGroup(id)
+	if !output.Observations.IsEmpty() {
+		e.config.Observe(&output.Observations)
 	}
 	for _, notice := range output.Notices {
 		e.Log(notice)

@@ -62,7 +62,7 @@ func (l *Loop) queueWrite(r *replica) {
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d, h := &l.disk, &l.history
-	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isPeerWriteDue
+	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isRegistryDirty || h.isPeerWriteDue
 	if d.isWriting || !isDue {
 		return
 	}

@@ -11,9 +11,14 @@ import (
 func (l *Loop) handleFrame(frame *Frame) {
 	p := l.getPeer(l.environment.GetLink(frame.Peer))
 	info, messages, err := wire.SplitFrame(frame.Data)
+	if err == nil && l.isForeignIncarnation(info.Incarnation) {
+		// The connection was made before one side had its incarnation, so the handshake could not refuse it.
+		l.notify(Notice{Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer})
+		return
+	}
 	if err == nil {
 		l.handleFrameInfo(p, &info)
-		err = l.handleMessages(p.link, messages)
+		err = l.handleMessages(p, messages)
 	}
 	if err != nil {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
@@ -50,7 +55,17 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	}
 	e.FrameSequence = info.Sequence
 	l.handleTiming(p, &info.Timing)
+	p.incarnation = info.Incarnation
+	p.contactAt = e.Now
+	if info.Incarnation == 0 {
+		l.markVerified(p) // it holds no watermarks
+		return
+	}
 	l.checkEcho(p, info.Echo)
+	if !l.sharesIncarnation(p) {
+		return
+	}
+	l.compareStamp(p, info.Catalog)
 	if info.AppVersion != p.state.AppVersion {
 		for _, r := range l.running {
 			r.isIdle = false // so that housekeeping publishes the new MinAppVersion
@@ -59,14 +74,18 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	l.recordPeerState(p, info)
 }
 
-func (l *Loop) handleMessages(from *raft.Link, messages []byte) error {
+func (l *Loop) handleMessages(p *peer, messages []byte) error {
 	frame := wire.NewDecoder(messages)
 	for frame.Len() > 0 {
 		l.decoder.Reset(wire.DecodeMessage(&frame, &l.envelope))
 		if err := frame.Err(); err != nil {
 			return err
 		}
-		l.handleMessage(from)
+		if l.envelope.Kind == wire.KindCatalog {
+			wire.Dispatch(&l.decoder, wire.DecodeCatalogMessage, func(m wire.CatalogMessage) { l.handleCatalogMessage(p, m) })
+		} else if l.sharesIncarnation(p) || l.admitUninitialized(p) {
+			l.handleMessage(p.link)
+		}
 		if err := l.decoder.Err(); err != nil {
 			return err
 		}
@@ -120,19 +139,21 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		}
 	case envelope.Kind == wire.KindProbeResponse && isForeign && r.raft.GetCommit() > 0:
 		l.reportForeignGroup(r, from)
+	case envelope.Kind == wire.KindVoteRequest && !isForeign && (r == nil || r.group == nil):
+		l.reportUnknownGroup(envelope.Group)
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
 	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
-		// A formation that never committed has left its first entry here, and the group has since formed again.
+		// A creation that never committed has left its first entry here, and the group has since been created again.
 		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 {
 			l.abortRequests(r, request.ErrSkipped)
 			r.raft.Stop()
 			l.deleteData(r, &request.Request{})
-			r.raft.Start(r.group.InitialVoters)
+			r.raft.Start()
 		}
 	case isForeign:
 		l.reportForeignGroup(r, from)
 	case r == nil || r.group == nil:
-		l.output.UnknownGroups = append(l.output.UnknownGroups, envelope.Group)
+		l.reportUnknownGroup(envelope.Group)
 	}
 }
 
@@ -142,4 +163,8 @@ func (l *Loop) reportForeignGroup(r *replica, from *raft.Link) {
 	l.notify(Notice{
 		Level: slog.LevelWarn, Message: "a peer holds a different group with the same id", Group: r.id, Peer: from.Host,
 	})
+}
+
+func (l *Loop) reportUnknownGroup(id wire.GroupID) {
+	l.output.Observations.ContactedGroups = append(l.output.Observations.ContactedGroups, id)
 }

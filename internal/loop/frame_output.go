@@ -13,7 +13,7 @@ func (l *Loop) finishFrames() {
 		info := wire.FrameInfo{
 			Boot: l.boot, Sequence: l.stepCount, Watermark: l.getWatermark(p), Echo: p.state.Watermark,
 			AppVersion: l.config.AppVersion, LeaderCount: uint64(e.LeaderCount),
-			Unavailable: e.Draining || e.DiskFaulty,
+			Unavailable: e.Draining || e.DiskFaulty, Incarnation: l.getIncarnation(),
 		}
 		for lane := range wire.LaneCount {
 			info.Heartbeat, info.Hello = false, false
@@ -39,6 +39,10 @@ func (l *Loop) finishFrames() {
 func (l *Loop) emitFrame(link *raft.Link, lane wire.Lane, messages []byte, info *wire.FrameInfo) []byte {
 	p := l.peers[link.Index]
 	info.Timing = l.takeTiming(p, lane)
+	info.Catalog = wire.CatalogStamp{}
+	if lane != wire.LaneData {
+		info.Catalog = l.cluster.stamp
+	}
 	data := wire.FinishFrame(messages, info)
 	p.peakFrameBytes[lane] = max(p.peakFrameBytes[lane], len(data))
 	l.output.Frames = append(l.output.Frames, Frame{Peer: link.Host, Lane: lane, Data: data})

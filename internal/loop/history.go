@@ -17,6 +17,9 @@ const maxStoredBoots = 256
 type history struct {
 	state              wire.HostState
 	isDirty, isWriting bool
+	// The revisions are those of state.Registry, of the one in the batch in flight, and of the one on disk.
+	revision, submittedRevision, durableRevision uint64
+	isRegistryDirty                              bool
 	// submitted and durable are batch sequences. Batches that hold only peer states do not advance them, or two idle
 	// hosts would keep each other writing.
 	submitted, durable uint64
@@ -28,28 +31,37 @@ type history struct {
 	unverified     []*peer
 	verifyDeadline time.Duration
 
-	dirtyPeers     []*peer
-	isPeerWriteDue bool
+	// contactDeadline ends the wait for the peers that are in no stored membership. isAwaitingContact makes it last
+	// that long in any case.
+	contactDeadline   time.Duration
+	isAwaitingContact bool
+	memberLinkCount   int // the links below this index lead to members of the stored groups
+	dirtyPeers        []*peer
+	isPeerWriteDue    bool
 }
 
 func (l *Loop) recoverHistory(stored *wire.StoredHost) {
 	h, e := &l.history, &l.environment
 	boots := stored.State.Boots[max(0, len(stored.State.Boots)+1-maxStoredBoots):]
 	*h = history{
-		state: wire.HostState{
-			Generation: stored.State.Generation,
-			Boots:      append(slices.Clone(boots), wire.Boot{ID: l.boot, StartSequence: stored.Sequence}),
-		},
-		isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
-		hasNewIDs: len(stored.Groups) == 0, verifyDeadline: e.Now + e.ElectionTimeout,
+		state: stored.State, isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
+		hasNewIDs: len(stored.Groups) == 0,
 	}
-	e.Losses = stored.GetLosses()
-	// So far, links exist only to the members of the stored groups.
-	for _, link := range e.Links {
-		h.unverified = append(h.unverified, l.getPeer(link))
-	}
+	h.state.Boots = append(slices.Clone(boots), wire.Boot{ID: l.boot, StartSequence: stored.Sequence})
+	l.beginVerification()
 	for _, state := range stored.Peers {
-		l.getPeer(e.GetLink(state.Host)).state = state
+		p := l.getPeer(e.GetLink(state.Host))
+		p.state = state
+		if h.state.Incarnation == 0 {
+			l.setPeerState(p, wire.PeerState{Host: state.Host}) // it may concern another cluster
+		}
+	}
+	for _, r := range l.listReplicas() {
+		if h.state.Incarnation == 0 && r.id != wire.CatalogGroup {
+			r.raft.ReplaceID(false) // the disk may have been rolled back to before the id was used
+		} else if stored.IsMigrated {
+			r.raft.MarkStateDirty()
+		}
 	}
 	switch stored.Loss {
 	case wire.LossCopied:
@@ -57,6 +69,25 @@ func (l *Loop) recoverHistory(stored *wire.StoredHost) {
 	case wire.LossDamaged:
 		h.state.Generation++
 		l.replaceIDs(false, 0, "the data directory is damaged; replicas rejoin as new members")
+	}
+}
+
+// beginVerification selects the peers that are asked about a rollback. A rolled-back membership may lack every witness,
+// so the contacts are asked too, and a sole voter, which needs no answer to lead, gives other hosts time to connect.
+func (l *Loop) beginVerification() {
+	h, e := &l.history, &l.environment
+	h.verifyDeadline = e.Now + e.ElectionTimeout
+	h.contactDeadline = e.Now + e.ElectionTimeout/2
+	h.memberLinkCount = len(e.Links)
+	for _, host := range l.config.Contacts {
+		e.GetLink(host)
+	}
+	for _, link := range e.Links {
+		h.unverified = append(h.unverified, l.getPeer(link))
+	}
+	for _, r := range l.replicas {
+		voters := r.raft.GetMembership().Voters
+		h.isAwaitingContact = h.isAwaitingContact || len(voters) == 1 && voters[0].Host == e.Host
 	}
 }
 
@@ -77,9 +108,6 @@ func (l *Loop) checkEcho(p *peer, echo wire.Watermark) {
 		if !h.hasNewIDs || echo.Boot == l.boot {
 			l.replaceIDs(false, p.link.Host,
 				"a peer has seen data that this disk lacks; replicas rejoin as new members")
-			l.environment.Losses |= wire.LostByDamage
-		} else {
-			l.environment.Losses |= wire.LostByWipe | wire.LostByRecentWipe
 		}
 		// All watermarks of lower generations are void from here on.
 		h.state.Generation, h.isDirty = max(h.state.Generation, echo.Generation)+1, true
@@ -109,11 +137,17 @@ func (l *Loop) markVerified(p *peer) {
 	l.history.unverified = slices.DeleteFunc(l.history.unverified, func(other *peer) bool { return other == p })
 }
 
-func (l *Loop) isVerifying() bool { return len(l.history.unverified) > 0 }
+func (l *Loop) isVerifying() bool {
+	return len(l.history.unverified) > 0 || l.history.isAwaitingContact
+}
 
 func (l *Loop) tickHistory() {
 	h, e := &l.history, &l.environment
 	h.isPeerWriteDue = len(h.dirtyPeers) > 0
+	if e.Now >= max(h.contactDeadline, e.ResumeAt) {
+		h.isAwaitingContact = false
+		h.unverified = slices.DeleteFunc(h.unverified, func(p *peer) bool { return p.link.Index >= h.memberLinkCount })
+	}
 	if e.Now >= max(h.verifyDeadline, e.ResumeAt) {
 		h.unverified = nil
 	}
@@ -121,30 +155,13 @@ func (l *Loop) tickHistory() {
 		p.isHelloDue = true
 		e.Enqueue(p.link)
 	}
-	if e.Losses&wire.LostByRecentWipe != 0 && l.hasRegainedGroups() {
-		e.Losses, h.isDirty = e.Losses&^wire.LostByRecentWipe, true
-	}
-}
-
-// hasRegainedGroups reports whether the host votes in some group, and stores none that it might form a second time.
-func (l *Loop) hasRegainedGroups() bool {
-	isVoter := false
-	for _, r := range l.replicas {
-		// The initial voters of a replica are unknown until it is started.
-		isUnknown := r.group == nil && r.raft.GetLastIndex() == 0 && !r.raft.GetHardState().Tombstone
-		if isUnknown || r.raft.IsAwaitingFormation() {
-			return false
-		}
-		isVoter = isVoter || r.raft.IsVoter()
-	}
-	return isVoter
 }
 
 // getWatermark returns what p may store about this host. A peer must keep its old watermark until the host has
 // checked it, and until the consequences are durable.
 func (l *Loop) getWatermark(p *peer) wire.Watermark {
 	h := &l.history
-	if !p.isChecked || h.isDirty || h.isWriting {
+	if !p.isChecked || h.isDirty || h.isWriting || !l.sharesIncarnation(p) {
 		return wire.Watermark{}
 	}
 	return wire.Watermark{Generation: h.state.Generation, Boot: l.boot, Sequence: h.durable}
@@ -159,6 +176,10 @@ func (l *Loop) recordPeerState(p *peer, info *wire.FrameInfo) {
 	if next.Boot != 0 && !isOlder {
 		state.Watermark = next
 	}
+	l.setPeerState(p, state)
+}
+
+func (l *Loop) setPeerState(p *peer, state wire.PeerState) {
 	if state != p.state {
 		p.state = state
 		if !p.isStateDirty {
@@ -171,8 +192,9 @@ func (l *Loop) recordPeerState(p *peer, info *wire.FrameInfo) {
 func (l *Loop) encodeHistory(batch *wal.Batch) {
 	h := &l.history
 	h.isWriting, h.isDirty = h.isDirty, false
-	if h.isWriting {
-		h.state.Losses = l.environment.Losses
+	if h.isWriting || h.isRegistryDirty {
+		h.isRegistryDirty = false
+		h.submittedRevision = h.revision
 		batch.PutHostState(h.state)
 	}
 	if batch.Len() > 0 {
@@ -186,4 +208,8 @@ func (l *Loop) encodeHistory(batch *wal.Batch) {
 	h.dirtyPeers, h.isPeerWriteDue = h.dirtyPeers[:0], false
 }
 
-func (h *history) handleWritten() { h.durable, h.isWriting = h.submitted, false }
+func (h *history) handleWritten() {
+	h.durable = h.submitted
+	h.durableRevision = h.submittedRevision
+	h.isWriting = false
+}

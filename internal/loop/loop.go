@@ -27,8 +27,9 @@ import (
 
 // Config configures a Loop.
 type Config struct {
-	Host             wire.HostID
-	AddressBook      []wire.HostID // ascending
+	Host wire.HostID
+	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.
+	Contacts         []wire.HostID
 	ElectionTimeout  time.Duration
 	AppVersion       uint64
 	DisableBalancing bool
@@ -92,10 +93,9 @@ type Output struct {
 	Applies []ApplyBatch
 	Tasks   []Task
 	// Changed lists the groups that have a new View.
-	Changed []*Group
-	// UnknownGroups lists the groups that are not running here and that a leader has contacted.
-	UnknownGroups []wire.GroupID
-	Notices       []Notice
+	Changed      []*Group
+	Notices      []Notice
+	Observations Observations
 }
 
 // Write is one batch for the write-ahead log.
@@ -128,6 +128,7 @@ type Loop struct {
 
 	peers        []*peer // by raft.Link.Index
 	history      history
+	cluster      clusterState
 	disk         disk
 	timers       timers
 	reads        readScheduler
@@ -150,12 +151,12 @@ type Loop struct {
 	decoder  wire.Decoder
 }
 
-// New returns the loop of a host that has recovered stored. now is a positive monotonic time.
+// New returns the loop of a host that has recovered and migrated stored. now is a positive monotonic time.
 func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l := &Loop{config: config, replicas: make(map[wire.GroupID]*replica, len(stored.Groups))}
 	l.environment = raft.Environment{
 		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
-		Random: config.Random, AddressBook: config.AddressBook, Now: now, TicksPerRound: 1,
+		Random: config.Random, Now: now, TicksPerRound: 1,
 	}
 	l.boot = wire.BootID(l.environment.DrawID())
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never}
@@ -186,6 +187,8 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	// Timers run last, so that they judge the peers by everything that has arrived.
 	l.runTimers()
 	l.flushReplicas()
+	l.finishInitialization()
+	l.summarizeHost()
 	l.startTasks()
 	l.startWrite()
 	l.finishFrames()
@@ -206,7 +209,8 @@ func (l *Loop) beginStep(now time.Duration) {
 		o.Notices = o.Notices[:0] // the first step also returns the notices of recovery
 	}
 	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
-	o.Changed, o.UnknownGroups, o.Write = Reuse(o.Changed), o.UnknownGroups[:0], Write{}
+	o.Changed, o.Write = Reuse(o.Changed), Write{}
+	o.Observations = Observations{}
 	clear(l.applyItems)
 	l.peakApplyItems, l.applyItems = max(l.peakApplyItems, len(l.applyItems)), l.applyItems[:0]
 }

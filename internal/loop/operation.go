@@ -1,7 +1,9 @@
 package loop
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -30,7 +32,8 @@ func (l *Loop) addOperation(r *replica, call *request.Request) {
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
-		r.operations.Push(operation{request: call, index: r.group.AppliedIndex.Load(), lastSequence: l.attemptCount})
+		index := min(r.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
+		r.operations.Push(operation{request: call, index: index, lastSequence: l.attemptCount})
 	}
 }
 

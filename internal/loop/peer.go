@@ -13,10 +13,12 @@ type peer struct {
 	state        wire.PeerState
 	isStateDirty bool
 
-	boot      wire.BootID
-	sequence  uint64 // of the latest frame
-	refusedAt time.Duration
-	timing    peerTiming
+	boot        wire.BootID
+	sequence    uint64        // of the latest frame
+	incarnation uint64        // of the latest frame
+	contactAt   time.Duration // of the latest frame
+	refusedAt   time.Duration
+	timing      peerTiming
 	// chunkShift scales the snapshot chunks requested from the peer. The latest one was requested at chunkRequestedAt,
 	// and arrived at chunkAt.
 	chunkShift                int
@@ -58,8 +60,3 @@ func (l *Loop) suspectPeer(p *peer) {
 		l.markDirty(r)
 	}
 }
-
-// SetAddressBook replaces the list of known hosts.
-type SetAddressBook struct{ Hosts []wire.HostID }
-
-func (event SetAddressBook) handle(l *Loop) { l.environment.AddressBook = event.Hosts }

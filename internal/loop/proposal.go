@@ -214,7 +214,9 @@ func (l *Loop) resolveAttempts(r *replica) {
 		}
 		a.request.MarkCommitted(entries[i].Position())
 		latency := l.environment.Now - a.request.StartedAt
-		l.stats.CommitLatency.record(latency)
+		if r.id != wire.CatalogGroup {
+			l.stats.CommitLatency.record(latency)
+		}
 		l.widenWindow(r, a)
 		// A call that waited for a leader, through a pause or behind a lost attempt says nothing about the host's queue.
 		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt, p.window.lossFoundAt) {

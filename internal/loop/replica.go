@@ -35,7 +35,9 @@ type replica struct {
 	reads           reads
 	operations      fifo.Queue[operation]
 	snapshots       snapshots
-	runningIndex    int // in Loop.running
+	summary         ReplicaSummary // the last one in an output
+	creationErr     error          // see SetHint
+	runningIndex    int            // in Loop.running
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -45,20 +47,27 @@ func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
 	return r
 }
 
+func (l *Loop) ensureReplica(id wire.GroupID) *replica {
+	if r := l.replicas[id]; r != nil {
+		return r
+	}
+	return l.addReplica(&wire.StoredGroup{ID: id})
+}
+
 // StartGroup starts the replica of Group, which must not be running, and creates it if it is not stored.
 type StartGroup struct{ Group *Group }
 
 func (event StartGroup) handle(l *Loop) {
 	group := event.Group
-	r := l.replicas[group.ID]
-	if r == nil {
-		r = l.addReplica(&wire.StoredGroup{ID: group.ID})
-	}
+	r := l.ensureReplica(group.ID)
 	r.group, group.replica, r.publishedCommit = group, r, 0
 	r.applier = applier{}
-	r.raft.Start(group.InitialVoters)
+	r.creationErr = nil
+	r.raft.Start()
 	r.runningIndex, l.running = len(l.running), append(l.running, r)
-	l.environment.GroupCount = len(l.running)
+	if r.id != wire.CatalogGroup {
+		l.environment.GroupCount++
+	}
 	l.markDirty(r)
 	l.publishView(r, true)
 }
@@ -75,7 +84,9 @@ func (l *Loop) stopReplica(r *replica) {
 	last := l.running[len(l.running)-1]
 	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
 	l.running = l.running[:len(l.running)-1]
-	l.environment.GroupCount = len(l.running)
+	if r.id != wire.CatalogGroup {
+		l.environment.GroupCount--
+	}
 	group.IsStopped.Store(true)
 	l.replaceView(group, State{
 		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,
@@ -96,6 +107,7 @@ func (l *Loop) flushReplica(r *replica) {
 	if r.group == nil {
 		r.raft.ReleaseMemory()
 		l.queueWrite(r)
+		l.summarizeReplica(r)
 		return
 	}
 	if r.applier.isAwaited || r.hasCalls && r.proposals.committed.GetLength() > 0 {
@@ -117,7 +129,7 @@ func (l *Loop) flushReplica(r *replica) {
 	l.collectRequestedWork(r)
 	l.queueWrite(r)
 	l.watchTimers(r)
-	l.publishView(r, false)
+	l.publishView(r, r.raft.GetLastIndex() == 0) // the creation of a group waits for its replicas' ids
 }
 
 // flushWithCalls passes r's waiting calls to the protocol, flushes it, and gives them its results.

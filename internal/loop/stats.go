@@ -49,7 +49,8 @@ func (l *Loop) publishStats() {
 	s.IsWriting.Store(l.disk.isWriting)
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
 	hasTicked := l.timers.ticks[0].time == e.Now
-	if l.draining && (hasNewLeaderCount || hasTicked) {
+	hasHandedOverAll := e.LeaderCount == 0 && !e.LeadsCatalog && s.Handovers.Load() > 0
+	if l.draining && (hasNewLeaderCount || hasTicked || hasHandedOverAll) {
 		l.countHandovers()
 	}
 	if hasTicked {

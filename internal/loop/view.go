@@ -118,7 +118,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
 	}
 	if state.Err == nil {
-		state.Err = describeObstacle(p)
+		state.Err = l.describeObstacle(r)
 	}
 	if state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error()) {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})
@@ -130,6 +130,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		l.replaceView(group, state)
 	}
 	r.publishProgress()
+	l.summarizeReplica(r)
 }
 
 func (r *replica) publishProgress() {

@@ -39,7 +39,8 @@ func (l *Loop) hasWindow(r *replica) bool {
 	if l.environment.Now < w.overloadedUntil {
 		limit = 0
 	}
-	return max(l.attemptBytes, w.usedBytes) < limit || w.usedBytes <= w.recentBytes+limit/len(l.running) ||
+	return max(l.attemptBytes, w.usedBytes) < limit ||
+		w.usedBytes <= w.recentBytes+limit/max(l.environment.GroupCount, 1) ||
 		l.mayHaveLostAttempts(r)
 }
 

@@ -32,9 +32,6 @@ func (r *Replica) startVote(transfer bool) {
 func (r *Replica) startCampaign(request wire.VoteRequest) {
 	e := r.environment
 	request.Campaign, request.Last = e.DrawID(), r.log.getLastPosition()
-	if r.log.last == 0 {
-		request.Formation = r.formation.hash
-	}
 	r.timer.awaited = nil
 	r.campaign = &campaign{
 		request: request, expiresAt: e.Now + e.ElectionTimeout + r.computeStagger(),
@@ -55,9 +52,6 @@ func (r *Replica) sendVoteRequests() {
 }
 
 func (r *Replica) listElectorate() []wire.Member {
-	if r.log.last == 0 {
-		return r.formation.voters
-	}
 	voters := slices.Clone(r.membership.Voters)
 	for _, voter := range r.membership.Outgoing {
 		if !slices.Contains(voters, voter) {
@@ -80,9 +74,7 @@ func (r *Replica) handleVoteResponse(from *Link, envelope *wire.Envelope, m wire
 	case !m.Granted:
 		r.recordRefusal(voter)
 	case !slices.Contains(c.granted, voter):
-		c.granted = append(slices.DeleteFunc(c.granted, func(m wire.Member) bool {
-			return r.log.last == 0 && m.Host == from.Host
-		}), voter)
+		c.granted = append(c.granted, voter)
 	}
 }
 
@@ -123,10 +115,6 @@ func (r *Replica) recordReplacedVoter(voter wire.Member) {
 
 // advanceCampaign moves from pre-vote to vote, and from vote to leadership once the own vote is durable.
 func (r *Replica) advanceCampaign() {
-	if r.log.last == 0 && r.mayHaveLostGroup() {
-		r.campaign = nil // the frames that bring the votes may be the first to reveal the loss
-		return
-	}
 	if r.campaign.request.PreVote && r.hasWon() {
 		r.startVote(false)
 	}
@@ -137,11 +125,6 @@ func (r *Replica) advanceCampaign() {
 
 func (r *Replica) hasWon() bool {
 	granted := r.campaign.granted
-	if r.log.last == 0 {
-		return !slices.ContainsFunc(r.formation.voters, func(m wire.Member) bool {
-			return findHost(granted, m.Host) < 0
-		})
-	}
 	return hasQuorum(r.membership, func(voter wire.Member) bool { return slices.Contains(granted, voter) })
 }
 

@@ -3,21 +3,29 @@ package raft
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/budget"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // CheckAdmission returns the reason why the replica cannot append size bytes as the leader of term, if there is one.
 func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
 	switch {
-	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.isHolding:
+	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.isHolding || r.leadership.isDestroying:
 		return wire.RejectionRetry
-	case !r.environment.hasMemoryFor(r.log.tailBytes, size):
+	case !r.hasMemoryFor(size):
 		r.log.evict(r.Applied)
-		if !r.environment.hasMemoryFor(r.log.tailBytes, size) {
+		if !r.hasMemoryFor(size) {
 			return wire.RejectionOverloaded
 		}
 	}
 	return wire.RejectionNone
+}
+
+// hasMemoryFor applies the host's memory limit. The catalog is exempt, so that no load keeps a host from joining.
+func (r *Replica) hasMemoryFor(size int) bool {
+	e := r.environment
+	return budget.Fits(e.Limits.MemoryBytes, e.GroupCount, e.MemoryBytes, r.log.tailBytes, size) ||
+		r.group == wire.CatalogGroup
 }
 
 // Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable. from is the link to the

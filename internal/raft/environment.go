@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/budget"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -29,9 +28,6 @@ type Environment struct {
 	ElectionTimeout time.Duration
 	Limits          Limits
 	Random          *rand.Rand
-	// AddressBook lists the known hosts in ascending order. Formation probes a sample of them.
-	AddressBook []wire.HostID
-
 	// TicksPerRound is the number of heartbeat intervals between two calls of one replica's Tick.
 	TicksPerRound int
 
@@ -45,14 +41,13 @@ type Environment struct {
 	Draining, DiskFaulty bool
 	// Slow makes every replica prefer a leader on another host.
 	Slow bool
-	// Losses says why the host may have had groups that it no longer stores.
-	Losses wire.LossSet
-
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int
 	// LeaderCount is the number of replicas that lead now, and ElectionsWon the number of leaderships ever begun.
+	// Like GroupCount, they leave out the catalog, for which there is LeadsCatalog.
 	LeaderCount  int
 	ElectionsWon uint64
+	LeadsCatalog bool
 
 	// Links holds every link in creation order, and Outgoing those that have a frame to send.
 	Links, Outgoing []*Link
@@ -89,8 +84,17 @@ func (e *Environment) GetLink(host wire.HostID) *Link {
 // DrawID returns a random identifier that is not zero.
 func (e *Environment) DrawID() uint64 { return e.Random.Uint64() | 1 }
 
-func (e *Environment) hasMemoryFor(groupBytes, addedBytes int) bool {
-	return budget.Fits(e.Limits.MemoryBytes, e.GroupCount, e.MemoryBytes, groupBytes, addedBytes)
+// countLeadership records the beginning or the end of a leadership of group.
+func (e *Environment) countLeadership(group wire.GroupID, isLeader bool) {
+	switch {
+	case group == wire.CatalogGroup:
+		e.LeadsCatalog = isLeader
+	case isLeader:
+		e.LeaderCount++
+		e.ElectionsWon++
+	default:
+		e.LeaderCount--
+	}
 }
 
 // Link is what the replicas of a host know about one peer host, and what they have to send to it.

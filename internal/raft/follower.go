@@ -52,7 +52,8 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		}
 		f.lineage = envelope.Lineage
 		f.leader, f.frameSequence = from, 0
-		r.campaign, r.removed, r.timer = nil, false, electionTimer{}
+		r.campaign, r.timer = nil, electionTimer{}
+		r.setRemoved(false)
 	}
 	f.leaderID, f.contactAt, f.frameSequence = envelope.From, e.Now, max(f.frameSequence, e.FrameSequence)
 	r.timer.deadline = e.Now + e.ElectionTimeout
@@ -146,7 +147,7 @@ func (r *Replica) isWellFormed(m *wire.Append) bool {
 // hasMemoryForAppend applies the memory limit. A replica that can free nothing by waiting is exempt: its entries are
 // uncommitted, and may stay so until it accepts an entry of the leader's term.
 func (r *Replica) hasMemoryForAppend(size int) bool {
-	return r.environment.hasMemoryFor(r.log.tailBytes, size) ||
+	return r.hasMemoryFor(size) ||
 		r.Applied >= r.commit && r.log.durable == r.log.last
 }
 

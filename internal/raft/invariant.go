@@ -24,11 +24,13 @@ type checkedState struct {
 // leads, campaigns, votes nor acknowledges, and accepts no entry or snapshot.
 func (r *Replica) GetHaltError() error { return r.haltErr }
 
-func (r *Replica) haltWithCause(cause error) {
+func (r *Replica) haltWithCause(cause error) { r.halt(fmt.Errorf("%w; %s", cause, haltAdvice)) }
+
+func (r *Replica) halt(err error) {
 	if r.haltErr != nil {
 		return
 	}
-	r.haltErr = fmt.Errorf("%w; %s", cause, haltAdvice)
+	r.haltErr = err
 	r.becomeFollower()
 	r.following = following{}
 	r.grant = grant{}

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +16,7 @@ type leadership struct {
 	committedMembership *wire.Membership
 
 	voterCount   int  // of the latest membership
+	isDestroying bool // the latest membership's Destroyed
 	matchChanged bool // the next Flush must recompute the commit index
 	// commitAtTick is the commit index at the previous Tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
@@ -51,14 +51,9 @@ func (l *leadership) findVoter(voter wire.Member) *follower {
 func (r *Replica) becomeLeader() {
 	e, c := r.environment, r.campaign
 	r.leadership = &leadership{startedAt: e.Now, firstIndex: r.log.last + 1, commitAtTick: r.commit, pinned: c.pinned}
-	r.campaign, r.following, r.timer, r.removed = nil, following{}, electionTimer{deadline: Never}, false
-	e.LeaderCount++
-	e.ElectionsWon++
-	if r.log.last == 0 {
-		slices.SortFunc(c.granted, func(a, b wire.Member) int { return cmp.Compare(a.Host, b.Host) })
-		r.appendMembership(wire.Membership{Lineage: e.DrawID(), Voters: c.granted}, wire.AttemptID{})
-		return
-	}
+	r.campaign, r.following, r.timer = nil, following{}, electionTimer{deadline: Never}
+	r.setRemoved(false)
+	e.countLeadership(r.group, true)
 	r.refreshFollowers()
 	first := wire.Entry{Kind: wire.EntryNoop, Origin: wire.AttemptID{Boot: wire.BootID(c.request.Campaign)}}
 	r.appendAsLeader(&first)
@@ -70,7 +65,7 @@ func (r *Replica) endLeadership() {
 		r.clearInflight(f)
 	}
 	r.leadership, r.LogReads = nil, nil
-	r.environment.LeaderCount--
+	r.environment.countLeadership(r.group, false)
 	r.timer = electionTimer{deadline: r.environment.Now + r.environment.ElectionTimeout}
 }
 
@@ -98,6 +93,7 @@ func (r *Replica) refreshFollowers() {
 	e, l := r.environment, r.leadership
 	l.committedMembership, l.matchChanged = r.log.getMembershipAt(r.commit), true
 	l.voterCount = len(r.membership.Voters)
+	l.isDestroying = r.membership.Destroyed
 	hosts := append(r.membership.ListHosts(), l.committedMembership.ListHosts()...)
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
 		if slices.Contains(hosts, f.link.Host) {

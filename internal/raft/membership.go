@@ -44,7 +44,8 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	next, reason := r.planChange(entry.Data)
 	switch {
 	case reason != wire.RejectionNone:
-	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners):
+	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners) &&
+		!next.Destroyed:
 		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
 	default:
 		r.appendMembership(next, entry.Origin)
@@ -62,6 +63,9 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 		isValid = addHost(&next, change.Host, change.Replaces)
 	case wire.ChangeRemove:
 		removeHost(&next, change.Host)
+		isValid = true
+	case wire.ChangeDestroy:
+		next.Destroyed = true
 		isValid = true
 	case wire.ChangePromote:
 		for _, member := range r.listPromotable() {
@@ -158,7 +162,7 @@ func (r *Replica) leaveJointMembership() {
 func (r *Replica) HasFinishedChange(index uint64) bool {
 	latest := r.membership.Position.Index
 	switch {
-	case r.removed || latest < index: // the latter: the change was in effect already
+	case r.state.Removed || latest < index: // the latter: the change was in effect already
 		return true
 	case r.membership.IsJoint():
 		return latest > index // a later change has begun

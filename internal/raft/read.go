@@ -70,7 +70,7 @@ func (r *Replica) getAnsweredRound(voter wire.Member) uint64 {
 func (r *Replica) flushReads() {
 	l := r.leadership
 	q := &l.reads
-	if len(q.pending) == 0 {
+	if len(q.pending) == 0 || l.isDestroying {
 		return
 	}
 	if q.pending[len(q.pending)-1].round > q.round {

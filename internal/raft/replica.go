@@ -22,6 +22,7 @@ type Replica struct {
 	leadership  *leadership
 	campaign    *campaign
 	commit      uint64
+	destroyedAt uint64 // the index of membership if it is Destroyed, or zero
 	// membership caches the log's latest membership.
 	membership *wire.Membership
 
@@ -29,7 +30,6 @@ type Replica struct {
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
 	stateDirty, stateWriting bool
 	commitDirty              bool // the commit index must be stored even without entries
-	removed                  bool
 	grant                    grant // a vote that waits for its write
 	following                following
 	timer                    electionTimer
@@ -68,7 +68,7 @@ type Replica struct {
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one
-	formation formation
+	discovery discovery
 }
 
 // NewReplica returns a stopped replica with the stored state. A replica without an id gets a new one.
@@ -85,12 +85,15 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 	return r
 }
 
-// Start arms the election timer. initialVoters, in ascending order, matters only while the group is not formed.
-func (r *Replica) Start(initialVoters []wire.HostID) {
-	r.formation = newFormation(initialVoters)
-	r.removed, r.formation.isUnclaimed = false, r.state.Tombstone && r.log.last == 0
+// Start arms the election timer.
+func (r *Replica) Start() {
+	r.discovery = discovery{}
+	r.timer.leaderlessSince = 0
 	r.expireLeader()
 }
+
+// MarkStateDirty makes the next write store the hard state.
+func (r *Replica) MarkStateDirty() { r.stateDirty = true }
 
 // Stop gives up any leadership or campaign. The replica must get no messages or ticks until the next Start.
 func (r *Replica) Stop() {
@@ -199,6 +202,10 @@ func (r *Replica) refreshMembership() {
 	}
 	r.membership, r.links = r.log.getMembership(), r.links[:0]
 	r.lineage = r.membership.Lineage
+	r.destroyedAt = 0
+	if r.membership.Destroyed {
+		r.destroyedAt = r.membership.Position.Index
+	}
 	for _, host := range r.membership.ListHosts() {
 		if host != r.environment.Host {
 			r.links = append(r.links, r.environment.GetLink(host))

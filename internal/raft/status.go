@@ -42,13 +42,32 @@ func (r *Replica) IsCampaigning() bool { return r.campaign != nil }
 // IsVoter reports whether the latest membership lists this replica's id.
 func (r *Replica) IsVoter() bool { return r.membership.HasVoter(r.getSelf()) }
 
-// IsRemoved reports whether the replica was removed, and no leader has contacted it since.
-func (r *Replica) IsRemoved() bool { return r.removed }
+// IsRemoved reports whether the replica was removed and no leader has contacted it since, or the group was destroyed.
+func (r *Replica) IsRemoved() bool {
+	return r.state.Removed || r.destroyedAt != 0 && r.destroyedAt <= r.commit
+}
+
+// GetCommittedMembership returns the membership at the commit index. It is empty, never nil, if that is zero.
+func (r *Replica) GetCommittedMembership() *wire.Membership { return r.log.getMembershipAt(r.commit) }
+
+// GetDurableID returns the replica's id, or zero while its hard state is being written.
+func (r *Replica) GetDurableID() wire.ReplicaID {
+	if !r.isStateDurable() {
+		return 0
+	}
+	return r.state.Replica
+}
+
+// IsLeaderOverdue reports whether the replica has been without a leader for longer than an election takes.
+func (r *Replica) IsLeaderOverdue() bool {
+	since := r.timer.leaderlessSince
+	return since != 0 && r.environment.Now-since > 3*r.environment.ElectionTimeout && !r.state.Removed
+}
 
 // IsRecovering reports whether the replica replaces one that lost data, and does not vote yet.
 func (r *Replica) IsRecovering() bool {
 	if r.log.last == 0 {
-		return r.formation.foundGroup && r.formation.includes(r.environment.Host)
+		return r.discovery.wasMember
 	}
 	return findVoterID(r.membership, r.environment.Host) != 0 && !r.IsVoter()
 }
@@ -71,7 +90,7 @@ func (r *Replica) CanForward() bool {
 
 // IsServingLeader reports whether the replica leads and has applied the first entry of its term.
 func (r *Replica) IsServingLeader() bool {
-	return r.leadership != nil && r.Applied >= r.leadership.firstIndex
+	return r.leadership != nil && r.Applied >= r.leadership.firstIndex && !r.leadership.isDestroying
 }
 
 // GetProgress returns the replication state of host and the time of its last message, as far as this replica knows.
@@ -94,45 +113,32 @@ type Obstacle uint8
 
 // The obstacles.
 const (
-	ObstacleNone              Obstacle = iota
-	ObstacleLostMajority               // too many voters answer with replica ids that the membership does not list
-	ObstacleFormationMismatch          // another host was given different initial voters
-	ObstacleUnaccepted                 // the replica has a new id, and there is no leader to accept it
-	ObstacleEmpty                      // the replica has no entries, others have, and there is no leader to send them
-	ObstacleForeignLeader              // a host leads another lineage, for example after a recovery without this host
-	ObstacleFormationVeto              // the group exists already, and no leader has contacted this empty replica
-	ObstacleSilentHosts                // too many hosts have not said whether the group exists; see ListSilentHosts
-	ObstacleDataLoss                   // the host has lost data, which may have included the group
-	ObstacleTombstone                  // the replica is an empty tombstone, and may or may not be a member
+	ObstacleNone          Obstacle = iota
+	ObstacleLostMajority           // too many voters answer with replica ids that the membership does not list
+	ObstacleUnaccepted             // the replica has a new id, and there is no leader to accept it
+	ObstacleEmpty                  // the replica has no entries, others have, and there is no leader to send them
+	ObstacleForeignLeader          // a host leads another lineage, for example after a recovery without this host
+	ObstacleLostGroup              // no member has any entry
 )
 
 // GetObstacle returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
 func (r *Replica) GetObstacle() Obstacle {
-	isOverdue := r.timer.leaderlessSince != 0 &&
-		r.environment.Now-r.timer.leaderlessSince > 3*r.environment.ElectionTimeout
+	isOverdue := r.IsLeaderOverdue()
 	switch {
-	case r.GetLeader() != 0 || r.removed:
+	case r.GetLeader() != 0 || r.state.Removed:
 		return ObstacleNone
 	case r.timer.foundForeignLeader:
 		return ObstacleForeignLeader
 	case r.timer.lostMajority:
 		return ObstacleLostMajority
+	case r.IsLost():
+		return ObstacleLostGroup
 	case isOverdue && r.IsRecovering():
 		if r.log.last == 0 {
 			return ObstacleEmpty
 		}
 		return ObstacleUnaccepted
-	case r.log.last == 0 && r.formation.mismatch:
-		return ObstacleFormationMismatch
-	case r.log.last == 0 && r.state.Tombstone && !r.formation.isUnclaimed:
-		return ObstacleFormationVeto
-	case r.log.last == 0 && r.isQueryOverdue() && !r.isQueryComplete():
-		return ObstacleSilentHosts
-	case r.log.last == 0 && isOverdue && r.state.Tombstone:
-		return ObstacleTombstone
-	case isOverdue && r.IsAwaitingFormation() && r.mayHaveLostGroup():
-		return ObstacleDataLoss
-	case r.log.last == 0 && isOverdue && r.formation.foundGroup: // a member that is no initial voter
+	case r.log.last == 0 && isOverdue && r.discovery.foundGroup:
 		return ObstacleEmpty
 	}
 	return ObstacleNone

@@ -29,9 +29,8 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 
 func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) {
 	if envelope.Lineage != r.lineage {
-		r.formation.foundGroup = true
-		r.recordGroupHolder(from)
-		r.formation.isUnclaimed = r.formation.isUnclaimed && envelope.Kind != wire.KindHeartbeat
+		r.discovery.foundGroup = true
+		r.discovery.wasMember = r.discovery.wasMember || envelope.To != 0 && envelope.To != r.state.Replica
 	}
 	switch envelope.Kind {
 	case wire.KindProbe:
@@ -44,9 +43,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		wire.Dispatch(body, wire.DecodeIdentity, func(m wire.Identity) { r.handleIdentity(from, envelope.From, m) })
 		return
 	}
-	// A candidate that forms the group knows no replica ids yet.
-	isFormationVote := envelope.Kind == wire.KindVoteRequest && envelope.Lineage == 0
-	if envelope.To != r.state.Replica && !isFormationVote {
+	if envelope.To != r.state.Replica {
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.Identity{Expected: envelope.To})
 		return
 	}

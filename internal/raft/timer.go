@@ -35,8 +35,6 @@ func (r *Replica) HandleDeadline() {
 		r.expireLeader()
 	case r.campaign != nil && e.Now < r.campaign.expiresAt:
 		r.sendVoteRequests()
-	case r.log.last == 0:
-		r.attemptFormation()
 	default:
 		r.attemptElection()
 	}
@@ -47,11 +45,11 @@ func (r *Replica) attemptElection() {
 	if r.campaign != nil {
 		r.timer.failedCampaigns++
 	}
-	if !r.removed && (r.campaign != nil || !r.IsVoter()) {
-		r.sendProbes(r.links)
+	if !r.state.Removed && (r.campaign != nil || !r.IsVoter()) {
+		r.sendProbes()
 	}
 	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil
-	if (r.timer.obliged || r.IsVoter() && !r.removed) && !isUnable {
+	if (r.timer.obliged || r.IsVoter() && !r.state.Removed) && !isUnable {
 		r.startPreVote()
 		return
 	}
@@ -89,9 +87,6 @@ func (r *Replica) expireLeader() {
 // computeStagger returns how long this replica lets others campaign first. The order differs by group and term, so
 // that split votes are rare and the groups of a failed host spread out.
 func (r *Replica) computeStagger() time.Duration {
-	if r.log.last == 0 {
-		return r.computeFormationStagger()
-	}
 	rank := 0
 	for _, link := range r.links {
 		if link != r.following.leader && !link.Down && !link.Unavailable && r.isOutrankedBy(link) &&

@@ -43,7 +43,7 @@ func (r *Replica) Rebalance(leaderCount int) bool {
 	if l == nil || l.pinned || l.transfer.deadline != 0 || !e.Slow && e.Now-l.startedAt < 3*e.ElectionTimeout {
 		return false
 	}
-	if !e.Slow && slices.ContainsFunc(l.followers, r.isReturnAwaited) {
+	if !e.Slow && (r.group == wire.CatalogGroup || slices.ContainsFunc(l.followers, r.isReturnAwaited)) {
 		return false
 	}
 	successor := r.selectSuccessor()
@@ -120,7 +120,7 @@ func (r *Replica) advanceTransfer() {
 	r.sendTimeoutNow(target)
 	if isRemoved {
 		r.endLeadership()
-		r.removed = true
+		r.setRemoved(true)
 	}
 }
 

@@ -19,9 +19,6 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
-	if m.Last.Index == 0 && r.log.last == 0 && !r.acceptFormation(m.Formation) {
-		return false
-	}
 	if r.isSticky() && !m.Transfer {
 		return false
 	}
@@ -50,7 +47,6 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 	if r.state.Vote == 0 {
 		r.state.Vote, r.stateDirty = envelope.From, true
 		r.campaign, r.timer.awaited, r.timer.deadline = nil, from, e.Now+e.ElectionTimeout
-		r.formation.query = query{} // this vote may form the group, which outdates the answers
 	}
 	return true
 }
@@ -80,10 +76,6 @@ func (r *Replica) obligeCampaign() {
 // a candidate that cannot win does not hold it back for ever.
 func (r *Replica) yieldTo(candidate *Link, m *wire.VoteRequest) {
 	e, c := r.environment, r.campaign
-	if r.log.last == 0 && m.Last.Index == 0 {
-		r.yieldFormation(candidate)
-		return
-	}
 	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate)
 	if r.timer.yielded || c != nil && (!c.request.PreVote || !isBetter) {
 		return

@@ -23,7 +23,7 @@ const (
 	KindWaitApplied                 // wait until the index in Argument is applied; no deadline
 	KindStepDown                    // end the leadership of the term in Fence
 	KindTransfer                    // make the host in Argument the leader
-	KindSnapshot                    // store a snapshot; no deadline
+	KindSnapshot                    // store a snapshot, unless one has the index in Argument, if set; no deadline
 	KindStop                        // stop the replica; no deadline
 	KindWaitChange                  // wait until the membership change at the index in Argument has left joint consensus
 	KindCheckRedundancy             // wait until a healthy quorum without this host has answered the leader

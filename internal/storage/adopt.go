@@ -32,11 +32,6 @@ func Adopt(options wal.Options) error {
 			batch.PutHardState(group.ID, state)
 		}
 	}
-	// A host state would acknowledge a pending loss.
-	if stored.Loss == wire.LossNone && stored.State.Losses&wire.LostByCopy != 0 {
-		stored.State.Losses &^= wire.LostByCopy
-		batch.PutHostState(stored.State)
-	}
 	if batch.Len() > 0 {
 		batch.SetSequence(stored.Sequence)
 		err = log.Write(&batch)

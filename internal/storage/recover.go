@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,12 +12,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// A recovery adds one to the bits of the lineage above lineageCounterShift, and draws the others.
-const lineageCounterShift, maxRecoveryDistance = 48, 64
+// maxRecoveryDistance is the greatest difference of two lineage counters that is not taken for chance.
+const maxRecoveryDistance = 64
 
 // IsLaterLineage reports whether lineage has been through more recoveries than earlier.
 func IsLaterLineage(lineage, earlier uint64) bool {
-	distance := uint16(lineage>>lineageCounterShift - earlier>>lineageCounterShift)
+	distance := uint16(lineage>>wire.LineageCounterShift - earlier>>wire.LineageCounterShift)
 	return distance > 0 && distance <= maxRecoveryDistance
 }
 
@@ -32,6 +33,8 @@ type Promotion struct {
 // Recovery lists the changes to one data directory after a lost majority.
 type Recovery struct {
 	Host wire.HostID
+	// Incarnation is the one that the survivors have stored, or zero.
+	Incarnation uint64
 	// Sequence is that of the stored state from which the changes were computed.
 	Sequence   uint64
 	Promotions map[wire.GroupID]Promotion
@@ -101,7 +104,9 @@ func (w *recoveryWriter) encodeHostChanges() {
 	changeCount := len(w.recovery.Promotions) + len(w.recovery.Discards)
 	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
 		state := w.stored.State
-		state.Generation, state.Losses = state.Generation+RecoveryIncrement, w.stored.GetLosses()
+		state.Generation += RecoveryIncrement
+		// Damage may have taken the incarnation, and no leader is left to supply it.
+		state.Incarnation = cmp.Or(state.Incarnation, w.recovery.Incarnation, wire.InheritedIncarnation)
 		w.batch.PutHostState(state)
 		for i := range w.stored.Groups {
 			hardState := w.stored.Groups[i].HardState
@@ -120,8 +125,8 @@ func (w *recoveryWriter) encodeHostChanges() {
 // encodePromotion changes the lineage of every stored membership, not only of the new one: a learner that had received
 // an earlier membership with the old lineage would reject the rest of the log as foreign.
 func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Promotion) error {
-	counter := GetLatestMembership(group).Lineage>>lineageCounterShift + 1
-	lineage := counter<<lineageCounterShift | w.drawID()>>(64-lineageCounterShift) | 1
+	counter := GetLatestMembership(group).Lineage>>wire.LineageCounterShift + 1
+	lineage := wire.MakeLineage(counter, w.drawID())
 	replica := wire.ReplicaID(w.drawID())
 	if group.Snapshot.Membership != nil {
 		description, inline, err := w.log.ReadSnapshot(group.ID)

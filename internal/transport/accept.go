@@ -19,6 +19,9 @@ func (t *Transport) acceptConnections() {
 	for sequence := uint64(1); ; sequence++ {
 		conn, err := t.config.Listener.Accept()
 		switch {
+		case err == nil && t.isClosing(): // Accept may keep succeeding after Listener.Close
+			_ = conn.Close()
+			return
 		case err == nil:
 			t.otherWait.Go(func() { t.serveInbound(&socket{Conn: conn}, sequence) })
 		case t.isClosing():
@@ -44,20 +47,36 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 	handshakeTimer := time.AfterFunc(t.config.getHandshakeTimeout(), cancel)
 	defer handshakeTimer.Stop()
 
-	stream, request, err := t.receiveHello(ctx, conn)
+	versions := t.config.GetVersions()
+	stream, request, err := t.receiveHello(ctx, conn, versions)
+	response := reply{timeout: t.config.Timeout}
+	if err == nil {
+		response.version, err = negotiateVersion(request.versions, versions)
+	}
+	if ctx.Err() != nil || isDisconnect(err) {
+		return
+	}
 	if err != nil {
-		if ctx.Err() == nil && !isDisconnect(err) {
-			t.refuseConnection(conn, stream, request, err)
-		}
+		t.refuseConnection(conn, stream, request, err)
 		return
 	}
-	if _, err := stream.Write(reply{timeout: t.config.Timeout}.encode()); err != nil || !handshakeTimer.Stop() {
+	ctx, unregister := t.connections.registerConnection(ctx, request.from)
+	defer unregister(nil)
+	if refusal := t.config.getGreetingRefusal(request.from, request.greeting); refusal != "" {
+		t.refuseConnection(conn, stream, request, errors.New(refusal))
 		return
 	}
-	t.requestRedial(request.from)
+	response.greeting = string(t.config.GetGreeting())
+	if _, err := stream.Write(response.encode()); err != nil || !handshakeTimer.Stop() || ctx.Err() != nil {
+		return
+	}
+	// Disconnect closes the socket only after the reply, or the dialer would report this host as down.
+	context.AfterFunc(ctx, conn.abort)
+	t.Redial(request.from)
 	r := &receiver{
 		route: route{request.from, request.lane}, transport: t, socket: conn, stream: stream, sequence: sequence,
 		cancel: cancel, keepaliveDue: make(chan struct{}, 1), done: make(chan struct{}),
+		decode: t.config.Codecs[response.version].Decode,
 	}
 	if err := r.receiveFrames(ctx); ctx.Err() == nil && !isDisconnect(err) {
 		t.warnings.logWarning("closed an inbound connection", r.peer, "lane", r.lane, "error", err)
@@ -65,7 +84,9 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 }
 
 // receiveHello authenticates the dialer. On failure, the stream that it returns is the one on which to send a refusal.
-func (t *Transport) receiveHello(ctx context.Context, conn *socket) (io.ReadWriter, hello, error) {
+func (t *Transport) receiveHello(
+	ctx context.Context, conn *socket, versions VersionRange,
+) (io.ReadWriter, hello, error) {
 	var stream io.ReadWriter = conn
 	var server *tls.Conn
 	if t.serverTLS != nil {
@@ -78,7 +99,7 @@ func (t *Transport) receiveHello(ctx context.Context, conn *socket) (io.ReadWrit
 			return stream, hello{}, err
 		}
 	}
-	request, err := readHello(stream)
+	request, err := readHello(stream, versions)
 	if err == nil {
 		err = request.checkFields(t.config.ClusterID, t.config.HostID)
 	}
@@ -93,6 +114,7 @@ func (t *Transport) receiveHello(ctx context.Context, conn *socket) (io.ReadWrit
 // reset the connection, and the dialer would take that for a dead host.
 func (t *Transport) refuseConnection(conn *socket, stream io.Writer, request hello, cause error) {
 	t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
-	_, _ = stream.Write(reply{refusal: cause.Error()}.encode()) // fails if TLS failed, which has sent its own alert
+	response := reply{refusal: cause.Error(), isWrongPeer: errors.Is(cause, errWrongPeer)}
+	_, _ = stream.Write(response.encode()) // fails if TLS failed, which has sent its own alert
 	_, _ = io.CopyN(io.Discard, conn, maxDrainBytes)
 }

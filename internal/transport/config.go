@@ -22,7 +22,9 @@ const maxClusterIDBytes = 1024
 type Config struct {
 	ClusterID string
 	HostID    wire.HostID
-	Peers     map[wire.HostID]string
+	// GetAddresses, which must not block, returns the candidate addresses of peer in order of preference. One that
+	// CheckAddress refuses is skipped. Nil means that no peer has an address.
+	GetAddresses func(peer wire.HostID) []string
 	// Listener is owned by the transport, which closes it in Close, or in New if that fails.
 	Listener net.Listener
 	// Dial opens a connection, and returns promptly once ctx is done. Nil means TCP.
@@ -41,9 +43,22 @@ type Config struct {
 	// the order sent, even across reconnects. The frame is valid only during the call. Deliver may block, but must be
 	// unblocked before Close.
 	Deliver func(from wire.HostID, lane wire.Lane, frame []byte)
-	// PeerDown, which must not block, is called whenever a dial is refused, or is reset or closed before the handshake
-	// has finished. It is optional.
+	// PeerDown, which must not block, is called after a dial in which every candidate refused the connection, or reset
+	// or closed it before the handshake had finished. A candidate at which another host or cluster answers counts only
+	// beside one that refused. It is optional.
 	PeerDown func(peer wire.HostID)
+	// PeerUnreachable, which must not block, is called after every failed dial, also if peer has no address. refusal is
+	// the text with which peer or this host's CheckGreeting refused the handshake, or else empty. It is optional.
+	PeerUnreachable func(peer wire.HostID, refusal string)
+	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
+	GetGreeting func() []byte
+	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
+	// error refuses the connection. Calls may overlap, and a connection that passes may remain unused. It is optional.
+	CheckGreeting func(peer wire.HostID, greeting []byte) error
+	// GetVersions returns the protocol versions that this host offers in a handshake. Nil means only ProtocolVersion.
+	GetVersions func() VersionRange
+	// Codecs transforms the frames of each connection whose negotiated version has an entry.
+	Codecs map[uint64]Codec
 }
 
 // CheckAddress checks that address has the form host:port and, if plaintextMustBeLoopback, that host is "localhost" or
@@ -69,16 +84,6 @@ func CheckAddress(address string, plaintextMustBeLoopback bool) error {
 
 func (c *Config) isLoopbackOnly() bool { return c.TLS == nil && !c.InsecurePlaintext }
 
-func (c *Config) checkPeer(peer wire.HostID, address string) error {
-	if peer == 0 {
-		return fmt.Errorf("peer at address %q has the invalid host id 0", address)
-	}
-	if err := CheckAddress(address, c.isLoopbackOnly()); err != nil {
-		return fmt.Errorf("peer %d: %w", peer, err)
-	}
-	return nil
-}
-
 func (c *Config) checkFields() error {
 	switch {
 	case c.ClusterID == "" || len(c.ClusterID) > maxClusterIDBytes:
@@ -101,9 +106,9 @@ func (c *Config) checkFields() error {
 			return fmt.Errorf("listener: %w", err)
 		}
 	}
-	for peer, address := range c.Peers {
-		if err := c.checkPeer(peer, address); err != nil {
-			return err
+	for version, codec := range c.Codecs {
+		if codec.Encode == nil || codec.Decode == nil {
+			return fmt.Errorf("field Codecs[%d] has a nil Encode or Decode", version)
 		}
 	}
 	if c.TLS != nil {
@@ -119,10 +124,20 @@ func (c *Config) setDefaults() {
 	if c.PeerDown == nil {
 		c.PeerDown = func(wire.HostID) {}
 	}
-	if c.Dial == nil {
-		c.Dial = func(ctx context.Context, _ wire.HostID, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+	if c.PeerUnreachable == nil {
+		c.PeerUnreachable = func(wire.HostID, string) {}
+	}
+	if c.GetAddresses == nil {
+		c.GetAddresses = func(wire.HostID) []string { return nil }
+	}
+	if c.GetGreeting == nil {
+		c.GetGreeting = func() []byte { return nil }
+	}
+	if c.CheckGreeting == nil {
+		c.CheckGreeting = func(wire.HostID, []byte) error { return nil }
+	}
+	if c.GetVersions == nil {
+		c.GetVersions = func() VersionRange { return VersionRange{ProtocolVersion, ProtocolVersion} }
 	}
 }
 

@@ -8,54 +8,61 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 // minProbeTimeout limits the rate at which probes fill the accept queue of a paused peer.
 const minProbeTimeout = 250 * time.Millisecond
-
-var errNoAddress = errors.New("the peer has no address")
 
 type dialResult struct {
 	connection *outbound
 	err        error
 }
 
+// addressDialer connects a sender to one candidate address.
+type addressDialer struct {
+	route
+	transport *Transport
+	address   string
+	redial    chan struct{} // receives the sender's redial requests
+}
+
 // dialWithProbes returns the first connection to complete its handshake. The first attempt has a long timeout, for a
 // slow link or a busy machine. But if the network was cut, that attempt sits in TCP's retransmission backoff, so a
 // series of short attempts, the probes, runs beside it.
-func (s *sender) dialWithProbes() (*outbound, error) {
-	config := &s.transport.config
-	select {
-	case <-s.redial: // this dial satisfies the request
-	default:
+func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
+	t := d.transport
+	ctx, cancel := context.WithTimeout(ctx, t.config.getHandshakeTimeout())
+	defer cancel()
+	// Nothing waits for the slower attempt, since Config.Dial may ignore ctx.
+	first := make(chan dialResult, 1)
+	var hasResult atomic.Bool
+	submitResult := func(result dialResult) {
+		if !hasResult.Swap(true) {
+			first <- result
+		} else if result.connection != nil {
+			result.connection.discardConnection()
+		}
 	}
-	ctx, cancel := context.WithTimeout(s.transport.ctx, config.getHandshakeTimeout())
-	results := make(chan dialResult, 2)
-	var attemptWait sync.WaitGroup
-	attemptWait.Go(func() {
+	t.otherWait.Go(func() {
 		select {
-		case <-time.After(config.Timeout / 2):
-			results <- s.runProbes(ctx)
+		case <-time.After(t.config.Timeout / 2):
+			submitResult(d.runProbes(ctx))
 		case <-ctx.Done():
 		}
 	})
-	attemptWait.Go(func() { results <- s.dialOnce(ctx, ctx) })
-	first := <-results
-	cancel()
-	attemptWait.Wait()
-	close(results)
-	if second := <-results; second.connection != nil {
-		second.connection.socket.abort()
-	}
-	return first.connection, first.err
+	t.otherWait.Go(func() { submitResult(d.dialOnce(ctx, ctx)) })
+	return <-first
 }
 
 // runProbes dials repeatedly until an attempt ends other than by its own timeout or a redial request. Such a request
 // ends only the wait for a connection: every inbound connection makes one, so peers that reconnect at the same time
 // would keep ending each other's handshakes.
-func (s *sender) runProbes(ctx context.Context) dialResult {
-	timeout := s.transport.config.Timeout
+func (d *addressDialer) runProbes(ctx context.Context) dialResult {
+	timeout := d.transport.config.Timeout
 	for {
 		probeCtx, cancel := context.WithTimeout(ctx, max(timeout, minProbeTimeout))
 		connectCtx, cancelConnect := context.WithTimeout(probeCtx, timeout)
@@ -63,11 +70,11 @@ func (s *sender) runProbes(ctx context.Context) dialResult {
 		requestWait.Go(func() {
 			defer cancelConnect()
 			select {
-			case <-s.redial:
+			case <-d.redial:
 			case <-connectCtx.Done():
 			}
 		})
-		result := s.dialOnce(probeCtx, connectCtx)
+		result := d.dialOnce(probeCtx, connectCtx)
 		cancel()
 		requestWait.Wait()
 		if result.err == nil {
@@ -77,61 +84,82 @@ func (s *sender) runProbes(ctx context.Context) dialResult {
 		if !isInterrupted || ctx.Err() != nil {
 			return result
 		}
-		s.waitForDelay(minRedialDelay) // Config.Dial may return a context error without waiting
+		time.Sleep(minRedialDelay) // Config.Dial may return a context error without waiting
 	}
 }
 
 // dialOnce connects until connectCtx is done, and runs the handshake until ctx is done.
-func (s *sender) dialOnce(ctx, connectCtx context.Context) dialResult {
-	address := s.transport.getAddress(s.peer)
-	if address == "" {
-		return dialResult{err: errNoAddress}
-	}
-	conn, err := s.transport.config.Dial(connectCtx, s.peer, address)
+func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
+	t := d.transport
+	conn, err := t.config.Dial(connectCtx, d.peer, d.address)
 	if err != nil {
+		cause := connectCtx.Err()
 		// A dialer that copies the deadline to its socket can time out an instant before the context does.
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = context.DeadlineExceeded
+		if cause == nil && errors.Is(err, os.ErrDeadlineExceeded) {
+			cause = context.DeadlineExceeded
 		}
-		return dialResult{err: fmt.Errorf("dial %s: %w", address, cmp.Or(connectCtx.Err(), err))}
+		if cause != nil && isDNSError(err) {
+			cause = fmt.Errorf("%w: %w", err, cause)
+		}
+		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}
 	}
-	connection := &outbound{socket: &socket{Conn: conn}, address: address}
+	connection := &outbound{socket: &socket{Conn: conn}, address: d.address}
+	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
 	stopAbort := context.AfterFunc(ctx, connection.socket.abort)
-	err = s.sendHello(ctx, connection)
+	if err = ctx.Err(); err == nil {
+		err = d.sendHello(ctx, connection)
+	}
 	if !stopAbort() {
 		err = ctx.Err()
 	}
 	if err != nil {
-		connection.socket.abort()
-		return dialResult{err: fmt.Errorf("handshake with %s: %w", address, err)}
+		connection.discardConnection()
+		return dialResult{err: fmt.Errorf("handshake with %s: %w", d.address, err)}
 	}
 	return dialResult{connection: connection}
 }
 
+// startTLS runs the TLS handshake. Its error wraps errWrongPeer if the certificate names another host or cluster.
+func (d *addressDialer) startTLS(ctx context.Context, connection *outbound) error {
+	config := &d.transport.config
+	tlsConfig := makeClientTLSConfig(config.TLS, config.ClusterID, d.peer)
+	verifyConnection := tlsConfig.VerifyConnection
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verifyConnection(state)
+		if err != nil && trust.CheckHostIdentity(state.PeerCertificates[0], config.ClusterID, uint64(d.peer)) != nil {
+			return fmt.Errorf("%w: %w", errWrongPeer, err)
+		}
+		return err
+	}
+	client := tls.Client(connection.socket, tlsConfig)
+	connection.stream = client
+	return client.HandshakeContext(ctx)
+}
+
 // sendHello runs the dialer's side of the handshake, and completes the fields of connection.
-func (s *sender) sendHello(ctx context.Context, connection *outbound) error {
-	config := &s.transport.config
+func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) error {
+	config := &d.transport.config
 	connection.stream = connection.socket
 	if config.TLS != nil {
-		client := tls.Client(connection.socket, makeClientTLSConfig(config.TLS, config.ClusterID, s.peer))
-		if err := client.HandshakeContext(ctx); err != nil {
+		if err := d.startTLS(ctx, connection); err != nil {
 			return err
 		}
-		connection.stream = client
 	}
 	request := hello{
-		version: protocolVersion, clusterID: config.ClusterID, from: config.HostID, to: s.peer, lane: s.lane,
+		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: d.peer, lane: d.lane,
+		greeting: string(config.GetGreeting()),
 	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err
 	}
 	response, err := readReply(connection.stream)
-	if err != nil {
+	if err := cmp.Or(ctx.Err(), err, response.checkFields(request.versions)); err != nil {
 		return err
 	}
-	if response.refusal != "" {
-		return fmt.Errorf("refused: %s", response.refusal)
+	if refusal := config.getGreetingRefusal(d.peer, response.greeting); refusal != "" {
+		return refusalError{refusal}
 	}
+	connection.encode = config.Codecs[response.version].Encode
 	connection.confirmedBytes.Store(connection.socket.writtenBytes.Load())
 	connection.minSilenceTimeout = max(config.Timeout, response.timeout)
 	connection.silenceTimeout = connection.minSilenceTimeout

@@ -1,51 +1,70 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// The dialer sends a hello and the acceptor a reply. Each is handshakeMagic, then a frame. Every protocol version must
-// keep that envelope, the leading version of a hello and the leading refusal of a reply, so that it can explain a
-// version mismatch.
+// The dialer sends a hello and the acceptor a reply. Each is handshakeMagic, then a frame. They precede the negotiation
+// of a version, so no later version may change their encoding.
 const (
 	handshakeMagic    = "TRFT"
-	protocolVersion   = 3
 	maxHandshakeBytes = 16 << 10
 	maxRefusalBytes   = 4 << 10
+	// A version below firstNegotiatedVersion shares only the first field of each message.
+	firstNegotiatedVersion = 4
 )
 
-var errBadMagic = errors.New("the other side does not speak the termraft protocol, or only one side uses TLS")
+var (
+	errBadMagic  = errors.New("the other side does not speak the termraft protocol, or only one side uses TLS")
+	errWrongPeer = errors.New("wrong peer")
+)
+
+// refusalError is a refusal of the handshake by the expected peer, or by this host's Config.CheckGreeting.
+type refusalError struct{ text string }
+
+func (e refusalError) Error() string { return "refused: " + e.text }
 
 type hello struct {
-	version   uint64
+	versions  VersionRange
 	clusterID string
 	from, to  wire.HostID
 	lane      wire.Lane
+	greeting  string
 }
 
 func (h hello) encode() []byte {
-	body := wire.AppendBytes(wire.AppendUvarint(nil, h.version), []byte(h.clusterID))
+	body := wire.AppendUvarint(wire.AppendUvarint(nil, h.versions.Max), h.versions.Min)
+	body = wire.AppendBytes(body, []byte(h.clusterID))
 	body = append(wire.AppendUvarint(wire.AppendUvarint(body, h.from), h.to), byte(h.lane))
-	return appendFrame([]byte(handshakeMagic), body)
+	return appendFrame([]byte(handshakeMagic), wire.AppendBytes(body, []byte(h.greeting)))
 }
 
-func readHello(source io.Reader) (hello, error) {
+// readHello decodes a hello. acceptorVersions is for the error about a dialer that cannot negotiate.
+func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 	d, err := readHandshakeMessage(source)
 	if err != nil {
 		return hello{}, err
 	}
-	h := hello{version: d.ReadUvarint()}
-	if h.version != protocolVersion {
-		return hello{}, fmt.Errorf("the dialer has protocol version %d, expected %d", h.version, protocolVersion)
+	maxVersion := d.ReadUvarint()
+	if maxVersion < firstNegotiatedVersion {
+		return hello{}, newVersionError(VersionRange{maxVersion, maxVersion}, acceptorVersions)
 	}
-	h.clusterID = string(d.ReadBytes())
-	h.from, h.to, h.lane = wire.HostID(d.ReadUvarint()), wire.HostID(d.ReadUvarint()), wire.Lane(d.ReadUint8())
+	h := hello{
+		versions:  VersionRange{Min: d.ReadUvarint(), Max: maxVersion},
+		clusterID: string(d.ReadBytes()),
+		from:      wire.HostID(d.ReadUvarint()),
+		to:        wire.HostID(d.ReadUvarint()),
+		lane:      wire.Lane(d.ReadUint8()),
+		greeting:  string(d.ReadBytes()),
+	}
 	return h, d.Err()
 }
 
@@ -53,9 +72,11 @@ func readHello(source io.Reader) (hello, error) {
 func (h hello) checkFields(clusterID string, hostID wire.HostID) error {
 	switch {
 	case h.clusterID != clusterID:
-		return fmt.Errorf("the dialer is in cluster %.200q, the acceptor in cluster %.200q", h.clusterID, clusterID)
+		return fmt.Errorf("%w: the dialer is in cluster %.200q, the acceptor in cluster %.200q",
+			errWrongPeer, h.clusterID, clusterID)
 	case h.to != hostID:
-		return fmt.Errorf("the dialer expected host %d at this address, but reached host %d", h.to, hostID)
+		return fmt.Errorf("%w: the dialer expected host %d at this address, but reached host %d",
+			errWrongPeer, h.to, hostID)
 	case h.from == 0 || h.from == hostID:
 		return fmt.Errorf("the dialer has host id %d, which is invalid or the acceptor's own", h.from)
 	case h.lane >= wire.LaneCount:
@@ -65,13 +86,23 @@ func (h hello) checkFields(clusterID string, hostID wire.HostID) error {
 }
 
 type reply struct {
-	refusal string        // empty if the connection is accepted
-	timeout time.Duration // the acceptor's Config.Timeout, which sets the rate of its keepalives
+	refusal     string // empty if the connection is accepted
+	isWrongPeer bool   // the refusal comes from another host or cluster than the hello names
+
+	timeout  time.Duration // the acceptor's Config.Timeout, which sets the rate of its keepalives
+	version  uint64
+	greeting string
 }
 
 func (r reply) encode() []byte {
 	body := wire.AppendBytes(nil, []byte(r.refusal[:min(len(r.refusal), maxRefusalBytes)]))
-	return appendFrame([]byte(handshakeMagic), wire.AppendUvarint(body, uint64(r.timeout)))
+	if r.refusal != "" {
+		body = wire.AppendBool(body, r.isWrongPeer)
+	} else {
+		body = wire.AppendUvarint(wire.AppendUvarint(body, uint64(r.timeout)), r.version)
+		body = wire.AppendBytes(body, []byte(r.greeting))
+	}
+	return appendFrame([]byte(handshakeMagic), body)
 }
 
 func readReply(source io.Reader) (reply, error) {
@@ -79,11 +110,35 @@ func readReply(source io.Reader) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	if refusal := d.ReadBytes(); len(refusal) > 0 {
-		return reply{refusal: string(refusal)}, nil
+	r := reply{refusal: string(d.ReadBytes())}
+	if r.refusal != "" {
+		r.isWrongPeer = d.ReadBool()
+	} else {
+		r.timeout = time.Duration(d.ReadUvarint())
+		r.version = d.ReadUvarint()
+		r.greeting = string(d.ReadBytes())
 	}
-	timeout := time.Duration(d.ReadUvarint())
-	return reply{timeout: timeout}, d.Err()
+	return r, d.Err()
+}
+
+// checkFields returns the reason why r gives no connection to a dialer that offered versions, or nil.
+func (r reply) checkFields(versions VersionRange) error {
+	switch {
+	case r.isWrongPeer:
+		return fmt.Errorf("%w: %s", errWrongPeer, strings.TrimPrefix(r.refusal, errWrongPeer.Error()+": "))
+	case r.refusal != "":
+		return refusalError{r.refusal}
+	}
+	_, err := negotiateVersion(versions, VersionRange{r.version, r.version})
+	return err
+}
+
+// getGreetingRefusal returns the text with which CheckGreeting refuses greeting, which is empty only if it accepts.
+func (c *Config) getGreetingRefusal(peer wire.HostID, greeting string) string {
+	if err := c.CheckGreeting(peer, []byte(greeting)); err != nil {
+		return cmp.Or(err.Error(), "invalid greeting")
+	}
+	return ""
 }
 
 // readHandshakeMessage reads one message and no byte beyond it.

@@ -40,6 +40,7 @@ type testHost struct {
 	mutex         sync.Mutex
 	frames        []string
 	log           bytes.Buffer
+	refusals      []string // one for each call of PeerUnreachable
 	peerDownCount int
 	dialCount     int
 }
@@ -73,6 +74,14 @@ func (h *testHost) expectFrames(t *testing.T, expected ...string) {
 	synctest.Wait()
 	if frames := h.getFrames(); !slices.Equal(frames, expected) {
 		t.Fatalf("received %.40q, expected %.40q; log:\n%s", frames, expected, h.getLog())
+	}
+}
+
+func (h *testHost) expectRefusals(t *testing.T, expected ...string) {
+	t.Helper()
+	synctest.Wait()
+	if refusals := readLocked(h, &h.refusals); !slices.Equal(refusals, expected) {
+		t.Fatalf("PeerUnreachable received %q, expected %q", refusals, expected)
 	}
 }
 
@@ -113,9 +122,9 @@ func runWithNetwork(t *testing.T, test func(*testing.T, *memnet.Network)) {
 func makeConfig(host *testHost, network *memnet.Network, id wire.HostID) Config {
 	return Config{
 		ClusterID: testClusterID, HostID: id, Timeout: testTimeout, MaxFrameBytes: 4 << 20, MaxQueueBytes: 1 << 20,
-		Peers:    map[wire.HostID]string{1: formatAddress(1), 2: formatAddress(2), 3: formatAddress(3)},
-		Listener: requireValue(network.Listen(formatAddress(id))),
-		Logger:   slog.New(slog.NewTextHandler(host, nil)),
+		GetAddresses: func(peer wire.HostID) []string { return []string{formatAddress(peer)} },
+		Listener:     requireValue(network.Listen(formatAddress(id))),
+		Logger:       slog.New(slog.NewTextHandler(host, nil)),
 		Dial: func(ctx context.Context, _ wire.HostID, address string) (net.Conn, error) {
 			host.mutex.Lock()
 			host.dialCount++
@@ -126,6 +135,11 @@ func makeConfig(host *testHost, network *memnet.Network, id wire.HostID) Config 
 			host.mutex.Lock()
 			defer host.mutex.Unlock()
 			host.frames = append(host.frames, string(frame))
+		},
+		PeerUnreachable: func(_ wire.HostID, refusal string) {
+			host.mutex.Lock()
+			defer host.mutex.Unlock()
+			host.refusals = append(host.refusals, refusal)
 		},
 		PeerDown: func(wire.HostID) {
 			host.mutex.Lock()

@@ -33,6 +33,7 @@ type warningLog struct {
 	mutex         sync.Mutex
 	intervalStart time.Time
 	logged        map[warningKey]bool
+	isClosed      bool
 }
 
 func newWarningLog(logger *slog.Logger) *warningLog {
@@ -48,9 +49,12 @@ func (w *warningLog) writeWarnings() {
 	}
 }
 
-// closeLog waits up to flushTimeout for the queued warnings. No call of logWarning may follow.
+// closeLog waits up to flushTimeout for the queued warnings. Later warnings are dropped.
 func (w *warningLog) closeLog() {
+	w.mutex.Lock()
+	w.isClosed = true
 	close(w.queue)
+	w.mutex.Unlock()
 	select {
 	case <-w.done:
 	case <-time.After(flushTimeout):
@@ -61,15 +65,12 @@ func (w *warningLog) closeLog() {
 func (w *warningLog) logWarning(message string, peer wire.HostID, attributes ...any) {
 	key := warningKey{message, peer}
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.logged == nil || time.Since(w.intervalStart) >= warningInterval {
 		w.intervalStart, w.logged = time.Now(), map[warningKey]bool{}
 	}
-	isAllowed := !w.logged[key] && len(w.logged) < maxWarningsPerInterval
-	if isAllowed {
+	if !w.isClosed && !w.logged[key] && len(w.logged) < maxWarningsPerInterval {
 		w.logged[key] = true
-	}
-	w.mutex.Unlock()
-	if isAllowed {
 		select {
 		case w.queue <- warning{message, append([]any{"peer", uint64(peer)}, attributes...)}:
 		default:

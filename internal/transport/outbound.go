@@ -12,7 +12,7 @@ import (
 
 const (
 	// A keepalive is a frame that holds the number of bytes that the acceptor has read from the socket. The acceptor
-	// sends about one in each tick in which that number has grown or Deliver is running, and none on an idle connection.
+	// sends about one in each tick in which that number has grown or Deliver is running, and none when idle.
 	keepaliveBytes = 8
 	// silenceTimeoutResetTime is how long a connection must be free of long silences to lose a raised silenceTimeout.
 	silenceTimeoutResetTime = 30 * time.Second
@@ -35,7 +35,9 @@ type outbound struct {
 	stream  io.ReadWriter // socket, or TLS over it
 	address string
 	isProbe bool
-	cancel  context.CancelCauseFunc // closes the connection; never blocks
+	encode  func(frame []byte) ([]byte, error) // nil without a Codec
+	ctx     context.Context
+	cancel  context.CancelCauseFunc // ends ctx, which closes a served connection; never blocks
 
 	confirmedBytes atomic.Uint64
 	hasKeepalive   atomic.Bool // since the last tick
@@ -43,6 +45,12 @@ type outbound struct {
 	// Only the watchdog uses these once the connection is served.
 	minSilenceTimeout, silenceTimeout time.Duration
 	silentTime, stableTime            time.Duration
+}
+
+// discardConnection closes a connection that will not be served.
+func (o *outbound) discardConnection() {
+	o.cancel(nil)
+	o.socket.abort()
 }
 
 func (o *outbound) hasUnconfirmedBytes() bool {

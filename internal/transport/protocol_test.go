@@ -14,7 +14,10 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-var validHello = hello{version: protocolVersion, clusterID: testClusterID, from: 1, to: 2, lane: wire.LaneData}
+var (
+	defaultVersions = VersionRange{ProtocolVersion, ProtocolVersion}
+	validHello      = hello{versions: defaultVersions, clusterID: testClusterID, from: 1, to: 2, lane: wire.LaneData}
+)
 
 func dialRaw(t *testing.T, network *memnet.Network) net.Conn {
 	conn := requireValue(network.Dial(t.Context(), formatAddress(1), formatAddress(2)))
@@ -26,7 +29,7 @@ func dialRaw(t *testing.T, network *memnet.Network) net.Conn {
 func openRawConnection(t *testing.T, network *memnet.Network) net.Conn {
 	conn := dialRaw(t, network)
 	requireValue(conn.Write(validHello.encode()))
-	expectEqual(t, "reply", requireValue(readReply(conn)), reply{timeout: testTimeout})
+	expectEqual(t, "reply", requireValue(readReply(conn)), reply{timeout: testTimeout, version: ProtocolVersion})
 	return conn
 }
 
@@ -37,16 +40,16 @@ func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 		return request.encode()
 	}
 	for cause, request := range map[string][]byte{
-		"protocol version 1":   encodeWith(func(h *hello) { h.version = 1 }),
-		"protocol version 2":   encodeWith(func(h *hello) { h.version = 2 }),
-		"protocol version 4":   encodeWith(func(h *hello) { h.version = 4 }),
+		"protocol version 1":   encodeWith(func(h *hello) { h.versions = VersionRange{1, 1} }),
+		"protocol version 2":   encodeWith(func(h *hello) { h.versions = VersionRange{2, 2} }),
+		"protocol version 5":   encodeWith(func(h *hello) { h.versions = VersionRange{5, 5} }),
 		"dialer is in cluster": encodeWith(func(h *hello) { h.clusterID = "other" }),
 		"expected host 7":      encodeWith(func(h *hello) { h.to = 7 }),
 		"host id 0":            encodeWith(func(h *hello) { h.from = 0 }),
 		"host id 2":            encodeWith(func(h *hello) { h.from = 2 }),
 		"lane 3":               encodeWith(func(h *hello) { h.lane = wire.LaneCount }),
 		"does not speak":       []byte("GET / HTTP/1.1\r\n\r\n"),
-		"malformed":            appendFrame([]byte(handshakeMagic), []byte{protocolVersion}),
+		"malformed":            appendFrame([]byte(handshakeMagic), []byte{ProtocolVersion}),
 		"exceeds the limit":    appendFrameHeader([]byte(handshakeMagic), 1<<30, 0),
 	} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
@@ -102,14 +105,13 @@ func TestReaderMemoryFollowsArrivedBytes(t *testing.T) {
 
 func TestInvalidConfigIsRefusedAndListenerClosed(t *testing.T) {
 	for cause, change := range map[string]func(*Config){
-		"ClusterID":                         func(c *Config) { c.ClusterID = "" },
-		"HostID":                            func(c *Config) { c.HostID = 0 },
-		"Timeout":                           func(c *Config) { c.Timeout = 0 },
-		"Deliver":                           func(c *Config) { c.Deliver = nil },
-		"MaxFrameBytes":                     func(c *Config) { c.MaxFrameBytes = 0 },
-		"MaxQueueBytes":                     func(c *Config) { c.MaxQueueBytes = -1 },
-		"host id 0":                         func(c *Config) { c.Peers[0] = formatAddress(1) },
-		`peer 5: address "192.0.2.1:1" is `: func(c *Config) { c.Peers[5] = "192.0.2.1:1" },
+		"ClusterID":     func(c *Config) { c.ClusterID = "" },
+		"HostID":        func(c *Config) { c.HostID = 0 },
+		"Timeout":       func(c *Config) { c.Timeout = 0 },
+		"Deliver":       func(c *Config) { c.Deliver = nil },
+		"MaxFrameBytes": func(c *Config) { c.MaxFrameBytes = 0 },
+		"MaxQueueBytes": func(c *Config) { c.MaxQueueBytes = -1 },
+		"Codecs[5]":     func(c *Config) { c.Codecs = map[uint64]Codec{5: {}} },
 	} {
 		expectConfigError(t, cause, change)
 	}
@@ -176,8 +178,9 @@ func FuzzHandshake(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, message := range [][]byte{input, appendFrame([]byte(handshakeMagic), input)} {
-			if request, err := readHello(bytes.NewReader(message)); err == nil {
-				expectEqual(t, "hello", requireValue(readHello(bytes.NewReader(request.encode()))), request)
+			if request, err := readHello(bytes.NewReader(message), defaultVersions); err == nil {
+				decoded := requireValue(readHello(bytes.NewReader(request.encode()), defaultVersions))
+				expectEqual(t, "hello", decoded, request)
 			}
 			response, err := readReply(bytes.NewReader(message))
 			if err == nil && len(response.refusal) <= maxRefusalBytes {

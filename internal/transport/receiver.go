@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ type receiver struct {
 	keepaliveDue chan struct{}
 	done         chan struct{} // closed after the last Deliver call of this receiver and of those that it replaced
 	isDelivering atomic.Bool
+	decode       func(frame []byte) ([]byte, error) // nil without a Codec
 	// quietTicks counts the ticks since the last keepalive, and reportedBytes is the value that it carried.
 	quietTicks    atomic.Int64
 	reportedBytes atomic.Uint64
@@ -50,6 +52,12 @@ func (r *receiver) receiveFrames(ctx context.Context) error {
 	}
 	for err == nil && ctx.Err() == nil {
 		t.bytesReceived.Add(uint64(frameHeaderBytes + len(frame)))
+		if r.decode != nil {
+			if frame, err = r.decode(frame); err != nil {
+				// Not wrapped: io.ErrUnexpectedEOF from a decoder is no disconnect.
+				return fmt.Errorf("%w: decode: %s", errBadFrame, err.Error())
+			}
+		}
 		t.config.Deliver(r.peer, r.lane, frame)
 		frame, err = reader.readFrame()
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,7 +112,8 @@ func (s *sender) handleTick(interval time.Duration) {
 }
 
 func (s *sender) closeOutdatedConnection() {
-	if connection := s.connection.Load(); connection != nil && connection.address != s.transport.getAddress(s.peer) {
+	connection := s.connection.Load()
+	if connection != nil && !slices.Contains(s.transport.config.GetAddresses(s.peer), connection.address) {
 		connection.cancel(errAddressChanged)
 	}
 }
@@ -124,10 +126,13 @@ func (s *sender) runConnections() {
 	var lastLoss time.Time
 	connectedAt := time.Now()
 	for !s.retireIfUnused() {
-		connection, err := s.dialWithProbes()
-		if err != nil {
+		connection, failures := s.dialPeer()
+		if connection == nil {
 			s.dropQueue()
-			s.reportDialFailure(err, time.Since(connectedAt))
+			s.reportDialFailures(failures, time.Since(connectedAt))
+			if len(s.redial) > 0 && !t.isClosing() { // a callback that always calls Redial must not cause a busy loop
+				time.Sleep(minRedialDelay)
+			}
 			delay, silenceTimeout = min(max(2*delay, minRedialDelay), maxDelay), 0
 			s.waitForDelay(delay)
 			if !s.waitForDemand() {
@@ -139,7 +144,7 @@ func (s *sender) runConnections() {
 			connection.silenceTimeout = max(connection.silenceTimeout, silenceTimeout)
 		}
 		initialSilenceTimeout := connection.silenceTimeout
-		err = s.serveConnection(connection)
+		err := s.serveConnection(connection)
 		delay, silenceTimeout = 0, 0
 		switch {
 		case errors.Is(err, errSilent):
@@ -153,24 +158,6 @@ func (s *sender) runConnections() {
 		s.waitForDelay(time.Until(lastLoss.Add(maxDelay)))
 		lastLoss = time.Now()
 		connectedAt = lastLoss
-	}
-}
-
-func (s *sender) reportDialFailure(err error, downtime time.Duration) {
-	t := s.transport
-	switch {
-	case t.isClosing():
-	case errors.Is(err, errNoAddress):
-		t.warnings.logWarning("dropped frames to a peer that has no address", s.peer)
-	case isDisconnect(err):
-		t.config.PeerDown(s.peer)
-		if downtime >= 3*t.config.Timeout { // hosts that start or restart together are briefly down for each other
-			t.warnings.logWarning("peer is down", s.peer, "error", err)
-		}
-	case errors.Is(err, context.DeadlineExceeded):
-		t.warnings.logWarning("peer does not answer", s.peer, "error", err)
-	default:
-		t.warnings.logWarning("cannot connect to peer", s.peer, "error", err)
 	}
 }
 
@@ -205,12 +192,12 @@ func (s *sender) waitForDemand() bool {
 // serveConnection writes queued frames until the connection fails or is unused, closes it, and returns the cause.
 func (s *sender) serveConnection(connection *outbound) error {
 	t := s.transport
-	ctx, cancel := context.WithCancelCause(t.ctx)
-	connection.cancel = func(cause error) {
-		cancel(cause)
+	ctx := connection.ctx
+	cancel := connection.cancel
+	context.AfterFunc(ctx, func() {
 		signal(s.wake)
-	}
-	context.AfterFunc(ctx, connection.socket.abort)
+		connection.socket.abort()
+	})
 	s.connection.Store(connection)
 	s.closeOutdatedConnection()
 	var readerWait sync.WaitGroup
@@ -222,6 +209,9 @@ func (s *sender) serveConnection(connection *outbound) error {
 		isIdle := s.swapQueue(&batch)
 		switch {
 		case batch.frameCount > 0:
+			if connection.encode != nil {
+				s.encodeBatch(&batch, connection.encode)
+			}
 			if err := connection.socket.writeBatch(connection.stream, batch.data); err != nil {
 				t.framesDropped.Add(batch.frameCount)
 				cancel(err)

@@ -32,10 +32,6 @@ func startTCPHost(id wire.HostID, options ...func(*Config)) *Transport {
 	return requireValue(New(config))
 }
 
-func withPeer(id wire.HostID, address string) func(*Config) {
-	return func(c *Config) { c.Peers = map[wire.HostID]string{id: address} }
-}
-
 func runChildHost() {
 	host := startTCPHost(2, func(c *Config) {
 		c.Deliver = func(_ wire.HostID, _ wire.Lane, frame []byte) { fmt.Println(string(frame)) }
@@ -52,7 +48,7 @@ func measureKillDetection(t testing.TB) time.Duration {
 	output := bufio.NewReader(requireValue(child.StdoutPipe()))
 	expectEqual(t, "error", child.Start(), nil)
 	peerDown := make(chan struct{}, 1)
-	source := startTCPHost(1, withPeer(2, strings.TrimSpace(requireValue(output.ReadString('\n')))), func(c *Config) {
+	source := startTCPHost(1, withAddresses(strings.TrimSpace(requireValue(output.ReadString('\n')))), func(c *Config) {
 		c.PeerDown = func(wire.HostID) { signal(peerDown) }
 	})
 	defer source.Close()
@@ -109,7 +105,7 @@ func BenchmarkThroughput(b *testing.B) {
 				}
 			})
 			defer target.Close()
-			source := startTCPHost(1, first, withPeer(2, target.config.Listener.Addr().String()))
+			source := startTCPHost(1, first, withAddresses(target.config.Listener.Addr().String()))
 			defer source.Close()
 			frame := make([]byte, frameBytes)
 			b.SetBytes(int64(frameBytes))
@@ -129,16 +125,16 @@ func BenchmarkThroughput(b *testing.B) {
 func BenchmarkRoundTrip(b *testing.B) {
 	runSecurityModes(b, "128B", func(b *testing.B, first, second func(*Config)) {
 		echoes := make(chan struct{}, 1)
+		var target *Transport
 		source := startTCPHost(1, first, func(c *Config) {
+			c.GetAddresses = func(wire.HostID) []string { return []string{target.config.Listener.Addr().String()} }
 			c.Deliver = func(wire.HostID, wire.Lane, []byte) { signal(echoes) }
 		})
 		defer source.Close()
-		var target *Transport
-		target = startTCPHost(2, second, withPeer(1, source.config.Listener.Addr().String()), func(c *Config) {
+		target = startTCPHost(2, second, withAddresses(source.config.Listener.Addr().String()), func(c *Config) {
 			c.Deliver = func(from wire.HostID, lane wire.Lane, frame []byte) { target.Send(from, lane, frame) }
 		})
 		defer target.Close()
-		expectEqual(b, "error", source.SetPeerAddress(2, target.config.Listener.Addr().String()), nil)
 		frame := make([]byte, 128)
 		b.ReportAllocs()
 		for b.Loop() {
@@ -152,12 +148,15 @@ func BenchmarkRoundTrip(b *testing.B) {
 // a frame every tenth of the timeout.
 func BenchmarkHeartbeats(b *testing.B) {
 	const peerCount = 100
-	source := startTCPHost(1)
+	addresses := map[wire.HostID][]string{}
+	source := startTCPHost(1, func(c *Config) {
+		c.GetAddresses = func(peer wire.HostID) []string { return addresses[peer] }
+	})
 	defer source.Close()
 	for id := wire.HostID(2); id < 2+peerCount; id++ {
 		target := startTCPHost(id)
 		defer target.Close()
-		expectEqual(b, "error", source.SetPeerAddress(id, target.config.Listener.Addr().String()), nil)
+		addresses[id] = []string{target.config.Listener.Addr().String()}
 	}
 	frame := make([]byte, 128)
 	sendRound := func() {

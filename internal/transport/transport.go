@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,7 @@ const (
 	idleTimeout     = 2 * time.Minute // after which a sender closes an unused connection
 	bulkIdleTimeout = 5 * time.Second // the same on the bulk lane
 	flushTimeout    = 250 * time.Millisecond
+	exitTimeout     = 500 * time.Millisecond // for which Close waits for goroutines, beyond the flush
 )
 
 // Stats holds counters since New. The byte counts cover frames with their headers, and no handshake or TLS overhead.
@@ -39,20 +39,21 @@ type route struct {
 
 // Transport sends and receives frames.
 type Transport struct {
-	config    Config
-	serverTLS *tls.Config
-	warnings  *warningLog
+	config      Config
+	serverTLS   *tls.Config
+	warnings    *warningLog
+	connections connectionRegistry
 
 	closing    chan struct{}   // closed when the flush begins
 	ctx        context.Context // done when the flush has ended
 	cancel     context.CancelFunc
+	closeOnce  sync.Once
 	senderWait sync.WaitGroup
 	otherWait  sync.WaitGroup
 
 	bytesSent, bytesReceived, framesDropped atomic.Uint64
 
 	mutex     sync.Mutex // taken before any sender's mutex
-	addresses map[wire.HostID]string
 	senders   map[route]*sender
 	receivers map[*receiver]struct{}
 	// latestReceivers holds, for each route, the newest receiver that has read a frame.
@@ -70,10 +71,12 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		addresses: map[wire.HostID]string{}, senders: map[route]*sender{},
+		senders:   map[route]*sender{},
 		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
 	}
-	maps.Copy(t.addresses, config.Peers)
+	if config.Dial == nil {
+		t.config.Dial = t.dialTCP
+	}
 	if config.TLS != nil {
 		t.config.TLS = config.TLS.Clone()
 		t.serverTLS = makeServerTLSConfig(t.config.TLS)
@@ -108,26 +111,13 @@ func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
 	}
 }
 
-// SetPeerAddress sets the address of peer. If it has changed, connections to the previous address are closed.
-func (t *Transport) SetPeerAddress(peer wire.HostID, address string) error {
-	if err := t.config.checkPeer(peer, address); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	t.addresses[peer] = address
-	t.mutex.Unlock()
-	t.requestRedial(peer)
-	return nil
-}
+// Disconnect closes all connections from and to peer, including those whose greeting is being checked, so every later
+// connection passes Config.CheckGreeting anew. It never blocks, and may be called from a callback.
+func (t *Transport) Disconnect(peer wire.HostID) { t.connections.cancelConnections(peer) }
 
-func (t *Transport) getAddress(peer wire.HostID) string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.addresses[peer]
-}
-
-// requestRedial makes the disconnected senders to peer dial at once, and closes connections to an outdated address.
-func (t *Transport) requestRedial(peer wire.HostID) {
+// Redial makes the disconnected senders to peer dial at once, and closes the outbound connections whose address is no
+// longer a candidate. It calls Config.GetAddresses. It never blocks, and may be called from any other callback.
+func (t *Transport) Redial(peer wire.HostID) {
 	for lane := range wire.LaneCount {
 		t.mutex.Lock()
 		s := t.senders[route{peer, lane}]
@@ -155,29 +145,35 @@ func (t *Transport) Stats() Stats {
 	}
 }
 
-// Close closes the listener, flushes queued frames for at most 250 ms or one Timeout, closes every connection, and waits for every
-// goroutine but one that is blocked in the logger. It may be called repeatedly.
-func (t *Transport) Close() {
+// Close closes the listener, flushes queued frames for at most 250 ms or one Timeout, closes every connection, and
+// waits for every goroutine. It returns within one second: it abandons a goroutine that is blocked in the listener,
+// Dial, a connection, a callback or the logger, which exits when that call returns. It may be called repeatedly.
+func (t *Transport) Close() { t.closeOnce.Do(t.stopGoroutines) }
+
+func (t *Transport) stopGoroutines() {
 	t.mutex.Lock()
-	isFirstCall := !t.isClosing()
-	if isFirstCall {
-		close(t.closing)
-		for _, s := range t.senders {
-			signal(s.wake)
-		}
+	close(t.closing)
+	for _, s := range t.senders {
+		signal(s.wake)
 	}
 	t.mutex.Unlock()
-	if isFirstCall {
+	flushTime := min(flushTimeout, t.config.Timeout)
+	defer time.AfterFunc(flushTime, t.cancel).Stop()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		_ = t.config.Listener.Close()
-		defer time.AfterFunc(min(flushTimeout, t.config.Timeout), t.cancel).Stop()
 		t.senderWait.Wait()
 		t.cancel()
+		t.otherWait.Wait()
+	}()
+	select {
+	case <-done:
+	case <-time.After(flushTime + exitTimeout):
+		t.cancel()
+		t.warnings.logWarning("closed the transport with a call still blocked in Listener, Dial or a connection", 0)
 	}
-	t.senderWait.Wait()
-	t.otherWait.Wait()
-	if isFirstCall {
-		t.warnings.closeLog()
-	}
+	t.warnings.closeLog()
 }
 
 func (t *Transport) isClosing() bool {
@@ -217,11 +213,4 @@ func (t *Transport) runWatchdog() {
 		senders = senders[:0]
 		timer.Reset(interval)
 	}
-}
-
-// GetAddresses returns a copy of the address book.
-func (t *Transport) GetAddresses() map[wire.HostID]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return maps.Clone(t.addresses)
 }

@@ -16,7 +16,7 @@ import (
 func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source := startHost(t, network, 1, func(c *Config) { c.MaxQueueBytes = 64 << 20 })
-		target := startHost(t, network, 2, func(c *Config) { c.Peers = nil })
+		target := startHost(t, network, 2, func(c *Config) { c.GetAddresses = nil })
 		var expected []string
 		var totalBytes uint64
 		for index, size := range []int{0, 1, 243, 244, 245, 8 << 10, 5, 300 << 10, 4 << 20, 7, 0, 9000} {
@@ -34,11 +34,7 @@ func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 
 func TestConnectionsFollowUseRatherThanAddressBook(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		source := startHost(t, network, 1, func(c *Config) {
-			for id := wire.HostID(1); id <= 3000; id++ {
-				c.Peers[id] = formatAddress(id)
-			}
-		})
+		source := startHost(t, network, 1)
 		target := startHost(t, network, 2)
 		source.sendText(2, "first")
 		source.sendText(3, "to a peer that is down")
@@ -105,22 +101,23 @@ func TestBlockedLaneDelaysNoOtherLaneOrPeer(t *testing.T) {
 	})
 }
 
-func TestSetPeerAddress(t *testing.T) {
+func TestRedialFollowsChangedAddress(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		source := startHost(t, network, 1, func(c *Config) { c.Peers = nil })
+		var book addressBook
+		source := startHost(t, network, 1, book.configureHost)
 		original := startHost(t, network, 2)
 		moved := startHost(t, network, 9, func(c *Config) { c.HostID = 2 })
 		source.sendHeartbeats(testTimeout, "no address")
 		source.expectOneWarning(t, "has no address")
 		expectEqual(t, "FramesDropped", source.Stats().FramesDropped, 10)
 		for id, target := range map[wire.HostID]*testHost{2: original, 9: moved} {
-			expectEqual(t, "error", source.SetPeerAddress(2, formatAddress(id)), nil)
+			book.setAddresses(formatAddress(id))
+			source.Redial(2)
 			source.sendText(2, "frame")
 			time.Sleep(testTimeout / 10)
 			target.expectFrames(t, "frame")
 		}
 		expectEqual(t, "PeerDown count", source.getPeerDownCount(), 0)
-		expectErrorText(t, source.SetPeerAddress(2, "192.0.2.1:1"), "not a loopback address")
 	})
 }
 

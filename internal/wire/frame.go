@@ -9,6 +9,10 @@ import "encoding/binary"
 type FrameInfo struct {
 	Boot     BootID
 	Sequence uint64 // of the sender's loop step; orders frames across lanes within one boot
+	// Incarnation is that of the sender's cluster, or zero if the sender is not initialized.
+	Incarnation uint64
+	// Catalog is zero on the data lane.
+	Catalog CatalogStamp
 	// Watermark is the sender's own. It is zero until the sender has checked the recipient's Echo.
 	Watermark Watermark
 	// Echo is the latest watermark that the sender holds for the recipient.
@@ -30,6 +34,7 @@ type FrameInfo struct {
 // FinishFrame appends info to messages and returns the complete frame.
 func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame := AppendUvarint(AppendFixed64(messages, info.Boot), info.Sequence)
+	frame = info.Catalog.appendTo(AppendUvarint(frame, info.Incarnation))
 	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
 	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
 	frame = AppendUvarint(frame, info.RoundSteps)
@@ -48,6 +53,7 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	d := NewDecoder(frame[start:end])
 	info := FrameInfo{
 		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
+		Incarnation: d.ReadUvarint(), Catalog: decodeCatalogStamp(&d),
 		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
 		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
 		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), Timing: decodeTiming(&d),
@@ -127,4 +133,5 @@ const (
 	KindReadResponse
 	KindRedundancyRequest
 	KindRedundancyResponse
+	KindCatalog
 )

@@ -17,10 +17,12 @@ type Learner struct {
 // Membership is a group's configuration. It is immutable, and takes effect when its entry is appended.
 type Membership struct {
 	Position Position // of the entry that holds it
-	Lineage  uint64   // random, drawn at formation: separates two groups with one GroupID
+	Lineage  uint64   // random, drawn at creation: separates two groups with one GroupID
 	Voters   []Member
 	Outgoing []Member // the previous voters, during joint consensus only
 	Learners []Learner
+	// Destroyed marks the group's last membership, after which it accepts no proposal and serves no read.
+	Destroyed bool
 }
 
 // IsJoint reports whether decisions need a majority of both Voters and Outgoing.
@@ -50,6 +52,9 @@ func (m *Membership) ListHosts() []HostID {
 	return slices.Compact(hosts)
 }
 
+// destroyedMarker encodes Membership.Destroyed. No host has the id zero, so format 1 memberships decode unchanged.
+var destroyedMarker = Learner{Replaces: 1}
+
 // AppendTo appends the encoding of m to buffer.
 func (m *Membership) AppendTo(buffer []byte) []byte {
 	buffer = AppendFixed64(m.Position.AppendTo(buffer), m.Lineage)
@@ -59,8 +64,12 @@ func (m *Membership) AppendTo(buffer []byte) []byte {
 			buffer = AppendFixed64(AppendUvarint(buffer, member.Host), member.Replica)
 		}
 	}
-	buffer = AppendUvarint(buffer, uint64(len(m.Learners)))
-	for _, learner := range m.Learners {
+	learners := m.Learners
+	if m.Destroyed {
+		learners = append(slices.Clip(learners), destroyedMarker)
+	}
+	buffer = AppendUvarint(buffer, uint64(len(learners)))
+	for _, learner := range learners {
 		buffer = AppendUvarint(AppendUvarint(buffer, learner.Host), learner.Replaces)
 	}
 	return buffer
@@ -75,7 +84,12 @@ func DecodeMembership(d *Decoder) *Membership {
 		}
 	}
 	for range d.ReadCount(2) {
-		m.Learners = append(m.Learners, Learner{Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint())})
+		learner := Learner{Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint())}
+		if learner == destroyedMarker {
+			m.Destroyed = true
+		} else {
+			m.Learners = append(m.Learners, learner)
+		}
 	}
 	return m
 }
@@ -88,6 +102,7 @@ const (
 	ChangeAdd     ChangeKind = iota + 1 // add Host as a learner that replaces Replaces, if that is not zero
 	ChangeRemove                        // remove Host
 	ChangePromote                       // make every caught-up learner and every caught-up new replica id a voter
+	ChangeDestroy                       // set Membership.Destroyed
 )
 
 // MembershipChange is a request from which the leader computes the next Membership.

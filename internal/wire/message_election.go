@@ -2,11 +2,10 @@ package wire
 
 // VoteRequest asks for a vote in the envelope's term, or for a pre-vote in the term after it.
 type VoteRequest struct {
-	PreVote   bool
-	Transfer  bool   // the leader asked for this election, so stickiness does not apply
-	Campaign  uint64 // random; a response counts only for the campaign that it names
-	Formation uint64 // hash of the initial voters if the log is empty, otherwise zero
-	Last      Position
+	PreVote  bool
+	Transfer bool   // the leader asked for this election, so stickiness does not apply
+	Campaign uint64 // random; a response counts only for the campaign that it names
+	Last     Position
 }
 
 // Kind implements Body.
@@ -17,18 +16,16 @@ func (m VoteRequest) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.PreVote)
 	buffer = AppendBool(buffer, m.Transfer)
 	buffer = AppendFixed64(buffer, m.Campaign)
-	buffer = AppendFixed64(buffer, m.Formation)
 	return m.Last.AppendTo(buffer)
 }
 
 // DecodeVoteRequest reads the body of a KindVoteRequest message.
 func DecodeVoteRequest(d *Decoder) VoteRequest {
 	return VoteRequest{
-		PreVote:   d.ReadBool(),
-		Transfer:  d.ReadBool(),
-		Campaign:  d.ReadFixed64(),
-		Formation: d.ReadFixed64(),
-		Last:      DecodePosition(d),
+		PreVote:  d.ReadBool(),
+		Transfer: d.ReadBool(),
+		Campaign: d.ReadFixed64(),
+		Last:     DecodePosition(d),
 	}
 }
 
@@ -124,7 +121,7 @@ func (Probe) AppendTo(buffer []byte) []byte { return buffer }
 
 // ProbeResponse answers a Probe. A leader also sends it to a host whose removal has committed.
 type ProbeResponse struct {
-	HoldsGroup bool     // the sender has entries or a tombstone
+	HoldsGroup bool     // the sender has entries
 	RemovedAt  Position // a committed membership that lacks the recipient, or zero
 }
 

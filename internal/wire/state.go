@@ -9,22 +9,41 @@ type HardState struct {
 	PreviousReplica ReplicaID
 	Term            uint64
 	Vote            ReplicaID
-	// Tombstone records that this host once held the group, so it never takes part in forming the group again.
+	// Tombstone records that this host has deleted or lost the group's data, or was never a member.
 	Tombstone bool
+	// Removed records that the host is no longer a member, so that its log is outdated.
+	Removed bool
 }
+
+// The flags of an encoded HardState.
+const (
+	hardStateTombstone = 1 << iota
+	hardStateRemoved
+)
 
 // AppendTo appends the encoding of s to buffer.
 func (s HardState) AppendTo(buffer []byte) []byte {
 	buffer = AppendFixed64(AppendFixed64(buffer, s.Replica), s.PreviousReplica)
-	return AppendBool(AppendFixed64(AppendUvarint(buffer, s.Term), s.Vote), s.Tombstone)
+	var flags byte
+	if s.Tombstone {
+		flags |= hardStateTombstone
+	}
+	if s.Removed {
+		flags |= hardStateRemoved
+	}
+	return append(AppendFixed64(AppendUvarint(buffer, s.Term), s.Vote), flags)
 }
 
 // DecodeHardState reads a HardState.
 func DecodeHardState(d *Decoder) HardState {
-	return HardState{
+	state := HardState{
 		Replica: ReplicaID(d.ReadFixed64()), PreviousReplica: ReplicaID(d.ReadFixed64()),
-		Term: d.ReadUvarint(), Vote: ReplicaID(d.ReadFixed64()), Tombstone: d.ReadBool(),
+		Term: d.ReadUvarint(), Vote: ReplicaID(d.ReadFixed64()),
 	}
+	flags := d.ReadUint8()
+	state.Tombstone = flags&hardStateTombstone != 0
+	state.Removed = flags&hardStateRemoved != 0
+	return state
 }
 
 // Snapshot describes a snapshot. Its payload is stored in the write-ahead log if File is zero, and in a file otherwise.
@@ -58,6 +77,10 @@ type Watermark struct {
 	Sequence   uint64
 }
 
+// IsRevocation reports whether a recovery has stored w for a host that it gave up. No host sends such a watermark,
+// because each has written a batch before it sends any.
+func (w Watermark) IsRevocation() bool { return w.Boot != 0 && w.Sequence == 0 }
+
 // AppendTo appends the encoding of w to buffer.
 func (w Watermark) AppendTo(buffer []byte) []byte {
 	return AppendUvarint(AppendFixed64(AppendUvarint(buffer, w.Generation), w.Boot), w.Sequence)
@@ -74,44 +97,49 @@ type Boot struct {
 	StartSequence uint64 // the durable sequence that the run recovered
 }
 
-// HostState is the history against which a host checks the watermarks that its peers hold.
+// HostState is what a host stores about itself: its cluster, and the history against which it checks the watermarks
+// that its peers hold.
 type HostState struct {
 	Generation uint64 // raised whenever the host finds that it has lost data
 	Boots      []Boot // oldest first
-	Losses     LossSet
+	// Incarnation separates clusters that have the same cluster id. It is zero until the host is initialized.
+	Incarnation uint64
+	// Registry is the encoded state of the catalog agent.
+	Registry []byte
+	// IsFormat1 says that the record has neither of those fields, and HadLosses that such a record noted a loss of data.
+	IsFormat1, HadLosses bool
 }
 
-// LossSet holds the losses that a host has detected and that no operator has accepted. Each may have taken whole groups.
-type LossSet uint8
-
-// The elements of a LossSet.
-const (
-	LostByCopy   LossSet = 1 << iota // the files are a copy, which may be outdated
-	LostByDamage                     // synced data was damaged or rolled back
-	LostByWipe                       // a peer knew this host before its directory was empty
-	// LostByRecentWipe is set with LostByWipe, and cleared once the host has got back the groups that it runs.
-	LostByRecentWipe
-)
-
-// AppendTo appends the encoding of s to buffer. Losses is a first boot with the id zero, which older logs lack.
+// AppendTo appends the encoding of s to buffer. The log copies the record to each new segment, so a format 1 record
+// keeps its format. It stores HadLosses as a first boot with the id zero.
 func (s HostState) AppendTo(buffer []byte) []byte {
-	s.Boots = append([]Boot{{StartSequence: uint64(s.Losses)}}, s.Boots...)
+	if s.HadLosses {
+		s.Boots = append([]Boot{{StartSequence: 1}}, s.Boots...)
+	}
 	buffer = AppendUvarint(AppendUvarint(buffer, s.Generation), uint64(len(s.Boots)))
 	for _, boot := range s.Boots {
 		buffer = AppendUvarint(AppendFixed64(buffer, boot.ID), boot.StartSequence)
 	}
-	return buffer
+	if s.IsFormat1 {
+		return buffer
+	}
+	return AppendBytes(AppendUvarint(buffer, s.Incarnation), s.Registry)
 }
 
-// DecodeHostState reads a HostState.
+// DecodeHostState reads a HostState, which extends to the end of the input. The result does not alias the input.
 func DecodeHostState(d *Decoder) HostState {
 	s := HostState{Generation: d.ReadUvarint()}
 	for i := range d.ReadCount(9) {
 		if boot := (Boot{ID: BootID(d.ReadFixed64()), StartSequence: d.ReadUvarint()}); i > 0 || boot.ID != 0 {
 			s.Boots = append(s.Boots, boot)
 		} else {
-			s.Losses = LossSet(boot.StartSequence)
+			s.HadLosses = boot.StartSequence != 0
 		}
+	}
+	s.IsFormat1 = d.Len() == 0
+	if !s.IsFormat1 {
+		s.Incarnation = d.ReadUvarint()
+		s.Registry = append([]byte(nil), d.ReadBytes()...)
 	}
 	return s
 }
@@ -164,9 +192,27 @@ type StoredHost struct {
 	Loss     Loss
 	Peers    []PeerState   // ascending by Host
 	Groups   []StoredGroup // ascending by ID
+	// IsMigrated says that Migrate may have changed the hard states.
+	IsMigrated bool
 }
 
-// GetLosses returns the stored losses together with Loss, which the next host state acknowledges.
-func (h *StoredHost) GetLosses() LossSet {
-	return h.State.Losses | [...]LossSet{LossCopied: LostByCopy, LossDamaged: LostByDamage}[h.Loss]
+// Migrate gives a directory that has groups from format 1, or from a backup, its incarnation. It changes only h: the
+// host stores the result in its first batch, so a crash repeats the migration. A directory that has lost its host state
+// to damage stays without an incarnation, and learns it from its groups.
+func (h *StoredHost) Migrate() {
+	isRestored := len(h.State.Boots) == 0 && h.Loss != LossDamaged
+	if h.State.Incarnation != 0 || !h.State.IsFormat1 && !isRestored {
+		return
+	}
+	for i := range h.Groups {
+		group := &h.Groups[i]
+		// After a loss, an empty replica may be all that is left of its group.
+		group.HardState.Tombstone = group.HardState.Tombstone || h.State.HadLosses && group.LastIndex == 0
+		if group.LastIndex > 0 || group.HardState.Tombstone {
+			h.State.Incarnation = InheritedIncarnation
+		}
+	}
+	h.IsMigrated = true
+	h.State.IsFormat1 = false
+	h.State.HadLosses = false
 }

@@ -1,0 +1,81 @@
+package termraft
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// CatalogGroupID is the id under which logs, [Host.LocateGroup] and [InspectDataDir] show the catalog: the internal
+// group that records the hosts and groups of the cluster. It keeps up to five voters by itself. Proposals, reads,
+// elections, membership changes and restarts work without it.
+const CatalogGroupID = GroupID(wire.CatalogGroup)
+
+// The errors of the calls on the cluster.
+var (
+	// ErrClusterExists says that this host, or one that it reaches, has been initialized.
+	ErrClusterExists = catalog.ErrClusterExists
+	// ErrCatalogUnavailable says that the call has ended while the catalog had no majority, or did not exist.
+	ErrCatalogUnavailable = catalog.ErrCatalogUnavailable
+	// ErrGroupExists says that the catalog has a group with that id.
+	ErrGroupExists = catalog.ErrGroupExists
+	// ErrGroupNotFound says that the catalog has no group with that id.
+	ErrGroupNotFound = catalog.ErrGroupNotFound
+)
+
+// InitCluster initializes a new cluster. Until then, its hosts create no group. Call it once in the cluster's life, on
+// any host, as an operator's act and never from a service's start code: empty directories also result from lost disks
+// and missing volumes, and a cluster that is initialized again has lost its data.
+//
+// It waits, for as long as ctx allows, for the five lowest hosts in [Config].Peers. It can be repeated after an
+// interruption, and fails with [ErrClusterExists] if this host, or a peer that answers, is initialized.
+func (h *Host) InitCluster(ctx context.Context) error {
+	_, err := h.callAgent(ctx, (*catalog.Agent).InitCluster)
+	return wrapError(err, "initialize cluster %q", h.config.ClusterID)
+}
+
+// RebuildCatalog replaces a catalog that has lost its majority for good, while the hosts keep serving. It gives the old
+// one five election timeouts to answer, and fails if it does. The new one learns the groups from the hosts, and creates
+// none until every known host has reported or has been passed to [Host.DeclareHostLost]. A group of which no other host
+// has any data is forgotten, so a program that starts it with InitialVoters creates it again, empty.
+func (h *Host) RebuildCatalog(ctx context.Context) error {
+	_, err := h.callAgent(ctx, (*catalog.Agent).RebuildCatalog)
+	return wrapError(err, "rebuild the catalog of cluster %q", h.config.ClusterID)
+}
+
+// DeclareHostLost gives up the data of host id, which must not be running, so that a new catalog no longer waits for
+// it. The other hosts refuse it until it starts with an empty data directory.
+func (h *Host) DeclareHostLost(ctx context.Context, id HostID) error {
+	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DeclareHostLost), "declare host %d lost", id)
+}
+
+// DecommissionHost retires host id for good: the other hosts refuse that id, even with a valid certificate. It fails
+// with [ErrInvalidChange] if the host is a member of a group. It is idempotent, and only ctx bounds it.
+func (h *Host) DecommissionHost(ctx context.Context, id HostID) error {
+	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DecommissionHost), "decommission host %d", id)
+}
+
+func (h *Host) excludeHost(ctx context.Context, id HostID, begin func(*catalog.Agent, wire.HostID) *catalog.Call) error {
+	if id == 0 || id == h.ID() {
+		return fmt.Errorf("%w: the id must be positive, and not that of this host", ErrInvalidChange)
+	}
+	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return begin(agent, wire.HostID(id)) })
+	return err
+}
+
+// FinalizeUpgrade makes the highest protocol version that every host speaks the minimum. Until then, an upgrade of
+// termraft can be rolled back; afterwards, a build without that version is refused.
+func (h *Host) FinalizeUpgrade(ctx context.Context) error {
+	_, err := h.callAgent(ctx, (*catalog.Agent).FinalizeUpgrade)
+	return wrapError(err, "finalize the upgrade of cluster %q", h.config.ClusterID)
+}
+
+// wrapError prefixes err, unless it is nil, with an operation whose format takes subject.
+func wrapError[T string | HostID | GroupID](err error, format string, subject T) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("termraft: %s: %w", fmt.Sprintf(format, subject), err)
+}

@@ -1,0 +1,90 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Placement says where the replicas of a group are.
+type Placement struct {
+	// Voters lists the hosts of the initial voters.
+	Voters []HostID
+}
+
+// GroupLocation is the catalog's knowledge of a group's members. It follows a membership change shortly afterwards.
+type GroupLocation struct {
+	ID     GroupID  `json:"id"`
+	Voters []HostID `json:"voters"`
+	// Others lists the learners, and the voters that a change in progress removes.
+	Others []HostID `json:"others,omitempty"`
+}
+
+// CreateGroup creates a group, from any host. It waits, for as long as ctx allows, until the hosts of all its voters
+// have stored a replica. They start it through [Config].OnUnknownGroup, or by [Host.StartGroup].
+//
+// It fails with [ErrGroupExists] if the id is in use. The id of a destroyed group can be used again; the new group has
+// higher terms. A request that ctx has ended stays in the catalog, until it is fulfilled, replaced or destroyed.
+func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement) error {
+	err := errors.Join(checkGroupID(id), checkVoters("Placement.Voters", placement.Voters))
+	if len(placement.Voters) == 0 {
+		err = errors.New("Placement.Voters is empty")
+	}
+	for _, voter := range placement.Voters {
+		if err == nil && !h.findAddress(ctx, voter) {
+			err = newNoAddressError(voter)
+		}
+	}
+	if err == nil {
+		voters := slices.Sorted(slices.Values(convertIDs[wire.HostID](placement.Voters)))
+		_, err = h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call { return a.CreateGroup(wire.GroupID(id), voters) })
+	}
+	return wrapError(err, "create group %d", id)
+}
+
+// DestroyGroup ends a group, from any host. The group first commits its end in its own log, after which its calls fail
+// with [ErrRemoved]. Every host then stops its replica and deletes the data, also one that returns later.
+// [GroupConfig].InitialVoters does not create the group again. The call is idempotent, and only ctx bounds it.
+func (h *Host) DestroyGroup(ctx context.Context, id GroupID) error {
+	return h.destroyGroup(ctx, id, false)
+}
+
+// ForceDestroyGroup is [Host.DestroyGroup] for a group that has lost its majority: it commits nothing in the group's own
+// log. A majority that is only cut off keeps acknowledging proposals, and deletes them once it is reconnected.
+func (h *Host) ForceDestroyGroup(ctx context.Context, id GroupID) error {
+	return h.destroyGroup(ctx, id, true)
+}
+
+func (h *Host) destroyGroup(ctx context.Context, id GroupID, isForced bool) error {
+	err := checkGroupID(id)
+	if err == nil {
+		_, err = h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call { return a.DestroyGroup(wire.GroupID(id), isForced) })
+	}
+	return wrapError(err, "destroy group %d", id)
+}
+
+// LocateGroup asks the catalog for the hosts of a group. It returns within two election timeouts, and fails with
+// [ErrGroupNotFound] if the group has not been created or has been destroyed.
+func (h *Host) LocateGroup(ctx context.Context, id GroupID) (GroupLocation, error) {
+	ctx, cancel := h.limitContext(ctx)
+	defer cancel()
+	records, err := h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call { return a.LocateGroup(wire.GroupID(id)) })
+	if err != nil {
+		return GroupLocation{}, wrapError(err, "locate group %d", id)
+	}
+	return describeLocation(id, &records[0].Members), nil
+}
+
+func describeLocation(id GroupID, members *catalog.Members) GroupLocation {
+	return GroupLocation{ID: id, Voters: convertIDs[HostID](members.Voters), Others: convertIDs[HostID](members.Others)}
+}
+
+func checkGroupID(id GroupID) error {
+	if id == CatalogGroupID {
+		return errors.New("the group id is 0; it must be positive")
+	}
+	return nil
+}

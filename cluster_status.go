@@ -1,0 +1,104 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"maps"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+)
+
+// HostState is the standing of a host in the catalog. It does not say whether the host is running.
+type HostState string
+
+// The states of a host.
+const (
+	// HostActive says that the host has registered.
+	HostActive = HostState(catalog.HostActive)
+	// HostAwaited says that a new catalog creates no group until the host has reported which groups it stores.
+	HostAwaited = HostState(catalog.HostAwaited)
+	// HostLost says that the host's data was given up, by [Host.DeclareHostLost] or [RecoverDataDir].
+	HostLost = HostState(catalog.HostLost)
+	// HostDecommissioned says that [Host.DecommissionHost] has retired the host.
+	HostDecommissioned = HostState(catalog.HostDecommissioned)
+)
+
+// ClusterHost is the catalog's record of one host.
+type ClusterHost struct {
+	ID    HostID    `json:"id"`
+	State HostState `json:"state"`
+	// Address, Zone and Metadata come from the host's [Config].
+	Address            string            `json:"address,omitempty"`
+	Zone               string            `json:"zone,omitempty"`
+	Metadata           map[string]string `json:"metadata,omitempty"`
+	MaxProtocolVersion uint64            `json:"max_protocol_version,omitempty"`
+}
+
+// ClusterStatus describes a cluster.
+type ClusterStatus struct {
+	// Incarnation separates clusters that have the same cluster id. It is zero until this host is initialized.
+	Incarnation uint64 `json:"incarnation,string"`
+	// PartialReason, if set, says why the catalog has not answered. The other fields are then this host's last
+	// knowledge, and Groups lists only its own groups.
+	PartialReason      string        `json:"partial_reason,omitempty"`
+	Catalog            GroupLocation `json:"catalog"`
+	MinProtocolVersion uint64        `json:"min_protocol_version"`
+	// Hosts and Groups ascend by id.
+	Hosts  []ClusterHost   `json:"hosts"`
+	Groups []GroupLocation `json:"groups"`
+}
+
+// DescribeCluster returns the hosts and groups of the cluster, within two election timeouts. If the catalog does not
+// answer, the result is partial and says so. It fails only if ctx is done or the host is closed.
+func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
+	callContext, cancel := h.limitContext(ctx)
+	defer cancel()
+	records, err := h.callAgent(callContext, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(true) })
+	if err != nil && !errors.Is(err, ErrTimeout) {
+		return ClusterStatus{}, wrapError(err, "describe cluster %q", h.config.ClusterID)
+	}
+	var known catalog.Description
+	h.agent.Use(func(agent *catalog.Agent) { known = agent.Describe() })
+	status := ClusterStatus{
+		Incarnation: known.Incarnation, Catalog: describeLocation(CatalogGroupID, &known.Catalog),
+		MinProtocolVersion: h.getProtocolVersions().Min,
+	}
+	if err != nil {
+		status.PartialReason = err.Error()
+		records = known.LocalGroups
+	}
+	for _, record := range known.Hosts {
+		status.Hosts = append(status.Hosts, ClusterHost{
+			ID: HostID(record.ID), State: HostState(record.State), Address: record.Address, Zone: record.Zone,
+			Metadata: maps.Clone(record.Metadata), MaxProtocolVersion: record.MaxProtocolVersion,
+		})
+	}
+	for _, record := range records {
+		if record.State == catalog.GroupCreated {
+			status.Groups = append(status.Groups, describeLocation(GroupID(record.ID), &record.Members))
+		}
+	}
+	return status, nil
+}
+
+// CatalogStatus is what one host knows about the catalog, without asking it.
+type CatalogStatus struct {
+	// Initialized says that the host has joined its cluster.
+	Initialized bool
+	// Replica is the status of this host's replica of the catalog, or nil if it is no member.
+	Replica *Status
+	// Err says why the host is not initialized, why the catalog does not answer it, or why no group can be created.
+	Err error
+}
+
+// GetCatalogStatus returns this host's view of the catalog. It sends no message.
+func (h *Host) GetCatalogStatus() CatalogStatus {
+	var status CatalogStatus
+	h.agent.Use(func(agent *catalog.Agent) { status.Initialized, status.Err = agent.GetHealth() })
+	for _, group := range h.listCatalogRuns() {
+		if isMember(group) {
+			status.Replica = new(group.Status())
+		}
+	}
+	return status
+}

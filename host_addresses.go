@@ -1,0 +1,66 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// SetPeerAddress sets the address at which this host first tries to reach host id, and returns once that is stored. It
+// lasts across restarts, until [Config].Peers gives id another address than it does now.
+//
+// Hosts also learn each other's addresses from their handshakes and from the catalog, so the call is needed only for a
+// host that does not run yet, or that this one reaches by a route of its own.
+func (h *Host) SetPeerAddress(id HostID, address string) error {
+	if id == 0 {
+		return errors.New("termraft: host id is 0; it must be positive")
+	}
+	err := transport.CheckAddress(address, h.config.isLoopbackOnly())
+	if err == nil {
+		err = h.storeAddress(id, address)
+	}
+	return wrapError(err, "set the address of host %d", id)
+}
+
+// RemovePeerAddress removes a host that is gone for good from the address book, and returns once that is stored. It
+// lasts as [Host.SetPeerAddress] does. It fails if the host is a member of a group that runs here.
+func (h *Host) RemovePeerAddress(id HostID) error {
+	for _, group := range h.Groups() {
+		if group.handle.GetView().Membership.HasHost(wire.HostID(id)) {
+			return fmt.Errorf("termraft: remove the address of host %d: it is a member of group %d", id, group.ID())
+		}
+	}
+	return wrapError(h.storeAddress(id, ""), "remove the address of host %d", id)
+}
+
+func (h *Host) storeAddress(id HostID, address string) error {
+	revision := h.registry.SetAddress(wire.HostID(id), address)
+	h.engine.Transport.Redial(wire.HostID(id))
+	ctx, cancel := context.WithTimeout(context.Background(), 2*h.config.getGracePeriod())
+	defer cancel()
+	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.WaitUntilStored(revision) })
+	if err != nil {
+		return fmt.Errorf("the change is in effect, but not stored yet: %w", errors.Join(err, h.Stats().DiskErr))
+	}
+	return nil
+}
+
+// findAddress reports whether host id has an address. It asks the catalog only if this host knows none.
+func (h *Host) findAddress(ctx context.Context, id HostID) bool {
+	if id == h.ID() || h.registry.HasAddress(wire.HostID(id)) {
+		return true
+	}
+	h.synchronizeCatalog(ctx)
+	return h.registry.HasAddress(wire.HostID(id))
+}
+
+// synchronizeCatalog fetches the catalog's news, or gives up after one election timeout.
+func (h *Host) synchronizeCatalog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
+	defer cancel()
+	_, _ = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(false) })
+}

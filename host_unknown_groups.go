@@ -1,0 +1,89 @@
+package termraft
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// unknownGroups holds the groups that wait for Config.OnUnknownGroup.
+type unknownGroups struct {
+	mutex sync.Mutex
+	// waiting is nil unless a goroutine is calling the callback.
+	waiting map[GroupID]bool
+}
+
+func (h *Host) queueUnknownGroup(id GroupID) {
+	if h.config.OnUnknownGroup == nil || h.isStartedOrStopped(id) {
+		return
+	}
+	u := &h.unknownGroups
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.waiting == nil {
+		u.waiting = make(map[GroupID]bool)
+		go h.startUnknownGroups()
+	}
+	u.waiting[id] = true
+}
+
+// takeWaiting returns the waiting groups. If there are none, the calling goroutine must end.
+func (u *unknownGroups) takeWaiting() []GroupID {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	ids := slices.Sorted(maps.Keys(u.waiting))
+	clear(u.waiting)
+	if len(ids) == 0 {
+		u.waiting = nil
+	}
+	return ids
+}
+
+func (h *Host) startUnknownGroups() {
+	for ids := h.unknownGroups.takeWaiting(); len(ids) > 0; ids = h.unknownGroups.takeWaiting() {
+		for _, id := range ids {
+			err := guard.Call(func() error { return h.startUnknownGroup(id) })
+			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
+				h.engine.Log(loop.Notice{
+					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: wire.GroupID(id), Err: err,
+				})
+			}
+		}
+	}
+}
+
+// isStartedOrStopped reports whether a group runs, or the program has stopped it.
+func (h *Host) isStartedOrStopped(id GroupID) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.groups[id] != nil || h.stored[id]
+}
+
+func (h *Host) startUnknownGroup(id GroupID) error {
+	if h.isStartedOrStopped(id) || h.isClosed.Load() {
+		return nil
+	}
+	config, shouldStart := h.config.OnUnknownGroup(id)
+	if !shouldStart {
+		return nil
+	}
+	config.ID = cmp.Or(config.ID, id)
+	if config.ID != id {
+		return fmt.Errorf("GroupConfig.ID is %d, but the call was for group %d", config.ID, id)
+	}
+	if err := config.validate(); err != nil {
+		return err
+	}
+	group := newGroup(h, &config)
+	group.isFromCallback.Store(true)
+	_, err := h.registerGroup(group)
+	return err
+}

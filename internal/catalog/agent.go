@@ -1,0 +1,185 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Environment is what an Agent needs from its host. No method may block.
+type Environment interface {
+	// PostEvent passes event to the loop.
+	PostEvent(event loop.Event)
+	// Submit sets the start time of call, and passes it to the loop without admission.
+	Submit(group *loop.Group, call *request.Request)
+	// StartCatalog starts this host's replica of the catalog.
+	StartCatalog(state *State) *loop.Group
+	// RequestStart asks the program to start a group of which this host is a member.
+	RequestStart(id wire.GroupID)
+	// Redial says that host has a new address, and Disconnect that its connections need a new handshake.
+	Redial(host wire.HostID)
+	Disconnect(host wire.HostID)
+	// Wake schedules a Step. Any goroutine may call it.
+	Wake()
+	// GetUnixMicroseconds returns the wall-clock time.
+	GetUnixMicroseconds() uint64
+}
+
+// Config configures an Agent.
+type Config struct {
+	Settings        HostSettings
+	ElectionTimeout time.Duration
+	Random          *rand.Rand
+	Registry        *Registry
+	Environment     Environment
+}
+
+// Agent keeps one host and the catalog in agreement. Calls of its methods must not overlap.
+type Agent struct {
+	config      Config
+	self        wire.HostID
+	environment Environment
+	registry    *Registry
+	// stored is the registry's content. Only the agent changes its fields other than Peers, so it reads them unlocked.
+	stored *registryContent
+	// postedRevision is the last revision of the registry that was passed to the loop.
+	postedRevision uint64
+	// givenUpHosts lists the hosts that a recovery of this directory has declared lost.
+	givenUpHosts []wire.HostID
+	acceptedLoss *acceptedLoss
+
+	now, startedAt, deadline time.Duration
+	host                     loop.HostSummary
+	ownMessages              []*message // sent to this host
+
+	replicas       replicas
+	surveys        surveys
+	client         client
+	server         server
+	planner        planner
+	initialization initialization
+	founding       survey
+	calls          []*Call
+	clusterErrText string
+}
+
+// NewAgent returns the agent of a host that has recovered stored. now is the loop's monotonic time.
+func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent {
+	a := &Agent{
+		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
+		stored: &config.Registry.content, now: now, startedAt: now,
+		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
+		client: client{hosts: map[wire.HostID]HostRecord{}},
+	}
+	for _, peer := range stored.Peers {
+		if peer.Watermark.IsRevocation() {
+			a.givenUpHosts = append(a.givenUpHosts, peer.Host)
+		}
+	}
+	a.acceptedLoss = a.stored.AcceptedLoss
+	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
+	return a
+}
+
+// Step processes what the loop has observed, and does everything that is due at the monotonic time now.
+func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
+	a.now = now
+	a.deadline = raft.Never
+	if observations.Host != nil {
+		a.observeHost(*observations.Host)
+	}
+	for i := range observations.Replicas {
+		a.observeReplica(&observations.Replicas[i])
+	}
+	for _, id := range observations.ContactedGroups {
+		a.handleContactedGroup(id)
+	}
+	a.maintainCatalogReplica()
+	for _, received := range observations.Messages {
+		a.receiveMessage(received)
+	}
+	a.receiveOwnMessages()
+	if observations.NewerPeer != 0 {
+		a.sendSurvey(observations.NewerPeer, surveyRequest{})
+		a.client.isSyncDue = true
+	}
+	a.finishServedRequests()
+	a.advanceLocalCalls()
+	if a.host.IsVerified {
+		a.discoverCatalog()
+		a.advanceInitialization()
+		a.reviewReplicas()
+		a.advanceExchange()
+		a.maintainCatalogVoters()
+	}
+	a.publishClusterError()
+	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {
+		a.postedRevision = event.Revision
+		a.environment.PostEvent(event)
+	}
+}
+
+// GetDeadline returns the time at which Step must run, even without input. A settled agent has none.
+func (a *Agent) GetDeadline() time.Duration { return a.deadline }
+
+// isDue reports whether time has come. If not, it schedules a step for then.
+func (a *Agent) isDue(time time.Duration) bool {
+	if time > a.now {
+		a.deadline = min(a.deadline, time)
+	}
+	return time <= a.now
+}
+
+// scheduleStep schedules a step after delay, and returns its time.
+func (a *Agent) scheduleStep(delay time.Duration) time.Duration {
+	a.deadline = min(a.deadline, a.now+delay)
+	return a.now + delay
+}
+
+func (a *Agent) isInitialized() bool { return a.host.Incarnation != 0 }
+
+func (a *Agent) observeHost(host loop.HostSummary) {
+	previous := a.host
+	a.host = host
+	if host.IdentityResets != previous.IdentityResets {
+		a.registry.update(func(content *registryContent) { content.MayLackGroups = true })
+		a.abandonExchange() // it may offer ids that are void now
+	}
+	if host.Incarnation != previous.Incarnation {
+		a.registry.setIncarnation(host.Incarnation)
+		a.abandonExchange()
+		a.surveys.discovery = survey{}
+		if host.Incarnation != wire.InheritedIncarnation {
+			a.learnCatalog(&Members{Lineage: host.Incarnation})
+		}
+		a.shareIncarnation()
+	}
+}
+
+// learnCatalog binds the host to the catalog with members, unless it knows a later catalog or membership.
+func (a *Agent) learnCatalog(members *Members) {
+	known := &a.stored.Catalog
+	isNewLineage := members.Lineage > known.Lineage
+	isFirst := len(known.Voters) == 0 && len(members.Voters) > 0
+	isNewer := members.Lineage == known.Lineage && (members.Index > known.Index || isFirst)
+	if !isNewLineage && !isNewer {
+		return
+	}
+	a.rememberHosts(members.ListHosts())
+	if isNewLineage && a.server.state != nil {
+		a.rememberHosts(a.server.state.listHosts())
+	}
+	revision := a.registry.update(func(content *registryContent) {
+		content.Catalog = *members
+		if isNewLineage {
+			content.Epoch = 0
+		}
+	})
+	if isNewLineage {
+		a.restartClient(revision)
+	}
+}

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Call is an operation of an Agent. The agent owns its fields until Done is closed.
+type Call struct {
+	Done chan struct{}
+	// Err is the result. Until then it says what the call is waiting for, or is nil.
+	Err error
+	// Groups holds the records that the operation returns.
+	Groups []*GroupRecord
+
+	// advance, if set, runs in every step. Otherwise the call takes part in exchanges, with query and action, and
+	// handleAnswer gets each answer.
+	advance      func(*Call)
+	handleAnswer func(*Call, *answer)
+	query        query
+	action       *action
+	nextAt       time.Duration // of the call's next exchange
+	isDone       bool
+}
+
+func (a *Agent) startCall(call *Call) *Call {
+	call.Done = make(chan struct{})
+	a.calls = append(a.calls, call)
+	a.environment.Wake()
+	return call
+}
+
+func (a *Agent) startLocalCall(advance func(*Call)) *Call {
+	return a.startCall(&Call{advance: advance})
+}
+
+func (c *Call) finish(err error) {
+	if !c.isDone {
+		c.isDone = true
+		c.Err = err
+		close(c.Done)
+	}
+}
+
+// Cancel ends call with cause and with what it was waiting for. A request that has been sent may still take effect.
+func (a *Agent) Cancel(call *Call, cause error) {
+	if call.isDone {
+		return
+	}
+	reason := call.Err
+	if call.handleAnswer != nil {
+		reason = cmp.Or(a.describeUnavailability(), reason)
+	}
+	if reason != nil {
+		cause = fmt.Errorf("%w: %w", cause, reason)
+	}
+	call.finish(cause)
+	if current := a.client.current; call.action != nil && current != nil && slices.Contains(current.calls, call) {
+		a.abandonExchange()
+	}
+	a.environment.Wake()
+}
+
+func (a *Agent) advanceLocalCalls() {
+	for _, call := range a.calls {
+		if call.advance != nil && !call.isDone {
+			call.advance(call)
+		}
+	}
+	a.calls = slices.DeleteFunc(a.calls, func(call *Call) bool { return call.isDone })
+}

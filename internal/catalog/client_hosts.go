@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// buildRegistration returns the host's registration. During a fill it names every host that may store a group: those
+// of the address book, of the stored memberships, and of the earlier catalogs.
+func (a *Agent) buildRegistration() *registration {
+	r := &registration{HostSettings: a.config.Settings, JoinedAt: a.stored.JoinedAt, Version: a.client.version}
+	if !a.client.isFilling {
+		return r
+	}
+	peers, hosts := a.registry.getPeers(), a.listKnownHosts()
+	for host, peer := range peers {
+		if peer.State != "" && host != a.self {
+			hosts = append(hosts, host)
+		}
+	}
+	for _, host := range sortHosts(append(hosts, a.givenUpHosts...)) {
+		named := HostRecord{ID: host, State: HostAwaited, Exclusion: peers[host].Exclusion}
+		named.Address = a.registry.getSharedAddress(host)
+		if peers[host].State == HostLost || slices.Contains(a.givenUpHosts, host) {
+			named.State = HostLost
+		}
+		r.Named = append(r.Named, named)
+	}
+	return r
+}
+
+// rememberHosts makes buildRegistration name hosts from now on.
+func (a *Agent) rememberHosts(hosts []wire.HostID) {
+	for _, host := range hosts {
+		a.registry.updatePeer(host, func(peer *peerRecord) { peer.State = cmp.Or(peer.State, HostAwaited) })
+	}
+}
+
+// storeHosts keeps the host-level part of an answer.
+func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
+	c := &a.client
+	for _, record := range received.Hosts {
+		c.hosts[record.ID] = record
+		a.storePeer(&record)
+	}
+	own := c.hosts[a.self]
+	if own.State == HostAwaited {
+		c.registeredRevision = 0
+	}
+	isRegistered := hasRegistered && own.State != HostAwaited || own.State == HostActive && own.isEqualTo(&a.config.Settings)
+	isNewlyRegistered := isRegistered && c.registeredRevision == 0
+	if received.Epoch == a.stored.Epoch && !a.stored.IsNew && !isNewlyRegistered {
+		return
+	}
+	revision := a.registry.update(func(content *registryContent) {
+		content.Epoch = received.Epoch
+		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
+		if content.IsNew {
+			content.IsNew = false
+			content.JoinedAt = wire.CatalogStamp{Lineage: content.Catalog.Lineage, Epoch: received.Epoch}
+		}
+	})
+	if c.isFilling {
+		c.requiredRevision = revision
+	}
+	if isNewlyRegistered {
+		c.registeredRevision = revision
+	}
+}
+
+func (a *Agent) storePeer(record *HostRecord) {
+	var hasNewAddress, hasNewExclusion bool
+	a.registry.updatePeer(record.ID, func(peer *peerRecord) {
+		hasNewAddress = record.Address != "" && record.Address != peer.Registered
+		if hasNewAddress {
+			peer.Registered = record.Address
+		}
+		// A catalog that is being filled may not have been told of an exclusion yet.
+		previous := peer.Exclusion
+		peer.merge(record.Exclusion)
+		hasNewExclusion = peer.Exclusion != previous
+		peer.State = record.State
+	})
+	if hasNewExclusion {
+		a.environment.Disconnect(record.ID)
+	} else if hasNewAddress {
+		a.environment.Redial(record.ID)
+	}
+}
+
+// canEnroll reports whether the catalog would create a group for this host now.
+func (a *Agent) canEnroll() bool {
+	c := &a.client
+	return c.registeredRevision != 0 && a.host.DurableRevision >= c.registeredRevision && !c.isFilling
+}
+
+// describeFill returns what the fill of the catalog is waiting for, or nil.
+func (a *Agent) describeFill() error {
+	if !a.client.isFilling {
+		return nil
+	}
+	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; start them, "+
+		"or, if their data is lost for good, run `termraft hosts declare-lost` (Host.DeclareHostLost)",
+		listAwaitedHosts(a.client.hosts))
+}

@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"encoding/json"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// command is one entry of the catalog's log. Applying it again, at any later time, does no harm.
+type command struct {
+	Host wire.HostID `json:"host"`
+	// The server sets CatalogLineage and CatalogHosts from its membership, and Random for the lineages of new groups.
+	CatalogLineage uint64        `json:"catalog_lineage"`
+	CatalogHosts   []wire.HostID `json:"catalog_hosts"`
+	Random         uint64        `json:"random"`
+
+	Reports      []report      `json:"reports,omitempty"`
+	Registration *registration `json:"registration,omitempty"`
+	Actions      []action      `json:"actions,omitempty"`
+	Enrollments  []Enrollment  `json:"enrollments,omitempty"`
+}
+
+func (c *command) isEmpty() bool {
+	return c.Registration == nil && len(c.Reports)+len(c.Actions)+len(c.Enrollments) == 0
+}
+
+// report describes a stored replica. A tombstone has no Members.
+type report struct {
+	Group wire.GroupID `json:"group"`
+	Members
+	IsDestroyed bool `json:"destroyed,omitempty"`
+}
+
+// registration says that the host has reported all its stored replicas.
+type registration struct {
+	HostSettings
+	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	Version  uint64            `json:"version"` // of the last answer that the host has stored
+	// Named lists the other hosts that the host knows to be part of the cluster. It is sent only during a fill.
+	Named []HostRecord `json:"named,omitempty"`
+}
+
+type actionKind string
+
+const (
+	actionCreate          actionKind = "create"
+	actionDestroy         actionKind = "destroy"
+	actionDeclareLost     actionKind = "declare_lost"
+	actionDecommission    actionKind = "decommission"
+	actionFinalizeUpgrade actionKind = "finalize_upgrade"
+)
+
+// action is an operator's request.
+type action struct {
+	Kind  actionKind   `json:"kind"`
+	Host  wire.HostID  `json:"host,omitempty"`
+	Group wire.GroupID `json:"group,omitempty"`
+	// Generation, State and Lineage are those that the group's record must have. For a host's record, Generation is
+	// its Version.
+	Generation uint64     `json:"generation,omitempty"`
+	State      GroupState `json:"state,omitempty"`
+	Lineage    uint64     `json:"lineage,omitempty"`
+
+	Voters    []wire.HostID `json:"voters,omitempty"`
+	RequestID uint64        `json:"request,omitempty"`
+	// MinTerm is the least first term of a group whose id has been used before.
+	MinTerm uint64 `json:"min_term,omitempty"`
+}
+
+// encodeJSON encodes one of this package's types. They hold only integers, strings and collections, so it cannot fail.
+func encodeJSON[T command | message | stateContent | registryContent | greeting](value *T) []byte {
+	data, _ := json.Marshal(value)
+	return data
+}

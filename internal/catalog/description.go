@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Description is what a host knows about its cluster.
+type Description struct {
+	Incarnation uint64
+	Catalog     Members
+	Hosts       []HostRecord // ascending
+	// LocalGroups holds the memberships of the replicas on this host, in ascending order.
+	LocalGroups []*GroupRecord
+}
+
+// Describe returns what the host has stored, and what the catalog has last said.
+func (a *Agent) Describe() Description {
+	d := Description{Incarnation: a.host.Incarnation, Catalog: a.stored.Catalog}
+	peers := a.registry.getPeers()
+	for _, host := range slices.Sorted(maps.Keys(peers)) {
+		if record, exists := a.client.hosts[host]; exists {
+			d.Hosts = append(d.Hosts, record)
+		} else if peer := peers[host]; peer.State != "" {
+			d.Hosts = append(d.Hosts, HostRecord{ID: host, State: peer.State, HostSettings: HostSettings{Address: peer.Registered}})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {
+		if summary := &a.replicas.byID[id].summary; summary.Latest != nil && !summary.IsRemoved {
+			d.LocalGroups = append(d.LocalGroups, &GroupRecord{ID: id, Members: describeMembership(summary.Latest, false)})
+		}
+	}
+	return d
+}
+
+// GetHealth reports whether the host is initialized, and why it could create no group now.
+func (a *Agent) GetHealth() (isInitialized bool, err error) {
+	return a.isInitialized(), cmp.Or(a.describeUnavailability(), a.describeFill())
+}

@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Only the lowest initial voter begins the catalog's log, at most once for each of its replica ids, and only after all
+// initial voters have said that their replicas are empty. Consent by a majority would fork or deadlock; see spec/.
+
+// ErrClusterExists says that this host, or one that it reaches, is initialized.
+var ErrClusterExists = errors.New("the cluster is already initialized")
+
+// initStatus says why an initialization has not finished.
+type initStatus struct {
+	Reason           string        `json:"reason,omitempty"`
+	InitializedHosts []wire.HostID `json:"initialized_hosts,omitempty"`
+}
+
+type initialization struct {
+	// requestedUntil is when the lowest initial voter stops, unless the caller asks again.
+	requestedUntil             time.Duration
+	contactSurvey, voterSurvey survey
+	status                     initStatus
+	// isDiscarding says that the host has asked the loop to delete an earlier first entry.
+	isDiscarding bool
+	// receivedStatus is the caller's copy of status.
+	receivedStatus *initStatus
+}
+
+// InitCluster begins the initialization of a new cluster.
+func (a *Agent) InitCluster() *Call {
+	var contacts survey
+	var nextRequestAt time.Duration
+	a.initialization.receivedStatus = nil
+	return a.startLocalCall(func(call *Call) {
+		hasRequested := nextRequestAt != 0
+		if a.isInitialized() && hasRequested {
+			call.finish(nil)
+			return
+		}
+		if a.isInitialized() {
+			call.finish(ErrClusterExists)
+			return
+		}
+		coordinator := a.registry.listInitialVoters()[0]
+		status := cmp.Or(a.initialization.receivedStatus,
+			&initStatus{Reason: fmt.Sprintf("waiting for hosts [%d]", coordinator)})
+		if !hasRequested {
+			isComplete := a.advanceSurvey(&contacts, a.registry.ListContacts(), surveyRequest{})
+			status = &initStatus{Reason: status.Reason, InitializedHosts: a.listInitializedAnswers(&contacts)}
+			if !isComplete && len(status.InitializedHosts) == 0 {
+				return
+			}
+		}
+		if len(status.InitializedHosts) > 0 {
+			call.finish(fmt.Errorf("%w: on hosts %v", ErrClusterExists, status.InitializedHosts))
+			return
+		}
+		call.Err = errors.New(status.Reason)
+		if a.isDue(nextRequestAt) {
+			nextRequestAt = a.scheduleStep(a.config.ElectionTimeout / 8)
+			a.send(coordinator, &message{IsInitRequest: true})
+		}
+	})
+}
+
+func (a *Agent) listInitializedAnswers(s *survey) []wire.HostID {
+	return a.listContacts(func(c *contact) bool { return s.isAnsweredBy(c) && c.incarnation != 0 })
+}
+
+func (a *Agent) handleInitRequest(from wire.HostID) {
+	i := &a.initialization
+	if a.now >= i.requestedUntil {
+		*i = initialization{receivedStatus: i.receivedStatus, status: initStatus{Reason: "asking the other hosts"}}
+	}
+	i.requestedUntil = a.now + a.config.ElectionTimeout
+	a.send(from, &message{InitStatus: new(i.status)})
+}
+
+// advanceInitialization is the lowest initial voter's part of InitCluster.
+func (a *Agent) advanceInitialization() {
+	i := &a.initialization
+	if a.isInitialized() || a.now >= i.requestedUntil {
+		return
+	}
+	voters, earlier := a.registry.listInitialVoters(), a.server.summary.Latest
+	isComplete := a.advanceSurvey(&i.contactSurvey, a.registry.ListContacts(), surveyRequest{})
+	a.advanceSurvey(&i.voterSurvey, voters, surveyRequest{IsForInit: true})
+	initialized := a.listInitializedAnswers(&i.contactSurvey)
+	members, err := a.collectEmptyVoters(voters)
+	switch {
+	case len(initialized) > 0:
+		if earlier == nil { // otherwise that entry may have committed, under another leader
+			i.status.InitializedHosts = initialized
+		}
+	case earlier != nil:
+		i.status.Reason = fmt.Sprintf("waiting for a majority of hosts %v", voters)
+		// An interrupted initialization may name ids that have been lost since. It starts again, with new answers.
+		if err == nil && !slices.Equal(members[1:], earlier.Voters[1:]) {
+			a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: earlier.Lineage, IsAbandoned: true})
+			i.isDiscarding = true
+		}
+	case i.isDiscarding:
+		i.isDiscarding = false
+		i.voterSurvey = survey{}
+		a.scheduleStep(0)
+	case err != nil:
+		i.status.Reason = err.Error()
+	case isComplete && members[0].Replica != 0:
+		a.beginCatalogLog(0, members)
+	}
+}
+
+// collectEmptyVoters returns the replica ids of voters, or why one of the other voters cannot take part.
+func (a *Agent) collectEmptyVoters(voters []wire.HostID) (members []wire.Member, err error) {
+	if voters[0] != a.self {
+		return nil, fmt.Errorf("the hosts have different Peers: the lowest hosts are %v on host %d", voters, a.self)
+	}
+	var missingHosts []wire.HostID
+	for _, host := range voters {
+		switch c := a.getContact(host); {
+		case host == a.self:
+			members = append(members, wire.Member{Host: host, Replica: a.server.summary.EmptyID})
+		case !a.initialization.voterSurvey.isAnsweredBy(c) || c.answer.EmptyID == 0:
+			missingHosts = append(missingHosts, host)
+		case !slices.Equal(c.answer.InitialVoters, voters):
+			return nil, fmt.Errorf("the hosts have different Peers: the lowest hosts are %v on host %d, and %v on host %d",
+				voters, a.self, c.answer.InitialVoters, host)
+		default:
+			members = append(members, wire.Member{Host: host, Replica: c.answer.EmptyID})
+		}
+	}
+	if len(missingHosts) > 0 {
+		return nil, fmt.Errorf("waiting for hosts %v, which must run with empty data directories", missingHosts)
+	}
+	return members, nil
+}

@@ -1,0 +1,141 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The errors of the operations on groups.
+var (
+	ErrGroupExists   = errors.New("the group exists already")
+	ErrGroupNotFound = errors.New("the group does not exist")
+)
+
+// destroyRequest asks a member of a group to commit the group's last membership.
+type destroyRequest struct {
+	Group   wire.GroupID `json:"group"`
+	Lineage uint64       `json:"lineage"`
+}
+
+// startGroupCall starts a call that passes the record of id to handleRecord after each of its exchanges.
+func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, record *GroupRecord)) *Call {
+	pollInterval := a.config.ElectionTimeout / 256
+	return a.startCall(&Call{
+		query: query{Groups: []wire.GroupID{id}},
+		handleAnswer: func(call *Call, received *answer) {
+			call.action = nil
+			handleRecord(call, cmp.Or(received.findGroup(id), &GroupRecord{ID: id, State: GroupPending}))
+			if call.action == nil {
+				call.nextAt = a.now + pollInterval
+				pollInterval = min(2*pollInterval, a.config.ElectionTimeout/2)
+			}
+		},
+	})
+}
+
+// CreateGroup begins the creation of a group with voters, in ascending order. It replaces an unfinished request.
+func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID) *Call {
+	var sent *action
+	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		isOwn := sent != nil && record.RequestID == sent.RequestID
+		switch {
+		case record.State == GroupCreated && isOwn:
+			call.finish(nil)
+		case record.State == GroupCreated:
+			call.finish(ErrGroupExists)
+		case sent == nil || record.Generation == sent.Generation:
+			sent = a.buildCreateAction(record, voters)
+			call.action = sent
+		case record.State == GroupDestroyed:
+			call.finish(errGroupDestroyed)
+		default:
+			call.Err = cmp.Or(a.describeFill(), record.describeWait(record.RequestedVoters))
+			for _, host := range record.RequestedVoters {
+				if record.findEnrollment(host) == nil {
+					a.send(host, &message{IsNotice: true})
+				}
+			}
+		}
+	})
+}
+
+func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID) *action {
+	create := record.buildAction(actionCreate)
+	create.Voters = voters
+	create.RequestID = a.config.Random.Uint64() | 1
+	create.MinTerm = a.environment.GetUnixMicroseconds()
+	return create
+}
+
+// buildAction returns an action that takes effect only if the record is still in the same state.
+func (r *GroupRecord) buildAction(kind actionKind) *action {
+	return &action{Kind: kind, Group: r.ID, Generation: r.Generation, State: r.State, Lineage: r.Lineage}
+}
+
+// DestroyGroup begins the destruction of a group. Unless isForced is set, the group first ends its own log, so that it
+// acknowledges nothing once its id can be used again. Its members then report that to the catalog.
+func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
+	var first *GroupRecord
+	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		first = cmp.Or(first, record)
+		switch {
+		case record.Version == 0:
+			call.finish(ErrGroupNotFound)
+		case record.State == GroupDestroyed || slices.Contains(record.DestroyedLineages, first.Lineage):
+			call.finish(nil)
+		case record.Generation != first.Generation:
+			call.finish(errors.New("another call has created the group meanwhile"))
+		case isForced || record.State == GroupPending:
+			call.action = record.buildAction(actionDestroy)
+		default:
+			call.Err = fmt.Errorf("the group has not committed its end on hosts %v; if it has lost its majority, "+
+				"pass --force (Host.ForceDestroyGroup)", record.Voters)
+			for _, host := range record.Voters {
+				a.send(host, &message{Destroy: &destroyRequest{Group: id, Lineage: record.Lineage}})
+			}
+		}
+	})
+}
+
+func (a *Agent) handleDestroyRequest(destroy *destroyRequest) {
+	r := a.replicas.byID[destroy.Group]
+	if r != nil && r.summary.Group != nil && r.summary.Latest != nil && r.summary.Latest.Lineage == destroy.Lineage {
+		change := wire.MembershipChange{Kind: wire.ChangeDestroy}
+		a.environment.Submit(r.summary.Group, &request.Request{EntryKind: wire.EntryMembership, Data: change.AppendTo(nil)})
+	}
+}
+
+// LocateGroup begins the lookup of a group's record.
+func (a *Agent) LocateGroup(id wire.GroupID) *Call {
+	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		if id == wire.CatalogGroup {
+			record = &GroupRecord{Members: a.stored.Catalog}
+		}
+		switch {
+		case record.State == GroupCreated:
+			call.Groups = []*GroupRecord{record}
+			call.finish(nil)
+		case a.client.isFilling && record.State == GroupPending:
+			call.Err = a.describeFill()
+		default:
+			call.finish(ErrGroupNotFound)
+		}
+	})
+}
+
+// Synchronize begins a call that ends once the agent knows everything that the catalog had committed before.
+// If listsGroups is set, it returns every record.
+func (a *Agent) Synchronize(listsGroups bool) *Call {
+	return a.startCall(&Call{
+		query: query{AllGroups: listsGroups},
+		handleAnswer: func(call *Call, received *answer) {
+			call.Groups = received.Groups
+			call.finish(nil)
+		},
+	})
+}

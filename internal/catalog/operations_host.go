@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// startAction begins a call that ends once requested has been applied.
+func (a *Agent) startAction(requested *action) *Call {
+	return a.startCall(&Call{action: requested, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }})
+}
+
+// DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
+func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
+	return a.startCall(&Call{handleAnswer: func(call *Call, _ *answer) {
+		switch record, exists := a.client.hosts[host]; {
+		case !exists:
+			call.finish(fmt.Errorf("the catalog has no host %d", host))
+		case record.IsDecommissioned || record.State == HostLost && call.action != nil:
+			call.finish(nil)
+		default:
+			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
+		}
+	}})
+}
+
+// DecommissionHost begins the permanent exclusion of host, which must be a member of no group.
+func (a *Agent) DecommissionHost(host wire.HostID) *Call {
+	var failAt time.Duration
+	return a.startCall(&Call{
+		query: query{GroupsOf: []wire.HostID{host}}, action: &action{Kind: actionDecommission, Host: host},
+		handleAnswer: func(call *Call, received *answer) {
+			// The report of a removal may be on its way.
+			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
+			call.nextAt = a.now + a.config.ElectionTimeout/8
+			i := slices.IndexFunc(received.Groups, func(record *GroupRecord) bool { return record.hasHost(host) })
+			switch {
+			case a.client.hosts[host].IsDecommissioned:
+				call.finish(nil)
+			case i < 0:
+				call.Err = fmt.Errorf("the catalog has not moved off host %d", host)
+			case a.now >= failAt:
+				call.finish(fmt.Errorf("%w: host %d is a member of group %d; replace or remove it first",
+					request.ErrInvalidChange, host, received.Groups[i].ID))
+			}
+		},
+	})
+}
+
+// FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum.
+func (a *Agent) FinalizeUpgrade() *Call { return a.startAction(&action{Kind: actionFinalizeUpgrade}) }
+
+// RebuildCatalog begins the replacement of a catalog that has lost its majority. It fails if that catalog answers.
+func (a *Agent) RebuildCatalog() *Call {
+	var hosts survey
+	lineage := a.stored.Catalog.Lineage
+	hasBegun := false
+	return a.startCall(&Call{
+		handleAnswer: func(call *Call, _ *answer) {
+			call.finish(fmt.Errorf("the catalog on hosts %v has a majority", a.stored.Catalog.Voters))
+		},
+		advance: func(call *Call) {
+			switch {
+			case !a.isInitialized():
+				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
+			case a.stored.Catalog.Lineage != lineage && hasBegun:
+				call.finish(nil)
+			case a.stored.Catalog.Lineage != lineage:
+				lineage = a.stored.Catalog.Lineage
+				hosts = survey{}
+				a.scheduleStep(0)
+			default:
+				a.advanceSurvey(&hosts, a.listKnownHosts(), surveyRequest{})
+				// Each member gets an attempt to answer, and the catalog the time for an election.
+				if a.isDue(hosts.startedAt + maxVoterCount*a.config.ElectionTimeout) {
+					hasBegun = true
+					a.foundCatalog()
+				}
+			}
+		},
+	})
+}
+
+// WaitUntilStored begins a call that ends once revision of the registry is durable.
+func (a *Agent) WaitUntilStored(revision uint64) *Call {
+	return a.startLocalCall(func(call *Call) {
+		if a.host.DurableRevision >= revision {
+			call.finish(nil)
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// reconcileReplica takes the next step towards agreement between the stored replica and the catalog's record.
+func (a *Agent) reconcileReplica(r *replica) {
+	if !a.host.IsVerified {
+		return // the disk may have been rolled back
+	}
+	summary, record := &r.summary, cmp.Or(r.record, &absentRecord)
+	switch {
+	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage):
+		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, Lineage: summary.Latest.Lineage})
+		return
+	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID):
+		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
+		return
+	case len(a.listCreationVoters(r)) > 0:
+		a.replicas.hasUnsettled = true
+		if !r.isStored {
+			a.environment.PostEvent(loop.CreateReplica{ID: r.id})
+		}
+	}
+	isMissing := summary.Group == nil && r.shouldRun(a.self)
+	// The program gets time to start its groups itself.
+	if isMissing && a.now >= a.startedAt+a.config.ElectionTimeout/2 {
+		a.environment.RequestStart(r.id)
+	}
+	// Either may be the result of a removal of which this host has not heard.
+	needsLookup := summary.IsLeaderOverdue || isMissing && summary.Latest == nil
+	a.replicas.hasUnsettled = a.replicas.hasUnsettled || isMissing || needsLookup
+	if needsLookup && a.now >= r.lookupAt {
+		r.lookupAt = a.now + 3*a.config.ElectionTimeout
+		a.queueReplica(r)
+	}
+	if a.findUnreported(r) != nil || a.findMissingEnrollment(r) != nil {
+		a.queueReplica(r)
+	}
+	if summary.Group != nil {
+		a.updateHint(r, record)
+		a.recreateIfAccepted(r, record)
+	}
+}
+
+// absentRecord stands for the record of a group that the catalog does not have, or has not sent.
+var absentRecord = GroupRecord{State: GroupPending}
+
+// tombstoneMembership stands for a tombstone where a membership is expected.
+var tombstoneMembership = &wire.Membership{}
+
+// findUnreported returns the membership of r if the catalog may not know it, and nil otherwise.
+func (a *Agent) findUnreported(r *replica) *wire.Membership {
+	membership := cmp.Or(r.summary.Committed, r.summary.Latest)
+	if r.summary.IsTombstone && r.record == nil && needsFill(a.stored.Catalog.Lineage) {
+		membership = tombstoneMembership
+	}
+	if a.client.version == 0 || membership == nil || membership == r.reported {
+		return nil
+	}
+	if r.record != nil && r.record.Lineage == membership.Lineage &&
+		(r.summary.Committed == nil || r.record.Index >= membership.Position.Index) {
+		return nil
+	}
+	return membership
+}
+
+func (r *replica) buildReport(membership *wire.Membership) report {
+	isCommitted := r.summary.Committed != nil
+	return report{
+		Group: r.id, Members: describeMembership(membership, isCommitted), IsDestroyed: isCommitted && membership.Destroyed,
+	}
+}
+
+// listCreationVoters returns the initial voters if this host is one of them, and the group may not exist yet.
+func (a *Agent) listCreationVoters(r *replica) []wire.HostID {
+	record := cmp.Or(r.record, &absentRecord)
+	voters := record.RequestedVoters
+	if voters == nil && r.summary.Group != nil {
+		voters = r.summary.Group.InitialVoters
+	}
+	if record.State != GroupPending || r.summary.Latest != nil || !slices.Contains(voters, a.self) {
+		return nil
+	}
+	return voters
+}
+
+// findMissingEnrollment returns the enrollment of r if the catalog needs it, and nil otherwise.
+func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
+	voters, record := a.listCreationVoters(r), cmp.Or(r.record, &absentRecord)
+	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() {
+		return nil
+	}
+	known := record.findEnrollment(a.self)
+	if known != nil && known.Replica == r.summary.EmptyID && slices.Equal(known.Voters, voters) {
+		return nil
+	}
+	return &Enrollment{Group: r.id, Host: a.self, Replica: r.summary.EmptyID, Voters: voters, Generation: record.Generation}
+}
+
+var errGroupDestroyed = errors.New("the group was destroyed; " +
+	"only `termraft groups create` (Host.CreateGroup) uses its id again")
+
+// updateHint tells a running replica whom to ask about its group, and why the group does not exist.
+func (a *Agent) updateHint(r *replica, record *GroupRecord) {
+	summary := &r.summary
+	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed}
+	// A host that is waiting to be added must not be told that it is no member.
+	isJoining := summary.Latest == nil && !summary.IsTombstone && !record.hasHost(a.self) &&
+		!slices.Contains(summary.Group.InitialVoters, a.self)
+	if record.State == GroupCreated && !isJoining && (summary.Latest == nil || summary.IsLeaderOverdue) {
+		hint.Exists = true
+		hint.Hosts = record.ListHosts()
+	}
+	// The catalog has been told of this lineage, and has kept another one.
+	hint.IsSuperseded = summary.Committed != nil && summary.Committed == r.reported && record.Lineage != 0 &&
+		record.Lineage != summary.Committed.Lineage
+	var err error
+	if hint.IsDestroyed {
+		err = errGroupDestroyed
+	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.now-r.startedAt >= a.config.ElectionTimeout {
+		if err = a.replicas.creationErr; err == nil && r.record != nil {
+			err = record.describeWait(voters)
+		}
+	}
+	if !reflect.DeepEqual(hint, r.hint) || getErrorText(err) != r.hintErrText {
+		r.hint = hint
+		r.hintErrText = getErrorText(err)
+		a.environment.PostEvent(loop.SetHint{Group: summary.Group, Hint: hint, Err: err})
+	}
+}
+
+// recreateIfAccepted creates a lost group again, if the operator has accepted its loss before this run of the host.
+func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
+	voters := r.summary.Group.InitialVoters
+	if a.acceptedLoss == nil || !r.summary.IsLost || r.isRecreating || !slices.Contains(voters, a.self) {
+		return
+	}
+	if record.State == GroupCreated && (!r.summary.IsTombstone || slices.Contains(a.acceptedLoss.Tombstones, r.id)) {
+		r.isRecreating = true
+		a.startAction(a.buildCreateAction(record, voters))
+	}
+}

@@ -1,0 +1,180 @@
+// Package catalog records which hosts and groups a cluster has, so that no group is created twice.
+//
+// State is the state machine of the catalog, an internal group. Agent is every host's client of it, and its server on
+// the hosts that hold a replica. Registry is what a host stores about its cluster. The package has no goroutine, clock
+// or I/O, so the simulator runs the production code. Nothing here is on the path of a proposal, a read, an election, a
+// membership change or a restart. See journal/catalog.md.
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// HostState is a host's standing in the catalog.
+type HostState string
+
+// The states of a host.
+const (
+	HostAwaited        HostState = "awaited" // named by another host, and has not reported its groups
+	HostActive         HostState = "active"
+	HostLost           HostState = "lost"
+	HostDecommissioned HostState = "decommissioned"
+)
+
+// HostSettings is what a host says about itself.
+type HostSettings struct {
+	Address            string            `json:"address,omitempty"`
+	Zone               string            `json:"zone,omitempty"`
+	Metadata           map[string]string `json:"metadata,omitempty"`
+	MaxProtocolVersion uint64            `json:"max_protocol,omitempty"`
+}
+
+func (s *HostSettings) isEqualTo(other *HostSettings) bool {
+	return s.Address == other.Address && s.Zone == other.Zone && maps.Equal(s.Metadata, other.Metadata) &&
+		s.MaxProtocolVersion == other.MaxProtocolVersion
+}
+
+// Exclusion says under which condition the other hosts refuse a host.
+type Exclusion struct {
+	// LostAt excludes a directory that joined the cluster before it.
+	LostAt           wire.CatalogStamp `json:"lost_at,omitzero"`
+	IsDecommissioned bool              `json:"decommissioned,omitempty"`
+}
+
+func (e *Exclusion) merge(other Exclusion) {
+	e.IsDecommissioned = e.IsDecommissioned || other.IsDecommissioned
+	if other.LostAt.IsNewerThan(e.LostAt) {
+		e.LostAt = other.LostAt
+	}
+}
+
+// HostRecord is the catalog's record of one host.
+type HostRecord struct {
+	ID    wire.HostID `json:"id"`
+	State HostState   `json:"state"`
+	HostSettings
+	Exclusion
+	// JoinedAt changes when the host's directory is emptied.
+	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// IsVacated says that the host has been removed from its last group, so that it may be switched off.
+	IsVacated bool   `json:"vacated,omitempty"`
+	Version   uint64 `json:"version"` // of the state, at the record's last change
+}
+
+// GroupState is the phase of a group id.
+type GroupState uint8
+
+// The states of a group id.
+const (
+	GroupCreated GroupState = iota
+	GroupPending            // some initial voter has not enrolled
+	GroupDestroyed
+)
+
+// Enrollment offers a durable replica id, whose log is empty, for the first entry of a group with Voters.
+type Enrollment struct {
+	Group      wire.GroupID   `json:"group"`
+	Host       wire.HostID    `json:"host"`
+	Replica    wire.ReplicaID `json:"replica"`
+	Voters     []wire.HostID  `json:"voters"`
+	Generation uint64         `json:"generation,omitempty"` // of the record
+}
+
+// GroupRecord is the catalog's record of one group id. A record is immutable: a change replaces it.
+type GroupRecord struct {
+	ID    wire.GroupID `json:"id"`
+	State GroupState   `json:"state,omitempty"`
+	// Generation rises with each request to create or destroy the group. Those are compare-and-set operations on it,
+	// so that a delayed duplicate has no effect.
+	Generation uint64 `json:"generation,omitempty"`
+	Version    uint64 `json:"version"` // of the state, at the record's last change
+	// Members is a hint, except while Replicas is set.
+	Members
+	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
+	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
+	// RequestedVoters and RequestID are those of the last request to create the group.
+	RequestedVoters []wire.HostID `json:"requested,omitempty"`
+	RequestID       uint64        `json:"request,omitempty"`
+	Enrollments     []Enrollment  `json:"enrollments,omitempty"`
+	// DestroyedLineages tells hosts that return later what to delete. Nothing else in the catalog deletes data.
+	DestroyedLineages []uint64 `json:"destroyed,omitempty"`
+}
+
+// Members describes one membership of a group.
+type Members struct {
+	Lineage uint64 `json:"lineage,omitempty"` // zero if only a tombstone is known
+	// Index is zero unless the membership is known to be committed.
+	Index  uint64        `json:"index,omitempty"`
+	Term   uint64        `json:"term,omitempty"`
+	Voters []wire.HostID `json:"voters,omitempty"`
+	// Others holds the learners and the outgoing voters.
+	Others []wire.HostID `json:"others,omitempty"`
+}
+
+func describeMembership(membership *wire.Membership, isCommitted bool) Members {
+	members := Members{Lineage: membership.Lineage, Term: membership.Position.Term}
+	if isCommitted {
+		members.Index = membership.Position.Index
+	}
+	for _, host := range membership.ListHosts() {
+		if slices.ContainsFunc(membership.Voters, func(voter wire.Member) bool { return voter.Host == host }) {
+			members.Voters = append(members.Voters, host)
+		} else {
+			members.Others = append(members.Others, host)
+		}
+	}
+	return members
+}
+
+// ListHosts returns the voters, then the other members.
+func (m *Members) ListHosts() []wire.HostID { return slices.Concat(m.Voters, m.Others) }
+
+func (m *Members) hasHost(host wire.HostID) bool {
+	return slices.Contains(m.Voters, host) || slices.Contains(m.Others, host)
+}
+
+func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
+	for i := range r.Enrollments {
+		if r.Enrollments[i].Host == host {
+			return &r.Enrollments[i]
+		}
+	}
+	return nil
+}
+
+// buildFirstEntry returns the membership with which the group's log begins. Replicas must be set.
+func (r *GroupRecord) buildFirstEntry() *wire.Membership {
+	membership := &wire.Membership{Position: wire.Position{Index: 1, Term: r.Term}, Lineage: r.Lineage}
+	for i, host := range r.Voters {
+		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: r.Replicas[i]})
+	}
+	return membership
+}
+
+// describeWait returns why a pending group with voters has not been created.
+func (r *GroupRecord) describeWait(voters []wire.HostID) error {
+	var missingHosts []wire.HostID
+	for _, host := range voters {
+		if enrollment := r.findEnrollment(host); enrollment == nil {
+			missingHosts = append(missingHosts, host)
+		} else if !slices.Equal(enrollment.Voters, voters) {
+			return fmt.Errorf("host %d was started with different InitialVoters for this group: %v, not %v",
+				host, enrollment.Voters, voters)
+		}
+	}
+	return fmt.Errorf("the group is created once all its initial voters run it; waiting for hosts %v", missingHosts)
+}
+
+// needsFill reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage
+// whose counter is zero.
+func needsFill(lineage uint64) bool { return lineage>>wire.LineageCounterShift > 0 }
+
+// sortHosts sorts hosts in place and drops duplicates.
+func sortHosts(hosts []wire.HostID) []wire.HostID {
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}

@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Registry is what a host stores about its cluster, so that it restarts without the catalog. The agent changes it, and
+// the transport consults it. All its exported methods are safe for concurrent use.
+type Registry struct {
+	config RegistryConfig
+
+	mutex       sync.Mutex
+	content     registryContent
+	incarnation uint64
+	// revision counts the changes of content.
+	revision uint64
+}
+
+// RegistryConfig holds the settings of a Registry.
+type RegistryConfig struct {
+	Host wire.HostID
+	// Address is the one that the host announces, or empty.
+	Address string
+	// Peers holds the configured addresses.
+	Peers map[wire.HostID]string
+	// OnChange is called when there is something to store. It must not block.
+	OnChange func()
+}
+
+type registryContent struct {
+	// Catalog is the latest known membership of the catalog to which the host is bound. The host takes nothing from a
+	// catalog with a lower lineage.
+	Catalog            Members `json:"catalog,omitzero"`
+	Epoch              uint64  `json:"epoch,omitempty"`
+	MinProtocolVersion uint64  `json:"min_protocol,omitempty"`
+	// IsNew says that the directory began empty and has not reached the catalog. JoinedAt is when it did.
+	IsNew    bool              `json:"new,omitempty"`
+	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// MayLackGroups says that the host may be a member of groups that it does not store.
+	MayLackGroups bool                       `json:"may_lack_groups,omitempty"`
+	AcceptedLoss  *acceptedLoss              `json:"accepted_loss,omitempty"`
+	Peers         map[wire.HostID]peerRecord `json:"peers,omitempty"`
+}
+
+// acceptedLoss lets the next run of the host create lost groups again.
+type acceptedLoss struct {
+	Tombstones []wire.GroupID `json:"tombstones,omitempty"`
+}
+
+type peerRecord struct {
+	// Override replaces the configured address for as long as that is OverriddenAddress. IsRemoved drops it instead.
+	Override          string `json:"override,omitempty"`
+	OverriddenAddress string `json:"overridden,omitempty"`
+	IsRemoved         bool   `json:"removed,omitempty"`
+	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
+	Announced  string `json:"announced,omitempty"`
+	Registered string `json:"registered,omitempty"`
+	// State is empty unless a catalog has listed the peer, or the founding of one has found it.
+	State HostState `json:"state,omitempty"`
+	Exclusion
+}
+
+func decodeRegistry(state *wire.HostState) (registryContent, error) {
+	content := registryContent{Peers: map[wire.HostID]peerRecord{}}
+	if len(state.Registry) > 0 {
+		if err := json.Unmarshal(state.Registry, &content); err != nil {
+			return content, fmt.Errorf("decode the stored cluster state: %w", err)
+		}
+	}
+	return content, nil
+}
+
+// NewRegistry returns the registry that state holds.
+func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error) {
+	content, err := decodeRegistry(state)
+	if state.Incarnation == 0 {
+		content.IsNew = true
+		content.MayLackGroups = true
+	}
+	for host, peer := range content.Peers {
+		if peer.OverriddenAddress != config.Peers[host] && config.Peers[host] != "" {
+			peer.Override = ""
+			peer.IsRemoved = false
+			content.Peers[host] = peer
+		}
+	}
+	return &Registry{config: config, content: content, incarnation: state.Incarnation, revision: 1}, err
+}
+
+// AcceptLoss changes state so that the host's next run creates the groups again that it starts as an initial voter,
+// and of which no member has any data. If the host has a tombstone of a group, tombstones must list it.
+func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
+	content, err := decodeRegistry(state)
+	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
+	state.Registry = encodeJSON(&content)
+	return err
+}
+
+// update calls change, and returns the revision that covers it.
+func (r *Registry) update(change func(*registryContent)) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.content)
+	r.revision++
+	return r.revision
+}
+
+// updatePeer calls change, and returns the revision that covers it and whether it had any effect.
+func (r *Registry) updatePeer(host wire.HostID, change func(*peerRecord)) (revision uint64, hasChanged bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer := r.content.Peers[host]
+	change(&peer)
+	if hasChanged = peer != r.content.Peers[host]; hasChanged {
+		r.content.Peers[host] = peer
+		r.revision++
+		r.config.OnChange()
+	}
+	return r.revision, hasChanged
+}
+
+func (r *Registry) getPeers() map[wire.HostID]peerRecord {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.content.Peers)
+}
+
+// encodeIfChanged returns the event that stores the registry, unless storedRevision is the current one.
+func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegistry, hasChanged bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.revision == storedRevision {
+		return event, false
+	}
+	// Both terms of the sum only rise, so a change of the catalog's members spreads like any other.
+	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
+	return loop.StoreRegistry{Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp}, true
+}
+
+// GetMinProtocolVersion returns the lowest protocol version that the cluster accepts, or zero if it has set none.
+func (r *Registry) GetMinProtocolVersion() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.content.MinProtocolVersion
+}

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// getLocalAddress returns the address that this host was given for host. The caller holds the mutex.
+func (r *Registry) getLocalAddress(host wire.HostID) string {
+	peer := r.content.Peers[host]
+	if peer.IsRemoved {
+		return ""
+	}
+	return cmp.Or(peer.Override, r.config.Peers[host])
+}
+
+// GetAddresses returns the addresses at which to dial host. The local one comes first, because hosts may reach one peer
+// by different routes.
+func (r *Registry) GetAddresses(host wire.HostID) (addresses []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer := r.content.Peers[host]
+	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered} {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// getSharedAddress returns the address of host that is most likely to work on another host.
+func (r *Registry) getSharedAddress(host wire.HostID) string {
+	if host == r.config.Host {
+		return r.config.Address
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer := r.content.Peers[host]
+	return cmp.Or(peer.Announced, peer.Registered, r.getLocalAddress(host))
+}
+
+// getBookAddress returns the preferred address of host, unless it was removed or decommissioned. The caller holds the
+// mutex.
+func (r *Registry) getBookAddress(host wire.HostID) string {
+	peer := r.content.Peers[host]
+	if peer.IsRemoved || peer.IsDecommissioned {
+		return ""
+	}
+	return cmp.Or(r.getLocalAddress(host), peer.Announced, peer.Registered)
+}
+
+// HasAddress reports whether the address book lists host.
+func (r *Registry) HasAddress(host wire.HostID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getBookAddress(host) != ""
+}
+
+// GetAddressBook returns the preferred address of each host, other than removed and decommissioned ones.
+func (r *Registry) GetAddressBook() map[wire.HostID]string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	book := map[wire.HostID]string{}
+	for _, host := range r.listHosts() {
+		if address := r.getBookAddress(host); address != "" {
+			book[host] = address
+		}
+	}
+	return book
+}
+
+// listHosts returns the configured and the stored hosts, with duplicates. The caller holds the mutex.
+func (r *Registry) listHosts() []wire.HostID {
+	return slices.AppendSeq(slices.Collect(maps.Keys(r.config.Peers)), maps.Keys(r.content.Peers))
+}
+
+// SetAddress sets the local address of host, or removes host from the address book if address is empty. It returns the
+// revision that covers the change.
+func (r *Registry) SetAddress(host wire.HostID, address string) uint64 {
+	revision, _ := r.updatePeer(host, func(peer *peerRecord) {
+		peer.Override = address
+		peer.OverriddenAddress = r.config.Peers[host]
+		peer.IsRemoved = address == ""
+	})
+	return revision
+}
+
+// maxVoterCount is the number of voters that the catalog keeps, if the cluster has that many hosts.
+const maxVoterCount = 5
+
+// listInitialVoters returns the lowest hosts among this one and those for which it was given an address.
+func (r *Registry) listInitialVoters() []wire.HostID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	hosts := slices.DeleteFunc(r.listHosts(), func(host wire.HostID) bool { return r.getLocalAddress(host) == "" })
+	hosts = sortHosts(append(hosts, r.config.Host))
+	return hosts[:min(len(hosts), maxVoterCount)]
+}
+
+// maxContactCount bounds the hosts that one host asks at its start, so that connections do not grow with the square of
+// the cluster's size.
+const maxContactCount = 32
+
+// ListContacts returns the other hosts of the address book. From a larger book than maxContactCount it takes those at
+// doubling distances from this host, so that news reaches every host in a logarithmic number of steps.
+func (r *Registry) ListContacts() []wire.HostID {
+	book := r.GetAddressBook()
+	delete(book, r.config.Host)
+	hosts := slices.Sorted(maps.Keys(book))
+	if len(hosts) <= maxContactCount {
+		return hosts
+	}
+	next, _ := slices.BinarySearch(hosts, r.config.Host)
+	var contacts []wire.HostID
+	for distance := 1; distance <= len(hosts); distance *= 2 {
+		contacts = append(contacts, hosts[(next+distance-1)%len(hosts)])
+	}
+	return sortHosts(append(contacts, hosts[(next+len(hosts)-1)%len(hosts)]))
+}

@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// greeting is what each side of a connection says about itself in the handshake.
+type greeting struct {
+	Incarnation uint64            `json:"incarnation,omitempty"`
+	Address     string            `json:"address,omitempty"`
+	IsNew       bool              `json:"new,omitempty"`
+	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
+}
+
+// GetGreeting returns this host's part of a handshake.
+func (r *Registry) GetGreeting() []byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return encodeJSON(&greeting{
+		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
+	})
+}
+
+// CheckGreeting returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
+func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
+	var g greeting
+	if err := json.Unmarshal(data, &g); err != nil {
+		return fmt.Errorf("decode the greeting of host %d: %w", host, err)
+	}
+	err := r.checkAdmission(host, &g)
+	if err == nil && g.Address != "" {
+		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })
+	}
+	return err
+}
+
+func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch peer := r.content.Peers[host]; {
+	case g.Incarnation != r.incarnation && g.Incarnation != 0 && r.incarnation != 0:
+		return fmt.Errorf("hosts %d and %d belong to different clusters with the same cluster id "+
+			"(incarnations %x and %x); stop the retired host, or empty its data directory",
+			host, r.config.Host, g.Incarnation, r.incarnation)
+	case peer.IsDecommissioned:
+		return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
+	case !g.IsNew && peer.LostAt.IsNewerThan(g.JoinedAt):
+		return fmt.Errorf("host %d was declared lost; empty its data directory to let it rejoin", host)
+	}
+	return nil
+}
+
+func (r *Registry) setIncarnation(incarnation uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.incarnation = incarnation
+}

@@ -1,0 +1,208 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// replica pairs what this host stores of one group with the catalog's record of it.
+type replica struct {
+	id       wire.GroupID
+	summary  loop.ReplicaSummary
+	isStored bool
+	record   *GroupRecord // nil if the catalog has not sent one
+	// reported is the membership, or tombstoneMembership, that the catalog has last been told. sent is the one in the
+	// current exchange.
+	reported, sent *wire.Membership
+	isQueued       bool
+	// startedAt is when the agent saw the current run of the replica begin.
+	startedAt time.Duration
+	// lookupAt is the earliest time at which a replica without a leader asks for its record again.
+	lookupAt time.Duration
+	// hint and hintErrText are those that the current run has been given.
+	hint        raft.Hint
+	hintErrText string
+	// isRecreating says that an accepted loss has led to a request to create the group again.
+	isRecreating bool
+}
+
+// replicas holds every group that this host stores, or of which the catalog has sent a record.
+type replicas struct {
+	byID map[wire.GroupID]*replica
+	list []*replica
+	// queue holds the replicas for the next exchanges.
+	queue fifo.Queue[*replica]
+	// hasUnsettled says that some replica needs attention at reviewAt, even if nothing changes.
+	hasUnsettled bool
+	reviewAt     time.Duration
+	// reviewedPhase is the state of the client at the last review.
+	reviewedPhase clientPhase
+	// creationErr is why no group could be created at the last review, or nil.
+	creationErr error
+	// memberHosts caches listMemberHosts, and is nil if a membership has changed since.
+	memberHosts []wire.HostID
+}
+
+type clientPhase struct{ hasAnswer, canEnroll bool }
+
+func (a *Agent) ensureReplica(id wire.GroupID) *replica {
+	r := a.replicas.byID[id]
+	if r == nil {
+		r = &replica{id: id}
+		a.replicas.byID[id] = r
+		a.replicas.list = append(a.replicas.list, r)
+	}
+	return r
+}
+
+func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
+	if summary.ID == wire.CatalogGroup {
+		a.server.summary = *summary
+		return
+	}
+	r := a.ensureReplica(summary.ID)
+	if summary.Group != r.summary.Group {
+		r.startedAt = a.now
+	}
+	if summary.Group != r.summary.Group || (summary.Latest == nil) != (r.summary.Latest == nil) {
+		r.hint = raft.Hint{}
+		r.hintErrText = ""
+	}
+	if summary.Latest != r.summary.Latest {
+		a.replicas.memberHosts = nil
+	}
+	if r.summary.IsRemoved && r.summary.Latest != nil && summary.Latest == nil && r.isListed(a.self) &&
+		r.record.Lineage == r.summary.Latest.Lineage {
+		r.record = nil // the deleted log knew better
+	}
+	r.summary = *summary
+	r.isStored = true
+	a.reconcileReplica(r)
+}
+
+func (a *Agent) handleContactedGroup(id wire.GroupID) {
+	r := a.replicas.byID[id]
+	isDestroyed := r != nil && r.record != nil && r.record.State == GroupDestroyed
+	if id == wire.CatalogGroup {
+		a.startCatalogReplica()
+	} else if !isDestroyed {
+		a.environment.RequestStart(id)
+	}
+}
+
+// listMemberHosts returns the other hosts of the stored memberships. The caller must not modify the result.
+func (a *Agent) listMemberHosts() []wire.HostID {
+	if a.replicas.memberHosts == nil {
+		hosts := []wire.HostID{}
+		for _, r := range a.replicas.list {
+			if r.summary.Latest != nil {
+				hosts = append(hosts, r.summary.Latest.ListHosts()...)
+			}
+		}
+		hosts = slices.DeleteFunc(sortHosts(hosts), func(host wire.HostID) bool { return host == a.self })
+		a.replicas.memberHosts = slices.Clip(slices.Clone(hosts))
+	}
+	return a.replicas.memberHosts
+}
+
+// reviewReplicas reconciles every replica when the client's phase has changed, and twice in each election timeout while
+// any replica is unsettled.
+func (a *Agent) reviewReplicas() {
+	s := &a.replicas
+	phase := clientPhase{hasAnswer: a.client.version != 0, canEnroll: a.canEnroll()}
+	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups) && a.isDue(s.reviewAt)
+	if !isPeriodic && phase == s.reviewedPhase {
+		return
+	}
+	s.reviewedPhase = phase
+	s.hasUnsettled = false
+	s.reviewAt = a.scheduleStep(a.config.ElectionTimeout / 2)
+	_, s.creationErr = a.GetHealth()
+	lacksGroup := !phase.hasAnswer
+	for _, r := range s.list {
+		a.reconcileReplica(r)
+		a.client.isSyncDue = a.client.isSyncDue || isPeriodic && len(a.listCreationVoters(r)) > 0 // a notice may be lost
+		lacksGroup = lacksGroup || !r.isStored && r.isListed(a.self)
+	}
+	if a.stored.MayLackGroups && !lacksGroup {
+		a.registry.update(func(content *registryContent) { content.MayLackGroups = false })
+	}
+}
+
+func (r *replica) isListed(host wire.HostID) bool { return r.record != nil && r.record.hasHost(host) }
+
+// shouldRun reports whether host is a member of the group. The log decides that, and the catalog if there is no log.
+func (r *replica) shouldRun(host wire.HostID) bool {
+	if r.summary.Latest != nil {
+		return !r.summary.IsRemoved && r.summary.Latest.HasHost(host)
+	}
+	return r.isListed(host)
+}
+
+// ListMissingGroups returns the groups that have this host as a member and do not run here. It fails if the host has
+// lost data, and the catalog has not said which groups it had.
+func (a *Agent) ListMissingGroups() (ids []wire.GroupID, err error) {
+	if !a.host.IsVerified || a.stored.MayLackGroups && a.client.version == 0 {
+		return nil, cmp.Or(a.describeUnavailability(), errors.New("this host has not reached the catalog yet"))
+	}
+	for _, r := range a.replicas.list {
+		if r.summary.Group == nil && r.shouldRun(a.self) {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids, nil
+}
+
+func (a *Agent) queueReplica(r *replica) {
+	if !r.isQueued {
+		r.isQueued = true
+		a.replicas.queue.Push(r)
+	}
+}
+
+// addReplicas moves queued replicas into e, each with a query for its record and with what the catalog lacks.
+func (a *Agent) addReplicas(e *exchange) {
+	queued, c := a.replicas.queue.GetItems(), &e.request.Command
+	e.replicas = slices.Clone(queued[:min(len(queued), maxExchangeReplicas)])
+	a.replicas.queue.Drop(len(e.replicas))
+	for _, r := range e.replicas {
+		r.isQueued = false
+		e.request.Query.Groups = append(e.request.Query.Groups, r.id)
+		if r.sent = a.findUnreported(r); r.sent != nil {
+			c.Reports = append(c.Reports, r.buildReport(r.sent))
+		}
+		if enrollment := a.findMissingEnrollment(r); enrollment != nil {
+			c.Enrollments = append(c.Enrollments, *enrollment)
+		}
+	}
+}
+
+// storeRecords keeps the group records of the answer to e.
+func (a *Agent) storeRecords(received *answer, e *exchange) {
+	for _, r := range e.replicas {
+		r.reported = cmp.Or(r.sent, r.reported)
+	}
+	for _, record := range received.Groups {
+		isRequested := record.State == GroupPending && slices.Contains(record.RequestedVoters, a.self)
+		if a.replicas.byID[record.ID] != nil || record.hasHost(a.self) || isRequested {
+			r := a.ensureReplica(record.ID)
+			r.record = record
+			a.reconcileReplica(r)
+		}
+	}
+}
+
+func (a *Agent) forgetRecords() {
+	for _, r := range a.replicas.list {
+		r.record = nil
+		r.reported = nil
+	}
+	a.replicas.reviewedPhase = clientPhase{}
+}

@@ -1,0 +1,119 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// server is this host's replica of the catalog, and the requests that it is serving.
+type server struct {
+	group   *loop.Group // nil while no replica runs
+	state   *State
+	summary loop.ReplicaSummary
+	served  []*servedRequest
+}
+
+// servedRequest waits for the commit of a request's command, or for a read barrier.
+type servedRequest struct {
+	from    wire.HostID
+	request *exchangeRequest
+	call    request.Request
+	state   *State
+	// sinceVersion is the version of state when the request arrived.
+	sinceVersion uint64
+	environment  Environment
+}
+
+// HandleDone implements request.Listener.
+func (s *servedRequest) HandleDone() { s.environment.Wake() }
+
+// maxServedRequests bounds the catalog's uncommitted entries from one member, which no admission limits.
+const maxServedRequests = 256
+
+func (a *Agent) startCatalogReplica() {
+	if s := &a.server; s.group == nil {
+		s.state = newState(a.environment.Wake)
+		s.group = a.environment.StartCatalog(s.state)
+	}
+}
+
+// maintainCatalogReplica runs a replica of the catalog while the host is a member, and deletes it afterwards.
+func (a *Agent) maintainCatalogReplica() {
+	s := &a.server
+	// The summary of the stop also shows the deletion, so the replica is not started again for its old log.
+	if s.group != nil && s.group.IsStopped.Load() && s.summary.Group == nil {
+		s.group = nil
+		s.state = nil
+	}
+	latest := cmp.Or(s.summary.Latest, tombstoneMembership)
+	isAbandoned := a.isInitialized() && !needsFill(latest.Lineage) && latest.Lineage != a.host.Incarnation
+	if s.summary.Latest != nil && a.isInitialized() && !isAbandoned {
+		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
+	}
+	isMember := a.stored.Catalog.hasHost(a.self)
+	isOutdated := s.summary.Latest != nil && (isAbandoned || latest.Lineage < a.stored.Catalog.Lineage)
+	isUnused := !isMember && (s.summary.IsRemoved || s.summary.IsLeaderOverdue) && len(a.stored.Catalog.Voters) > 0 &&
+		a.stored.Catalog.Index >= latest.Position.Index
+	switch {
+	case isOutdated || isUnused && (s.group != nil || s.summary.Latest != nil):
+		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage})
+	case isMember || s.summary.Latest != nil:
+		a.startCatalogReplica()
+	}
+	if s.state != nil {
+		stamp, _ := s.state.getProgress()
+		a.client.isSyncDue = a.client.isSyncDue || stamp.Lineage == a.stored.Catalog.Lineage && stamp.Epoch > a.stored.Epoch
+	}
+}
+
+// serveRequest starts a request of a host that is bound to the catalog with lineage. Any member can serve it.
+func (a *Agent) serveRequest(from wire.HostID, lineage uint64, received *exchangeRequest) {
+	s, known := &a.server, &a.stored.Catalog
+	isDuplicate := func(other *servedRequest) bool { return other.from == from && other.request.ID == received.ID }
+	if slices.ContainsFunc(s.served, isDuplicate) {
+		return
+	}
+	canServe := s.group != nil && known.Lineage != 0 && s.group.GetView().Membership.Lineage == known.Lineage
+	if !canServe || lineage != known.Lineage && !received.Command.isEmpty() || len(s.served) >= maxServedRequests {
+		a.send(from, &message{Response: &exchangeResponse{ID: received.ID}})
+		return
+	}
+	stamp, version := s.state.getProgress()
+	served := &servedRequest{from: from, request: received, state: s.state, sinceVersion: version, environment: a.environment}
+	served.call.Kind = request.KindRead
+	// The first command of a lineage starts its fill, so nothing is answered before one has committed.
+	if !received.Command.isEmpty() || stamp.Lineage != known.Lineage {
+		c := received.Command
+		c.CatalogLineage = known.Lineage
+		c.CatalogHosts = sortHosts(append(known.ListHosts(), s.group.GetView().Membership.ListHosts()...))
+		c.Random = a.config.Random.Uint64()
+		served.call.Kind = request.KindPropose
+		served.call.Data = encodeJSON(&c)
+	}
+	s.served = append(s.served, served)
+	served.call.SetListener(served)
+	a.environment.Submit(s.group, &served.call)
+}
+
+func (a *Agent) finishServedRequests() {
+	a.server.served = slices.DeleteFunc(a.server.served, func(served *servedRequest) bool {
+		if !served.call.IsDone() {
+			return false
+		}
+		response := &exchangeResponse{ID: served.request.ID}
+		if stamp, _ := served.state.getProgress(); served.call.GetResult().Err == nil && stamp.Lineage == a.stored.Catalog.Lineage {
+			response.Answer = served.state.answerQuery(served.from, &served.request.Query)
+			for _, host := range served.state.listHostsToNotify(&served.request.Command, served.sinceVersion) {
+				if host != served.from {
+					a.send(host, &message{IsNotice: true})
+				}
+			}
+		}
+		a.send(served.from, &message{Response: response})
+		return true
+	})
+}

@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// State is the catalog's state machine. The agent reads it while an apply worker changes it.
+type State struct {
+	onChange func()
+	mutex    sync.Mutex
+	stateContent
+	// groupsByHost holds the groups whose records concern each host, or once did. replicaCounts counts the records that
+	// list each host as a member. Both follow from the records.
+	groupsByHost  map[wire.HostID]map[wire.GroupID]bool
+	replicaCounts map[wire.HostID]int
+}
+
+// allHosts is the key in groupsByHost of the records that concern every host.
+const allHosts wire.HostID = 0
+
+// stateContent is the replicated part of a State.
+type stateContent struct {
+	Lineage uint64 `json:"lineage"`
+	// Version counts the commands, and Epoch is its value at the last change that concerns all hosts.
+	Version uint64 `json:"version"`
+	Epoch   uint64 `json:"epoch"`
+	// IsFilling says that a host which may store unknown groups has not reported, so that no group may be created.
+	IsFilling bool `json:"filling"`
+	// RoundVersion is the Version at which the hosts last had to report again.
+	RoundVersion       uint64                        `json:"round"`
+	MinProtocolVersion uint64                        `json:"min_protocol"`
+	Hosts              map[wire.HostID]HostRecord    `json:"hosts"`
+	Groups             map[wire.GroupID]*GroupRecord `json:"groups"`
+}
+
+func newState(onChange func()) *State {
+	s := &State{onChange: onChange}
+	s.replaceContent(stateContent{Hosts: map[wire.HostID]HostRecord{}, Groups: map[wire.GroupID]*GroupRecord{}})
+	return s
+}
+
+// Apply implements apply.StateMachine.
+func (s *State) Apply(_ wire.Position, data []byte) any {
+	var c command
+	if err := json.Unmarshal(data, &c); err != nil {
+		panic(fmt.Errorf("decode catalog command: %w", err)) // halts this replica; skipping the entry would diverge
+	}
+	defer s.onChange()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.Version++
+	if c.CatalogLineage > s.Lineage {
+		s.beginLineage(&c)
+	}
+	for i := range c.Reports {
+		s.applyReport(c.Host, &c.Reports[i])
+	}
+	if c.Registration != nil {
+		s.applyRegistration(c.Host, c.Registration)
+	}
+	for i := range c.Actions {
+		s.applyAction(&c, &c.Actions[i])
+	}
+	if s.IsFilling && len(listAwaitedHosts(s.Hosts)) == 0 {
+		s.IsFilling = false
+		s.Epoch = s.Version
+	}
+	random := rand.New(rand.NewPCG(c.Random, s.Version))
+	for _, enrollment := range c.Enrollments {
+		s.applyEnrollment(enrollment, random.Uint64()|1)
+	}
+	return nil
+}
+
+func (s *State) applyAction(c *command, a *action) {
+	switch a.Kind {
+	case actionCreate:
+		s.requestGroup(a)
+	case actionDestroy:
+		if record := s.getGroup(a.Group); a.matches(&record) {
+			s.destroyGroup(record)
+		}
+	case actionDeclareLost:
+		if s.Hosts[a.Host].Version == a.Generation {
+			s.declareHostLost(a.Host)
+		}
+	case actionDecommission:
+		s.decommissionHost(a.Host, slices.Contains(c.CatalogHosts, a.Host))
+	case actionFinalizeUpgrade:
+		s.raiseMinProtocolVersion()
+	default:
+		panic(fmt.Errorf("catalog action %q is unknown to this build", a.Kind))
+	}
+}
+
+// Snapshot implements apply.StateMachine.
+func (s *State) Snapshot() (io.WriterTo, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	content := s.stateContent
+	content.Hosts = maps.Clone(s.Hosts)
+	content.Groups = maps.Clone(s.Groups)
+	return &content, nil
+}
+
+// WriteTo implements io.WriterTo.
+func (c *stateContent) WriteTo(writer io.Writer) (int64, error) {
+	return bytes.NewReader(encodeJSON(c)).WriteTo(writer)
+}
+
+// Restore implements apply.StateMachine.
+func (s *State) Restore(reader io.Reader) error {
+	var content stateContent
+	if err := json.NewDecoder(reader).Decode(&content); err != nil {
+		return fmt.Errorf("decode catalog snapshot: %w", err)
+	}
+	defer s.onChange()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replaceContent(content)
+	return nil
+}
+
+func (s *State) replaceContent(content stateContent) {
+	s.stateContent = content
+	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}
+	s.replicaCounts = map[wire.HostID]int{}
+	for _, record := range s.Groups {
+		s.indexGroup(record)
+	}
+}

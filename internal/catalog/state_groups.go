@@ -1,0 +1,164 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// getGroup returns a copy of the record of id. An id that has no record is pending.
+func (s *State) getGroup(id wire.GroupID) GroupRecord {
+	if record := s.Groups[id]; record != nil {
+		return *record
+	}
+	return GroupRecord{ID: id, State: GroupPending}
+}
+
+func (s *State) putGroup(record GroupRecord) {
+	previous := s.getGroup(record.ID)
+	record.Version = s.Version
+	s.Groups[record.ID] = &record
+	s.indexGroup(&record)
+	for _, host := range previous.ListHosts() {
+		s.replicaCounts[host]--
+		if s.replicaCounts[host] == 0 && record.State == GroupCreated {
+			s.setVacated(host, true)
+		}
+	}
+	for _, host := range record.ListHosts() {
+		s.setVacated(host, false)
+	}
+}
+
+func (s *State) indexGroup(record *GroupRecord) {
+	hosts := record.ListHosts()
+	for _, host := range hosts {
+		s.replicaCounts[host]++
+	}
+	hosts = append(hosts, record.RequestedVoters...)
+	for _, enrollment := range record.Enrollments {
+		hosts = append(hosts, enrollment.Host)
+	}
+	if len(record.DestroyedLineages) > 0 {
+		hosts = append(hosts, allHosts)
+	}
+	for _, host := range hosts {
+		if s.groupsByHost[host] == nil {
+			s.groupsByHost[host] = map[wire.GroupID]bool{}
+		}
+		s.groupsByHost[host][record.ID] = true
+	}
+}
+
+// applyEnrollment records an initial voter's replica id. The last one creates the group, with lineage.
+func (s *State) applyEnrollment(enrollment Enrollment, lineage uint64) {
+	record := s.getGroup(enrollment.Group)
+	if s.IsFilling || record.State != GroupPending || record.Generation != enrollment.Generation {
+		return
+	}
+	isReplaced := func(other Enrollment) bool { return other.Host == enrollment.Host }
+	record.Enrollments = append(slices.DeleteFunc(slices.Clone(record.Enrollments), isReplaced), enrollment)
+	var replicas []wire.ReplicaID
+	for _, host := range enrollment.Voters {
+		if other := record.findEnrollment(host); other != nil && slices.Equal(other.Voters, enrollment.Voters) {
+			replicas = append(replicas, other.Replica)
+		}
+	}
+	if len(replicas) == len(enrollment.Voters) {
+		record.State = GroupCreated
+		record.Members = Members{Lineage: lineage, Term: max(record.Term, 1), Voters: enrollment.Voters}
+		record.Replicas = replicas
+		record.Enrollments = nil
+	}
+	s.putGroup(record)
+}
+
+func (a *action) matches(record *GroupRecord) bool {
+	return a.Generation == record.Generation && a.State == record.State && a.Lineage == record.Lineage
+}
+
+// requestGroup makes a record pending, for the voters that a chooses.
+func (s *State) requestGroup(a *action) {
+	previous := s.getGroup(a.Group)
+	if !a.matches(&previous) {
+		return
+	}
+	record := previous.beginGeneration(GroupPending)
+	record.RequestedVoters = a.Voters
+	record.RequestID = a.RequestID
+	if previous.State != GroupPending {
+		// Terms are fencing tokens, so they must exceed those of the earlier group, which the catalog does not follow.
+		record.Term = max(previous.Term+storage.RecoveryIncrement, a.MinTerm)
+	}
+	s.putGroup(record)
+}
+
+func (s *State) destroyGroup(previous GroupRecord) {
+	record := previous.beginGeneration(GroupDestroyed)
+	if previous.Lineage != 0 {
+		record.DestroyedLineages = append(slices.Clip(record.DestroyedLineages), previous.Lineage)
+	}
+	s.putGroup(record)
+	s.Epoch = s.Version
+}
+
+// beginGeneration returns a record in state that keeps only what outlasts a group.
+func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
+	return GroupRecord{
+		ID: r.ID, State: state, Generation: r.Generation + 1, Members: Members{Term: r.Term},
+		DestroyedLineages: r.DestroyedLineages,
+	}
+}
+
+// applyReport records a group that the catalog lacks, or refreshes the hint of one that it has.
+func (s *State) applyReport(host wire.HostID, reported *report) {
+	record := s.getGroup(reported.Group)
+	if reported.Lineage == 0 {
+		// A tombstone proves that the group has existed only if it is older than this catalog.
+		isInherited := needsFill(s.Lineage) && s.Hosts[host].State != HostActive
+		if isInherited && s.Groups[record.ID] == nil {
+			record.State = GroupCreated
+			s.putGroup(record)
+		}
+		return
+	}
+	if !record.acceptsReport(reported) {
+		return
+	}
+	record.State = GroupCreated
+	record.Members = reported.Members
+	record.Replicas = nil
+	record.Enrollments = nil
+	if reported.IsDestroyed {
+		s.destroyGroup(record)
+	} else {
+		s.putGroup(record)
+	}
+}
+
+func (r *GroupRecord) acceptsReport(reported *report) bool {
+	switch {
+	case slices.Contains(r.DestroyedLineages, reported.Lineage):
+		return false
+	case r.Lineage == 0:
+		return true
+	case r.Lineage == reported.Lineage:
+		return reported.Index > r.Index
+	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed
+		return reported.Index > 0
+	}
+	return storage.HasTermJump(reported.Term, r.Term) && r.mayBeRecoveredAs(&reported.Members)
+}
+
+// mayBeRecoveredAs reports whether recovered can be the successor of the recorded group. It cannot if it continues an
+// older membership, of which the recorded group has since replaced a majority.
+func (r *GroupRecord) mayBeRecoveredAs(recovered *Members) bool {
+	otherCount := 0
+	for _, host := range r.Voters {
+		if !recovered.hasHost(host) {
+			otherCount++
+		}
+	}
+	return recovered.Index > r.Index || otherCount <= len(r.Voters)/2
+}

@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func (s *State) putHost(id wire.HostID, record HostRecord) {
+	record.ID = id
+	record.Version = s.Version
+	if record.IsDecommissioned {
+		record.State = HostDecommissioned
+	}
+	s.Hosts[id] = record
+	s.Epoch = s.Version
+}
+
+// setVacated leaves the version alone, because only the catalog's leader reads the flag.
+func (s *State) setVacated(id wire.HostID, isVacated bool) {
+	if record, exists := s.Hosts[id]; exists && record.IsVacated != isVacated {
+		record.IsVacated = isVacated
+		s.Hosts[id] = record
+	}
+}
+
+// beginLineage handles the first command of a new or recovered catalog. Unless the cluster is new too, the catalog may
+// lack groups, so every host must report again.
+func (s *State) beginLineage(c *command) {
+	s.Lineage = c.CatalogLineage
+	s.IsFilling = needsFill(s.Lineage)
+	if !s.IsFilling {
+		return
+	}
+	for _, id := range c.CatalogHosts {
+		s.mergeNamedHost(&HostRecord{ID: id, State: HostAwaited})
+	}
+	s.beginRound()
+	for _, record := range s.Groups {
+		if record.Enrollments != nil { // the lost part of the log may have used them
+			changed := *record
+			changed.Enrollments = nil
+			s.putGroup(changed)
+		}
+	}
+}
+
+// beginRound makes every host report again, if the catalog is being filled. It follows each loss of a directory: a group
+// may have moved from that directory to a host that had already reported.
+func (s *State) beginRound() {
+	if !s.IsFilling {
+		return
+	}
+	s.RoundVersion = s.Version
+	for id, record := range s.Hosts {
+		if record.State == HostActive {
+			record.State = HostAwaited
+			s.putHost(id, record)
+		}
+	}
+}
+
+func (s *State) applyRegistration(id wire.HostID, r *registration) {
+	record := s.Hosts[id]
+	if r.Version < s.RoundVersion {
+		return
+	}
+	if r.JoinedAt != record.JoinedAt {
+		s.beginRound()
+	}
+	record.JoinedAt = r.JoinedAt
+	record.State = HostActive
+	record.HostSettings = r.HostSettings
+	s.putHost(id, record)
+	if s.IsFilling {
+		for i := range r.Named {
+			s.mergeNamedHost(&r.Named[i])
+		}
+	}
+}
+
+// mergeNamedHost makes the fill wait for a host that another one has named, unless it has been given up.
+func (s *State) mergeNamedHost(named *HostRecord) {
+	previous := s.Hosts[named.ID]
+	record := previous
+	if record.State == "" || record.State == HostAwaited {
+		record.State = named.State
+	}
+	record.Address = cmp.Or(record.Address, named.Address)
+	record.merge(named.Exclusion)
+	if record.State != previous.State || record.Address != previous.Address || record.Exclusion != previous.Exclusion {
+		s.putHost(named.ID, record)
+	}
+}
+
+func listAwaitedHosts(records map[wire.HostID]HostRecord) (hosts []wire.HostID) {
+	for id, record := range records {
+		if record.State == HostAwaited {
+			hosts = append(hosts, id)
+		}
+	}
+	return sortHosts(hosts)
+}
+
+func (s *State) declareHostLost(id wire.HostID) {
+	record := s.Hosts[id]
+	record.State = HostLost
+	record.LostAt = wire.CatalogStamp{Lineage: s.Lineage, Epoch: s.Version}
+	s.putHost(id, record)
+	s.beginRound()
+}
+
+// decommissionHost excludes a host that is in no group. A member of the catalog is first made to leave it.
+func (s *State) decommissionHost(id wire.HostID, isCatalogMember bool) {
+	switch record := s.Hosts[id]; {
+	case s.replicaCounts[id] > 0 || record.IsDecommissioned:
+	case isCatalogMember:
+		s.setVacated(id, true)
+	default:
+		record.IsDecommissioned = true
+		s.putHost(id, record)
+	}
+}
+
+// raiseMinProtocolVersion makes the highest version that all hosts speak the minimum.
+func (s *State) raiseMinProtocolVersion() {
+	version := uint64(math.MaxUint64)
+	for _, record := range s.Hosts {
+		if record.State == HostActive || record.State == HostAwaited {
+			version = min(version, record.MaxProtocolVersion)
+		}
+	}
+	if version != math.MaxUint64 && version > s.MinProtocolVersion {
+		s.MinProtocolVersion = version
+		s.Epoch = s.Version
+	}
+}

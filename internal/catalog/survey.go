@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// surveyRequest asks a host, without the catalog, what it knows about the cluster.
+type surveyRequest struct {
+	ID uint64 `json:"id"`
+	// IsForInit asks an uninitialized host to prepare a replica of the catalog.
+	IsForInit bool `json:"for_init,omitempty"`
+	// AddressOf asks for the address of a host.
+	AddressOf wire.HostID `json:"address_of,omitempty"`
+}
+
+type surveyAnswer struct {
+	ID uint64 `json:"id"`
+	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
+	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
+	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
+}
+
+// contact is the latest that the agent has heard from, or about, one host.
+type contact struct {
+	incarnation            uint64
+	catalog                Members
+	answer                 surveyAnswer
+	heardAt, unreachableAt time.Duration
+	refusal                string // of the last failed handshake
+	addressRequestedAt     time.Duration
+}
+
+type surveys struct {
+	// lastID starts at a random value, so that no answer to an earlier run of the host counts.
+	lastID    uint64
+	contacts  map[wire.HostID]*contact
+	discovery survey
+}
+
+// survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
+type survey struct {
+	firstID           uint64
+	startedAt, nextAt time.Duration
+}
+
+func newSurveys(random *rand.Rand) surveys {
+	return surveys{lastID: random.Uint64() >> 1, contacts: map[wire.HostID]*contact{}}
+}
+
+func (a *Agent) getContact(host wire.HostID) *contact {
+	if a.surveys.contacts[host] == nil {
+		a.surveys.contacts[host] = &contact{}
+	}
+	return a.surveys.contacts[host]
+}
+
+// listContacts returns, in ascending order, the hosts that satisfy predicate.
+func (a *Agent) listContacts(predicate func(*contact) bool) (hosts []wire.HostID) {
+	for host, c := range a.surveys.contacts {
+		if host != a.self && predicate(c) {
+			hosts = append(hosts, host)
+		}
+	}
+	return sortHosts(hosts)
+}
+
+// isRunning reports whether c has answered the latest rounds of a survey.
+func (a *Agent) isRunning(c *contact) bool {
+	return c.heardAt > c.unreachableAt && a.now-c.heardAt < 3*a.config.ElectionTimeout
+}
+
+func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) {
+	c := a.getContact(host)
+	c.incarnation = incarnation
+	c.catalog = m.Catalog
+	c.heardAt = a.now
+	c.refusal = ""
+	if answer := m.SurveyAnswer; answer != nil && answer.ID > c.answer.ID && answer.ID <= a.surveys.lastID {
+		c.answer = *answer
+	}
+}
+
+// HandleUnreachable records that a dial of host has failed. refusal is the reason if a handshake was refused.
+func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal string) {
+	a.now = now
+	c := a.getContact(host)
+	c.unreachableAt = now
+	c.refusal = refusal
+	a.handleServerFailure(host)
+	if refusal != "" {
+		a.environment.PostEvent(loop.PeerDown{Peer: host})
+	}
+	// The members of a group must find each other even while the catalog has no majority.
+	if len(a.registry.GetAddresses(host)) == 0 && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
+		c.addressRequestedAt = now
+		a.client.isSyncDue = true
+		for _, peer := range a.listMemberHosts() {
+			a.sendSurvey(peer, surveyRequest{AddressOf: host})
+		}
+	}
+}
+
+func (a *Agent) sendSurvey(host wire.HostID, request surveyRequest) {
+	a.surveys.lastID++
+	request.ID = a.surveys.lastID
+	a.send(host, &message{Survey: &request})
+}
+
+func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
+	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID}}
+	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
+		a.startCatalogReplica()
+		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
+		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
+	}
+	a.addAddresses(m, []wire.HostID{request.AddressOf})
+	a.send(from, m)
+}
+
+// advanceSurvey asks hosts, at intervals that grow to one election timeout. It reports whether each has answered or is
+// unreachable, or has had one election timeout for that.
+func (a *Agent) advanceSurvey(s *survey, hosts []wire.HostID, request surveyRequest) (isComplete bool) {
+	timeout := a.config.ElectionTimeout
+	if s.firstID == 0 {
+		*s = survey{firstID: a.surveys.lastID + 1, startedAt: a.now}
+	}
+	if a.isDue(s.nextAt) {
+		s.nextAt = a.scheduleStep(min(timeout/32+(a.now-s.startedAt)/2, timeout))
+		for _, host := range hosts {
+			a.sendSurvey(host, request)
+		}
+	}
+	return a.isDue(s.startedAt+timeout) || !slices.ContainsFunc(hosts, func(host wire.HostID) bool {
+		c := a.getContact(host)
+		return !s.isAnsweredBy(c) && c.unreachableAt < s.startedAt
+	})
+}
+
+func (s *survey) isAnsweredBy(c *contact) bool { return s.firstID != 0 && c.answer.ID >= s.firstID }
+
+// shareIncarnation tells the hosts that are waiting for the cluster about it, and takes what the others have said.
+func (a *Agent) shareIncarnation() {
+	for _, host := range a.listContacts(func(c *contact) bool { return c.incarnation == a.host.Incarnation }) {
+		a.learnCatalog(&a.getContact(host).catalog)
+	}
+	for _, host := range a.listContacts(func(c *contact) bool { return a.isRunning(c) && c.incarnation == 0 }) {
+		a.send(host, &message{IsNotice: true})
+	}
+}

@@ -1,0 +1,107 @@
+package loop
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The events in this file are the commands of the catalog agent.
+
+// clusterState is what the loop keeps for the catalog agent.
+type clusterState struct {
+	summary          HostSummary // the last one in an output
+	stamp            wire.CatalogStamp
+	nextComparisonAt time.Duration
+	err              error // see SetClusterError
+}
+
+// SendCatalogMessage sends a message to the agent of Peer.
+type SendCatalogMessage struct {
+	Peer    wire.HostID
+	Lane    wire.Lane
+	Message wire.CatalogMessage
+}
+
+func (event SendCatalogMessage) handle(l *Loop) {
+	e := &l.environment
+	raft.Send(e, e.GetLink(event.Peer), event.Lane, &wire.Envelope{}, event.Message)
+}
+
+// StoreRegistry replaces wire.HostState.Registry, and the stamp that the host's frames carry.
+type StoreRegistry struct {
+	Data     []byte
+	Revision uint64
+	Stamp    wire.CatalogStamp
+}
+
+func (event StoreRegistry) handle(l *Loop) {
+	l.history.state.Registry = event.Data
+	l.history.revision = event.Revision
+	l.history.isRegistryDirty = true
+	l.cluster.stamp = event.Stamp
+}
+
+// SetClusterError sets or clears the reason why no replica of this host can find a leader.
+type SetClusterError struct{ Err error }
+
+func (event SetClusterError) handle(l *Loop) {
+	l.cluster.err = event.Err
+	if event.Err != nil {
+		l.notify(Notice{Level: slog.LevelWarn, Message: "this host is not part of a cluster", Err: event.Err})
+	}
+}
+
+// CreateReplica stores an empty replica of a group, unless the host has one.
+type CreateReplica struct{ ID wire.GroupID }
+
+func (event CreateReplica) handle(l *Loop) { l.ensureReplica(event.ID) }
+
+// StoreFirstEntry begins the log of a group; see raft.Replica.StoreFirstEntry.
+type StoreFirstEntry struct {
+	ID         wire.GroupID
+	Membership *wire.Membership
+}
+
+func (event StoreFirstEntry) handle(l *Loop) {
+	r := l.replicas[event.ID]
+	r.raft.StoreFirstEntry(event.Membership, r.group != nil)
+	l.markDirty(r)
+}
+
+// SetHint passes the catalog's knowledge to a running replica. Err, if set, is why its group does not exist.
+type SetHint struct {
+	Group *Group
+	Hint  raft.Hint
+	Err   error
+}
+
+func (event SetHint) handle(l *Loop) {
+	if r := event.Group.replica; r != nil {
+		r.raft.SetHint(event.Hint)
+		r.creationErr = event.Err
+		l.markDirty(r)
+	}
+}
+
+// DiscardGroup stops and deletes a replica, if its log has Lineage.
+type DiscardGroup struct {
+	ID      wire.GroupID
+	Lineage uint64
+	// IsAbandoned restricts the event to a log of which no entry is known to be committed.
+	IsAbandoned bool
+}
+
+func (event DiscardGroup) handle(l *Loop) {
+	r := l.replicas[event.ID]
+	if r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
+		return
+	}
+	if r.group != nil {
+		l.stopReplica(r)
+	}
+	l.deleteData(r, &request.Request{})
+}

@@ -1,0 +1,115 @@
+package loop
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Observations is what the catalog agent learns from the loop.
+type Observations struct {
+	// Replicas lists the summaries that have changed. The first step lists every stored replica.
+	Replicas []ReplicaSummary
+	// Host is set if it has changed.
+	Host     *HostSummary
+	Messages []CatalogMessage
+	// NewerPeer is a host that knows more of the catalog than this one, or zero.
+	NewerPeer wire.HostID
+	// ContactedGroups lists the groups that are not running here and that a leader or a candidate has contacted.
+	ContactedGroups []wire.GroupID
+}
+
+// IsEmpty reports whether o holds nothing.
+func (o *Observations) IsEmpty() bool {
+	return len(o.Replicas) == 0 && o.Host == nil && len(o.Messages) == 0 && o.NewerPeer == 0 && len(o.ContactedGroups) == 0
+}
+
+// Merge adds the later observations to o.
+func (o *Observations) Merge(later *Observations) {
+	o.Replicas = append(o.Replicas, later.Replicas...)
+	o.Host = cmp.Or(later.Host, o.Host)
+	o.Messages = append(o.Messages, later.Messages...)
+	o.NewerPeer = cmp.Or(later.NewerPeer, o.NewerPeer)
+	o.ContactedGroups = append(o.ContactedGroups, later.ContactedGroups...)
+}
+
+// CatalogMessage is a message from the agent of Peer, which has Incarnation.
+type CatalogMessage struct {
+	Peer        wire.HostID
+	Incarnation uint64
+	Data        []byte
+}
+
+// HostSummary is the state of the host that the catalog agent acts on.
+type HostSummary struct {
+	Incarnation uint64
+	// IsVerified says that the check for a rollback at the start has finished.
+	IsVerified     bool
+	IdentityResets uint64
+	// DurableRevision is the Revision of the last StoreRegistry that is on disk.
+	DurableRevision uint64
+}
+
+// ReplicaSummary is the state of a stored replica that the catalog agent acts on. A change of leader leaves it as it is.
+type ReplicaSummary struct {
+	ID    wire.GroupID
+	Group *Group // nil while the replica is stopped
+	// Latest is nil if the log is empty, and Committed if no entry is known to be committed.
+	Latest, Committed *wire.Membership
+	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.
+	EmptyID                                         wire.ReplicaID
+	IsTombstone, IsRemoved, IsLeaderOverdue, IsLost bool
+}
+
+// summarizeReplica outputs the summary of r if it has changed.
+func (l *Loop) summarizeReplica(r *replica) {
+	p := &r.raft
+	summary := ReplicaSummary{ID: r.id, Group: r.group, IsRemoved: p.IsRemoved()}
+	if p.GetLastIndex() == 0 {
+		summary.EmptyID = p.GetDurableID()
+		summary.IsTombstone = p.GetHardState().Tombstone
+	} else {
+		summary.Latest = p.GetMembership()
+	}
+	if p.GetCommit() > 0 {
+		summary.Committed = p.GetCommittedMembership()
+	}
+	if r.group != nil {
+		summary.IsLeaderOverdue = p.IsLeaderOverdue()
+		summary.IsLost = p.IsLost()
+	}
+	if summary != r.summary {
+		r.summary = summary
+		l.output.Observations.Replicas = append(l.output.Observations.Replicas, summary)
+	}
+}
+
+// summarizeHost outputs the summary of the host if it has changed.
+func (l *Loop) summarizeHost() {
+	summary := HostSummary{
+		Incarnation: l.getIncarnation(), IsVerified: !l.isVerifying(),
+		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.history.durableRevision,
+	}
+	if summary != l.cluster.summary {
+		l.cluster.summary = summary
+		l.output.Observations.Host = new(summary)
+	}
+}
+
+func (l *Loop) handleCatalogMessage(p *peer, m wire.CatalogMessage) {
+	if m.IsConfirmed {
+		l.considerIncarnation(p)
+	}
+	message := CatalogMessage{Peer: p.link.Host, Incarnation: p.incarnation, Data: bytes.Clone(m.Data)}
+	l.output.Observations.Messages = append(l.output.Observations.Messages, message)
+}
+
+// compareStamp reports a peer that knows more of the catalog, at most twice in an election timeout.
+func (l *Loop) compareStamp(p *peer, stamp wire.CatalogStamp) {
+	c, e := &l.cluster, &l.environment
+	if stamp.IsNewerThan(c.stamp) && e.Now >= c.nextComparisonAt {
+		c.nextComparisonAt = e.Now + e.ElectionTimeout/2
+		l.output.Observations.NewerPeer = p.link.Host
+	}
+}

@@ -1,0 +1,37 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// StoreFirstEntry makes membership, which the catalog has recorded, the first entry of the log. It does nothing unless
+// the log is empty and membership names this replica's id: a replica that has lost its log has another id, so no
+// replica can begin the group twice.
+func (r *Replica) StoreFirstEntry(membership *wire.Membership, isRunning bool) {
+	if r.log.last > 0 || !membership.HasVoter(r.getSelf()) {
+		return
+	}
+	term := membership.Position.Term
+	if term > r.state.Term {
+		r.setTerm(term)
+	}
+	r.log.append(&wire.Entry{Index: 1, Term: term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)})
+	r.refreshMembership()
+	r.setRemoved(false)
+	r.following = following{} // an empty replica follows any lineage
+	r.discovery = discovery{}
+	if isRunning {
+		now := r.environment.Now
+		r.timer = electionTimer{leaderlessSince: now, deadline: now + r.computeFirstCampaignDelay()}
+	}
+}
+
+// computeFirstCampaignDelay rotates the order of the voters by group, so that leaders start evenly spread. The steps
+// are long, because the voters get the first entry at different times.
+func (r *Replica) computeFirstCampaignDelay() time.Duration {
+	voters := r.membership.Voters
+	rank := (findHost(voters, r.environment.Host) + len(voters) - int(uint64(r.group)%uint64(len(voters)))) % len(voters)
+	return time.Duration(rank) * r.environment.ElectionTimeout
+}

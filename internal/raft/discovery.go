@@ -1,0 +1,119 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Hint is what the catalog says about a group. It only chooses whom a leaderless replica asks; their logs decide.
+type Hint struct {
+	Hosts []wire.HostID
+	// Exists says that the group has been created, and IsDestroyed that it has been destroyed.
+	Exists, IsDestroyed bool
+	// IsSuperseded says that the id belongs to a group with another lineage.
+	IsSuperseded bool
+}
+
+// discovery is what a replica without a leader has found out about its group.
+type discovery struct {
+	hint       Hint
+	emptyHosts []wire.HostID // the hosts of hint whose last answer was that they have no entries
+	foundGroup bool          // a message has come from a replica that has a log
+	wasMember  bool          // a message was addressed to an earlier replica of this host
+}
+
+var errSuperseded = errors.New("the catalog lists a different group with this id, which was recovered or created " +
+	"again without this host; this replica may have the only copy of its entries, so save it with " +
+	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
+
+// SetHint replaces the hint of a running replica.
+func (r *Replica) SetHint(hint Hint) {
+	r.discovery.hint = hint
+	r.discovery.emptyHosts = nil
+	if hint.IsSuperseded {
+		r.halt(errSuperseded)
+	}
+	if hint.IsDestroyed && r.log.last == 0 {
+		r.markEmptyAsRemoved()
+	}
+	if r.GetLeader() == 0 {
+		r.probeHintedHosts()
+	}
+}
+
+// IsLost reports whether the group exists, and none of the hosts that the catalog lists has any of its entries.
+func (r *Replica) IsLost() bool {
+	d := &r.discovery
+	return r.log.last == 0 && d.hint.Exists && r.IsLeaderOverdue() &&
+		!slices.ContainsFunc(d.hint.Hosts, func(host wire.HostID) bool {
+			return host != r.environment.Host && !slices.Contains(d.emptyHosts, host)
+		})
+}
+
+// sendProbes asks the members, and the hosts of the hint, whether this host was removed.
+func (r *Replica) sendProbes() {
+	for _, link := range r.links {
+		SendTo(r, link, 0, wire.LaneControl, wire.Probe{})
+	}
+	r.probeHintedHosts()
+}
+
+func (r *Replica) probeHintedHosts() {
+	for _, host := range r.discovery.hint.Hosts {
+		if host != r.environment.Host && !r.membership.HasHost(host) {
+			SendTo(r, r.environment.GetLink(host), 0, wire.LaneControl, wire.Probe{})
+		}
+	}
+}
+
+// HandleProbe answers a Probe. A stopped replica answers too.
+func (r *Replica) HandleProbe(from *Link, envelope *wire.Envelope) {
+	response := wire.ProbeResponse{HoldsGroup: r.log.last > 0}
+	committed := r.GetCommittedMembership()
+	// An empty replica has no membership to compare the answer with, so it gets none that may be outdated.
+	isComparable := envelope.Lineage != 0 || r.leadership != nil || r.CanForward()
+	if isComparable && !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
+		response.RemovedAt = committed.Position
+	}
+	SendTo(r, from, envelope.From, wire.LaneControl, response)
+}
+
+func (r *Replica) handleProbeResponse(from *Link, m wire.ProbeResponse) {
+	if r.log.last > 0 {
+		r.handleRemoval(m.RemovedAt)
+		return
+	}
+	if m.RemovedAt.Index != 0 && r.following.leader == nil {
+		r.markEmptyAsRemoved()
+	}
+	d := &r.discovery
+	d.emptyHosts = slices.DeleteFunc(d.emptyHosts, func(host wire.HostID) bool { return host == from.Host })
+	if !m.HoldsGroup {
+		d.emptyHosts = append(d.emptyHosts, from.Host)
+	}
+}
+
+// handleRemoval marks the replica as removed, unless it knows a later membership. It keeps its data and still votes,
+// so a stale notice does no harm.
+func (r *Replica) handleRemoval(removedAt wire.Position) {
+	if removedAt.Index == 0 || r.leadership != nil || r.membership.Position.IsNewerThan(removedAt) {
+		return
+	}
+	r.setRemoved(true)
+	r.timer.obliged = false
+	r.campaign = nil
+	r.following.leader = nil
+}
+
+func (r *Replica) markEmptyAsRemoved() {
+	r.stateDirty = r.stateDirty || !r.state.Tombstone
+	r.state.Tombstone = true
+	r.setRemoved(true)
+}
+
+func (r *Replica) setRemoved(isRemoved bool) {
+	r.stateDirty = r.stateDirty || r.state.Removed != isRemoved
+	r.state.Removed = isRemoved
+}

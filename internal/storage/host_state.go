@@ -1,0 +1,34 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// UpdateHostState stores what change makes of the host state of a directory that no host has open.
+func UpdateHostState(options wal.Options, change func(*wire.StoredHost) error) error {
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeHostState(log, &stored, change), log.Close())
+}
+
+func writeHostState(log *wal.Log, stored *wire.StoredHost, change func(*wire.StoredHost) error) error {
+	if stored.Loss != wire.LossNone { // the host state would acknowledge it before the replicas have new ids
+		return errors.New("the directory is damaged or a copy; first start the host on it, which shows the missing groups")
+	}
+	stored.Migrate()
+	if err := change(stored); err != nil {
+		return err
+	}
+	var batch wal.Batch
+	for i := 0; stored.IsMigrated && i < len(stored.Groups); i++ {
+		batch.PutHardState(stored.Groups[i].ID, stored.Groups[i].HardState)
+	}
+	batch.PutHostState(stored.State)
+	batch.SetSequence(stored.Sequence)
+	return log.Write(&batch)
+}

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+// maxFallbackDelay caps the time for which a silent candidate delays the next one.
+const maxFallbackDelay = 250 * time.Millisecond
+
+// candidate is the state of one address during a dial. Only the sender's goroutine uses isDialing and err.
+type candidate struct {
+	addressDialer
+	isDialing bool
+	err       error // of the last attempt that has ended
+}
+
+type candidateResult struct {
+	dialResult
+	candidate *candidate
+}
+
+// getCandidates returns the peer's distinct valid addresses, in order of preference.
+func (s *sender) getCandidates() []string {
+	t := s.transport
+	var addresses []string
+	for _, address := range t.config.GetAddresses(s.peer) {
+		if err := CheckAddress(address, t.config.isLoopbackOnly()); err != nil {
+			t.warnings.logWarning("skipped an invalid address", s.peer, "error", err)
+		} else if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// dialPeer returns a connection, or else one error for each candidate address.
+func (s *sender) dialPeer() (*outbound, []error) {
+	for {
+		select {
+		case <-s.redial: // this dial satisfies the request
+		default:
+		}
+		if connection, failures, isOutdated := s.dialCandidates(s.getCandidates()); !isOutdated {
+			return connection, failures
+		}
+	}
+}
+
+// dialCandidates starts the next of addresses whenever one fails or the fallback delay passes. It ends when one has
+// connected, when each has failed, or when a redial request finds that addresses is outdated.
+func (s *sender) dialCandidates(addresses []string) (connection *outbound, failures []error, isOutdated bool) {
+	t := s.transport
+	if len(addresses) == 0 {
+		return nil, nil, false
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	results := make(chan candidateResult)
+	fallbackDelay := min(t.config.Timeout/2, maxFallbackDelay)
+	timer := time.NewTimer(fallbackDelay)
+	defer timer.Stop()
+	var candidates []*candidate
+	startNextCandidate := func() {
+		if len(candidates) < len(addresses) {
+			dialer := addressDialer{s.route, t, addresses[len(candidates)], make(chan struct{}, 1)}
+			next := &candidate{addressDialer: dialer}
+			candidates = append(candidates, next)
+			next.startAttempt(ctx, results)
+			timer.Reset(fallbackDelay)
+		}
+	}
+	startNextCandidate()
+	for slices.ContainsFunc(candidates, func(c *candidate) bool { return c.err == nil }) {
+		select {
+		case <-ctx.Done():
+			return nil, []error{ctx.Err()}, false
+		case result := <-results:
+			if result.err == nil {
+				return result.connection, nil, false
+			}
+			result.candidate.isDialing = false
+			result.candidate.err = result.err
+			startNextCandidate()
+			continue
+		case <-timer.C:
+			timer.Reset(fallbackDelay)
+			startNextCandidate()
+		case <-s.redial:
+			if !slices.Equal(addresses, s.getCandidates()) {
+				return nil, nil, true
+			}
+			for _, c := range candidates {
+				signal(c.redial)
+			}
+		}
+		// A silent candidate must not hide the peer's return at one that has failed.
+		for _, c := range candidates {
+			if !c.isDialing {
+				c.startAttempt(ctx, results)
+			}
+		}
+	}
+	for _, c := range candidates {
+		failures = append(failures, c.err)
+		if len(c.redial) > 0 { // the failure may precede the request
+			signal(s.redial)
+		}
+	}
+	return nil, failures, false
+}
+
+// startAttempt dials c in the background, and sends the outcome to results unless ctx is done.
+func (c *candidate) startAttempt(ctx context.Context, results chan<- candidateResult) {
+	c.isDialing = true
+	c.transport.otherWait.Go(func() {
+		result := c.dialWithProbes(ctx)
+		select {
+		case results <- candidateResult{result, c}:
+		case <-ctx.Done():
+			if result.connection != nil {
+				result.connection.discardConnection()
+			}
+		}
+	})
+}
+
+// reportDialFailures passes a failed dial to the callbacks and the log. failures has one error for each candidate.
+func (s *sender) reportDialFailures(failures []error, downtime time.Duration) {
+	t := s.transport
+	if t.isClosing() {
+		return
+	}
+	isDown := slices.ContainsFunc(failures, isDisconnect)
+	var firstRefusal refusalError
+	for _, err := range failures {
+		isDown = isDown && (isDisconnect(err) || errors.Is(err, errWrongPeer))
+		refusal, _ := errors.AsType[refusalError](err)
+		firstRefusal = cmp.Or(firstRefusal, refusal)
+	}
+	switch err := errors.Join(failures...); {
+	case len(failures) == 0:
+		t.warnings.logWarning("dropped frames to a peer that has no address", s.peer)
+	case isDown:
+		t.config.PeerDown(s.peer)
+		if downtime >= 3*t.config.Timeout { // hosts that start or restart together are briefly down for each other
+			t.warnings.logWarning("peer is down", s.peer, "error", err)
+		}
+	case isDNSError(err):
+		t.warnings.logWarning("cannot connect to peer: DNS lookup failed", s.peer, "error", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		t.warnings.logWarning("peer does not answer", s.peer, "error", err)
+	default:
+		t.warnings.logWarning("cannot connect to peer", s.peer, "error", err)
+	}
+	t.config.PeerUnreachable(s.peer, firstRefusal.text)
+}

@@ -1,0 +1,64 @@
+package transport
+
+import "fmt"
+
+// ProtocolVersion is the version of the wire format that this code writes.
+const ProtocolVersion = 4
+
+// VersionRange is an inclusive range of protocol versions.
+type VersionRange struct{ Min, Max uint64 }
+
+// Codec converts frames between the encoding of ProtocolVersion and that of another version. Calls may overlap, and
+// must not retain frame. An error from Encode drops the frame, and one from Decode closes the connection.
+// Config.MaxFrameBytes also limits the result of Encode.
+type Codec struct {
+	Encode, Decode func(frame []byte) ([]byte, error)
+}
+
+func formatVersions(versions VersionRange) string {
+	if versions.Min == versions.Max {
+		return fmt.Sprintf("version %d", versions.Min)
+	}
+	return fmt.Sprintf("versions %d to %d", versions.Min, versions.Max)
+}
+
+func newVersionError(dialer, acceptor VersionRange) error {
+	return fmt.Errorf("the dialer has protocol %s, but the acceptor has %s",
+		formatVersions(dialer), formatVersions(acceptor))
+}
+
+// negotiateVersion returns the highest version in both ranges.
+func negotiateVersion(dialer, acceptor VersionRange) (uint64, error) {
+	version := min(dialer.Max, acceptor.Max)
+	if version < max(dialer.Min, acceptor.Min) {
+		return 0, newVersionError(dialer, acceptor)
+	}
+	return version, nil
+}
+
+// encodeBatch replaces each frame of batch by its encoding. Send cannot do that: it queues frames before the
+// connection that will carry them has a version.
+func (s *sender) encodeBatch(batch *frameQueue, encode func(frame []byte) ([]byte, error)) {
+	t := s.transport
+	var encoded frameQueue
+	input := batch.data
+	for range batch.frameCount {
+		frame, size, err := parseFrame(input, t.config.MaxFrameBytes)
+		input = input[size:]
+		if err == nil {
+			frame, err = encode(frame)
+		}
+		if err == nil && len(frame) > t.config.MaxFrameBytes {
+			err = fmt.Errorf("encoded length %d exceeds the limit of %d bytes", len(frame), t.config.MaxFrameBytes)
+		}
+		if err != nil {
+			t.framesDropped.Add(1)
+			t.warnings.logWarning("dropped a frame that cannot be encoded", s.peer, "error", err)
+			continue
+		}
+		encoded.data = appendFrame(encoded.data, frame)
+		encoded.frameCount++
+	}
+	batch.reset()
+	*batch = encoded
+}
