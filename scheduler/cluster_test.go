@@ -136,6 +136,7 @@ func startTestCluster(t testing.TB, options Options) *testCluster {
 		checkError(t, err)
 		cluster.servers[id], cluster.addresses[id] = startTestServer(t, cluster.services[id], ServerOptions{})
 	}
+	checkError(t, cluster.services[1].host.InitCluster(t.Context()))
 	cluster.waitForLeader()
 	return cluster
 }

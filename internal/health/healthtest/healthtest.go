@@ -60,6 +60,9 @@ func StartSingleHost(t testing.TB, config termraft.Config, groupCount int, jobs 
 			t.Error(err)
 		}
 	})
+	if err := host.InitCluster(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	for id := range termraft.GroupID(groupCount) {
 		config := termraft.GroupConfig{
 			ID: id + 1, InitialVoters: []termraft.HostID{1}, StateMachine: Machine{}, Jobs: jobs,
