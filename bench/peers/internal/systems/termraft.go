@@ -74,6 +74,8 @@ func startTermraft(environment Environment, tlsConfig *tls.Config) (*termraftHos
 		DataDir:   environment.DataDirectory,
 		Peers:     peers,
 		TLS:       tlsConfig,
+		// On separate machines, the other systems also send plaintext.
+		InsecurePlaintext: tlsConfig == nil,
 	})
 	if err != nil {
 		return nil, err
