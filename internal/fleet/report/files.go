@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 const (
@@ -156,13 +156,15 @@ func compressJSON(value any) ([]byte, error) {
 }
 
 func readCompressedJSON(path string, value any) error {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(data))
+	defer func() { _ = file.Close() }() // read-only
+	var data []byte
+	reader, err := gzip.NewReader(file)
 	if err == nil {
-		data, err = io.ReadAll(reader) // to the end, which verifies the checksum
+		data, err = input.ReadJSON(reader, input.MaxReportBytes) // to the end, which verifies the checksum
 	}
 	if err == nil {
 		err = json.Unmarshal(data, value)

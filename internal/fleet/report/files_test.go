@@ -158,3 +158,20 @@ func TestReportFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestOversizedOrAmbiguousSummaryIsRefused(t *testing.T) {
+	duplicate, err := compressJSON(json.RawMessage(`{"version": 1, "violations": [{}], "violations": []}`))
+	requireNoError(t, err)
+	mebibyte, err := compressJSON(strings.Repeat("x", 1<<20))
+	requireNoError(t, err)
+	for expected, content := range map[string][]byte{
+		`duplicate key "violations"`: duplicate,
+		"limit of 128 MiB":           slices.Repeat(mebibyte, 129),
+	} {
+		directory := t.TempDir()
+		requireNoError(t, writeFile(directory, summaryFile, content))
+		if _, err := ReadSummaries([]string{directory}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v; expected it to contain %s", err, expected)
+		}
+	}
+}

@@ -6,13 +6,12 @@ package scenario
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"math"
-	"os"
 	"slices"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 // Seconds is a time or a duration in a scenario file.
@@ -97,7 +96,7 @@ func newScenario() *Scenario {
 
 // ReadFile parses the scenario file at path.
 func ReadFile(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	data, err := input.ReadJSONFile(path, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -108,24 +107,13 @@ func ReadFile(path string) (*Scenario, error) {
 	return scenario, nil
 }
 
-// Parse decodes a scenario, applies the defaults and validates it.
+// Parse decodes a scenario, applies the defaults and validates it. A user's text needs the checks of [ReadFile].
 func Parse(data []byte) (*Scenario, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	scenario := newScenario()
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(scenario); err != nil {
-		if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
-			line := 1 + bytes.Count(data[:syntaxError.Offset], []byte("\n"))
-			return nil, fmt.Errorf("line %d is not valid UTF-8 JSON: %w", line, err)
-		}
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, errors.New("the file ends before the scenario's closing brace")
-		}
 		return nil, fmt.Errorf("decode scenario: %w", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("unexpected data after the scenario's closing brace")
 	}
 	scenario.applyDefaults()
 	if err := scenario.validate(); err != nil {

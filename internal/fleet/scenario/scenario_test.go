@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -47,9 +48,6 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"load_machines": [1, 1]`, "load_machines[1] is 1: is listed twice"},
 		{`"lease_s": 0.01`, "lease_s is 0.01"},
 		{`"phases": []`, "phases is empty"},
-		{"\n\n\"seed\": 1,", "line 3"},
-		{`"seed": 1} {"seed": 2`, "after the scenario's closing brace"},
-		{`"faults": [{"at_s": 1`, "ends before the scenario's closing brace"},
 		{phase(`"rate": -5`), "phases[0].rate is -5"},
 		{phase(`"duration_s": 0`), "phases[0].duration_s is 0"},
 		{phase(`"arrival": "random"`), `phases[0].arrival is "random"`},
@@ -81,12 +79,40 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 	}
 }
 
-func TestParseAcceptsZeroFieldsAndAByteOrderMark(t *testing.T) {
+func readText(t *testing.T, text string) (*Scenario, error) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.json")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return ReadFile(path)
+}
+
+func TestReadFileNamesTheDefectOfTheText(t *testing.T) {
+	const frequentFault = `{"kind": "kill", "hosts": [0], "repeat_every_s": 0.001}`
+	for expected, fields := range map[string]string{
+		"line 3":                         "\n\n\"seed\": 1,",
+		"after top-level value":          `"seed": 1} {"seed": 2`,
+		"unexpected end":                 `"faults": [{"at_s": 1`,
+		`line 2: duplicate key "faults"`: "\"faults\": [],\n\"faults\": []",
+		`duplicate key "Hosts"`:          `"faults": [{"kind": "kill", "hosts": [0], "Hosts": [1]}]`,
+		"limit of 1 MiB":                 `"name": "` + strings.Repeat("x", 1<<20) + `"`,
+		"1200000 occurrences":            `"faults": [` + strings.Repeat(frequentFault+",", 39) + frequentFault + "]",
+		"faults[0].kind":                 `"faults": [` + strings.Repeat("{},", 1000) + "{}]",
+	} {
+		_, err := readText(t, "{"+baseFields+", "+fields+"}")
+		if err == nil || !strings.Contains(err.Error(), expected) || strings.Count(err.Error(), "\n") >= 20 {
+			t.Errorf("the error is %.300v, expected at most 20 lines that contain %q", err, expected)
+		}
+	}
+}
+
+func TestReadFileAcceptsZeroFieldsAndAByteOrderMark(t *testing.T) {
 	fields := `"load": "", "scatter_width": 0, "faults": [{"at_s": 1, "kind": "kill", "hosts": [0], "duration_s": 0,
 		"delay_ms": 0, "loss": 0, "per_second": 0, "groups": 0, "repeat_every_s": 0, "until_s": 0}]`
-	marked, err := Parse([]byte("\ufeff{" + baseFields + ",\r\n" + fields + "}\r\n"))
+	marked, err := readText(t, "\ufeff{"+baseFields+",\r\n"+fields+"}\r\n")
 	if err != nil || !reflect.DeepEqual(marked, mustParseFields(t, fields)) {
-		t.Errorf("Parse returned %+v, %v", marked, err)
+		t.Errorf("ReadFile returned %+v, %v", marked, err)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	maxFileBytes    = 1 << 20
+	maxErrorCount   = 20
 	maxHosts        = 100_000
 	maxGroups       = 1_000_000
 	maxWorkers      = 100_000_000
@@ -14,7 +16,8 @@ const (
 	maxSeconds      = 7 * 24 * 3600
 	maxLeaseSeconds = 3600
 	maxOccurrences  = 100_000
-	maxBallastBytes = 3 << 29 // a group of the scheduler stores at most 2 GiB
+	maxWindows      = 1_000_000 // the occurrences of all faults together
+	maxBallastBytes = 3 << 29   // a group of the scheduler stores at most 2 GiB
 	// MaxPayloadBytes leaves space for a command's header within the library's default entry limit of 8 MiB.
 	MaxPayloadBytes = 8<<20 - 1024
 )
@@ -26,7 +29,7 @@ type validator struct {
 }
 
 func (v *validator) require(valid bool, field string, value any, requirement string) {
-	if !valid {
+	if !valid && len(v.errs) < maxErrorCount {
 		v.errs = append(v.errs, fmt.Errorf("%s%s is %v: %s", v.prefix, field, value, requirement))
 	}
 }
@@ -94,7 +97,17 @@ func (s *Scenario) validate() error {
 			}
 		}
 	}
-	return errors.Join(v.errs...)
+	if len(v.errs) > 0 {
+		return errors.Join(v.errs...)
+	}
+	windowCount := 0
+	for index := range s.Faults {
+		windowCount += s.Faults[index].countOccurrences()
+	}
+	if windowCount > maxWindows {
+		return fmt.Errorf("faults has %d occurrences in total: must be at most %d", windowCount, maxWindows)
+	}
+	return nil
 }
 
 func (p *Phase) validate(v *validator) {
