@@ -129,12 +129,16 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 			return fmt.Errorf("host %d is draining and has not handed over every leadership: %w", h.host.ID(), err)
 		}
 	case ActionUndrain:
-		h.host.Undrain()
-		return waitUntil(ctx, time.Millisecond, func() bool { return !h.host.Stats().Draining })
+		return h.undrainHost(ctx)
 	default:
 		return h.changeGroups(ctx, c, result)
 	}
 	return nil
+}
+
+func (h *handler) undrainHost(ctx context.Context) error {
+	h.host.Undrain()
+	return waitUntil(ctx, time.Millisecond, func() bool { return !h.host.Stats().Draining })
 }
 
 func waitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {

@@ -35,6 +35,16 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	if err != nil {
 		return err
 	}
+	if err := errors.Join(h.checkHostKnown(c.host), h.checkHostKnown(c.replacement)); err != nil {
+		if len(targets) == 0 {
+			return fmt.Errorf("%w: %w", errNotFound, err)
+		}
+		for _, t := range targets {
+			t.err = err
+		}
+		result.addTargets(targets)
+		return nil
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentChanges)
 	for _, t := range targets {
@@ -58,6 +68,20 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	}
 	result.addTargets(targets)
 	return nil
+}
+
+// checkHostKnown refuses an id other than zero that is neither in the address book nor a member of any group. The
+// library's changes are idempotent, so they succeed for a mistyped id. A removed member stays in the address book, so a
+// finished change can be repeated.
+func (h *handler) checkHostKnown(id termraft.HostID) error {
+	hasMember := func(group *termraft.Group) bool {
+		_, isMember := health.FindMember(new(group.Status()), id)
+		return isMember
+	}
+	if id == 0 || id == h.host.ID() || h.host.Info().Peers[id] != "" || slices.ContainsFunc(h.host.Groups(), hasMember) {
+		return nil
+	}
+	return fmt.Errorf("host %d is unknown: host %d has it neither as a member nor in its address book", id, h.host.ID())
 }
 
 // addTargets merges the failures whose messages differ only in the group id.

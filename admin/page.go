@@ -45,13 +45,21 @@ func (h *handler) servePageChange(writer http.ResponseWriter, request *http.Requ
 		return fmt.Errorf("%w: %w", errInvalidRequest, err)
 	}
 	p := &page{query: query{limit: defaultGroupLimit}}
-	result, err := h.runRequest(request, Action(request.Form.Get("action")), "action")
+	result, err := h.runPageRequest(request)
 	if err != nil {
 		p.Error = err.Error()
 		return h.renderPage(writer, request, getStatusCode(err), p)
 	}
 	p.Result = result
 	return h.renderPage(writer, request, result.getStatusCode(), p)
+}
+
+func (h *handler) runPageRequest(request *http.Request) (*ChangeResult, error) {
+	action := Action(request.Form.Get("action"))
+	if action == ActionDrain {
+		return h.runPageDrain(request)
+	}
+	return h.runRequest(request, action, "action")
 }
 
 func (h *handler) renderPage(writer http.ResponseWriter, request *http.Request, statusCode int, p *page) error {
@@ -64,6 +72,19 @@ func (h *handler) renderPage(writer http.ResponseWriter, request *http.Request, 
 	writer.WriteHeader(statusCode)
 	_, _ = body.WriteTo(writer) // fails only if the client has disconnected
 	return nil
+}
+
+// FormatResult summarizes Result.
+func (p *page) FormatResult() string {
+	switch {
+	case p.Result.Action == ActionDrain:
+		return "done, and the host is safe to stop"
+	case !slices.Contains(parametersByAction[p.Result.Action], "groups"):
+		return "done"
+	case len(p.Result.Succeeded) == 0 && len(p.Result.Failures) == 0:
+		return "applies to no group on this host"
+	}
+	return fmt.Sprintf("succeeded in %d groups", len(p.Result.Succeeded))
 }
 
 // FormatLink returns the page's URL with one parameter changed.

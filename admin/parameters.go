@@ -8,10 +8,10 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 const formMediaType = "application/x-www-form-urlencoded"
@@ -52,7 +52,7 @@ func (p *parameters) rejectValue(name, expected string) {
 	p.recordError(fmt.Errorf("parameter %s is %q, expected %s", name, p.values.Get(name), expected))
 }
 
-func (p *parameters) getString(name string) string { return strings.TrimSpace(p.values.Get(name)) }
+func (p *parameters) getString(name string) string { return input.TrimPadding(p.values.Get(name)) }
 
 func (p *parameters) getBool(name string) bool {
 	value, err := strconv.ParseBool(cmp.Or(p.getString(name), "false"))
@@ -66,7 +66,7 @@ func (p *parameters) getUint(name string, defaultValue uint64) uint64 {
 	if p.getString(name) == "" {
 		return defaultValue
 	}
-	value, err := strconv.ParseUint(p.getString(name), 10, 64)
+	value, err := input.ParseDecimal[uint64](p.getString(name))
 	if err != nil {
 		p.rejectValue(name, "a non-negative integer")
 	}
@@ -74,11 +74,11 @@ func (p *parameters) getUint(name string, defaultValue uint64) uint64 {
 }
 
 func (p *parameters) getRequiredHost(name string) termraft.HostID {
-	id, err := strconv.ParseUint(p.getString(name), 10, 64)
+	id, err := input.ParseDecimal[termraft.HostID](p.getString(name))
 	if err != nil || id == 0 {
 		p.rejectValue(name, "a positive host id")
 	}
-	return termraft.HostID(id)
+	return id
 }
 
 func (p *parameters) getTimeout(defaultValue time.Duration) time.Duration {
@@ -89,19 +89,16 @@ func (p *parameters) getTimeout(defaultValue time.Duration) time.Duration {
 	return timeout
 }
 
-// getGroups reads "groups", which is "all" or a comma-separated list. The ids are ascending and distinct.
+// getGroups reads "groups", which is "all" or a list. The ids are ascending and distinct.
 func (p *parameters) getGroups() (ids []termraft.GroupID, isAll bool) {
 	text := p.getString("groups")
 	if text == "" || text == "all" {
 		return nil, text == "all"
 	}
-	for field := range strings.SplitSeq(text, ",") {
-		id, err := strconv.ParseUint(strings.TrimSpace(field), 10, 64)
-		if err != nil || id == 0 {
-			p.rejectValue("groups", `"all" or positive group ids separated by commas`)
-			return nil, false
-		}
-		ids = append(ids, termraft.GroupID(id))
+	ids, err := input.ParseDecimalList[termraft.GroupID](text)
+	if err != nil || slices.Contains(ids, 0) {
+		p.rejectValue("groups", `"all" or positive group ids separated by commas or white space`)
+		return nil, false
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), false

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,7 @@ const (
 	ProblemLeaderless     ProblemKind = "leaderless"
 	ProblemReplicaError   ProblemKind = "replica_error"
 	ProblemAtRisk         ProblemKind = "at_risk"
+	ProblemUnsafeToStop   ProblemKind = "unsafe_to_stop"
 	ProblemUnreachable    ProblemKind = "unreachable"
 	ProblemMissingAddress ProblemKind = "missing_address"
 	ProblemJobStuck       ProblemKind = "job_stuck"
@@ -44,6 +46,7 @@ var problemClasses = []problemClass{
 	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
+	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
 	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},
 	{ProblemMissingAddress, SeverityWarning, "Set the address here, and add it to this host's configuration."},
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
@@ -76,6 +79,18 @@ type finding struct {
 	kind    ProblemKind
 	summary string
 	cause   error
+}
+
+// diagnoseDrainedHost asks the leaders whether a drained host is still safe to stop. Only they know the state of the
+// other members, so the host's own replicas show no problem until a majority is lost.
+func diagnoseDrainedHost(ctx context.Context, host *termraft.Host) []finding {
+	if !host.Stats().Draining {
+		return nil
+	}
+	if err := host.CheckSafeToStop(ctx); err != nil {
+		return []finding{{ProblemUnsafeToStop, "This host is drained and is not safe to stop", err}}
+	}
+	return nil
 }
 
 // diagnoseReplica returns the problems of one replica.

@@ -69,7 +69,11 @@ type statusBuilder struct {
 func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
 	groups := host.Groups()
 	wasLeaderless := findLeaderless(ctx, groups, host.Info().ElectionTimeout/2)
+	drainFindings := diagnoseDrainedHost(ctx, host)
 	b := newStatusBuilder(host)
+	for _, f := range drainFindings {
+		b.problems.addFinding(f, 0)
+	}
 	b.wasLeaderless = wasLeaderless
 	var rows []*groupRow
 	for _, group := range groups {

@@ -129,7 +129,7 @@ func TestUsersTextStaysText(t *testing.T) {
 }
 
 func TestOtherSitesCannotChangeOrRead(t *testing.T) {
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 1)
+	host := healthtest.StartCluster(t, 3, 1).GetHost(1)
 	b := startBrowser(t, host)
 	site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(writer, `<!doctype html><form method=post action=%q><button id=api>API</button></form>
