@@ -1,10 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -20,11 +20,11 @@ const changeExitCodes = `Exit codes: 0 done, 1 error, 3 failed or pending in som
 
 // groupSelection is the choice between --group and --all-groups.
 type groupSelection struct {
-	ids   []uint
+	ids   []termraft.GroupID
 	isAll bool
 }
 
-func addGroupFlag(command *cobra.Command, ids *[]uint, usage string) {
+func addGroupFlag(command *cobra.Command, ids *[]termraft.GroupID, usage string) {
 	command.Flags().VarP(newDecimalListValue(ids), "group", "g", usage)
 	addCompletions(command, "group")
 }
@@ -44,6 +44,7 @@ type groupChange struct {
 	parameters url.Values
 	// joining is the host whose address every member needs, and leaving the host that need not be contacted.
 	joining, leaving termraft.HostID
+	newLeader        termraft.HostID
 }
 
 // changeReport is the output of a groupChange.
@@ -58,35 +59,45 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	statuses, errs := fetchStatuses(command.Context(), clients, url.Values{"limit": {"0"}})
+	statuses, errs := fetchStatuses(command.Context(), clients, newGroupQuery(c.selection.ids))
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	if err := c.checkHosts(statuses); err != nil {
+	if err := errors.Join(c.checkHosts(statuses), checkGroupsFound(statuses, c.selection.ids)); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	report := changeReport{Results: []*admin.ChangeResult{}}
 	if c.selection.isAll {
 		report.UncontactedHosts = c.listUncontactedHosts(statuses)
 	}
-	err = c.sendRequests(command.Context(), clients, &report)
+	err = c.sendRequests(command.Context(), clients, statuses, &report)
 	return errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
 }
 
-// checkHosts refuses hosts of different clusters, and a new member that one of the hosts could not reach.
+// checkHosts refuses hosts of different clusters, a new member that one of the hosts could not reach, an unknown host,
+// and a new leader that votes nowhere.
 func (c *groupChange) checkHosts(statuses []*admin.Status) error {
 	for _, status := range statuses {
 		if status.ClusterID != statuses[0].ClusterID {
 			return fmt.Errorf("--address lists hosts of clusters %q and %q", statuses[0].ClusterID, status.ClusterID)
 		}
-		hasAddress := func(host admin.Host) bool { return host.ID == c.joining && host.Address != "" }
-		if c.joining != 0 && c.joining != status.HostID && !slices.ContainsFunc(status.Hosts, hasAddress) {
+		if c.joining != 0 && c.joining != status.HostID && findHost(status, c.joining).Address == "" {
 			return fmt.Errorf(`host %d has no address for host %d; run "termraft members set-address %[2]d HOST:PORT" `+
 				"for every host first", status.HostID, c.joining)
 		}
 	}
+	if err := checkHostKnown(statuses, c.getExistingHost()); err != nil {
+		return err
+	}
+	hasVoter := func(status *admin.Status) bool { return findHost(status, c.newLeader).VoterCount > 0 }
+	if c.newLeader != 0 && c.selection.isAll && !slices.ContainsFunc(statuses, hasVoter) {
+		return fmt.Errorf("host %d is not a voter in any group on the hosts of --address", c.newLeader)
+	}
 	return nil
 }
+
+// getExistingHost returns the host that the change expects to be a current or former member, or zero.
+func (c *groupChange) getExistingHost() termraft.HostID { return cmp.Or(c.leaving, c.newLeader) }
 
 func (c *groupChange) listUncontactedHosts(statuses []*admin.Status) (ids []termraft.HostID) {
 	for _, status := range statuses {
@@ -101,42 +112,69 @@ func (c *groupChange) listUncontactedHosts(statuses []*admin.Status) (ids []term
 	return slices.Compact(ids)
 }
 
-// sendRequests calls the hosts in turn. With --all-groups each host finds what the earlier ones have left to do.
-func (c *groupChange) sendRequests(ctx context.Context, clients []*adminClient, report *changeReport) error {
+// sendRequests makes at most one request to each host in turn, for what the earlier hosts have left to do. A host
+// changes the groups of a request concurrently.
+func (c *groupChange) sendRequests(
+	ctx context.Context, clients []*adminClient, statuses []*admin.Status, report *changeReport,
+) error {
 	deadline := time.Now().Add(c.flags.timeout)
-	sendRequest := func(client *adminClient, groups string) (*admin.ChangeResult, error) {
+	attempts := countReplicas(statuses)
+	for i, client := range clients {
+		groups := c.formatSelection(statuses[i], attempts)
+		if groups == "" {
+			continue
+		}
 		c.parameters.Set("groups", groups)
-		return client.runChange(ctx, c.action, c.parameters, max(time.Until(deadline), time.Second))
-	}
-	if c.selection.isAll {
-		for _, client := range clients {
-			result, err := sendRequest(client, "all")
-			if err != nil {
-				return err
-			}
+		result, err := client.runChange(ctx, c.action, c.parameters, max(time.Until(deadline), time.Second))
+		if err != nil {
+			return err
+		}
+		removeRetriedFailures(result, attempts)
+		if c.selection.isAll || len(result.Succeeded) > 0 || len(result.Failures) > 0 {
 			report.Results = append(report.Results, result)
 		}
 	}
-	for _, id := range c.selection.ids {
-		var result *admin.ChangeResult
-		for _, client := range clients {
-			attempt, err := sendRequest(client, fmt.Sprint(id))
-			if answer, ok := errors.AsType[*responseError](err); ok && answer.statusCode == http.StatusNotFound {
-				continue
-			} else if err != nil {
-				return err
-			}
-			// Another host can succeed where this one was removed or does not lead.
-			if result = attempt; len(result.Failures) == 0 || result.Failures[0].Pending {
-				break
-			}
-		}
-		if result == nil {
-			return newGroupNotFoundError(id)
-		}
-		report.Results = append(report.Results, result)
-	}
 	return nil
+}
+
+// formatSelection returns the parameter "groups" for a host, or "" if it has nothing to do. attempts holds the number
+// of hosts that may still be asked for each group of --group, and is decremented for the selected groups.
+func (c *groupChange) formatSelection(status *admin.Status, attempts map[termraft.GroupID]int) string {
+	if c.selection.isAll {
+		if checkHostKnown([]*admin.Status{status}, c.getExistingHost()) != nil {
+			return ""
+		}
+		return "all"
+	}
+	var ids []termraft.GroupID
+	for _, group := range status.Groups {
+		if attempts[group.ID] > 0 {
+			attempts[group.ID]--
+			ids = append(ids, group.ID)
+		}
+	}
+	return joinValues(ids, ",")
+}
+
+// removeRetriedFailures removes from result the failed groups that a later host runs: that host can succeed where this
+// one was removed or does not lead. Groups that have succeeded or are pending get no further attempt.
+func removeRetriedFailures(result *admin.ChangeResult, attempts map[termraft.GroupID]int) {
+	for _, id := range result.Succeeded {
+		delete(attempts, id)
+	}
+	finalFailures := []admin.Failure{}
+	for _, failure := range result.Failures {
+		if failure.Pending {
+			for _, id := range failure.Groups {
+				delete(attempts, id)
+			}
+		}
+		failure.Groups = slices.DeleteFunc(failure.Groups, func(id termraft.GroupID) bool { return attempts[id] > 0 })
+		if len(failure.Groups) > 0 {
+			finalFailures = append(finalFailures, failure)
+		}
+	}
+	result.Failures = finalFailures
 }
 
 func (r *changeReport) printText(output *strings.Builder) {

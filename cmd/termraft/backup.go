@@ -19,7 +19,7 @@ import (
 
 type backupFlags struct {
 	adminFlags
-	groups     []uint
+	groups     []termraft.GroupID
 	allowStale bool
 }
 
@@ -32,6 +32,7 @@ func newBackupCommand() *cobra.Command {
 
 It holds everything that was committed before the command started. If no host runs every group,
 back up several hosts. FILE must not exist, and appears only once it is complete, verified and synced.
+"-" writes to standard output, and the result to standard error; discard the output after an error.
 
 Exit codes: 0 saved, 1 error.`,
 		Example: `  termraft backup cluster.backup
@@ -54,7 +55,7 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 	ctx, cancel := context.WithTimeout(command.Context(), flags.timeout)
 	defer cancel()
 	var info termraft.BackupInfo
-	err = createFileAtomically(path, func(file io.Writer) error {
+	downloadBackup := func(file io.Writer) error {
 		parameters := url.Values{
 			"groups": {joinValues(flags.groups, ",")}, "allow_stale": {fmt.Sprint(flags.allowStale)},
 		}
@@ -64,7 +65,14 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 		}
 		info, err = termraft.VerifyBackup(io.TeeReader(response.Body, file))
 		return errors.Join(err, response.Body.Close())
-	})
+	}
+	if path == "-" {
+		err = downloadBackup(command.OutOrStdout())
+		command.SetOut(command.ErrOrStderr())
+		path = "standard output"
+	} else {
+		err = createFileAtomically(path, downloadBackup)
+	}
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("the backup did not finish within --timeout %v: %w", flags.timeout, err)
 	} else if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/internal/health"
 )
 
 type drainFlags struct {
@@ -103,24 +104,23 @@ func runDrain(command *cobra.Command, flags *drainFlags) error {
 	}))
 }
 
-// drainHost checks before the drain, so that a refusal moves no leadership, and after it, so that two operators who
-// drain different hosts at once cannot both be told that it is safe.
 func drainHost(ctx context.Context, client *adminClient, flags *drainFlags, wasDraining bool) error {
 	deadline := time.Now().Add(flags.timeout)
 	if flags.isForced {
 		deadline = time.Now()
-	} else if err := client.waitForCheck(ctx, "safe-to-stop", deadline); err != nil {
-		return err
 	}
-	_, err := client.runChange(ctx, admin.ActionDrain, url.Values{}, flags.timeout)
-	if err == nil {
-		err = client.waitForCheck(ctx, "safe-to-stop", deadline)
-	}
-	if err != nil && !flags.isForced && !wasDraining {
-		_, undoErr := client.runChange(context.WithoutCancel(ctx), admin.ActionUndrain, url.Values{}, 0)
-		err = errors.Join(err, undoErr)
-	}
-	return err
+	return health.DrainHost(health.DrainSteps{
+		CheckSafeToStop: func() error { return client.waitForCheck(ctx, "safe-to-stop", deadline) },
+		Drain: func() error {
+			_, err := client.runChange(ctx, admin.ActionDrain, url.Values{}, flags.timeout)
+			return err
+		},
+		Undrain: func() error {
+			_, err := client.runChange(context.WithoutCancel(ctx), admin.ActionUndrain, url.Values{}, 0)
+			return err
+		},
+		WasDraining: wasDraining, IsForced: flags.isForced,
+	})
 }
 
 // fetchSummary returns the host's status without its groups.

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -131,7 +132,8 @@ func newFleetMachineCommand() *cobra.Command {
 func hasFleetFailure(tally history.Tally) bool { return tally.Failed > 0 }
 
 func parseFleetStartTime(text string) (time.Time, error) {
-	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds < 1e10 {
+	isHexadecimal := strings.ContainsAny(text, "xX")
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && !isHexadecimal && seconds > 0 && seconds < 1e10 {
 		return time.UnixMilli(int64(seconds * 1000)), nil
 	}
 	startAt, err := time.Parse(time.RFC3339, text)

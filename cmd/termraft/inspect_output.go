@@ -66,14 +66,6 @@ func (f *offlineFlags) addTo(command *cobra.Command) {
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("data-dir"), command.MarkFlagDirname("data-dir")))
 }
 
-func convertHostIDs(ids []uint) []termraft.HostID {
-	hosts := make([]termraft.HostID, len(ids))
-	for i, id := range ids {
-		hosts[i] = termraft.HostID(id)
-	}
-	return hosts
-}
-
 // formatStoredMembers returns the members' host ids, separated by commas, or "-".
 func formatStoredMembers(members []termraft.MemberReport) string {
 	if len(members) == 0 {

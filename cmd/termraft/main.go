@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -31,11 +32,21 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:          "termraft",
 		Short:        "Run, test and operate clusters of the termraft multi-group Raft library",
+		Version:      getVersion(),
 		SilenceUsage: true,
 	}
 	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
 	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newAcceptLossCommand())
 	root.AddCommand(newRestoreCommand(), newCertsCommand())
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
+	refuseUnknownSubcommands(root)
 	return root
+}
+
+// getVersion returns the module version that the Go toolchain has derived from the tag or the commit.
+func getVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(unknown)"
 }

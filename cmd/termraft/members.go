@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 func newMembersCommand() *cobra.Command {
@@ -23,8 +23,6 @@ func newMembersCommand() *cobra.Command {
 
 A host acts on the groups that it runs. If no host runs every group, list all running hosts in
 --address, separated by commas.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	flags.addTo(command, 5*time.Minute)
 	command.AddCommand(
@@ -59,11 +57,11 @@ be down. The new host must be running, and every member needs its address; see
 }
 
 func parseHostID(text string) (termraft.HostID, error) {
-	id, err := strconv.ParseUint(text, 10, 64)
+	id, err := input.ParseDecimal[termraft.HostID](text)
 	if err != nil || id == 0 {
 		return 0, fmt.Errorf("the host ID is %q, expected a positive integer", text)
 	}
-	return termraft.HostID(id), nil
+	return id, nil
 }
 
 func newMemberChangeCommand(

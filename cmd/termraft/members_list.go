@@ -24,8 +24,8 @@ type groupMembers struct {
 }
 
 func newMembersListCommand(flags *adminFlags) *cobra.Command {
-	var groups []uint
-	var member uint64
+	var groups []termraft.GroupID
+	var member termraft.HostID
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List each group's leader and members",
@@ -45,7 +45,9 @@ Exit codes: 0 listed, 1 error.`,
 	return command
 }
 
-func runMembersList(command *cobra.Command, flags *adminFlags, groups []uint, member uint64) error {
+func runMembersList(
+	command *cobra.Command, flags *adminFlags, groups []termraft.GroupID, member termraft.HostID,
+) error {
 	clients, err := flags.newClients()
 	if err != nil {
 		return err
@@ -55,11 +57,11 @@ func runMembersList(command *cobra.Command, flags *adminFlags, groups []uint, me
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	if err := checkGroupsFound(statuses, groups); err != nil {
+	if err := errors.Join(checkGroupsFound(statuses, groups), checkHostKnown(statuses, member)); err != nil {
 		return err
 	}
 	list := slices.DeleteFunc(mergeMembers(statuses), func(group groupMembers) bool {
-		isMember := func(m admin.Member) bool { return m.HostID == termraft.HostID(member) }
+		isMember := func(m admin.Member) bool { return m.HostID == member }
 		return member != 0 && !slices.ContainsFunc(group.Members, isMember)
 	})
 	return flags.printResult(command, list, func(output *strings.Builder) {

@@ -4,17 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 )
 
 type recoverFlags struct {
 	offlineFlags
-	lostHosts   []uint
+	lostHosts   []termraft.HostID
 	reportPaths []string
 	usedTerm    uint64
 	isConfirmed bool
@@ -59,17 +60,16 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
-		DataDir: flags.dataDirectory, LostHosts: convertHostIDs(flags.lostHosts), UsedTerm: flags.usedTerm,
+		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm,
 		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)),
 	}
 	for i, path := range flags.reportPaths {
-		content, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(content, &options.Reports[i])
+		if err := readReport(path, &options.Reports[i]); err != nil {
+			return fmt.Errorf("--report: %w", err)
 		}
-		if err != nil {
-			return fmt.Errorf("--report %s: %w", path, err)
-		}
+	}
+	if err := checkLostHostsKnown(&options); err != nil {
+		return err
 	}
 	run := termraft.PlanRecovery
 	if flags.isConfirmed {
@@ -94,6 +94,54 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 		err = attentionError{errors.New("nothing was changed; add --confirm to carry out this plan")}
 	}
 	return err
+}
+
+func readReport(path string, report *termraft.DataDirReport) error {
+	content, err := input.ReadJSONFile(path, input.MaxReportBytes)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, report); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	// The plan takes any other value for a loss of data, and so would recover groups that have a majority.
+	conditions := []termraft.Condition{termraft.ConditionIntact, termraft.ConditionCopied, termraft.ConditionDamaged}
+	if !slices.Contains(conditions, report.Condition) {
+		return fmt.Errorf("%s: condition is %q, expected one of %v", path, report.Condition, conditions)
+	}
+	return nil
+}
+
+// checkLostHostsKnown refuses a mistyped id, which would leave its groups unrecovered under "nothing to do".
+func checkLostHostsKnown(options *termraft.RecoveryOptions) error {
+	reports := options.Reports
+	if len(reports) == 0 {
+		report, err := termraft.InspectDataDir(options.DataDir)
+		if err != nil {
+			return err
+		}
+		reports = []termraft.DataDirReport{report}
+	}
+	isKnown := map[termraft.HostID]bool{}
+	for _, report := range reports {
+		isKnown[report.HostID] = true
+		for id := range report.PeerGenerations {
+			isKnown[id] = true
+		}
+		for i := range report.Replicas {
+			replica := &report.Replicas[i]
+			for _, member := range slices.Concat(replica.Voters, replica.OutgoingVoters, replica.Learners) {
+				isKnown[member.HostID] = true
+			}
+		}
+	}
+	for _, id := range options.LostHosts {
+		if !isKnown[id] {
+			return fmt.Errorf("--lost lists host %d, which is unknown: no survivor has it as a member or a peer; "+
+				"correct or omit it", id)
+		}
+	}
+	return nil
 }
 
 func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {

@@ -204,3 +204,22 @@ func TestRestoreCommand(t *testing.T) {
 	c.callGroups(2, http.MethodGet, "before")
 	c.callGroups(3, http.MethodPut, "after")
 }
+
+func TestRecoverChecksItsHostsAndReports(t *testing.T) {
+	t.Parallel()
+	c := newServedCluster(t, "test", 1)
+	c.startHosts(1)
+	c.killHosts(1)
+	runOfflineCommand(t, exitFailure, "host 99, which is unknown", "recover", c.getDataFlag(1), "--lost=99", "--confirm")
+	report := string(runOfflineCommand(t, 0, "", "inspect", c.getDataFlag(1), "--json"))
+	path := filepath.Join(t.TempDir(), "report.json")
+	arguments := []string{"recover", c.getDataFlag(1), "--report=" + path}
+	checkError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(report, "\n", "\r\n")), 0o600))
+	runOfflineCommand(t, 0, "keep 300", arguments...)
+	checkError(t, os.WriteFile(path, []byte(`{"host_id": 2,`+report[1:]), 0o600))
+	runOfflineCommand(t, exitFailure, `duplicate key "host_id"`, arguments...)
+	checkError(t, os.WriteFile(path, []byte(strings.Replace(report, `"intact"`, "null", 1)), 0o600))
+	runOfflineCommand(t, exitFailure, `condition is ""`, arguments...)
+	checkError(t, os.Truncate(path, 129<<20))
+	runOfflineCommand(t, exitFailure, "limit of 128 MiB", arguments...)
+}

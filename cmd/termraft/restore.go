@@ -17,7 +17,7 @@ type restoreFlags struct {
 	outputFlags
 	dataDirectory, clusterID string
 	hostID, usedTerm         uint64
-	voters                   []uint
+	voters                   []termraft.HostID
 	verifyOnly               bool
 }
 
@@ -81,7 +81,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 	}
 	groups, err := termraft.RestoreDataDir(termraft.RestoreOptions{
 		DataDir: flags.dataDirectory, ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID),
-		Voters: convertHostIDs(flags.voters), UsedTerm: flags.usedTerm,
+		Voters: flags.voters, UsedTerm: flags.usedTerm,
 	}, backups...)
 	if err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strconv"
 	"strings"
 	"time"
 
@@ -79,7 +78,12 @@ on standard output when its replicas are ready. On SIGTERM or SIGINT it finishes
 flight and hands over its leaderships.`,
 		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return runServe(command, &f) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := f.resolveListenAddresses(command.ErrOrStderr()); err != nil {
+				return err
+			}
+			return runServe(command, &f)
+		},
 	}
 	f.addTo(command, slog.LevelInfo)
 	flags := command.Flags()
@@ -113,14 +117,14 @@ func (f *serveFlags) parsePeers() (map[termraft.HostID]string, error) {
 	peers := map[termraft.HostID]string{}
 	for _, entry := range f.peers {
 		idText, address, _ := strings.Cut(entry, "=")
-		id, idErr := strconv.ParseUint(idText, 10, 64)
-		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil || id == 0 {
+		id, idErr := parseHostID(idText)
+		if _, _, err := net.SplitHostPort(address); err != nil || idErr != nil {
 			return nil, fmt.Errorf("--peers has the entry %q, expected ID=HOST:PORT with a positive ID", entry)
 		}
-		if _, isDuplicate := peers[termraft.HostID(id)]; isDuplicate {
+		if _, isDuplicate := peers[id]; isDuplicate {
 			return nil, fmt.Errorf("--peers lists host %d twice", id)
 		}
-		peers[termraft.HostID(id)] = address
+		peers[id] = address
 	}
 	if _, ok := peers[termraft.HostID(f.hostID)]; !ok {
 		return nil, fmt.Errorf("--id is %d, which --peers does not list", f.hostID)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +17,7 @@ import (
 
 type statusFlags struct {
 	adminFlags
-	groups  []uint
+	groups  []termraft.GroupID
 	waitFor string
 }
 
@@ -87,7 +86,7 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 			err = errors.Join(err, client.waitForCheck(ctx, "ready", deadline))
 		}
 	}
-	query := url.Values{"groups": {joinValues(flags.groups, ",")}, "limit": {fmt.Sprint(len(flags.groups))}}
+	query := newGroupQuery(flags.groups)
 	var report *statusReport
 	pollUntil(ctx, deadline, func() bool {
 		report = newStatusReport(fetchStatuses(ctx, clients, query))
@@ -101,21 +100,6 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	}
 	err = errors.Join(err, checkGroupsFound(report.Hosts, flags.groups))
 	return errors.Join(flags.printResult(command, report, report.printText), err)
-}
-
-func newGroupNotFoundError(id uint) error {
-	return fmt.Errorf("group %d is not running on a host of --address", id)
-}
-
-func checkGroupsFound(statuses []*admin.Status, ids []uint) error {
-	for _, id := range ids {
-		isGroup := func(group admin.Group) bool { return group.ID == termraft.GroupID(id) }
-		hasGroup := func(status *admin.Status) bool { return slices.ContainsFunc(status.Groups, isGroup) }
-		if !slices.ContainsFunc(statuses, hasGroup) {
-			return newGroupNotFoundError(id)
-		}
-	}
-	return nil
 }
 
 func (r *statusReport) printText(output *strings.Builder) {

@@ -1,19 +1,21 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 )
 
 func newTransferCommand() *cobra.Command {
 	var flags adminFlags
 	var selection groupSelection
-	var target uint64
+	var target termraft.HostID
 	var shouldStepDown bool
 	command := &cobra.Command{
 		Use:   "transfer (--to HOST_ID | --step-down) (--group IDS | --all-groups)",
@@ -33,7 +35,11 @@ list the leader. To keep leadership off a host, use "termraft drain".
 				flags: &flags, selection: &selection, action: admin.ActionStepDown, parameters: url.Values{},
 			}
 			if !shouldStepDown {
+				if target == 0 {
+					return errors.New("--to is 0, expected a positive host ID")
+				}
 				change.action = admin.ActionTransfer
+				change.newLeader = target
 				change.parameters.Set("host", fmt.Sprint(target))
 			}
 			return change.execute(command)

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
+)
+
+// newGroupQuery returns the query of a status that lists only the groups with the ids.
+func newGroupQuery(ids []termraft.GroupID) url.Values {
+	return url.Values{"groups": {joinValues(ids, ",")}, "limit": {fmt.Sprint(len(ids))}}
+}
+
+// countReplicas returns the number of statuses that list each group.
+func countReplicas(statuses []*admin.Status) map[termraft.GroupID]int {
+	counts := map[termraft.GroupID]int{}
+	for _, status := range statuses {
+		for _, group := range status.Groups {
+			counts[group.ID]++
+		}
+	}
+	return counts
+}
+
+func checkGroupsFound(statuses []*admin.Status, ids []termraft.GroupID) error {
+	replicaCounts := countReplicas(statuses)
+	for _, id := range ids {
+		if replicaCounts[id] == 0 {
+			return fmt.Errorf("group %d is not running on a host of --address", id)
+		}
+	}
+	return nil
+}
+
+// findHost returns the zero value if status does not list the host.
+func findHost(status *admin.Status, id termraft.HostID) admin.Host {
+	if index := slices.IndexFunc(status.Hosts, func(host admin.Host) bool { return host.ID == id }); index >= 0 {
+		return status.Hosts[index]
+	}
+	return admin.Host{}
+}
+
+// checkHostKnown refuses an id other than zero that no status lists. A removed member stays in the address books, so a
+// finished change can be repeated.
+func checkHostKnown(statuses []*admin.Status, id termraft.HostID) error {
+	hasHost := func(status *admin.Status) bool { return findHost(status, id).ID != 0 }
+	if id != 0 && !slices.ContainsFunc(statuses, hasHost) {
+		return fmt.Errorf("host %d is unknown: no host of --address has it as a member or in its address book", id)
+	}
+	return nil
+}
