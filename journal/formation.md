@@ -1,5 +1,7 @@
 # Telling the first start from lost disks
 
+The mechanism below was replaced by [the catalog](catalog.md).
+
 ## Problem
 
 There is no bootstrap flag, so initial voters with empty disks must find out whether their group exists. The candidate
