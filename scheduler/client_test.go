@@ -80,6 +80,7 @@ func TestLargestSpecRoundTrips(t *testing.T) {
 	})
 	checkError(t, err)
 	t.Cleanup(func() { checkError(t, host.Close()) })
+	checkError(t, host.InitCluster(t.Context()))
 	service, err := NewService(host, Options{})
 	checkError(t, err)
 	_, err = service.StartGroup(testGroup, testHostIDs[:1])

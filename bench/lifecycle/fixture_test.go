@@ -43,6 +43,10 @@ func openHost(b *testing.B, config termraft.Config) (*termraft.Host, string) {
 	return host, address
 }
 
+func initializeCluster(b *testing.B, host *termraft.Host) {
+	requireNoError(b, host.InitCluster(b.Context()))
+}
+
 func startGroup(
 	b *testing.B, host *termraft.Host, id int, machine termraft.StateMachine, voters ...termraft.HostID,
 ) *termraft.Group {

@@ -30,6 +30,7 @@ func startGroups(b *testing.B, host *termraft.Host, groupCount int) ([]*termraft
 // writeLog commits 128-byte entries with a Zipf distribution, 1,000 at a time, and returns each group's count.
 func writeLog(b *testing.B, config termraft.Config, groupCount, entryCount int) []int64 {
 	host, _ := openHost(b, config)
+	initializeCluster(b, host)
 	groups, _ := startGroups(b, host, groupCount)
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, uint64(groupCount-1))
 	counts, payload, futures := make([]int64, groupCount), make([]byte, 128), make([]*termraft.Future, 1000)
@@ -78,36 +79,21 @@ func BenchmarkRestart(b *testing.B) {
 
 // BenchmarkRejoin restarts one of three hosts, and runs from Open until WaitReady returns.
 func BenchmarkRejoin(b *testing.B) {
-	voters := []termraft.HostID{1, 2, 3}
 	for _, groupCount := range []int{1, 300, 3000, 30_000} {
 		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
-			configs, hosts := map[termraft.HostID]termraft.Config{}, map[termraft.HostID]*termraft.Host{}
-			addresses := map[termraft.HostID]string{}
-			startHost := func(id termraft.HostID) {
-				hosts[id], addresses[id] = openHost(b, configs[id])
-				for peer, host := range hosts {
-					requireNoError(b, host.SetPeerAddress(id, addresses[id]))
-					requireNoError(b, hosts[id].SetPeerAddress(peer, addresses[peer]))
-				}
-				for group := range groupCount {
-					startGroup(b, hosts[id], group+1, &stateMachine{}, voters...)
-				}
-			}
-			for _, id := range voters {
-				configs[id] = newConfig(b, id)
-				startHost(id)
-				defer func() { requireNoError(b, hosts[id].Close()) }()
-			}
-			for _, host := range hosts {
+			c := startCluster(b, groupCount, 1, 2, 3)
+			defer c.closeHosts(b)
+			initializeCluster(b, c.hosts[1])
+			for _, host := range c.hosts {
 				callUntilSuccess(b, host.WaitReady)
 			}
 			for b.Loop() {
 				b.StopTimer()
-				callUntilSuccess(b, hosts[1].Drain)
-				requireNoError(b, hosts[1].Close())
+				callUntilSuccess(b, c.hosts[1].Drain)
+				requireNoError(b, c.hosts[1].Close())
 				b.StartTimer()
-				startHost(1)
-				callUntilSuccess(b, hosts[1].WaitReady)
+				c.startHost(b, 1)
+				callUntilSuccess(b, c.hosts[1].WaitReady)
 			}
 		})
 	}

@@ -40,6 +40,7 @@ func runForEachSize(b *testing.B, run func(*testing.B, *source)) {
 			s := &source{config: newConfig(b, 1), machine: &stateMachine{snapshotBytes: mebibytes << 20}}
 			s.host, s.address = openHost(b, s.config)
 			defer func() { requireNoError(b, s.host.Close()) }()
+			initializeCluster(b, s.host)
 			s.group = startGroup(b, s.host, 1, s.machine, 1)
 			s.saveSnapshot(b)
 			b.SetBytes(s.machine.snapshotBytes)

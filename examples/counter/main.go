@@ -3,10 +3,10 @@ package main
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"log"
-	"os"
 	"strings"
 	"time"
 
@@ -31,21 +31,27 @@ func incrementCounter(ctx context.Context, term *termraft.Term) error {
 }
 
 func main() {
+	isNew := flag.Bool("init", false, "initialize a new cluster; pass it on the first run only")
+	flag.Parse()
 	peers := map[termraft.HostID]string{1: "127.0.0.1:7401", 2: "127.0.0.1:7402", 3: "127.0.0.1:7403"}
-	for index, address := range os.Args[1:] { // optional: other addresses for hosts 1 to 3
+	for index, address := range flag.Args() { // optional: other addresses for hosts 1 to 3
 		peers[termraft.HostID(index+1)] = address
 	}
-	for id := range peers { // A real service opens one host in each process.
+	for id := termraft.HostID(1); id <= 3; id++ { // A real service opens one host in each process.
 		host, err := termraft.Open(termraft.Config{
 			ClusterID: "counter", HostID: id, Peers: peers, DataDir: fmt.Sprint("counter-data/host-", id),
 		})
 		if err != nil {
 			log.Fatal(err)
 		}
-		if _, err := host.StartGroup(termraft.GroupConfig{
+		_, err = host.StartGroup(termraft.GroupConfig{
 			ID: 1, InitialVoters: []termraft.HostID{1, 2, 3}, StateMachine: &counter{},
 			Jobs: []termraft.Job{{Name: "increment", Run: incrementCounter}},
-		}); err != nil {
+		})
+		if err == nil && *isNew && id == 3 { // on any one host, once all run
+			err = host.InitCluster(context.Background())
+		}
+		if err != nil {
 			log.Fatal(err)
 		}
 	}

@@ -45,12 +45,13 @@ func reserveAddress(t *testing.T) string {
 }
 
 // readValues runs the example in directory until it has printed three values, then sends it SIGKILL.
-func readValues(t *testing.T, directory string) (values []int) {
+func readValues(t *testing.T, directory string, arguments ...string) (values []int) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	executable, err := os.Executable()
 	checkError(t, err)
-	command := exec.CommandContext(ctx, executable, reserveAddress(t), reserveAddress(t), reserveAddress(t))
+	arguments = append(arguments, reserveAddress(t), reserveAddress(t), reserveAddress(t))
+	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), runMainVariable+"=1"), t.Output()
 	stdout, err := command.StdoutPipe()
 	checkError(t, err)
@@ -70,7 +71,7 @@ func readValues(t *testing.T, directory string) (values []int) {
 
 func TestCounterContinuesAfterKill(t *testing.T) {
 	directory, previous := t.TempDir(), 0
-	values := append(readValues(t, directory), readValues(t, directory)...)
+	values := append(readValues(t, directory, "-init"), readValues(t, directory)...)
 	for _, value := range values {
 		if value <= previous {
 			t.Fatalf("two runs printed %v, expected increasing values", values)

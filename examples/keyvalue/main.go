@@ -1,4 +1,5 @@
 // Command keyvalue is one host of a replicated map with an HTTP API. Run it three times, with -id 1, 2 and 3.
+// For a new cluster, pass -init to one of them.
 package main
 
 import (
@@ -21,13 +22,14 @@ import (
 
 func main() {
 	id := flag.Uint64("id", 1, "host id: 1, 2 or 3")
+	isNew := flag.Bool("init", false, "initialize a new cluster; pass it to one host, on its first run only")
 	flag.Parse()
-	if err := runHost(termraft.HostID(*id)); err != nil {
+	if err := runHost(termraft.HostID(*id), *isNew); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runHost(id termraft.HostID) (err error) {
+func runHost(id termraft.HostID, isNew bool) (err error) {
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: "keyvalue", HostID: id, DataDir: fmt.Sprint("keyvalue-data/host-", id),
 		Peers: map[termraft.HostID]string{1: "127.0.0.1:7501", 2: "127.0.0.1:7502", 3: "127.0.0.1:7503"},
@@ -43,6 +45,11 @@ func runHost(id termraft.HostID) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if isNew {
+		if err := host.InitCluster(context.Background()); err != nil { // waits for the other two hosts
+			return err
+		}
 	}
 
 	mux := newMux(group, state)

@@ -81,3 +81,18 @@ func (m *machine) buildAddressBook(groups []int) map[int]node.Addresses {
 	}
 	return book
 }
+
+// initialHostCount is the number of lowest hosts that take part in termraft.Host.InitCluster.
+const initialHostCount = 5
+
+// listSeedHosts returns the hosts that host needs to join the cluster, even if it shares no group with them. The
+// initial hosts must know each other. Any other host gets one of them, so that they share the connections.
+func (m *machine) listSeedHosts(host int) (seeds []int) {
+	count := min(initialHostCount, m.placement.CountHosts())
+	for seed := range count {
+		if host < count || seed == (host+1)%count {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}

@@ -21,6 +21,7 @@ type record struct {
 	// Start is time 0.
 	Start            history.Time    `json:",omitempty"`
 	IncarnationCount int             `json:",omitempty"`
+	IsInitialized    bool            `json:",omitempty"`
 	Outage           *history.Outage `json:",omitempty"`
 }
 
@@ -28,6 +29,7 @@ type record struct {
 type observations struct {
 	start, lastRecordTime history.Time
 	incarnationCount      int
+	isInitialized         bool                  // this machine has initialized the cluster
 	progress              map[int]node.Progress // by incarnation
 	samples               []report.Sample
 	outages               []history.Outage
@@ -74,6 +76,7 @@ func openJournal(path string) (*journal, error) {
 func (o *observations) applyRecord(r record) {
 	o.start, o.lastRecordTime = max(o.start, r.Start), r.Time
 	o.incarnationCount = max(o.incarnationCount, r.IncarnationCount)
+	o.isInitialized = o.isInitialized || r.IsInitialized
 	if r.Progress != nil {
 		o.progress[r.Progress.Incarnation] = *r.Progress
 	}
@@ -111,6 +114,12 @@ func (j *journal) allocateIncarnation() int {
 	defer j.mutex.Unlock()
 	j.appendLocked(record{IncarnationCount: j.incarnationCount + 1})
 	return j.incarnationCount
+}
+
+func (j *journal) hasInitialized() bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return j.isInitialized
 }
 
 // sumProgress returns the proposals that this machine has offered and committed so far.

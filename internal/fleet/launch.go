@@ -52,7 +52,9 @@ func (m *machine) createSupervisors() {
 		groups := m.placement.ListGroups(host)
 		l.config.Host, l.config.DataDirectory = host, filepath.Join(m.dataDirectory, l.name)
 		l.config.Listen, l.config.AddressBook = m.getListenAddresses(host), m.buildAddressBook(groups)
-		l.config.AddressBook[host] = m.getAddresses(host)
+		for _, peer := range append(m.listSeedHosts(host), host) {
+			l.config.AddressBook[peer] = m.getAddresses(peer)
+		}
 		if m.Scenario.Load == scenario.LoadEmbedded {
 			l.config.Assignments = m.assignEmbeddedLoad(host, groups)
 		}

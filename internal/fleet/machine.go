@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -177,9 +178,18 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 	if isLocal {
 		deadline = history.Now().Add(localStepTimeout)
 	}
-	for _, step := range []node.Step{node.StepForm, node.StepPrepare} {
+	steps := []node.Step{node.StepForm, node.StepPrepare}
+	// Faults begin at time 0, and the setup never runs after that, so no restart or wipe initializes the cluster again.
+	if slices.Contains(m.hosts, 0) && !m.journal.hasInitialized() {
+		steps = slices.Insert(steps, 0, node.StepInitialize)
+	}
+	for _, step := range steps {
+		err := m.runStep(ctx, step, deadline, "setup")
+		if err == nil && step == node.StepInitialize {
+			m.journal.appendRecord(record{IsInitialized: true})
+		}
 		// Other machines depend on this one's hosts, so a fleet's machine continues after a failed step.
-		if err := m.runStep(ctx, step, deadline, "setup"); err != nil && isLocal {
+		if err != nil && isLocal {
 			return fmt.Errorf("%w (logs are in %s)", err, filepath.Join(m.OutputDirectory, "logs"))
 		}
 	}

@@ -167,6 +167,11 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 	ctx, cancel := context.WithDeadline(processCtx, convertTime(command.Deadline))
 	defer cancel()
 	switch step := command.Step; {
+	case step == StepInitialize && n.Host == 0:
+		// An interrupted parent process may have completed this step without recording it.
+		if err := n.host.raft.InitCluster(ctx); !errors.Is(err, termraft.ErrClusterExists) {
+			return err
+		}
 	case step == StepForm && n.host != nil:
 		return n.host.raft.WaitReady(ctx)
 	case step == StepPrepare && n.driver != nil:

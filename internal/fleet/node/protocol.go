@@ -50,6 +50,8 @@ type Step string
 
 // The steps, in the order of a run.
 const (
+	// StepInitialize initializes the cluster through host 0.
+	StepInitialize Step = "initialize the cluster"
 	// StepForm waits until the host's groups have leaders.
 	StepForm Step = "form groups"
 	// StepPrepare stores the ballast and registers the workers.

@@ -96,8 +96,18 @@ func startTermraft(environment Environment, tlsConfig *tls.Config) (*termraftHos
 			return nil, err
 		}
 	}
+	if environment.Host == 0 {
+		go initializeCluster(host)
+	}
 	go t.receiveCompletions()
 	return t, nil
+}
+
+// initializeCluster waits for the other hosts. Every cluster of the benchmark is new, and no host restarts.
+func initializeCluster(host *termraft.Host) {
+	if err := host.InitCluster(context.Background()); err != nil {
+		log.Fatal(err)
+	}
 }
 
 func (t *termraftHost) Submit(request load.Request) {
