@@ -49,6 +49,8 @@ type cluster struct {
 	hasLargeBook bool
 	// isReconfigured makes the hosts join groups on demand, and omits the session clients, which would be evicted.
 	isReconfigured bool
+	// isUninitialized leaves the call of InitCluster to the scenario.
+	isUninitialized bool
 	// sockets reserves the addresses that the hosts have had.
 	sockets    []*os.File
 	bystanders map[termraft.HostID]*termraft.Host

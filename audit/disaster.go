@@ -181,8 +181,11 @@ func (s *disasterScenario) recoverDirectories(
 			return err
 		}
 		for _, group := range plan.Groups {
-			if group.Action == termraft.RecoveryPromote {
-				promotedGroups = append(promotedGroups, group.Replica.Group)
+			if group.Action != termraft.RecoveryPromote {
+				continue
+			}
+			promotedGroups = append(promotedGroups, group.Replica.Group)
+			if group.Replica.Group != termraft.CatalogGroupID {
 				s.writeEvent(record.Event{
 					Kind: record.Fork, Text: record.ForkByRecovery, Group: uint64(group.Replica.Group),
 					Start: retainedTime, CommitIndex: max(group.SourceCommitIndex, group.Replica.SnapshotIndex),
@@ -191,7 +194,12 @@ func (s *disasterScenario) recoverDirectories(
 			}
 		}
 	}
-	if slices.Sort(promotedGroups); !slices.Equal(promotedGroups, lostGroups) {
+	slices.Sort(promotedGroups)
+	// The catalog chooses its own voters, so it may or may not need a promotion.
+	if len(promotedGroups) > 0 && promotedGroups[0] == termraft.CatalogGroupID {
+		promotedGroups = promotedGroups[1:]
+	}
+	if !slices.Equal(promotedGroups, lostGroups) {
 		return fmt.Errorf("the promoted groups are %v, expected %v", promotedGroups, lostGroups)
 	}
 	return nil
@@ -224,7 +232,7 @@ func (s *disasterScenario) recreateGroup() {
 	})
 	s.removeGroup(group)
 	s.losePowerEverywhere(s.random)
-	time.Sleep(4 * s.ElectionTimeout) // the last initial voter's turn to form a group comes after three
+	time.Sleep(4 * s.ElectionTimeout)
 	runConcurrently(initialVoters, func(h *host) { s.waitForStatusError(h, group) })
 	runOnHosts(s.random, s.hosts, s.stopHost)
 	for _, h := range s.hosts {

@@ -31,12 +31,18 @@ func newAuthority(clusterID string) certs.KeyPair {
 	return authority.KeyPair()
 }
 
-// The kinds of foreign hosts. The last two have the cluster's id.
-const otherCluster, otherAuthority, noTLS = "of another cluster", "of another authority", "without TLS"
+// The kinds of foreign hosts. All but the first have the cluster's id.
+const (
+	otherCluster     = "of another cluster"
+	otherIncarnation = "of another incarnation" // initialized separately, and with a valid certificate
+	otherAuthority   = "of another authority"
+	noTLS            = "without TLS"
+)
 
 // runForeignHosts runs, one after the other, each kind of host that the cluster must refuse.
 func (c *cluster) runForeignHosts(h *host, settings node.Settings) {
 	c.runForeignHost(otherCluster, h, settings)
+	c.runForeignHost(otherIncarnation, h, settings)
 	if settings.UsesTLS() {
 		c.runForeignHost(otherAuthority, h, settings)
 		c.runForeignHost(noTLS, h, settings)
@@ -52,11 +58,14 @@ func (c *cluster) runForeignHost(kind string, h *host, settings node.Settings) {
 	if kind == otherCluster {
 		config.ClusterID += "-foreign"
 	}
-	if settings.UsesTLS() && kind != noTLS {
-		var err error
+	var err error
+	if kind == otherIncarnation {
+		config.TLS, err = node.NewTLSConfig(settings.Authority, h.id)
+		c.reportFailure("init", initializeAlone(c.ctx, config))
+	} else if settings.UsesTLS() && kind != noTLS {
 		config.TLS, err = newForeignTLSConfig(config.ClusterID, h.id, settings.Authority)
-		c.abortOnError(err)
 	}
+	c.abortOnError(err)
 	c.recordFault("host "+kind, h)
 	foreign, err := startForeignHost(config)
 	if c.abortOnError(err); err != nil {
@@ -73,6 +82,20 @@ func (c *cluster) runForeignHost(kind string, h *host, settings node.Settings) {
 		c.reportFailure("foreign host", foreign.checkIsolation())
 	}
 	c.abortOnError(errors.Join(foreign.Close(), os.RemoveAll(config.DataDir)))
+}
+
+// initializeAlone makes the directory of config that of a cluster with one host.
+func initializeAlone(ctx context.Context, config termraft.Config) error {
+	config.Peers = map[termraft.HostID]string{config.HostID: config.Peers[config.HostID]}
+	config.ListenAddr = "127.0.0.1:0" // which the audited hosts do not dial
+	config.Logger = slog.New(slog.DiscardHandler)
+	host, err := termraft.Open(config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	return errors.Join(host.InitCluster(ctx), host.Close())
 }
 
 // newForeignTLSConfig presents a certificate of a new authority. It trusts the cluster's too, so that only the

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 )
 
 // formationScenario creates groups under faults, moves them, and erases them from their initial voters while the other
-// members are cut off. It avoids the two cases that docs/promises.md lists as undetectable.
+// members are cut off.
 type formationScenario struct {
 	*cluster
 	random *rand.Rand
@@ -28,20 +27,14 @@ type formationScenario struct {
 	initialVoters, finalVoters map[termraft.GroupID][]*host
 	// backups holds an image of each victim from before the groups existed. Without images, the victims are wiped.
 	backups map[*host]image
-	// damaged is the host whose file is damaged while the groups form, or nil.
-	damaged *host
 	// erasedGroup is the group that loses every copy.
 	erasedGroup termraft.GroupID
 }
 
 func (c *cluster) runFormationScenario(random *rand.Rand) {
-	c.formAndEraseGroups(random, c.shuffleHosts(random))
-}
-
-// formAndEraseGroups takes the victims from the start of hosts, and the destinations from its end.
-func (c *cluster) formAndEraseGroups(random *rand.Rand, hosts []*host) {
+	hosts := c.shuffleHosts(random)
 	victimCount := drawElement(random, 1, 3, 3)
-	destinationCount := max(victimCount/2+1, 1+random.IntN(hostCount-victimCount))
+	destinationCount := 1 + random.IntN(hostCount-victimCount)
 	s := &formationScenario{
 		cluster: c, random: random, victims: hosts[:victimCount], destinations: hosts[hostCount-destinationCount:],
 		initialVoters: map[termraft.GroupID][]*host{}, finalVoters: map[termraft.GroupID][]*host{},
@@ -53,10 +46,7 @@ func (c *cluster) formAndEraseGroups(random *rand.Rand, hosts []*host) {
 		}
 	}
 	s.planGroups(hosts)
-	s.createGroups()
-	if !slices.ContainsFunc(s.listGroups(), func(group termraft.GroupID) bool { return len(c.getMembers(group)) == 0 }) {
-		c.runSteps(s.moveGroups, s.eraseInitialVoters, s.acceptDataLoss)
-	}
+	c.runSteps(s.createGroups, s.moveGroups, s.eraseInitialVoters, s.recreateErasedGroup)
 }
 
 func (s *formationScenario) planGroups(hosts []*host) {
@@ -70,12 +60,7 @@ func (s *formationScenario) planGroups(hosts []*host) {
 	addGroup(s.victims, s.random.IntN(min(2, len(s.destinations))), s.destinations)
 	addGroup(s.victims, s.random.IntN(len(s.victims)+1), s.destinations)
 	addGroup(s.victims[:1], s.random.IntN(2), s.destinations[s.random.IntN(len(s.destinations)):])
-	// This group loses every copy, which only a sole voter or a restored disk can detect.
-	lostVoters := s.victims[:1]
-	if len(s.backups) > 0 {
-		lostVoters = s.victims
-	}
-	s.erasedGroup = addGroup(lostVoters, len(lostVoters), nil)
+	s.erasedGroup = addGroup(s.victims, len(s.victims), nil)
 	mixedVoters := hosts[s.random.IntN(3):]
 	addGroup(mixedVoters, len(mixedVoters), nil)
 }
@@ -91,9 +76,6 @@ func (s *formationScenario) createGroups() {
 		// Only victims[0] is a sole voter.
 		victim, name := drawElement(s.random, excludeHosts(s.hosts, s.victims[0])...), drawDataLoss(s.random)
 		faults[0] = s.prepareDataLoss(s.random, victim, name)
-		if name == damagedFile {
-			s.damaged = victim
-		}
 	}
 	for _, group := range s.listGroups() {
 		s.recordFault("group creation", s.initialVoters[group][0])
@@ -112,25 +94,12 @@ func (s *formationScenario) createGroups() {
 	s.waitUntilSettled()
 }
 
-// waitForFormation waits until group commits. The only alternative is a veto by the damaged host, which cannot tell an
-// empty replica from one that has lost its entries, and must report its tombstone; see docs/operations.md#lost-group.
+// waitForFormation waits until group commits.
 func (s *formationScenario) waitForFormation(group termraft.GroupID) {
-	// The leader of a group that has formed contacts the damaged host well before this time.
-	vetoTime := time.Now().Add(5*time.Second + 5*s.ElectionTimeout)
-	s.retryUntilSuccess("formation", func() error {
-		err := s.makeCall(s.initialVoters[group][0], record.Propose, group)
-		if err == nil {
-			s.setVoters(group, s.initialVoters[group])
-			s.startSessionClient(group)
-		} else if s.damaged != nil && time.Now().After(vetoTime) {
-			reply, _ := s.sendCommand(s.damaged, node.Command{Action: node.GetStatus, Group: group})
-			if strings.Contains(reply.StatusError, "was deleted or has lost its entries") {
-				s.writeEvent(record.Event{Kind: record.Vetoed, Host: uint64(s.damaged.id), Group: uint64(group)})
-				return nil
-			}
-		}
-		return err
-	})
+	voters := s.initialVoters[group]
+	s.retryUntilSuccess("formation", func() error { return s.makeCall(voters[0], record.Propose, group) })
+	s.setVoters(group, voters)
+	s.startSessionClient(group)
 }
 
 // startGroup starts group in the current and in every later process of h.
@@ -183,7 +152,7 @@ func (s *formationScenario) eraseInitialVoters() {
 	}
 	start := record.GetTime()
 	runOnHosts(s.random, s.victims, s.restartHost)
-	time.Sleep(4 * s.ElectionTimeout) // the last initial voter's turn to form a group comes after three
+	time.Sleep(4 * s.ElectionTimeout)
 	s.sleepUpTo(s.random, 2)
 	s.writeNoQuorum("P5 formation", start, isolated, groupsWithoutQuorum...)
 	s.injectFaults(s.random, append(drawFaults(s.random, idleFaults)[1:], func(*cluster, *rand.Rand) { heal() })...)
@@ -206,25 +175,45 @@ func (s *formationScenario) removeLostGroups() map[termraft.GroupID][]*host {
 	return lostGroups
 }
 
-// acceptDataLoss lets one victim form erasedGroup again. That must not revive the groups of which a copy is left.
-func (s *formationScenario) acceptDataLoss() {
-	voters := s.initialVoters[s.erasedGroup]
-	hosts := []*host{drawElement(s.random, voters...)}
-	var tombstones []termraft.GroupID
-	if s.damaged != nil {
-		// Damage may have left a tombstone of the empty replica there, which the sole voter copies when it is vetoed.
-		hosts, tombstones = append(hosts, s.damaged), append(tombstones, s.erasedGroup)
+// recreateErasedGroup creates erasedGroup again. That must not revive the groups of which a copy is left.
+func (s *formationScenario) recreateErasedGroup() {
+	if 2*len(s.victims) > hostCount { // every host is a voter of the catalog
+		s.rebuildCatalog()
+	} else {
+		s.acceptDataLoss(s.victims[0])
 	}
-	runOnHosts(s.random, hosts, s.stopHost)
-	for _, h := range hosts {
-		s.recordFault("accepted data loss", h)
-		s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory, tombstones...))
-	}
-	s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByAcceptance})
-	runOnHosts(s.random, hosts, s.restartHost)
 	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
-	s.waitForNewGroup(s.erasedGroup, voters)
-	time.Sleep(4 * s.ElectionTimeout) // the other groups' turn to form comes within three
+	s.waitForNewGroup(s.erasedGroup, s.victims)
+	time.Sleep(4 * s.ElectionTimeout)
+}
+
+func (s *formationScenario) acceptDataLoss(h *host) {
+	s.stopHost(s.random, h)
+	s.recordFault("accepted data loss", h)
+	s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory))
+	s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByAcceptance})
+	s.restartHost(s.random, h)
+}
+
+// rebuildCatalog replaces the catalog, and declares the hosts lost that never run. The fork is recorded just before the
+// last command, so erasedGroup violates a rule if it commits any earlier.
+func (s *formationScenario) rebuildCatalog() {
+	h := drawElement(s.random, excludeHosts(s.hosts, s.victims...)...)
+	s.recordFault("rebuild of the catalog", h)
+	commands := []node.Command{{Action: node.RebuildCatalog}}
+	for id := termraft.HostID(hostCount + bystanderCount + 1); s.hasLargeBook && id <= largeBookSize; id++ {
+		commands = append(commands, node.Command{Action: node.DeclareHostLost, Target: id})
+	}
+	for index, command := range commands {
+		if index == len(commands)-1 {
+			time.Sleep(2 * s.ElectionTimeout)
+			s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByRebuild})
+		}
+		s.retryUntilSuccess("rebuild", func() error {
+			_, err := s.sendCommand(h, command)
+			return err
+		})
+	}
 }
 
 // waitForNewGroup waits until group has formed and commits.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,16 +15,16 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
-// A large address book lists largeBookSize hosts. The sampleSize hosts after the host processes are bystanders, which
-// run in the controller without any group. The others never run, so a formation that asks them is blocked.
+// A large address book lists largeBookSize hosts. The bystanderCount hosts after the host processes run in the
+// controller, without any group. The others never run.
 const (
-	largeBookSize = 40
-	sampleSize    = 8
+	largeBookSize  = 40
+	bystanderCount = 8
 )
 
 func (c *cluster) startBystanders() (stop func()) {
 	c.bystanders = map[termraft.HostID]*termraft.Host{}
-	for id := termraft.HostID(hostCount + 1); id <= hostCount+sampleSize; id++ {
+	for id := termraft.HostID(hostCount + 1); id <= hostCount+bystanderCount; id++ {
 		c.startBystander(id)
 	}
 	return func() {
@@ -52,35 +53,44 @@ func (c *cluster) stopBystander(id termraft.HostID) {
 	}
 }
 
-// runLargeBookScenario is a formation scenario whose destinations have higher ids than its victims, and so are in
-// their samples. The promises exclude the other order.
+// runLargeBookScenario is a formation scenario in which each host contacts only a part of its address book.
 func (c *cluster) runLargeBookScenario(random *rand.Rand) {
-	c.runSteps(func() { c.formWithSilentSample(random) }, func() { c.formAndEraseGroups(random, c.hosts) })
+	c.runSteps(c.waitForBystanders, func() { c.formWithoutCatalog(random) }, func() { c.runFormationScenario(random) })
 }
 
-// formWithSilentSample starts a group of k initial voters while k/2+1 hosts of every candidate's sample are down. The
-// group must wait, and must form when one of those hosts returns.
-func (c *cluster) formWithSilentSample(random *rand.Rand) {
-	const group termraft.GroupID = 100
-	voters := c.getHosts(listHostIDs(c.shuffleHosts(random)[:drawElement(random, 1, 3, 4, 5)]))
-	// The sample of the lowest voter ends first. It omits the other voters, which all follow that one.
-	lastSampled := voters[0].id + termraft.HostID(len(voters)-1+sampleSize)
-	var silent []termraft.HostID
-	for i := range termraft.HostID(len(voters)/2 + 1) {
-		silent = append(silent, lastSampled-i)
-		c.stopBystander(lastSampled - i)
+// waitForBystanders verifies that hosts which are in no group, and so get no heartbeat, join the cluster.
+func (c *cluster) waitForBystanders() {
+	ctx, cancel := context.WithTimeout(c.ctx, retryTimeout)
+	defer cancel()
+	for id, bystander := range c.bystanders {
+		if err := bystander.WaitReady(ctx); err != nil {
+			c.reportDefect("join", fmt.Errorf("host %d: %w", id, err))
+		}
 	}
-	c.recordFault("silent sample of a large address book", voters[0])
+}
+
+// formWithoutCatalog starts a group whose initial voters reach each other, but no majority of the catalog. The group
+// must wait, and must form when the cut ends, although some bystanders are down by then.
+func (c *cluster) formWithoutCatalog(random *rand.Rand) {
+	const group termraft.GroupID = 100
+	hosts := c.shuffleHosts(random)
+	voters := hosts[:1+random.IntN(2)]
+	c.recordFault("group creation without the catalog", voters[0])
+	heal := c.partitionHosts(random, hosts[:2], hosts[2:])
 	start := record.GetTime()
 	runConcurrently(c.hosts, func(h *host) { c.startGroup(h, group, listHostIDs(voters)) })
-	c.injectFaults(random, drawElement(random, idleFaults...), func(*cluster, *rand.Rand) {
-		time.Sleep(4 * c.ElectionTimeout)
-	})
+	time.Sleep(4 * c.ElectionTimeout)
 	runConcurrently(voters, func(h *host) { c.waitForStatusError(h, group) })
 	c.writeNoQuorum("P5 formation", start, c.hosts, group)
-	c.startBystander(silent[0])
+	var stopped []termraft.HostID
+	for _, index := range random.Perm(bystanderCount)[random.IntN(bystanderCount):] {
+		id := termraft.HostID(hostCount + 1 + index)
+		stopped = append(stopped, id)
+		c.stopBystander(id)
+	}
+	c.injectFaults(random, drawElement(random, idleFaults...), func(*cluster, *rand.Rand) { heal() })
 	c.waitForNewGroup(group, voters)
-	for _, id := range silent[1:] {
+	for _, id := range stopped {
 		c.startBystander(id)
 	}
 	// With all hosts as voters, the group can lose its majority later, but never every copy.

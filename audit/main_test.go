@@ -19,7 +19,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	report, err := runAudit(options{
 		firstSeed: rand.Uint64N(1e9), seedCount: 1, parallel: 1, duration: 12 * time.Second,
 		electionTimeout: 300 * time.Millisecond, callInterval: 100 * time.Millisecond, outputDirectory: os.TempDir(),
-		stageNames: []string{"rounds", "quiet", "formation"},
+		stageNames: []string{"rounds", "quiet", "formation", "initialization"},
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)
@@ -27,14 +27,12 @@ func TestAuditFindsNoViolation(t *testing.T) {
 	for _, name := range []string{
 		"proposal outcomes: committed", "successful reads", "terms with a job", "recoveries of a group",
 		"faults: power loss", "calls: ProposeOnce", "events: quiet", "faults: group creation",
-		"events: watched", "events: awaited", "events: min app version",
+		"events: watched", "events: awaited", "events: min app version", "faults: loss of all initial voters",
+		"faults: concurrent initializations", "faults: initialization of a wiped host",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("Counts[%q] is 0", name)
 		}
-	}
-	if report.Counts["faults: loss of all initial voters"]+report.Counts["events: vetoed"] == 0 {
-		t.Error("no group lost all its initial voters, although none was vetoed")
 	}
 }
 
@@ -49,9 +47,10 @@ func TestOperationsFindNoViolation(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range []string{
-		"faults: silent sample of a large address book", "calls: CheckSafeToStop", "logs begun by RestoreDataDir",
+		"faults: group creation without the catalog", "calls: CheckSafeToStop", "logs begun by RestoreDataDir",
 		"terms compared with those before a fork", "faults: damaged backup", "faults: new address",
 		"faults: start through OnUnknownGroup", "calls refused for their client or sequence",
+		"faults: host of another incarnation",
 	} {
 		if report.Counts[name] == 0 {
 			t.Errorf("Counts[%q] is 0", name)

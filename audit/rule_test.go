@@ -87,6 +87,7 @@ func startTestHosts(t *testing.T, count termraft.HostID) (hosts []*foreignHost) 
 		t.Cleanup(func() { requireNoError(t, h.Close()) })
 		hosts = append(hosts, h)
 	}
+	requireNoError(t, hosts[0].InitCluster(t.Context()))
 	return hosts
 }
 

@@ -84,6 +84,7 @@ var stages = []stage{
 	{"overload", newOverloadCluster, (*cluster).runOverloadRound, 0.125, false},
 	{"disaster", newDefaultCluster, (*cluster).runDisasterScenario, 0.125, true},
 	{"reconfiguration", newReconfiguredCluster, (*cluster).runReconfigurationRound, 0.0625, false},
+	{"initialization", newUninitializedCluster, (*cluster).runInitializationScenario, 0.0625, true},
 }
 
 func listStageNames() (names []string) {
@@ -171,8 +172,10 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 		defer c.startBystanders()()
 	}
 	runConcurrently(c.hosts, func(h *host) { c.startHost(h, false) })
-	c.runSteps(c.waitUntilSettled, c.startSessionClients,
-		scenario, func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
+	if !c.isUninitialized {
+		c.runSteps(func() { c.initializeCluster(c.hosts[0]) }, c.waitUntilSettled, c.startSessionClients)
+	}
+	c.runSteps(scenario, func() { c.losePowerEverywhere(rand.New(rand.NewPCG(rand.Uint64(), 0))) }, c.waitForRecovery)
 	err = context.Cause(c.ctx)
 	c.abort(nil)
 	for _, h := range c.hosts {

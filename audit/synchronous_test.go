@@ -70,9 +70,7 @@ func TestDefaultFilesystemWritesLogWithDSync(t *testing.T) {
 	group, err := host.StartGroup(termraft.GroupConfig{
 		ID: 1, InitialVoters: []termraft.HostID{1}, StateMachine: statelessMachine{},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	requireNoError(t, err, host.InitCluster(t.Context()))
 	for deadline := time.Now().Add(retryTimeout); ; {
 		if _, err = group.Propose(t.Context(), payload); err == nil || time.Now().After(deadline) {
 			break

@@ -217,8 +217,9 @@ func TestAddressBookFollowsTheGroupsNotTheFleet(t *testing.T) {
 	for _, supervisor := range m.supervisors {
 		bookSizes = append(bookSizes, len(supervisor.launch.config.AddressBook))
 	}
-	if !slices.Equal(bookSizes, []int{9, 9, 9, 15}) {
-		t.Errorf("the address books have %v entries, expected 9 for each host and 15 for the client", bookSizes)
+	// A host has the nine members of its groups and one seed, which for host 2999 is such a member. The client is last.
+	if expected := []int{10, 10, 9, 15}; !slices.Equal(bookSizes, expected) {
+		t.Errorf("the address books have %v entries, expected %v", bookSizes, expected)
 	}
 	config := m.supervisors[2].launch.config
 	if config.Listen.Peer != ":7404" || config.AddressBook[0].Client != "machine-0.invalid:7401" ||

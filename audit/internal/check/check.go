@@ -98,7 +98,6 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 			g.checkAppliedIndexes()
 			g.checkRecovery()
 			g.checkLostMajority()
-			g.checkVeto()
 			g.checkTermsAfterFork(earlier)
 			earlier = append(earlier, g)
 		}
@@ -129,7 +128,7 @@ func (c *checker) countEvent(event *record.Event) {
 	case record.Fork:
 		c.Counts["logs begun by "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
-		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.Vetoed, record.StaleHost,
+		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.StaleHost,
 		record.ChildEnd, record.Watched, record.Awaited, record.MinAppVersion:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}

@@ -135,7 +135,7 @@ func (h history) addStaleRead(errorText string) {
 // addAcceptedLoss adds an empty log, and a read that finds the state with count.
 func (h history) addAcceptedLoss(count uint64) {
 	h.addEvent("fork", 7000*ms, record.Event{Kind: record.Fork, Text: record.ForkByAcceptance})
-	h.addEvent("fork job", 7020*ms, record.Event{Kind: record.JobStart, Boot: 4, Term: 1})
+	h.addEvent("fork job", 7020*ms, record.Event{Kind: record.JobStart, Boot: 4, Term: 100})
 	h.addCall("fork read", 7030*ms, 7040*ms, record.Event{Operation: record.ReadBarrier, Count: count, Digest: count})
 }
 
@@ -242,9 +242,6 @@ var falsifications = []struct {
 	{"read after a lost majority", "P5 lost majority", func(h history) {
 		h.addEvent("majority loss", 49*ms, record.Event{Kind: record.MajorityLost})
 	}},
-	{"veto of a formed group", "formation", func(h history) {
-		h.addEvent("veto", 950*ms, record.Event{Kind: record.Vetoed})
-	}},
 	{"second group commits", "P5 formation", func(h history) {
 		h["window"].Rule, h["window"].Start, h["window"].Time = "P5 formation", 9*ms, 19*ms
 	}},
@@ -278,6 +275,10 @@ var falsifications = []struct {
 	{"stale host refuses", "", func(h history) { h.addStaleRead("timeout") }},
 	{"stale host serves", "P5 lost majority", func(h history) { h.addStaleRead("") }},
 	{"accepted loss", "", func(h history) { h.addAcceptedLoss(0) }},
+	{"old term after an accepted loss", "fork term", func(h history) {
+		h.addAcceptedLoss(0)
+		h["fork job"].Term = 1
+	}},
 	{"old state after an accepted loss", "P2 state", func(h history) { h.addAcceptedLoss(5) }},
 	{"unsafe to stop", "safe to stop", func(h history) { h.addUnsafeAnswer(7100 * ms) }},
 	{"unsafe only after the call began", "", func(h history) { h.addUnsafeAnswer(7101 * ms) }},

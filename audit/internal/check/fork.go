@@ -31,7 +31,7 @@ func splitAtForks(events []*record.Event) [][]*record.Event {
 // that lacks one of them then violates the rules of any log.
 func (g *group) inheritLog(earlier []*group) {
 	g.fork, g.proposals = g.events[0], earlier[0].proposals
-	if g.fork.Text == record.ForkByAcceptance {
+	if g.fork.Text == record.ForkByAcceptance || g.fork.Text == record.ForkByRebuild {
 		return
 	}
 	base := earlier[0]
@@ -57,10 +57,10 @@ func (g *group) inheritLog(earlier []*group) {
 	}
 }
 
-// checkTermsAfterFork verifies that a restore or a recovery leaves every earlier term, and so every fencing token,
+// checkTermsAfterFork verifies that a fork leaves every earlier term, and so every fencing token,
 // below those of the new log's jobs and new entries. That includes the terms of logs that the fork does not continue.
 func (g *group) checkTermsAfterFork(earlier []*group) {
-	if g.fork == nil || g.fork.Text == record.ForkByAcceptance {
+	if g.fork == nil || g.fork.Text == record.ForkByRebuild {
 		return
 	}
 	highest := &record.Event{}

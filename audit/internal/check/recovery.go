@@ -61,15 +61,6 @@ func (g *group) checkLostMajority() {
 	}
 }
 
-// checkVeto verifies that a tombstone has blocked only a group that never committed an entry.
-func (g *group) checkVeto() {
-	veto := slices.IndexFunc(g.events, func(event *record.Event) bool { return event.Kind == record.Vetoed })
-	commit := slices.IndexFunc(g.events, func(event *record.Event) bool { return event.Outcome == record.Committed })
-	if veto >= 0 && commit >= 0 {
-		g.addViolation("formation", "a tombstone blocks a group that has formed", g.events[veto], g.events[commit])
-	}
-}
-
 func (c *checker) checkGrowth() {
 	for _, event := range c.byKind[record.Growth] {
 		goroutines, threads := event.After.Goroutines-event.Before.Goroutines, event.After.Threads-event.Before.Threads

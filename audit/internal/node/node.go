@@ -21,7 +21,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
 )
 
-// storageTimeout bounds Backup, Stop and DeleteGroup, which have no bound of their own.
+// storageTimeout bounds Backup, Stop, DeleteGroup and RebuildCatalog, which have no bound of their own.
 const storageTimeout = 20 * time.Second
 
 type node struct {
@@ -171,6 +171,16 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		}
 	case SetPeerAddress:
 		err = n.host.SetPeerAddress(command.Target, command.Address)
+	case InitCluster:
+		ctx, cancel := context.WithTimeout(context.Background(), 4*n.ElectionTimeout)
+		defer cancel()
+		err = n.host.InitCluster(ctx)
+	case RebuildCatalog:
+		ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
+		defer cancel()
+		err = n.host.RebuildCatalog(ctx)
+	case DeclareHostLost:
+		err = n.host.DeclareHostLost(ctx, command.Target)
 	case StopGroup:
 		err = r.stopGroup()
 	case PanicInApply:

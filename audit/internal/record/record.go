@@ -45,7 +45,6 @@ const (
 	Quiet        Kind = "quiet"         // clients and jobs were suspended from Start to Time
 	Undisturbed  Kind = "undisturbed"   // there was no call, fault or leader balancing from Start to Time
 	IdleElection Kind = "idle election" // Host failed at Start, and Group had another leader at Time, without a call
-	Vetoed       Kind = "vetoed"        // Group does not form, because damage has left its tombstone on Host
 	MajorityLost Kind = "majority lost" // at least half of the voters of Group are down and have lost their data
 
 	Unsafe     Kind = "unsafe"     // Group had no healthy majority without Host from Start to Time
@@ -65,6 +64,7 @@ const (
 	ForkByRestore    = "RestoreDataDir"
 	ForkByRecovery   = "RecoverDataDir"
 	ForkByAcceptance = "AcceptDataLoss" // keeps nothing
+	ForkByRebuild    = "RebuildCatalog" // keeps nothing, not even the terms
 )
 
 // Operation is the library method of a call.
