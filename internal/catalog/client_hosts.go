@@ -24,7 +24,8 @@ func (a *Agent) buildRegistration() *registration {
 	for _, host := range sortHosts(append(hosts, a.givenUpHosts...)) {
 		named := HostRecord{ID: host, State: HostAwaited, Exclusion: peers[host].Exclusion}
 		named.Address = a.registry.getSharedAddress(host)
-		if peers[host].State == HostLost || slices.Contains(a.givenUpHosts, host) {
+		// A host that an earlier catalog listed as lost may have rejoined since, so it is awaited.
+		if slices.Contains(a.givenUpHosts, host) {
 			named.State = HostLost
 		}
 		r.Named = append(r.Named, named)
@@ -50,7 +51,8 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	if own.State == HostAwaited {
 		c.registeredRevision = 0
 	}
-	isRegistered := hasRegistered && own.State != HostAwaited || own.State == HostActive && own.isEqualTo(&a.config.Settings)
+	// The catalog ignores a registration from before its last round, so only the record proves success.
+	isRegistered := own.IsDecommissioned || own.State == HostActive && (hasRegistered || own.isEqualTo(&a.config.Settings))
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	if received.Epoch == a.stored.Epoch && !a.stored.IsNew && !isNewlyRegistered {
 		return
@@ -72,6 +74,9 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 }
 
 func (a *Agent) storePeer(record *HostRecord) {
+	if record.State == HostActive {
+		a.givenUpHosts = slices.DeleteFunc(a.givenUpHosts, func(host wire.HostID) bool { return host == record.ID })
+	}
 	var hasNewAddress, hasNewExclusion bool
 	a.registry.updatePeer(record.ID, func(peer *peerRecord) {
 		hasNewAddress = record.Address != "" && record.Address != peer.Registered

@@ -102,8 +102,8 @@ func (a *Agent) advanceInitialization() {
 		}
 	case earlier != nil:
 		i.status.Reason = fmt.Sprintf("waiting for a majority of hosts %v", voters)
-		// An interrupted initialization may name ids that have been lost since. It starts again, with new answers.
-		if err == nil && !slices.Equal(members[1:], earlier.Voters[1:]) {
+		// An interrupted initialization starts again only if it can no longer commit: the answers may be outdated.
+		if err == nil && !retainsMajority(earlier, members[1:]) {
 			a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: earlier.Lineage, IsAbandoned: true})
 			i.isDiscarding = true
 		}
@@ -116,6 +116,17 @@ func (a *Agent) advanceInitialization() {
 	case isComplete && members[0].Replica != 0:
 		a.beginCatalogLog(0, members)
 	}
+}
+
+// retainsMajority reports whether this host, and those of others that first names, are a majority of its voters.
+func retainsMajority(first *wire.Membership, others []wire.Member) bool {
+	voterCount := 1
+	for _, member := range others {
+		if first.HasVoter(member) {
+			voterCount++
+		}
+	}
+	return voterCount > len(first.Voters)/2
 }
 
 // collectEmptyVoters returns the replica ids of voters, or why one of the other voters cannot take part.

@@ -82,6 +82,10 @@ func (r *GroupRecord) buildAction(kind actionKind) *action {
 func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
 	var first *GroupRecord
 	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		if a.client.isFilling && record.State == GroupPending {
+			call.Err = a.describeFill()
+			return
+		}
 		first = cmp.Or(first, record)
 		switch {
 		case record.Version == 0:

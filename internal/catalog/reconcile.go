@@ -60,7 +60,7 @@ var tombstoneMembership = &wire.Membership{}
 // findUnreported returns the membership of r if the catalog may not know it, and nil otherwise.
 func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	membership := cmp.Or(r.summary.Committed, r.summary.Latest)
-	if r.summary.IsTombstone && r.record == nil && needsFill(a.stored.Catalog.Lineage) {
+	if r.summary.IsTombstone && cmp.Or(r.record, &absentRecord).isUnused() && needsFill(a.stored.Catalog.Lineage) {
 		membership = tombstoneMembership
 	}
 	if a.client.version == 0 || membership == nil || membership == r.reported {

@@ -60,6 +60,8 @@ type HostRecord struct {
 	Exclusion
 	// JoinedAt changes when the host's directory is emptied.
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// SeenByLineage is the lineage of the last catalog that has had a registration from the host.
+	SeenByLineage uint64 `json:"seen_by,omitempty"`
 	// IsVacated says that the host has been removed from its last group, so that it may be switched off.
 	IsVacated bool   `json:"vacated,omitempty"`
 	Version   uint64 `json:"version"` // of the state, at the record's last change
@@ -145,6 +147,9 @@ func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
 	}
 	return nil
 }
+
+// isUnused reports whether the catalog knows of no group that has had the id.
+func (r *GroupRecord) isUnused() bool { return r.State == GroupPending && r.Term == 0 }
 
 // buildFirstEntry returns the membership with which the group's log begins. Replicas must be set.
 func (r *GroupRecord) buildFirstEntry() *wire.Membership {

@@ -116,15 +116,19 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record := s.getGroup(reported.Group)
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.
-		isInherited := needsFill(s.Lineage) && s.Hosts[host].State != HostActive
-		if isInherited && s.Groups[record.ID] == nil {
+		isLate := needsFill(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
+		if isLate || s.IsFilling && record.isUnused() {
 			record.State = GroupCreated
+			record.RequestID = 0
 			s.putGroup(record)
 		}
 		return
 	}
 	if !record.acceptsReport(reported) {
 		return
+	}
+	if record.State == GroupPending {
+		record.RequestID = 0 // the request has not created this group
 	}
 	record.State = GroupCreated
 	record.Members = reported.Members

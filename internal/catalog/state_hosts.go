@@ -47,7 +47,8 @@ func (s *State) beginLineage(c *command) {
 }
 
 // beginRound makes every host report again, if the catalog is being filled. It follows each loss of a directory: a group
-// may have moved from that directory to a host that had already reported.
+// may have moved from that directory to a host that had already reported. It also follows a host's first registration:
+// until then, that host may have served an earlier catalog to one that had reported and was emptied since.
 func (s *State) beginRound() {
 	if !s.IsFilling {
 		return
@@ -63,13 +64,21 @@ func (s *State) beginRound() {
 
 func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	record := s.Hosts[id]
-	if r.Version < s.RoundVersion {
+	isOutdated := r.Version < s.RoundVersion
+	isNewDirectory := record.SeenByLineage != s.Lineage || r.JoinedAt != record.JoinedAt
+	if isOutdated && (!s.IsFilling || !isNewDirectory || record.LostAt.IsNewerThan(r.JoinedAt)) {
 		return
 	}
-	if r.JoinedAt != record.JoinedAt {
+	if isNewDirectory {
 		s.beginRound()
 	}
 	record.JoinedAt = r.JoinedAt
+	record.SeenByLineage = s.Lineage
+	if isOutdated { // its directory is recorded, or each round would admit only one new directory
+		record.State = HostAwaited
+		s.putHost(id, record)
+		return
+	}
 	record.State = HostActive
 	record.HostSettings = r.HostSettings
 	s.putHost(id, record)
@@ -80,17 +89,21 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	}
 }
 
-// mergeNamedHost makes the fill wait for a host that another one has named, unless it has been given up.
+// mergeNamedHost makes the fill wait for a host that another one has named, unless a recovery has given it up and it has
+// not returned.
 func (s *State) mergeNamedHost(named *HostRecord) {
 	previous := s.Hosts[named.ID]
 	record := previous
-	if record.State == "" || record.State == HostAwaited {
+	if record.State == "" || record.State == HostAwaited && record.SeenByLineage != s.Lineage {
 		record.State = named.State
 	}
 	record.Address = cmp.Or(record.Address, named.Address)
 	record.merge(named.Exclusion)
 	if record.State != previous.State || record.Address != previous.Address || record.Exclusion != previous.Exclusion {
 		s.putHost(named.ID, record)
+	}
+	if record.State == HostLost && previous.State != HostLost {
+		s.beginRound()
 	}
 }
 

@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// fillFixture connects agents directly to the state of a catalog that is being filled.
+type fillFixture struct {
+	state  *State
+	agents map[wire.HostID]*Agent
+}
+
+// passiveEnvironment ignores the notifications of an agent that stores no replica.
+type passiveEnvironment struct{ Environment }
+
+func (passiveEnvironment) PostEvent(loop.Event)        {}
+func (passiveEnvironment) Wake()                       {}
+func (passiveEnvironment) Redial(wire.HostID)          {}
+func (passiveEnvironment) Disconnect(wire.HostID)      {}
+func (passiveEnvironment) GetUnixMicroseconds() uint64 { return 1 }
+
+// newFillFixture returns a fixture with the hosts 1 to hostCount, each of which has had its first answer.
+func newFillFixture(t *testing.T, hostCount wire.HostID) *fillFixture {
+	t.Helper()
+	f := &fillFixture{state: newState(func() {}), agents: map[wire.HostID]*Agent{}}
+	first, peers := &command{CatalogLineage: wire.MakeLineage(1, 0)}, map[wire.HostID]string{}
+	for host := wire.HostID(1); host <= hostCount; host++ {
+		first.CatalogHosts = append(first.CatalogHosts, host)
+		peers[host] = "unused"
+	}
+	f.applyCommand(first)
+	for host := range peers {
+		registry, err := NewRegistry(RegistryConfig{Host: host, Peers: peers, OnChange: func() {}}, &wire.HostState{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		agent := NewAgent(Config{
+			ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(1, uint64(host))), Registry: registry,
+			Environment: passiveEnvironment{},
+		}, &wire.StoredHost{}, 0)
+		agent.host.Incarnation = wire.InheritedIncarnation
+		agent.learnCatalog(&Members{Lineage: first.CatalogLineage})
+		f.agents[host] = agent
+		f.runExchanges(host)
+	}
+	return f
+}
+
+func (f *fillFixture) applyCommand(c *command) { f.state.Apply(wire.Position{}, encodeJSON(c)) }
+
+// runExchanges completes one exchange for each of hosts, in order.
+func (f *fillFixture) runExchanges(hosts ...wire.HostID) {
+	for _, host := range hosts {
+		agent := f.agents[host]
+		agent.now += time.Second
+		agent.client.isSyncDue = true
+		agent.client.current = agent.buildExchange()
+		sent := &agent.client.current.request
+		f.applyCommand(&sent.Command)
+		response := &exchangeResponse{ID: sent.ID, Answer: f.state.answerQuery(host, &sent.Query)}
+		agent.handleResponse(host, f.state.Lineage, response)
+	}
+}
+
+func (f *fillFixture) assertHostState(t *testing.T, host wire.HostID, expected HostState) {
+	t.Helper()
+	if actual := f.state.Hosts[host].State; actual != expected {
+		t.Fatalf("host %d has state %q, expected %q", host, actual, expected)
+	}
+}
+
+func TestFillNeedsConstantNumberOfExchangesPerHost(t *testing.T) {
+	f := newFillFixture(t, 20)
+	f.runExchanges(slices.Repeat(f.state.listHosts(), 3)...)
+	if f.state.IsFilling {
+		t.Fatalf("after 3 exchanges per host, the fill awaits hosts %v", listAwaitedHosts(f.state.Hosts))
+	}
+}
+
+func TestFirstRegistrationOfUpgradedHostBeginsRound(t *testing.T) {
+	f := newFillFixture(t, 2)
+	f.agents[2].stored.JoinedAt = wire.CatalogStamp{}
+	f.runExchanges(1, 2, 2)
+	f.assertHostState(t, 1, HostAwaited)
+}
+
+func TestGivenUpHostRepeatsOutdatedRegistration(t *testing.T) {
+	f := newFillFixture(t, 2)
+	f.agents[1].givenUpHosts = []wire.HostID{2}
+	f.runExchanges(1)
+	f.assertHostState(t, 2, HostLost)
+	f.runExchanges(2, 2)
+	f.assertHostState(t, 2, HostActive)
+}
+
+func TestGivingUpHostBeginsRound(t *testing.T) {
+	f := newFillFixture(t, 3)
+	f.runExchanges(1, 2, 2, 1)
+	f.agents[1].givenUpHosts = []wire.HostID{3}
+	f.runExchanges(1)
+	f.assertHostState(t, 3, HostLost)
+	f.assertHostState(t, 2, HostAwaited)
+}
+
+func TestFillAwaitsGivenUpHostThatHasReturned(t *testing.T) {
+	f := newFillFixture(t, 3)
+	f.agents[1].givenUpHosts = []wire.HostID{2}
+	f.runExchanges(2, 1, 1)
+	f.assertHostState(t, 2, HostAwaited)
+}
+
+func TestFillAwaitsHostThatEarlierCatalogListedAsLost(t *testing.T) {
+	f := newFillFixture(t, 2)
+	f.agents[1].storePeer(&HostRecord{ID: 3, State: HostLost})
+	f.runExchanges(1)
+	f.assertHostState(t, 3, HostAwaited)
+}
+
+func TestCreateGroupDuringFillFailsIfGroupIsReported(t *testing.T) {
+	reports := map[string]report{
+		"replica":   {Group: 7, Members: Members{Lineage: 5, Index: 1, Term: 1, Voters: []wire.HostID{2}}},
+		"tombstone": {Group: 7},
+	}
+	for name, reported := range reports {
+		t.Run(name, func(t *testing.T) {
+			f := newFillFixture(t, 3)
+			call := f.agents[1].CreateGroup(7, []wire.HostID{3})
+			f.runExchanges(1, 1)
+			f.applyCommand(&command{Host: 2, Reports: []report{reported}})
+			f.runExchanges(1)
+			if !errors.Is(call.Err, ErrGroupExists) {
+				t.Fatalf("CreateGroup has result %v, expected ErrGroupExists", call.Err)
+			}
+		})
+	}
+}
+
+func TestDestroyGroupDuringFillWaitsForReport(t *testing.T) {
+	f := newFillFixture(t, 2)
+	call := f.agents[1].DestroyGroup(7, true)
+	f.runExchanges(1)
+	f.applyCommand(&command{Host: 2, Reports: []report{{Group: 7, Members: Members{Lineage: 5, Index: 1}}}})
+	f.runExchanges(1, 1)
+	if lineages := f.state.getGroup(7).DestroyedLineages; call.Err != nil || !slices.Equal(lineages, []uint64{5}) {
+		t.Fatalf("DestroyGroup has result %v and destroyed lineages %v, expected nil and [5]", call.Err, lineages)
+	}
+}
