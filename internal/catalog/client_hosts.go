@@ -52,7 +52,8 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 		c.registeredRevision = 0
 	}
 	// The catalog ignores a registration from before its last round, so only the record proves success.
-	isRegistered := own.IsDecommissioned || own.State == HostActive && (hasRegistered || own.isEqualTo(&a.config.Settings))
+	isRegistered := own.IsDecommissioned ||
+		own.State == HostActive && (hasRegistered || own.isEqualTo(&a.config.Settings))
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	if received.Epoch == a.stored.Epoch && !a.stored.IsNew && !isNewlyRegistered {
 		return

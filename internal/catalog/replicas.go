@@ -75,6 +75,10 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.hint = raft.Hint{}
 		r.hintErrText = ""
 	}
+	if summary.Committed != nil && r.summary.Committed == nil { // any earlier report was of an uncommitted membership
+		r.reported = nil
+		r.sent = nil
+	}
 	if summary.Latest != r.summary.Latest {
 		a.replicas.memberHosts = nil
 	}

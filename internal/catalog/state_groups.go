@@ -145,8 +145,8 @@ func (r *GroupRecord) acceptsReport(reported *report) bool {
 	switch {
 	case slices.Contains(r.DestroyedLineages, reported.Lineage):
 		return false
-	case r.Lineage == 0:
-		return true
+	case r.Lineage == 0: // a lower term marks a predecessor of the destroyed group
+		return len(r.DestroyedLineages) == 0 || reported.Term >= r.Term
 	case r.Lineage == reported.Lineage:
 		return reported.Index > r.Index
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed

@@ -89,8 +89,8 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	}
 }
 
-// mergeNamedHost makes the fill wait for a host that another one has named, unless a recovery has given it up and it has
-// not returned.
+// mergeNamedHost makes the fill wait for a host that another one has named, unless a recovery has given it up and
+// it has not returned.
 func (s *State) mergeNamedHost(named *HostRecord) {
 	previous := s.Hosts[named.ID]
 	record := previous

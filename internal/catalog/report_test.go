@@ -1,0 +1,35 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func TestReportFromBeforeRecoveryLeavesGroupDestroyed(t *testing.T) {
+	f := newFillFixture(t, 2)
+	recovered := report{
+		Group: 7, Members: Members{Lineage: 6, Index: 9, Term: storage.RecoveryIncrement}, IsDestroyed: true,
+	}
+	f.applyCommand(&command{Host: 1, Reports: []report{recovered}})
+	f.applyCommand(&command{Host: 2, Reports: []report{{Group: 7, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
+	if record := f.state.getGroup(7); record.State != GroupDestroyed {
+		t.Fatalf("the record is %+v, expected state GroupDestroyed", record)
+	}
+}
+
+func TestMembershipIsReportedAgainOnceCommitted(t *testing.T) {
+	f := newFillFixture(t, 2)
+	agent := f.agents[1]
+	agent.host.IsVerified = true
+	first := &wire.Membership{Position: wire.Position{Index: 1, Term: 1}, Lineage: 5}
+	for _, committed := range []*wire.Membership{nil, first} {
+		agent.observeReplica(&loop.ReplicaSummary{ID: 7, Latest: first, Committed: committed})
+		f.runExchanges(1)
+	}
+	if index := f.state.getGroup(7).Index; index != 1 {
+		t.Fatalf("the record has committed index %d, expected 1", index)
+	}
+}
