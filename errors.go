@@ -15,7 +15,8 @@ var (
 	// ErrOutcomeUnknown means [Unknown]: the proposal may have committed, or may still commit.
 	ErrOutcomeUnknown = errors.New("termraft: outcome unknown")
 	// ErrApplyTimeout goes with [Committed]: the call ended before this host applied the entry, so it has no value.
-	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host in time")
+	// The cause need not be a timeout: after a panic in Apply it is [ErrHalted].
+	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host")
 )
 
 // The causes. A call that ends through its context wraps the context's error instead.

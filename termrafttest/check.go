@@ -78,6 +78,7 @@ func (h *history[M]) checkStates() error {
 
 func applyEntries(machine termraft.StateMachine, entries []termraft.Entry) {
 	for _, entry := range entries {
+		entry.Data = bytes.Clone(entry.Data)
 		machine.Apply(entry)
 	}
 }

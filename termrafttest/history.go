@@ -70,7 +70,7 @@ type replica[M termraft.StateMachine] struct {
 	lock       chan struct{}
 	entryCount int
 	// isValid is false after Apply has panicked or Restore has failed, when the state is undefined.
-	isValid, wasRestored, hasDiverged bool
+	isValid, wasRestored, hasDiverged, hasModifiedData bool
 }
 
 func (r *replica[M]) releaseLock() { <-r.lock }
@@ -91,6 +91,12 @@ func (r *replica[M]) Apply(entry termraft.Entry) any {
 	r.entryCount++
 	value := r.machine.Apply(entry)
 	r.isValid = true
+	if isSame && !r.hasModifiedData && !bytes.Equal(entry.Data, expected.Data) {
+		r.hasModifiedData = true
+		r.history.cluster.reportViolation(
+			"Apply modifies Entry.Data: group %d on host %d changed index %d from %.64q to %.64q",
+			r.history.group, r.host, entry.Index, expected.Data, entry.Data)
+	}
 	return value
 }
 

@@ -64,35 +64,38 @@ func (m *Machine) Run(items []loop.ApplyItem) {
 
 // applyEntries applies the entries at the start of items, and returns how many it has consumed.
 func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
-	err := guard.Call(func() error {
+	copies := arenas.Get().(*arena)
+	defer arenas.Put(copies)
+	err := guard.CallForClient(func() error {
 		for count < len(items) && items[count].Restore == nil && items[count].Capture == nil {
+			item := &items[count]
 			count++
 			if m.Group.IsStopped.Load() {
 				m.haltErr = errStopped
 				break
 			}
-			if item := &items[count-1]; item.Entry.Kind != wire.EntrySession {
-				m.applyEntry(item)
-			} else if err := m.applySessionEntry(item); err != nil {
+			if data := copies.cloneBytes(item.Entry.Data); item.Entry.Kind != wire.EntrySession {
+				m.applyEntry(item, data)
+			} else if err := m.applySessionEntry(item, data); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}, func(err error) error { return fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err) })
 	if err != nil {
-		m.haltErr = fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err)
-		m.Sink.PostEvent(loop.Halted{Group: m.Group, Err: m.haltErr})
+		m.haltErr = err
+		m.Sink.PostEvent(loop.Halted{Group: m.Group, Err: err})
 	}
 	return count
 }
 
 var errStopped = errors.New("the group has stopped")
 
-func (m *Machine) applyEntry(item *loop.ApplyItem) {
+func (m *Machine) applyEntry(item *loop.ApplyItem, data []byte) {
 	var value any
 	position := item.Entry.Position()
 	if item.Entry.Kind == wire.EntryCommand {
-		value = m.StateMachine.Apply(position, item.Entry.Data)
+		value = m.StateMachine.Apply(position, data)
 	}
 	m.Group.AppliedIndex.Store(position.Index)
 	if item.Request != nil {
@@ -101,8 +104,8 @@ func (m *Machine) applyEntry(item *loop.ApplyItem) {
 }
 
 // applySessionEntry returns an error for an operation that this build does not know. Skipping it would diverge.
-func (m *Machine) applySessionEntry(item *loop.ApplyItem) error {
-	operation, err := session.DecodeOperation(item.Entry.Data)
+func (m *Machine) applySessionEntry(item *loop.ApplyItem, data []byte) error {
+	operation, err := session.DecodeOperation(data)
 	if err != nil {
 		return err
 	}
@@ -146,10 +149,10 @@ func (m *Machine) openView() (io.WriterTo, error) {
 		return nil, m.haltErr
 	}
 	var state io.WriterTo
-	err := guard.Call(func() (err error) {
+	err := guard.CallForClient(func() (err error) {
 		state, err = m.StateMachine.Snapshot()
 		return err
-	})
+	}, func(err error) error { return fmt.Errorf("StateMachine.Snapshot: %w", err) })
 	if err != nil {
 		return nil, err
 	}

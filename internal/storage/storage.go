@@ -3,6 +3,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -136,12 +137,13 @@ func (s *Storage) saveSnapshot(task *loop.SaveSnapshotTask) error {
 	writer := &throttledWriter{
 		storage: s, group: task.Group, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes),
 	}
-	err := guard.Call(func() error {
+	err := guard.CallForClient(func() error {
 		_, err := task.View.WriteTo(writer)
 		return err
-	})
+	}, func(err error) error { return fmt.Errorf("write the view: %w", err) })
 	if closer, isCloser := task.View.(io.Closer); isCloser {
-		err = errors.Join(err, guard.Call(closer.Close))
+		closeErr := guard.CallForClient(closer.Close, func(err error) error { return fmt.Errorf("close the view: %w", err) })
+		err = cmp.Or(err, closeErr)
 	}
 	task.View = nil
 	if err == nil {

@@ -1,0 +1,51 @@
+package apply
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// dataMachine passes each entry's data to a function.
+type dataMachine struct {
+	StateMachine
+	useData func(data []byte)
+}
+
+func (m dataMachine) Apply(_ wire.Position, data []byte) any {
+	m.useData(data)
+	return nil
+}
+
+func TestRetainedDataStaysValidAndAliasesNothing(t *testing.T) {
+	var retained [][]byte
+	machine := newMachine(&recorder{})
+	machine.StateMachine = dataMachine{useData: func(data []byte) { retained = append(retained, data) }}
+	original := bytes.Repeat([]byte{1}, 1000)
+	for size := range original {
+		machine.Run([]loop.ApplyItem{{Entry: wire.Entry{Data: original[:size]}}})
+	}
+	for size, data := range retained {
+		if len(data) != size || bytes.Contains(data, []byte{0}) || bytes.Contains(original, []byte{0}) {
+			t.Fatalf("a write to an earlier entry's data changed the original, or the entry of %d bytes", size)
+		}
+		clear(data[:cap(data)])
+	}
+}
+
+func BenchmarkApplyOneEntry(b *testing.B) {
+	for _, size := range []int{16, 128, 4096} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			machine := newMachine(&recorder{})
+			machine.StateMachine = dataMachine{useData: func([]byte) {}}
+			items := []loop.ApplyItem{{Entry: wire.Entry{Data: make([]byte, size)}}}
+			b.ReportAllocs()
+			for b.Loop() {
+				machine.Run(items)
+			}
+		})
+	}
+}
