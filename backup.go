@@ -2,13 +2,9 @@ package termraft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -20,10 +16,11 @@ var ErrInvalidBackup = storage.ErrInvalidBackup
 
 // BackupOptions configures [Host.Backup].
 type BackupOptions struct {
-	// Groups lists running groups. The default is all of them, except those from which this host was removed.
+	// Groups lists stored groups, running or not. The default is all, except those from which this host was removed.
 	Groups []GroupID
-	// AllowStale takes what this host has applied, without asking the leaders. It works for a group without a majority,
-	// but the backup may lack committed entries.
+	// AllowStale takes everything that this host has stored, without asking the leaders. It works for a group that has
+	// no majority or is not running. The backup may lack committed entries that never reached this host, and may hold
+	// entries whose outcome was [Unknown].
 	AllowStale bool
 }
 
@@ -36,40 +33,45 @@ type BackupInfo struct {
 	Groups    []BackupGroup `json:"groups"`
 }
 
-// BackupGroup describes one group's snapshot in a backup.
+// BackupGroup describes one group in a backup.
 type BackupGroup struct {
 	ID GroupID `json:"id"`
-	// Index and Term are those of the last entry that the snapshot covers.
+	// Index and Term are those of the last entry that the backup covers.
 	Index  uint64   `json:"index"`
 	Term   uint64   `json:"term"`
 	Voters []HostID `json:"voters"`
-	Bytes  uint64   `json:"bytes"`
+	// Bytes is the size of the snapshot, without the entries that follow it.
+	Bytes uint64 `json:"bytes"`
+	// Stale says that the group may lack entries that were committed before the backup began.
+	Stale bool `json:"stale,omitempty"`
 }
 
-func describeBackupGroup(id wire.GroupID, description *wire.Snapshot) BackupGroup {
+func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 	group := BackupGroup{
-		ID: GroupID(id), Index: description.Position.Index, Term: description.Position.Term, Bytes: description.Size,
+		ID: GroupID(source.ID), Index: source.Last.Index, Term: source.Last.Term, Bytes: source.Snapshot.Size,
+		Stale: source.IsStale,
 	}
-	for _, voter := range description.Membership.Voters {
+	for _, voter := range source.Snapshot.Membership.Voters {
 		group.Voters = append(group.Voters, HostID(voter.Host))
 	}
 	return group
 }
 
-// Backup streams a snapshot of each group to writer, for [RestoreDataDir]. It works on any replica, while the groups
-// keep serving. Each snapshot covers every entry committed before the call, and the clients of [Group.ProposeOnce].
-// Different groups are not captured at the same instant.
+// Backup streams each stored group to writer, for [RestoreDataDir]. It works on any replica, while the groups keep
+// serving. It covers every entry committed before the call, and the clients of [Group.ProposeOnce]. Different groups
+// are not captured at the same instant.
+//
+// Unless this host is the only voter, two kinds of replica cannot confirm that they have every committed entry. One
+// whose Apply has panicked is included with all that it has received from its leader, and marked [BackupGroup].Stale.
+// One that is not running is an error without [BackupOptions].AllowStale.
 //
 // Nothing is written until every group has stored its snapshot. What a failed call has written is never a valid backup.
 // Backup checks ctx between writes, and cannot interrupt one.
 func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptions) (BackupInfo, error) {
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
-	groups, err := h.selectBackupGroups(options.Groups)
+	sources, err := h.planBackup(ctx, options)
 	if err == nil {
-		err = snapshotGroups(ctx, groups, options.AllowStale)
-	}
-	if err == nil {
-		err = h.writeBackup(contextWriter{ctx: ctx, writer: writer}, groups, &info)
+		err = h.writeBackup(ctx, writer, sources, &info)
 	}
 	if err != nil {
 		return BackupInfo{}, fmt.Errorf("termraft: backup: %w", err)
@@ -77,59 +79,16 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 	return info, nil
 }
 
-func (h *Host) selectBackupGroups(ids []GroupID) (groups []*Group, err error) {
-	if len(ids) == 0 {
-		groups = slices.DeleteFunc(h.Groups(), func(group *Group) bool { return group.handle.GetView().Removed })
-	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		group, isRunning := h.Group(id)
-		if !isRunning {
-			return nil, fmt.Errorf("BackupOptions.Groups lists group %d, which is not running on host %d", id, h.ID())
-		}
-		groups = append(groups, group)
-	}
-	if len(groups) == 0 {
-		return nil, fmt.Errorf("host %d runs no group", h.ID())
-	}
-	return groups, nil
-}
-
-// maxBackupConcurrency bounds the groups whose read barrier or snapshot is in progress.
-const maxBackupConcurrency = 64
-
-func snapshotGroups(ctx context.Context, groups []*Group, allowStale bool) error {
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxBackupConcurrency)
-	for _, group := range groups {
-		tasks.Go(func() error {
-			if !allowStale {
-				if err := group.ReadBarrier(ctx); err != nil {
-					return fmt.Errorf("read barrier of group %d: %w", group.ID(), err)
-				}
-			}
-			if _, err := group.Snapshot(ctx); err != nil {
-				return fmt.Errorf("snapshot of group %d: %w", group.ID(), err)
-			}
-			return nil
-		})
-	}
-	return tasks.Wait()
-}
-
-func (h *Host) writeBackup(writer io.Writer, groups []*Group, info *BackupInfo) error {
-	backup := storage.NewBackupWriter(writer, storage.BackupHeader{
+func (h *Host) writeBackup(ctx context.Context, writer io.Writer, sources []*backupSource, info *BackupInfo) error {
+	backup := storage.NewBackupWriter(contextWriter{ctx: ctx, writer: writer}, storage.BackupHeader{
 		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
 	})
-	for _, group := range groups {
-		id := group.handle.ID
-		description, payload, err := h.engine.Storage.OpenLatestSnapshot(id)
-		if err == nil {
-			err = errors.Join(backup.WriteGroup(id, description, payload), payload.Close())
-		}
+	for _, source := range sources {
+		group, err := h.engine.Storage.BackUpGroup(ctx, backup, wire.GroupID(source.id), source.scope)
 		if err != nil {
-			return fmt.Errorf("group %d: %w", id, err)
+			return fmt.Errorf("group %d: %w", source.id, err)
 		}
-		info.Groups = append(info.Groups, describeBackupGroup(id, &description))
+		info.Groups = append(info.Groups, describeBackupGroup(&group))
 	}
 	return backup.Finish()
 }
@@ -152,9 +111,9 @@ func VerifyBackup(reader io.Reader) (BackupInfo, error) {
 	var groups []BackupGroup
 	backup, err := storage.NewBackupReader(reader)
 	if err == nil {
-		err = backup.ReadGroups(func(id wire.GroupID, description *wire.Snapshot) error {
-			groups = append(groups, describeBackupGroup(id, description))
-			return backup.CopyPayload(io.Discard, description)
+		err = backup.ReadGroups(func(group *storage.BackupGroup) error {
+			groups = append(groups, describeBackupGroup(group))
+			return backup.SkipContent(group)
 		})
 	}
 	if err != nil {

@@ -136,9 +136,9 @@ func TestVerifyBackupRefusesEveryTruncationAndBitFlip(t *testing.T) {
 		}
 		_, err := termraft.VerifyBackup(bytes.NewReader(slices.Concat(backup, backup)))
 		c.expectErrorText(err, "data follows the end record")
-		backup[len("termraft backup\n")] = 2
+		backup[len("termraft backup\n")] = 3
 		_, err = termraft.VerifyBackup(bytes.NewReader(backup))
-		c.expectErrorText(err, "format version 2")
+		c.expectErrorText(err, "format version 3")
 	})
 }
 

@@ -29,7 +29,8 @@ type RestoreOptions struct {
 
 // RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
 // the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
-// group is in several backups, the newest copy is used. Unrelated groups with one id are an error.
+// group is in several backups, the copy with the highest last term and index is used. Unrelated groups with one id are
+// an error. The entries that follow the snapshots are held in memory, and all of them become committed.
 //
 // Terms continue from the current Unix time in microseconds, and at least a million above those in the backups and
 // UsedTerm. So they exceed those of an earlier restore or recovery, unless this machine's clock is behind what that
@@ -44,7 +45,7 @@ func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup
 	}
 	groups := make([]BackupGroup, len(restored))
 	for i := range restored {
-		groups[i] = describeBackupGroup(restored[i].ID, &restored[i].Snapshot)
+		groups[i] = describeBackupGroup(&restored[i].BackupGroup)
 	}
 	return groups, nil
 }

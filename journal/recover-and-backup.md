@@ -55,7 +55,28 @@ every length and flips every bit.
 | Derive the lineage and the replica ids from the new cluster id, the snapshot and the voters | Chosen. Hosts with the same input agree without communicating, hosts with other input are foreign, and an omitted minority catches up |
 
 The cluster id must change, so the transport refuses the original hosts. Large payloads are staged as files, and one
-atomic batch then stores all groups.
+metadata update then commits the batches that store all groups.
+
+## Stopped, halted and restarted replicas
+
+A backup of snapshots alone needs a working state machine. It left out stopped groups silently, and one halted group failed
+it. After a restart without a majority, `AllowStale` missed the last acknowledged write, because the stored commit index
+lags the log and the replica never applies the rest.
+
+| Option | Result |
+|---|---|
+| Store the commit index at `Close` | Does not help after a crash, or on a follower that never learned of the commit |
+| Apply the rest of the log, then take the snapshot | Rejected. The running state machine would see entries that may never commit |
+| Carry the log after the snapshot, and commit it in the restore | Chosen. Like a recovery, it can commit an entry whose outcome was `Unknown` |
+
+A group that passes its read barrier still gets only a snapshot, so an ordinary backup holds nothing uncommitted. A
+stopped replica can be arbitrarily old, so including it by default would break the promise without an error. A halted
+one that has a leader lags only by replication; it is included and marked, since it cannot request a read index.
+
+The log can be truncated between two reads, and joining them would make a history that never existed. The index counts
+truncations, and the reader starts over. Up to 64 MiB of entries are read before the first byte of a group is written, so
+that a compaction during a slow download does not fail it. A halted replica's log has no bound, so the restore's single
+batch, limited to 1 GiB, became many batches in files that the metadata does not list until the end.
 
 ## Terms after a second restore or recovery
 

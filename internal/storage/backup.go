@@ -2,30 +2,149 @@ package storage
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// OpenLatestSnapshot returns a group's latest durable snapshot and its payload, which stays readable if the snapshot
-// is replaced. The reader fails instead of returning damaged bytes.
-func (s *Storage) OpenLatestSnapshot(group wire.GroupID) (wire.Snapshot, io.ReadCloser, error) {
-	var failedFile uint64
-	var openErr error
-	for {
-		description, inline, err := s.Log.ReadSnapshot(group)
-		switch {
-		case err != nil:
-			return description, nil, err
-		case description.File == 0:
-			return description, io.NopCloser(bytes.NewReader(inline)), nil
-		case description.File == failedFile:
-			return description, nil, openErr
+const (
+	// entryChunkBytes is the size of one read of the log, and of one list of entries in a backup.
+	entryChunkBytes = 1 << 20
+	// maxRetainedEntryBytes bounds the entries that are held in memory, where a compaction cannot take them from a slow
+	// writer. A longer log usually belongs to a stopped or halted replica, which does not compact.
+	maxRetainedEntryBytes = 64 << 20
+)
+
+var (
+	errEmptyReplica = errors.New("this host has none of its entries")
+	errLogChanged   = errors.New("its log was truncated while it was being written; repeat the backup")
+)
+
+// BackupScope says what a backup holds of one group.
+type BackupScope uint8
+
+// The scopes. A log is the latest snapshot and all later entries, committed or not.
+const (
+	ScopeStaleLog   BackupScope = iota // the log, which may lack committed entries
+	ScopeCurrentLog                    // the log, which has every committed entry
+	ScopeSnapshot                      // the snapshot alone, which covers every entry committed before the backup began
+)
+
+// groupCapture is a group's durable snapshot and log at one instant.
+type groupCapture struct {
+	BackupGroup
+	log            *wal.Log
+	state          wal.GroupState
+	inline         []byte
+	retainedChunks [][]wire.Entry // the first entries after the snapshot
+}
+
+// captureGroup starts over if a snapshot, a compaction or a truncation interferes.
+func (s *Storage) captureGroup(ctx context.Context, id wire.GroupID, scope BackupScope) (*groupCapture, error) {
+	for ctx.Err() == nil {
+		c := &groupCapture{
+			BackupGroup: BackupGroup{ID: id, IsStale: scope == ScopeStaleLog}, log: s.Log, state: s.Log.GetGroupState(id),
 		}
-		var payload io.ReadCloser
-		if payload, openErr = s.snapshots.OpenReader(group, description); openErr == nil {
-			return description, payload, nil
+		if scope == ScopeSnapshot {
+			c.state.LastIndex = 0
 		}
-		failedFile = description.File // a newer snapshot may have replaced it
+		err := c.scanLog(ctx)
+		state := s.Log.GetGroupState(id)
+		if state.TruncationCount == c.state.TruncationCount && (err == nil || state.BaseIndex == c.state.BaseIndex) {
+			return c, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (c *groupCapture) scanLog(ctx context.Context) (err error) {
+	if c.Snapshot, c.inline, err = c.log.ReadSnapshot(c.ID); err != nil && !errors.Is(err, wal.ErrUnavailable) {
+		return err
+	}
+	c.Last = c.Snapshot.Position
+	entryBytes := 0
+	err = c.visitEntries(c.Last.Index+1, func(entries []wire.Entry) error {
+		for i := range entries {
+			entryBytes += entries[i].Size()
+			c.Last = entries[i].Position()
+			if entries[i].Kind == wire.EntryMembership {
+				c.Snapshot.Membership = wire.DecodeMembership(new(wire.NewDecoder(entries[i].Data)))
+			}
+		}
+		if entryBytes <= maxRetainedEntryBytes {
+			c.retainedChunks = append(c.retainedChunks, entries)
+		}
+		return ctx.Err()
+	})
+	if err == nil && c.Snapshot.Membership == nil {
+		return errEmptyReplica
+	}
+	return err
+}
+
+// visitEntries reads the captured log from index next to its end.
+func (c *groupCapture) visitEntries(next uint64, visit func([]wire.Entry) error) error {
+	for next <= c.state.LastIndex {
+		entries, err := c.log.ReadEntries(c.ID, next, c.state.LastIndex, entryChunkBytes)
+		if c.log.GetGroupState(c.ID).TruncationCount != c.state.TruncationCount {
+			return errLogChanged
+		}
+		if err != nil {
+			return err
+		}
+		if err = visit(entries); err != nil {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
+func (c *groupCapture) writeGroup(backup *BackupWriter, payload io.Reader) error {
+	if err := backup.writeGroup(c.BackupGroup, payload); err != nil {
+		return err
+	}
+	next := c.Snapshot.Position.Index + 1
+	for _, entries := range c.retainedChunks {
+		if err := backup.writeEntries(entries); err != nil {
+			return err
+		}
+		next += uint64(len(entries))
+	}
+	return c.visitEntries(next, backup.writeEntries)
+}
+
+// ReadMembership returns the last durable membership of a group. An empty replica is an error.
+func (s *Storage) ReadMembership(ctx context.Context, id wire.GroupID) (*wire.Membership, error) {
+	capture, err := s.captureGroup(ctx, id, ScopeStaleLog)
+	if err != nil {
+		return nil, err
+	}
+	return capture.Snapshot.Membership, nil
+}
+
+// BackUpGroup writes the durable data of a group, which may be running. It fails instead of writing damaged bytes.
+func (s *Storage) BackUpGroup(
+	ctx context.Context, backup *BackupWriter, id wire.GroupID, scope BackupScope,
+) (BackupGroup, error) {
+	for failedFile := uint64(0); ; {
+		capture, err := s.captureGroup(ctx, id, scope)
+		if err != nil {
+			return BackupGroup{}, err
+		}
+		payload := io.NopCloser(bytes.NewReader(capture.inline))
+		if capture.Snapshot.File != 0 {
+			payload, err = s.snapshots.OpenReader(id, capture.Snapshot)
+		}
+		if err == nil {
+			return capture.BackupGroup, errors.Join(capture.writeGroup(backup, payload), payload.Close())
+		}
+		if capture.Snapshot.File == failedFile {
+			return BackupGroup{}, err
+		}
+		failedFile = capture.Snapshot.File // a newer snapshot may have replaced it
 	}
 }

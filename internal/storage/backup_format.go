@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,11 +13,14 @@ import (
 
 // A backup is the magic and a 32-bit version, followed by records. A record is a kind byte, a 32-bit length, the body
 // and the CRC-32C of the kinds, lengths and bodies of all records so far, so that no record can be dropped or moved.
-// One header record comes first. Each group has a group record and then the data records of its snapshot's payload.
-// One end record comes last. Integers are little-endian.
+// One header record comes first. Each group has a group record and the data records of its snapshot's payload. For each
+// list of later entries, an entries record and the data records of that list follow. One end record comes last.
+// Integers are little-endian.
 const (
 	backupMagic   = "termraft backup\n"
-	backupVersion = 1
+	backupVersion = 2
+	// A backup of snapshotOnlyVersion has no entries, and its group records end after the snapshot description.
+	snapshotOnlyVersion = 1
 
 	recordPrefixBytes  = 5
 	maxRecordBodyBytes = 256 << 10
@@ -26,9 +30,10 @@ type backupRecordKind uint8
 
 const (
 	backupRecordHeader backupRecordKind = iota + 1 // cluster id, host id, Unix time in nanoseconds
-	backupRecordGroup                              // group id, snapshot description
+	backupRecordGroup                              // the fields of BackupGroup
 	backupRecordData
 	backupRecordEnd
+	backupRecordEntries // size and checksum of an encoded list of entries
 )
 
 // ErrInvalidBackup reports input that is not a complete, undamaged backup.
@@ -39,6 +44,16 @@ type BackupHeader struct {
 	ClusterID       string
 	Host            wire.HostID
 	UnixNanoseconds int64
+}
+
+// BackupGroup describes one group in a backup.
+type BackupGroup struct {
+	ID wire.GroupID
+	// Snapshot has the membership at Last. Its other fields are zero if the entries start at index 1.
+	Snapshot wire.Snapshot
+	Last     wire.Position
+	// IsStale says that the group may have committed entries after Last before the backup began.
+	IsStale bool
 }
 
 // BackupWriter encodes a backup. After an error it writes nothing, and each call returns that error.
@@ -68,11 +83,25 @@ func (w *BackupWriter) writeRecord(kind backupRecordKind, body []byte) {
 	_, w.err = w.writer.Write(w.buffer)
 }
 
-// WriteGroup writes one group's snapshot. payload must hold description.Size bytes.
-func (w *BackupWriter) WriteGroup(group wire.GroupID, description wire.Snapshot, payload io.Reader) error {
-	description.File = 0
-	w.writeRecord(backupRecordGroup, description.AppendTo(wire.AppendUvarint(nil, group)))
-	for remaining := description.Size; remaining > 0 && w.err == nil; {
+// writeGroup starts a group. payload must hold group.Snapshot.Size bytes.
+func (w *BackupWriter) writeGroup(group BackupGroup, payload io.Reader) error {
+	group.Snapshot.File = 0
+	body := group.Last.AppendTo(group.Snapshot.AppendTo(wire.AppendUvarint(nil, group.ID)))
+	w.writeRecord(backupRecordGroup, wire.AppendBool(body, group.IsStale))
+	return w.writeData(payload, group.Snapshot.Size)
+}
+
+// writeEntries adds the next entries to the current group.
+func (w *BackupWriter) writeEntries(entries []wire.Entry) error {
+	encoded := wire.AppendEntries(nil, entries)
+	size := uint64(len(encoded))
+	w.writeRecord(backupRecordEntries,
+		binary.LittleEndian.AppendUint32(wire.AppendUvarint(nil, size), wire.UpdateChecksum(0, encoded)))
+	return w.writeData(bytes.NewReader(encoded), size)
+}
+
+func (w *BackupWriter) writeData(payload io.Reader, size uint64) error {
+	for remaining := size; remaining > 0 && w.err == nil; {
 		body := w.body[:min(remaining, maxRecordBodyBytes)]
 		_, w.err = io.ReadFull(payload, body)
 		w.writeRecord(backupRecordData, body)
@@ -91,6 +120,7 @@ func (w *BackupWriter) Finish() error {
 type BackupReader struct {
 	Header BackupHeader
 
+	version  uint32
 	reader   io.Reader
 	buffer   []byte
 	offset   int64 // of the next record
@@ -107,10 +137,12 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 	if magic := string(prefix[:len(backupMagic)]); magic != backupMagic {
 		return nil, fmt.Errorf("%w: it starts with %q, expected %q", ErrInvalidBackup, magic, backupMagic)
 	}
-	if version := binary.LittleEndian.Uint32(prefix[len(backupMagic):]); version != backupVersion {
+	r.version = binary.LittleEndian.Uint32(prefix[len(backupMagic):])
+	if r.version < snapshotOnlyVersion || r.version > backupVersion {
 		// No checksum covers the version, so damage to it cannot be told from a later format.
-		return nil, fmt.Errorf("%w, or from a newer build: it has format version %d, but this build reads only version %d",
-			ErrInvalidBackup, version, backupVersion)
+		return nil, fmt.Errorf(
+			"%w, or from a newer build: it has format version %d, but this build reads only versions %d to %d",
+			ErrInvalidBackup, r.version, snapshotOnlyVersion, backupVersion)
 	}
 	kind, body, err := r.readRecord()
 	if err != nil {
@@ -162,8 +194,9 @@ func (r *BackupReader) readRecord() (backupRecordKind, []byte, error) {
 	return kind, body[:size], nil
 }
 
-// ReadGroups reads the rest of the backup. For each group it calls visit, which must call CopyPayload once.
-func (r *BackupReader) ReadGroups(visit func(group wire.GroupID, description *wire.Snapshot) error) error {
+// ReadGroups reads the rest of the backup. For each group it calls visit, which must call ReadContent or
+// SkipContent once.
+func (r *BackupReader) ReadGroups(visit func(group *BackupGroup) error) error {
 	for {
 		kind, body, err := r.readRecord()
 		if err != nil {
@@ -173,12 +206,17 @@ func (r *BackupReader) ReadGroups(visit func(group wire.GroupID, description *wi
 			return r.checkEnd()
 		}
 		d := wire.NewDecoder(body)
-		group, description := wire.GroupID(d.ReadUvarint()), wire.DecodeSnapshot(&d)
-		if kind != backupRecordGroup || d.Err() != nil || group == 0 || description.Position.Index == 0 {
+		group := &BackupGroup{ID: wire.GroupID(d.ReadUvarint()), Snapshot: wire.DecodeSnapshot(&d)}
+		group.Last = group.Snapshot.Position
+		if r.version > snapshotOnlyVersion {
+			group.Last = wire.DecodePosition(&d)
+			group.IsStale = d.ReadBool()
+		}
+		if kind != backupRecordGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
 			return r.newDamageError("a group record is malformed")
 		}
-		if err = visit(group, &description); err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
+		if err = visit(group); err != nil {
+			return fmt.Errorf("group %d: %w", group.ID, err)
 		}
 	}
 }
@@ -194,10 +232,54 @@ func (r *BackupReader) checkEnd() error {
 	return err
 }
 
-// CopyPayload copies the payload of the current group, which description describes, to writer.
-func (r *BackupReader) CopyPayload(writer io.Writer, description *wire.Snapshot) error {
+// SkipContent verifies and discards the content of the current group.
+func (r *BackupReader) SkipContent(group *BackupGroup) error {
+	return r.ReadContent(group, io.Discard, func([]wire.Entry) {})
+}
+
+// ReadContent copies the snapshot of the current group to payload, and passes on its entries in lists that
+// keepEntries may retain.
+func (r *BackupReader) ReadContent(group *BackupGroup, payload io.Writer, keepEntries func([]wire.Entry)) error {
+	if err := r.copyData(payload, group.Snapshot.Size, group.Snapshot.Checksum); err != nil {
+		return err
+	}
+	for last := group.Snapshot.Position; last != group.Last; {
+		entries, err := r.readEntries(last.Index + 1)
+		if err != nil {
+			return err
+		}
+		last = entries[len(entries)-1].Position()
+		keepEntries(entries)
+	}
+	return nil
+}
+
+func (r *BackupReader) readEntries(firstIndex uint64) ([]wire.Entry, error) {
+	kind, body, err := r.readRecord()
+	if err != nil {
+		return nil, err
+	}
+	d := wire.NewDecoder(body)
+	size := d.ReadUvarint()
+	checksum := d.ReadFixed32()
+	if kind != backupRecordEntries || d.Err() != nil {
+		return nil, r.newDamageError(fmt.Sprintf("the entries from index %d are missing", firstIndex))
+	}
+	var encoded bytes.Buffer
+	if err = r.copyData(&encoded, size, checksum); err != nil {
+		return nil, err
+	}
+	d = wire.NewDecoder(encoded.Bytes())
+	entries := wire.DecodeEntries(&d, nil)
+	if d.Err() != nil || len(entries) == 0 || entries[0].Index != firstIndex {
+		return nil, r.newDamageError(fmt.Sprintf("the entries from index %d are malformed", firstIndex))
+	}
+	return entries, nil
+}
+
+func (r *BackupReader) copyData(writer io.Writer, size uint64, expectedChecksum uint32) error {
 	var checksum uint32
-	for remaining := description.Size; remaining > 0; {
+	for remaining := size; remaining > 0; {
 		kind, body, err := r.readRecord()
 		if err != nil {
 			return err
@@ -210,7 +292,7 @@ func (r *BackupReader) CopyPayload(writer io.Writer, description *wire.Snapshot)
 		}
 		checksum, remaining = wire.UpdateChecksum(checksum, body), remaining-uint64(len(body))
 	}
-	if checksum != description.Checksum {
+	if checksum != expectedChecksum {
 		return r.newDamageError("the payload failed its checksum")
 	}
 	return nil

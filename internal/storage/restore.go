@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math"
 	"path/filepath"
@@ -17,23 +18,23 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// maxRestoredInlineBytes bounds the payloads in the one batch that commits a restore. Further ones go to files.
+// maxRestoredInlineBytes bounds the payloads that a restore holds in memory. Further ones go to files.
 const maxRestoredInlineBytes = 64 << 20
 
 // RestoredGroup is one group that Restore has stored.
 type RestoredGroup struct {
-	ID       wire.GroupID
-	Snapshot wire.Snapshot
-	inline   []byte
-	term     uint64
+	BackupGroup
+	inline      []byte
+	entryChunks [][]wire.Entry
+	term        uint64
 	// The cluster and the lineage in which the backup was made.
 	sourceClusterID string
 	sourceLineage   uint64
 }
 
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
-// If voters is not empty, it replaces each group's voters. usedTerm is that of ComputeRecoveryTerm. One atomic batch
-// stores all groups.
+// If voters is not empty, it replaces each group's voters. usedTerm is that of ComputeRecoveryTerm. One atomic write
+// stores all groups, and no host state.
 func Restore(options wal.Options, voters []wire.HostID, usedTerm uint64, backups []io.Reader) ([]RestoredGroup, error) {
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
 		return nil, err
@@ -113,23 +114,25 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 			r.options.ClusterID)
 	}
 	createdAt := time.Unix(0, reader.Header.UnixNanoseconds)
-	return reader.ReadGroups(func(id wire.GroupID, description *wire.Snapshot) error {
-		term, err := ComputeRecoveryTerm(description.Position.Term, createdAt, r.usedTerm)
+	return reader.ReadGroups(func(source *BackupGroup) error {
+		id := source.ID
+		term, err := ComputeRecoveryTerm(source.Last.Term, createdAt, r.usedTerm)
 		if err != nil {
-			return fmt.Errorf("group %d: %w", id, err)
+			return err
 		}
 		group := &RestoredGroup{
-			ID: id, Snapshot: *description, term: term,
-			sourceClusterID: reader.Header.ClusterID, sourceLineage: description.Membership.Lineage,
+			BackupGroup: *source, term: term,
+			sourceClusterID: reader.Header.ClusterID, sourceLineage: source.Snapshot.Membership.Lineage,
 		}
-		group.Snapshot.Membership, group.Snapshot.File = r.deriveMembership(id, description), 0
+		group.Snapshot.Membership = r.deriveMembership(source)
+		group.Snapshot.File = 0
 		if earlier := r.groups[id]; earlier != nil {
 			if !group.isContinuationOf(earlier) && !earlier.isContinuationOf(group) {
 				return fmt.Errorf("group %d is unrelated to the one in an earlier backup, so neither is the newer; "+
 					"pass backups that hold only one of them (backup --group)", id)
 			}
-			if !isPreferred(&group.Snapshot, &earlier.Snapshot) {
-				return reader.CopyPayload(io.Discard, description)
+			if !group.isPreferredTo(earlier) {
+				return reader.SkipContent(source)
 			}
 			if err := r.removePayload(earlier); err != nil {
 				return err
@@ -137,9 +140,9 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		}
 		r.groups[id] = group
 		if !group.Snapshot.Membership.HasHost(r.options.HostID) {
-			return reader.CopyPayload(io.Discard, description)
+			return reader.SkipContent(source)
 		}
-		return r.storePayload(group, reader)
+		return r.stageContent(group, reader)
 	})
 }
 
@@ -147,19 +150,34 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
 	isLater := g.sourceClusterID != other.sourceClusterID || IsLaterLineage(g.sourceLineage, other.sourceLineage)
 	return g.sourceLineage == other.sourceLineage ||
-		isLater && HasTermJump(g.Snapshot.Position.Term, other.Snapshot.Position.Term)
+		isLater && HasTermJump(g.Last.Term, other.Last.Term)
 }
 
-// isPreferred orders the copies of one group independently of the order of the backups.
-func isPreferred(candidate, other *wire.Snapshot) bool {
-	return candidate.Position.IsNewerThan(other.Position) ||
-		candidate.Position == other.Position && candidate.Membership.Lineage > other.Membership.Lineage
+// isPreferredTo orders the copies of one group independently of the order of the backups.
+func (g *RestoredGroup) isPreferredTo(other *RestoredGroup) bool {
+	return g.Last.IsNewerThan(other.Last) ||
+		g.Last == other.Last && g.Snapshot.Membership.Lineage > other.Snapshot.Membership.Lineage
 }
 
-func (r *restorer) storePayload(group *RestoredGroup, reader *BackupReader) (err error) {
+// addEntries drops the original cluster's memberships. The new one is in the snapshot, or else becomes entry 1.
+func (g *RestoredGroup) addEntries(entries []wire.Entry) {
+	for i := range entries {
+		switch entry := &entries[i]; {
+		case entry.Index == 1:
+			g.Snapshot.Membership.Position = entry.Position()
+			entry.Kind = wire.EntryMembership
+			entry.Data = g.Snapshot.Membership.AppendTo(nil)
+		case entry.Kind == wire.EntryMembership:
+			*entry = wire.Entry{Index: entry.Index, Term: entry.Term, Kind: wire.EntryNoop}
+		}
+	}
+	g.entryChunks = append(g.entryChunks, entries)
+}
+
+func (r *restorer) stageContent(group *RestoredGroup, reader *BackupReader) (err error) {
 	inlineLimit := min(DefaultInlineBytes, maxRestoredInlineBytes-r.inlineBytes)
 	writer := r.snapshots.NewWriter(group.ID, 1+r.options.Random.Uint64N(math.MaxUint64), inlineLimit)
-	if err = reader.CopyPayload(writer, &group.Snapshot); err != nil {
+	if err = reader.ReadContent(&group.BackupGroup, writer, group.addEntries); err != nil {
 		writer.Abort()
 		return err
 	}
@@ -176,17 +194,18 @@ func (r *restorer) removePayload(group *RestoredGroup) error {
 	return r.snapshots.Remove(group.ID, group.Snapshot.File)
 }
 
-// deriveMembership computes the lineage and the replica ids from the new cluster id, the snapshot and the voters.
+// deriveMembership computes the lineage and the replica ids from the new cluster id, source and the voters.
 // Hosts that restore the same input therefore agree without communicating, and any others are foreign to each other.
-func (r *restorer) deriveMembership(group wire.GroupID, description *wire.Snapshot) *wire.Membership {
+func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 	hosts := slices.Clone(r.voters)
 	if len(hosts) == 0 {
-		for _, voter := range description.Membership.Voters {
+		for _, voter := range source.Snapshot.Membership.Voters {
 			hosts = append(hosts, voter.Host)
 		}
 	}
 	slices.Sort(hosts)
-	seed := description.AppendTo(wire.AppendUvarint(wire.AppendBytes(nil, []byte(r.options.ClusterID)), group))
+	seed := wire.AppendUvarint(wire.AppendBytes(nil, []byte(r.options.ClusterID)), source.ID)
+	seed = source.Last.AppendTo(source.Snapshot.AppendTo(seed))
 	for _, host := range hosts {
 		seed = wire.AppendUvarint(seed, host)
 	}
@@ -194,24 +213,42 @@ func (r *restorer) deriveMembership(group wire.GroupID, description *wire.Snapsh
 		digest := sha256.Sum256(wire.AppendFixed64(seed, host))
 		return binary.LittleEndian.Uint64(digest[:]) | 1
 	}
-	membership := &wire.Membership{Position: description.Position, Lineage: deriveID(0)}
+	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: deriveID(0)}
 	for _, host := range hosts {
 		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(host))})
 	}
 	return membership
 }
 
-func (r *restorer) commitGroups(groups []RestoredGroup) error {
-	var batch wal.Batch
-	for i := range groups {
-		group := &groups[i]
-		for _, voter := range group.Snapshot.Membership.Voters {
-			if voter.Host == r.options.HostID {
-				batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: group.term})
+// encodeGroups yields one batch, refilled after each use. Every restored entry is committed.
+func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
+	return func(yield func(*wal.Batch) bool) {
+		var batch wal.Batch
+		for i := range groups {
+			group := &groups[i]
+			for _, voter := range group.Snapshot.Membership.Voters {
+				if voter.Host == r.options.HostID {
+					batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: group.term})
+				}
+			}
+			if group.Snapshot.Position.Index > 0 {
+				batch.PutSnapshot(group.ID, group.Snapshot, group.inline, true)
+			}
+			for _, entries := range group.entryChunks {
+				if batch.Len() >= entryChunkBytes {
+					if !yield(&batch) {
+						return
+					}
+					batch.Reset()
+				}
+				batch.AppendEntries(group.ID, entries, entries[len(entries)-1].Index)
 			}
 		}
-		batch.PutSnapshot(group.ID, group.Snapshot, group.inline, true)
+		yield(&batch)
 	}
+}
+
+func (r *restorer) commitGroups(groups []RestoredGroup) error {
 	log, stored, err := wal.Open(r.options)
 	if err != nil {
 		return err
@@ -219,5 +256,5 @@ func (r *restorer) commitGroups(groups []RestoredGroup) error {
 	if len(stored.Groups)+len(stored.State.Boots) > 0 {
 		return errors.Join(errors.New("a host or a tool used the directory during the restore"), log.Close())
 	}
-	return errors.Join(log.Write(&batch), log.Close())
+	return errors.Join(log.WriteAtomically(r.encodeGroups(groups)), log.Close())
 }

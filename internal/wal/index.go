@@ -47,6 +47,7 @@ type groupIndex struct {
 	snapshot              location
 	hardState             wire.HardState
 	stateOrdinal          uint16 // the oldest segment on which hardState, base and commitIndex depend
+	truncationCount       uint32
 }
 
 func (g *groupIndex) getLastIndex(position int) uint64 {
@@ -135,6 +136,7 @@ func (x *index) ensureGroup(id wire.GroupID, ordinal uint16) *groupIndex {
 // appendExtent drops the entries from index first on, and adds the entries from first to last.
 func (x *index) appendExtent(group *groupIndex, first, last uint64, stored location) {
 	if len(group.extents) > 0 && first != group.lastIndex+1 {
+		group.truncationCount++
 		keptCount := 0 // also if first would leave a hole, which recovery then reports
 		if first > group.firstIndex && first <= group.lastIndex {
 			keptCount = group.searchExtents(first-1) + 1
@@ -174,6 +176,7 @@ func (x *index) compactEntries(group *groupIndex, base wire.Position) {
 }
 
 func (x *index) discardEntries(group *groupIndex, base wire.Position) {
+	group.truncationCount++
 	x.releaseExtents(group.extents)
 	group.extents, group.base = nil, base
 	if x.recovering {

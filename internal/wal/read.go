@@ -196,6 +196,32 @@ func (l *Log) ReadEntries(group wire.GroupID, first, last uint64, maxBytes int) 
 	return entries, nil
 }
 
+// GroupState describes the durable entries of a group, which follow BaseIndex and end at LastIndex.
+type GroupState struct {
+	Replica              wire.ReplicaID
+	BaseIndex, LastIndex uint64
+	// TruncationCount changes whenever entries are replaced or discarded, so equal values enclose consistent reads.
+	TruncationCount uint32
+}
+
+// GetGroupState returns the zero value for an unknown group. It does no I/O.
+func (l *Log) GetGroupState(id wire.GroupID) GroupState {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	group := l.index.groups[id]
+	if group == nil {
+		return GroupState{}
+	}
+	state := GroupState{
+		Replica: group.hardState.Replica, BaseIndex: group.base.Index, LastIndex: group.base.Index,
+		TruncationCount: group.truncationCount,
+	}
+	if count := len(group.extents); count > 0 {
+		state.LastIndex = group.getLastIndex(count - 1)
+	}
+	return state
+}
+
 // ReadSnapshot returns the group's latest durable snapshot and its inline payload. The caller owns the result.
 func (l *Log) ReadSnapshot(group wire.GroupID) (snapshot wire.Snapshot, inlinePayload []byte, err error) {
 	selectSnapshot := func(g *groupIndex) iter.Seq[entryRange] {

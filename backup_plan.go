@@ -1,0 +1,131 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxBackupConcurrency bounds the groups whose read barrier or snapshot is in progress.
+const maxBackupConcurrency = 64
+
+// backupSource is a stored group that a backup may include.
+type backupSource struct {
+	id        GroupID
+	group     *Group // nil unless it is running
+	scope     storage.BackupScope
+	isRemoved bool
+	haltErr   error
+}
+
+// planBackup returns the groups to write, once the running ones have stored their snapshots.
+func (h *Host) planBackup(ctx context.Context, options BackupOptions) ([]*backupSource, error) {
+	sources, err := h.listBackupSources(options.Groups)
+	if err != nil {
+		return nil, err
+	}
+	tasks, taskContext := errgroup.WithContext(ctx)
+	tasks.SetLimit(maxBackupConcurrency)
+	for _, source := range sources {
+		if source.group != nil {
+			tasks.Go(func() error { return source.storeSnapshot(taskContext, options.AllowStale) })
+		}
+	}
+	if err = tasks.Wait(); err != nil {
+		return nil, err
+	}
+	for _, source := range sources {
+		if err = h.checkStoredLog(ctx, source, options); err != nil {
+			return nil, fmt.Errorf("group %d: %w", source.id, err)
+		}
+	}
+	sources = slices.DeleteFunc(sources, func(source *backupSource) bool { return source.isRemoved })
+	if len(sources) == 0 {
+		return nil, fmt.Errorf("host %d runs no group, and stores none of which it is a member", h.ID())
+	}
+	return sources, nil
+}
+
+func (h *Host) listBackupSources(selectedIDs []GroupID) (sources []*backupSource, err error) {
+	// Group 0 is the library's own. It describes this cluster, so a restored one must not have it.
+	ids := slices.DeleteFunc(h.StoredGroups(), func(id GroupID) bool { return id == 0 })
+	for _, id := range selectedIDs {
+		if _, isStored := slices.BinarySearch(ids, id); !isStored {
+			return nil, fmt.Errorf("BackupOptions.Groups lists group %d, which is not running or stored on host %d",
+				id, h.ID())
+		}
+	}
+	if len(selectedIDs) > 0 {
+		ids = slices.Compact(slices.Sorted(slices.Values(selectedIDs)))
+	}
+	for _, id := range ids {
+		if group, isRunning := h.Group(id); !isRunning || len(selectedIDs) > 0 || !group.Status().Removed {
+			sources = append(sources, &backupSource{id: id, group: group})
+		}
+	}
+	return sources, nil
+}
+
+// storeSnapshot leaves a replica that cannot take a snapshot to checkStoredLog.
+func (s *backupSource) storeSnapshot(ctx context.Context, allowStale bool) error {
+	if !allowStale {
+		if err := s.group.ReadBarrier(ctx); err != nil {
+			return s.tolerateHalt("read barrier", err)
+		}
+	} else if err := s.group.Status().Err; err != nil && !errors.Is(err, ErrHalted) {
+		return nil
+	}
+	// Also a stale backup needs this, because an entry can be applied before it is on this disk.
+	if _, err := s.group.Snapshot(ctx); err != nil {
+		return s.tolerateHalt("snapshot", err)
+	}
+	if !allowStale {
+		s.scope = storage.ScopeSnapshot
+	}
+	return nil
+}
+
+// tolerateHalt accepts only a panic of Apply. After another halt the log may mix two conflicting histories.
+func (s *backupSource) tolerateHalt(operation string, err error) error {
+	if !errors.Is(err, ErrHalted) || !errors.Is(err, guard.ErrPanic) {
+		return fmt.Errorf("%s of group %d: %w", operation, s.id, err)
+	}
+	s.haltErr = err
+	return nil
+}
+
+// checkStoredLog decides about a group that no read barrier has confirmed.
+func (h *Host) checkStoredLog(ctx context.Context, source *backupSource, options BackupOptions) error {
+	if source.scope == storage.ScopeSnapshot {
+		return nil
+	}
+	id := wire.GroupID(source.id)
+	membership, err := h.engine.Storage.ReadMembership(ctx, id)
+	if err != nil {
+		return err
+	}
+	const remedy = "so it may lack committed entries; leave it out of BackupOptions.Groups (--group), " +
+		"or set AllowStale (--allow-stale)"
+	self := wire.Member{Host: wire.HostID(h.ID()), Replica: h.engine.Storage.Log.GetGroupState(id).Replica}
+	hasOtherVoter := slices.ContainsFunc(slices.Concat(membership.Voters, membership.Outgoing),
+		func(voter wire.Member) bool { return voter != self })
+	switch {
+	case source.group == nil && len(options.Groups) == 0 && !membership.HasHost(self.Host):
+		source.isRemoved = true
+	case !hasOtherVoter:
+		source.scope = storage.ScopeCurrentLog
+	case options.AllowStale:
+	case source.group == nil:
+		return fmt.Errorf("it is stored but not running on host %d, %s", self.Host, remedy)
+	case source.group.Status().Leader == 0: // otherwise a halted replica still stores its leader's entries
+		return fmt.Errorf("%w; it has no leader, %s", source.haltErr, remedy)
+	}
+	return nil
+}

@@ -1,0 +1,22 @@
+package wal
+
+import "iter"
+
+// WriteAtomically stores all of batches or none, whatever their total size. They go to new files, which one metadata
+// update then lists. No other method may run meanwhile. After an error the log must be closed, and may be damaged.
+func (l *Log) WriteAtomically(batches iter.Seq[*Batch]) error {
+	l.deferMetadata = true
+	l.writeOffset = 0
+	var spares []*segmentFile
+	for batch := range batches {
+		// The metadata on disk may list a spare, and a frame in it would be visible.
+		spares = append(spares, l.spares...)
+		l.spares = nil
+		if err := l.Write(batch); err != nil {
+			return err
+		}
+	}
+	l.spares = append(spares, l.spares...)
+	l.deferMetadata = false
+	return l.updateMetadata(nil)
+}
