@@ -2,7 +2,8 @@
  * Creation, destruction and reuse of one group id, with one linearizable catalog. Properties:
  *   one_lineage      a lineage commits nothing after a later one has committed;
  *   no_data_loss     each quorum that commits includes a replica with the lineage's earlier commits;
- *   no_resurrection  a destroyed record becomes pending at most once for each Create call;
+ *   safe_deletion    a host deletes only a lineage for which DestroyGroup was called;
+ *   no_resurrection  a destroyed record changes only once for each Create call, and otherwise never;
  *   fresh_replicas   a new record names no replica id that stored a log before the record became pending.
  *
  * A record's version is (generation, record_state), and its lineage is its generation. A message that was sent can be
@@ -43,8 +44,9 @@ byte delayed_voters;
 byte delayed_generation;
 
 /* Bit masks of generations. */
-byte destroy_messages;
+byte destroy_messages; /* Destroy actions, which name a pending record. */
 byte finalized_lineages;
+byte destroyed_lineages;
 byte committed_lineages;
 
 byte last_used_id[HOST_COUNT];
@@ -52,6 +54,7 @@ byte stale_id_limit[HOST_COUNT];
 byte wipe_count;
 bool one_lineage = true;
 bool no_data_loss = true;
+bool safe_deletion = true;
 bool no_resurrection = true;
 bool fresh_replicas = true;
 
@@ -159,43 +162,75 @@ inline commit_final_entry(absent_host, lineage) {
 #ifndef NO_FINAL_ENTRY
 		ADD_HOSTS(final_entry_hosts, GET_QUORUM(absent_host, lineage));
 #endif
-#ifdef NO_DESTROY_LINEAGE
 		finalized_lineages = finalized_lineages | BIT(lineage)
-#else
-		destroy_messages = destroy_messages | BIT(lineage)
-#endif
 	}
 }
 
-/* Only with NO_DESTROY_LINEAGE: the caller takes the current version, whichever lineage has the final entry. */
-inline read_record_version(lineage) {
+inline clear_enrollments() {
+#ifndef NO_ENROLL_VERSION
+	/* No later version accepts the retained message. */
+	delayed_host = 0;
+	delayed_id = 0;
+	delayed_voters = 0;
+	delayed_generation = 0;
+#endif
+	name_replica(0, 0);
+	name_replica(1, 0);
+	name_replica(2, 0)
+}
+
+inline destroy_record() {
+	printf("the catalog destroys generation %d\n", generation);
+	clear_enrollments();
+	destroyed_lineages = destroyed_lineages | (record_state == CREATED -> BIT(generation) : 0);
+	record_state = DESTROYED
+}
+
+/* A member reports the committed final entry. */
+inline apply_final_report(lineage) {
 	d_step {
+#ifndef NO_DESTROY_LINEAGE
+		lineage == generation &&
+#endif
 		CONTAINS(finalized_lineages, lineage) && record_state == CREATED ->
-		printf("a DestroyGroup call for lineage %d reads the version of generation %d\n", lineage, generation);
-		destroy_messages = destroy_messages | BIT(generation)
+		destroy_record()
+	}
+}
+
+/* A record without a lineage accepts the report of any lineage that it does not list as destroyed. */
+inline apply_delayed_report(lineage) {
+	d_step {
+#ifdef NO_SINGLE_CREATION
+		false &&
+#elif !defined(NO_DESTROYED_LIST)
+		!CONTAINS(destroyed_lineages, lineage) &&
+#endif
+		CONTAINS(finalized_lineages, lineage) && record_state == DESTROYED ->
+		printf("the catalog accepts a report of lineage %d\n", lineage);
+		CHECK(no_resurrection, false)
+	}
+}
+
+inline send_destroy() {
+	d_step {
+		record_state == PENDING && !destroy_messages ->
+		printf("DestroyGroup finds generation %d pending\n", generation);
+		destroy_messages = BIT(generation)
 	}
 }
 
 inline apply_destroy() {
 	d_step {
 #ifndef NO_DESTROY_VERSION
-		CONTAINS(destroy_messages, generation) &&
+		CONTAINS(destroy_messages, generation) && record_state == PENDING &&
 #endif
-		destroy_messages && record_state == CREATED ->
-		printf("the catalog destroys lineage %d\n", generation);
-#ifndef NO_ENROLL_VERSION
-		/* No later version accepts the retained message. */
-		delayed_host = 0;
-		delayed_id = 0;
-		delayed_voters = 0;
-		delayed_generation = 0;
-#endif
-		record_state = DESTROYED
+		destroy_messages && record_state != DESTROYED ->
+		destroy_record()
 	}
 }
 
-/* Applies the Create message that named the destroyed record of named_generation. */
-inline apply_create(named_generation) {
+/* Applies the Create message that named the record with named_generation and named_state. */
+inline apply_create(named_generation, named_state) {
 	d_step {
 #ifdef NO_CREATE_VERSION
 		named_generation <= generation &&
@@ -203,13 +238,14 @@ inline apply_create(named_generation) {
 		named_generation == generation &&
 #endif
 #ifdef NO_SINGLE_CREATION
-		record_state != PENDING &&
+		record_state == CREATED &&
 #else
-		record_state == DESTROYED &&
+		record_state == named_state &&
 #endif
 		generation < MAX_GENERATIONS ->
 		printf("a Create for generation %d makes the record pending\n", named_generation);
-		CHECK(no_resurrection, named_generation == generation);
+		CHECK(no_resurrection, named_generation == generation || record_state != DESTROYED);
+		clear_enrollments();
 		generation++;
 		record_state = PENDING;
 		stale_id_limit[0] = last_used_id[0];
@@ -220,8 +256,12 @@ inline apply_create(named_generation) {
 
 inline delete_replica(host) {
 	d_step {
-		stored_lineage[host] && (stored_lineage[host] < generation || record_state == DESTROYED) ->
+#ifndef NO_DELETE_LINEAGE
+		CONTAINS(destroyed_lineages, stored_lineage[host]) &&
+#endif
+		stored_lineage[host] && destroyed_lineages ->
 		printf("host %d deletes its replica\n", host);
+		CHECK(safe_deletion, CONTAINS(finalized_lineages, stored_lineage[host]));
 #ifdef NO_NEW_ID_AFTER_DELETE
 		last_used_id[host] = 0;
 		stale_id_limit[host] = 0;
@@ -256,7 +296,8 @@ inline roll_back_host(host) {
 
 #define LINEAGE_ACTIONS(lineage) \
 	FOR_EACH_HOST_WITH(store_first_entry, lineage) FOR_EACH_HOST_WITH(commit_data, lineage) \
-	FOR_EACH_HOST_WITH(commit_final_entry, lineage) :: read_record_version(lineage) :: apply_create(lineage)
+	FOR_EACH_HOST_WITH(commit_final_entry, lineage) :: apply_final_report(lineage) :: apply_delayed_report(lineage) \
+	:: apply_create(lineage, DESTROYED) :: apply_create(lineage, PENDING)
 
 init {
 end:
@@ -271,6 +312,7 @@ end:
 #if MAX_GENERATIONS >= 3
 	LINEAGE_ACTIONS(3)
 #endif
+	:: send_destroy()
 	:: apply_destroy()
 	:: deliver_enrollment()
 	FOR_EACH_HOST(delay_enrollment)

@@ -51,6 +51,8 @@ byte stopped_hosts;
 byte informed_hosts; /* Hosts that have fetched a table that contains host 2. */
 byte used_identities;
 byte fault_count;
+byte delayed_reporters; /* Hosts with a report to catalog 1 in flight that lists no group. */
+byte formerly_lost_hosts; /* Empty, except with NO_LOSS_EXPIRY. */
 bool one_lineage = true;
 
 #if defined(PARTIAL_PEERS) && !defined(EARLY_FAULT)
@@ -59,6 +61,29 @@ bool one_lineage = true;
 #define FAULT_LIMIT MAX_FAULTS
 #endif
 #define MAY_FAIL(hosts) (fault_count + COUNT_HOSTS((hosts) & ~stopped_hosts) <= FAULT_LIMIT)
+
+/* Whether a catalog that is still filling has exempted the host from reporting. */
+#define IS_EXEMPT(host) \
+	CONTAINS(catalogs[1].lost_hosts | catalogs[MAX_CATALOGS - 1].lost_hosts | catalogs[MAX_CATALOGS].lost_hosts, host)
+
+inline begin_round(id) {
+#ifndef NO_ROUND_VERSION
+	delayed_reporters = (id == 1 -> 0 : delayed_reporters);
+#endif
+	catalogs[id].reported_hosts = 0
+}
+
+inline record_directory(host, id) {
+#ifndef NO_ROUND_AFTER_WIPE
+	if
+	:: !CONTAINS(catalogs[id].known_directories, host) -> begin_round(id)
+	:: else
+	fi;
+#endif
+	ADD_HOSTS(catalogs[id].known_directories, BIT(host));
+	ADD_HOSTS(catalogs[id].named_hosts, BIT(host));
+	REMOVE_HOST(catalogs[id].lost_hosts, host)
+}
 
 inline check_lineages() {
 #ifdef LOST_HOST_SERVES
@@ -139,7 +164,10 @@ inline found_after_survey(host, id, responders) {
 		printf("host %d founds catalog %d; responder mask %d\n", host, id, responders);
 		used_identities = used_identities | BIT(id);
 		catalogs[id].members = BIT(host);
-		catalogs[id].named_hosts = responders;
+		catalogs[id].named_hosts = BIT(host);
+#ifdef NO_ROUND_AFTER_FIRST_REPORT
+		catalogs[id].known_directories = ALL_HOSTS;
+#endif
 		store_binding(host, id)
 	}
 }
@@ -181,8 +209,8 @@ inline send_report(host, id) {
 			catalogs[id].is_filled = true;
 			clear_round(id)
 		:: !catalogs[id].has_record && !catalogs[id].is_filled ->
-			REMOVE_HOST(catalogs[id].lost_hosts, host);
-			ADD_HOSTS(catalogs[id].named_hosts, previous_hosts[host] | BIT(host));
+			record_directory(host, id);
+			ADD_HOSTS(catalogs[id].named_hosts, previous_hosts[host]);
 #ifndef NO_PEER_NAMES
 			ADD_HOSTS(catalogs[id].named_hosts, GET_PEERS(host));
 #endif
@@ -192,46 +220,67 @@ inline send_report(host, id) {
 #if defined(LOST_HOST_CONNECTS) && !defined(NO_REFUSAL_BY_HOSTS)
 			ADD_HOSTS(refused_hosts[host], catalogs[id].lost_hosts);
 #endif
-#ifndef NO_REPORT_ROUNDS
-			if
-			:: !CONTAINS(catalogs[id].known_directories, host) ->
-				ADD_HOSTS(catalogs[id].known_directories, BIT(host));
-#ifndef NO_ATOMIC_DECLARATION
-				catalogs[id].lost_hosts = 0;
-#endif
-				catalogs[id].reported_hosts = 0
-			:: else
-			fi;
-#endif
 			ADD_HOSTS(catalogs[id].reported_hosts, BIT(host))
 		:: else
 		fi
 	}
 }
 
-/* The operator declares the hosts in the mask lost, and has stopped them. */
-inline declare_lost(hosts, id) {
+#define IS_FILLING_FROM(host, id) \
+	(IS_RUNNING(host) && IS_AVAILABLE(id) && bound_catalog[host] == id && !catalogs[id].is_filled)
+
+/* A registration from before the round only tells the catalog of a new directory. */
+inline send_outdated_report(host, id) {
 	d_step {
-#ifdef NO_ATOMIC_DECLARATION
-		IS_SUBSET(hosts, catalogs[id].named_hosts & ~catalogs[id].lost_hosts) &&
-#else
-		hosts == (catalogs[id].named_hosts & ~catalogs[id].reported_hosts) &&
-#endif
-		IS_AVAILABLE(id) && !(catalogs[id].members & hosts) && MAY_FAIL(hosts) ->
-		printf("catalog %d records host mask %d as lost\n", id, hosts);
-		fault_count = fault_count + COUNT_HOSTS(hosts & ~stopped_hosts);
-		ADD_HOSTS(stopped_hosts, hosts);
-#ifndef NO_REPORT_ROUNDS
-		catalogs[id].reported_hosts = 0;
-#endif
-		ADD_HOSTS(catalogs[id].lost_hosts, hosts)
+		IS_FILLING_FROM(host, id) && !CONTAINS(catalogs[id].known_directories, host) ->
+		printf("catalog %d records the new directory of host %d\n", id, host);
+		record_directory(host, id)
 	}
 }
+
+inline delay_report(host) {
+	d_step {
+		IS_FILLING_FROM(host, 1) && CONTAINS(catalogs[1].known_directories, host) &&
+		!group_lineage[host] && !CONTAINS(tombstone_hosts, host) ->
+		printf("host %d sends a report that is delayed\n", host);
+		ADD_HOSTS(delayed_reporters, BIT(host))
+	}
+}
+
+inline deliver_report(host) {
+	d_step {
+		CONTAINS(delayed_reporters, host) && IS_AVAILABLE(1) && !catalogs[1].is_filled ->
+		printf("the delayed report of host %d arrives\n", host);
+		ADD_HOSTS(catalogs[1].host_table, BIT(host));
+		ADD_HOSTS(catalogs[1].named_hosts, GET_PEERS(host));
+		ADD_HOSTS(catalogs[1].reported_hosts, BIT(host))
+	}
+}
+
+/* The operator has stopped the host, and declares it lost or gives it up in a recovery. */
+inline declare_lost(host, id) {
+	d_step {
+		CONTAINS(catalogs[id].named_hosts & ~catalogs[id].lost_hosts & ~catalogs[id].members, host) &&
+		IS_AVAILABLE(id) && MAY_FAIL(BIT(host)) ->
+		printf("catalog %d records host %d as lost\n", id, host);
+		fault_count = fault_count + IS_RUNNING(host);
+		ADD_HOSTS(stopped_hosts, BIT(host));
+#ifndef NO_ROUND_AFTER_LOSS
+		begin_round(id);
+#endif
+#ifdef NO_LOSS_EXPIRY
+		ADD_HOSTS(formerly_lost_hosts, BIT(host));
+#endif
+		ADD_HOSTS(catalogs[id].lost_hosts, BIT(host))
+	}
+}
+
+#define GET_EXEMPT_HOSTS(id) (catalogs[id].lost_hosts | (id > 1 -> formerly_lost_hosts : 0))
 
 inline finish_fill(id) {
 	d_step {
 #ifndef NO_WAIT_FOR_REPORTS
-		IS_SUBSET(catalogs[id].named_hosts, catalogs[id].reported_hosts | catalogs[id].lost_hosts) &&
+		IS_SUBSET(catalogs[id].named_hosts, catalogs[id].reported_hosts | GET_EXEMPT_HOSTS(id)) &&
 #endif
 		IS_AVAILABLE(id) && !catalogs[id].is_filled ->
 		printf("catalog %d is filled\n", id);
@@ -256,6 +305,9 @@ inline fetch_table(host, id) {
 
 inline create_group(host, id) {
 	d_step {
+#ifndef OLD_CATALOG_REUSE
+		!IS_EXEMPT(host) &&
+#endif
 		IS_AVAILABLE(id) && catalogs[id].is_filled && !catalogs[id].has_record &&
 		bound_catalog[host] == id && CONTAINS(catalogs[id].host_table, host) && !group_lineage[host] ->
 		printf("catalog %d creates the group on host %d\n", id, host);
@@ -282,6 +334,9 @@ inline move_group(source, target) {
 #else
 		IS_RUNNING(source) &&
 #endif
+#ifndef EXEMPT_HOST_JOINS
+		!IS_EXEMPT(target) &&
+#endif
 		IS_RUNNING(target) && group_lineage[source] && !group_lineage[target] ->
 		printf("the group moves from host %d to host %d\n", source, target);
 		group_lineage[target] = group_lineage[source];
@@ -297,25 +352,20 @@ inline move_group(source, target) {
 
 inline move_catalog(source, target) {
 	d_step {
+#ifndef OLD_CATALOG_REUSE
+		!IS_EXEMPT(target) &&
+#endif
 		IS_RUNNING(source) && IS_RUNNING(target) && bound_catalog[source] == bound_catalog[target] &&
 		CONTAINS(catalogs[bound_catalog[source]].members, source) &&
 		IS_SUBSET(BIT(source) | BIT(target), catalogs[bound_catalog[source]].host_table) ->
 		printf("catalog %d moves from host %d to host %d\n", bound_catalog[source], source, target);
-		copy_replica_table(source);
 		catalogs[bound_catalog[source]].members = BIT(target);
 		catalog_members[source] = OMIT_PEERS(source, BIT(target))
 	}
 }
 
-/* Whether a catalog that is still filling has exempted the host from reporting. */
-#define IS_EXEMPT(host) \
-	CONTAINS(catalogs[1].lost_hosts | catalogs[MAX_CATALOGS - 1].lost_hosts | catalogs[MAX_CATALOGS].lost_hosts, host)
-
 inline wipe_host(host) {
 	d_step {
-#ifdef LATE_HOST_REUSE
-		!IS_EXEMPT(host) &&
-#endif
 		MAY_FAIL(BIT(host)) ->
 		printf("host %d is wiped\n", host);
 		fault_count = fault_count + IS_RUNNING(host);
@@ -339,8 +389,7 @@ inline wipe_host(host) {
 #define CATALOG_ACTIONS(id) \
 	FOR_EACH_HOST_WITH(found_catalog, id) FOR_EACH_HOST_WITH(bind_catalog, id) FOR_EACH_HOST_WITH(send_report, id) \
 	FOR_EACH_HOST_WITH(fetch_table, id) FOR_EACH_HOST_WITH(create_group, id) \
-	:: declare_lost(1, id) :: declare_lost(2, id) :: declare_lost(3, id) :: declare_lost(4, id) \
-	:: declare_lost(5, id) :: declare_lost(6, id) :: finish_fill(id)
+	FOR_EACH_HOST_WITH(send_outdated_report, id) FOR_EACH_HOST_WITH(declare_lost, id) :: finish_fill(id)
 
 init {
 #ifdef SHARED_GROUP
@@ -366,5 +415,9 @@ end:
 	FOR_EACH_PAIR(move_group)
 	FOR_EACH_PAIR(move_catalog)
 	FOR_EACH_HOST(wipe_host)
+#ifdef DELAYED_REPORTS
+	FOR_EACH_HOST(delay_report)
+	FOR_EACH_HOST(deliver_report)
+#endif
 	od
 }

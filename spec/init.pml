@@ -3,18 +3,19 @@
  * Properties:
  *   one_lineage  two hosts never serve the group from the records of two catalogs;
  *   one_record   a catalog never commits two different records of the group;
- *   has_catalog  after at most one wipe, some host still stores entry 1 of each bound incarnation;
+ *   can_finish   some entry 1 can still gain a majority, or the coordinator can begin again (with CHECK_PROGRESS);
  *   no_capture   no host binds the incarnation of a retired host.
  *
  * A request and its reply are one step. The sender acts on the replies in a later step, which models their delay.
+ * Terms count elections, so entry 1 has term 0.
  */
 #include "hosts.pml"
 
 #ifndef MAX_TERM
-#define MAX_TERM 3
+#define MAX_TERM 2
 #endif
 #ifndef MAX_WIPES
-#define MAX_WIPES 3
+#define MAX_WIPES 2
 #endif
 #define MAX_LINEAGES 2
 #define RETIRED_INCARNATION 3
@@ -42,7 +43,9 @@ byte group_lineage[HOST_COUNT];
 /* The volatile state of each host. */
 mtype role[HOST_COUNT] = FOLLOWER;
 byte replies[HOST_COUNT];   /* A candidate's votes, or the acknowledgements of a leader's last entry. */
-byte known_ids[HOST_COUNT]; /* The hosts whose current replica id a candidate with an empty log knows. */
+byte answered_hosts[HOST_COUNT]; /* The hosts that have told a coordinator the id of an empty replica. */
+byte known_ids[HOST_COUNT];      /* Those of them that still have that id. */
+byte replaced_ids[HOST_COUNT];   /* Those of them whose answer differs from the coordinator's entry 1. */
 
 /* The state of each lineage. */
 byte voters[MAX_LINEAGES + 1];
@@ -55,7 +58,7 @@ byte lineage_count;
 byte wipe_count;
 bool one_lineage = true;
 bool one_record = true;
-bool has_catalog = true;
+bool can_finish = true;
 bool no_capture = true;
 
 #ifdef NO_REPLICA_IDS
@@ -76,8 +79,7 @@ bool no_capture = true;
 
 inline become_follower(host) {
 	role[host] = FOLLOWER;
-	replies[host] = 0;
-	known_ids[host] = 0
+	replies[host] = 0
 }
 
 inline follow_term(host, new_term) {
@@ -89,84 +91,128 @@ inline follow_term(host, new_term) {
 	become_follower(host)
 }
 
-inline start_campaign(host) {
+#ifdef NO_SINGLE_COORDINATOR
+#define IS_COORDINATOR(host) (!incarnation[host] && CONTAINS(GET_VOTERS(host), host))
+#else
+#define IS_COORDINATOR(host) (!incarnation[host] && (GET_VOTERS(host) & (2 * BIT(host) - 1)) == BIT(host))
+#endif
+#ifdef NO_UNANIMITY
+#define HAS_ANSWERS(host) IS_MAJORITY(answered_hosts[host] | BIT(host), GET_VOTERS(host))
+#else
+#define HAS_ANSWERS(host) ((answered_hosts[host] | BIT(host)) == GET_VOTERS(host))
+#endif
+
+inline clear_answers(host) {
+	answered_hosts[host] = 0;
+	known_ids[host] = 0;
+	replaced_ids[host] = 0
+}
+
+inline answer_survey(coordinator, host) {
+	d_step {
+#ifndef NO_INITIALIZED_REFUSAL
+		!incarnation[host] &&
+#endif
+		!lineage[host] &&
+#ifndef NO_VOTER_LIST_CHECK
+		GET_VOTERS(coordinator) == GET_VOTERS(host) &&
+#endif
+		IS_COORDINATOR(coordinator) && CONTAINS(GET_VOTERS(coordinator), host) ->
+		printf("host %d tells host %d its replica id\n", host, coordinator);
+		ADD_HOSTS(answered_hosts[coordinator], BIT(host));
+		ADD_HOSTS(known_ids[coordinator], BIT(host));
+		ADD_HOSTS(replaced_ids[coordinator], (lineage[coordinator] -> BIT(host) & ~named_hosts[lineage[coordinator]] : 0))
+	}
+}
+
+inline begin_log(host) {
 	d_step {
 #ifndef NO_SURVEY
-		(lineage[host] || !SEES_OTHER_INCARNATION(0)) &&
+		!SEES_OTHER_INCARNATION(0) &&
 #endif
-		(lineage[host] -> IS_VOTER(host, lineage[host]) : !incarnation[host] && CONTAINS(GET_VOTERS(host), host)) &&
-		term[host] < MAX_TERM ->
+		IS_COORDINATOR(host) && HAS_ANSWERS(host) && !lineage[host] && lineage_count < MAX_LINEAGES ->
+		lineage_count++;
+		printf("host %d stores entry 1 of the new lineage %d\n", host, lineage_count);
+		lineage[host] = lineage_count;
+		voters[lineage_count] = GET_VOTERS(host);
+		named_hosts[lineage_count] = known_ids[host] | BIT(host)
+	}
+}
+
+/* The replica that replaces the deleted one has a new id. */
+inline delete_replica(host) {
+	become_follower(host);
+	clear_answers(host);
+	lineage[host] = 0;
+	record_term[host] = 0;
+	REMOVE_HOST(voted_hosts, host);
+	REMOVE_HOST(named_hosts[1], host);
+	REMOVE_HOST(named_hosts[2], host);
+	REMOVE_HOST(known_ids[0], host);
+	REMOVE_HOST(known_ids[1], host);
+	REMOVE_HOST(known_ids[2], host)
+}
+
+#if defined(NO_DISCARD)
+#define MAY_DISCARD(host, replaced) false
+#elif defined(NO_DISCARD_LIMIT)
+#define MAY_DISCARD(host, replaced) ((replaced) != 0)
+#else
+#define MAY_DISCARD(host, replaced) (!IS_MAJORITY(~(replaced), GET_VOTERS(host)))
+#endif
+
+inline discard_log(host) {
+	d_step {
+		IS_COORDINATOR(host) && HAS_ANSWERS(host) && lineage[host] && MAY_DISCARD(host, replaced_ids[host]) ->
+		printf("host %d discards lineage %d\n", host, lineage[host]);
+		delete_replica(host)
+	}
+}
+
+inline delete_abandoned_log(host) {
+	d_step {
+		!ARE_COMPATIBLE(incarnation[host], lineage[host]) ->
+		printf("host %d deletes the abandoned lineage %d\n", host, lineage[host]);
+		delete_replica(host)
+	}
+}
+
+inline start_campaign(host) {
+	d_step {
+		lineage[host] && IS_VOTER(host, lineage[host]) && term[host] < MAX_TERM ->
 		term[host]++;
 		printf("host %d campaigns in term %d with lineage %d\n", host, term[host], lineage[host]);
 		role[host] = CANDIDATE;
 		ADD_HOSTS(voted_hosts, BIT(host));
-		replies[host] = BIT(host);
-#ifdef NO_IDS_BEFORE_VOTES
-		known_ids[host] = (lineage[host] -> 0 : BIT(host))
-#else
-		known_ids[host] = (lineage[host] -> 0 : GET_VOTERS(host))
-#endif
+		replies[host] = BIT(host)
 	}
 }
 
 inline grant_vote(candidate, host) {
 	d_step {
-		role[candidate] == CANDIDATE && CAN_EXCHANGE(candidate, host) &&
-#ifndef NO_IDS_BEFORE_VOTES
-		(lineage[candidate] || CONTAINS(known_ids[candidate], host)) &&
-#endif
-#ifndef NO_INITIALIZED_REFUSAL
-		(lineage[candidate] || !incarnation[host]) &&
-#endif
-#ifndef NO_VOTER_LIST_CHECK
-		(lineage[candidate] || GET_VOTERS(candidate) == GET_VOTERS(host)) &&
-#endif
-		(lineage[candidate] || !lineage[host]) &&
-		(lineage[candidate] -> IS_VOTER(host, lineage[candidate]) : CONTAINS(GET_VOTERS(candidate), host)) &&
+		role[candidate] == CANDIDATE && CAN_EXCHANGE(candidate, host) && IS_VOTER(host, lineage[candidate]) &&
 		term[host] + CONTAINS(voted_hosts, host) <= term[candidate] && record_term[host] <= record_term[candidate] ->
 		printf("host %d votes for host %d\n", host, candidate);
 		follow_term(host, term[candidate]);
 		ADD_HOSTS(voted_hosts, BIT(host));
-		ADD_HOSTS(replies[candidate], BIT(host));
-		ADD_HOSTS(known_ids[candidate], (lineage[candidate] -> 0 : BIT(host)))
-	}
-}
-
-inline become_leader(host) {
-	printf("host %d leads lineage %d\n", host, lineage[host]);
-	role[host] = LEADER;
-	replies[host] = BIT(host);
-	known_ids[host] = 0
-}
-
-inline win_first_election(host) {
-	d_step {
-		role[host] == CANDIDATE && !lineage[host] && lineage_count < MAX_LINEAGES &&
-#ifdef NO_UNANIMITY
-		IS_MAJORITY(replies[host], GET_VOTERS(host)) ->
-#else
-		replies[host] == GET_VOTERS(host) ->
-#endif
-		lineage_count++;
-		lineage[host] = lineage_count;
-		voters[lineage_count] = GET_VOTERS(host);
-		named_hosts[lineage_count] = known_ids[host];
-		first_term[lineage_count] = term[host];
-		become_leader(host)
+		ADD_HOSTS(replies[candidate], BIT(host))
 	}
 }
 
 inline win_election(host) {
 	d_step {
-		role[host] == CANDIDATE && lineage[host] && IS_MAJORITY(replies[host], voters[lineage[host]]) ->
-		become_leader(host)
+		role[host] == CANDIDATE && IS_MAJORITY(replies[host], voters[lineage[host]]) ->
+		printf("host %d leads lineage %d\n", host, lineage[host]);
+		role[host] = LEADER;
+		replies[host] = BIT(host);
+		first_term[lineage[host]] = (first_term[lineage[host]] -> first_term[lineage[host]] : term[host])
 	}
 }
 
 inline replicate_log(leader, host) {
 	d_step {
 		role[leader] == LEADER && CAN_EXCHANGE(leader, host) && term[host] <= term[leader] &&
-		CONTAINS(voters[lineage[leader]], host) ->
+		incarnation[leader] == incarnation[host] && CONTAINS(voters[lineage[leader]], host) ->
 		printf("host %d stores the log of host %d\n", host, leader);
 		follow_term(host, term[leader]);
 		lineage[host] = lineage[leader];
@@ -178,7 +224,7 @@ inline replicate_log(leader, host) {
 /* The first leader's append can arrive at any time, even after its sender was wiped. */
 inline deliver_first_entry(host, id) {
 	d_step {
-		CONTAINS(voters[id], host) && !lineage[host] && term[host] <= first_term[id] ->
+		first_term[id] && IS_VOTER(host, id) && !incarnation[host] && !lineage[host] && term[host] <= first_term[id] ->
 		printf("host %d stores a delayed entry 1 of lineage %d\n", host, id);
 		follow_term(host, first_term[id]);
 		lineage[host] = id
@@ -229,7 +275,7 @@ inline receive_retired_frame(host) {
 
 inline propose_record(host) {
 	d_step {
-		role[host] == LEADER && incarnation[host] && !record_term[host] ->
+		role[host] == LEADER && incarnation[host] == lineage[host] && !record_term[host] ->
 		printf("host %d proposes the record\n", host);
 		record_term[host] = term[host];
 		replies[host] = BIT(host)
@@ -257,39 +303,54 @@ inline start_group(host, leader) {
 
 inline wipe_host(host) {
 	d_step {
+#ifndef WIPE_DURING_INIT
+		!(incarnation[host] && !incarnation[0] && !lineage[0] && answered_hosts[0]) &&
+#endif
 		wipe_count < MAX_WIPES ->
 		printf("host %d is wiped\n", host);
 		wipe_count++;
-		become_follower(host);
+		delete_replica(host);
 		incarnation[host] = 0;
 		term[host] = 0;
-		lineage[host] = 0;
-		record_term[host] = 0;
-		group_lineage[host] = 0;
-		REMOVE_HOST(voted_hosts, host);
-		REMOVE_HOST(named_hosts[1], host);
-		REMOVE_HOST(named_hosts[2], host);
-		REMOVE_HOST(known_ids[0], host);
-		REMOVE_HOST(known_ids[1], host);
-		REMOVE_HOST(known_ids[2], host);
-		CHECK(has_catalog, wipe_count > 1 || !bound_lineages || SELECT_HOSTS(lineage, != 0))
+		group_lineage[host] = 0
 	}
 }
 
 inline restart_host(host) {
-	d_step { role[host] != FOLLOWER -> become_follower(host) }
+	d_step {
+		role[host] != FOLLOWER || answered_hosts[host] ->
+		become_follower(host);
+		clear_answers(host)
+	}
 }
+
+#define CAN_GAIN_MAJORITY(id) ((named_hosts[id] & SELECT_HOSTS(lineage, == id)) && \
+	IS_MAJORITY(named_hosts[id] & (SELECT_HOSTS(lineage, == id) | SELECT_HOSTS(lineage, == 0)), ALL_HOSTS))
+#define CAN_BEGIN_AGAIN (!SELECT_HOSTS(incarnation, != 0) && !lineage[1] && !lineage[2] && \
+	(!lineage[0] || MAY_DISCARD(0, (BIT(1) | BIT(2)) & ~named_hosts[lineage[0]])))
+#ifdef ORPHANED_ENTRY
+#define NEEDS_OPERATOR (wipe_count > 1 && bound_lineages)
+#else
+#define NEEDS_OPERATOR (wipe_count > 1 && (bound_lineages || lineage[1] || lineage[2] || \
+	(lineage[0] && !IS_VOTER(0, lineage[0]))))
+#endif
 
 init {
 end:
 	do
+#ifdef CHECK_PROGRESS
+	:: d_step { CHECK(can_finish, CAN_GAIN_MAJORITY(1) || CAN_GAIN_MAJORITY(2) || CAN_BEGIN_AGAIN || NEEDS_OPERATOR) }
+#endif
 	FOR_EACH_HOST(commit_record)
 	FOR_EACH_HOST_WITH(start_group, 0)
 	FOR_EACH_HOST_WITH(start_group, 1)
 	FOR_EACH_HOST_WITH(start_group, 2)
 	FOR_EACH_HOST(propose_record)
 	FOR_EACH_HOST(bind_as_leader)
-	FOR_EACH_HOST(win_first_election)
+	FOR_EACH_HOST(begin_log)
+	FOR_EACH_HOST(discard_log)
+	FOR_EACH_HOST(delete_abandoned_log)
+	FOR_EACH_PAIR(answer_survey)
 	FOR_EACH_HOST(win_election)
 	FOR_EACH_PAIR(grant_vote)
 	FOR_EACH_PAIR(replicate_log)
