@@ -23,6 +23,7 @@ import (
 const (
 	electionTimeout = time.Second
 	groupID         = 1
+	incarnation     = 7
 	seedCount       = 600
 )
 
@@ -54,9 +55,10 @@ func newDriver(t testing.TB, seed uint64) *driver {
 	if err != nil {
 		t.Fatal(err)
 	}
+	stored.State.Incarnation = incarnation
 	d := &driver{TB: t, now: time.Second}
 	d.loop = loop.New(loop.Config{
-		Host: 1, AddressBook: []wire.HostID{1, 2, 3}, ElectionTimeout: electionTimeout, Random: random,
+		Host: 1, ElectionTimeout: electionTimeout, Random: random,
 		Limits: loop.GetDefaultLimits(1<<20, 100),
 	}, &stored, d.now)
 	group := loop.NewGroup(groupID, []wire.HostID{1, 2, 3})
@@ -111,7 +113,9 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 	for _, task := range output.Tasks {
 		d.StartTask(task)
 	}
-	return slices.ContainsFunc(output.Notices, func(n loop.Notice) bool { return n.Peer != 0 && n.Err != nil })
+	return slices.ContainsFunc(output.Notices, func(n loop.Notice) bool {
+		return n.Peer != 0 && (n.Err != nil || n.Message == "dropped a frame of another incarnation")
+	})
 }
 
 // parseFrame reports whether the structure of frame is valid, apart from its bodies.
@@ -134,6 +138,9 @@ func (d *driver) deliverFrame(frame loop.Frame) {
 
 // runSteps delivers count frames, between timeouts and local calls. mutationRate is the share that is corrupted.
 func (d *driver) runSteps(count int, mutationRate float64) {
+	if d.drawBool() { // otherwise an empty replica gets its first entry from a peer
+		d.PostEvent(loop.StoreFirstEntry{ID: groupID, Membership: d.buildMembership(wire.Position{Index: 1, Term: 1})})
+	}
 	for range count {
 		frame := d.generateFrame()
 		if d.random.Float64() < mutationRate {

@@ -67,10 +67,15 @@ func (g *generator) drawPosition() wire.Position {
 	return wire.Position{Index: index, Term: g.drawNear(term)}
 }
 
-func (g *generator) drawMembership(position wire.Position) *wire.Membership {
-	m := &wire.Membership{Position: position, Lineage: max(g.replica.GetMembership().Lineage, 1), Voters: []wire.Member{
+func (g *generator) buildMembership(position wire.Position) *wire.Membership {
+	return &wire.Membership{Position: position, Lineage: max(g.replica.GetMembership().Lineage, 1), Voters: []wire.Member{
 		{Host: 1, Replica: g.replica.GetHardState().Replica}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
 	}}
+}
+
+func (g *generator) drawMembership(position wire.Position) *wire.Membership {
+	m := g.buildMembership(position)
+	m.Destroyed = g.random.IntN(100) == 0
 	switch g.random.IntN(12) {
 	case 0:
 		m.Outgoing, m.Voters = m.Voters, m.Voters[g.random.IntN(4):]
@@ -111,7 +116,7 @@ func (g *generator) drawBody(term uint64) wire.Body {
 			Size: g.drawNear(uint64(len(snapshotPayload))), Checksum: wire.UpdateChecksum(0, snapshotPayload),
 		}},
 		wire.VoteRequest{PreVote: g.drawBool(), Transfer: g.drawBool(), Last: g.drawPosition()},
-		wire.Resignation{}, wire.Probe{},
+		wire.Resignation{}, wire.Probe{}, wire.CatalogMessage{IsConfirmed: g.drawBool()},
 		wire.ProbeResponse{HoldsGroup: g.drawBool(), RemovedAt: g.drawPosition()},
 		wire.Identity{Expected: wire.ReplicaID(g.drawHost())},
 		wire.ForwardRejection{Attempt: g.attempt, Reason: wire.RejectionReason(g.random.IntN(5))},
@@ -147,6 +152,10 @@ func (g *generator) generateFrame() loop.Frame {
 	}
 	g.sequence++
 	info := wire.FrameInfo{Boot: wire.BootID(peer), Sequence: g.sequence, Heartbeat: g.random.IntN(10) == 0}
+	info.Incarnation = incarnation
+	if g.random.IntN(4) == 0 {
+		info.Incarnation = g.drawNear(incarnation)
+	}
 	return loop.Frame{Peer: peer, Data: wire.FinishFrame(messages, &info)}
 }
 

@@ -13,7 +13,7 @@ func (d *driver) deliverFromLeader(host wire.HostID, body wire.Body) {
 		Group: groupID, Term: 1, From: wire.ReplicaID(host), To: d.replica.GetHardState().Replica, Lineage: uint64(host),
 	}
 	d.sequence++
-	info := wire.FrameInfo{Boot: wire.BootID(host), Sequence: d.sequence}
+	info := wire.FrameInfo{Boot: wire.BootID(host), Sequence: d.sequence, Incarnation: incarnation}
 	d.step(0, loop.Frame{Peer: host, Data: wire.FinishFrame(wire.AppendMessage(nil, &envelope, body), &info)})
 }
 

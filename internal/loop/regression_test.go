@@ -12,7 +12,8 @@ import (
 func (d *driver) deliverMessage(body wire.Body) bool {
 	envelope := wire.Envelope{Group: groupID, Term: 5, From: 2, To: d.replica.GetHardState().Replica, Lineage: 1}
 	d.sequence++
-	data := wire.FinishFrame(wire.AppendMessage(nil, &envelope, body), &wire.FrameInfo{Boot: 2, Sequence: d.sequence})
+	info := wire.FrameInfo{Boot: 2, Sequence: d.sequence, Incarnation: incarnation}
+	data := wire.FinishFrame(wire.AppendMessage(nil, &envelope, body), &info)
 	return d.step(0, loop.Frame{Peer: 2, Data: data})
 }
 

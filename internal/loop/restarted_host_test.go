@@ -21,7 +21,7 @@ func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *resta
 	membership := &wire.Membership{Position: first, Lineage: 1, Voters: []wire.Member{
 		{Host: 1, Replica: 1}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
 	}}
-	h, stored := &restartedHost{}, &wire.StoredHost{}
+	h, stored := &restartedHost{}, &wire.StoredHost{State: wire.HostState{Incarnation: 1}}
 	h.input.Events = []Event{PeerDown{host%3 + 1}, PeerDown{(host+1)%3 + 1}}
 	for i := range groupCount {
 		group := NewGroup(wire.GroupID(i+1), nil)

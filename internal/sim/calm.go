@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,8 +25,14 @@ func (w *world) runCalmPhase() {
 	}
 	w.log("calm phase")
 	w.runFor(w.getQuietTime() - w.now)
+	w.requireCommits(func(g *groupRecord) bool { return g.isLive() && w.hasIntactMajority(g) })
+	w.requireCatalogRecovery()
 	w.requireCommits(w.hasIntactMajority)
 	w.requireConvergence()
+	if w.settings.hasCatalogOutagePhase {
+		w.runCatalogOutagePhase()
+		w.requireConvergence()
+	}
 	w.requireService()
 	w.requireConvergence()
 	w.checkFinalHistory()
@@ -52,13 +59,24 @@ func (w *world) requireService() {
 	}
 }
 
+func (w *world) getConvergenceBound() time.Duration {
+	return recoveryBound + 20*w.settings.electionTimeout
+}
+
 func (w *world) requireConvergence() {
-	var problem string
-	if !w.runUntil(recoveryBound+20*w.settings.electionTimeout, func() bool {
-		problem = w.findUnsettled()
-		return problem == ""
-	}) {
-		w.fail("P4", "the cluster does not settle: %s", problem)
+	w.requireSettled("P4", w.getConvergenceBound(), w.findUnsettled)
+	w.requireSettled("catalog liveness", w.getCatalogBound(), func() string {
+		return cmp.Or(w.findUnsettledCatalog(), w.findUnsettled())
+	})
+}
+
+func (w *world) requireSettled(rule string, timeout time.Duration, findProblem func() string) {
+	for end, problem := w.now+timeout, findProblem(); problem != ""; problem = findProblem() {
+		if w.now >= end {
+			w.fail(rule, "the cluster does not settle: %s", problem)
+		}
+		w.followRunbooks()
+		w.runFor(w.settings.electionTimeout / 16)
 	}
 }
 
@@ -66,7 +84,7 @@ func (w *world) requireConvergence() {
 func (w *world) runBareMajorityPhase() {
 	excluded := map[wire.HostID]bool{}
 	hasMajority := func(g *groupRecord) bool {
-		return g.getCommit() > 0 && w.hasMajority(g, func(voter wire.Member) bool {
+		return g.isLive() && !g.isEnding() && w.hasMajority(g, func(voter wire.Member) bool {
 			return !excluded[voter.Host] && !w.hosts[voter.Host-1].hasFlippedBit && w.holdsReplica(g, voter)
 		})
 	}
@@ -96,6 +114,7 @@ func (w *world) requireCommits(isRequired func(*groupRecord) bool) {
 	probes := make([][]*call, len(w.groups))
 	var stalled *groupRecord
 	if !w.runUntil(recoveryBound, func() bool {
+		w.deleteOrphanedReplicas()
 		stalled = nil
 		for i, g := range w.groups {
 			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && isRequired(g) {
@@ -119,45 +138,44 @@ func (w *world) probeLeader(g *groupRecord, probes []*call) []*call {
 }
 
 func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
-	r := w.hosts[voter.Host-1].getReplica(g)
-	return r == nil || r.getRaft() == nil || r.getRaft().GetHardState().Replica == voter.Replica
+	h := w.hosts[voter.Host-1]
+	protocol := h.getRaft(g)
+	return !h.isLost && (h.process == nil || protocol != nil && protocol.GetHardState().Replica == voter.Replica)
 }
+
+func (w *world) holdsIntactReplica(g *groupRecord, voter wire.Member) bool {
+	r := w.hosts[voter.Host-1].getReplica(g)
+	return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog && !r.hasDamagedSnapshot)
+}
+
+// isEnding reports whether the current lineage has ended, or the operator is destroying it.
+func (g *groupRecord) isEnding() bool { return g.hasEnded() || g.operation >= operationDestroy }
 
 // hasIntactMajority reports whether P4 applies to a group whose hosts are all reachable.
 func (w *world) hasIntactMajority(g *groupRecord) bool {
-	return w.hasMajority(g, func(voter wire.Member) bool {
-		r := w.hosts[voter.Host-1].getReplica(g)
-		return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog && !r.hasDamagedSnapshot)
-	})
+	return !g.isEnding() && w.hasMajority(g, func(voter wire.Member) bool { return w.holdsIntactReplica(g, voter) })
 }
 
 // hasMajority reports whether every membership that may be in force has a majority that satisfies isAvailable.
-// A tombstone also keeps a group from forming.
 func (w *world) hasMajority(g *groupRecord, isAvailable func(wire.Member) bool) bool {
 	for _, h := range g.hosts {
-		r := h.getReplica(g)
-		if r == nil || r.getRaft() == nil {
-			continue
-		}
-		if g.getCommit() == 0 && r.getRaft().GetHardState().Tombstone {
-			return false
-		}
-		for _, membership := range []*wire.Membership{g.membership, r.getRaft().GetMembership()} {
-			if len(membership.Voters) > 0 && membership.Position.Index >= g.membership.Position.Index &&
+		if protocol := h.getRaft(g); protocol != nil {
+			membership := protocol.GetMembership()
+			if membership.Lineage == g.lineage && membership.Position.Index >= g.membership.Position.Index &&
 				!hasQuorum(membership, isAvailable) {
 				return false
 			}
 		}
 	}
-	return true
+	return hasQuorum(g.membership, isAvailable)
 }
 
 // findUnsettled describes something that is still in progress, or returns "".
 func (w *world) findUnsettled() string {
-	isIntact := true
+	isIntact := !w.isCatalogLost()
 	for _, g := range w.groups {
 		if !w.hasIntactMajority(g) {
-			isIntact = false
+			isIntact = isIntact && (g.hasEnded() || g.lineage == 0)
 		} else if problem := w.findUnsettledMember(g); problem != "" {
 			return fmt.Sprintf("group %d: %s", g.id, problem)
 		}
@@ -188,6 +206,9 @@ func (w *world) findUnsettledMember(g *groupRecord) string {
 	}
 	for _, voter := range g.membership.Voters {
 		r := w.hosts[voter.Host-1].getReplica(g)
+		if r == nil {
+			return fmt.Sprintf("host %d does not run it", voter.Host)
+		}
 		if view := r.handle.GetView(); !w.holdsReplica(g, voter) || r.handle.AppliedIndex.Load() != g.getCommit() ||
 			view.Err != nil || view.Removed || view.Recovering || view.Leader != leader.process.host.id {
 			return fmt.Sprintf("host %d has applied %d of %d, with %+v",
@@ -200,10 +221,11 @@ func (w *world) findUnsettledMember(g *groupRecord) string {
 func (p *process) findLeak() string {
 	stats, uncommittedBytes, requestCount := p.loop.GetStats(), 0, 0
 	for _, g := range p.host.groups {
-		r := p.host.getReplica(g)
-		requestCount += p.loop.CountRequests(r.handle)
+		if r := p.host.getReplica(g); r != nil {
+			requestCount += p.loop.CountRequests(r.handle)
+		}
 		// A host outside the group keeps the entries whose fate it never learned.
-		if protocol := r.getRaft(); protocol != nil && !r.record.membership.HasHost(p.host.id) {
+		if protocol := p.host.getRaft(g); protocol != nil && !g.membership.HasHost(p.host.id) {
 			for _, entry := range protocol.GetEntries(protocol.GetFirstInMemory()) {
 				uncommittedBytes += entry.Size()
 			}
@@ -222,7 +244,8 @@ func (p *process) findLeak() string {
 // checkFinalHistory checks that every proposal that was reported as committed has been applied.
 func (w *world) checkFinalHistory() {
 	for _, c := range w.clients.calls {
-		if c.isCommand() && c.isCommitted() && c.appliedAt.Index == 0 && w.hasIntactMajority(c.replica.record) {
+		if c.isCommand() && c.isCommitted() && c.appliedAt.Index == 0 && !c.replica.lineage.hasEnded() &&
+			w.hasIntactMajority(c.replica.record) {
 			w.fail("P2", "call %d is Committed, but no replica has applied it", c.id)
 		}
 	}

@@ -7,22 +7,20 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// groupRecord is the checker's record of one group, across all hosts and restarts.
+// groupRecord is the checker's record of one group id, across all hosts and restarts.
 type groupRecord struct {
 	id            wire.GroupID
 	initialVoters []wire.HostID
 	hosts         []*host // that start the group
+	// startsOnDemand says that no program lists initial voters, or starts the group before the agent asks for it.
+	startsOnDemand bool
+	// requestedVoters holds every list of voters with which the group may be created.
+	requestedVoters [][]wire.HostID
+	operation       groupOperation
 
-	leaders map[uint64]wire.HostID // by term
-	// committedTerms holds the term of each committed entry, by index - 1. membership is the one at its end.
-	committedTerms []uint64
-	membership     *wire.Membership
-	applied        map[uint64]appliedEntry // by index
-
-	// entries holds a checksum of every entry that a leader has sent.
-	entries map[wire.Position]uint32
-	// electedTerms holds the terms of the uncommitted entries of each leader at its election, by index and leader term.
-	electedTerms map[wire.Position]uint64
+	// The embedded record is that of the current lineage. The lineage zero stands for an empty log.
+	*lineageRecord
+	lineages []*lineageRecord
 
 	// campaigns holds the voters that have granted each campaign that is not a pre-vote, and votes what each replica
 	// granted in each term.
@@ -32,8 +30,6 @@ type groupRecord struct {
 	// among the entries of a term.
 	durableVotes   map[termKey]wire.ReplicaID
 	durableIndexes map[termKey]uint64
-	// durableHosts holds the hosts that have ever synced an entry.
-	durableHosts map[wire.HostID]bool
 }
 
 type termKey struct {
@@ -41,36 +37,26 @@ type termKey struct {
 	term    uint64
 }
 
-func newGroupRecord(w *world, id wire.GroupID) *groupRecord {
+func newGroupRecord(id wire.GroupID, initialVoters []wire.HostID) *groupRecord {
 	g := &groupRecord{
-		id: id, leaders: map[uint64]wire.HostID{}, membership: &wire.Membership{}, applied: map[uint64]appliedEntry{},
-		entries: map[wire.Position]uint32{}, campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
+		id: id, initialVoters: initialVoters, requestedVoters: [][]wire.HostID{initialVoters},
+		campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
 		durableVotes: map[termKey]wire.ReplicaID{}, durableIndexes: map[termKey]uint64{},
-		durableHosts: map[wire.HostID]bool{}, electedTerms: map[wire.Position]uint64{},
 	}
-	s, stride := &w.settings, 1
-	if s.isSparse {
-		stride += int(id) % ((s.hostCount - 1) / s.voterCount)
-	}
-	for i := range s.voterCount {
-		g.initialVoters = append(g.initialVoters, wire.HostID((int(id)-1+i*stride)%s.hostCount+1))
-	}
-	slices.Sort(g.initialVoters)
+	g.lineageRecord = g.getLineage(0)
 	return g
 }
 
-func (g *groupRecord) getCommit() uint64 { return uint64(len(g.committedTerms)) }
-
 // getLeaderTermAt returns the term of the entry at index in the log of the leader of leaderTerm.
-func (g *groupRecord) getLeaderTermAt(leaderTerm, index uint64) uint64 {
+func (l *lineageRecord) getLeaderTermAt(leaderTerm, index uint64) uint64 {
 	key := wire.Position{Index: index, Term: leaderTerm}
-	if term, exists := g.electedTerms[key]; exists {
+	if term, exists := l.electedTerms[key]; exists {
 		return term
 	}
-	if _, isSent := g.entries[key]; isSent || index > g.getCommit() {
+	if _, isSent := l.entries[key]; isSent || index > l.getCommit() {
 		return leaderTerm
 	}
-	return g.committedTerms[index-1]
+	return l.committedTerms[index-1]
 }
 
 func (r *replica) getRaft() *raft.Replica { return r.process.loop.GetReplica(r.record.id) }
@@ -85,8 +71,12 @@ func (r *replica) HandleView() {
 	if w.trace != nil {
 		w.log("h%d g%d view %+v %+v", id, g.id, view.State, *view.Membership)
 	}
-	// The simulator injects only rollbacks that a peer can detect, so no assertion may fail.
-	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil {
+	if view.Stopped && r.process.replicas[g.id] == r {
+		r.process.replicas[g.id] = nil
+	}
+	// The simulator injects only rollbacks that a peer can detect, so only a superseded lineage may halt.
+	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !view.Stopped &&
+		!w.mayBeSuperseded(r.lineage) {
 		w.fail("assertion", "group %d: host %d halts: %v", g.id, id, protocol.GetHaltError())
 	}
 	if !view.IsLeader {
@@ -102,7 +92,7 @@ func (r *replica) HandleView() {
 	if view.IsServing && r.servingTerm != view.Term {
 		r.servingTerm = view.Term
 		r.checkCommit()
-		if applied := r.handle.AppliedIndex.Load(); applied == 0 || g.committedTerms[applied-1] < view.Term {
+		if applied := r.handle.AppliedIndex.Load(); applied == 0 || r.lineage.committedTerms[applied-1] < view.Term {
 			w.fail("P3", "group %d: jobs of term %d start on host %d at applied index %d", g.id, view.Term, id, applied)
 		}
 	}
@@ -110,20 +100,21 @@ func (r *replica) HandleView() {
 
 func (r *replica) checkElection() {
 	w, g, id, protocol, term := r.process.host.world, r.record, r.process.host.id, r.getRaft(), r.leadingTerm
-	if earlier, exists := g.leaders[term]; exists {
+	l := r.lineage
+	if earlier, exists := l.leaders[term]; exists {
 		w.fail("election safety", "group %d term %d: host %d leads after host %d", g.id, term, id, earlier)
 	}
-	g.leaders[term] = id
+	l.leaders[term] = id
 	for index := protocol.GetCommit() + 1; index <= protocol.GetLastIndex(); index++ {
-		g.electedTerms[wire.Position{Index: index, Term: term}] = getTermAt(protocol, index)
+		l.electedTerms[wire.Position{Index: index, Term: term}] = getTermAt(protocol, index)
 	}
 	self := wire.Member{Host: id, Replica: protocol.GetHardState().Replica}
 	if g.durableVotes[termKey{self.Replica, term}] != self.Replica {
 		w.fail("durable vote", "group %d: host %d leads term %d before its own vote is synced", g.id, id, term)
 	}
 	r.process.host.recordVote(g, self.Replica, term, self.Replica)
-	if commit := g.getCommit(); commit > protocol.GetBase().Index && g.committedTerms[commit-1] < term &&
-		(commit > protocol.GetLastIndex() || getTermAt(protocol, commit) != g.committedTerms[commit-1]) {
+	if commit := l.getCommit(); commit > protocol.GetBase().Index && l.committedTerms[commit-1] < term &&
+		(commit > protocol.GetLastIndex() || getTermAt(protocol, commit) != l.committedTerms[commit-1]) {
 		w.fail("P2", "group %d: host %d leads term %d without committed entry %d", g.id, id, term, commit)
 	}
 	hasGranted := func(voter wire.Member) bool {
@@ -134,11 +125,6 @@ func (r *replica) checkElection() {
 	if !hasQuorum(membership, hasGranted) {
 		w.fail("election quorum", "group %d: host %d leads term %d without a quorum of %+v",
 			g.id, id, term, *membership)
-	}
-	if membership.Position == (wire.Position{Index: 1, Term: term}) &&
-		(!slices.Equal(membership.ListHosts(), g.initialVoters) || g.getCommit() > 0) {
-		w.fail("formation", "group %d: host %d forms it with hosts %v, after %d committed entries",
-			g.id, id, membership.ListHosts(), g.getCommit())
 	}
 }
 
@@ -172,7 +158,7 @@ func (r *replica) checkLeader() {
 		w.fireTrigger(triggerMembership, p.host)
 	}
 	durableIndex, _ := r.getRaft().GetProgress(p.host.id)
-	p.host.recordDurableIndex(r.record, durableIndex)
+	p.host.recordDurableIndex(r.lineage, durableIndex)
 	for _, voter := range membership.Voters {
 		if match, _ := r.getRaft().GetProgress(voter.Host); voter.Host != p.host.id &&
 			match > r.acknowledged[voter.Host] {
@@ -220,15 +206,16 @@ func (r *replica) checkCommit() {
 	if protocol == nil || r.handle.GetView().Stopped {
 		return
 	}
-	commit, previous := protocol.GetCommit(), g.getCommit()
+	l := r.lineage
+	commit, previous := protocol.GetCommit(), l.getCommit()
 	if commit == r.checkedCommit {
 		return
 	}
 	for index := max(r.checkedCommit+1, protocol.GetBase().Index); index <= commit; index++ {
 		switch term := getTermAt(protocol, index); {
-		case index == g.getCommit()+1:
-			g.committedTerms = append(g.committedTerms, term)
-		case index > g.getCommit() || g.committedTerms[index-1] != term:
+		case index == l.getCommit()+1:
+			l.committedTerms = append(l.committedTerms, term)
+		case index > l.getCommit() || l.committedTerms[index-1] != term:
 			w.fail("P2", "group %d: host %d commits term %d at index %d, unlike another",
 				g.id, r.process.host.id, term, index)
 			return
@@ -244,9 +231,13 @@ func (r *replica) checkCommit() {
 // checkFirstCommit checks the replica that is the first to commit the entries after previous, up to commit.
 func (r *replica) checkFirstCommit(commit, previous uint64) {
 	w, g, id, protocol := r.process.host.world, r.record, r.process.host.id, r.getRaft()
-	g.membership = protocol.DescribeSnapshot(commit).Membership
-	term := g.committedTerms[commit-1]
-	if protocol.GetTerm() != term || g.leaders[term] != id {
+	l := r.lineage
+	l.membership = protocol.DescribeSnapshot(commit).Membership
+	if previous == 0 {
+		w.checkSuccession(l)
+	}
+	term := l.committedTerms[commit-1]
+	if protocol.GetTerm() != term || l.leaders[term] != id {
 		w.fail("commit rule", "group %d: host %d, in term %d, is the first to commit index %d of term %d",
 			g.id, id, protocol.GetTerm(), commit, term)
 	}
@@ -255,9 +246,9 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 			return g.durableIndexes[termKey{voter.Replica, term}] >= index
 		})
 	}
-	isDurable := isDurableOnQuorum(g.membership, commit) || isDurableOnQuorum(protocol.GetMembership(), commit)
-	if index := g.membership.Position.Index; g.membership.IsJoint() && index > previous {
-		isDurable = isDurable && isDurableOnQuorum(g.membership, index)
+	isDurable := isDurableOnQuorum(l.membership, commit) || isDurableOnQuorum(protocol.GetMembership(), commit)
+	if index := l.membership.Position.Index; l.membership.IsJoint() && index > previous {
+		isDurable = isDurable && isDurableOnQuorum(l.membership, index)
 	}
 	if !isDurable {
 		w.fail("P2", "group %d: host %d commits index %d of term %d before a quorum has synced it",

@@ -25,9 +25,9 @@ func (p *process) captureStates() []capturedState {
 	return states
 }
 
-func captureStored(w *world, stored *wire.StoredGroup) capturedState {
+func captureStored(cluster *clusterRecord, stored *wire.StoredGroup) capturedState {
 	last := wire.Position{Index: stored.LastIndex, Term: getStoredTerm(stored, stored.LastIndex)}
-	return capturedState{record: w.groups[stored.ID-1], state: stored.HardState, last: last}
+	return capturedState{record: cluster.getGroup(stored.ID), state: stored.HardState, last: last}
 }
 
 func getStoredTerm(stored *wire.StoredGroup, index uint64) uint64 {
@@ -91,8 +91,9 @@ func (h *host) recordVote(g *groupRecord, id wire.ReplicaID, term uint64, candid
 
 func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, match uint64) {
 	p, protocol := h.getPromise(g, envelope.From, envelope.Term), h.process.loop.GetReplica(g.id)
-	h.recordDurableIndex(g, match)
-	if id := g.leaders[envelope.Term]; id != 0 {
+	l := g.getLineage(envelope.Lineage)
+	h.recordDurableIndex(l, match)
+	if id := l.leaders[envelope.Term]; id != 0 {
 		if leader := h.world.hosts[id-1].getReplica(g); leader != nil && leader.leadingTerm == envelope.Term {
 			leader.acknowledged[h.id] = max(leader.acknowledged[h.id], match)
 		}
@@ -101,7 +102,7 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 		p.acknowledged, p.commit = wire.Position{Index: match}, max(p.commit, min(match, protocol.GetCommit()))
 		if protocol.GetTerm() > envelope.Term {
 			// Later in the same step, the next leader may have replaced the entry in memory.
-			p.acknowledged.Term = g.getLeaderTermAt(envelope.Term, match)
+			p.acknowledged.Term = l.getLeaderTermAt(envelope.Term, match)
 		} else if match >= protocol.GetBase().Index {
 			p.acknowledged.Term = getTermAt(protocol, match)
 		}
@@ -109,9 +110,9 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 	h.auditDisk()
 }
 
-func (h *host) recordDurableIndex(g *groupRecord, index uint64) {
+func (h *host) recordDurableIndex(l *lineageRecord, index uint64) {
 	if index > 0 {
-		g.durableHosts[h.id] = true
+		l.durableHosts[h.id] = true
 	}
 }
 
@@ -153,7 +154,8 @@ func (h *host) checkRecovered(stored *wire.StoredHost) {
 		if i := slices.IndexFunc(stored.Groups, func(s wire.StoredGroup) bool { return s.ID == g.id }); i >= 0 {
 			group = &stored.Groups[i]
 		}
-		if p == nil || h.hasFlippedBit || h.hasForgotten && group.HardState.Replica != p.replica {
+		if p == nil || h.hasFlippedBit || h.deletedIDs[p.replica] ||
+			h.hasForgotten && group.HardState.Replica != p.replica {
 			continue
 		}
 		if !p.isKeptBy(group) {

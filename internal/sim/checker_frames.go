@@ -20,7 +20,7 @@ func (p *process) checkFrame(frame loop.Frame) {
 
 func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 	h, w := p.host, p.host.world
-	g := w.groups[envelope.Group-1]
+	g := h.cluster.getGroup(envelope.Group)
 	switch envelope.Kind {
 	case wire.KindVoteRequest:
 		h.checkReplicaID(g, envelope.From)
@@ -65,16 +65,16 @@ func (p *process) checkVote(g *groupRecord, envelope *wire.Envelope) {
 
 // checkAppend checks that only a term's leader sends entries, and that an index and a term name one entry for ever.
 func (p *process) checkAppend(g *groupRecord, envelope *wire.Envelope, entries []wire.Entry) {
-	w := p.host.world
-	if g.leaders[envelope.Term] != p.host.id {
+	w, l := p.host.world, g.getLineage(envelope.Lineage)
+	if l.leaders[envelope.Term] != p.host.id {
 		w.fail("log matching", "group %d: host %d appends in term %d without leading it",
 			g.id, p.host.id, envelope.Term)
 	}
 	for i := range entries {
 		entry := &entries[i]
 		checksum := wire.UpdateChecksum(uint32(entry.Origin.Sequence)<<2|uint32(entry.Kind), entry.Data)
-		if earlier, exists := g.entries[entry.Position()]; !exists {
-			g.entries[entry.Position()] = checksum
+		if earlier, exists := l.entries[entry.Position()]; !exists {
+			l.entries[entry.Position()] = checksum
 		} else if earlier != checksum {
 			w.fail("log matching", "group %d: host %d sends a second entry at %v", g.id, p.host.id, entry.Position())
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -22,6 +23,7 @@ type call struct {
 	replica *replica
 
 	startedAt, endedAt, lostTimeAtStart time.Duration
+	lineageAtStart                      *lineageRecord
 	commitAtStart                       uint64
 	isCancelled                         bool
 	appliedAt                           wire.Position
@@ -52,17 +54,29 @@ func (w *world) drawReplica() *replica {
 }
 
 func (h *host) getReplica(g *groupRecord) *replica {
-	if h.process == nil {
+	if !h.runsClusterOf(g) {
 		return nil
 	}
-	return h.process.replicas[g.id-1]
+	return h.process.replicas[g.id]
 }
 
-// findLeader returns the replica that leads the highest term, or nil.
+func (h *host) runsClusterOf(g *groupRecord) bool {
+	return h.process != nil && h.cluster.getGroup(g.id) == g
+}
+
+// getRaft returns the protocol state of the host's replica, running or not, or nil.
+func (h *host) getRaft(g *groupRecord) *raft.Replica {
+	if !h.runsClusterOf(g) {
+		return nil
+	}
+	return h.process.loop.GetReplica(g.id)
+}
+
+// findLeader returns the replica that leads the highest term of the current lineage, or nil.
 func (w *world) findLeader(g *groupRecord) *replica {
 	var leader *replica
 	for _, h := range g.hosts {
-		if r := h.getReplica(g); r != nil && r.leadingTerm != 0 &&
+		if r := h.getReplica(g); r != nil && r.leadingTerm != 0 && r.lineage == g.lineageRecord &&
 			(leader == nil || r.leadingTerm > leader.leadingTerm) {
 			leader = r
 		}
@@ -95,6 +109,7 @@ func (r *replica) newCall(kind request.Kind) *call {
 	w := r.process.host.world
 	c := &call{
 		id: uint64(len(w.clients.calls)), replica: r, startedAt: w.now, commitAtStart: r.record.getCommit(),
+		lineageAtStart:  r.record.lineageRecord,
 		lostTimeAtStart: r.process.lostTime - max(0, r.process.pausedUntil-w.now),
 	}
 	c.request.Kind = kind
@@ -187,7 +202,7 @@ func (c *call) HandleDone() {
 	}
 	w.count(outcomeNames[result.Outcome])
 	c.checkOutcome()
-	if result.IsApplied && result.Value != g.applied[result.Index].chain {
+	if result.IsApplied && result.Value != c.replica.lineage.applied[result.Index].chain {
 		w.fail("P1", "call %d got the value of another entry", c.id)
 	}
 	if w.settings.isGraceful && result.Err != nil && c.request.Fence == 0 && !c.isCancelled && c.commitAtStart > 0 &&
@@ -200,7 +215,11 @@ func (c *call) checkRead() {
 	r := c.replica
 	w := r.process.host.world
 	applied := r.handle.AppliedIndex.Load()
-	if applied < c.commitAtStart || r.state.chain != r.record.applied[r.state.index].chain {
+	isStale := applied < c.commitAtStart
+	if r.lineage != c.lineageAtStart {
+		isStale = r.lineage.isSucceeded && !r.lineage.isGivenUp && c.commitAtStart > 0 && !c.lineageAtStart.isSucceeded
+	}
+	if isStale || r.state.chain != r.lineage.applied[r.state.index].chain {
 		w.fail("P6", "read %d on host %d sees index %d, but %d was committed before it",
 			c.id, r.process.host.id, applied, c.commitAtStart)
 	}
@@ -216,7 +235,7 @@ func (c *call) checkOutcome() {
 	case result.Outcome == request.NotLeader && c.appliedAt.Index != 0:
 		w.fail("P1", "call %d is NotLeader, but was applied at %v", c.id, c.appliedAt)
 	case result.Outcome == request.Committed && position != c.appliedAt &&
-		(c.appliedAt.Index != 0 || c.replica.record.applied[position.Index].term != 0):
+		(c.appliedAt.Index != 0 || c.replica.lineage.applied[position.Index].term != 0):
 		w.fail("P1", "call %d is Committed at %v, but was applied at %v", c.id, position, c.appliedAt)
 	}
 }

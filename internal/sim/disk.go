@@ -100,11 +100,11 @@ func (p *process) scheduleIO(action func()) {
 
 func (p *process) startWrite(write loop.Write) {
 	p.isWatermarkCurrent = false
-	p.tryWrite(write, p.captureStates())
+	p.tryWrite(write, p.captureStates(), p.incarnation != 0)
 }
 
 // tryWrite delays the result separately from the write, so that a crash can fall between them.
-func (p *process) tryWrite(write loop.Write, states []capturedState) {
+func (p *process) tryWrite(write loop.Write, states []capturedState, isInitialized bool) {
 	w := p.host.world
 	p.scheduleIO(func() {
 		err := p.storage.Log.Write(write.Batch)
@@ -113,10 +113,11 @@ func (p *process) tryWrite(write loop.Write, states []capturedState) {
 		}
 		if err == nil {
 			p.host.disk.writeCount++
+			p.host.isInitialized = isInitialized
 			p.recordDurable(states)
 		} else {
 			w.count("failed write")
-			p.schedule(w.settings.electionTimeout/8, func() { p.tryWrite(write, states) })
+			p.schedule(w.settings.electionTimeout/8, func() { p.tryWrite(write, states, isInitialized) })
 		}
 		p.schedule(w.drawDuration(w.settings.networkDelay/4), func() {
 			p.PostEvent(loop.WriteResult{Number: write.Number, Err: err})

@@ -12,8 +12,9 @@ import (
 type faults struct {
 	isStopped bool
 	// suspendedUntil keeps the cluster healthy while a host compares its history with its peers'.
-	suspendedUntil time.Duration
-	triggeredCount int
+	suspendedUntil        time.Duration
+	triggeredCount        int
+	hasStartedRetiredHost bool
 }
 
 // faultKind is one fault. It hits h, which is often a leader's host, for duration.
@@ -59,6 +60,7 @@ var faultKinds = []faultKind{
 	{name: "clock jump", inject: onProcess(func(p *process, duration time.Duration) {
 		p.clockOffset, p.resumedAt = p.clockOffset+duration, p.host.world.now
 		p.wake()
+		p.runner.Wake()
 	})},
 
 	{name: "isolate", inject: (*host).isolate},
@@ -88,6 +90,18 @@ var faultKinds = []faultKind{
 	{name: "block rollback", inject: onForgetfulHost(injectRollback)},
 	{name: "bit flip", inject: onForgetfulHost(injectBitFlip)},
 	{name: "move and adopt", inject: onForgetfulHost(injectMove)},
+	{name: "missing volume", inject: onForgetfulHost(injectMissingVolume)},
+	{name: "missing volumes of all", inject: injectMissingVolumes},
+	{name: "reimaged initial voters", inject: onReplica(injectReimage)},
+
+	{name: "repeated init", inject: injectRepeatedInit},
+	{name: "group destruction", inject: injectDestruction},
+	{name: "retired host", inject: injectRetiredHost},
+	{name: "upgrade", inject: injectUpgrade},
+	{name: "cluster restore", inject: injectClusterRestore},
+	{name: "needless rebuild", inject: injectRebuild},
+	{name: "lost host", inject: onForgetfulHost(injectLostHost)},
+	{name: "catalog loss", inject: injectCatalogLoss},
 }
 
 func (w *world) startFaults() {
@@ -119,6 +133,9 @@ func (h *host) injectFault(kind faultKind) {
 func (w *world) healFaults() {
 	w.healNetwork()
 	for _, h := range w.hosts {
+		if h.detached != nil {
+			h.reattachVolume()
+		}
 		d := &h.disk
 		d.crashCountdown, d.errorUntil, d.stalledUntil, d.fullUntil, d.slowUntil = 0, 0, 0, 0, 0
 		d.memory.SetCapacity(0)
@@ -130,9 +147,9 @@ func (w *world) healFaults() {
 			continue
 		}
 		p.PostEvent(loop.SetDraining{})
-		for _, g := range h.groups {
+		for _, g := range h.groups[1:] {
 			if r := h.getReplica(g); r == nil {
-				p.startGroup(g)
+				p.resumeGroup(g)
 			} else if r.state.shouldPanic {
 				p.stopGroup(r)
 				p.startGroup(g)
@@ -178,7 +195,8 @@ func onProcess(inject func(*process, time.Duration)) func(*host, time.Duration) 
 
 func onReplica(inject func(*replica, time.Duration)) func(*host, time.Duration) {
 	return onProcess(func(p *process, duration time.Duration) {
-		if r := pick(p.host.world.random, p.replicas...); r != nil {
+		w := p.host.world
+		if r := pick(w.random, p.replicas[1:]...); r != nil && p.host.cluster == w.clusterRecord {
 			inject(r, duration)
 		}
 	})
@@ -222,11 +240,7 @@ func injectMembershipChange(r *replica, _ time.Duration) {
 func injectGroupRestart(r *replica, duration time.Duration) {
 	p := r.process
 	p.stopGroup(r)
-	p.schedule(duration, func() {
-		if p.replicas[r.record.id-1] == nil {
-			p.startGroup(r.record)
-		}
-	})
+	p.schedule(duration, func() { p.resumeGroup(r.record) })
 }
 
 func injectStuckJob(r *replica, duration time.Duration) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"path"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -13,29 +12,18 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// onForgetfulHost applies a fault that loses synced data, to at most two hosts. A majority of a group may lose its
-// data, but not so much that the initial voters must take their restart for the first start.
+// onForgetfulHost applies a fault that loses synced data, to at most two hosts. Any group and the catalog may lose all
+// their data, but the cluster keeps the evidence of its initialization.
 func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duration) {
 	return func(h *host, duration time.Duration) {
 		w, count := h.world, 0
-		isIntact := func(other *host) bool { return !other.hasForgotten && other != h }
 		for _, other := range w.hosts {
-			if !isIntact(other) {
+			if !other.isIntact() || other == h {
 				count++
 			}
 		}
-		isUndetectable := func(g *groupRecord) bool {
-			holderCount := 0
-			for id := range g.durableHosts {
-				if isIntact(w.hosts[id-1]) {
-					if holderCount++; slices.Contains(g.initialVoters, id) {
-						return false
-					}
-				}
-			}
-			return holderCount <= len(g.initialVoters)/2
-		}
-		if count <= 2 && (2*count <= w.settings.voterCount || !slices.ContainsFunc(w.groups, isUndetectable)) {
+		isMinority := 2*count < len(w.catalog.initialVoters) && w.incarnation != wire.InheritedIncarnation
+		if count <= 2 && h.detached == nil && !h.isLost && (isMinority || w.hasInitializedVoter(h)) {
 			inject(h, duration)
 		}
 	}
@@ -45,6 +33,7 @@ func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duratio
 func (h *host) replaceDisk(memory *vfs.Memory, downtime time.Duration) {
 	h.restart(false, downtime)
 	h.hasForgotten = true
+	h.isInitialized = false
 	h.disk.replace(memory)
 }
 
@@ -67,9 +56,17 @@ func injectWipe(h *host, duration time.Duration) { h.revertDisk(nil, duration) }
 func injectGroupDeletion(r *replica, duration time.Duration) {
 	if r.getRaft() != nil {
 		r.process.host.hasForgotten = true
-		injectGroupRestart(r, duration)
-		r.process.PostEvent(loop.DeleteGroup{ID: r.record.id, Request: &request.Request{}})
+		r.process.deleteGroup(r.record, duration)
 	}
+}
+
+// deleteGroup does what Host.DeleteGroup does. If the group was running, the program starts it again after downtime.
+func (p *process) deleteGroup(g *groupRecord, downtime time.Duration) {
+	if r := p.replicas[g.id]; r != nil {
+		injectGroupRestart(r, downtime)
+	}
+	p.deletedGroups = append(p.deletedGroups, g.id)
+	p.PostEvent(loop.DeleteGroup{ID: g.id, Request: &request.Request{}})
 }
 
 // takeBackup returns the earlier backup, if there is one, and takes a new one.
@@ -126,7 +123,9 @@ func (h *host) hasWitness(image *vfs.Memory, isLost func(stored *wire.StoredHost
 	}
 	for i := range stored.Groups {
 		for _, id := range storage.GetLatestMembership(&stored.Groups[i]).ListHosts() {
-			if p := h.world.hosts[id-1].process; p != nil && id != h.id && isLost(&stored, p.echoes[h.id-1]) {
+			peer := h.world.hosts[id-1]
+			if p := peer.process; p != nil && id != h.id && peer.detached == nil && !peer.isLost &&
+				isLost(&stored, p.echoes[h.id-1]) {
 				return true
 			}
 		}

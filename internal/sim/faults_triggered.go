@@ -19,6 +19,7 @@ const (
 	triggerChunk
 	triggerRestore
 	triggerStart
+	triggerFirstEntry
 	triggerCount
 )
 
@@ -30,6 +31,7 @@ var triggers = [triggerCount]struct {
 	triggerCampaign: {"campaign", 0.2}, triggerVote: {"vote", 0.3}, triggerElection: {"election", 0.7},
 	triggerCommit: {"commit", 0.03}, triggerMembership: {"membership", 0.7}, triggerTransfer: {"transfer", 0.7},
 	triggerChunk: {"chunk", 0.2}, triggerRestore: {"restore", 0.3}, triggerStart: {"start", 0.2},
+	triggerFirstEntry: {"first entry", 0.3},
 }
 
 const maxTriggeredFaults = 25

@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// The initial voters are still members, so only the veto of a later member keeps them from forming the group again.
-func TestF29_LaterMemberVetoesFormation(t *testing.T) {
+// The initial voters are still members, and the catalog loses its majority with them.
+func TestF29_WipedInitialVotersCreateNothing(t *testing.T) {
 	settings := getScriptSettings(4)
 	settings.voterCount = 3
 	runScript(t, settings, 3, func(s *script) {
@@ -49,7 +48,7 @@ func (s *script) replaceInitialVoters(members ...wire.HostID) {
 	}
 }
 
-// The group loses one disk, and keeps a majority. The rule "formation" fails the script if it forms a second time.
+// The group loses one disk, and keeps a majority. The rule "lineage" fails the script if it forms a second time.
 func TestF29_SilentMembersKeepTheGroupFromFormingAgain(t *testing.T) {
 	for name, voterCount := range map[string]int{"one initial voter": 1, "three initial voters": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -62,14 +61,15 @@ func TestF29_SilentMembersKeepTheGroupFromFormingAgain(t *testing.T) {
 					injectWipe(s.getHost(id), 0)
 				}
 				s.runFor(20 * electionTimeout)
-				s.require(s.getRaft(1).GetObstacle() == raft.ObstacleSilentHosts, "host 1 reports no silent hosts")
+				s.require(s.getLastIndex(1) == 0, "host 1 has entries again")
+				s.require(s.getReplica(1).handle.GetView().Err != nil, "host 1 reports no reason for having no leader")
 			})
 		})
 	}
 }
 
-// Host 1 asks none of the members. Their messages arrive for a moment, and must keep it from forming the group later.
-func TestF29_UnaskedMemberVetoesFormation(t *testing.T) {
+// Host 1 has the address of no member. Their messages arrive for a moment, and then it is cut off from them.
+func TestF29_SoleInitialVoterWithoutMemberAddressesCreatesNothing(t *testing.T) {
 	for name, bookSize := range map[string]int{"no addresses": 1, "sample of a large address book": 40} {
 		t.Run(name, func(t *testing.T) {
 			settings := getScriptSettings(42)
@@ -78,20 +78,19 @@ func TestF29_UnaskedMemberVetoesFormation(t *testing.T) {
 				s.replaceInitialVoters(41, 42)
 				s.transferLeadership(41)
 				s.holdFrames(func(m message) bool { return m.receiver == 1 && m.Kind == wire.KindAppend })
-				s.getHost(1).addressBook = s.addressBook[:bookSize]
+				s.getHost(1).peers = buildPeers(s.addressBook[:bookSize]...)
 				injectWipe(s.getHost(1), 0)
 				s.runFor(electionTimeout)
 				s.cutRoutes(1, 41, 42)
 				s.runFor(10 * electionTimeout)
-				// Host 1 also refuses because it knows of its wipe, but an operator can lift that.
-				s.require(s.getRaft(1).GetHardState().Tombstone, "host 1 has got no veto")
+				s.require(s.getLastIndex(1) == 0, "host 1 has entries again")
 			})
 		})
 	}
 }
 
 // Host 1 cannot hear the leader, and no member follows it in the address book, but host 42 still sends it frames.
-func TestF29_QueryOfALargeAddressBookIncludesKnownPeers(t *testing.T) {
+func TestF29_SoleInitialVoterThatCannotHearTheLeaderCreatesNothing(t *testing.T) {
 	settings := getScriptSettings(42)
 	settings.voterCount = 1
 	runScript(t, settings, 1, func(s *script) {
@@ -100,7 +99,7 @@ func TestF29_QueryOfALargeAddressBookIncludesKnownPeers(t *testing.T) {
 		s.cutRoutes(1, 41)
 		injectWipe(s.getHost(1), 0)
 		s.runFor(10 * electionTimeout)
-		s.require(s.getRaft(1).GetHardState().Tombstone, "host 1 has got no veto")
+		s.require(s.getLastIndex(1) == 0, "host 1 has entries again")
 	})
 }
 

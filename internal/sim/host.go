@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,28 +19,22 @@ import (
 
 // host is one machine. It outlives its processes.
 type host struct {
-	world   *world
-	id      wire.HostID
-	groups  []*groupRecord // that the host starts
-	disk    disk
-	process *process // nil while down
+	world *world
+	id    wire.HostID
+	*volume
+	detached *detachedVolume // nil while the host runs on its own volume
+	disk     disk
+	process  *process // nil while down
 	// isSilent says that the machine is off, so that connections to it are not even refused.
 	isSilent bool
-	// hasForgotten says that the disk has been wiped, restored or damaged, so that new replica ids are justified.
-	hasForgotten bool
-	// hasFlippedBit says that stored data may be unreadable.
-	hasFlippedBit bool
-
-	// promises holds what the host has told its peers about its disk.
-	promises map[wire.GroupID]*promise
-	// usedIDs holds the replica ids that have voted or acknowledged, and maps those that have since lost data to true.
-	usedIDs map[wire.ReplicaID]bool
+	// isLost says that the operator has given up the disk and has not emptied it yet. isOffline keeps the host down.
+	isLost, isOffline bool
 
 	// inboundBytesPerSecond, if not zero, limits each lane into the host. The lane is busy until inboundBusyUntil.
 	inboundBytesPerSecond int
 	inboundBusyUntil      [wire.LaneCount]time.Duration
-	// addressBook is the one that the next process gets.
-	addressBook []wire.HostID
+	// peers holds the addresses with which the next process is configured.
+	peers map[wire.HostID]string
 }
 
 // process is one run of a host. It takes the part of the production engine.
@@ -48,7 +43,14 @@ type process struct {
 	loop     *loop.Loop
 	storage  *storage.Storage
 	ledger   request.Ledger
-	replicas []*replica // by GroupID - 1; nil while stopped
+	runner   *agentRunner
+	replicas []*replica // by GroupID; nil while stopped
+	// stoppedGroups holds the groups that the program has stopped, and deletedGroups those that the next step deletes.
+	stoppedGroups map[wire.GroupID]bool
+	deletedGroups []wire.GroupID
+	// incarnation and storedLogs, by GroupID, are those after the last step.
+	incarnation uint64
+	storedLogs  []storedLog
 
 	// input collects the next step's input, and stepInput is that of the current step.
 	input, stepInput loop.Input
@@ -65,6 +67,9 @@ type process struct {
 	resumedAt  time.Duration
 	receivedAt []time.Duration
 
+	// excusedResetCount counts the resets of an uninitialized host, which cannot tell a retired host from a witness.
+	excusedResetCount uint64
+
 	isMaintaining bool
 	// echoes holds, by HostID - 1, the watermark that this process last echoed. watermark is the last one of its own.
 	echoes    []wire.Watermark
@@ -77,6 +82,7 @@ type process struct {
 type replica struct {
 	process *process
 	record  *groupRecord
+	lineage *lineageRecord // of the last log that this run has had
 	handle  *loop.Group
 	state   *stateMachine
 	machine apply.Machine
@@ -99,12 +105,6 @@ type replica struct {
 	acknowledged map[wire.HostID]uint64
 }
 
-func newHost(w *world, id wire.HostID) *host {
-	h := &host{world: w, id: id, promises: map[wire.GroupID]*promise{}, usedIDs: map[wire.ReplicaID]bool{}}
-	h.disk.replace(nil)
-	return h
-}
-
 func (w *world) newRandom() *rand.Rand { return rand.New(rand.NewPCG(w.random.Uint64(), 0)) }
 
 func (h *host) getLogOptions() wal.Options {
@@ -117,7 +117,7 @@ func (h *host) getLogOptions() wal.Options {
 
 // start starts a process unless one is running. If recovery hits a disk fault, it tries again later.
 func (h *host) start() {
-	if h.process != nil {
+	if h.process != nil || h.isOffline {
 		return
 	}
 	w, s := h.world, &h.world.settings
@@ -136,25 +136,34 @@ func (h *host) start() {
 	if stored.Loss == wire.LossDamaged {
 		h.voidReplicaIDs()
 	}
+	stored.Migrate()
+	h.isInitialized = stored.State.Incarnation != 0
+	if !h.isInitialized {
+		// Such a host replaces the ids of its replicas, except the catalog's.
+		maps.DeleteFunc(h.promises, func(id wire.GroupID, _ *promise) bool { return id != wire.CatalogGroup })
+	}
 	p := &process{
-		host: h, storage: store, replicas: make([]*replica, s.groupCount),
+		host: h, storage: store, replicas: make([]*replica, s.groupCount+1),
+		stoppedGroups: map[wire.GroupID]bool{}, storedLogs: make([]storedLog, s.groupCount+1),
 		echoes: make([]wire.Watermark, s.hostCount), receivedAt: make([]time.Duration, s.hostCount),
 		ledger: request.Ledger{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
 	}
-	p.ledger.GroupCount.Store(int64(len(h.groups)))
+	p.ledger.GroupCount.Store(int64(len(h.groups) - 1))
+	p.checkIncarnation(stored.State.Incarnation)
+	p.runner = newAgentRunner(p, &stored)
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
-		Random: w.newRandom(), Limits: s.limits, AddressBook: h.addressBook, Ledger: &p.ledger,
+		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(), Ledger: &p.ledger,
 		GroupsPerTick: s.groupsPerTick,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
 	// Recovery syncs a last batch that was written but never reported.
 	for i := range stored.Groups {
-		p.recordDurable([]capturedState{captureStored(w, &stored.Groups[i])})
+		p.recordDurable([]capturedState{captureStored(h.cluster, &stored.Groups[i])})
 	}
-	for _, record := range h.groups {
-		p.startGroup(record)
+	for _, record := range h.groups[1:] {
+		p.resumeGroup(record)
 	}
 	w.fireTrigger(triggerStart, h)
 }
@@ -178,20 +187,34 @@ func (p *process) schedule(delay time.Duration, action func()) {
 	w.events.push(w.now+delay, p, action)
 }
 
-func (p *process) startGroup(record *groupRecord) {
+// resumeGroup starts a group unless it runs, or the program leaves its start to the agent.
+func (p *process) resumeGroup(g *groupRecord) {
+	if p.replicas[g.id] == nil && (!g.startsOnDemand || p.stoppedGroups[g.id]) {
+		p.startGroup(g)
+	}
+}
+
+func (p *process) startGroup(record *groupRecord) *replica {
+	initialVoters := record.initialVoters
+	if record.startsOnDemand || record.id == wire.CatalogGroup {
+		initialVoters = nil
+	}
 	r := &replica{
-		process: p, record: record, handle: loop.NewGroup(record.id, record.initialVoters),
+		process: p, record: record, lineage: record.getLineage(0), handle: loop.NewGroup(record.id, initialVoters),
 		account: request.Account{Ledger: &p.ledger},
 	}
 	r.state = &stateMachine{replica: r}
 	r.handle.Driver = r
 	r.machine = apply.Machine{Group: r.handle, StateMachine: r.state, Storage: p.storage, Sink: p}
-	p.replicas[record.id-1] = r
+	p.replicas[record.id] = r
+	delete(p.stoppedGroups, record.id)
 	p.PostEvent(loop.StartGroup{Group: r.handle})
+	return r
 }
 
 func (p *process) stopGroup(r *replica) {
-	p.replicas[r.record.id-1] = nil
+	p.replicas[r.record.id] = nil
+	p.stoppedGroups[r.record.id] = true
 	p.submit(r, &request.Request{Kind: request.KindStop})
 	p.step()
 }
@@ -239,6 +262,7 @@ func (p *process) step() {
 	if w.now < p.saturatedUntil {
 		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
 	}
+	wasUninitialized := p.incarnation == 0
 	output := p.loop.Step(p.getTime(), &p.stepInput)
 	if p.host.disk.crashImage != nil {
 		return
@@ -246,17 +270,25 @@ func (p *process) step() {
 	for _, notice := range output.Notices {
 		w.log("h%d g%d notice: %s: %v", p.host.id, notice.Group, notice.Message, notice.Err)
 	}
+	for _, g := range p.host.groups {
+		p.trackLineage(g)
+	}
+	p.deletedGroups = nil
 	for _, group := range output.Changed {
 		group.Driver.HandleView()
 	}
 	for _, g := range p.host.groups {
-		if r := p.replicas[g.id-1]; r != nil {
+		if r := p.replicas[g.id]; r != nil {
 			r.checkCommit()
 			r.checkLog()
 			r.checkLeader()
 			r.promoteMembers()
 		}
 	}
+	if summary := output.Observations.Host; summary != nil {
+		p.checkIncarnation(summary.Incarnation)
+	}
+	p.runner.observe(&output.Observations)
 	for _, frame := range output.Frames {
 		w.send(p, frame)
 	}
@@ -271,7 +303,12 @@ func (p *process) step() {
 	for _, task := range output.Tasks {
 		p.StartTask(task)
 	}
-	if p.loop.GetStats().IdentityResets.Load() > 0 && !p.host.hasForgotten {
+	resetCount := p.loop.GetStats().IdentityResets.Load()
+	if wasUninitialized && w.faults.hasStartedRetiredHost && resetCount > p.excusedResetCount {
+		clear(p.host.promises)
+		p.excusedResetCount = resetCount
+	}
+	if resetCount > p.excusedResetCount && !p.host.hasForgotten {
 		w.fail("P5", "host %d took new replica ids, but its disk has lost nothing", p.host.id)
 	}
 	if deadline := p.loop.GetDeadline(); deadline != p.deadline || deadline <= p.getTime() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -93,7 +94,7 @@ func TestF36_CatchUpOnASlowLink(t *testing.T) {
 	})
 }
 
-// In a large fleet, a host talks to the peers with which it shares a group, and to a bounded sample at formation.
+// In a large fleet, a host talks to the peers with which it shares a group, and to a bounded sample at its start.
 func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
 	settings := getManyGroupsSettings(fleetHostCount, 3*fleetHostCount)
 	settings.voterCount, settings.isSparse, settings.segmentBytes = 3, true, 8<<10
@@ -104,7 +105,7 @@ func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
 			for _, peer := range s.addressBook {
 				isShared := peer != h.id &&
 					slices.ContainsFunc(h.groups, func(g *groupRecord) bool {
-						return slices.Contains(g.initialVoters, peer)
+						return g.membership.HasHost(h.id) && g.membership.HasHost(peer)
 					})
 				count := counts[[2]wire.HostID{h.id, peer}]
 				s.require(count > 0 == isShared && count <= maxIdleFrameCount,
@@ -116,9 +117,11 @@ func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
 					linkCount++
 				}
 			}
-			// Each group probes the next 8 hosts that are not among its 2 other voters, and the host is probed
-			// likewise.
-			s.require(linkCount <= sharedCount+2*(8+2), "host %d has %d links for %d peers",
+			// A host asks those at doubling distances, its predecessor and the catalog's voters, and is asked likewise.
+			contactCount := bits.Len(fleetHostCount) + 1
+			isServer := s.catalog.membership.HasHost(h.id)
+			s.require(isServer || linkCount <= sharedCount+2*contactCount+maxCatalogVoterCount,
+				"host %d has %d links for %d peers",
 				h.id, linkCount, sharedCount)
 		}
 	})

@@ -58,7 +58,7 @@ func TestF22_PromotedLearnerVotes(t *testing.T) {
 	settings.voterCount = 2
 	runScript(t, settings, 5, func(s *script) {
 		lost := s.holdFrames(func(m message) bool {
-			s.require(m.sender != 3 || m.Kind != wire.KindVoteRequest, "the learner campaigns")
+			s.require(m.sender != 3 || m.Group != s.group.id || m.Kind != wire.KindVoteRequest, "the learner campaigns")
 			return m.sender == 1 && m.receiver == 3 && len(s.getRaft(1).GetMembership().Voters) == 3
 		})
 		s.changeMember(1, wire.ChangeAdd, 3)

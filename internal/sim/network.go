@@ -17,6 +17,8 @@ type network struct {
 	// intercept, if set, sees each frame before it is sent, and returns false to take it out of the network.
 	intercept func(from wire.HostID, frame loop.Frame) bool
 	parser    frameParser
+	// dropsCatalogMessages takes the messages of the catalog and of the agents out of every frame.
+	dropsCatalogMessages bool
 }
 
 type route struct {
@@ -24,7 +26,9 @@ type route struct {
 	lossRate, reorderRate                float64
 	extraDelay                           time.Duration
 	// resetCount advances when the connections are reset, which loses the frames in flight.
-	resetCount int
+	resetCount   int
+	connection   connection
+	dialingUntil time.Duration
 	// arrivalAt keeps each lane in order.
 	arrivalAt [wire.LaneCount]time.Duration
 }
@@ -45,15 +49,35 @@ func (w *world) send(sender *process, frame loop.Frame) {
 	frame.Data = slices.Clone(frame.Data)
 	w.report.Digest = wire.UpdateChecksum(w.report.Digest, frame.Data)
 	sender.checkFrame(frame)
+	if w.network.dropsCatalogMessages {
+		frame.Data = removeCatalogMessages(frame.Data)
+	}
+	if !w.resolveAddress(sender, frame.Peer) {
+		return
+	}
 	if w.network.intercept == nil || w.network.intercept(sender.host.id, frame) {
-		w.transmit(sender.host, frame)
+		w.transmit(sender, frame)
 	}
 }
 
-func (w *world) transmit(from *host, frame loop.Frame) {
-	to, p := w.hosts[frame.Peer-1], w.getRoute(from.id, frame.Peer)
+func removeCatalogMessages(frame []byte) []byte {
+	info, messages, _ := wire.SplitFrame(frame)
+	var kept []byte
+	for decoder := wire.NewDecoder(messages); decoder.Len() > 0; {
+		var envelope wire.Envelope
+		start := len(messages) - decoder.Len()
+		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup {
+			kept = append(kept, messages[start:len(messages)-decoder.Len()]...)
+		}
+	}
+	return wire.FinishFrame(kept, &info)
+}
+
+func (w *world) transmit(from *process, frame loop.Frame) {
+	to, p := w.hosts[frame.Peer-1], w.getRoute(from.host.id, frame.Peer)
 	isFlaky := w.now < p.flakyUntil
 	if w.now < p.cutUntil || isFlaky && w.drawChance(p.lossRate) {
+		w.startDialTimeout(from, to)
 		return
 	}
 	arrivalAt := w.now + w.drawDuration(w.settings.networkDelay)
@@ -76,14 +100,16 @@ func (w *world) transmit(from *host, frame loop.Frame) {
 	}
 }
 
-func (w *world) scheduleArrival(from *host, frame loop.Frame, delay time.Duration) {
-	to, p := w.hosts[frame.Peer-1], w.getRoute(from.id, frame.Peer)
-	resetCount, received := p.resetCount, loop.Frame{Peer: from.id, Lane: frame.Lane, Data: frame.Data}
+func (w *world) scheduleArrival(from *process, frame loop.Frame, delay time.Duration) {
+	to, p := w.hosts[frame.Peer-1], w.getRoute(from.host.id, frame.Peer)
+	resetCount, received := p.resetCount, loop.Frame{Peer: from.host.id, Lane: frame.Lane, Data: frame.Data}
 	w.schedule(delay, func() {
 		switch receiver := to.process; {
 		case p.resetCount != resetCount:
 		case receiver == nil:
-			w.refuseConnection(from, to)
+			w.refuseConnection(from.host, to)
+			w.startDialTimeout(from, to)
+		case !w.ensureConnection(from, receiver):
 		case w.now <= receiver.pausedUntil+w.settings.networkDelay:
 			// A process that wakes from a pause may run its timers before it reads its sockets.
 			receiver.schedule(receiver.pausedUntil+w.settings.networkDelay-w.now, func() { receiver.receive(received) })
@@ -96,15 +122,6 @@ func (w *world) scheduleArrival(from *host, frame loop.Frame, delay time.Duratio
 func (p *process) receive(frame loop.Frame) {
 	p.input.Frames, p.receivedAt[frame.Peer-1] = append(p.input.Frames, frame), p.host.world.now
 	p.wake()
-}
-
-// refuseConnection tells dialer that target has no process, if a refusal can reach it.
-func (w *world) refuseConnection(dialer, target *host) {
-	p := dialer.process
-	if p != nil && !target.isSilent && w.now >= w.getRoute(dialer.id, target.id).cutUntil &&
-		w.now >= w.getRoute(target.id, dialer.id).cutUntil {
-		p.schedule(w.drawDuration(w.settings.networkDelay), func() { p.PostEvent(loop.PeerDown{Peer: target.id}) })
-	}
 }
 
 // frameParser decodes frames that hosts have sent, and reuses its memory.
@@ -151,6 +168,7 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindSnapshotOffer:     describeBody(wire.DecodeSnapshotOffer),
 	wire.KindChunkRequest:      describeBody(wire.DecodeChunkRequest),
 	wire.KindForwardRejection:  describeBody(wire.DecodeForwardRejection),
+	wire.KindCatalog:           func(d *wire.Decoder) string { return string(wire.DecodeCatalogMessage(d).Data) },
 	wire.KindAppend: func(d *wire.Decoder) string {
 		m := wire.DecodeAppend(d)
 		return fmt.Sprintf("Append{Epoch:%d Previous:%v Commit:%d Count:%d}",

@@ -9,11 +9,11 @@ import (
 // These scripts reproduce bugs that random seeds have found. A script outlasts a seed, whose schedule changes with
 // the code.
 
-// isolateFirstEntry returns the first leader's host once entry 1 is on its disk, and on no other host.
+// isolateFirstEntry returns the host of the catalog's first leader once entry 1 is on its disk, and on no other host.
 func (s *script) isolateFirstEntry() *host {
 	lost := s.holdFrames(func(m message) bool { return m.Kind == wire.KindAppend })
-	s.waitUntil(5*electionTimeout, "entry 1", func() bool { return len(s.group.durableHosts) == 1 })
-	h := s.findLeader(s.group).process.host
+	s.waitUntil(5*electionTimeout, "entry 1", func() bool { return len(s.catalog.durableHosts) == 1 })
+	h := s.findLeader(s.catalog).process.host
 	h.crash(false)
 	lost.stop()
 	return h

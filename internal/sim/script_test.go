@@ -41,6 +41,7 @@ func getScriptSettings(hostCount int) settings {
 func runScript(t *testing.T, settings settings, seedCount int, body func(s *script)) {
 	t.Helper()
 	runFromStart(t, settings, seedCount, func(s *script) {
+		s.requireCatalogRecovery()
 		s.waitForConvergence()
 		s.transferLeadership(1)
 		s.waitForConvergence()

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // settings holds the sizes and rates of one run.
@@ -18,6 +20,14 @@ type settings struct {
 	disableBalancing                  bool
 	// isSparse starts each group on its initial voters only, instead of on every host.
 	isSparse bool
+	// zoneCount is about the number of zones, or zero.
+	zoneCount int
+	// initCallCount is the number of concurrent InitCluster calls at the start.
+	initCallCount int
+	// onDemandRate is the probability that a group is created by CreateGroup, and started only at the agent's request.
+	onDemandRate float64
+	// interruptionRate is the probability that the operator cancels a call early.
+	interruptionRate float64
 	// auditRate is the probability that a vote or an acknowledgement is compared with what a power loss would leave.
 	auditRate float64
 
@@ -34,7 +44,8 @@ type settings struct {
 	// triggerRates holds, by trigger, the probability that it injects a fault.
 	triggerRates [triggerCount]float64
 	// hasBareMajorityPhase keeps as many hosts unreachable as P4 allows when the faults stop.
-	hasBareMajorityPhase bool
+	hasBareMajorityPhase  bool
+	hasCatalogOutagePhase bool
 	// isGraceful restricts the faults to planned handovers, under which every proposal must commit.
 	isGraceful bool
 }
@@ -44,10 +55,22 @@ func getDefaultSettings() settings {
 	return settings{
 		hostCount: 5, groupCount: 1, voterCount: 5, electionTimeout: time.Second,
 		limits: loop.GetDefaultLimits(256<<20, 64<<10), segmentBytes: 64 << 10, inlineBytes: 4 << 10,
-		disableBalancing: true,
-		networkDelay:     500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
+		disableBalancing: true, initCallCount: 1,
+		networkDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
 		callInterval: 50 * time.Millisecond, maxPayloadBytes: 128,
 	}
+}
+
+func (s *settings) listInitialVoters(id wire.GroupID) (voters []wire.HostID) {
+	stride := 1
+	if s.isSparse {
+		stride += int(id) % ((s.hostCount - 1) / s.voterCount)
+	}
+	for i := range s.voterCount {
+		voters = append(voters, wire.HostID((int(id)-1+i*stride)%s.hostCount+1))
+	}
+	slices.Sort(voters)
+	return voters
 }
 
 // drawSettings draws sizes so small that limits, compaction and snapshots are hit constantly. Each run has only some
@@ -69,6 +92,11 @@ func drawSettings(random *rand.Rand) settings {
 	s.maxPayloadBytes, s.snapshotPaddingBytes = pick(random, 16, 200, 1000), pick(random, 0, 0, 300, 3000)
 	s.segmentBytes, s.inlineBytes = pick(random, 2048, 8192, 32768), pick(random, 16, 512, 4096)
 	s.limits.SnapshotLogBytes = pick(random, 100, 1000, 20000)
+	s.zoneCount = pick(random, 0, 1, 3)
+	s.initCallCount = pick(random, 1, 1, 3)
+	s.onDemandRate = pick(random, 0, 0, 0.5)
+	s.interruptionRate = pick(random, 0, 0.6)
+	s.hasCatalogOutagePhase = random.IntN(6) == 0
 	if s.isGraceful = random.IntN(12) == 0; s.isGraceful {
 		s.faultInterval /= 4
 	} else {

@@ -36,10 +36,13 @@ func (m *stateMachine) Apply(position wire.Position, data []byte) any {
 	if position.Index <= m.index {
 		h.world.fail("P2", "group %d: host %d applies index %d after %d", g.id, h.id, position.Index, m.index)
 	}
+	if last := m.replica.lineage.membership; last.Destroyed && position.Index > last.Position.Index {
+		h.world.fail("lineage", "group %d: host %d applies index %d after the group's end", g.id, h.id, position.Index)
+	}
 	m.index, m.chain = position.Index, wire.UpdateChecksum(m.chain, data)
 	entry := appliedEntry{term: position.Term, chain: m.chain}
-	if earlier, exists := g.applied[m.index]; !exists {
-		g.applied[m.index] = entry
+	if earlier, exists := m.replica.lineage.applied[m.index]; !exists {
+		m.replica.lineage.applied[m.index] = entry
 		h.world.checkFirstApply(g, position, data)
 	} else if earlier != entry {
 		h.world.fail("P2", "group %d: host %d diverges at index %d", g.id, h.id, m.index)
@@ -76,7 +79,7 @@ func (m *stateMachine) Restore(reader io.Reader) error {
 	}
 	decoder, previous := wire.NewDecoder(payload), m.index
 	m.index, m.chain = decoder.ReadFixed64(), decoder.ReadFixed32()
-	if !bytes.Equal(payload, m.encode()) || m.chain != g.applied[m.index].chain || m.index < previous {
+	if !bytes.Equal(payload, m.encode()) || m.chain != m.replica.lineage.applied[m.index].chain || m.index < previous {
 		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d",
 			g.id, h.id, m.index, previous)
 	}

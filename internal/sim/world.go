@@ -1,5 +1,5 @@
-// Package sim runs the production loop, Raft, storage and apply code of several hosts on a virtual clock, network and
-// disk. One seed determines a whole run: its sizes, its fault mix, its workload and every delay.
+// Package sim runs the production loop, Raft, catalog, storage and apply code of several hosts on a virtual clock,
+// network and disk. One seed determines a whole run: its sizes, its fault mix, its workload and every delay.
 package sim
 
 import (
@@ -40,10 +40,11 @@ type world struct {
 
 	addressBook []wire.HostID
 	hosts       []*host // by HostID - 1
-	groups      []*groupRecord
-	network     network
-	clients     clients
-	faults      faults
+	*clusterRecord
+	operator operator
+	network  network
+	clients  clients
+	faults   faults
 
 	report Report
 	trace  io.Writer
@@ -66,14 +67,22 @@ func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	w.log("settings %+v", s)
 	w.network = newNetwork(s.hostCount)
 	for i := range s.hostCount {
-		w.hosts = append(w.hosts, newHost(w, wire.HostID(i+1)))
 		w.addressBook = append(w.addressBook, wire.HostID(i+1))
 	}
-	for _, h := range w.hosts {
-		h.addressBook = w.addressBook
+	w.clusterRecord = &clusterRecord{
+		catalog: newGroupRecord(wire.CatalogGroup, w.addressBook[:min(s.hostCount, maxCatalogVoterCount)]),
 	}
+	peers := buildPeers(w.addressBook...)
+	for _, id := range w.addressBook {
+		h := &host{world: w, id: id, peers: peers, volume: newVolume(w.clusterRecord, []*groupRecord{w.catalog})}
+		h.disk.replace(nil)
+		w.hosts = append(w.hosts, h)
+	}
+	w.catalog.hosts = w.hosts
 	for i := range s.groupCount {
-		g := newGroupRecord(w, wire.GroupID(i+1))
+		id := wire.GroupID(i + 1)
+		g := newGroupRecord(id, s.listInitialVoters(id))
+		g.startsOnDemand = w.drawChance(s.onDemandRate)
 		w.groups = append(w.groups, g)
 		hosts := w.addressBook
 		if s.isSparse {
@@ -87,7 +96,7 @@ func newWorld(s settings, random *rand.Rand, trace io.Writer) *world {
 	return w
 }
 
-// execute starts every host and runs script. A violation or a panic ends the run.
+// execute starts every host and the operator, and runs script. A violation or a panic ends the run.
 func (w *world) execute(script func()) (report Report) {
 	defer func() {
 		switch value := recover().(type) {
@@ -102,6 +111,7 @@ func (w *world) execute(script func()) (report Report) {
 	for _, h := range w.hosts {
 		h.start()
 	}
+	w.startOperator()
 	script()
 	w.runFor(0)
 	return report

@@ -1,0 +1,224 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	maxCatalogVoterCount = 5
+	// catalogTimeouts bounds, in election timeouts, a rebuild, a fill and the operator's calls in sequence. It exceeds
+	// the time for which the catalog avoids a host that was silent.
+	catalogTimeouts = 70
+)
+
+func (w *world) getCatalogBound() time.Duration {
+	return recoveryBound + catalogTimeouts*w.settings.electionTimeout
+}
+
+// requireCatalogRecovery waits until the catalog serves, and every call of the operator and every creation has finished.
+func (w *world) requireCatalogRecovery() {
+	w.requireSettled("catalog liveness", w.getCatalogBound(), w.findUnfinishedOperation)
+}
+
+// followRunbooks does what the hosts' errors ask of the operator, but only if lost data justifies it.
+func (w *world) followRunbooks() {
+	w.deleteOrphanedReplicas()
+	w.dropUnknownCatalog()
+	if w.now < w.operator.nextRebuildAt || !w.isCatalogLost() {
+		return
+	}
+	hasJoined := func(h *host) bool { return h.process != nil && h.process.incarnation != 0 && !h.isLost }
+	hasFirstEntry := func(h *host) bool { return h.process != nil && h.process.storedLogs[wire.CatalogGroup].lineage != 0 }
+	if h := pick(w.random, w.hosts...); hasJoined(h) {
+		w.operator.nextRebuildAt = w.now + operatorTimeouts*w.settings.electionTimeout
+		h.rebuildCatalog()
+	} else if !slices.ContainsFunc(w.hosts, hasJoined) && slices.ContainsFunc(w.hosts[1:], hasFirstEntry) {
+		w.count("initialization has lost its majority")
+		for _, h := range w.hosts {
+			injectWipe(h, 0)
+		}
+		w.resetCatalog(0)
+		w.initCluster()
+	}
+}
+
+// dropUnknownCatalog falls back to a lower catalog if every disk that knew of the highest has been lost.
+func (w *world) dropUnknownCatalog() {
+	if !w.hasFilledCatalog() || !w.isCatalogLost() {
+		return
+	}
+	var highest uint64
+	for _, h := range w.hosts {
+		if h.process != nil {
+			highest = max(highest, h.process.runner.agent.Describe().Catalog.Lineage)
+		}
+	}
+	if l := w.catalog.getLineage(highest); l.getCommit() > 0 {
+		w.catalog.lineageRecord = l
+	}
+}
+
+func (w *world) isCatalogLost() bool {
+	return w.catalog.lineage != 0 && !w.hasIntactMajority(w.catalog)
+}
+
+// deleteOrphanedReplicas deletes what is left of destroyed groups, if the record of that may be lost with a catalog.
+func (w *world) deleteOrphanedReplicas() {
+	if !w.hasFilledCatalog() {
+		return
+	}
+	for _, g := range w.groups {
+		for _, h := range g.hosts {
+			if h.storesEndedLineage(g) && (w.operator.hasRequestedRebuild || len(w.catalog.lineages) > 2 ||
+				w.isForgotten(g.getLineage(h.getRaft(g).GetMembership().Lineage))) {
+				h.process.deleteGroup(g, 0)
+			}
+		}
+	}
+}
+
+func (h *host) storesEndedLineage(g *groupRecord) bool {
+	protocol := h.getRaft(g)
+	return protocol != nil && g.getLineage(protocol.GetMembership().Lineage).hasEnded()
+}
+
+// findUnfinishedOperation describes what the operator or the catalog has yet to do, or returns "".
+func (w *world) findUnfinishedOperation() string {
+	if w.operator.pendingCount > 0 {
+		return fmt.Sprintf("%d operations of the operator have not finished", w.operator.pendingCount)
+	}
+	if problem := w.findUnsettledMember(w.catalog); problem != "" {
+		return "the catalog: " + problem
+	}
+	content := w.readCatalog()
+	for _, h := range w.hosts {
+		if state := content.Hosts[h.id].State; state != catalog.HostActive || content.IsFilling || !h.isInitialized {
+			return fmt.Sprintf("host %d has state %q; initialized: %v; filling: %v",
+				h.id, state, h.isInitialized, content.IsFilling)
+		}
+	}
+	for _, g := range w.groups {
+		record, exists := content.Groups[g.id]
+		// Nothing creates a forgotten group again, unless a program has initial voters for it.
+		if !exists && (!g.startsOnDemand || !w.hasFilledCatalog()) || record.State == catalog.GroupPending {
+			return fmt.Sprintf("group %d has not been created: %+v", g.id, record)
+		}
+		g.followRecord(&record)
+	}
+	return ""
+}
+
+// readCatalog returns the state of the catalog's leader, which must exist.
+func (w *world) readCatalog() catalogContent {
+	return w.findLeader(w.catalog).machine.StateMachine.(*catalogMachine).readContent()
+}
+
+// followRecord makes the lineage of record the one that must commit, if it has not done so yet.
+func (g *groupRecord) followRecord(record *catalog.GroupRecord) {
+	l := g.getLineage(record.Lineage)
+	if g.isLive() || l.getCommit() > 0 {
+		return
+	}
+	g.lineageRecord = l
+	if l.membership.Lineage == 0 && record.Replicas != nil {
+		l.membership = &wire.Membership{Lineage: l.lineage}
+		for i, id := range record.Replicas {
+			l.membership.Voters = append(l.membership.Voters, wire.Member{Host: record.Voters[i], Replica: id})
+		}
+	}
+}
+
+// findUnsettledCatalog describes a difference between the catalog and the hosts, or returns "".
+func (w *world) findUnsettledCatalog() string {
+	if w.isCatalogLost() {
+		return "the catalog has lost its majority"
+	}
+	if problem := w.findUnsettledMember(w.catalog); problem != "" {
+		return "the catalog: " + problem
+	}
+	for _, h := range w.hosts {
+		if problem := h.findUnsettledAgent(); problem != "" {
+			return fmt.Sprintf("host %d: %s", h.id, problem)
+		}
+	}
+	content, voters := w.readCatalog(), w.catalog.membership.ListHosts()
+	for _, g := range w.groups {
+		if !w.hasIntactMajority(g) {
+			continue
+		}
+		record, hosts := content.Groups[g.id], g.membership.ListHosts()
+		if record.Lineage != g.lineage || !slices.Equal(record.Voters, hosts) || record.Replicas != nil {
+			return fmt.Sprintf("group %d has lineage %d on hosts %v, but the record %+v", g.id, g.lineage, hosts, record)
+		}
+		lacksHost := slices.ContainsFunc(hosts, func(id wire.HostID) bool { return !slices.Contains(voters, id) })
+		if len(voters) > maxCatalogVoterCount || len(voters) < maxCatalogVoterCount && lacksHost {
+			return fmt.Sprintf("the catalog has voters %v, while group %d has hosts %v", voters, g.id, hosts)
+		}
+	}
+	return ""
+}
+
+// findUnsettledAgent allows a timer only on the catalog's leader, and on a host whose replica has no leader.
+func (h *host) findUnsettledAgent() string {
+	w := h.world
+	needsTimer := w.findLeader(w.catalog).process.host == h
+	for _, g := range h.groups[1:] {
+		if h.storesEndedLineage(g) {
+			return fmt.Sprintf("it stores destroyed group %d", g.id)
+		}
+		if r := h.getReplica(g); r != nil && r.handle.GetView().Leader == 0 && !r.handle.GetView().Removed {
+			needsTimer = true
+		}
+	}
+	if h.getReplica(w.catalog) != nil && !w.catalog.membership.HasHost(h.id) {
+		return "it runs a replica of the catalog without being a member"
+	}
+	if !needsTimer && h.process.runner.agent.GetDeadline() != raft.Never {
+		return "its agent is not idle"
+	}
+	return ""
+}
+
+// runCatalogOutagePhase drops all traffic of the catalog and its agents. The converged groups must restart, elect,
+// commit and change their members without it.
+func (w *world) runCatalogOutagePhase() {
+	w.log("catalog outage")
+	w.count("catalog outage")
+	w.network.dropsCatalogMessages = true
+	for _, h := range w.hosts {
+		if !h.hasFlippedBit {
+			h.crash(true)
+		}
+	}
+	w.healFaults()
+	w.requireCommits(w.hasIntactMajority)
+	for _, g := range w.groups {
+		change := wire.MembershipChange{Kind: wire.ChangeAdd, Host: pick(w.random, w.hosts...).id}
+		if g.membership.HasHost(change.Host) && len(g.membership.Voters) > 1 {
+			change.Kind = wire.ChangeRemove
+		}
+		w.requireMembershipChange(g, change)
+	}
+	w.network.dropsCatalogMessages = false
+}
+
+func (w *world) requireMembershipChange(g *groupRecord, change wire.MembershipChange) {
+	var attempt *call
+	if !w.runUntil(w.getConvergenceBound(), func() bool {
+		if g.membership.HasHost(change.Host) == (change.Kind == wire.ChangeAdd) && w.findUnsettledMember(g) == "" {
+			return true
+		}
+		if leader := w.findLeader(g); leader != nil && (attempt == nil || attempt.request.IsDone() && !attempt.isCommitted()) {
+			attempt = leader.changeMembership(change, 0)
+		}
+		return !w.hasIntactMajority(g)
+	}) {
+		w.fail("P4", "group %d does not finish the change %+v: %s", g.id, change, w.findUnsettledMember(g))
+	}
+}

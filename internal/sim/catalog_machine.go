@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/json"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// catalogMachine is the production state machine of the catalog, observed by the checker.
+type catalogMachine struct {
+	*catalog.State
+	replica *replica
+}
+
+// catalogContent is the part of the catalog's snapshot that the checker reads.
+type catalogContent struct {
+	IsFilling bool                                 `json:"filling"`
+	Hosts     map[wire.HostID]catalog.HostRecord   `json:"hosts"`
+	Groups    map[wire.GroupID]catalog.GroupRecord `json:"groups"`
+}
+
+// Apply implements apply.StateMachine.
+func (m *catalogMachine) Apply(position wire.Position, data []byte) any {
+	h, lineage := m.replica.process.host, m.replica.lineage
+	value := m.State.Apply(position, data)
+	entry := appliedEntry{term: position.Term}
+	if position.Index%uint64(4+len(h.cluster.groups)) == 0 { // the cost of an encoding grows with the group count
+		entry.chain = wire.UpdateChecksum(0, m.encodeState())
+	}
+	earlier, exists := lineage.applied[position.Index]
+	if exists && earlier != entry {
+		h.world.fail("P2", "the catalog of host %d diverges at index %d", h.id, position.Index)
+	}
+	lineage.applied[position.Index] = entry
+	if !exists && bytes.Contains(data, []byte(`"destroy"`)) {
+		m.recordForcedDestructions()
+	}
+	return value
+}
+
+// recordForcedDestructions notes which lineages the operator has given up. The call itself names only the group id.
+func (m *catalogMachine) recordForcedDestructions() {
+	content := m.readContent()
+	for _, g := range m.replica.process.host.cluster.groups {
+		for _, lineage := range content.Groups[g.id].DestroyedLineages {
+			if g.operation == operationForcedDestroy {
+				g.getLineage(lineage).isGivenUp = true
+			}
+		}
+	}
+}
+
+func (m *catalogMachine) encodeState() []byte {
+	var buffer bytes.Buffer
+	snapshot, err := m.Snapshot()
+	if err == nil {
+		_, err = snapshot.WriteTo(&buffer)
+	}
+	if err != nil {
+		m.replica.process.host.world.fail("catalog", "encode the state: %v", err)
+	}
+	return buffer.Bytes()
+}
+
+func (m *catalogMachine) readContent() (content catalogContent) {
+	if err := json.Unmarshal(m.encodeState(), &content); err != nil {
+		m.replica.process.host.world.fail("catalog", "decode the state: %v", err)
+	}
+	return content
+}
