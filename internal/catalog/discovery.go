@@ -51,7 +51,11 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 // Such a catalog creates no group before it has been filled, so it needs nobody's consent.
 func (a *Agent) foundCatalog() {
 	a.startCatalogReplica()
-	if summary := &a.server.summary; summary.Latest != nil {
+	summary := &a.server.summary
+	if summary.Latest != nil && summary.Latest.Lineage > a.stored.Catalog.Lineage && !summary.IsLeaderOverdue {
+		return // its first entry is about to commit
+	}
+	if summary.Latest != nil {
 		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: summary.Latest.Lineage})
 	} else if summary.EmptyID != 0 {
 		counter := a.stored.Catalog.Lineage>>wire.LineageCounterShift + 1

@@ -103,7 +103,8 @@ func (a *Agent) advanceInitialization() {
 	case earlier != nil:
 		i.status.Reason = fmt.Sprintf("waiting for a majority of hosts %v", voters)
 		// An interrupted initialization starts again only if it can no longer commit: the answers may be outdated.
-		if err == nil && !retainsMajority(earlier, members[1:]) {
+		hasNewID := a.server.group != nil && a.server.group.GetView().Recovering
+		if err == nil && (hasNewID || !retainsMajority(earlier, members[1:])) {
 			a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: earlier.Lineage, IsAbandoned: true})
 			i.isDiscarding = true
 		}

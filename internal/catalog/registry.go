@@ -20,6 +20,8 @@ type Registry struct {
 	incarnation uint64
 	// revision counts the changes of content.
 	revision uint64
+	// contacts caches ListContacts, and is nil if the address book has gained or lost a host since.
+	contacts []wire.HostID
 }
 
 // RegistryConfig holds the settings of a Registry.
@@ -118,7 +120,11 @@ func (r *Registry) updatePeer(host wire.HostID, change func(*peerRecord)) (revis
 	peer := r.content.Peers[host]
 	change(&peer)
 	if hasChanged = peer != r.content.Peers[host]; hasChanged {
+		wasListed := r.getBookAddress(host) != ""
 		r.content.Peers[host] = peer
+		if wasListed != (r.getBookAddress(host) != "") {
+			r.contacts = nil
+		}
 		r.revision++
 		r.config.OnChange()
 	}

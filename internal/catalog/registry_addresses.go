@@ -107,9 +107,19 @@ const maxContactCount = 32
 // ListContacts returns the other hosts of the address book. From a larger book than maxContactCount it takes those at
 // doubling distances from this host, so that news reaches every host in a logarithmic number of steps.
 func (r *Registry) ListContacts() []wire.HostID {
-	book := r.GetAddressBook()
-	delete(book, r.config.Host)
-	hosts := slices.Sorted(maps.Keys(book))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.contacts == nil {
+		r.contacts = r.selectContacts()
+	}
+	return slices.Clone(r.contacts)
+}
+
+// selectContacts computes the result of ListContacts. The caller holds the mutex.
+func (r *Registry) selectContacts() []wire.HostID {
+	hosts := slices.DeleteFunc(sortHosts(r.listHosts()), func(host wire.HostID) bool {
+		return host == r.config.Host || r.getBookAddress(host) == ""
+	})
 	if len(hosts) <= maxContactCount {
 		return hosts
 	}

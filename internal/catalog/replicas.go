@@ -50,7 +50,7 @@ type replicas struct {
 	memberHosts []wire.HostID
 }
 
-type clientPhase struct{ hasAnswer, canEnroll bool }
+type clientPhase struct{ isVerified, hasAnswer, canEnroll bool }
 
 func (a *Agent) ensureReplica(id wire.GroupID) *replica {
 	r := a.replicas.byID[id]
@@ -120,7 +120,7 @@ func (a *Agent) listMemberHosts() []wire.HostID {
 // any replica is unsettled.
 func (a *Agent) reviewReplicas() {
 	s := &a.replicas
-	phase := clientPhase{hasAnswer: a.client.version != 0, canEnroll: a.canEnroll()}
+	phase := clientPhase{isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll()}
 	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups) && a.isDue(s.reviewAt)
 	if !isPeriodic && phase == s.reviewedPhase {
 		return

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -15,6 +16,8 @@ type server struct {
 	state   *State
 	summary loop.ReplicaSummary
 	served  []*servedRequest
+	// lookupAt is the earliest time at which a replica without a leader asks for the catalog's members again.
+	lookupAt time.Duration
 }
 
 // servedRequest waits for the commit of a request's command, or for a read barrier.
@@ -51,7 +54,9 @@ func (a *Agent) maintainCatalogReplica() {
 	}
 	latest := cmp.Or(s.summary.Latest, tombstoneMembership)
 	isAbandoned := a.isInitialized() && !needsFill(latest.Lineage) && latest.Lineage != a.host.Incarnation
-	if s.summary.Latest != nil && a.isInitialized() && !isAbandoned {
+	// A crash can lose the first entry of a founded catalog, so no host is bound to it before that has committed.
+	isEstablished := s.summary.Committed != nil || latest.Lineage == a.stored.Catalog.Lineage
+	if s.summary.Latest != nil && a.isInitialized() && !isAbandoned && isEstablished {
 		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
 	}
 	isMember := a.stored.Catalog.hasHost(a.self)
@@ -63,6 +68,11 @@ func (a *Agent) maintainCatalogReplica() {
 		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage})
 	case isMember || s.summary.Latest != nil:
 		a.startCatalogReplica()
+	}
+	// A removed host may share no group with any other, so that no frame tells it of the new members.
+	if s.group != nil && (s.summary.IsRemoved || s.summary.IsLeaderOverdue) && a.isDue(s.lookupAt) {
+		s.lookupAt = a.scheduleStep(a.config.ElectionTimeout)
+		a.client.isSyncDue = true
 	}
 	if s.state != nil {
 		stamp, _ := s.state.getProgress()

@@ -21,6 +21,7 @@ func (r *Replica) StoreFirstEntry(membership *wire.Membership, isRunning bool) {
 	r.refreshMembership()
 	r.setRemoved(false)
 	r.following = following{} // an empty replica follows any lineage
+	r.applyTarget = 0
 	r.discovery = discovery{}
 	if isRunning {
 		now := r.environment.Now

@@ -163,8 +163,9 @@ func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
 // followCommit advances the commit index over the entries that are known to match the leader's.
 func (r *Replica) followCommit(leaderCommit uint64) {
 	f := &r.following
-	if r.applyTarget == 0 {
+	if r.applyTarget == 0 || r.applyTargetLineage != f.lineage {
 		r.applyTarget = leaderCommit
+		r.applyTargetLineage = f.lineage
 	}
 	// Only this leader creates entries of this term, so a log that ends with one is a prefix of the leader's log.
 	if f.verified < r.log.last && r.log.getTerm(r.log.last) == r.state.Term {

@@ -29,7 +29,7 @@ type Replica struct {
 	state wire.HardState
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
 	stateDirty, stateWriting bool
-	commitDirty              bool // the commit index must be stored even without entries
+	commitDirty              bool  // the commit index must be stored even without entries
 	grant                    grant // a vote that waits for its write
 	following                following
 	timer                    electionTimer
@@ -37,10 +37,11 @@ type Replica struct {
 
 	// Applied is the last index that the state machine has applied. The loop sets it.
 	Applied uint64
-	// applyTarget is the first commit index that a leader has sent since Start.
-	applyTarget uint64
-	checked     checkedState
-	haltErr     error
+	// applyTarget is the first commit index that a leader of applyTargetLineage has sent since Start.
+	applyTarget, applyTargetLineage uint64
+
+	checked checkedState
+	haltErr error
 	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
 	LogReads []LogRead
 	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
