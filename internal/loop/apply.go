@@ -39,7 +39,7 @@ type applier struct {
 
 	haltErr error // permanent for this run
 	err     error // of the last restore or disk read
-	// assertionErr is permanent too. The state machine still gets the committed entries, so that a backup can save them.
+	// assertionErr is permanent too. The state machine still gets the committed entries, so a backup can save them.
 	assertionErr error
 }
 

@@ -142,6 +142,19 @@ var defects = []defect{
 	{"formation ignores a member's messages", "raft/step.go", "r.recordGroupHolder(from)", ""},
 	{"formation does not wait for unasked hosts", "raft/formation_query.go", "return q.isExhaustive ||", "return true ||"},
 
+	// Health of voters.
+	{"failed state machine counts as healthy", "raft/health.go", "!r.ApplyFaulty && ", ""},
+	{"learner is promoted before it applies", "raft/health.go", " && !r.HasApplyBacklog()", ""},
+	{"failing job counts as unhealthy", "raft/health.go", "!r.ApplyFaulty", "!r.Unfit"},
+	{"redundancy ignores the applied index", "raft/redundancy.go", "applied >= check.commit && ", ""},
+	{"second replacement cancels the first", "raft/membership.go", "pending != 0 &&", "false &&"},
+
+	// Assertions.
+	{"committed terms are not compared", "raft/invariant.go", "if position.Term == term ||", "if true ||"},
+	{"term ids are not compared", "raft/term_start.go", " || isKnown && r.termStarts[i] != start", ""},
+	{"halted replica takes part", "raft/step.go", "if r.haltErr != nil {", "if false {"},
+	{"halted replica admits calls", "loop/submission.go", "case r.applier.assertionErr != nil &&", "case false &&"},
+
 	// Disks that lose data.
 	{
 		"keep the replica id after a wipe", "raft/replica.go",

@@ -183,7 +183,7 @@ func (r *Replica) handleCommitNotice(m wire.CommitNotice) {
 }
 
 func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
-	if !r.assertTermStarts(m.Starts) {
+	if !r.assertTermStarts(m.Starts) || !r.assertNoConflict(m.ConflictIndex) {
 		return
 	}
 	r.followCommit(m.Commit)

@@ -81,9 +81,17 @@ func (r *Replica) assertCompatible(position wire.Position) bool {
 		position.Index > index && position.Term > term {
 		return true
 	}
-	r.haltWithCause(fmt.Errorf("committed entry %d of term %d conflicts with entry %d of term %d of leader host %d",
-		index, term, position.Index, position.Term, r.GetLeader()))
+	r.haltWithCause(fmt.Errorf("committed entry %d of term %d conflicts with the leader's entry %d of term %d",
+		index, term, position.Index, position.Term))
 	return false
+}
+
+// assertNoConflict checks that the leader has not refused an acknowledgement. index is a Heartbeat.ConflictIndex.
+func (r *Replica) assertNoConflict(index uint64) bool {
+	if index != 0 {
+		r.haltWithCause(fmt.Errorf("acknowledged entry %d is not in the log of leader host %d", index, r.GetLeader()))
+	}
+	return index == 0
 }
 
 // truncateLog drops the entries after last. It asserts that none of them is committed.

@@ -188,8 +188,9 @@ func (r *Replica) startProbing(f *follower, index uint64) {
 // handleAppendResponse reports whether a Flush is due.
 func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool {
 	if m.Match > r.log.last || m.Term != 0 && m.Match >= r.log.base.Index && m.Term != r.log.getTerm(m.Match) {
-		r.handleConflictingMatch(f, m)
-		return true
+		// A follower acknowledges its committed entries without a comparison, so this one has diverged.
+		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{ConflictIndex: m.Match})
+		return false
 	}
 	f.canApply = m.CanApply
 	if m.Match > f.match {
@@ -207,20 +208,6 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
 	}
 	return r.recordMatch(m.Match) || f.next <= r.log.last || r.leadership.transfer.deadline != 0
-}
-
-// handleConflictingMatch handles the acknowledgement of an entry that the leader lacks. A follower acknowledges its
-// committed entries without a comparison, so this one has diverged. The probe gives it the evidence to halt.
-func (r *Replica) handleConflictingMatch(f *follower, m wire.AppendResponse) {
-	if m.Term == r.state.Term && m.Match > r.log.last {
-		// Another leader of this term created the entry. A probe would match, but the next term's first entry will not.
-		r.Resign()
-		return
-	}
-	index := min(m.Match, r.log.last)
-	if f.mode != modeProbe || f.next != index+1 {
-		r.startProbing(f, index)
-	}
 }
 
 func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {

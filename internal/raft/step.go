@@ -50,6 +50,9 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.Identity{Expected: envelope.To})
 		return
 	}
+	if envelope.Kind == wire.KindHeartbeat && envelope.Term < r.state.Term {
+		wire.Dispatch(body, wire.DecodeHeartbeat, r.checkOutdatedHeartbeat)
+	}
 	if r.haltErr != nil {
 		return
 	}

@@ -55,10 +55,21 @@ func (r *Replica) assertTermStarts(starts []wire.TermStart) bool {
 	return true
 }
 
+// checkOutdatedHeartbeat compares the committed starts of a leader of an earlier term, if this replica has no leader.
+// Otherwise the side of a conflict that lacks a majority would depose that leader, and could halt the side that serves.
+func (r *Replica) checkOutdatedHeartbeat(m wire.Heartbeat) {
+	if r.GetLeader() == 0 {
+		isUncommitted := func(start wire.TermStart) bool { return start.Position.Index > m.Commit }
+		r.assertTermStarts(slices.DeleteFunc(m.Starts, isUncommitted))
+	}
+}
+
 // recordTermStart remembers start if the log has entries of its term. It asserts that they are of the same leader.
 func (r *Replica) recordTermStart(start wire.TermStart) bool {
-	l, position := &r.log, start.Position
-	if position.Term == 0 || l.findPossibleMatch(wire.Position{Index: l.last, Term: position.Term}).Term != position.Term {
+	l := &r.log
+	position := start.Position
+	latest := l.findPossibleMatch(wire.Position{Index: l.last, Term: position.Term})
+	if position.Term == 0 || latest.Term != position.Term {
 		return true
 	}
 	isFirst := position.Term == l.base.Term

@@ -86,7 +86,7 @@ func (r *replica) HandleView() {
 		w.log("h%d g%d view %+v %+v", id, g.id, view.State, *view.Membership)
 	}
 	// The simulator injects only rollbacks that a peer can detect, so no assertion may fail.
-	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil {
+	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !r.isHaltExpected {
 		w.fail("assertion", "group %d: host %d halts: %v", g.id, id, protocol.GetHaltError())
 	}
 	if !view.IsLeader {

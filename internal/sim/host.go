@@ -89,6 +89,8 @@ type replica struct {
 	hasDamagedLog bool
 	// hasDamagedSnapshot says that an injected bit flip made the last restore fail. A repair clears it.
 	hasDamagedSnapshot bool
+	// isHaltExpected says that a script has sent the replica a message from a conflicting log.
+	isHaltExpected bool
 	// These say how far the checker has followed the commit index and the leaderships.
 	checkedCommit, leadingTerm, servingTerm uint64
 	checkedMembership                       *wire.Membership

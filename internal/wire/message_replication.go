@@ -109,6 +109,8 @@ type Heartbeat struct {
 	Round   uint64 // the latest read confirmation round
 	ForRead bool   // sent on the data lane for reads or a redundancy check, not by the timer
 	Starts  []TermStart
+	// ConflictIndex, if not zero, is that of an entry that the recipient has acknowledged and the leader's log lacks.
+	ConflictIndex uint64
 }
 
 // Kind implements Body.
@@ -119,16 +121,18 @@ func (m Heartbeat) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Commit)
 	buffer = AppendUvarint(buffer, m.Round)
 	buffer = AppendBool(buffer, m.ForRead)
-	return appendTermStarts(buffer, m.Starts)
+	buffer = appendTermStarts(buffer, m.Starts)
+	return AppendUvarint(buffer, m.ConflictIndex)
 }
 
 // DecodeHeartbeat reads the body of a KindHeartbeat message.
 func DecodeHeartbeat(d *Decoder) Heartbeat {
 	return Heartbeat{
-		Commit:  d.ReadUvarint(),
-		Round:   d.ReadUvarint(),
-		ForRead: d.ReadBool(),
-		Starts:  decodeTermStarts(d),
+		Commit:        d.ReadUvarint(),
+		Round:         d.ReadUvarint(),
+		ForRead:       d.ReadBool(),
+		Starts:        decodeTermStarts(d),
+		ConflictIndex: d.ReadUvarint(),
 	}
 }
 

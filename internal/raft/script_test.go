@@ -1,0 +1,160 @@
+package raft
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// TestScripts runs the files in testdata. script_command_test.go describes their commands. Each command prints the
+// messages that it causes and the statuses that it changes. A position is printed as index/term.
+//
+// "go test ./internal/raft -rewrite" updates that output. The command "expect" fails even then, so it states the rule
+// that a script is about.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var s script
+		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
+			if data.Cmd == "init" {
+				s = script{now: time.Second, random: rand.New(rand.NewPCG(1, 1))}
+			}
+			s.t = t
+			s.command = data
+			s.output = nil
+			before := s.listStatuses()
+			s.runCommand()
+			for _, m := range s.flushHosts() {
+				s.output = append(s.output, m.String())
+			}
+			for i, status := range s.listStatuses()[:len(before)] {
+				if status != before[i] {
+					s.output = append(s.output, status)
+				}
+			}
+			return strings.Join(s.output, "\n")
+		})
+	})
+}
+
+// script is one group whose hosts, network and clock act only on commands.
+type script struct {
+	t       *testing.T
+	command *datadriven.TestData
+	output  []string
+
+	now          time.Duration
+	random       *rand.Rand
+	limits       Limits
+	hosts        []*scriptHost    // by id - 1
+	network      []*scriptMessage // in the order of sending
+	requestCount uint64
+}
+
+type scriptMessage struct {
+	from, to wire.HostID
+	envelope wire.Envelope
+	body     []byte
+}
+
+func (s *script) listStatuses() (statuses []string) {
+	for _, h := range s.hosts {
+		status := fmt.Sprintf("host %d: %s", h.id, formatStatus(h.replica))
+		if err := h.replica.GetHaltError(); err != nil {
+			status += "\n  " + strings.TrimSuffix(err.Error(), "; "+haltAdvice)
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// flushHosts flushes every replica, and returns the messages that it has added to the network.
+func (s *script) flushHosts() []*scriptMessage {
+	count := len(s.network)
+	for _, h := range s.hosts {
+		h.replica.Flush()
+		for _, peer := range s.hosts {
+			link := h.environment.GetLink(peer.id)
+			for frame := wire.NewDecoder(slices.Concat(link.Buffers[:]...)); frame.Len() > 0; {
+				m := &scriptMessage{from: h.id, to: peer.id}
+				m.body = wire.DecodeMessage(&frame, &m.envelope)
+				s.network = append(s.network, m)
+			}
+			clear(link.Buffers[:])
+		}
+	}
+	return s.network[count:]
+}
+
+// takeMessages removes the selected messages from the network, and returns them.
+func (s *script) takeMessages(isSelected func(*scriptMessage) bool) (taken []*scriptMessage) {
+	s.network = slices.DeleteFunc(s.network, func(m *scriptMessage) bool {
+		if !isSelected(m) {
+			return false
+		}
+		taken = append(taken, m)
+		return true
+	})
+	return taken
+}
+
+func (s *script) deliverMessages(messages []*scriptMessage) {
+	for _, m := range messages {
+		h := s.hosts[m.to-1]
+		body := wire.NewDecoder(m.body)
+		h.replica.Step(h.environment.GetLink(m.from), &m.envelope, &body)
+		if err := body.Err(); err != nil {
+			s.command.Fatalf(s.t, "%v is refused: %v", m, err)
+		}
+	}
+}
+
+// settleHosts syncs, applies and delivers among hosts until nothing is left to do, then drops all other messages.
+func (s *script) settleHosts(hosts []*scriptHost) {
+	const maxRoundCount = 100
+	for range maxRoundCount {
+		hasProgress := false
+		for _, h := range hosts {
+			hasProgress = h.syncWrite() || h.readLog(false) || hasProgress
+			h.replica.Flush()
+			h.replica.SendCommitNotices()
+			if !h.replica.ApplyFaulty {
+				h.applyEntries()
+			}
+			hasProgress = hasProgress || h.replica.HasWrite() || len(h.replica.LogReads) > 0
+		}
+		s.flushHosts()
+		messages := s.takeMessages(func(m *scriptMessage) bool {
+			return slices.Contains(hosts, s.hosts[m.from-1]) && slices.Contains(hosts, s.hosts[m.to-1])
+		})
+		if len(messages) == 0 && !hasProgress {
+			s.network = nil
+			return
+		}
+		s.deliverMessages(messages)
+	}
+	s.command.Fatalf(s.t, "the hosts are still active after %d rounds", maxRoundCount)
+}
+
+func (s *script) advanceClock(now time.Duration) {
+	s.now = max(s.now, now)
+	for _, h := range s.hosts {
+		h.environment.Now = s.now
+	}
+}
+
+// expireTimer runs the election timer of h. A first expiry that only gives up on a leader is followed by the next.
+func (s *script) expireTimer(h *scriptHost) {
+	r := h.replica
+	for isWaiting := true; isWaiting && r.GetDeadline() != Never; {
+		isWaiting = r.GetLeader() != 0 || r.timer.awaited != nil
+		s.advanceClock(r.GetDeadline())
+		r.HandleDeadline()
+	}
+}
