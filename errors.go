@@ -37,7 +37,8 @@ var (
 	ErrRemoved = request.ErrRemoved
 	// ErrInvalidChange says that a membership change or a transfer is impossible, such as removing the last voter.
 	ErrInvalidChange = request.ErrInvalidChange
-	// ErrHalted says that the state machine has panicked on this host.
+	// ErrHalted says that the state machine has panicked on this host, or that its replica's log conflicts with the
+	// group's. [Status].Err says which, and what to do.
 	ErrHalted = request.ErrHalted
 )
 

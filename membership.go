@@ -27,7 +27,8 @@ func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 }
 
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
-// later leader promotes it and removes old in one change.
+// later leader promotes it and removes old in one change. It fails with [ErrInvalidChange] if replacement is already
+// due to replace another voter.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
 }

@@ -96,7 +96,7 @@ func (r *replica) encodeWrite(batch *wal.Batch) {
 	if s.writing != nil && s.writing.discardsLog {
 		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, true)
 	}
-	if len(write.Entries) > 0 {
+	if len(write.Entries) > 0 || write.HasCommit {
 		batch.AppendEntries(r.id, write.Entries, write.Commit)
 	}
 	if s.writing != nil && !s.writing.discardsLog {
