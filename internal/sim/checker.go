@@ -71,17 +71,12 @@ func (r *replica) HandleView() {
 	if w.trace != nil {
 		w.log("h%d g%d view %+v %+v", id, g.id, view.State, *view.Membership)
 	}
-<<<<<<< HEAD
 	if view.Stopped && r.process.replicas[g.id] == r {
 		r.process.replicas[g.id] = nil
 	}
 	// The simulator injects only rollbacks that a peer can detect, so only a superseded lineage may halt.
 	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !view.Stopped &&
-		!w.mayBeSuperseded(r.lineage) {
-=======
-	// The simulator injects only rollbacks that a peer can detect, so no assertion may fail.
-	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !r.isHaltExpected {
->>>>>>> origin/main
+		!r.isHaltExpected && !w.mayBeSuperseded(r.lineage) {
 		w.fail("assertion", "group %d: host %d halts: %v", g.id, id, protocol.GetHaltError())
 	}
 	if !view.IsLeader {
