@@ -1,6 +1,10 @@
 package main
 
-var defects = []defect{
+import "slices"
+
+var defects = slices.Concat(protocolDefects, catalogDefects)
+
+var protocolDefects = []defect{
 	// Durability.
 	{
 		"acknowledge before sync", "raft/follower.go",
@@ -128,32 +132,6 @@ var defects = []defect{
 		"progress is matched by host only", "raft/commit.go",
 		"if f := l.findVoter(voter); f != nil {", "if f := l.findFollower(voter.Host); f != nil {",
 	},
-	{
-		"formation needs only a majority", "raft/candidate.go",
-		"if r.log.last == 0 {\n\t\treturn !slices",
-		"if r.log.last == 0 {\n\t\treturn 2*len(granted) > len(r.formation.voters) || !slices",
-	},
-	{"formation ignores the veto", "raft/formation.go", "if r.IsAwaitingFormation() &&", "if false &&"},
-	{
-		"formation takes silence for consent", "raft/formation_query.go",
-		" && len(q.unanswered) <= r.formation.getMaxSilentCount()", "",
-	},
-	{"formation tolerates a silent majority", "raft/formation_query.go", "len(f.voters) / 2", "len(f.voters) - 1"},
-	{"formation ignores a member's messages", "raft/step.go", "r.recordGroupHolder(from)", ""},
-	{"formation does not wait for unasked hosts", "raft/formation_query.go", "return q.isExhaustive ||", "return true ||"},
-
-	// Health of voters.
-	{"failed state machine counts as healthy", "raft/health.go", "!r.ApplyFaulty && ", ""},
-	{"learner is promoted before it applies", "raft/health.go", " && !r.HasApplyBacklog()", ""},
-	{"failing job counts as unhealthy", "raft/health.go", "!r.ApplyFaulty", "!r.Unfit"},
-	{"redundancy ignores the applied index", "raft/redundancy.go", "applied >= check.commit && ", ""},
-	{"second replacement cancels the first", "raft/membership.go", "pending != 0 &&", "false &&"},
-
-	// Assertions.
-	{"committed terms are not compared", "raft/invariant.go", "if position.Term == term ||", "if true ||"},
-	{"term ids are not compared", "raft/term_start.go", " || isKnown && r.termStarts[i] != start", ""},
-	{"halted replica takes part", "raft/step.go", "if r.haltErr != nil {", "if false {"},
-	{"halted replica admits calls", "loop/submission.go", "case r.applier.assertionErr != nil &&", "case false &&"},
 
 	// Disks that lose data.
 	{

@@ -115,6 +115,7 @@ func (w *world) requireCommits(isRequired func(*groupRecord) bool) {
 	var stalled *groupRecord
 	if !w.runUntil(recoveryBound, func() bool {
 		w.deleteOrphanedReplicas()
+		w.wipeRefusedHosts()
 		stalled = nil
 		for i, g := range w.groups {
 			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && isRequired(g) {

@@ -29,6 +29,7 @@ func (w *world) requireCatalogRecovery() {
 // followRunbooks does what the hosts' errors ask of the operator, but only if lost data justifies it.
 func (w *world) followRunbooks() {
 	w.deleteOrphanedReplicas()
+	w.wipeRefusedHosts()
 	w.dropUnknownCatalog()
 	if w.now < w.operator.nextRebuildAt || !w.isCatalogLost() {
 		return
@@ -45,6 +46,21 @@ func (w *world) followRunbooks() {
 		}
 		w.resetCatalog(0)
 		w.initCluster()
+	}
+}
+
+// wipeRefusedHosts empties a lost host again that has rejoined through a lower catalog than the one that gave it up.
+func (w *world) wipeRefusedHosts() {
+	for _, h := range w.operator.declaredHosts {
+		isRefusing := func(peer *host) bool {
+			return peer != h && peer.process != nil &&
+				peer.process.runner.registry.CheckGreeting(h.id, h.process.runner.registry.GetGreeting()) != nil
+		}
+		if w.hasFilledCatalog() && h.process != nil && !h.isLost && slices.ContainsFunc(w.hosts, isRefusing) {
+			w.count("lost host emptied again")
+			injectWipe(h, 0)
+			h.start()
+		}
 	}
 }
 
@@ -65,7 +81,10 @@ func (w *world) dropUnknownCatalog() {
 }
 
 func (w *world) isCatalogLost() bool {
-	return w.catalog.lineage != 0 && !w.hasIntactMajority(w.catalog)
+	if w.catalog.lineage == 0 { // no minority founds one by itself
+		return slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isLost })
+	}
+	return !w.hasIntactMajority(w.catalog)
 }
 
 // deleteOrphanedReplicas deletes what is left of destroyed groups, if the record of that may be lost with a catalog.
@@ -164,7 +183,8 @@ func (w *world) findUnsettledCatalog() string {
 	return ""
 }
 
-// findUnsettledAgent allows a timer only on the catalog's leader, and on a host whose replica has no leader.
+// findUnsettledAgent allows a timer only on the catalog's leader, and for a replica that is leaderless or keeps
+// its log after a removal.
 func (h *host) findUnsettledAgent() string {
 	w := h.world
 	needsTimer := w.findLeader(w.catalog).process.host == h
@@ -173,6 +193,9 @@ func (h *host) findUnsettledAgent() string {
 			return fmt.Sprintf("it stores destroyed group %d", g.id)
 		}
 		if r := h.getReplica(g); r != nil && r.handle.GetView().Leader == 0 && !r.handle.GetView().Removed {
+			needsTimer = true
+		}
+		if protocol := h.getRaft(g); protocol != nil && protocol.IsRemoved() && protocol.GetLastIndex() > 0 {
 			needsTimer = true
 		}
 	}

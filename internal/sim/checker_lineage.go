@@ -125,6 +125,9 @@ func (p *process) checkFirstEntry(l *lineageRecord) {
 		p.host.world.fail("creation", "group %d: host %d begins it with hosts %v, expected one of %v",
 			g.id, p.host.id, hosts, g.requestedVoters)
 	}
+	if slices.ContainsFunc(l.membership.Voters, func(voter wire.Member) bool { return voter.Replica == 0 }) {
+		p.host.world.fail("creation", "group %d: entry 1 lacks a replica id: %v", g.id, l.membership.Voters)
+	}
 	if g.getCommit() == 0 {
 		g.lineageRecord = l
 	}
@@ -149,6 +152,7 @@ func (p *process) checkDeletion(l *lineageRecord, id wire.ReplicaID) {
 // checkSuccession checks the first commit of l against the other lineages of its group id.
 func (w *world) checkSuccession(l *lineageRecord) {
 	g := l.group
+	w.log("g%d first commit of lineage %d on hosts %v", g.id, l.lineage, l.membership.ListHosts())
 	if g.id == wire.CatalogGroup {
 		w.checkCatalogSuccession(l)
 		return

@@ -129,6 +129,7 @@ func (w *world) restartWithoutCatalog(downtime time.Duration, encodeState func(*
 	if w.operator.pendingCount > 0 || slices.ContainsFunc(w.hosts, isFaulty) || slices.ContainsFunc(w.groups, isChanging) {
 		return
 	}
+	w.log("all hosts restart without a catalog")
 	w.count("restarted without a catalog")
 	for _, h := range w.hosts {
 		h.restart(false, w.drawDuration(downtime))

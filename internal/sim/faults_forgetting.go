@@ -24,6 +24,7 @@ func onForgetfulHost(inject func(*host, time.Duration)) func(*host, time.Duratio
 		}
 		isMinority := 2*count < len(w.catalog.initialVoters) && w.incarnation != wire.InheritedIncarnation
 		if count <= 2 && h.detached == nil && !h.isLost && (isMinority || w.hasInitializedVoter(h)) {
+			w.log("h%d may lose data", h.id)
 			inject(h, duration)
 		}
 	}

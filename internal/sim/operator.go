@@ -14,6 +14,7 @@ type operator struct {
 	// pendingCount is the number of operations that have not succeeded yet.
 	pendingCount        int
 	hasRequestedRebuild bool
+	declaredHosts       []*host
 	nextRebuildAt       time.Duration
 }
 
@@ -169,6 +170,7 @@ func (w *world) declareHostLost(h *host, handleDone func()) {
 		if errors.Is(err, errCancelled) || errors.Is(err, errNoProcess) {
 			return false
 		}
+		w.operator.declaredHosts = append(w.operator.declaredHosts, h)
 		handleDone()
 		return true
 	})

@@ -43,6 +43,7 @@ func runScript(t *testing.T, settings settings, seedCount int, body func(s *scri
 	runFromStart(t, settings, seedCount, func(s *script) {
 		s.requireCatalogRecovery()
 		s.waitForConvergence()
+		s.requireSettled("catalog liveness", 10*electionTimeout, s.findUnsettledCatalog)
 		s.transferLeadership(1)
 		s.waitForConvergence()
 		body(s)

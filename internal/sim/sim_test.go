@@ -36,6 +36,9 @@ func TestSeeds(t *testing.T) {
 		"committed", "not leader", "unknown", "read", "election", "promotion", "snapshot", "snapshot chunk", "restore",
 		"failed write", "crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
 		"duplicate", "audit", "excluded from the bare majority",
+		"InitCluster", "interrupted InitCluster", "refused InitCluster", "CreateGroup", "DestroyGroup", "RebuildCatalog",
+		"DeclareHostLost", "group id reused", "destroyed replica deleted", "catalog founded", "catalog outage",
+		"refused handshake", "restarted without a catalog", "started without any volume", "initial voter has left",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)
