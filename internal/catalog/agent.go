@@ -82,6 +82,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	}
 	a.acceptedLoss = a.stored.AcceptedLoss
 	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
+	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a
 }
 

@@ -56,6 +56,7 @@ func (a *Agent) foundCatalog() {
 		return // its first entry is about to commit
 	}
 	if summary.Latest != nil {
+		a.rememberHosts(a.server.state.listHosts())
 		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: summary.Latest.Lineage})
 	} else if summary.EmptyID != 0 {
 		counter := a.stored.Catalog.Lineage>>wire.LineageCounterShift + 1

@@ -66,7 +66,7 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if a.client.version == 0 || membership == nil || membership == r.reported {
 		return nil
 	}
-	if r.record != nil && r.record.Lineage == membership.Lineage &&
+	if r.record != nil && membership != tombstoneMembership && r.record.Lineage == membership.Lineage &&
 		(r.summary.Committed == nil || r.record.Index >= membership.Position.Index) {
 		return nil
 	}

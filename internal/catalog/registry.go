@@ -78,12 +78,14 @@ func decodeRegistry(state *wire.HostState) (registryContent, error) {
 	return content, nil
 }
 
-// NewRegistry returns the registry that state holds.
+// NewRegistry returns the registry that state holds. It marks an empty directory as new in state too, because the
+// loop may store an incarnation before the first step of the agent.
 func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error) {
 	content, err := decodeRegistry(state)
 	if state.Incarnation == 0 {
 		content.IsNew = true
 		content.MayLackGroups = true
+		state.Registry = encodeJSON(&content)
 	}
 	for host, peer := range content.Peers {
 		if peer.OverriddenAddress != config.Peers[host] && config.Peers[host] != "" {

@@ -46,6 +46,9 @@ type replicas struct {
 	reviewedPhase clientPhase
 	// creationErr is why no group could be created at the last review, or nil.
 	creationErr error
+	// removedCount is the number of replicas that keep a log after their removal. They cause an exchange at syncAt.
+	removedCount int
+	syncAt       time.Duration
 	// memberHosts caches listMemberHosts, and is nil if a membership has changed since.
 	memberHosts []wire.HostID
 }
@@ -86,10 +89,22 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.record.Lineage == r.summary.Latest.Lineage {
 		r.record = nil // the deleted log knew better
 	}
+	a.replicas.removedCount += countRemovedLog(summary) - countRemovedLog(&r.summary)
 	r.summary = *summary
 	r.isStored = true
 	a.reconcileReplica(r)
 }
+
+func countRemovedLog(summary *loop.ReplicaSummary) int {
+	if summary.IsRemoved && summary.Latest != nil {
+		return 1
+	}
+	return 0
+}
+
+// removedSyncTimeouts is the interval, in election timeouts, at which a host with a removed replica asks whether its
+// group was destroyed. Such a host may share no group with any other, so that no frame brings it the catalog's stamp.
+const removedSyncTimeouts = 60
 
 func (a *Agent) handleContactedGroup(id wire.GroupID) {
 	r := a.replicas.byID[id]
@@ -120,6 +135,10 @@ func (a *Agent) listMemberHosts() []wire.HostID {
 // any replica is unsettled.
 func (a *Agent) reviewReplicas() {
 	s := &a.replicas
+	if s.removedCount > 0 && a.isDue(s.syncAt) {
+		s.syncAt = a.scheduleStep(removedSyncTimeouts * a.config.ElectionTimeout)
+		a.client.isSyncDue = true
+	}
 	phase := clientPhase{isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll()}
 	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups) && a.isDue(s.reviewAt)
 	if !isPeriodic && phase == s.reviewedPhase {

@@ -115,6 +115,9 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID}}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
 		a.startCatalogReplica()
+	}
+	// The asker keeps only the latest answer, which may belong to another of its surveys.
+	if a.server.group != nil && !a.isInitialized() && a.host.IsVerified {
 		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
 	}
