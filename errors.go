@@ -40,6 +40,9 @@ var (
 	// ErrHalted says that the state machine has panicked on this host, or that its replica's log conflicts with the
 	// group's. [Status].Err says which, and what to do.
 	ErrHalted = request.ErrHalted
+	// ErrSkipped says that this replica has caught up by a snapshot, and so has not seen the entries that may hold the
+	// proposal.
+	ErrSkipped = request.ErrSkipped
 )
 
 var permanentCauses = [...]error{

@@ -122,7 +122,10 @@ func (h *Host) CheckSafeToStop(ctx context.Context) error {
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case unsafeIDs[0] == CatalogGroupID: // it is checked last
+		return fmt.Errorf("termraft: the catalog (group 0) has no healthy majority without host %d", h.config.HostID)
 	}
+	unsafeIDs = slices.DeleteFunc(unsafeIDs, func(id GroupID) bool { return id == CatalogGroupID })
 	return fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
 		len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])
 }

@@ -40,9 +40,13 @@ const (
 
 // RecoveryPlan says what a recovery does to one data directory.
 type RecoveryPlan struct {
-	HostID    HostID          `json:"host_id"`
-	Condition Condition       `json:"condition"`
-	Groups    []GroupRecovery `json:"groups"`
+	HostID    HostID    `json:"host_id"`
+	Condition Condition `json:"condition"`
+	// Groups holds the program's groups, in ascending order.
+	Groups []GroupRecovery `json:"groups"`
+	// Catalog is nil unless the host has a replica of the catalog. That is kept, even without a majority, if Reports
+	// lacks a surviving member; [Host.RebuildCatalog] then replaces it.
+	Catalog *GroupRecovery `json:"catalog,omitempty"`
 }
 
 // GroupRecovery is the part of a [RecoveryPlan] for one group.
@@ -58,7 +62,7 @@ type GroupRecovery struct {
 	SourceCommitIndex uint64   `json:"source_commit_index,omitempty"`
 }
 
-// CountActions returns the number of groups that have action.
+// CountActions returns the number of Groups that have action.
 func (p *RecoveryPlan) CountActions(action RecoveryAction) int {
 	count := 0
 	for i := range p.Groups {
@@ -115,11 +119,22 @@ func (o *RecoveryOptions) buildPlan() (RecoveryPlan, *storage.Recovery, error) {
 		return RecoveryPlan{}, nil, err
 	}
 	planner := newRecoveryPlanner(o, &own)
-	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: make([]GroupRecovery, len(own.Replicas))}
+	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: []GroupRecovery{}}
+	var catalogErr error
 	for i := range own.Replicas {
-		if plan.Groups[i], err = planner.planGroup(&own.Replicas[i]); err != nil {
-			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
+		switch group, err := planner.planGroup(&own.Replicas[i]); {
+		case group.Replica.Group == CatalogGroupID:
+			plan.Catalog = &group
+			catalogErr = err
+		case err != nil:
+			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", group.Replica.Group, err)
+		default:
+			plan.Groups = append(plan.Groups, group)
 		}
+	}
+	// The recovery of a group must not require stopping a host that is only a member of the catalog.
+	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
+		return RecoveryPlan{}, nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
 	}
 	return plan, &planner.recovery, nil
 }

@@ -61,7 +61,10 @@ func findReplica(replicas []survivingReplica, host HostID) *survivingReplica {
 	return nil
 }
 
-var errOutdatedReport = errors.New("the replica has changed since this host's report; inspect all survivors again")
+var (
+	errOutdatedReport = errors.New("the replica has changed since this host's report; inspect all survivors again")
+	errMissingReport  = errors.New("pass the reports of all survivors")
+)
 
 // planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
 func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, error) {
@@ -157,7 +160,7 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 	for _, member := range slices.Concat(newest.Voters, newest.OutgoingVoters, newest.Learners) {
 		if !p.hasReport(member.HostID) && !slices.Contains(p.options.LostHosts, member.HostID) {
 			return newest, fmt.Errorf("it has no majority, and host %d may hold a newer log; "+
-				"pass the reports of all survivors, or declare host %[1]d lost", member.HostID)
+				"%w, or declare host %[1]d lost", member.HostID, errMissingReport)
 		}
 	}
 	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool {

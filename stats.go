@@ -28,12 +28,18 @@ func (h *Host) Info() HostInfo {
 	return info
 }
 
+// HistogramBucketCount is the number of buckets in a [Histogram].
+const HistogramBucketCount = 24
+
+// This fails to compile unless the loop has exactly one more bucket, which has no upper bound.
+var _ [loop.HistogramBucketCount - 1]HistogramBucket = Histogram{}.Buckets
+
 // Histogram is a distribution of durations.
 type Histogram struct {
 	Count uint64
 	Sum   time.Duration
 	// Buckets has bounds that double from one microsecond. Longer durations than the last appear only in Count and Sum.
-	Buckets [loop.HistogramBucketCount - 1]HistogramBucket
+	Buckets [HistogramBucketCount]HistogramBucket
 }
 
 // HistogramBucket counts all durations below UpperBound, including those of lower buckets.

@@ -74,11 +74,12 @@ func (t *Term) ProposeAsync(data []byte) *Future {
 }
 
 // Barrier returns once the term's earlier proposals are applied and a majority has confirmed the leadership.
+// It has the time bound and the errors of [Term.Propose].
 func (t *Term) Barrier(ctx context.Context) error {
 	result, err := t.group.call(ctx, t.newProposal(wire.EntryNoop, nil))
 	// A successor may have committed the entry.
 	if view := t.group.handle.GetView(); err == nil && (!view.IsLeader || view.Term != result.Term) {
-		return fmt.Errorf("termraft: barrier: %w", ErrTermEnded)
+		return joinOutcomeAndCause(request.Unknown, ErrTermEnded)
 	}
 	return err
 }

@@ -86,6 +86,10 @@ func (a *Agent) describeIsolation() error {
 	}
 	hosts := a.listInitializedHosts()
 	if len(hosts) == 0 {
+		isAnswering := func(host wire.HostID) bool { return a.isRunning(a.getContact(host)) }
+		if silent := slices.DeleteFunc(a.registry.ListContacts(), isAnswering); len(silent) > 0 {
+			return fmt.Errorf("%w; hosts %v do not answer", errNotInitialized, silent)
+		}
 		return errNotInitialized
 	}
 	first := a.getContact(hosts[0]).incarnation
