@@ -46,8 +46,13 @@ func TestMembershipChangesAreIdempotentAndLoseNoProposal(t *testing.T) {
 
 // The term's context ends as soon as the removal has committed, which must not turn the result into an error.
 func TestLeaderRemovesItselfThroughItsTerm(t *testing.T) {
-	runCluster(t, options{hostCount: 5, configure: addLatency}, func(t *testing.T, c *fixture) {
+	phases := map[string]time.Duration{} // in some, a heartbeat falls within the joint membership
+	for phase := time.Duration(0); phase < electionTimeout/10; phase += 2 * time.Millisecond {
+		phases[phase.String()] = phase
+	}
+	runCases(t, options{hostCount: 5, configure: addLatency}, phases, func(t *testing.T, c *fixture, phase time.Duration) {
 		c.setLeader(1)
+		time.Sleep(phase)
 		term, startedAt := c.getTerm(1), time.Now()
 		requireNoError(t, term.RemoveMember(term.Context(), 1))
 		c.expectWithin("the call", startedAt, electionTimeout/50)

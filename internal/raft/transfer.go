@@ -111,10 +111,12 @@ func (r *Replica) advanceTransfer() {
 	if !r.hasRecentContact(target) && !r.isLate(target) {
 		return // the host has been idle, and the transfer has brought its next heartbeat forward
 	}
-	// No successor replicates to a removed leader, so it must see the result of all its proposals first.
+	// No successor replicates to a removed leader, so it must see the result of all its proposals first. That
+	// includes the end of the joint membership that removes it.
 	isRemoved := !r.membership.HasHost(r.environment.Host)
+	isOutgoing := r.membership.IsJoint() && findHost(r.membership.Voters, r.environment.Host) < 0
 	t.isHolding = true
-	if isRemoved && r.commit < r.log.last {
+	if isOutgoing || isRemoved && r.commit < r.log.last {
 		return
 	}
 	r.sendTimeoutNow(target)
