@@ -93,6 +93,7 @@ func (l *Log) Maintain() error {
 
 	if isIdleCall {
 		l.handles.evictFiles(idleOpenFiles)
+		l.pieceBuffer = nil
 	}
 	err := errors.Join(l.runRelocationStep(), l.maintainFileList(), l.prepareSpare())
 	if advancesMarker {
