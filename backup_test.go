@@ -55,7 +55,7 @@ func TestRestoreSeedsNewClusterFromSeveralBackups(t *testing.T) {
 		c.checkError(errors.Join(restored.restoreHost(1, older, newer), restored.restoreHost(2, newer, older)))
 		reports := restored.inspectHosts(1, 2)
 		c.stopHosts(1)
-		for i, replica := range c.inspectHosts(1)[0].Replicas {
+		for i, replica := range c.inspectHosts(1)[0].Replicas[1:] { // a backup omits the catalog
 			lineage := reports[0].Replicas[i].Lineage
 			if lineage == replica.Lineage || lineage != reports[1].Replicas[i].Lineage {
 				c.Fatalf("group %d must have one new lineage on both hosts", replica.Group)
@@ -177,8 +177,9 @@ func TestRestoreStoresAllGroupsOrNoneAcrossCrashes(t *testing.T) {
 		}, func(crashed *vfs.Memory, runErr error) {
 			restored.disks[1] = crashed
 			restored.startHosts(1)
+			initErr := restored.hosts[1].InitCluster(c.Context()) // succeeds only if nothing was restored
 			restored.waitForVoters(1)
-			if runErr != nil && len(restored.machines[restored.getGroup(1, 1)].getCommands()) == 0 {
+			if runErr != nil && initErr == nil {
 				restored.expectCommandsEverywhere()
 			} else {
 				restored.expectCommandsEverywhere("first", fileSizedCommand)
@@ -200,7 +201,7 @@ func TestRestoreRefusesUnrelatedGroupsWithOneID(t *testing.T) {
 		c.proposeToGroups(1, "recovered")
 		recovered := c.takeBackup(1, termraft.BackupOptions{})
 		c.wipeHosts(1)
-		c.startHosts(c.hostIDs...)
+		c.startNewCluster(c.hostIDs...)
 		c.waitForVoters(c.hostIDs...)
 		c.proposeToGroups(1, "unrelated")
 		unrelated := c.takeBackup(1, termraft.BackupOptions{})

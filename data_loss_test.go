@@ -13,6 +13,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// These are parts of the status of a group without any data, and of that of a host without a cluster.
+const lostGroupText, emptyHostText = "none of its members has any of its data", "has found no initialized cluster"
+
 // removeSegments stops hosts and deletes their log files, but not the metadata that lists them.
 func (c *directoryCluster) removeSegments(ids ...hostID) {
 	c.Helper()
@@ -44,11 +47,11 @@ func TestDamagedInitialVotersDoNotFormTheGroupAgain(t *testing.T) {
 				c.removeSegments(c.hostIDs...)
 				for range 2 { // the second start finds an intact log
 					c.startHosts(c.hostIDs...)
-					c.expectNoService(1, "accept-loss")
+					c.expectNoService(1, emptyHostText)
 					c.stopHosts(c.hostIDs...)
 				}
 				c.checkError(termraft.AcceptDataLoss(c.getDataDir(1)))
-				c.startHosts(c.hostIDs...)
+				c.startNewCluster(c.hostIDs...)
 				c.waitForVoters(c.hostIDs...)
 				c.proposeToGroups(1, "new")
 				c.expectCommandsEverywhere("new")
@@ -64,17 +67,18 @@ func TestSoleVoterWithATombstoneFormsOnlyIfTheLossIsAccepted(t *testing.T) {
 		c.checkError(termraft.AcceptDataLoss(c.getDataDir(1)))
 		c.expectErrorText(termraft.AcceptDataLoss(c.getDataDir(1), 1, 2), "group 2 has entries")
 		c.startHosts(1)
-		c.expectNoService(1, "accept-loss --tombstones")
+		c.expectNoService(1, lostGroupText)
 		c.stopHosts(1)
 		c.checkError(termraft.AcceptDataLoss(c.getDataDir(1), 1))
 		c.startHosts(1)
+		c.waitForVoters(1)
 		c.expectCommands(1, 1)
 		c.expectCommands(1, 2, "first")
 	})
 }
 
-// The copy predates group 2. A recovery keeps the loss on record, and an adoption denies it.
-func TestRecoveryKeepsALossAndAdoptionClearsIt(t *testing.T) {
+// The copy may predate group 2, so only an operator can say that the group is new.
+func TestCopiedHostCreatesNoGroupUntilItIsRecoveredOrAdopted(t *testing.T) {
 	t.Parallel()
 	for name, isAdopted := range map[string]bool{"recovered": false, "adopted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -83,17 +87,18 @@ func TestRecoveryKeepsALossAndAdoptionClearsIt(t *testing.T) {
 				original := c.directory
 				c.directory, c.groupCount = c.TempDir(), 2
 				c.checkError(os.CopyFS(c.directory, os.DirFS(original)))
+				c.startHosts(1)
+				time.Sleep(10 * electionTimeout)
+				expectError(c.T, c.getGroup(1, 2).ReadBarrier(c.Context()), termraft.ErrNotLeader)
+				c.stopHosts(1)
 				if isAdopted {
-					c.startHosts(1)
-					time.Sleep(electionTimeout)
-					c.stopHosts(1)
 					c.checkError(termraft.AdoptDataDir(c.getDataDir(1)))
 				} else {
 					c.expectRecovery(1, nil, nil, 1, 0)
 				}
 				c.startHosts(1)
 				c.expectCommands(1, 1, "first")
-				expectEqual(c.T, "formation of group 2", c.getGroup(1, 2).ReadBarrier(c.Context()) == nil, isAdopted)
+				c.expectCommands(1, 2)
 			})
 		})
 	}
@@ -126,7 +131,7 @@ func TestSoleVoterWithAnOutdatedDiskDoesNotFormTheGroupAgain(t *testing.T) {
 		c.startGroup(1)
 		time.Sleep(5 * electionTimeout)
 		expectTrue(t, c.GetGroup(1, 2).ReadBarrier(t.Context()) != nil, "host 1 serves a read from an empty state")
-		expectMessage(t, c.GetGroup(1, 2).Status().Err, "lost data", "accept-loss")
+		expectMessage(t, c.GetGroup(1, 2).Status().Err, lostGroupText, "restore a backup")
 	})
 }
 
@@ -222,14 +227,13 @@ func TestInitialVotersThatAreWipedTogetherDoNotFormTheGroupAgain(t *testing.T) {
 			for _, host := range voters {
 				group := c.GetGroup(host, 2)
 				expectTrue(t, group.ReadBarrier(t.Context()) != nil, "host %d serves a read from an empty state", host)
-				expectMessage(t, group.Status().Err, "lost data", "accept-loss")
+				expectMessage(t, group.Status().Err, "catalog is unavailable", "catalog rebuild")
 			}
 		}
 	})
 }
 
-// The address book has no other host to query, so the last voter may campaign before any frame has told it of its wipe.
-func TestInitialVoterThatLearnsOfItsWipeAbandonsItsCampaign(t *testing.T) {
+func TestInitialVotersThatAreWipedInTwoStepsDoNotFormTheGroupAgain(t *testing.T) {
 	runCases(t, options{}, map[string][]hostID{
 		"host 1 last": {2, 3, 1}, "host 2 last": {1, 3, 2}, "host 3 last": {1, 2, 3},
 	}, func(t *testing.T, c *fixture, order []hostID) {
@@ -251,7 +255,7 @@ func TestInitialVoterThatLearnsOfItsWipeAbandonsItsCampaign(t *testing.T) {
 			err := c.getReplica(host).ReadBarrier(t.Context())
 			expectTrue(t, err != nil, "host %d serves a read from an empty state", host)
 		}
-		expectMessage(t, c.getStatus(order[2]).Err, "lost data", "accept-loss")
+		expectMessage(t, c.getStatus(order[2]).Err, "this host", "empty")
 	})
 }
 

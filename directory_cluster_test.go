@@ -99,8 +99,7 @@ func runRecoveryTest(t *testing.T, hostCount, groupCount int, test func(c *direc
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", hostCount, groupCount)
-		c.startHosts(c.hostIDs...)
-		c.checkError(c.hosts[1].InitCluster(t.Context()))
+		c.startNewCluster(c.hostIDs...)
 		c.waitForVoters(c.hostIDs...)
 		c.proposeToGroups(1, "first")
 		test(c)
@@ -147,14 +146,24 @@ func (c *directoryCluster) startHosts(ids ...termraft.HostID) {
 		c.checkError(err)
 		c.hosts[id] = host
 		for groupID := range termraft.GroupID(c.groupCount) {
-			machine := newCommandList()
-			group, err := host.StartGroup(termraft.GroupConfig{
-				ID: groupID + 1, InitialVoters: c.initialVoters, StateMachine: machine,
-			})
-			c.checkError(err)
-			c.machines[group] = machine
+			c.startGroup(id, groupID+1, c.initialVoters)
 		}
 	}
+}
+
+func (c *directoryCluster) startGroup(host termraft.HostID, id termraft.GroupID, voters []termraft.HostID) {
+	c.Helper()
+	machine := newCommandList()
+	group, err := c.hosts[host].StartGroup(termraft.GroupConfig{ID: id, InitialVoters: voters, StateMachine: machine})
+	c.checkError(err)
+	c.machines[group] = machine
+}
+
+// startNewCluster starts empty hosts, and initializes their cluster.
+func (c *directoryCluster) startNewCluster(ids ...termraft.HostID) {
+	c.Helper()
+	c.startHosts(ids...)
+	c.checkError(c.hosts[ids[0]].InitCluster(newTimeout(c.T, recoveryBound)))
 }
 
 func (c *directoryCluster) stopHosts(ids ...termraft.HostID) {

@@ -39,6 +39,10 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
+	// A service leaves this call to its operator, who makes it once in the cluster's life, on one host.
+	if err := host.InitCluster(context.Background()); err != nil {
+		log.Fatal(err)
+	}
 	group, err := host.StartGroup(termraft.GroupConfig{
 		ID: 1, InitialVoters: []termraft.HostID{1}, StateMachine: &entryCounter{},
 	})
@@ -56,6 +60,9 @@ func Example() {
 // startExampleGroup runs a group of one voter, as in the package's example.
 func startExampleGroup(machine termraft.StateMachine, jobs ...termraft.Job) (group *termraft.Group, closeHost func()) {
 	host, err := termraft.Open(newMinimalConfig())
+	if err == nil {
+		err = host.InitCluster(context.Background())
+	}
 	if err == nil {
 		group, err = host.StartGroup(termraft.GroupConfig{
 			ID: 1, InitialVoters: []termraft.HostID{1}, StateMachine: machine, Jobs: jobs,

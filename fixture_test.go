@@ -285,11 +285,7 @@ func (c *fixture) waitForLeaders() {
 
 func (c *fixture) expectLog(parts ...string) {
 	c.t.Helper()
-	c.WaitUntil(fmt.Sprintf("a log line contains %q", parts), func() bool {
-		return slices.ContainsFunc(strings.Split(c.logs.String(), "\n"), func(line string) bool {
-			return containsAll(line, parts)
-		})
-	})
+	c.WaitUntil(fmt.Sprintf("a log line contains %q", parts), func() bool { return c.logs.hasLine(parts...) })
 }
 
 // newGate returns a function that blocks until the gate is opened, which the end of the test also does.
@@ -331,6 +327,13 @@ func (b *logBuffer) String() string {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.text.String()
+}
+
+// hasLine reports whether one line contains all of parts.
+func (b *logBuffer) hasLine(parts ...string) bool {
+	return slices.ContainsFunc(strings.Split(b.String(), "\n"), func(line string) bool {
+		return containsAll(line, parts)
+	})
 }
 
 var errInjected = errors.New("injected failure")

@@ -101,7 +101,7 @@ func writeArchivedGroups(t *testing.T, hosts [2]*termraft.Host, addresses [2]str
 	for id := range archivedEntries {
 		groups[id], _ = startTextGroup(t, hosts[0], id, 1)
 	}
-	requireNoError(t, hosts[0].WaitReady(ctx))
+	requireNoError(t, errors.Join(hosts[0].InitCluster(ctx), hosts[0].WaitReady(ctx)))
 	client, err := groups[inlineSnapshotGroup].RegisterClient(ctx, 4)
 	requireNoError(t, errors.Join(err, hosts[0].SetPeerAddress(2, addresses[1]), hosts[1].SetPeerAddress(1, addresses[0])))
 	startTextGroup(t, hosts[1], changedMembersGroup)
@@ -182,9 +182,13 @@ func expectArchivedState(t *testing.T, host *termraft.Host, root string) {
 	_, err := fmt.Sscan(string(readWholeFile(t, root, "client")), &client)
 	requireNoError(t, err)
 	expectEqual(t, "stored groups", fmt.Sprint(host.StoredGroups()), "[1 2 3 4]")
+	stateMachines := map[groupID]*textMachine{}
 	for _, id := range host.StoredGroups() {
-		group, stateMachine := startTextGroup(t, host, id, 1)
-		requireNoError(t, host.WaitReady(newTimeout(t, time.Minute)))
+		_, stateMachines[id] = startTextGroup(t, host, id, 1)
+	}
+	requireNoError(t, host.WaitReady(newTimeout(t, time.Minute)))
+	for id, stateMachine := range stateMachines {
+		group, _ := host.Group(id)
 		for i, entry := range archivedEntries[id] {
 			if id == inlineSnapshotGroup {
 				result, _ := group.ProposeOnce(t.Context(), client, uint64(i+1), []byte(entry))

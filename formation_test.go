@@ -3,7 +3,6 @@ package termraft_test
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -42,7 +41,7 @@ func TestF29SoleInitialVoterReturnsEmptyDuringACut(t *testing.T) {
 		c.IsolateHost(1)
 		c.WipeHost(1)
 		c.expectNoSecondGroup(1)
-		expectMessage(t, c.getStatus(1).Err, "hosts [2 3]", "Config.Peers")
+		expectMessage(t, c.getStatus(1).Err, "hosts [2 3] do not answer", "never run it for a cluster that has had data")
 		c.expectLog("level=WARN", "hosts [2 3]")
 		c.expectRecovery(2)
 		c.HealNetwork()
@@ -101,7 +100,7 @@ func TestF29SoleInitialVoterReturnsEmptyWithoutAddresses(t *testing.T) {
 	})
 }
 
-func TestGroupFormsOnceARetiredHostHasNoAddress(t *testing.T) {
+func TestGroupFormsWhileARetiredHostStillHasAnAddress(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		leader, host := c.setLeader(1), c.GetHost(1)
 		c.CrashHost(3)
@@ -109,43 +108,32 @@ func TestGroupFormsOnceARetiredHostHasNoAddress(t *testing.T) {
 		config.InitialVoters = []hostID{1}
 		group, err := host.StartGroup(config)
 		requireNoError(t, err)
-		c.expectLog("hosts [3]", "RemovePeerAddress")
+		_, err = group.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
 		expectMessage(t, host.RemovePeerAddress(3), "host 3", "member of group 1")
 		requireNoError(t, leader.RemoveMember(t.Context(), 3))
 		requireNoError(t, host.RemovePeerAddress(3))
-		_, err = group.Propose(t.Context(), newPayload(0))
-		requireNoError(t, err)
 		expectError(t, leader.AddMember(t.Context(), 3), termraft.ErrInvalidChange)
 	})
 }
 
-func TestGroupFormsWhileFewOtherHostsAreDown(t *testing.T) {
-	type variant struct{ voterCount, toleratedCount hostID }
-	runCases(t, options{hostCount: 8}, map[string]variant{
-		"one voter": {1, 0}, "three voters": {3, 1}, "five voters": {5, 2},
-	}, func(t *testing.T, c *fixture, v variant) {
+// Hosts 1 to 5 hold the catalog.
+func TestGroupFormsOnlyWhileTheCatalogHasAMajority(t *testing.T) {
+	runCases(t, options{hostCount: 8}, map[string][]hostID{
+		"one voter": {8}, "three voters": {6, 7, 8}, "five voters": {4, 5, 6, 7, 8},
+	}, func(t *testing.T, c *fixture, voters []hostID) {
 		c.waitForLeaders()
-		var voters, downHosts []hostID
-		for host := hostID(1); host <= v.voterCount; host++ {
-			voters = append(voters, host)
-		}
-		for host := 8 - v.toleratedCount; host <= 8; host++ {
+		for host := hostID(1); host <= 3; host++ {
 			c.StopHost(host)
-			downHosts = append(downHosts, host)
 		}
-		for _, host := range voters {
-			config := c.NewGroupConfig(host, 2)
-			config.InitialVoters = voters
-			_, err := c.GetHost(host).StartGroup(config)
-			requireNoError(t, err)
-		}
+		c.startGroup(voters...)
 		time.Sleep(10 * electionTimeout)
 		for _, host := range voters {
-			expectMessage(t, c.GetGroup(host, 2).Status().Err, fmt.Sprint("hosts ", downHosts))
+			expectMessage(t, c.GetGroup(host, 2).Status().Err, "catalog is unavailable", "hosts [1 2 3 4 5]")
 		}
-		c.StartHost(8) // which answers without running group 2
-		c.waitWithin(2*electionTimeout, "group 2 has a leader", func() bool {
-			status := c.GetGroup(1, 2).Status()
+		c.StartHost(3) // which answers without running group 2
+		c.waitWithin(recoveryBound, "group 2 has a leader", func() bool {
+			status := c.GetGroup(8, 2).Status()
 			return status.Leader != 0 && status.Err == nil
 		})
 	})
@@ -178,27 +166,27 @@ func TestEmptyMemberWithATombstoneIsNotReady(t *testing.T) {
 	})
 }
 
-// Host 4 answers the query, and gets the group while the query waits for hosts 5 and 6.
-func TestBlockedFormationRepeatsItsProbes(t *testing.T) {
+// Host 4 creates group 2 while hosts 1 and 2 wait for their third initial voter.
+func TestWaitingInitialVotersYieldToAnotherCreation(t *testing.T) {
 	runCluster(t, options{hostCount: 6, voterCount: 3}, func(t *testing.T, c *fixture) {
-		c.waitForLeaders()
-		c.StopHost(6)
-		for host := hostID(1); host <= 3; host++ {
-			c.CutLink(host, 5)
+		startGroup := func(host hostID) {
+			_, err := c.GetHost(host).StartGroup(c.NewGroupConfig(host, 2))
+			requireNoError(t, err)
+			time.Sleep(10 * electionTimeout)
 		}
-		c.startGroup(1, 2, 3)
-		time.Sleep(10 * electionTimeout)
-		requireNoError(t, c.GetHost(4).RemovePeerAddress(6))
+		startGroup(1)
+		startGroup(2)
+		expectMessage(t, c.GetGroup(1, 2).Status().Err, "waiting for hosts [3]")
 		c.startGroup(4)
 		requireNoError(t, c.GetGroup(4, 2).ReadBarrier(t.Context()))
-		time.Sleep(15 * electionTimeout)
-		c.HealNetwork()
-		time.Sleep(10 * electionTimeout)
-		expectTrue(t, c.GetGroup(1, 2).ReadBarrier(t.Context()) != nil, "a second group has formed")
+		startGroup(3)
+		for host := hostID(1); host <= 3; host++ {
+			expectError(t, c.GetGroup(host, 2).ReadBarrier(t.Context()), termraft.ErrRemoved)
+		}
 	})
 }
 
-// Host 4 has the only copy of the first group. It has no majority, so no heartbeat ever reveals that there are two.
+// Host 4 has the only copy of the first group. The others were wiped, and initialized again by mistake.
 func TestSecondGroupIsReportedWhenItMeetsTheFirst(t *testing.T) {
 	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
 		initialVoters := c.initialVoters
@@ -210,17 +198,19 @@ func TestSecondGroupIsReportedWhenItMeetsTheFirst(t *testing.T) {
 		c.waitForVoters(4)
 		c.stopHosts(4)
 		c.wipeHosts(initialVoters...)
-		c.startHosts(initialVoters...)
+		c.hostIDs = initialVoters
+		c.startNewCluster(initialVoters...)
 		c.waitForVoters(initialVoters...)
 		c.proposeToGroups(1, "second")
 
+		c.hostIDs = []hostID{1, 2, 3, 4}
 		c.startHosts(4)
 		time.Sleep(5 * electionTimeout)
-		c.expectErrorText(c.getGroup(4, 1).Status().Err, "different group")
+		c.expectErrorText(c.getGroup(4, 1).Status().Err, "different clusters")
 		c.expectErrorText(c.getGroup(4, 1).Status().Err, "backup --allow-stale")
 		for _, host := range []hostID{1, 4} {
-			expectTrue(c.T, strings.Contains(c.logs.String(), fmt.Sprint(`with the same id" host=`, host)),
-				"host %d has not logged the other group:\n%s", host, c.logs.String())
+			expectTrue(c.T, c.logs.hasLine("different clusters", fmt.Sprintf(" host=%d ", host)),
+				"host %d has not logged the other cluster:\n%s", host, c.logs.String())
 		}
 		c.expectCommands(1, 1, "second")
 		restored := newDirectoryCluster(c.T, "restored", 1, 1)

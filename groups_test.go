@@ -17,13 +17,14 @@ func TestF32IdleCostGrowsWithHostPairs(t *testing.T) {
 	o := options{groupCount: 300, configure: interceptWrites(func(hostID, []byte) { writeCount.Add(1) })}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
 		c.waitForLeaders()
-		time.Sleep(2 * electionTimeout)
+		time.Sleep(3 * electionTimeout) // the catalog takes its one snapshot two election timeouts after the start
 		countSyncs := func() uint64 { return c.sumStats(func(s termraft.Stats) uint64 { return s.Syncs }) }
 		writeCount.Store(0)
 		syncCount := countSyncs()
 		time.Sleep(2 * electionTimeout)
 		const heartbeatCount = 20 * 6 // two election timeouts, six directions
 		expectTrue(t, writeCount.Load() <= 3*heartbeatCount, "idle hosts made %d network writes", writeCount.Load())
+		time.Sleep(100 * electionTimeout)
 		expectEqual(t, "syncs", countSyncs(), syncCount)
 	})
 }

@@ -20,7 +20,13 @@ func TestOfflineFunctionsUseCustomFilesystem(t *testing.T) {
 	expectEqual(t, "condition", inspectDirectory().Condition, termraft.ConditionCopied)
 	requireNoError(t, termraft.AdoptDataDirFS(sample.disk, directory))
 	expectEqual(t, "condition", inspectDirectory().Condition, termraft.ConditionIntact)
-	expectEqual(t, "tombstone", inspectDirectory().Replicas[deletedGroup-1].Tombstone, true)
-	requireNoError(t, termraft.AcceptDataLossFS(sample.disk, directory, deletedGroup))
-	expectEqual(t, "tombstone", inspectDirectory().Replicas[deletedGroup-1].Tombstone, false)
+	expectMessage(t, termraft.AcceptDataLossFS(sample.disk, directory, logOnlyGroup), "group 1 has entries")
+	syncCount := 0
+	requireNoError(t, termraft.AcceptDataLossFS(vfs.WithFaults(sample.disk, func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync {
+			syncCount++
+		}
+		return nil
+	}), directory, deletedGroup))
+	expectTrue(t, syncCount > 0, "AcceptDataLossFS has stored nothing")
 }

@@ -87,6 +87,8 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
 //
+// A group of which no survivor has any trace is forgotten, so [GroupConfig].InitialVoters creates it again, empty.
+//
 // If a peer later proves that this disk was rolled back at block level, and the recovery kept some of its groups, all
 // its replicas take new ids to protect those groups, and the recovery must be repeated.
 func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {

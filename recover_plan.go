@@ -187,6 +187,9 @@ func (p *recoveryPlanner) buildPromotion(
 	if promotion.Term, err = storage.ComputeRecoveryTerm(lastTerm, time.Time{}, p.options.UsedTerm); err != nil {
 		return promotion, err
 	}
+	if source.Group == CatalogGroupID {
+		return promotion, nil // as a learner, a lost host would be promoted before its directory is emptied
+	}
 	newest, hostID := selectNewest(replicas), source.host.HostID
 	members := slices.Concat(newest.Voters, newest.Learners)
 	var replaced HostID

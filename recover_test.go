@@ -224,14 +224,11 @@ func TestRecoverAfterBlockLevelRollback(t *testing.T) {
 func runRollbackRecovery(t *testing.T, hasKeptGroup bool) {
 	c, disk := newDirectoryCluster(t, "original", 3, 1), vfs.NewMemory()
 	c.disks[1] = disk
-	c.startHosts(1, 2, 3)
+	c.startNewCluster(1, 2, 3)
 	var expectedResetCount uint64
 	if hasKeptGroup {
 		expectedResetCount = 1
-		_, err := c.hosts[1].StartGroup(termraft.GroupConfig{
-			ID: 9, InitialVoters: []termraft.HostID{1}, StateMachine: newCommandList(),
-		})
-		c.checkError(err)
+		c.startGroup(1, 9, []termraft.HostID{1})
 	}
 	c.waitForVoters(1, 2, 3)
 	c.proposeToGroups(1, "first")
@@ -248,6 +245,9 @@ func runRollbackRecovery(t *testing.T, hasKeptGroup bool) {
 	c.wipeHosts(2, 3)
 	c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 2*int(expectedResetCount), 0)
 	c.startHosts(1, 2, 3)
+	if hasKeptGroup {
+		c.startGroup(1, 9, nil)
+	}
 	c.waitForVoters(1, 2, 3)
 	c.expectCommandsEverywhere("first")
 }
@@ -282,9 +282,10 @@ func TestRecoverPrefersCommittedEntriesToNewerTerm(t *testing.T) {
 		c.proposeToGroups(1, "second")
 		c.stopHosts(c.hostIDs...)
 		reports := c.inspectHosts(1, 2)
-		other := &reports[1].Replicas[0]
-		other.CommitIndex, other.Last.Term = 1, other.Last.Term+5
-		other.TermStarts = append(other.TermStarts[:2], termraft.Position{Index: 2, Term: other.Last.Term})
+		other := &reports[1].Replicas[1] // after the catalog
+		other.CommitIndex = 2
+		other.Last.Term += 5
+		other.TermStarts = append(other.TermStarts[:3], termraft.Position{Index: 3, Term: other.Last.Term})
 		c.expectRecovery(1, reports, []termraft.HostID{3, 4, 5}, 1, 0)
 	})
 }
@@ -299,7 +300,7 @@ func TestRecoverRefusesInconsistentInput(t *testing.T) {
 		c.stopHosts(c.hostIDs...)
 		otherCluster, unrelated := c.inspectHosts(1, 2), c.inspectHosts(1, 2)
 		otherCluster[1].ClusterID = "other"
-		unrelated[1].Replicas[0].Lineage++
+		unrelated[1].Replicas[1].Lineage++
 		files := c.readFiles(c.getDataDir(1))
 		for expected, reports := range map[string][]termraft.DataDirReport{
 			"has changed since this host's report": outdated,
@@ -340,7 +341,7 @@ func TestRecoverSurvivesCrashAtEveryOperation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, disk := newDirectoryCluster(t, "original", 3, 2), vfs.NewMemory()
 		c.disks[1] = disk
-		c.startHosts(1, 2, 3)
+		c.startNewCluster(1, 2, 3)
 		c.waitForVoters(1, 2, 3)
 		c.proposeToGroups(1, "first")
 		_, err := c.getGroup(1, 1).Snapshot(t.Context())

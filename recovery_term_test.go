@@ -74,7 +74,7 @@ func TestRestoreRefusesAClockThatIsBehindTheBackup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour)
 		c := newDirectoryCluster(t, "original", 1, 1)
-		c.startHosts(1)
+		c.startNewCluster(1)
 		c.waitForVoters(1)
 		backup = c.takeBackup(1, termraft.BackupOptions{})
 		restored, err := restoreWithUsedTerm(t, "second", backup, 0)

@@ -48,6 +48,7 @@ func startRealCluster(t *testing.T, configure func(*termraft.Config)) *realClust
 	for id := hostID(1); id <= 3; id++ {
 		c.startHost(id)
 	}
+	requireNoError(t, c.hosts[1].InitCluster(newTimeout(t, time.Minute)))
 	return c
 }
 

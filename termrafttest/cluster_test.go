@@ -256,6 +256,9 @@ func TestReportsDifferentEntries(t *testing.T) {
 		cluster := termrafttest.NewCluster(t, termrafttest.Config[*counter]{NewStateMachine: newCounter, HostCount: 1})
 		cluster.Propose(1, []byte("first"))
 		cluster.WipeHost(1)
+		if err := cluster.GetHost(1).InitCluster(context.Background()); err != nil {
+			t.Fatalf("InitCluster: %v", err)
+		}
 		cluster.Propose(1, []byte("other"))
 	}, "replicas of group 1 diverge", `"first"`, `"other"`)
 }

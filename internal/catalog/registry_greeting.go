@@ -43,7 +43,8 @@ func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
 	switch peer := r.content.Peers[host]; {
 	case g.Incarnation != r.incarnation && g.Incarnation != 0 && r.incarnation != 0:
 		return fmt.Errorf("hosts %d and %d belong to different clusters with the same cluster id "+
-			"(incarnations %x and %x); stop the retired host, or empty its data directory",
+			"(incarnations %x and %x); stop the retired host, or empty its data directory; "+
+			"it may have the only copy of its data, which backup --allow-stale (BackupOptions.AllowStale) saves",
 			host, r.config.Host, g.Incarnation, r.incarnation)
 	case peer.IsDecommissioned:
 		return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)

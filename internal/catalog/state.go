@@ -19,9 +19,9 @@ type State struct {
 	mutex    sync.Mutex
 	stateContent
 	// groupsByHost holds the groups whose records concern each host, or once did. replicaCounts counts the records that
-	// list each host as a member. Both follow from the records.
-	groupsByHost  map[wire.HostID]map[wire.GroupID]bool
-	replicaCounts map[wire.HostID]int
+	// list each host as a member, and voterCounts those that list it as a voter. All follow from the records.
+	groupsByHost               map[wire.HostID]map[wire.GroupID]bool
+	replicaCounts, voterCounts map[wire.HostID]int
 }
 
 // allHosts is the key in groupsByHost of the records that concern every host.
@@ -134,6 +134,7 @@ func (s *State) replaceContent(content stateContent) {
 	s.stateContent = content
 	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}
 	s.replicaCounts = map[wire.HostID]int{}
+	s.voterCounts = map[wire.HostID]int{}
 	for _, record := range s.Groups {
 		s.indexGroup(record)
 	}

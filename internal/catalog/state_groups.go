@@ -20,6 +20,9 @@ func (s *State) putGroup(record GroupRecord) {
 	record.Version = s.Version
 	s.Groups[record.ID] = &record
 	s.indexGroup(&record)
+	for _, host := range previous.Voters {
+		s.voterCounts[host]--
+	}
 	for _, host := range previous.ListHosts() {
 		s.replicaCounts[host]--
 		if s.replicaCounts[host] == 0 && record.State == GroupCreated {
@@ -32,6 +35,9 @@ func (s *State) putGroup(record GroupRecord) {
 }
 
 func (s *State) indexGroup(record *GroupRecord) {
+	for _, host := range record.Voters {
+		s.voterCounts[host]++
+	}
 	hosts := record.ListHosts()
 	for _, host := range hosts {
 		s.replicaCounts[host]++

@@ -106,7 +106,7 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 	for _, id := range slices.Sorted(maps.Keys(s.Hosts)) {
 		record := s.Hosts[id]
 		candidates = append(candidates, voterCandidate{
-			host: id, zone: record.Zone, hasReplicas: s.replicaCounts[id] > 0, isActive: record.State == HostActive,
+			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0, isActive: record.State == HostActive,
 			mustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
 		})
 	}

@@ -17,7 +17,8 @@ const silentVoterTimeouts, silentLearnerTimeouts = 60, 3
 type voterCandidate struct {
 	host wire.HostID
 	zone string
-	// A host without replicas may be a spare that is switched off without notice, so the catalog does not move to it.
+	// hasReplicas says that the host votes in a group. Any other may be a spare that is switched off without notice, or
+	// a lost host that has yet to be emptied, so the catalog does not move to it.
 	hasReplicas                   bool
 	isActive, isSilent, mustLeave bool
 }
