@@ -42,11 +42,9 @@ const (
 type RecoveryPlan struct {
 	HostID    HostID    `json:"host_id"`
 	Condition Condition `json:"condition"`
-	// Groups holds the program's groups, in ascending order.
+	// Groups ascends by id. It includes the host's replica of the catalog, as [CatalogGroupID]. That is kept, even
+	// without a majority, if Reports lacks a surviving member; [Host.RebuildCatalog] then replaces it.
 	Groups []GroupRecovery `json:"groups"`
-	// Catalog is nil unless the host has a replica of the catalog. That is kept, even without a majority, if Reports
-	// lacks a surviving member; [Host.RebuildCatalog] then replaces it.
-	Catalog *GroupRecovery `json:"catalog,omitempty"`
 }
 
 // GroupRecovery is the part of a [RecoveryPlan] for one group.
@@ -121,17 +119,13 @@ func (o *RecoveryOptions) buildPlan() (RecoveryPlan, *storage.Recovery, error) {
 		return RecoveryPlan{}, nil, err
 	}
 	planner := newRecoveryPlanner(o, &own)
-	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: []GroupRecovery{}}
+	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: make([]GroupRecovery, len(own.Replicas))}
 	var catalogErr error
 	for i := range own.Replicas {
-		switch group, err := planner.planGroup(&own.Replicas[i]); {
-		case group.Replica.Group == CatalogGroupID:
-			plan.Catalog = &group
+		if plan.Groups[i], err = planner.planGroup(&own.Replicas[i]); own.Replicas[i].Group == CatalogGroupID {
 			catalogErr = err
-		case err != nil:
-			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", group.Replica.Group, err)
-		default:
-			plan.Groups = append(plan.Groups, group)
+		} else if err != nil {
+			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
 		}
 	}
 	// The recovery of a group must not require stopping a host that is only a member of the catalog.

@@ -16,6 +16,13 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// removeCatalog leaves only the program's groups in plan.
+func removeCatalog(plan *termraft.RecoveryPlan) {
+	plan.Groups = slices.DeleteFunc(plan.Groups, func(group termraft.GroupRecovery) bool {
+		return group.Replica.Group == termraft.CatalogGroupID
+	})
+}
+
 func (c *directoryCluster) recoverHost(
 	id termraft.HostID, reports []termraft.DataDirReport, lostHosts ...termraft.HostID,
 ) (*termraft.RecoveryPlan, error) {
@@ -32,6 +39,7 @@ func (c *directoryCluster) expectRecovery(
 	c.Helper()
 	plan, err := c.recoverHost(id, reports, lostHosts...)
 	c.checkError(err)
+	removeCatalog(plan)
 	actual := [2]int{plan.CountActions(termraft.RecoveryPromote), plan.CountActions(termraft.RecoveryDiscard)}
 	if expected := [2]int{promoteCount, discardCount}; actual != expected {
 		c.Fatalf("host %d promotes and discards %v replicas, expected %v", id, actual, expected)
@@ -59,6 +67,7 @@ func TestRecoverRegrowsManyGroupsFromOneSurvivor(t *testing.T) {
 		files := c.readFiles(options.DataDir)
 		plan, err := termraft.PlanRecovery(options)
 		c.checkError(err)
+		removeCatalog(&plan)
 		if plan.CountActions(termraft.RecoveryPromote) != 300 || !maps.Equal(files, c.readFiles(options.DataDir)) {
 			c.Fatal("PlanRecovery must promote 300 groups and change no file")
 		}
