@@ -18,12 +18,14 @@ type ProblemKind string
 // The kinds of problems.
 const (
 	ProblemDisk           ProblemKind = "disk"
+	ProblemCertificate    ProblemKind = "certificate"
 	ProblemLeaderless     ProblemKind = "leaderless"
 	ProblemReplicaError   ProblemKind = "replica_error"
 	ProblemAtRisk         ProblemKind = "at_risk"
 	ProblemUnsafeToStop   ProblemKind = "unsafe_to_stop"
 	ProblemUnreachable    ProblemKind = "unreachable"
 	ProblemMissingAddress ProblemKind = "missing_address"
+	ProblemRenewalDue     ProblemKind = "renewal_due"
 	ProblemJobStuck       ProblemKind = "job_stuck"
 	ProblemJobFailing     ProblemKind = "job_failing"
 	ProblemRecovering     ProblemKind = "recovering"
@@ -43,12 +45,14 @@ type problemClass struct {
 // problemClasses is in the order of presentation.
 var problemClasses = []problemClass{
 	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
+	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
 	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
 	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
 	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},
 	{ProblemMissingAddress, SeverityWarning, "Set the address here, and add it to this host's configuration."},
+	{ProblemRenewalDue, SeverityWarning, "Renew the certificate, or replace the authority. No restart is needed."},
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
 	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host."},

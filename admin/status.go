@@ -139,6 +139,7 @@ func newStatusBuilder(host *termraft.Host) *statusBuilder {
 		b.getHost(id).Address = address
 	}
 	b.getHost(host.ID()).State = "self"
+	b.diagnoseCertificate(stats.Certificate)
 	if stats.DiskErr != nil {
 		b.problems.addFinding(finding{ProblemDisk, "Writes to this host's disk fail or stall", stats.DiskErr}, 0)
 	}
