@@ -43,6 +43,8 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 	for pattern, serve := range map[string]handlerFunc{
 		"GET /{$}":              h.servePage,
 		"GET /api/status":       h.serveStatus,
+		"GET /api/cluster":      h.serveCluster,
+		"GET /api/location":     h.serveLocation,
 		"GET /api/ready":        h.newCheckHandler(host.WaitReady),
 		"GET /api/safe-to-stop": h.newCheckHandler(host.CheckSafeToStop),
 		"POST /{$}":             h.servePageChange,
@@ -76,6 +78,7 @@ func (f handlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Request
 var (
 	errInvalidRequest = errors.New("invalid request")
 	errNotFound       = errors.New("not found")
+	errRefused        = errors.New("refused")
 )
 
 func getStatusCode(err error) int {
@@ -84,6 +87,8 @@ func getStatusCode(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, errNotFound):
 		return http.StatusNotFound
+	case errors.Is(err, errRefused):
+		return http.StatusConflict
 	}
 	return http.StatusServiceUnavailable
 }

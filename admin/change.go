@@ -26,6 +26,15 @@ const (
 	ActionSetPeerAddress Action = "set-peer-address"
 	ActionDrain          Action = "drain"
 	ActionUndrain        Action = "undrain"
+
+	ActionInitCluster       Action = "init-cluster"
+	ActionCreateGroup       Action = "create-group"
+	ActionDestroyGroup      Action = "destroy-group"
+	ActionDeclareHostLost   Action = "declare-host-lost"
+	ActionDecommissionHost  Action = "decommission-host"
+	ActionRemovePeerAddress Action = "remove-peer-address"
+	ActionRebuildCatalog    Action = "rebuild-catalog"
+	ActionFinalizeUpgrade   Action = "finalize-upgrade"
 )
 
 // parametersByAction lists each action's parameters other than "timeout".
@@ -40,6 +49,15 @@ var parametersByAction = map[Action][]string{
 	ActionSetPeerAddress: {"host", "address"},
 	ActionDrain:          {},
 	ActionUndrain:        {},
+
+	ActionInitCluster:       {},
+	ActionCreateGroup:       {"group", "voters"},
+	ActionDestroyGroup:      {"group", "force"},
+	ActionDeclareHostLost:   {"host"},
+	ActionDecommissionHost:  {"host"},
+	ActionRemovePeerAddress: {"host"},
+	ActionRebuildCatalog:    {},
+	ActionFinalizeUpgrade:   {},
 }
 
 const defaultChangeTimeout = time.Minute
@@ -49,6 +67,8 @@ type change struct {
 	action            Action
 	groups            []termraft.GroupID
 	isAllGroups       bool
+	group             termraft.GroupID
+	voters            []termraft.HostID
 	host, replacement termraft.HostID
 	address           string
 	shouldWait, force bool
@@ -73,6 +93,12 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	}
 	if slices.Contains(names, "host") {
 		c.host = p.getRequiredHost("host")
+	}
+	if slices.Contains(names, "group") {
+		c.group = p.getRequiredGroup()
+	}
+	if slices.Contains(names, "voters") {
+		c.voters = p.getVoters()
 	}
 	if action == ActionReplaceMember {
 		if c.replacement = p.getRequiredHost("replacement"); c.replacement == c.host {
@@ -119,6 +145,9 @@ func (h *handler) runRequest(request *http.Request, action Action, extraNames ..
 }
 
 func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult) error {
+	if clusterCalls[c.action] != nil {
+		return h.changeCluster(ctx, c)
+	}
 	switch c.action {
 	case ActionSetPeerAddress:
 		if err := h.host.SetPeerAddress(c.host, c.address); err != nil {

@@ -35,7 +35,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(h.checkHostKnown(c.host), h.checkHostKnown(c.replacement)); err != nil {
+	if err := errors.Join(h.checkHostKnown(ctx, c.host), h.checkHostKnown(ctx, c.replacement)); err != nil {
 		if len(targets) == 0 {
 			return fmt.Errorf("%w: %w", errNotFound, err)
 		}
@@ -70,10 +70,10 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	return nil
 }
 
-// checkHostKnown refuses an id other than zero that is neither in the address book nor a member of any group. The
-// library's changes are idempotent, so they succeed for a mistyped id. A removed member stays in the address book, so a
-// finished change can be repeated.
-func (h *handler) checkHostKnown(id termraft.HostID) error {
+// checkHostKnown refuses an id other than zero that is not in the address book, in a group or in the catalog. The
+// library's changes are idempotent, so they succeed for a mistyped id. A removed member stays in the catalog, so a
+// finished change can be repeated. The catalog is asked last, so that a change of members works without it.
+func (h *handler) checkHostKnown(ctx context.Context, id termraft.HostID) error {
 	hasMember := func(group *termraft.Group) bool {
 		_, isMember := health.FindMember(new(group.Status()), id)
 		return isMember
@@ -81,7 +81,12 @@ func (h *handler) checkHostKnown(id termraft.HostID) error {
 	if id == 0 || id == h.host.ID() || h.host.Info().Peers[id] != "" || slices.ContainsFunc(h.host.Groups(), hasMember) {
 		return nil
 	}
-	return fmt.Errorf("host %d is unknown: host %d has it neither as a member nor in its address book", id, h.host.ID())
+	cluster, err := h.host.DescribeCluster(ctx)
+	if err != nil || slices.ContainsFunc(cluster.Hosts, func(host termraft.ClusterHost) bool { return host.ID == id }) {
+		return err
+	}
+	return fmt.Errorf("host %d is unknown: host %d finds it in no group, nor in its address book or the catalog",
+		id, h.host.ID())
 }
 
 // addTargets merges the failures whose messages differ only in the group id.

@@ -73,12 +73,28 @@ func (p *parameters) getUint(name string, defaultValue uint64) uint64 {
 	return value
 }
 
-func (p *parameters) getRequiredHost(name string) termraft.HostID {
-	id, err := input.ParseDecimal[termraft.HostID](p.getString(name))
-	if err != nil || id == 0 {
-		p.rejectValue(name, "a positive host id")
+func (p *parameters) getPositiveUint(name, expected string) uint64 {
+	value, err := input.ParseDecimal[uint64](p.getString(name))
+	if err != nil || value == 0 {
+		p.rejectValue(name, expected)
 	}
-	return id
+	return value
+}
+
+func (p *parameters) getRequiredHost(name string) termraft.HostID {
+	return termraft.HostID(p.getPositiveUint(name, "a positive host id"))
+}
+
+func (p *parameters) getRequiredGroup() termraft.GroupID {
+	return termraft.GroupID(p.getPositiveUint("group", "a positive group id"))
+}
+
+func (p *parameters) getVoters() []termraft.HostID {
+	ids, err := input.ParseDecimalList[termraft.HostID](p.getString("voters"))
+	if err != nil || slices.Contains(ids, 0) {
+		p.rejectValue("voters", "positive host ids separated by commas or white space")
+	}
+	return ids
 }
 
 func (p *parameters) getTimeout(defaultValue time.Duration) time.Duration {

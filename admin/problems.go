@@ -34,6 +34,10 @@ const (
 	ProblemLearner        ProblemKind = "learner"
 	ProblemRemoved        ProblemKind = "removed"
 	ProblemStopped        ProblemKind = "stopped"
+
+	ProblemNotInitialized    ProblemKind = "not_initialized"
+	ProblemCatalogNoMajority ProblemKind = "catalog_no_majority"
+	ProblemCatalogFilling    ProblemKind = "catalog_filling"
 )
 
 type problemClass struct {
@@ -46,12 +50,15 @@ type problemClass struct {
 var problemClasses = []problemClass{
 	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
 	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
+	{ProblemNotInitialized, SeverityCritical, "Initialize only a new cluster. Otherwise check the volumes and peers."},
 	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
 	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
+	{ProblemCatalogNoMajority, SeverityWarning, "Groups keep serving. Restart its hosts, or rebuild a lost catalog."},
+	{ProblemCatalogFilling, SeverityWarning, "Groups keep serving. Start the awaited hosts, or declare them lost."},
 	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},
-	{ProblemMissingAddress, SeverityWarning, "Set the address here, and add it to this host's configuration."},
+	{ProblemMissingAddress, SeverityWarning, "Start that host, or set its address here."},
 	{ProblemRenewalDue, SeverityWarning, "Renew the certificate, or replace the authority. No restart is needed."},
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},

@@ -68,13 +68,7 @@ type statusBuilder struct {
 // buildStatus reads the published state of every group. It lists the groups that have problems first.
 func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
 	groups := host.Groups()
-	wasLeaderless := findLeaderless(ctx, groups, host.Info().ElectionTimeout/2)
-	drainFindings := diagnoseDrainedHost(ctx, host)
-	b := newStatusBuilder(host)
-	for _, f := range drainFindings {
-		b.problems.addFinding(f, 0)
-	}
-	b.wasLeaderless = wasLeaderless
+	b := diagnoseHost(ctx, host, groups)
 	var rows []*groupRow
 	for _, group := range groups {
 		if row := b.addGroup(group); q.matchGroup(row) {
@@ -104,6 +98,23 @@ func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
 	status.Problems = b.problems.listProblems()
 	status.Healthy = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityInfo
 	return status
+}
+
+// diagnoseHost runs the checks that may wait, and returns a builder with their results.
+func diagnoseHost(ctx context.Context, host *termraft.Host, groups []*termraft.Group) *statusBuilder {
+	timeout := host.Info().ElectionTimeout / 2
+	wasLeaderless := make(chan map[termraft.GroupID]bool, 1)
+	go func() { wasLeaderless <- findLeaderless(ctx, groups, timeout) }()
+	catalog, findings := diagnoseCatalog(ctx, host, timeout)
+	leaderlessGroups := <-wasLeaderless
+	findings = append(findings, diagnoseDrainedHost(ctx, host)...)
+	b := newStatusBuilder(host)
+	b.wasLeaderless = leaderlessGroups
+	b.status.Catalog = catalog
+	for _, f := range findings {
+		b.problems.addFinding(f, 0)
+	}
+	return b
 }
 
 // findLeaderless returns the groups that know no leader for the whole duration. Among thousands of groups some are

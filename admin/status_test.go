@@ -64,7 +64,7 @@ func TestStatusExplainsLostHosts(t *testing.T) {
 			t.Fatalf("the hosts are %+v", status.Hosts)
 		}
 		cluster.CrashHost(2)
-		waitForProblems(t, cluster, 1, "leaderless:12")
+		waitForProblems(t, cluster, 1, "leaderless:12 catalog_no_majority:0")
 		cluster.StartHost(2)
 		cluster.StartHost(3)
 		waitForProblems(t, cluster, 1, "")

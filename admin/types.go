@@ -15,8 +15,9 @@ type Status struct {
 	AppVersion uint64          `json:"app_version"`
 	Time       time.Time       `json:"time"`
 	// Healthy says that no problem has a severity above SeverityInfo.
-	Healthy  bool `json:"healthy"`
-	Draining bool `json:"draining"`
+	Healthy  bool    `json:"healthy"`
+	Draining bool    `json:"draining"`
+	Catalog  Catalog `json:"catalog"`
 	// Problems is ordered by severity, the most severe first.
 	Problems    []Problem `json:"problems"`
 	GroupCount  int       `json:"group_count"`
@@ -29,6 +30,23 @@ type Status struct {
 	// MatchCount counts the groups that match the query's filters, and Groups is the requested page of them.
 	MatchCount int     `json:"match_count"`
 	Groups     []Group `json:"groups"`
+}
+
+// Catalog is one host's view of the catalog.
+type Catalog struct {
+	// State is "not_initialized", "no_majority", "filling" or "available".
+	State string `json:"state"`
+	// Voters is empty unless the catalog has answered during the request.
+	Voters []termraft.HostID `json:"voters,omitempty"`
+}
+
+// String returns the state in words, followed by the voters in parentheses.
+func (c Catalog) String() string {
+	text := strings.ReplaceAll(c.State, "_", " ")
+	if len(c.Voters) == 0 {
+		return text
+	}
+	return fmt.Sprintf("%s (%s)", text, strings.Trim(fmt.Sprint(c.Voters), "[]"))
 }
 
 // Severity ranks problems.

@@ -30,6 +30,20 @@ groups:
         annotations:
           summary: "{{ $value }} replicas do not serve or lead on {{ $labels.instance }}"
           description: The status page and the log have the error.
+      - alert: TermraftNotInitialized
+        expr: termraft_initialized == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has not joined an initialized cluster"
+          description: Initialize only a new cluster. Otherwise check the volumes and peers.
+      - alert: TermraftCatalogUnusable
+        expr: termraft_catalog_no_majority + termraft_catalog_filling > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No group can be created through {{ $labels.instance }}"
+          description: Existing groups keep serving. The status page names the hosts that the catalog needs.
       - alert: TermraftGroupsDegraded
         expr: termraft_degraded_groups > 0
         for: 10m

@@ -27,6 +27,7 @@ type Options struct {
 // hostSample is the input of one scrape.
 type hostSample struct {
 	termraft.Stats
+	catalog                                           health.CatalogState
 	leaderless, degraded, atRisk, recovering, failing int
 	maxApplyLag, maxReplicationLag                    uint64
 }
@@ -94,6 +95,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	sample, electionTimeout := hostSample{Stats: c.host.Stats()}, c.host.Info().ElectionTimeout
+	sample.catalog = health.GetCatalogState(c.host.GetCatalogStatus())
 	for _, group := range c.host.Groups() {
 		replica := health.Inspect(group, c.host.ID(), electionTimeout)
 		sample.addReplica(&replica)

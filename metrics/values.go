@@ -51,6 +51,13 @@ func listHostValues(s *hostSample) []value {
 		newGauge("max_replication_lag_entries", s.maxReplicationLag,
 			"Most committed entries that a reachable member of a group led here lacks."),
 
+		newGauge("initialized", convertBool(s.catalog != health.CatalogNotInitialized),
+			"1 once the host has joined an initialized cluster."),
+		newGauge("catalog_no_majority", convertBool(s.catalog == health.CatalogNoMajority),
+			"1 while the host knows that no majority of the catalog answers it."),
+		newGauge("catalog_filling", convertBool(s.catalog == health.CatalogFilling),
+			"1 while a new catalog waits for hosts to report their groups."),
+
 		newGauge("stuck_jobs", s.StuckJobs, "Leader jobs that ignore their cancellation."),
 		newCounter("job_failures_total", s.JobFailures, "Runs of leader jobs that have failed."),
 

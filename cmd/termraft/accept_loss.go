@@ -11,14 +11,15 @@ import (
 
 func newAcceptLossCommand() *cobra.Command {
 	var flags offlineFlags
-	var groups []uint
+	var groups []termraft.GroupID
 	command := &cobra.Command{
 		Use:   "accept-loss --data-dir DIR",
 		Short: "Let a host that has lost data form groups again, empty",
-		Long: `Let a stopped host that has lost data form groups again.
+		Long: `Let the next run of a stopped host create lost groups again, EMPTY.
 
-Such a host cannot tell a new group from one that it has lost, so it forms none. After this command,
-a lost group that no other host has starts again EMPTY. To keep its data, use "termraft restore".
+This concerns each group that the host starts as an initial voter, and of which every member reports
+that it has no data. To keep a group's data, use "termraft restore". "termraft groups destroy --force"
+and "termraft groups create" do the same for one group, without a restart.
 
 Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 		Example: `  termraft accept-loss --data-dir host-1
@@ -27,16 +28,13 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 		RunE: func(command *cobra.Command, _ []string) error { return runAcceptLoss(command, &flags, groups) },
 	}
 	flags.addTo(command)
-	command.Flags().UintSliceVar(&groups, "tombstones", nil, "`IDs` of groups that may form despite their tombstone")
+	command.Flags().Var(newDecimalListValue(&groups), "tombstones",
+		"`IDs` of groups that may form despite their tombstone")
 	return command
 }
 
-func runAcceptLoss(command *cobra.Command, flags *offlineFlags, groups []uint) error {
-	ids := make([]termraft.GroupID, len(groups))
-	for i, id := range groups {
-		ids[i] = termraft.GroupID(id)
-	}
-	if err := termraft.AcceptDataLoss(flags.dataDirectory, ids...); err != nil {
+func runAcceptLoss(command *cobra.Command, flags *offlineFlags, groups []termraft.GroupID) error {
+	if err := termraft.AcceptDataLoss(flags.dataDirectory, groups...); err != nil {
 		return err
 	}
 	report, err := termraft.InspectDataDir(flags.dataDirectory)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/input"
@@ -147,8 +148,13 @@ func (c *adminClient) sendRequest(
 	return nil, errors.Join(&responseError{c.baseURL.Host, response.StatusCode, text}, err, response.Body.Close())
 }
 
+// adminResult lists the JSON responses of package admin.
+type adminResult interface {
+	admin.Status | admin.CheckResult | admin.ChangeResult | termraft.ClusterStatus | termraft.GroupLocation
+}
+
 // callJSON decodes the result of an endpoint. A positive wait is the time that the host may take.
-func callJSON[T admin.Status | admin.CheckResult | admin.ChangeResult](
+func callJSON[T adminResult](
 	ctx context.Context, client *adminClient, method, endpoint string, parameters url.Values, wait time.Duration,
 ) (*T, error) {
 	if wait > 0 {

@@ -45,6 +45,7 @@ type groupChange struct {
 	// joining is the host whose address every member needs, and leaving the host that need not be contacted.
 	joining, leaving termraft.HostID
 	newLeader        termraft.HostID
+	shouldWait       bool
 }
 
 // changeReport is the output of a groupChange.
@@ -63,30 +64,36 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	if err := errors.Join(c.checkHosts(statuses), checkGroupsFound(statuses, c.selection.ids)); err != nil {
+	err = errors.Join(c.checkHosts(command.Context(), clients[0], statuses), checkGroupsFound(statuses, c.selection.ids))
+	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	report := changeReport{Results: []*admin.ChangeResult{}}
 	if c.selection.isAll {
 		report.UncontactedHosts = c.listUncontactedHosts(statuses)
 	}
+	deadline := time.Now().Add(c.flags.timeout)
 	err = c.sendRequests(command.Context(), clients, statuses, &report)
-	return errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
+	err = errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
+	if err == nil && c.shouldWait && c.selection.isAll && c.leaving != 0 {
+		return waitForCatalogMove(command, clients, c.leaving, deadline)
+	}
+	return err
 }
 
 // checkHosts refuses hosts of different clusters, a new member that one of the hosts could not reach, an unknown host,
 // and a new leader that votes nowhere.
-func (c *groupChange) checkHosts(statuses []*admin.Status) error {
+func (c *groupChange) checkHosts(ctx context.Context, client *adminClient, statuses []*admin.Status) error {
+	if err := checkSameCluster(statuses); err != nil {
+		return err
+	}
 	for _, status := range statuses {
-		if status.ClusterID != statuses[0].ClusterID {
-			return fmt.Errorf("--address lists hosts of clusters %q and %q", statuses[0].ClusterID, status.ClusterID)
-		}
 		if c.joining != 0 && c.joining != status.HostID && findHost(status, c.joining).Address == "" {
-			return fmt.Errorf(`host %d has no address for host %d; run "termraft members set-address %[2]d HOST:PORT" `+
-				"for every host first", status.HostID, c.joining)
+			return fmt.Errorf(`host %d has no address for host %d; start host %[2]d, or run `+
+				`"termraft members set-address %[2]d HOST:PORT" for every host`, status.HostID, c.joining)
 		}
 	}
-	if err := checkHostKnown(statuses, c.getExistingHost()); err != nil {
+	if err := checkHostKnown(ctx, client, statuses, c.getExistingHost()); err != nil {
 		return err
 	}
 	hasVoter := func(status *admin.Status) bool { return findHost(status, c.newLeader).VoterCount > 0 }
@@ -141,7 +148,7 @@ func (c *groupChange) sendRequests(
 // of hosts that may still be asked for each group of --group, and is decremented for the selected groups.
 func (c *groupChange) formatSelection(status *admin.Status, attempts map[termraft.GroupID]int) string {
 	if c.selection.isAll {
-		if checkHostKnown([]*admin.Status{status}, c.getExistingHost()) != nil {
+		if id := c.getExistingHost(); findHost(status, id).ID != id {
 			return ""
 		}
 		return "all"

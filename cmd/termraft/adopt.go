@@ -45,6 +45,6 @@ func runAdopt(command *cobra.Command, flags *offlineFlags) error {
 	}
 	return flags.printResult(command, report, func(output *strings.Builder) {
 		fmt.Fprintf(output, "Adopted %s as host %d of cluster %q, with %d groups.\n",
-			flags.dataDirectory, report.HostID, report.ClusterID, len(report.Replicas))
+			flags.dataDirectory, report.HostID, report.ClusterID, countStoredGroups(&report))
 	})
 }

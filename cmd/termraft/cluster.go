@@ -8,7 +8,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,8 +37,9 @@ func newClusterCommand() *cobra.Command {
 		Short: "Run the reference scheduler as five processes on loopback",
 		Long: `Run the reference scheduler as five "termraft serve" processes on loopback, until Ctrl-C.
 
-The data is kept across runs. A host that exits is restarted after --restart-delay. If all five
-are down at once, the command exits with an error.`,
+If none of the five data directories exists, the command initializes a new cluster. The data is kept
+across runs. A host that exits is restarted after --restart-delay. If all five are down at once,
+the command exits with an error.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runCluster(command, &f) },
 	}
@@ -61,15 +64,22 @@ func runCluster(command *cobra.Command, flags *clusterFlags) error {
 		flags: flags, hosts: hosts, output: command.OutOrStdout(), logOutput: command.ErrOrStderr(),
 		events: make(chan hostProcessEvent),
 	}
-	return supervisor.runHosts(command.Context())
+	return supervisor.runHosts(command.Context(), !slices.ContainsFunc(hosts, (*clusterHost).hasDataDirectory))
 }
 
 // clusterHost is one host of `termraft cluster`, across its restarts.
 type clusterHost struct {
 	id                         int
 	httpAddress, clientAddress string
+	dataDirectory              string
 	arguments                  []string
 	processID                  int
+}
+
+// hasDataDirectory also counts an empty directory, which may be the mount point of a missing volume.
+func (h *clusterHost) hasDataDirectory() bool {
+	_, err := os.Lstat(h.dataDirectory)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost, error) {
@@ -84,6 +94,7 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 			hosts,
 			&clusterHost{
 				id:            index + 1,
+				dataDirectory: filepath.Join(flags.dataDirectory, fmt.Sprint("host-", index+1)),
 				httpAddress:   addresses[index],
 				clientAddress: addresses[clusterHostCount+index],
 			},
@@ -93,7 +104,7 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 	for _, host := range hosts {
 		host.arguments = append([]string{
 			"serve", fmt.Sprint("--id=", host.id), "--peers=" + strings.Join(peers, ","),
-			"--data-dir=" + filepath.Join(flags.dataDirectory, fmt.Sprint("host-", host.id)),
+			"--data-dir=" + host.dataDirectory,
 			"--http-address=" + host.httpAddress, "--client-address=" + host.clientAddress, "--stop-on-stdin-close",
 		}, flags.formatArguments()...)
 	}

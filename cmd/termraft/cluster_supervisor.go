@@ -36,8 +36,8 @@ type clusterSupervisor struct {
 	events            chan hostProcessEvent
 }
 
-// runHosts returns after every process has exited.
-func (s *clusterSupervisor) runHosts(ctx context.Context) error {
+// runHosts returns after every process has exited. It initializes the cluster if isNew is set.
+func (s *clusterSupervisor) runHosts(ctx context.Context, isNew bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var processes sync.WaitGroup
 	defer processes.Wait()
@@ -45,6 +45,24 @@ func (s *clusterSupervisor) runHosts(ctx context.Context) error {
 	for _, host := range s.hosts {
 		processes.Go(func() { s.superviseHost(ctx, host) })
 	}
+	initResult := make(chan error, 1)
+	if isNew {
+		processes.Go(func() { initResult <- s.initializeHosts(ctx) })
+	}
+	return s.handleEvents(ctx, initResult)
+}
+
+func (s *clusterSupervisor) initializeHosts(ctx context.Context) error {
+	flags := adminFlags{timeout: defaultInitTimeout}
+	for _, host := range s.hosts {
+		flags.addresses = append(flags.addresses, host.httpAddress)
+	}
+	_, err := initializeCluster(ctx, flags)
+	return err
+}
+
+// handleEvents reports the states of the hosts, until ctx is done or the cluster has failed.
+func (s *clusterSupervisor) handleEvents(ctx context.Context, initResult <-chan error) error {
 	runningCount, readyCount := 0, 0
 	for {
 		var event hostProcessEvent
@@ -52,6 +70,11 @@ func (s *clusterSupervisor) runHosts(ctx context.Context) error {
 		case <-ctx.Done():
 			_, _ = fmt.Fprintf(s.output, "Stopping. Data stays in %s.\n", s.flags.dataDirectory)
 			return nil
+		case err := <-initResult:
+			if err != nil && ctx.Err() == nil {
+				return fmt.Errorf("initialize the cluster: %w", err)
+			}
+			continue
 		case event = <-s.events:
 		}
 		host, isStarting := event.host, readyCount < len(s.hosts)

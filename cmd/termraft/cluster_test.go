@@ -22,9 +22,13 @@ type runningCluster struct {
 	urls       []string
 }
 
+func formatBasePortFlag(firstHTTPAddress string) string {
+	return fmt.Sprint("--base-port=", netip.MustParseAddrPort(firstHTTPAddress).Port()-1)
+}
+
 func startCluster(t *testing.T, arguments ...string) *runningCluster {
 	// Clusters that choose their own ports at the same time can choose the same ones.
-	basePort := fmt.Sprint("--base-port=", netip.MustParseAddrPort(reserveAddresses(t)[0]).Port()-1)
+	basePort := formatBasePortFlag(reserveAddresses(t)[0])
 	cluster := &runningCluster{
 		backgroundProcess: startBackgroundProcess(t, append([]string{"cluster", basePort}, arguments...)...),
 	}

@@ -26,9 +26,6 @@ func parseFlag(t *testing.T, commandLine string, values ...string) (string, erro
 // listFlags returns "COMMAND --FLAG" for each flag below parent whose type matches typePattern.
 func listFlags(parent *cobra.Command, typePattern string) (lines []string) {
 	for _, command := range parent.Commands() {
-		if command.Name() == "accept-loss" { // --tombstones still uses the type of package pflag
-			continue
-		}
 		usage := command.LocalFlags().FlagUsages()
 		for _, match := range regexp.MustCompile(`(?m)^ +(?:-., )?--(\S+)`).FindAllStringSubmatch(usage, -1) {
 			if regexp.MustCompile(typePattern).MatchString(command.Flag(match[1]).Value.Type()) {

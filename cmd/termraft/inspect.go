@@ -43,7 +43,7 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 	}
 	for i := range report.Replicas {
 		if replica := &report.Replicas[i]; replica.SnapshotError != "" {
-			return attentionError{fmt.Errorf("the snapshot of group %d is unreadable", replica.Group)}
+			return attentionError{fmt.Errorf("the snapshot of group %s is unreadable", formatGroupID(replica.Group))}
 		}
 	}
 	return nil
@@ -51,7 +51,8 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 
 func printDataDirReport(output *strings.Builder, report *termraft.DataDirReport) {
 	fmt.Fprintf(output, "Host %d of cluster %q: %s, format version %d, %d groups, %d bytes of log files\n",
-		report.HostID, report.ClusterID, report.Condition, report.FormatVersion, len(report.Replicas), report.LogBytes)
+		report.HostID, report.ClusterID, report.Condition, report.FormatVersion, countStoredGroups(report),
+		report.LogBytes)
 	for _, finding := range report.Findings {
 		fmt.Fprintln(output, "  finding:", finding)
 	}
@@ -61,10 +62,18 @@ func printDataDirReport(output *strings.Builder, report *termraft.DataDirReport)
 	fmt.Fprintln(output, "\nGROUP\tLINEAGE\tTERM\tSNAPSHOT\tCOMMIT\tLAST\tLAST TERM\tVOTERS\tLEARNERS\tSTATE")
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
-		fmt.Fprintf(output, "%d\t%016x\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\n", r.Group, r.Lineage, r.Term, r.SnapshotIndex,
-			r.CommitIndex, r.Last.Index, r.Last.Term, formatStoredMembers(r.Voters), formatStoredMembers(r.Learners),
-			describeStoredState(r, report.HostID))
+		fmt.Fprintf(output, "%s\t%016x\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t%s\n", formatGroupID(r.Group), r.Lineage, r.Term,
+			r.SnapshotIndex, r.CommitIndex, r.Last.Index, r.Last.Term, formatStoredMembers(r.Voters),
+			formatStoredMembers(r.Learners), describeStoredState(r, report.HostID))
 	}
+}
+
+// countStoredGroups counts the replicas other than the catalog's.
+func countStoredGroups(report *termraft.DataDirReport) int {
+	if len(report.Replicas) > 0 && report.Replicas[0].Group == termraft.CatalogGroupID {
+		return len(report.Replicas) - 1
+	}
+	return len(report.Replicas)
 }
 
 func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) string {
@@ -75,6 +84,8 @@ func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) 
 		return "tombstone"
 	case replica.Last.Index == 0:
 		return "empty"
+	case replica.Removed:
+		return "removed"
 	case len(replica.OutgoingVoters) > 0:
 		return "changing from voters " + formatStoredMembers(replica.OutgoingVoters)
 	case slices.Contains(replica.Voters, termraft.MemberReport{HostID: host, ReplicaID: replica.ReplicaID}):

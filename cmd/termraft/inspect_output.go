@@ -66,6 +66,14 @@ func (f *offlineFlags) addTo(command *cobra.Command) {
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("data-dir"), command.MarkFlagDirname("data-dir")))
 }
 
+// formatGroupID returns the decimal id, or "catalog".
+func formatGroupID(id termraft.GroupID) string {
+	if id == termraft.CatalogGroupID {
+		return "catalog"
+	}
+	return fmt.Sprint(id)
+}
+
 // formatStoredMembers returns the members' host ids, separated by commas, or "-".
 func formatStoredMembers(members []termraft.MemberReport) string {
 	if len(members) == 0 {

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newAcceptLossCommand())
 	root.AddCommand(newRestoreCommand(), newCertsCommand())
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
+	root.AddCommand(newInitCommand(), newGroupsCommand(), newHostsCommand(), newCatalogCommand())
 	refuseUnknownSubcommands(root)
 	return root
 }

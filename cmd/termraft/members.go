@@ -1,10 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,34 +23,34 @@ A host acts on the groups that it runs. If no host runs every group, list all ru
 --address, separated by commas.`,
 	}
 	flags.addTo(command, 5*time.Minute)
-	command.AddCommand(
+	addSubcommands(command,
 		newMemberChangeCommand(&flags, admin.ActionAddMember, 1, &cobra.Command{
 			Use:   "add HOST_ID",
 			Short: "Add a host to groups",
 			Long: `Add a host to groups as a learner, and wait until it has caught up and votes.
-The host must be running, and every member needs its address; see "termraft members set-address".`,
+The host must be running.`,
 			Example: "  termraft members add 6 --group 1,2",
 		}),
 		newMemberChangeCommand(&flags, admin.ActionRemoveMember, 1, &cobra.Command{
 			Use:   "remove HOST_ID",
 			Short: "Remove a host from groups",
 			Long: `Remove a host from groups. A group refuses if its remaining voters lack a healthy majority.
-The host keeps its data until "termraft members prune".`,
+The host keeps its data until "termraft members prune". If --all-groups removes its last replica,
+the command also waits until the catalog has moved off it.`,
 			Example: "  termraft members remove 3 --all-groups",
 		}),
 		newMemberChangeCommand(&flags, admin.ActionReplaceMember, 2, &cobra.Command{
 			Use:   "replace OLD_HOST_ID NEW_HOST_ID",
 			Short: "Replace a host in groups",
 			Long: `Add the new host as a learner, and wait until it has caught up and replaced the old one, which may
-be down. The new host must be running, and every member needs its address; see
-"termraft members set-address". The leaders finish a replacement even if this command ends.`,
+be down. The new host must be running. The leaders finish a replacement even if this command ends.
+If --all-groups replaces the old host's last replica, the command also waits until the catalog has
+moved off it.`,
 			Example: "  termraft members replace 3 6 --all-groups",
 		}),
-		newMembersListCommand(&flags), newSetAddressCommand(&flags), newPruneCommand(&flags),
+		newMembersListCommand(&flags), newSetAddressCommand(&flags), newRemoveAddressCommand(&flags),
+		newPruneCommand(&flags),
 	)
-	for _, child := range command.Commands() {
-		child.ValidArgsFunction = cobra.NoFileCompletions
-	}
 	return command
 }
 
@@ -81,7 +79,7 @@ func newMemberChangeCommand(
 			return lastErr
 		}
 		change := groupChange{
-			flags: flags, selection: &selection, action: action,
+			flags: flags, selection: &selection, action: action, shouldWait: !*noWait,
 			parameters: url.Values{"host": {fmt.Sprint(first)}, "wait": {fmt.Sprint(!*noWait)}},
 		}
 		if action != admin.ActionAddMember {
@@ -114,44 +112,4 @@ func newPruneCommand(flags *adminFlags) *cobra.Command {
 			return change.execute(command)
 		},
 	}
-}
-
-func newSetAddressCommand(flags *adminFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:   "set-address HOST_ID HOST:PORT",
-		Short: "Tell running hosts the peer address of a new or moved host",
-		Long: `Tell the hosts of --address the peer address of a new or moved host.
-
-Addresses are each host's own setting and are not stored: list every running host in --address, and
-update their --peers for the next start.
-
-Exit codes: 0 set on every host, 1 error on at least one.`,
-		Example: "  termraft members set-address 6 10.0.0.6:7301 --address alpha:7101,beta:7101,delta:7101",
-		Args:    cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return runSetAddress(command, flags, arguments[0], arguments[1])
-		},
-	}
-}
-
-func runSetAddress(command *cobra.Command, flags *adminFlags, idText, address string) error {
-	id, idErr := parseHostID(idText)
-	clients, err := flags.newClients()
-	if err := errors.Join(idErr, err); err != nil {
-		return err
-	}
-	report := changeReport{Results: []*admin.ChangeResult{}}
-	for _, client := range clients {
-		parameters := url.Values{"host": {fmt.Sprint(id)}, "address": {address}}
-		result, changeErr := client.runChange(command.Context(), admin.ActionSetPeerAddress, parameters, 0)
-		if err = errors.Join(err, changeErr); changeErr == nil {
-			report.Results = append(report.Results, result)
-		}
-	}
-	return errors.Join(err, flags.printResult(command, report, func(output *strings.Builder) {
-		for _, result := range report.Results {
-			fmt.Fprintf(output, "host %d: the address of host %d is %s until the next restart\n",
-				result.HostID, id, address)
-		}
-	}))
 }

@@ -57,7 +57,8 @@ func runMembersList(
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	if err := errors.Join(checkGroupsFound(statuses, groups), checkHostKnown(statuses, member)); err != nil {
+	hostErr := checkHostKnown(command.Context(), clients[0], statuses, member)
+	if err := errors.Join(checkGroupsFound(statuses, groups), hostErr); err != nil {
 		return err
 	}
 	list := slices.DeleteFunc(mergeMembers(statuses), func(group groupMembers) bool {

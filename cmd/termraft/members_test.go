@@ -24,7 +24,7 @@ const runbookGroupCount = 20
 type runbookCluster struct {
 	t         *testing.T
 	directory string
-	// ports holds the HTTP addresses of hosts 1 to 6, then unused addresses.
+	// ports holds the HTTP addresses of hosts 1 to 7, then unused addresses.
 	ports     []string
 	peers     map[int]string
 	processes map[int]*backgroundProcess
@@ -121,7 +121,7 @@ func (c *runbookCluster) restartEachHost() {
 func (c *runbookCluster) moveHost(id int) {
 	c.runCommand(0, "is safe to stop", "drain", id)
 	c.stopHost(id, syscall.SIGTERM)
-	c.runCommand(0, "until the next restart", fmt.Sprint("members set-address ", id, " ", c.allocatePeerAddress(id)))
+	c.runCommand(0, "the stored address", fmt.Sprint("members set-address ", id, " ", c.allocatePeerAddress(id)))
 	c.startHost(id)
 	c.runCommand(0, "", "status --wait ready", id)
 }
@@ -139,19 +139,33 @@ func (c *runbookCluster) replaceHost(old, replacement int) {
 	delete(c.peers, old)
 }
 
-func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
-	t.Parallel()
-	ports := reserveAddresses(t)
+// newRunbookCluster returns a cluster whose --peers lists hosts 1 to hostCount. It starts none of them.
+func newRunbookCluster(t *testing.T, hostCount int) *runbookCluster {
 	c := &runbookCluster{
-		t: t, directory: t.TempDir(), ports: ports, peers: map[int]string{}, processes: map[int]*backgroundProcess{},
+		t: t, directory: t.TempDir(), ports: reserveAddresses(t), peers: map[int]string{},
+		processes: map[int]*backgroundProcess{},
 	}
-	for id := 1; id <= 4; id++ {
+	for id := 1; id <= hostCount; id++ {
 		c.allocatePeerAddress(id)
 	}
+	return c
+}
+
+// startRunbookCluster returns an initialized, healthy cluster.
+func startRunbookCluster(t *testing.T, hostCount int) *runbookCluster {
+	c := newRunbookCluster(t, hostCount)
 	for id := range c.peers {
 		c.startHost(id)
 	}
+	c.runCommand(0, "is initialized", "init")
 	c.runCommand(0, "healthy", "status --wait healthy")
+	return c
+}
+
+func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
+	t.Parallel()
+	c := startRunbookCluster(t, 4)
+	ports := c.ports
 	loadCtx, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup
 	defer load.Wait()

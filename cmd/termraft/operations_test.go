@@ -28,10 +28,28 @@ var machineNames = []string{"alpha", "beta", "gamma", "delta", "epsilon"}
 // manualScenarios lists steps that follow the first start. A step is a heading of docs/operations.md, "$ COMMAND", or a
 // bound of the interval whose writes the manual allows to be lost.
 var manualScenarios = map[string][]string{
-	"certificates": {"Renew certificates", "Replace the authority", "Rolling upgrade", "Replace a host"},
+	"certificates": {
+		"Renew certificates", "Replace the authority", "Rolling upgrade", "Finalize an upgrade", "Replace a host",
+		"Decommission a host",
+	},
+	"groups": {
+		"Upgrade from a release without a catalog", "Create and destroy groups",
+		"$ termraft groups create 31 --voters 3; termraft status --wait ready",
+		"$ ssh gamma systemctl kill termraft; ssh gamma rm -r /var/lib/termraft; ssh gamma systemctl start termraft",
+		"$ termraft status --wait ready --timeout 5s && false || test $? = 3", "Lost group",
+	},
+	"catalog": {
+		"$ peers=$peers,4=delta:7301,5=epsilon:7301",
+		"$ termraft certs add-host --dir pki --id 4; termraft certs add-host --dir pki --id 5",
+		"$ start_host 4 delta --join; start_host 5 epsilon --join",
+		"$ termraft status --wait ready --address delta:7101,epsilon:7101",
+		"$ termraft groups create 31 --voters 1,2,4; termraft groups create 32 --voters 1,2,5",
+		"$ until termraft groups list | grep 'catalog *1,2,3,4,5 '; do ((SECONDS < 300)); sleep 0.1; done",
+		"$ for m in gamma delta epsilon; do ssh $m systemctl kill termraft; done", "Lost catalog",
+	},
 	"disks": {
 		"Lost disk", "Moved directory", "$ ssh gamma systemctl kill termraft",
-		"$ export TERMRAFT_ADDRESS=alpha:7101,beta:7101", "Replace a host",
+		"$ export TERMRAFT_ADDRESS=alpha:7101,beta:7101", "Replace a host", "Decommission a host",
 	},
 	"one survivor": {
 		beginLoss, "$ termraft status --wait ready", "$ for m in beta gamma; do ssh $m systemctl kill termraft; done",

@@ -146,8 +146,15 @@ func checkLostHostsKnown(options *termraft.RecoveryOptions) error {
 
 func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 	fmt.Fprintln(output, "GROUP\tVOTERS\tCOMMIT\tLAST\tLAST TERM\tACTION\tSOURCE\tMAY BE LOST")
+	groupCounts := map[termraft.RecoveryAction]int{}
+	catalogText := ""
 	for i := range plan.Groups {
 		group, replica := &plan.Groups[i], &plan.Groups[i].Replica
+		if replica.Group == termraft.CatalogGroupID {
+			catalogText = fmt.Sprintf("; %s the catalog", group.Action)
+		} else {
+			groupCounts[group.Action]++
+		}
 		consequence := "-\t-"
 		if group.Action != termraft.RecoveryKeep {
 			consequence = fmt.Sprintf("host %d\tentries after %d", group.Source, group.SourceLast.Index)
@@ -156,10 +163,11 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 					group.SourceLast.Index-group.SourceCommitIndex)
 			}
 		}
-		fmt.Fprintf(output, "%d\t%s\t%d\t%d\t%d\t%s\t%s\n", replica.Group, formatStoredMembers(replica.Voters),
+		fmt.Fprintf(output, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n",
+			formatGroupID(replica.Group), formatStoredMembers(replica.Voters),
 			replica.CommitIndex, replica.Last.Index, replica.Last.Term, group.Action, consequence)
 	}
-	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d.\n",
-		plan.HostID, plan.Condition, plan.CountActions(termraft.RecoveryPromote),
-		plan.CountActions(termraft.RecoveryDiscard), plan.CountActions(termraft.RecoveryKeep))
+	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d%s.\n",
+		plan.HostID, plan.Condition, groupCounts[termraft.RecoveryPromote],
+		groupCounts[termraft.RecoveryDiscard], groupCounts[termraft.RecoveryKeep], catalogText)
 }

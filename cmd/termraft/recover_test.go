@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -42,12 +41,14 @@ type servedCluster struct {
 func newServedCluster(t *testing.T, clusterID string, hostCount int) *servedCluster {
 	addresses := reserveAddresses(t)
 	var peers []string
+	urls := map[int]string{}
 	for i, address := range addresses[:hostCount] {
 		peers = append(peers, fmt.Sprintf("%d=%s", i+1, address))
+		urls[i+1] = "http://" + addresses[hostCount+i]
 	}
 	return &servedCluster{
 		t: t, clusterID: clusterID, directory: t.TempDir(), peers: strings.Join(peers, ","),
-		processes: map[int]*backgroundProcess{}, urls: map[int]string{},
+		processes: map[int]*backgroundProcess{}, urls: urls,
 	}
 }
 
@@ -57,16 +58,33 @@ func (c *servedCluster) getDataDir(id int) string {
 
 func (c *servedCluster) getDataFlag(id int) string { return "--data-dir=" + c.getDataDir(id) }
 
-func (c *servedCluster) startHosts(ids ...int) {
-	c.t.Helper()
+func (c *servedCluster) startProcesses(ids []int) {
 	for _, id := range ids {
 		c.processes[id] = startBackgroundProcess(c.t, "serve", fmt.Sprint("--id=", id), "--peers="+c.peers,
-			c.getDataFlag(id), "--cluster-id="+c.clusterID, "--http-address=127.0.0.1:0", "--client-address=127.0.0.1:0")
+			c.getDataFlag(id), "--cluster-id="+c.clusterID, "--client-address=127.0.0.1:0",
+			"--http-address="+strings.TrimPrefix(c.urls[id], "http://"))
 	}
+}
+
+func (c *servedCluster) waitUntilReady(ids []int) {
+	c.t.Helper()
 	for _, id := range ids {
 		c.processes[id].waitForOutput("pipelined protocol on")
-		c.urls[id] = "http://" + regexp.MustCompile(`HTTP on (\S+),`).FindStringSubmatch(c.processes[id].getOutput())[1]
 	}
+}
+
+func (c *servedCluster) startHosts(ids ...int) {
+	c.t.Helper()
+	c.startProcesses(ids)
+	c.waitUntilReady(ids)
+}
+
+// initializeHosts is startHosts for the first start of the cluster.
+func (c *servedCluster) initializeHosts(ids ...int) {
+	c.t.Helper()
+	c.startProcesses(ids)
+	runOfflineCommand(c.t, 0, "is initialized", "init", "--address="+c.urls[ids[0]])
+	c.waitUntilReady(ids)
 }
 
 func (c *servedCluster) killHosts(ids ...int) {
@@ -92,7 +110,7 @@ func (c *servedCluster) callGroups(id int, method, task string) {
 func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 	t.Parallel()
 	c := newServedCluster(t, "test", 5)
-	c.startHosts(1, 2, 3, 4, 5)
+	c.initializeHosts(1, 2, 3, 4, 5)
 	c.callGroups(1, http.MethodPut, "before")
 	c.killHosts(3, 4, 5)
 	runOfflineCommand(t, exitDirectoryLocked, "locked", "recover", c.getDataFlag(1), "--lost=3,4,5", "--confirm")
@@ -113,10 +131,10 @@ func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 		output := runOfflineCommand(t, 0, `"changed": true`, append(arguments, c.getDataFlag(id), "--confirm", "--json")...)
 		checkError(t, json.Unmarshal(output, &plan))
 		promoteCount += plan.CountActions(termraft.RecoveryPromote)
-		runOfflineCommand(t, 0, "keep 300", append(arguments, c.getDataFlag(id))...)
+		runOfflineCommand(t, 0, "keep 300; keep the catalog", append(arguments, c.getDataFlag(id))...)
 	}
-	if promoteCount != 300 {
-		t.Fatalf("the survivors promoted %d replicas, expected 300", promoteCount)
+	if promoteCount != 301 {
+		t.Fatalf("the survivors promoted %d replicas, expected 300 and the catalog", promoteCount)
 	}
 	for id := 3; id <= 5; id++ {
 		checkError(t, os.RemoveAll(c.getDataDir(id)))
@@ -131,7 +149,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	t.Parallel()
 	c := newServedCluster(t, "test", 1)
 	runOfflineCommand(t, exitFailure, "no write-ahead log", "inspect", "--data-dir="+c.directory)
-	c.startHosts(1)
+	c.initializeHosts(1)
 	c.callGroups(1, http.MethodPut, "before")
 	runOfflineCommand(t, exitDirectoryLocked, "locked", "adopt", c.getDataFlag(1))
 	c.killHosts(1)
@@ -141,6 +159,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	checkError(t, os.CopyFS(c.directory, os.DirFS(original)))
 	runOfflineCommand(t, exitNeedsAttention, "is a copy", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, 0, "with 300 groups", "adopt", c.getDataFlag(1))
+	runOfflineCommand(t, 0, "\ncatalog ", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, 0, `Host 1 of cluster "test": intact`, "inspect", c.getDataFlag(1))
 	c.startHosts(1)
 	c.callGroups(1, http.MethodGet, "before")
@@ -179,7 +198,7 @@ func takeSchedulerBackup(t *testing.T, clusterID, dataDirectory string) []byte {
 func TestRestoreCommand(t *testing.T) {
 	t.Parallel()
 	original := newServedCluster(t, "original", 1)
-	original.startHosts(1)
+	original.initializeHosts(1)
 	original.callGroups(1, http.MethodPut, "before")
 	original.killHosts(1)
 	backup := takeSchedulerBackup(t, "original", original.getDataDir(1))
@@ -208,7 +227,7 @@ func TestRestoreCommand(t *testing.T) {
 func TestRecoverChecksItsHostsAndReports(t *testing.T) {
 	t.Parallel()
 	c := newServedCluster(t, "test", 1)
-	c.startHosts(1)
+	c.initializeHosts(1)
 	c.killHosts(1)
 	runOfflineCommand(t, exitFailure, "host 99, which is unknown", "recover", c.getDataFlag(1), "--lost=99", "--confirm")
 	report := string(runOfflineCommand(t, 0, "", "inspect", c.getDataFlag(1), "--json"))

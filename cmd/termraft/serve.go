@@ -59,6 +59,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 	served.host, err = termraft.Open(termraft.Config{
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,
 		Peers: peers, ListenAddr: flags.listenAddress, ElectionTimeout: flags.electionTimeout,
+		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone,
 		TLS: tlsConfig, InsecurePlaintext: flags.insecurePlaintext, Logger: logger, OnUnknownGroup: served.joinGroup,
 	})
 	if err != nil {
@@ -100,10 +101,10 @@ func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
 	return nil
 }
 
-// joinGroup starts a replica that a leader has added to this host. The service starts it, not the library, because
-// the service must know which state machine belongs to the running replica.
+// joinGroup starts a replica that a leader has added to this host, or that was created on it. The service starts it,
+// not the library, because the service must know which state machine belongs to the running replica.
 func (s *servedHost) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
-	if s.groupsStarted.Load() && id <= termraft.GroupID(s.flags.groupCount) {
+	if s.groupsStarted.Load() {
 		if _, err := s.service.StartGroup(id, nil); err != nil && !errors.Is(err, termraft.ErrClosed) {
 			s.logger.Warn("joining a group failed", "group", id, "error", err)
 		}

@@ -25,7 +25,7 @@ const maxServeGroupCount = 100_000
 
 func (f *schedulerFlags) addTo(command *cobra.Command, defaultLogLevel slog.Level) {
 	flags := command.Flags()
-	flags.Var(newDecimalValue(&f.groupCount, 300), "groups", "number of groups; their IDs start at 1")
+	flags.Var(newDecimalValue(&f.groupCount, 300), "groups", "number of initial groups; their IDs start at 1")
 	flags.Var(newDecimalValue(&f.replicaCount, 5), "replicas", "replicas of each group, at most one on each host")
 	flags.DurationVar(&f.electionTimeout, "election-timeout", time.Second, "Raft election timeout")
 	flags.DurationVar(&f.leaseDuration, "lease-duration", scheduler.DefaultLeaseDuration,
@@ -61,6 +61,7 @@ type serveFlags struct {
 	clusterID, dataDirectory                  string
 	peers                                     []string
 	listenAddress, httpAddress, clientAddress string
+	advertiseAddress, zone                    string
 	tlsFiles                                  certs.Files
 	join, stopOnStdinClose                    bool
 	insecurePlaintext, insecureRemoteClients  bool
@@ -75,7 +76,9 @@ func newServeCommand() *cobra.Command {
 
 Every host of a cluster gets the same --peers, --groups and --replicas. The host prints one line
 on standard output when its replicas are ready. On SIGTERM or SIGINT it finishes the requests in
-flight and hands over its leaderships.`,
+flight and hands over its leaderships.
+
+A new cluster creates its groups after one "termraft init".`,
 		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -93,9 +96,12 @@ flight and hands over its leaderships.`,
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory, created if absent (required)")
 	flags.StringVar(&f.clusterID, "cluster-id", "termraft-scheduler", "cluster name; peers with another are refused")
 	flags.StringVar(&f.listenAddress, "listen", "", "address of the peer port (default: this host's entry in --peers)")
+	flags.StringVar(&f.advertiseAddress, "advertise-address", "",
+		"peer address that this host announces to the others (default: its entry in --peers)")
+	flags.StringVar(&f.zone, "zone", "", "failure domain of this host; the catalog spreads its voters over zones")
 	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
 	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")
-	flags.BoolVar(&f.join, "join", false, "form no groups; run the replicas that leaders add to this host")
+	flags.BoolVar(&f.join, "join", false, "create no groups; run those that are added to, or created on, this host")
 	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority of peers' and clients' certificates")
 	flags.StringVar(&f.tlsFiles.Certificate, "tls-cert", "", "PEM file of this host's certificate, for all ports")
 	flags.StringVar(&f.tlsFiles.Key, "tls-key", "", "PEM file of this host's private key")

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -38,15 +37,16 @@ func TestServeRefusesInvalidFlags(t *testing.T) {
 // startSingleHost returns the process and the addresses of its HTTP and pipelined ports.
 func startSingleHost(
 	t *testing.T,
-	arguments ...string,
+	tlsArguments ...string,
 ) (process *backgroundProcess, httpAddress, clientAddress string) {
+	addresses := reserveAddresses(t)
 	process = startBackgroundProcess(t, append([]string{
 		"serve", "--id=1", "--peers=1=127.0.0.1:0", "--groups=2", "--data-dir=" + t.TempDir(), "--cluster-id=test",
-		"--http-address=127.0.0.1:0", "--client-address=127.0.0.1:0", "--election-timeout=200ms",
-	}, arguments...)...)
+		"--http-address=" + addresses[0], "--client-address=" + addresses[1], "--election-timeout=200ms",
+	}, tlsArguments...)...)
+	runOfflineCommand(t, 0, "is initialized", append([]string{"init", "--address=" + addresses[0]}, tlsArguments...)...)
 	process.waitForOutput("host 1 is ready with 2 groups")
-	match := regexp.MustCompile(`HTTP on (\S+), pipelined protocol on (\S+)`).FindStringSubmatch(process.getOutput())
-	return process, match[1], match[2]
+	return process, addresses[0], addresses[1]
 }
 
 func TestServeRefusesRebindingAndStopsOnSIGTERM(t *testing.T) {
@@ -116,6 +116,7 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 	})
 	checkError(t, err)
 	defer func() { checkError(t, host.Close()) }()
+	checkError(t, host.InitCluster(t.Context()))
 	service, err := scheduler.NewService(host, scheduler.Options{})
 	checkError(t, err)
 	shard, err := service.StartGroup(1, []termraft.HostID{1})

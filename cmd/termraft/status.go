@@ -109,11 +109,12 @@ func (r *statusReport) printText(output *strings.Builder) {
 	for _, severity := range []admin.Severity{admin.SeverityCritical, admin.SeverityWarning, admin.SeverityInfo} {
 		printProblems(output, r.Hosts, severity)
 	}
-	fmt.Fprintln(output, "HOST\tCLUSTER\tSTATE\tGROUPS\tLEADS\tMAX LAG\tJOBS\tLOG MiB\tVERSION\tUNREACHABLE")
+	fmt.Fprintln(output, "HOST\tCLUSTER\tSTATE\tGROUPS\tLEADS\tMAX LAG\tJOBS\tLOG MiB\tVERSION\tUNREACHABLE\tCATALOG")
 	for _, status := range r.Hosts {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\t%d\t%d\t%s\n", status.HostID, sanitizeText(status.ClusterID),
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", status.HostID, sanitizeText(status.ClusterID),
 			describeHostState(status), status.GroupCount, status.LeaderCount, status.MaxLag,
-			formatJobCounts(status.Jobs), status.DiskBytes>>20, status.AppVersion, formatUnreachableHosts(status.Hosts))
+			formatJobCounts(status.Jobs), status.DiskBytes>>20, status.AppVersion, formatUnreachableHosts(status.Hosts),
+			sanitizeText(status.Catalog.String()))
 	}
 	r.printReplicas(output)
 }

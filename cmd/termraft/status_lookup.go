@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"slices"
@@ -43,12 +44,25 @@ func findHost(status *admin.Status, id termraft.HostID) admin.Host {
 	return admin.Host{}
 }
 
-// checkHostKnown refuses an id other than zero that no status lists. A removed member stays in the address books, so a
-// finished change can be repeated.
-func checkHostKnown(statuses []*admin.Status, id termraft.HostID) error {
+// checkHostKnown refuses an id other than zero that neither a status nor the catalog lists. A removed member stays in
+// the catalog, so a finished change can be repeated. The catalog is asked last, through client.
+func checkHostKnown(ctx context.Context, client *adminClient, statuses []*admin.Status, id termraft.HostID) error {
 	hasHost := func(status *admin.Status) bool { return findHost(status, id).ID != 0 }
-	if id != 0 && !slices.ContainsFunc(statuses, hasHost) {
-		return fmt.Errorf("host %d is unknown: no host of --address has it as a member or in its address book", id)
+	if id == 0 || slices.ContainsFunc(statuses, hasHost) {
+		return nil
+	}
+	cluster, err := client.describeCluster(ctx)
+	if err != nil || slices.ContainsFunc(cluster.Hosts, func(host termraft.ClusterHost) bool { return host.ID == id }) {
+		return err
+	}
+	return fmt.Errorf("host %d is unknown: the hosts of --address find it in no group, address book or catalog", id)
+}
+
+func checkSameCluster(statuses []*admin.Status) error {
+	for _, status := range statuses {
+		if status.ClusterID != statuses[0].ClusterID {
+			return fmt.Errorf("--address lists hosts of clusters %q and %q", statuses[0].ClusterID, status.ClusterID)
+		}
 	}
 	return nil
 }

@@ -7,6 +7,14 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// addSubcommands adds commands whose arguments are not file names.
+func addSubcommands(parent *cobra.Command, children ...*cobra.Command) {
+	for _, child := range children {
+		child.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	parent.AddCommand(children...)
+}
+
 // refuseUnknownSubcommands makes an unknown subcommand an error below every parent, and as a help topic. Cobra does
 // that only for the root, and elsewhere prints the help and succeeds.
 func refuseUnknownSubcommands(root *cobra.Command) {

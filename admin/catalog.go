@@ -1,0 +1,35 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/health"
+)
+
+// diagnoseCatalog returns the state of the catalog and its problems. It first sends the catalog one read, and waits up
+// to timeout for it, because a host that is no member gets no heartbeats from it.
+func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Duration) (Catalog, []finding) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	location, readErr := host.LocateGroup(ctx, termraft.CatalogGroupID)
+	status := host.GetCatalogStatus()
+	if readErr == nil {
+		status.Replica = nil // the answer proves a majority, even if the replica here is still joining
+	}
+	state := health.GetCatalogState(status)
+	catalog := Catalog{State: string(state), Voters: location.Voters}
+	cause := cmp.Or(status.Err, readErr)
+	switch state {
+	case health.CatalogNotInitialized:
+		return catalog, []finding{{ProblemNotInitialized, "This host has not joined an initialized cluster", cause}}
+	case health.CatalogNoMajority:
+		return catalog, []finding{{ProblemCatalogNoMajority, "No majority of the catalog answers this host", cause}}
+	case health.CatalogFilling:
+		return catalog, []finding{{ProblemCatalogFilling, "A new catalog is waiting for hosts to report", cause}}
+	default:
+		return catalog, nil
+	}
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/internal/input"
+)
+
+func newGroupsCommand() *cobra.Command {
+	var flags adminFlags
+	command := &cobra.Command{
+		Use:   "groups",
+		Short: "Create, destroy, locate and list the groups of the cluster",
+		Long:  "Create, destroy, locate and list the groups of the cluster, through any one host of --address.",
+	}
+	flags.addTo(command, time.Minute)
+	addSubcommands(command, newCreateGroupCommand(&flags), newDestroyGroupCommand(&flags), &cobra.Command{
+		Use:   "locate GROUP_ID",
+		Short: "Show the hosts of one group",
+		Long: `Show the hosts of one group. The catalog learns of a membership change shortly after it commits.
+
+Exit codes: 0 found, 1 error or no such group.`,
+		Example: "  termraft groups locate 7",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runLocateGroup(command, &flags, arguments[0])
+		},
+	}, &cobra.Command{
+		Use:     "list",
+		Short:   "List every group of the cluster with its hosts",
+		Long:    "List the catalog and every group that it records, with their hosts.\n\n" + listExitCodes,
+		Example: "  termraft groups list --json",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runClusterList(command, &flags, func(output *strings.Builder, cluster *termraft.ClusterStatus) {
+				printLocations(output, append([]termraft.GroupLocation{cluster.Catalog}, cluster.Groups...)...)
+			})
+		},
+	})
+	return command
+}
+
+func parseGroupID(text string) (termraft.GroupID, error) {
+	id, err := input.ParseDecimal[termraft.GroupID](text)
+	if err != nil || id == 0 {
+		return 0, fmt.Errorf("the group ID is %q, expected a positive integer", text)
+	}
+	return id, nil
+}
+
+func newCreateGroupCommand(flags *adminFlags) *cobra.Command {
+	var voters []termraft.HostID
+	command := &cobra.Command{
+		Use:   "create GROUP_ID --voters HOST_ID,...",
+		Short: "Create an empty group",
+		Long: `Create an empty group, and wait until each of its voters has stored a replica. The ID must be new,
+or that of a destroyed group. A request that times out stays in the catalog until it is fulfilled,
+replaced by another one, or destroyed.
+
+` + clusterExitCodes,
+		Example: "  termraft groups create 301 --voters 1,2,3",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := parseGroupID(arguments[0])
+			if err != nil {
+				return err
+			}
+			change := clusterChange{
+				flags: flags, action: admin.ActionCreateGroup, successText: fmt.Sprintf("Group %d is created.", id),
+				parameters: url.Values{"group": {fmt.Sprint(id)}, "voters": {joinValues(voters, ",")}},
+			}
+			return change.execute(command)
+		},
+	}
+	command.Flags().Var(newDecimalListValue(&voters), "voters", "host `IDs` of the voters, comma-separated (required)")
+	cobra.CheckErr(command.MarkFlagRequired("voters"))
+	addCompletions(command, "voters")
+	return command
+}
+
+func newDestroyGroupCommand(flags *adminFlags) *cobra.Command {
+	change := clusterChange{flags: flags, action: admin.ActionDestroyGroup}
+	var isForced bool
+	command := &cobra.Command{
+		Use:   "destroy GROUP_ID [--force] [--confirm]",
+		Short: "End a group and delete its data on every host",
+		Long: `End a group, and delete its data on every host, also on one that returns later. The group first
+commits its end in its own log. Only "termraft groups create" uses its ID again.
+
+--force is for a group that has lost its majority. A majority that is only disconnected keeps
+acknowledging writes, and deletes them once it is reconnected.
+
+` + confirmedExitCodes,
+		Example: "  termraft groups destroy 301 --confirm",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			id, err := parseGroupID(arguments[0])
+			if err != nil {
+				return err
+			}
+			change.parameters = url.Values{"group": {fmt.Sprint(id)}, "force": {fmt.Sprint(isForced)}}
+			change.consequence = fmt.Sprintf("delete all data of group %d on every host", id)
+			change.successText = fmt.Sprintf("Group %d is destroyed.", id)
+			return change.execute(command)
+		},
+	}
+	command.Flags().BoolVar(&isForced, "force", false, "do not wait for the group to commit its end")
+	addConfirmFlag(command, &change.isConfirmed)
+	return command
+}
+
+func runLocateGroup(command *cobra.Command, flags *adminFlags, idText string) error {
+	id, err := parseGroupID(idText)
+	if err != nil {
+		return err
+	}
+	client, _, err := flags.selectClient(command.Context(), 0)
+	if err != nil {
+		return err
+	}
+	query := url.Values{"group": {fmt.Sprint(id)}}
+	location, err := callJSON[termraft.GroupLocation](command.Context(), client, http.MethodGet, "location", query, 0)
+	if err != nil {
+		return err
+	}
+	return flags.printResult(command, location, func(output *strings.Builder) { printLocations(output, *location) })
+}
+
+func printLocations(output *strings.Builder, locations ...termraft.GroupLocation) {
+	fmt.Fprintln(output, "GROUP\tVOTERS\tJOINING OR LEAVING")
+	for _, location := range locations {
+		fmt.Fprintf(output, "%s\t%s\t%s\n", formatGroupID(location.ID),
+			cmp.Or(joinValues(location.Voters, ","), "-"), cmp.Or(joinValues(location.Others, ","), "-"))
+	}
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestInitWaitsForStartingHostsAndRunsOnce(t *testing.T) {
+	t.Parallel()
+	c := newRunbookCluster(t, 3)
+	c.runCommand(1, "does not answer", "init --timeout 300ms", 1)
+	c.startHost(1)
+	c.processes[1].waitForOutput("termraft init")
+	c.runCommand(3, "not initialized", "status", 1)
+	c.runCommand(3, "waiting for hosts", "init --timeout 3s", 1)
+	initialization := startBackgroundProcess(t, "init", "--address="+strings.Join(c.ports[1:3], ","))
+	c.startHost(2)
+	c.startHost(3)
+	initialization.waitForExit(0)
+	c.runCommand(0, "available (1 2 3)", "status --wait healthy")
+	c.runCommand(1, "already initialized", "init")
+}
+
+func TestClusterDoesNotInitializeExistingDirectories(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	checkError(t, os.Mkdir(filepath.Join(directory, "host-2"), 0o700))
+	address := reserveAddresses(t)[0]
+	process := startBackgroundProcess(t, "cluster", formatBasePortFlag(address), "--groups=1", "--data-dir="+directory)
+	process.waitForOutput("termraft init")
+	runOfflineCommand(t, 3, "not initialized", "status", "--wait=healthy", "--timeout=5s", "--address="+address)
+	runOfflineCommand(t, 0, "is initialized", "init", "--address="+address)
+	process.waitForOutput("Press Ctrl-C")
+}

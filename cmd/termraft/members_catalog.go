@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
+)
+
+var errHostHasGroups = errors.New("it is a member of groups that no host of --address runs")
+
+// waitForCatalogMove waits until the catalog has left a host that has lost its last replica. An operator switches that
+// host off next, and a few such retirements would otherwise leave the catalog without a majority.
+func waitForCatalogMove(command *cobra.Command, clients []*adminClient, id termraft.HostID, deadline time.Time) error {
+	printNotice := sync.OnceFunc(func() { command.PrintErrf("Waiting until the catalog has moved off host %d.\n", id) })
+	var err error
+	pollUntil(command.Context(), deadline, func() bool {
+		err = checkCatalogMoved(command.Context(), clients, id)
+		if err == nil || errors.Is(err, errHostHasGroups) {
+			return true
+		}
+		printNotice()
+		clients = slices.Concat(clients[1:], clients[:1]) // one host may be disconnected from the catalog
+		return false
+	})
+	switch {
+	case errors.Is(err, errHostHasGroups):
+		command.PrintErrf("The catalog stays on host %d, because %v.\n", id, err)
+	case err != nil:
+		return attentionError{fmt.Errorf("the groups are changed, but keep host %d running: %w", id, err)}
+	}
+	return nil
+}
+
+// checkCatalogMoved returns nil if the first of clients knows that host id is no member of the catalog.
+func checkCatalogMoved(ctx context.Context, clients []*adminClient, id termraft.HostID) error {
+	cluster, err := clients[0].describeCluster(ctx)
+	switch {
+	case err != nil:
+		return err
+	case len(cluster.Catalog.Voters) > 0 && !isLocatedOn(cluster.Catalog, id):
+		return nil
+	case cluster.PartialReason != "":
+		return fmt.Errorf("the catalog cannot move off it: %s", sanitizeText(cluster.PartialReason))
+	}
+	var recordedGroups []termraft.GroupID
+	for _, group := range cluster.Groups {
+		if isLocatedOn(group, id) {
+			recordedGroups = append(recordedGroups, group.ID)
+		}
+	}
+	// The change has covered every group that one of clients runs, so the record of such a group is only outdated.
+	statuses, errs := fetchStatuses(ctx, clients, newGroupQuery(recordedGroups))
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	for _, status := range statuses {
+		if status.HostID != id {
+			status.Groups = slices.DeleteFunc(status.Groups, func(g admin.Group) bool { return g.Role == "removed" })
+		}
+	}
+	if checkGroupsFound(statuses, recordedGroups) != nil {
+		return errHostHasGroups
+	}
+	return fmt.Errorf(`it is still a member of the catalog; repeat the command, or run "termraft hosts decommission %d"`,
+		id)
+}
+
+func isLocatedOn(location termraft.GroupLocation, id termraft.HostID) bool {
+	return slices.Contains(location.Voters, id) || slices.Contains(location.Others, id)
+}
