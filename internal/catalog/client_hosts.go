@@ -28,7 +28,12 @@ func (a *Agent) buildRegistration() *registration {
 		if slices.Contains(a.givenUpHosts, host) {
 			named.State = HostLost
 		}
-		r.Named = append(r.Named, named)
+		// Otherwise every host would write every other one to the catalog's log.
+		known, isKnown := a.client.hosts[host]
+		isRedundant := isKnown && known.Address != "" && named.State == HostAwaited && named.Exclusion == known.Exclusion
+		if !isRedundant {
+			r.Named = append(r.Named, named)
+		}
 	}
 	return r
 }

@@ -38,7 +38,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 	// Either may be the result of a removal of which this host has not heard.
 	needsLookup := summary.IsLeaderOverdue || isMissing && summary.Latest == nil
 	a.replicas.hasUnsettled = a.replicas.hasUnsettled || isMissing || needsLookup
-	if needsLookup && a.now >= r.lookupAt {
+	// The catalog sends every change of a record to the hosts that have enrolled in it.
+	isEnrolling := a.canEnroll() && len(a.listCreationVoters(r)) > 0
+	if needsLookup && !isEnrolling && a.now >= r.lookupAt {
 		r.lookupAt = a.now + 3*a.config.ElectionTimeout
 		a.queueReplica(r)
 	}
@@ -120,8 +122,9 @@ func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 		hint.Exists = true
 		hint.Hosts = record.ListHosts()
 	}
-	// The catalog has been told of this lineage, and has kept another one.
-	hint.IsSuperseded = summary.Committed != nil && summary.Committed == r.reported && record.Lineage != 0 &&
+	// The catalog has been told of this lineage, and has kept another one. That proves nothing for a replica that is still
+	// catching up: a recovery gives its lineage also to the earlier memberships, whose terms the catalog rejects.
+	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported && record.Lineage != 0 &&
 		record.Lineage != summary.Committed.Lineage
 	var err error
 	if hint.IsDestroyed {

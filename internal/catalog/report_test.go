@@ -33,3 +33,30 @@ func TestMembershipIsReportedAgainOnceCommitted(t *testing.T) {
 		t.Fatalf("the record has committed index %d, expected 1", index)
 	}
 }
+
+func TestOnlyVoterOfRejectedLineageIsSuperseded(t *testing.T) {
+	for _, isVoter := range []bool{false, true} {
+		f := newFillFixture(t, 2)
+		f.applyCommand(&command{Host: 2, Reports: []report{{Group: 7, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
+		agent := f.agents[1]
+		agent.host.IsVerified = true
+		// A learner of the recovered group receives this membership first.
+		first := &wire.Membership{Position: wire.Position{Index: 1, Term: 1}, Lineage: 6}
+		agent.observeReplica(&loop.ReplicaSummary{
+			ID: 7, Group: loop.NewGroup(7, nil), Latest: first, Committed: first, IsCommittedVoter: isVoter,
+		})
+		f.runExchanges(1)
+		if hint := agent.replicas.byID[7].hint; hint.IsSuperseded != isVoter {
+			t.Errorf("the hint is %+v for IsCommittedVoter %t", hint, isVoter)
+		}
+	}
+}
+
+func TestRegistrationNamesOnlyHostsThatTheCatalogLacks(t *testing.T) {
+	agent := newFillFixture(t, 3).agents[1]
+	agent.client.isFilling = true
+	agent.client.hosts = map[wire.HostID]HostRecord{2: {ID: 2, HostSettings: HostSettings{Address: "127.0.0.1:2"}}}
+	if named := agent.buildRegistration().Named; len(named) != 1 || named[0].ID != 3 {
+		t.Fatalf("the registration names %+v, expected only host 3", named)
+	}
+}

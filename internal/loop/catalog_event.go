@@ -50,6 +50,7 @@ type SetClusterError struct{ Err error }
 
 func (event SetClusterError) handle(l *Loop) {
 	l.cluster.err = event.Err
+	l.endIdleness()
 	if event.Err != nil {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "this host is not part of a cluster", Err: event.Err})
 	}

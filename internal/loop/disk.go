@@ -187,7 +187,5 @@ func (l *Loop) tickDisk() {
 func (l *Loop) setDiskError(err error) {
 	l.disk.err, l.environment.DiskFaulty = err, err != nil
 	l.stats.DiskErr.Store(&err)
-	for _, r := range l.running {
-		r.isIdle = false
-	}
+	l.endIdleness()
 }

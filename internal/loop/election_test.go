@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Every campaign stays open, and its retransmissions compete with the groups that have yet to start one.
@@ -24,6 +25,31 @@ func TestElectionTimersRunAtABoundedRate(t *testing.T) {
 		// The timers run in batches, a few milliseconds apart.
 		if least := min(groupCount, limit-4*countPerMillisecond); campaignCount > limit || campaignCount < least {
 			t.Fatalf("%d groups campaign after %d ms, expected %d to %d", campaignCount, elapsed, least, limit)
+		}
+	}
+}
+
+// The groups that wait for their creation must leave the loop, and the rate of elections, to the catalog.
+func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
+	const emptyCount = 10_000
+	h := newRestartedHost(1, 1, 1)
+	var starts []Event
+	for id := range wire.GroupID(emptyCount) {
+		starts = append(starts, StartGroup{NewGroup(id+2, nil)})
+	}
+	h.input.Events = append(starts, h.input.Events...)
+	for range 10 {
+		h.runStep(nil, nil)
+	}
+	if !h.groups[0].GetView().IsCampaigning {
+		t.Errorf("the group that started after %d empty ones does not campaign after 10 ms", emptyCount)
+	}
+	for range 500 {
+		h.runStep(nil, nil)
+	}
+	for id := range wire.GroupID(emptyCount) {
+		if !h.replicas[id+2].isIdle {
+			t.Fatalf("the empty replica of group %d has housekeeping at every tick", id+2)
 		}
 	}
 }

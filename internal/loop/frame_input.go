@@ -67,9 +67,7 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	}
 	l.compareStamp(p, info.Catalog)
 	if info.AppVersion != p.state.AppVersion {
-		for _, r := range l.running {
-			r.isIdle = false // so that housekeeping publishes the new MinAppVersion
-		}
+		l.endIdleness() // so that housekeeping publishes the new MinAppVersion
 	}
 	l.recordPeerState(p, info)
 }

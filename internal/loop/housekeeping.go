@@ -80,7 +80,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.publishView(r, true)
 	r.shrink()
 	r.isIdle = l.hasNothingInProgress(r)
-	if !r.isIdle {
+	if !r.isIdle && !r.raft.IsDormant() {
 		l.markDirty(r)
 	}
 }
@@ -93,7 +93,14 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 		return false
 	}
 	isHealthy := !r.raft.Unfit && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
-	return isHealthy && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
+	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
+}
+
+// endIdleness makes the next tick run the housekeeping of every replica, which publishes a change of the host's state.
+func (l *Loop) endIdleness() {
+	for _, r := range l.running {
+		r.isIdle = false
+	}
 }
 
 // shrink frees the buffers that the replica has not needed since its previous housekeeping.

@@ -60,6 +60,8 @@ type ReplicaSummary struct {
 	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.
 	EmptyID                                         wire.ReplicaID
 	IsTombstone, IsRemoved, IsLeaderOverdue, IsLost bool
+	// IsCommittedVoter says that Committed names this replica's id as a voter.
+	IsCommittedVoter bool
 }
 
 // summarizeReplica outputs the summary of r if it has changed.
@@ -74,6 +76,8 @@ func (l *Loop) summarizeReplica(r *replica) {
 	}
 	if p.GetCommit() > 0 {
 		summary.Committed = p.GetCommittedMembership()
+		self := wire.Member{Host: l.environment.Host, Replica: p.GetHardState().Replica}
+		summary.IsCommittedVoter = summary.Committed.HasVoter(self)
 	}
 	if r.group != nil {
 		summary.IsLeaderOverdue = p.IsLeaderOverdue()

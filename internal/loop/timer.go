@@ -92,7 +92,9 @@ func (l *Loop) runElectionTimers() {
 			l.watchElection(r)
 			continue
 		}
-		t.electionsChargedUntil += electionInterval
+		if !r.raft.IsDormant() { // otherwise the groups that wait for the catalog would delay its election
+			t.electionsChargedUntil += electionInterval
+		}
 		r.raft.HandleDeadline()
 		l.markDirty(r)
 	}

@@ -29,6 +29,12 @@ func (r *Replica) StoreFirstEntry(membership *wire.Membership, isRunning bool) {
 	}
 }
 
+// IsDormant reports whether the replica has no log, no leader and no host to ask for one. Its timers then have nothing to
+// do, until it gets a first entry, a hint or a message.
+func (r *Replica) IsDormant() bool {
+	return r.log.last == 0 && r.following.leader == nil && len(r.discovery.hint.Hosts) == 0
+}
+
 // computeFirstCampaignDelay rotates the order of the voters by group, so that leaders start evenly spread. The steps
 // are long, because the voters get the first entry at different times.
 func (r *Replica) computeFirstCampaignDelay() time.Duration {

@@ -147,7 +147,7 @@ func (r *Replica) Tick() bool {
 func (r *Replica) isSteady() bool {
 	l := r.leadership
 	if l == nil {
-		return r.following.leader != nil
+		return r.following.leader != nil || r.IsDormant()
 	}
 	needsProbeOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
 	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
