@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -21,18 +20,11 @@ import (
 //
 // A host that has lost data learns its groups from the catalog, so it is not ready before the catalog has answered.
 func (h *Host) WaitReady(ctx context.Context) error {
-	// The catalog's first answer lists every group of this host, so the groups are checked meanwhile.
-	var synchronization sync.WaitGroup
-	synchronization.Go(func() { h.synchronizeCatalog(ctx) })
-	defer synchronization.Wait()
+	h.synchronizeCatalog(ctx)
 	var reason error
 	ready := make(map[*Group]bool)
-	checkGroups := func() error { return cmp.Or(h.checkGroupsRunning(), h.checkGroupsReady(ctx, ready)) }
 	err := h.waitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
-		if reason = checkGroups(); reason == nil {
-			synchronization.Wait()
-			reason = checkGroups()
-		}
+		reason = cmp.Or(h.checkGroupsRunning(), h.checkGroupsReady(ctx, ready))
 		return reason == nil
 	})
 	if err == nil && h.isClosed.Load() {

@@ -33,11 +33,14 @@ func TestElectionTimersRunAtABoundedRate(t *testing.T) {
 func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
 	const emptyCount = 10_000
 	h := newRestartedHost(1, 1, 1)
-	var starts []Event
+	lastIndex := len(h.input.Events) - 1
+	storedStart := h.input.Events[lastIndex]
+	h.input.Events = h.input.Events[:lastIndex]
 	for id := range wire.GroupID(emptyCount) {
-		starts = append(starts, StartGroup{NewGroup(id+2, nil)})
+		h.input.Events = append(h.input.Events, StartGroup{NewGroup(id+2, nil)})
 	}
-	h.input.Events = append(starts, h.input.Events...)
+	h.runStep(nil, nil)
+	h.input.Events = append(h.input.Events, storedStart)
 	for range 10 {
 		h.runStep(nil, nil)
 	}
