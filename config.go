@@ -48,7 +48,8 @@ type Config struct {
 	// and learns the others. For [Host.InitCluster], the five lowest hosts must be the same on those five.
 	// This host listens on its own entry, unless ListenAddr or Listener is set.
 	Peers map[HostID]string
-	// ListenAddr is the address to listen on.
+	// ListenAddr is the address to listen on. With TLS or InsecurePlaintext, a name of this machine that resolves to
+	// loopback, as on Debian, selects all interfaces.
 	ListenAddr string
 	// AdvertiseAddr is the address that this host announces to the others. The default is its entry in Peers, or else
 	// the address on which it listens, unless that is unspecified.

@@ -16,6 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/job"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -110,8 +111,7 @@ func (h *Host) start(store *storage.Storage, stored *wire.StoredHost) (err error
 	config := &h.config
 	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
 	if config.Listener == nil {
-		config.Listener, err = net.Listen("tcp", cmp.Or(config.ListenAddr, config.Peers[config.HostID]))
-		if err != nil {
+		if config.Listener, err = listenForPeers(config); err != nil {
 			return err
 		}
 	}
@@ -134,6 +134,16 @@ func (h *Host) start(store *storage.Storage, stored *wire.StoredHost) (err error
 	h.startCertificateChecks()
 	h.engine.Log(loop.Notice{Level: slog.LevelInfo, Message: "listening for peers on " + config.Listener.Addr().String()})
 	return nil
+}
+
+func listenForPeers(config *Config) (listener net.Listener, err error) {
+	address := cmp.Or(config.ListenAddr, config.Peers[config.HostID])
+	if !config.isLoopbackOnly() {
+		if address, err = listen.ResolveAddress(address); err != nil {
+			return nil, fmt.Errorf("resolve the listen address: %w", err)
+		}
+	}
+	return net.Listen("tcp", address)
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }

@@ -35,6 +35,11 @@ func AcceptDataLossFS(filesystem vfs.FS, path string, groups ...GroupID) error {
 				return fmt.Errorf("group %d has entries up to index %d; recover it instead", group.ID, group.LastIndex)
 			}
 		}
+		for _, id := range groups {
+			if !slices.ContainsFunc(stored.Groups, func(group wire.StoredGroup) bool { return GroupID(group.ID) == id }) {
+				return fmt.Errorf("group %d is not stored in this directory: %w", id, ErrGroupNotFound)
+			}
+		}
 		return catalog.AcceptLoss(&stored.State, convertIDs[wire.GroupID](groups))
 	})
 	return wrapError(err, "accept the data loss of %q", path)

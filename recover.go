@@ -180,7 +180,7 @@ func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
 // that it has no data. [Host.ForceDestroyGroup] and [Host.CreateGroup] do the same for one group, without a restart.
 //
 // A group of which this host has a tombstone is created again only if groups lists it. A listed group that has entries
-// is an error, and then nothing changes.
+// is an error, and so is one that is not stored ([ErrGroupNotFound]). Nothing changes then.
 func AcceptDataLoss(path string, groups ...GroupID) error {
 	return AcceptDataLossFS(vfs.OS(), path, groups...)
 }

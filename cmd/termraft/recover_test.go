@@ -173,6 +173,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	runOfflineCommand(t, exitFailure, "first start the host", "accept-loss", c.getDataFlag(1))
 	c.directory = original
 	runOfflineCommand(t, exitFailure, "group 7 has entries", "accept-loss", c.getDataFlag(1), "--tombstones=7")
+	runOfflineCommand(t, exitFailure, "group 301 is not stored", "accept-loss", c.getDataFlag(1), "--tombstones=301")
 	runOfflineCommand(t, 0, "may form groups again", "accept-loss", c.getDataFlag(1))
 }
 
