@@ -46,13 +46,15 @@ func (h *Host) RebuildCatalog(ctx context.Context) error {
 }
 
 // DeclareHostLost gives up the data of host id, which must not be running, so that a new catalog no longer waits for
-// it. The other hosts refuse it until it starts with an empty data directory.
+// it. The other hosts refuse it until it starts with an empty data directory. The call fails with [ErrInvalidChange]
+// if the host answers, or if the catalog does not know it.
 func (h *Host) DeclareHostLost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DeclareHostLost), "declare host %d lost", id)
 }
 
 // DecommissionHost retires host id for good: the other hosts refuse that id, even with a valid certificate. It fails
 // with [ErrInvalidChange] if the host is a member of a group. It is idempotent, and only ctx bounds it.
+// The catalog need not know the host, which may have been retired before the catalog existed.
 func (h *Host) DecommissionHost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DecommissionHost), "decommission host %d", id)
 }

@@ -35,7 +35,7 @@ func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement)
 	}
 	for _, voter := range placement.Voters {
 		if err == nil && !h.findAddress(ctx, voter) {
-			err = newNoAddressError(voter)
+			err = h.newNoAddressError(voter)
 		}
 	}
 	if err == nil {
@@ -46,7 +46,8 @@ func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement)
 }
 
 // DestroyGroup ends a group, from any host. The group first commits its end in its own log, after which its calls fail
-// with [ErrRemoved]. Every host then stops its replica and deletes the data, also one that returns later.
+// with [ErrRemoved]. Every host, also one that returns later, then deletes the data and stops its replica, whose calls
+// fail with [ErrClosed] from then on. The call fails with [ErrGroupNotFound] if the id has never been used.
 // [GroupConfig].InitialVoters does not create the group again. The call is idempotent, and only ctx bounds it.
 func (h *Host) DestroyGroup(ctx context.Context, id GroupID) error {
 	return h.destroyGroup(ctx, id, false)

@@ -152,6 +152,9 @@ func (c *Config) validate() error {
 		if err := transport.CheckAddress(c.AdvertiseAddr, mustBeLoopback); err != nil {
 			return fmt.Errorf("Config.AdvertiseAddr: %w", err)
 		}
+		if !isDialable(c.AdvertiseAddr) {
+			return fmt.Errorf("Config.AdvertiseAddr is %q; it must name one host and one port", c.AdvertiseAddr)
+		}
 	}
 	if c.ListenAddr != "" {
 		if err := transport.CheckAddress(c.ListenAddr, mustBeLoopback); err != nil {
@@ -193,12 +196,16 @@ func (c *Config) getGracePeriod() time.Duration { return max(c.ElectionTimeout, 
 // getAdvertisedAddress returns the address at which other hosts can reach this one, or "". Listener must be set.
 func (c *Config) getAdvertisedAddress() string {
 	for _, address := range []string{c.AdvertiseAddr, c.Peers[c.HostID], c.Listener.Addr().String()} {
-		host, port, _ := net.SplitHostPort(address)
-		if host != "" && port != "0" && !net.ParseIP(host).IsUnspecified() {
+		if isDialable(address) {
 			return address
 		}
 	}
 	return ""
+}
+
+func isDialable(address string) bool {
+	host, port, _ := net.SplitHostPort(address)
+	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified()
 }
 
 // GroupConfig configures one replica. A program passes the same value on every start.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +56,11 @@ func TestOpenNamesTheInvalidFieldAndValue(t *testing.T) {
 		`Config.Peers[2]: address "localhost"`:    func(c *config) { c.Peers[2] = "localhost" },
 		`Config.Peers[2]: address "b.invalid:1"`:  func(c *config) { c.Peers[2] = "b.invalid:1" },
 		`Config.ListenAddr: address "a.invalid:1`: func(c *config) { c.ListenAddr = "a.invalid:1" },
+		`Config.AdvertiseAddr: address "no port"`: func(c *config) { c.AdvertiseAddr = "no port" },
+		`Config.AdvertiseAddr: address "a.invali`: func(c *config) { c.AdvertiseAddr = "a.invalid:1" },
+		`Config.AdvertiseAddr is "127.0.0.1:0"`:   func(c *config) { c.AdvertiseAddr = "127.0.0.1:0" },
+		"Config.Metadata have 4097 bytes":         func(c *config) { c.Zone = strings.Repeat("z", 4097) },
+		"4096 bytes of UTF-8":                     func(c *config) { c.Metadata = map[string]string{"key": "\xff"} },
 	} {
 		invalid := newMinimalConfig()
 		change(&invalid)

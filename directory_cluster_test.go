@@ -1,11 +1,13 @@
 package termraft_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -78,20 +80,39 @@ type directoryCluster struct {
 	// initialVoters is all hosts, unless a test changes it.
 	initialVoters []termraft.HostID
 	logs          logBuffer
+	// placement holds more groups, which only their initial voters start.
+	placement map[groupID][]hostID
+	// addresses replaces the default address of some hosts.
+	addresses map[hostID]string
+	// configure, if set, changes a host's configuration before each start.
+	configure func(*termraft.Config)
+	// usesMemory gives every host an in-memory disk, and usesCallback a Config.OnUnknownGroup that starts any group.
+	usesMemory, usesCallback bool
+	callbackMachines         sync.Map // from replicaKey to *commandList
+}
+
+type replicaKey struct {
+	host  hostID
+	group groupID
 }
 
 func newDirectoryCluster(t *testing.T, clusterID string, hostCount, groupCount int) *directoryCluster {
 	c := &directoryCluster{
 		T: t, clusterID: clusterID, directory: t.TempDir(), groupCount: groupCount, network: memnet.New(),
 		hosts: map[termraft.HostID]*termraft.Host{}, machines: map[*termraft.Group]*commandList{},
-		disks: map[termraft.HostID]vfs.FS{},
-	}
-	for id := range termraft.HostID(hostCount) {
-		c.hostIDs = append(c.hostIDs, id+1)
+		disks: map[termraft.HostID]vfs.FS{}, placement: map[groupID][]hostID{}, addresses: map[hostID]string{},
+		hostIDs: listHosts(1, hostID(hostCount)),
 	}
 	c.initialVoters = c.hostIDs
-	t.Cleanup(func() { c.stopHosts(c.hostIDs...) })
+	t.Cleanup(c.stopAllHosts)
 	return c
+}
+
+func listHosts(first, last hostID) (ids []hostID) {
+	for id := first; id <= last; id++ {
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // runRecoveryTest runs test on a started cluster in which every group has committed "first".
@@ -123,30 +144,55 @@ func (c *directoryCluster) getDataDir(id termraft.HostID) string {
 }
 
 func (c *directoryCluster) getAddress(id termraft.HostID) string {
-	return fmt.Sprintf("host%d.invalid:1", id)
+	return cmp.Or(c.addresses[id], fmt.Sprintf("host%d.invalid:1", id))
 }
 
+func (c *directoryCluster) newHostConfig(id termraft.HostID) termraft.Config {
+	c.Helper()
+	ownAddress := c.getAddress(id)
+	listener, err := c.network.Listen(ownAddress)
+	c.checkError(err)
+	if c.usesMemory && c.disks[id] == nil {
+		c.disks[id] = vfs.NewMemory()
+	}
+	config := termraft.Config{
+		ClusterID: c.clusterID, HostID: id, DataDir: c.getDataDir(id), Peers: map[termraft.HostID]string{},
+		Listener: listener, InsecurePlaintext: true, Logger: slog.New(slog.NewTextHandler(&c.logs, nil)),
+		FS: c.disks[id], SnapshotLogBytes: c.snapshotLogBytes,
+		Dial: func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
+			return c.network.Dial(ctx, ownAddress, address)
+		},
+	}
+	for _, peer := range c.hostIDs {
+		config.Peers[peer] = c.getAddress(peer)
+	}
+	if c.usesCallback {
+		config.OnUnknownGroup = func(group groupID) (termraft.GroupConfig, bool) {
+			machine := newCommandList()
+			c.callbackMachines.Store(replicaKey{id, group}, machine)
+			return termraft.GroupConfig{ID: group, StateMachine: machine}, true
+		}
+	}
+	if c.configure != nil {
+		c.configure(&config)
+	}
+	return config
+}
+
+// startHosts starts ids and their groups. Their Config.Peers lists c.hostIDs.
 func (c *directoryCluster) startHosts(ids ...termraft.HostID) {
 	c.Helper()
 	for _, id := range ids {
-		listener, err := c.network.Listen(c.getAddress(id))
-		c.checkError(err)
-		config := termraft.Config{
-			ClusterID: c.clusterID, HostID: id, DataDir: c.getDataDir(id), Peers: map[termraft.HostID]string{},
-			Listener: listener, InsecurePlaintext: true, Logger: slog.New(slog.NewTextHandler(&c.logs, nil)),
-			FS: c.disks[id], SnapshotLogBytes: c.snapshotLogBytes,
-			Dial: func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
-				return c.network.Dial(ctx, c.getAddress(id), address)
-			},
-		}
-		for _, peer := range c.hostIDs {
-			config.Peers[peer] = c.getAddress(peer)
-		}
-		host, err := termraft.Open(config)
+		host, err := termraft.Open(c.newHostConfig(id))
 		c.checkError(err)
 		c.hosts[id] = host
-		for groupID := range termraft.GroupID(c.groupCount) {
-			c.startGroup(id, groupID+1, c.initialVoters)
+		for group := range termraft.GroupID(c.groupCount) {
+			c.startGroup(id, group+1, c.initialVoters)
+		}
+		for group, voters := range c.placement {
+			if slices.Contains(voters, id) {
+				c.startGroup(id, group, voters)
+			}
 		}
 	}
 }
@@ -176,9 +222,12 @@ func (c *directoryCluster) stopHosts(ids ...termraft.HostID) {
 	}
 }
 
+func (c *directoryCluster) stopAllHosts() { c.stopHosts(slices.Sorted(maps.Keys(c.hosts))...) }
+
 func (c *directoryCluster) wipeHosts(ids ...termraft.HostID) {
 	c.stopHosts(ids...)
 	for _, id := range ids {
+		delete(c.disks, id)
 		c.checkError(os.RemoveAll(c.getDataDir(id)))
 	}
 }
@@ -213,11 +262,26 @@ func (c *directoryCluster) proposeToGroups(host termraft.HostID, command string)
 	time.Sleep(200 * time.Millisecond)
 }
 
-func (c *directoryCluster) expectCommands(host termraft.HostID, id termraft.GroupID, expected ...string) {
+// readCommands is a linearizable read.
+func (c *directoryCluster) readCommands(host termraft.HostID, id termraft.GroupID) []string {
 	c.Helper()
 	group := c.getGroup(host, id)
-	c.checkError(group.ReadBarrier(c.Context()))
-	if commands := c.machines[group].getCommands(); !slices.Equal(commands, expected) {
+	if group == nil {
+		c.Fatalf("group %d does not run on host %d", id, host)
+	}
+	if err := group.ReadBarrier(c.Context()); err != nil {
+		c.Fatalf("read group %d on host %d: %v; the status is %+v", id, host, err, group.Status())
+	}
+	if machine := c.machines[group]; machine != nil {
+		return machine.getCommands()
+	}
+	machine, _ := c.callbackMachines.Load(replicaKey{host, id})
+	return machine.(*commandList).getCommands()
+}
+
+func (c *directoryCluster) expectCommands(host termraft.HostID, id termraft.GroupID, expected ...string) {
+	c.Helper()
+	if commands := c.readCommands(host, id); !slices.Equal(commands, expected) {
 		c.Fatalf("group %d on host %d has the commands %.20q, expected %.20q", id, host, commands, expected)
 	}
 }

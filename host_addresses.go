@@ -10,6 +10,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+var errZeroHostID = errors.New("termraft: host id is 0; it must be positive")
+
 // SetPeerAddress sets the address at which this host first tries to reach host id, and returns once that is stored. It
 // lasts across restarts, until [Config].Peers gives id another address than it does now.
 //
@@ -17,7 +19,7 @@ import (
 // host that does not run yet, or that this one reaches by a route of its own.
 func (h *Host) SetPeerAddress(id HostID, address string) error {
 	if id == 0 {
-		return errors.New("termraft: host id is 0; it must be positive")
+		return errZeroHostID
 	}
 	err := transport.CheckAddress(address, h.config.isLoopbackOnly())
 	if err == nil {
@@ -29,6 +31,9 @@ func (h *Host) SetPeerAddress(id HostID, address string) error {
 // RemovePeerAddress removes a host that is gone for good from the address book, and returns once that is stored. It
 // lasts as [Host.SetPeerAddress] does. It fails if the host is a member of a group that runs here.
 func (h *Host) RemovePeerAddress(id HostID) error {
+	if id == 0 {
+		return errZeroHostID
+	}
 	for _, group := range h.Groups() {
 		if group.handle.GetView().Membership.HasHost(wire.HostID(id)) {
 			return fmt.Errorf("termraft: remove the address of host %d: it is a member of group %d", id, group.ID())

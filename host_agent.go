@@ -86,7 +86,9 @@ func (e *agentEnvironment) PostEvent(event loop.Event) {
 	}
 	if discard, isDiscard := event.(loop.DiscardGroup); isDiscard {
 		e.mutex.Lock()
-		delete(e.stored, GroupID(discard.ID))
+		if id := GroupID(discard.ID); !discard.IsUnused || e.groups[id] == nil {
+			delete(e.stored, id)
+		}
 		e.mutex.Unlock()
 	}
 	e.engine.PostEvent(event)

@@ -193,6 +193,18 @@ func TestTermKeepsCallOrderAndBarrierWaitsForIt(t *testing.T) {
 	})
 }
 
+func TestBarrierThatOutlastsItsTermHasAnOutcome(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader, term, release := c.setLeader(1), c.getTerm(1), c.blockApply(1, 1)
+		result := make(chan error, 1)
+		go func() { result <- term.Barrier(t.Context()) }()
+		time.Sleep(electionTimeout / 10)
+		requireNoError(t, leader.TransferLeadership(t.Context(), 2))
+		release()
+		expectError(t, <-result, termraft.ErrOutcomeUnknown, termraft.ErrTermEnded)
+	})
+}
+
 func TestProposeBatchIsAdjacentAmongOtherProposals(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)

@@ -66,7 +66,7 @@ func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint6
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1]}
 	future := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
 	if err == nil && kind == wire.ChangeAdd && !g.host.findAddress(ctx, hosts[0]) {
-		err = newNoAddressError(hosts[0])
+		err = g.host.newNoAddressError(hosts[0])
 	}
 	if err != nil {
 		future.request.Abort(err)
@@ -74,7 +74,10 @@ func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint6
 	return future
 }
 
-func newNoAddressError(id HostID) error {
+func (h *Host) newNoAddressError(id HostID) error {
+	if h.registry.IsDecommissioned(wire.HostID(id)) {
+		return fmt.Errorf("%w: host %d is decommissioned; its id cannot be used again", ErrInvalidChange, id)
+	}
 	return fmt.Errorf("%w: host %d has no address; start it, or call Host.SetPeerAddress first", ErrInvalidChange, id)
 }
 

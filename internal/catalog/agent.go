@@ -83,8 +83,6 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	a.acceptedLoss = a.stored.AcceptedLoss
 	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
-	// A call may precede the loop's first step, and must not take the host for an empty one.
-	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation})
 	return a
 }
 

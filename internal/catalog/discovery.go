@@ -76,16 +76,28 @@ var errNotInitialized = errors.New("this host has an empty data directory and ha
 	"if the cluster is new, run `termraft init` (Host.InitCluster) once; never run it for a cluster that has had data: " +
 	"mount its volumes, or start or reconnect its other hosts")
 
+// describeRefusal returns why the last handshake with some host has failed, or nil.
+func (a *Agent) describeRefusal() error {
+	refusing := a.listContacts(func(c *contact) bool { return c.refusal != "" })
+	if len(refusing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the handshake with host %d failed: %s", refusing[0], a.getContact(refusing[0]).refusal)
+}
+
 // describeIsolation returns why the host is not part of a cluster, or nil.
 func (a *Agent) describeIsolation() error {
 	if a.isInitialized() {
-		if refusing := a.listContacts(func(c *contact) bool { return c.refusal != "" }); len(refusing) > 0 && a.client.failureCount > 0 {
-			return fmt.Errorf("the handshake with host %d failed: %s", refusing[0], a.getContact(refusing[0]).refusal)
+		if a.client.failureCount > 0 {
+			return a.describeRefusal()
 		}
 		return nil
 	}
 	hosts := a.listInitializedHosts()
 	if len(hosts) == 0 {
+		if err := a.describeRefusal(); err != nil {
+			return err
+		}
 		isAnswering := func(host wire.HostID) bool { return a.isRunning(a.getContact(host)) }
 		if silent := slices.DeleteFunc(a.registry.ListContacts(), isAnswering); len(silent) > 0 {
 			return fmt.Errorf("%w; hosts %v do not answer", errNotInitialized, silent)

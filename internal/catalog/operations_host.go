@@ -18,12 +18,17 @@ func (a *Agent) startAction(requested *action) *Call {
 
 // DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
 func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
+	var probe survey
 	return a.startCall(&Call{handleAnswer: func(call *Call, _ *answer) {
 		switch record, exists := a.client.hosts[host]; {
 		case !exists:
-			call.finish(fmt.Errorf("the catalog has no host %d", host))
+			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
 		case record.IsDecommissioned || record.State == HostLost && call.action != nil:
 			call.finish(nil)
+		case call.action == nil && slices.Contains(a.listInitializedAnswers(&probe), host):
+			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
+		case call.action == nil && !a.advanceSurvey(&probe, []wire.HostID{host}, surveyRequest{}):
+			call.nextAt = a.now + a.config.ElectionTimeout/16
 		default:
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
 		}

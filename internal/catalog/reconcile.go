@@ -24,6 +24,8 @@ func (a *Agent) reconcileReplica(r *replica) {
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID):
 		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
 		return
+	case summary.EmptyID != 0 && summary.Group == nil && !summary.IsTombstone && record.hasWithdrawnFrom(a.self):
+		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, IsUnused: true})
 	case len(a.listCreationVoters(r)) > 0:
 		a.replicas.hasUnsettled = true
 		if !r.isStored {

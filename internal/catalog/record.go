@@ -151,6 +151,12 @@ func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
 // isUnused reports whether the catalog knows of no group that has had the id.
 func (r *GroupRecord) isUnused() bool { return r.State == GroupPending && r.Term == 0 }
 
+// hasWithdrawnFrom reports whether any request to create the group on host has been destroyed or replaced.
+func (r *GroupRecord) hasWithdrawnFrom(host wire.HostID) bool {
+	isElsewhere := r.Generation > 1 && !r.hasHost(host) && !slices.Contains(r.RequestedVoters, host)
+	return r.State == GroupDestroyed || isElsewhere
+}
+
 // buildFirstEntry returns the membership with which the group's log begins. Replicas must be set.
 func (r *GroupRecord) buildFirstEntry() *wire.Membership {
 	membership := &wire.Membership{Position: wire.Position{Index: 1, Term: r.Term}, Lineage: r.Lineage}

@@ -59,6 +59,13 @@ func (r *Registry) HasAddress(host wire.HostID) bool {
 	return r.getBookAddress(host) != ""
 }
 
+// IsDecommissioned reports whether host has been retired for good.
+func (r *Registry) IsDecommissioned(host wire.HostID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.content.Peers[host].IsDecommissioned
+}
+
 // GetAddressBook returns the preferred address of each host, other than removed and decommissioned ones.
 func (r *Registry) GetAddressBook() map[wire.HostID]string {
 	r.mutex.Lock()

@@ -94,6 +94,8 @@ type DiscardGroup struct {
 	Lineage uint64
 	// IsAbandoned restricts the event to a log of which no entry is known to be committed.
 	IsAbandoned bool
+	// IsUnused restricts it to a replica that is not running.
+	IsUnused bool
 }
 
 func (event DiscardGroup) handle(l *Loop) {
@@ -102,6 +104,9 @@ func (event DiscardGroup) handle(l *Loop) {
 		return
 	}
 	if r.group != nil {
+		if event.IsUnused {
+			return
+		}
 		l.stopReplica(r)
 	}
 	l.deleteData(r, &request.Request{})

@@ -1,0 +1,139 @@
+package termraft_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func TestRebuiltCatalogCreatesNoGroupUntilEveryHostHasReportedOrIsLost(t *testing.T) {
+	runVariants(t, map[string]hostID{"on a former voter": 4, "on another host": 7}, func(t *testing.T, caller hostID) {
+		runManagedDeployment(t, 8, func(c *directoryCluster) {
+			c.createGroup(1, 2, 8)
+			c.commitCommand(8, 2, "first")
+			c.stopHosts(1, 8)
+			c.wipeHosts(2, 3)
+			c.checkError(c.hosts[caller].RebuildCatalog(c.newContext()))
+			expectMessage(c.T, c.requestGroup(5, 2, 5), "hosts [1 2 3 8]", "Host.DeclareHostLost")
+			c.expectHostState(5, 8, termraft.HostAwaited)
+			c.expectCommands(6, 1, "first")
+
+			c.startHosts(3)
+			for _, host := range []hostID{1, 2, 2} {
+				c.checkError(c.hosts[5].DeclareHostLost(c.newContext(), host))
+				c.expectHostState(6, host, termraft.HostLost)
+			}
+			expectMessage(c.T, c.requestGroup(5, 2, 5), "hosts [8]")
+			c.startHosts(8)
+			expectError(c.T, c.requestGroup(5, 2, 5), termraft.ErrGroupExists)
+			c.expectCommandsEverywhere("first")
+
+			c.startHosts(1)
+			time.Sleep(recoveryBound)
+			expectMessage(c.T, c.hosts[1].GetCatalogStatus().Err, "host 1 was declared lost", "empty its data directory")
+			c.wipeHosts(1)
+			c.startHosts(1, 2)
+			c.createGroup(5, 3, 1, 2, 3)
+			c.restartHosts(1)
+			c.waitForVoters(1)
+			c.expectHostState(6, 1, termraft.HostActive)
+		})
+	})
+}
+
+func TestReturningMajorityOfAReplacedCatalogJoinsTheNewOne(t *testing.T) {
+	runManagedDeployment(t, 8, func(c *directoryCluster) {
+		c.partitionHosts(listHosts(1, 3), listHosts(4, 8))
+		c.checkError(c.hosts[6].RebuildCatalog(c.newContext()))
+		c.createGroup(1, 2, 1, 2, 3)
+		c.commitCommand(1, 2, "first")
+		expectMessage(c.T, c.requestGroup(6, 2, 6), "hosts [1 2 3]")
+		c.network.HealAll()
+		expectError(c.T, c.requestGroup(6, 2, 6), termraft.ErrGroupExists)
+		c.expectCommandsEverywhere("first")
+		c.createGroup(1, 3, 1, 8)
+		c.waitForLocation(6, 3, 1, 8)
+	})
+}
+
+func TestRebuildCatalogRefusesAnEmptyHost(t *testing.T) {
+	runEmptyDeployment(t, 1, func(c *directoryCluster) {
+		c.startHosts(1)
+		expectMessage(c.T, c.hosts[1].RebuildCatalog(c.newContext()), "this host is empty")
+	})
+}
+
+// Host 2 survives too, and is a member of the catalog but not of group 1.
+func TestRecoveryOfAGroupNeedsNoReportFromOtherMembersOfTheCatalog(t *testing.T) {
+	runDeployment(t, 5, placement{1: {1, 3, 4}, 2: {2}}, func(c *directoryCluster) {
+		lostHosts := listHosts(3, 5)
+		c.wipeHosts(lostHosts...)
+		c.stopHosts(1)
+		plan, err := c.recoverHost(1, nil, lostHosts...)
+		c.checkError(err)
+		expectTrue(c.T, plan.CountActions(termraft.RecoveryPromote) == 1, "the plan is %+v", plan)
+		expectEqual(c.T, "action for the catalog", plan.Groups[0].Action, termraft.RecoveryKeep)
+		c.startHosts(1, 3, 4, 5)
+		c.waitForMembers(1, 1, 3, 4)
+		expectMessage(c.T, c.hosts[3].WaitReady(c.newContext()), "Host.RebuildCatalog")
+		c.checkError(c.hosts[2].RebuildCatalog(c.newContext()))
+		c.waitForVoters(c.hostIDs...)
+		c.checkError(c.requestGroup(1, 3, 5))
+		c.expectCommandsEverywhere("first")
+	})
+}
+
+func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {3}}, func(c *directoryCluster) {
+		backup := c.takeBackup(3, termraft.BackupOptions{})
+		c.wipeHosts(c.hostIDs...)
+		c.clusterID = "restored"
+		c.usesMemory = false
+		for _, host := range c.hostIDs {
+			options := termraft.RestoreOptions{DataDir: c.getDataDir(host), ClusterID: c.clusterID, HostID: host}
+			_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
+			c.checkError(err)
+		}
+		c.startHosts(1, 2)
+		expectError(c.T, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
+		c.waitForVoters(1, 2)
+		c.expectCommandsEverywhere("first")
+		c.startGroup(1, 2, []hostID{1})
+		c.startGroup(1, 3, []hostID{1})
+		c.expectNoAnswers(2, 1)
+		expectMessage(c.T, c.getGroup(1, 3).Status().Err, "hosts [3]", "Host.DeclareHostLost")
+		c.startHosts(3)
+		c.waitForVoters(c.hostIDs...)
+		c.expectNoAnswers(2, 1)
+		c.expectCommands(3, 2, "first")
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(2).Groups), "[{1 [1 2 3] []} {2 [3] []} {3 [1] []}]")
+		c.waitForLocation(2, termraft.CatalogGroupID, c.hostIDs...)
+	})
+}
+
+func TestUpgradedClusterFillsItsCatalogWithoutInit(t *testing.T) {
+	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
+		c := newDirectoryCluster(t, "sample", len(sampleHostIDs), 0)
+		c.directory = ""
+		for _, host := range c.hostIDs {
+			c.disks[host] = sampleFS{sample.disk, sample}
+		}
+		const newGroup = 1000
+		c.startHosts(1, 2)
+		expectError(t, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
+		expectMessage(t, c.requestGroup(2, newGroup, 2), "hosts [3]")
+		c.startHosts(3)
+		c.checkError(c.requestGroup(2, newGroup, 2))
+		c.waitForLocation(3, termraft.CatalogGroupID, c.hostIDs...)
+		for id, group := range sample.Groups {
+			expectError(t, c.requestGroup(1, id, 1), termraft.ErrGroupExists)
+			if len(group.Voters) > 0 {
+				c.waitForLocation(3, id, slices.Sorted(slices.Values(group.Voters))...)
+			}
+		}
+	})
+}
