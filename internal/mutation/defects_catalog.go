@@ -69,7 +69,12 @@ var catalogDefects = []defect{
 		"destroyed replica stays", "catalog/reconcile.go",
 		"slices.Contains(record.DestroyedLineages, summary.Latest.Lineage)", "false",
 	},
+	{
+		"destroyed leader deletes its successor", "loop/frame_input.go",
+		" && envelope.Term >= r.raft.GetMembership().Position.Term", "",
+	},
 	{"removed replica never asks", "catalog/replicas.go", "s.removedCount > 0", "false"},
+	{"destroyed record is never refreshed", "catalog/replicas.go", "else if a.now >= r.lookupAt", "else if false"},
 	{"stored group waits for the catalog", "catalog/replicas.go", "isVerified: true, ", ""},
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},
 

@@ -36,6 +36,7 @@ func (w *world) runCalmPhase() {
 	w.requireService()
 	w.requireConvergence()
 	w.checkFinalHistory()
+	w.checkMajorities()
 }
 
 // requireService checks that every voter of a converged group serves a read and a proposal.
@@ -168,7 +169,13 @@ func (w *world) hasMajority(g *groupRecord, isAvailable func(wire.Member) bool) 
 			}
 		}
 	}
-	return hasQuorum(g.membership, isAvailable)
+	// Only the catalog that has created a group hands out its entry 1.
+	canBegin := g.getCommit() > 0 || !w.hasFilledCatalog() ||
+		slices.ContainsFunc(g.membership.Voters, func(voter wire.Member) bool {
+			protocol := w.hosts[voter.Host-1].getRaft(g)
+			return isAvailable(voter) && protocol != nil && protocol.GetLastIndex() > 0
+		})
+	return canBegin && hasQuorum(g.membership, isAvailable)
 }
 
 // findUnsettled describes something that is still in progress, or returns "".
@@ -240,6 +247,18 @@ func (p *process) findLeak() string {
 			p.loop.GetAttemptBytes(), p.loop.CountBackgroundWork())
 	}
 	return ""
+}
+
+// checkMajorities checks that no group is excused from P4 unless some disk has lost data.
+func (w *world) checkMajorities() {
+	if slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.isIntact() }) {
+		return
+	}
+	for _, g := range w.groups {
+		if g.lineage != 0 && !g.hasEnded() && !w.hasIntactMajority(g) {
+			w.fail("P4", "group %d has lost its majority, although no disk has lost data", g.id)
+		}
+	}
 }
 
 // checkFinalHistory checks that every proposal that was reported as committed has been applied.

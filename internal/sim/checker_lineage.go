@@ -100,10 +100,10 @@ func (p *process) trackLineage(g *groupRecord) {
 	if previous.lineage != 0 && previous.lineage != membership.Lineage {
 		p.checkDeletion(g.getLineage(previous.lineage), previous.replica)
 	}
+	if state := protocol.GetHardState(); state.Tombstone && state.Replica != previous.replica {
+		p.host.deletedIDs[previous.replica] = true
+	}
 	if membership.Lineage == 0 {
-		if state := protocol.GetHardState(); state.Tombstone && state.Replica != previous.replica {
-			p.host.deletedIDs[previous.replica] = true
-		}
 		return
 	}
 	l := g.getLineage(membership.Lineage)

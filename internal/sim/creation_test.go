@@ -107,3 +107,37 @@ func TestCatalogLeavesAHostWithoutReplicas(t *testing.T) {
 		})
 	})
 }
+
+// A replica that knew of no commit took a heartbeat of the destroyed group for proof that its own was abandoned.
+func TestRegression_HeartbeatOfADestroyedGroupDeletesNothing(t *testing.T) {
+	runScript(t, getScriptSettings(3), 2, func(s *script) {
+		heartbeats := s.holdFrames(func(m message) bool {
+			return m.Group == s.group.id && m.receiver == 3 && m.Kind == wire.KindHeartbeat
+		})
+		s.runFor(electionTimeout / 2)
+		heartbeats.stop()
+		s.destroyGroup(s.group, operationDestroy, s.group.initialVoters)
+		destroyed := s.group.lineage
+		s.waitUntil(8*electionTimeout, "the first commit of the successor", func() bool {
+			return s.group.lineage != destroyed
+		})
+		s.deliverFrames(heartbeats.frames...)
+		s.runFor(electionTimeout)
+	})
+}
+
+// Host 3 has heard of the destruction, but the new record does not concern it.
+func TestRecreatedGroupCanAddAHostThatKnowsOnlyItsDestruction(t *testing.T) {
+	settings := getCatalogSettings(3, 1)
+	runScript(t, settings, 2, func(s *script) {
+		s.requireDestruction(1, operationDestroy)
+		s.runFor(2 * electionTimeout)
+		p := s.getHost(3).process
+		p.stopGroup(s.getReplica(3))
+		clear(p.stoppedGroups)
+		s.require(s.runCreation(1, 1) == nil, "CreateGroup failed")
+		s.waitForConvergence()
+		// Only a host's own exchange refreshes its record, and the catalog's members see no new epoch.
+		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 3})
+	})
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"math/bits"
 	"slices"
 	"testing"
@@ -94,9 +95,11 @@ func TestF36_CatchUpOnASlowLink(t *testing.T) {
 	})
 }
 
+var fleetHostCount = flag.Int("fleet-hosts", defaultFleetHostCount, "number of hosts in TestScale")
+
 // In a large fleet, a host talks to the peers with which it shares a group, and to a bounded sample at its start.
 func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
-	settings := getManyGroupsSettings(fleetHostCount, 3*fleetHostCount)
+	settings := getManyGroupsSettings(*fleetHostCount, *fleetHostCount*3)
 	settings.voterCount, settings.isSparse, settings.segmentBytes = 3, true, 8<<10
 	runScript(t, settings, 1, func(s *script) {
 		counts := s.countFrames(electionTimeout)
@@ -118,7 +121,7 @@ func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
 				}
 			}
 			// A host asks those at doubling distances, its predecessor and the catalog's voters, and is asked likewise.
-			contactCount := bits.Len(fleetHostCount) + 1
+			contactCount := bits.Len(uint(*fleetHostCount)) + 1
 			isServer := s.catalog.membership.HasHost(h.id)
 			s.require(isServer || linkCount <= sharedCount+2*contactCount+maxCatalogVoterCount,
 				"host %d has %d links for %d peers",

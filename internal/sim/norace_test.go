@@ -3,7 +3,7 @@
 package sim
 
 const (
-	seedsPerCore   = 600
-	maxScriptSeeds = 1000
-	fleetHostCount = 1000
+	seedsPerCore          = 600
+	maxScriptSeeds        = 1000
+	defaultFleetHostCount = 400
 )

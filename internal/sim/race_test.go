@@ -4,7 +4,7 @@ package sim
 
 // The simulator has one goroutine, so the race detector only slows it down.
 const (
-	seedsPerCore   = 10
-	maxScriptSeeds = 2
-	fleetHostCount = 100
+	seedsPerCore          = 10
+	maxScriptSeeds        = 2
+	defaultFleetHostCount = 100
 )
