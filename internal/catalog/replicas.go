@@ -113,6 +113,9 @@ func (a *Agent) handleContactedGroup(id wire.GroupID) {
 		a.startCatalogReplica()
 	} else if !isDestroyed {
 		a.environment.RequestStart(id)
+	} else if a.now >= r.lookupAt { // the id may have been created again, on other hosts
+		r.lookupAt = a.now + a.config.ElectionTimeout
+		a.queueReplica(r)
 	}
 }
 

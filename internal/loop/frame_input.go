@@ -142,7 +142,8 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
 	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
 		// A creation that never committed has left its first entry here, and the group has since been created again.
-		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 {
+		// A lower term marks the leader of a destroyed predecessor instead, and this log may have acknowledged entries.
+		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 && envelope.Term >= r.raft.GetMembership().Position.Term {
 			l.abortRequests(r, request.ErrSkipped)
 			r.raft.Stop()
 			l.deleteData(r, &request.Request{})
