@@ -38,6 +38,7 @@ func startEngine(t *testing.T, fs vfs.FS, handler slog.Handler, beforeStart func
 	requireNoError(t, err)
 	beforeStart()
 	e, err := Start(Config{
+		Observe:        func(*loop.Observations) {},
 		EnqueueApplies: func([]loop.ApplyBatch) {},
 		Loop: loop.Config{
 			Host: 1, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(2, 2)),

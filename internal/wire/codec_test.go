@@ -25,7 +25,7 @@ func newCodec[T encodable](decode func(*Decoder) T) codec {
 
 var codecs = []codec{
 	newCodec(DecodeAttemptID), newCodec(DecodePosition), newCodec(DecodeMembership), newCodec(DecodeMembershipChange),
-	newCodec(DecodeHardState), newCodec(DecodeSnapshot), newCodec(DecodeWatermark), newCodec(DecodeHostState),
+	newCodec(DecodeHardState), newCodec(DecodeSnapshot), newCodec(DecodeWatermark), newCodec(DecodeCatalogMessage),
 	newCodec(DecodePeerState), newCodec(DecodeVoteRequest), newCodec(DecodeVoteResponse), newCodec(DecodeTimeoutNow),
 	newCodec(DecodeTransferRequest), newCodec(DecodeIdentity), newCodec(DecodeProbeResponse), newCodec(DecodeAppend),
 	newCodec(DecodeAppendResponse), newCodec(DecodeAppendRejection), newCodec(DecodeHeartbeat),
@@ -59,6 +59,10 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		value.Set(reflect.MakeSlice(value.Type(), length, length))
 		for i := range length {
 			fillValue(random, value.Index(i))
+		}
+		learners, _ := value.Interface().([]Learner)
+		for i := range learners {
+			learners[i].Host |= 1 // no host has the id zero
 		}
 		entries, _ := value.Interface().([]Entry)
 		for i := range entries {
