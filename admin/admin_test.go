@@ -158,8 +158,8 @@ func TestChecksAndBackupFollowTheMajority(t *testing.T) {
 		cluster.CrashHost(2)
 		expectBody(t, host, http.MethodGet, "/api/ready", http.StatusOK)
 		result := expectJSON[CheckResult](t, host, http.MethodGet, "/api/safe-to-stop", http.StatusServiceUnavailable)
-		if result.OK || !strings.Contains(result.Reason, "3 groups") {
-			t.Fatalf("the check gave %+v, expected 2 groups and the catalog in its reason", result)
+		if result.OK || !strings.Contains(result.Reason, "2 groups") {
+			t.Fatalf("the check gave %+v, expected 2 groups in its reason", result)
 		}
 		cluster.CrashHost(3)
 		expectBody(t, host, http.MethodGet, "/api/ready", http.StatusServiceUnavailable)

@@ -64,8 +64,8 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	err = errors.Join(c.checkHosts(command.Context(), clients[0], statuses), checkGroupsFound(statuses, c.selection.ids))
-	if err != nil {
+	hostErr := c.checkHosts(command.Context(), clients[0], statuses)
+	if err := errors.Join(hostErr, checkGroupsFound(statuses, c.selection.ids)); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	report := changeReport{Results: []*admin.ChangeResult{}}

@@ -43,7 +43,8 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 	}
 	for i := range report.Replicas {
 		if replica := &report.Replicas[i]; replica.SnapshotError != "" {
-			return attentionError{fmt.Errorf("the snapshot of group %s is unreadable", formatGroupID(replica.Group))}
+			groupName := formatGroupID(replica.Group)
+			return attentionError{fmt.Errorf("the snapshot of group %s is unreadable", groupName)}
 		}
 	}
 	return nil

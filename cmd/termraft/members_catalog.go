@@ -69,8 +69,8 @@ func checkCatalogMoved(ctx context.Context, clients []*adminClient, id termraft.
 	if checkGroupsFound(statuses, recordedGroups) != nil {
 		return errHostHasGroups
 	}
-	return fmt.Errorf(`it is still a member of the catalog; repeat the command, or run "termraft hosts decommission %d"`,
-		id)
+	return fmt.Errorf(`it is still a member of the catalog; repeat the command, or run `+
+		`"termraft hosts decommission %d"`, id)
 }
 
 func isLocatedOn(location termraft.GroupLocation, id termraft.HostID) bool {

@@ -111,10 +111,10 @@ func (r *statusReport) printText(output *strings.Builder) {
 	}
 	fmt.Fprintln(output, "HOST\tCLUSTER\tSTATE\tGROUPS\tLEADS\tMAX LAG\tJOBS\tLOG MiB\tVERSION\tUNREACHABLE\tCATALOG")
 	for _, status := range r.Hosts {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", status.HostID, sanitizeText(status.ClusterID),
-			describeHostState(status), status.GroupCount, status.LeaderCount, status.MaxLag,
-			formatJobCounts(status.Jobs), status.DiskBytes>>20, status.AppVersion, formatUnreachableHosts(status.Hosts),
-			sanitizeText(status.Catalog.String()))
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n",
+			status.HostID, sanitizeText(status.ClusterID), describeHostState(status), status.GroupCount,
+			status.LeaderCount, status.MaxLag, formatJobCounts(status.Jobs), status.DiskBytes>>20, status.AppVersion,
+			formatUnreachableHosts(status.Hosts), sanitizeText(status.Catalog.String()))
 	}
 	r.printReplicas(output)
 }
