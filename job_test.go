@@ -197,6 +197,7 @@ func TestBarrierThatOutlastsItsTermHasAnOutcome(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		leader, term, release := c.setLeader(1), c.getTerm(1), c.blockApply(1, 1)
 		result := make(chan error, 1)
+		term.ProposeAsync(newPayload(0)) // the barrier waits for its Apply
 		go func() { result <- term.Barrier(t.Context()) }()
 		time.Sleep(electionTimeout / 10)
 		requireNoError(t, leader.TransferLeadership(t.Context(), 2))

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // placeOnRing gives each group voterCount consecutive hosts of a ring.
@@ -17,15 +19,20 @@ func placeOnRing(hostCount, groupCount, voterCount int) placement {
 	return groups
 }
 
-// On the longer ring, all initial voters of group 41 are new hosts.
+// On the longer ring, all initial voters of every 45th group are new hosts.
 func TestNewHostsWithALongerRingCreateNoExistingGroup(t *testing.T) {
-	const groupCount = 50
+	const groupCount = 360
 	original := placeOnRing(40, groupCount, 5)
 	runDeployment(t, 40, original, func(c *directoryCluster) {
 		c.hostIDs = listHosts(1, 45)
+		c.restartHosts(listHosts(1, 40)...)
 		c.placement = placeOnRing(45, groupCount, 5)
 		c.startHosts(listHosts(41, 45)...)
-		c.expectNoAnswers(41, listHosts(41, 45)...)
+		time.Sleep(recoveryBound)
+		for id := groupID(41); id <= groupCount; id += 45 {
+			result, err := c.getGroup(41, id).Propose(c.Context(), []byte("split"))
+			expectOutcome(c.T, result, err, termraft.NotLeader, termraft.ErrRemoved)
+		}
 		c.waitForVoters(c.hostIDs...)
 		for id, voters := range original {
 			c.expectCommandsOn(voters, id, "first")
