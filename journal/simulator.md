@@ -62,3 +62,44 @@ them for groups that had lost their majority, and widened the checker's precondi
 bug, which the wider precondition hid: a healthy leader had promoted a learner with a corrupt snapshot in place of itself.
 The fix has a scripted regression test. A new range of 1,024,000 seeds from 3,000,001 then passed on `4f6ae6e`, with
 43.9 million faults, 11.6 million elections and 324 million committed proposals.
+
+## The catalog in the simulator
+
+The catalog's agent, state and registry are pure, so the simulator runs them unchanged. The checker's record of a group
+became one record for each lineage, because an id can now be used again. The catalog is checked as group 0 by the same
+rules as any group.
+
+### Bugs found
+
+| Symptom | Cause | Found by |
+|---|---|---|
+| A new replica deleted acknowledged entries | A delayed heartbeat of the destroyed predecessor looked like proof that its own entry 1 was abandoned | 2 of 9,000 seeds |
+| A group was created again in term 1 | During a fill, a pending record kept the host from reporting its tombstone | 2 of 9,000 seeds |
+| A fill did not wait for a registered host | The founder deleted its old replica before it had copied the host table | A script for a rule of the model |
+| Stored groups never started without the catalog | The first review of the replicas waited for the catalog's first answer | 4 of 600 seeds |
+| All hosts were bound to a catalog that did not exist | The founder announced it before entry 1 was durable | 1 of 600 seeds |
+| An emptied host was refused as lost | It stored the incarnation, and crashed before it stored that it was new | 1 of 4,000 seeds |
+| A learner was never promoted | While empty, it took another lineage's commit index as its apply target | 5 of 1,500 seeds |
+| Init never finished | The coordinator alone held entry 1, under a new replica id | 1 of 600 seeds |
+| Init never finished | The answer to one survey replaced the answer to another, in every round | 1 of 4,000 seeds |
+| A host never joined a group whose id was reused | It kept the record of the destruction | 1 of 3,000 seeds |
+| Removed replicas stayed, of the catalog and of destroyed groups | News travels in frames, and the host shared no group with any other | 2 of 600, and 3 of 9,000 seeds |
+| The catalog stopped maintaining its voters | Nothing woke the agent of a new leader | 1 of 3,000 seeds |
+| `RebuildCatalog` called a host with data empty | The call preceded the loop's first step | A script |
+
+### Limits that were accepted
+
+- A lost host that is emptied, and rejoins through the lower of two competing catalogs, must be emptied again.
+- If the catalog is lost before any intact voter has stored a group's entry 1, the group needs a forced destruction.
+- The record of a destruction is lost with the catalog, so the operator deletes the replicas that were away.
+- An uninitialized host cannot tell a retired host's watermark from a witness's, and replaces its replica ids.
+
+### Options
+
+Stopping a majority of the catalog's hosts shows little in a cluster of five, because most groups lose their majority
+too. Removing the catalog's messages from every frame leaves all groups intact, and found the first bug of that kind
+within ten seeds. One script stops the hosts as well.
+
+Every host stores a record of every other, so one process that simulates 1,000 hosts holds a million. That test took 9 s
+before the catalog and over 70 s with it, of which 31 s encoded registries. It now runs 400 hosts by default. A seed costs
+about 48 ms of CPU time, so the default number of seeds for each core went from 600 to 300.

@@ -105,5 +105,6 @@ var catalogDefects = []defect{
 	// The catalog's members.
 	{"catalog does not grow", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "i >= 0"},
 	{"catalog grows without limit", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "true"},
+	{"new leader's agent is not woken", "loop/observation.go", "p.IsServingLeader()", "false"},
 	{"removed catalog replica never asks", "catalog/server.go", "a.isDue(s.lookupAt)", "false"},
 }

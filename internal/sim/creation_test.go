@@ -141,3 +141,15 @@ func TestRecreatedGroupCanAddAHostThatKnowsOnlyItsDestruction(t *testing.T) {
 		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 3})
 	})
 }
+
+// Nothing but its election tells the agent of the next leader that it must replace the silent voter.
+func TestCatalogReplacesItsSilentLeader(t *testing.T) {
+	runScript(t, getScriptSettings(6), 2, func(s *script) {
+		s.runFor(2 * electionTimeout)
+		id := s.findLeader(s.catalog).getHostID()
+		s.holdFrames(func(m message) bool { return m.sender == id })
+		s.waitUntil(catalogTimeouts*electionTimeout, "the replacement", func() bool {
+			return !s.catalog.membership.HasHost(id)
+		})
+	})
+}

@@ -160,6 +160,9 @@ func (h *host) start() {
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
+	for _, g := range h.groups {
+		p.trackLineage(g)
+	}
 	// Recovery syncs a last batch that was written but never reported.
 	for i := range stored.Groups {
 		p.recordDurable([]capturedState{captureStored(h.cluster, &stored.Groups[i])})

@@ -3,7 +3,7 @@
 package sim
 
 const (
-	seedsPerCore          = 600
+	seedsPerCore          = 300
 	maxScriptSeeds        = 1000
 	defaultFleetHostCount = 400
 )
