@@ -51,7 +51,7 @@ type HostSummary struct {
 	DurableRevision uint64
 }
 
-// ReplicaSummary is the state of a stored replica that the catalog agent acts on. A change of leader leaves it as it is.
+// ReplicaSummary is the state of a stored replica that the catalog agent acts on. Only the catalog's shows elections.
 type ReplicaSummary struct {
 	ID    wire.GroupID
 	Group *Group // nil while the replica is stopped
@@ -60,6 +60,8 @@ type ReplicaSummary struct {
 	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.
 	EmptyID                                         wire.ReplicaID
 	IsTombstone, IsRemoved, IsLeaderOverdue, IsLost bool
+	// ServesCatalog wakes the agent of a new leader of the catalog, which maintains its voters.
+	ServesCatalog bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -82,6 +84,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 	if r.group != nil {
 		summary.IsLeaderOverdue = p.IsLeaderOverdue()
 		summary.IsLost = p.IsLost()
+		summary.ServesCatalog = r.id == wire.CatalogGroup && p.IsServingLeader()
 	}
 	if summary != r.summary {
 		r.summary = summary
