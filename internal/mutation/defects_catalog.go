@@ -15,7 +15,7 @@ var catalogDefects = []defect{
 	{"init does not wait for replica ids", "catalog/initialization.go", " || c.answer.EmptyID == 0", ""},
 	{
 		"init ignores different voter lists", "catalog/initialization.go",
-		"!slices.Equal(c.answer.InitialVoters, voters)", "false",
+		"c.answer.InitialVoters, voters):", "voters, voters):",
 	},
 	{"init ignores its own new id", "catalog/initialization.go", "(hasNewID ||", "(hasNewID && false ||"},
 	{"init ignores a lost majority", "catalog/initialization.go", "!retainsMajority(earlier, members[1:])", "false"},

@@ -78,7 +78,9 @@ func TestFormerMemberDeletesDestroyedGroup(t *testing.T) {
 	runScript(t, getScriptSettings(6), 2, func(s *script) {
 		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 6))
 		s.runFor(10 * electionTimeout)
+		s.getHost(6).isolate(time.Hour)
 		s.requireDestruction(1, operationDestroy)
+		s.runFor(10 * electionTimeout)
 	})
 }
 

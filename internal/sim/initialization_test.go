@@ -59,6 +59,7 @@ func TestEmptyHostJoinsNeitherOfTwoIncarnations(t *testing.T) {
 // A connection outlasts the moment at which one of its ends takes an incarnation, so the handshake is not enough.
 func TestFramesOfAnotherIncarnationAreDropped(t *testing.T) {
 	runScript(t, getScriptSettings(5), 2, func(s *script) {
+		s.getHost(2).restart(false, 0) // ids from an earlier boot would be replaced after a foreign watermark
 		s.getHost(1).startRetiredHost(5, time.Hour)
 		foreign := s.holdFrames(func(m message) bool { return m.sender == 1 })
 		s.runFor(2 * electionTimeout)
