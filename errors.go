@@ -29,6 +29,10 @@ var (
 	// ErrOverloaded says that the group has used its share of [Config].MaxPendingBytes, here or on its leader, or that
 	// the host cannot keep up. Retry after a backoff.
 	ErrOverloaded = request.ErrOverloaded
+	// ErrDiskFull says that the volume of this host, or those of a majority of the group, have no space left for
+	// commands. The hosts then compact their logs, so retry after a backoff. If it persists, delete a group or add space.
+	// It wraps syscall.ENOSPC.
+	ErrDiskFull = request.ErrDiskFull
 	// ErrTooLarge says that the proposal exceeds [Config].MaxEntryBytes.
 	ErrTooLarge = request.ErrTooLarge
 	// ErrClosed says that the group was stopped or the host was closed.

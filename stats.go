@@ -81,6 +81,11 @@ type Stats struct {
 	PendingBytes, LogMemoryBytes int64
 	// DiskBytes is the size of the write-ahead log.
 	DiskBytes int64
+	// DiskCapacityBytes is the size of the volume, and DiskAvailableBytes the part that commands may still use. Both are
+	// zero if [Config].FS cannot measure the volume.
+	DiskCapacityBytes, DiskAvailableBytes int64
+	// DiskFull says that the host refuses commands with [ErrDiskFull].
+	DiskFull bool
 	// DiskErr is set while writes fail or stall.
 	DiskErr error
 
@@ -115,6 +120,8 @@ func (h *Host) Stats() Stats {
 		StuckJobs:      int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
 		BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
+		DiskCapacityBytes: s.DiskCapacityBytes.Load(), DiskAvailableBytes: s.DiskAvailableBytes.Load(),
+		DiskFull:    s.IsDiskFull.Load(),
 		Certificate: h.getCertificateStatus(),
 	}
 	if err := s.DiskErr.Load(); err != nil {

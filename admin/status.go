@@ -153,6 +153,9 @@ func newStatusBuilder(host *termraft.Host) *statusBuilder {
 	b.diagnoseCertificate(stats.Certificate)
 	if stats.DiskErr != nil {
 		b.problems.addFinding(finding{ProblemDisk, "Writes to this host's disk fail or stall", stats.DiskErr}, 0)
+	} else if stats.DiskFull {
+		b.diskErr = termraft.ErrDiskFull
+		b.problems.addFinding(finding{ProblemDisk, "This host refuses proposals", b.diskErr}, 0)
 	}
 	if stats.Draining {
 		b.problems.addFinding(finding{kind: ProblemDraining, summary: "This host is drained and avoids leadership"}, 0)

@@ -23,8 +23,22 @@ groups:
         annotations:
           summary: "Writes fail or stall on {{ $labels.instance }}"
           description: Free space or repair the disk. The host then rejoins without a restart.
+      - alert: TermraftDiskFull
+        expr: max_over_time(termraft_disk_full[1m]) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses proposals for lack of disk space"
+          description: Free space, enlarge the volume, or move or destroy a group. The host resumes by itself.
+      - alert: TermraftDiskSpaceLow
+        expr: termraft_disk_available_bytes / (termraft_disk_capacity_bytes > 0) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the volume of {{ $labels.instance }} is left for proposals"
+          description: Free space, enlarge the volume, or move groups to other hosts.
       - alert: TermraftReplicasFailing
-        expr: termraft_failing_groups > 0 unless termraft_disk_faulty == 1
+        expr: termraft_failing_groups > 0 unless termraft_disk_faulty == 1 unless termraft_disk_full == 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -24,6 +24,23 @@ tests:
           - {labels: '{alertname="TermraftLeadersUnstable",instance="a"}', value: 1}
           - {labels: '{alertname="TermraftReplicasFailing",instance="a"}', value: 1}
           - {labels: '{alertname="TermraftDiskFaulty",instance="b"}', value: 1}
+  - name: space alerts fire for a low or full volume, and not for a brief refusal or an unknown capacity
+    interval: 30s
+    input_series:
+      - {series: 'termraft_disk_available_bytes{instance="low"}', values: 100x40}
+      - {series: 'termraft_disk_capacity_bytes{instance="low"}', values: 1000x40}
+      - {series: 'termraft_disk_available_bytes{instance="normal"}', values: 200x40}
+      - {series: 'termraft_disk_capacity_bytes{instance="normal"}', values: 1000x40}
+      - {series: 'termraft_disk_available_bytes{instance="unknown"}', values: 0x40}
+      - {series: 'termraft_disk_capacity_bytes{instance="unknown"}', values: 0x40}
+      - {series: 'termraft_disk_full{instance="full"}', values: 1x40}
+      - {series: 'termraft_disk_full{instance="brief"}', values: 0x28 1 1 0x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TermraftDiskSpaceLow",instance="low"}', value: 1}
+          - {labels: '{alertname="TermraftDiskFull",instance="full"}', value: 1}
   - name: certificate alerts fire by the remaining time, which counts from Unix time 0
     interval: 1m
     input_series:

@@ -62,6 +62,9 @@ func listHostValues(s *hostSample) []value {
 		newCounter("job_failures_total", s.JobFailures, "Runs of leader jobs that have failed."),
 
 		newGauge("disk_faulty", convertBool(s.DiskErr != nil), "1 while writes fail or stall."),
+		newGauge("disk_full", convertBool(s.DiskFull), "1 while the host refuses proposals for lack of disk space."),
+		newGauge("disk_available_bytes", s.DiskAvailableBytes, "Free disk space that proposals may still use."),
+		newGauge("disk_capacity_bytes", s.DiskCapacityBytes, "Size of the data directory's volume; 0 if unknown."),
 		newGauge("log_disk_bytes", s.DiskBytes, "Size of the write-ahead log's files."),
 		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),

@@ -34,6 +34,7 @@ var errorKinds = []errorKind{
 	{ErrTaskNotAssigned, "task_not_assigned", http.StatusConflict},
 	{ErrGroupFull, "group_full", http.StatusInsufficientStorage},
 	{ErrWorkerConflict, "worker_conflict", http.StatusConflict},
+	{termraft.ErrDiskFull, "disk_full", http.StatusInsufficientStorage},
 }
 
 // findErrorKind returns the index in errorKinds of the cause of err, or 0 if it has no listed cause.

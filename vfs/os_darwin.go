@@ -22,3 +22,5 @@ func (osFS) Stat(path string) (FileInfo, error) {
 
 // openSynchronousOSFile does not use O_DSYNC, which on macOS leaves the data in the drive's cache.
 func openSynchronousOSFile(path string) (File, error) { return openSyncingFile(OS(), path) }
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }

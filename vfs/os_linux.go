@@ -12,25 +12,36 @@ import (
 // canCopyBirthTime is false because Linux has no call that sets a birth time.
 const canCopyBirthTime = false
 
-// Sync holds a reference to the descriptor, so that a concurrent Close cannot pass its number on to another file.
-func (f osFile) Sync() error {
-	var syncErr error
+func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
+
+func (f osFile) allocateRange(offset, byteCount int64) error {
+	return f.runSystemCall("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, 0, offset, byteCount)
+	})
+}
+
+// runSystemCall holds a reference to the descriptor, so that a concurrent Close cannot pass its number on to another
+// file.
+func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
+	var callErr error
 	raw, err := f.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {
-			for syncErr = unix.EINTR; errors.Is(syncErr, unix.EINTR); {
-				syncErr = unix.Fdatasync(int(descriptor))
+			for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+				callErr = call(int(descriptor))
 			}
 		})
 	}
 	if err != nil { // only a closed file has no descriptor
-		syncErr = fs.ErrClosed
+		callErr = fs.ErrClosed
 	}
-	if syncErr != nil {
-		return newPathError("fdatasync", f.Name(), syncErr)
+	if callErr != nil {
+		return newPathError(name, f.Name(), callErr)
 	}
 	return nil
 }
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 
 func openSynchronousOSFile(path string) (File, error) {
 	return openOSFile(path, os.O_RDWR|unix.O_DSYNC)

@@ -15,7 +15,8 @@ import (
 var ErrLocked = errors.New("directory is locked by another host or tool")
 
 // FS is a filesystem. Its methods are safe for concurrent use. Errors wrap fs.ErrNotExist and fs.ErrExist where those
-// apply. The effects of Create, Rename and Remove are durable only after SyncDirectory.
+// apply. The effects of Create, Rename and Remove are durable only after SyncDirectory. An FS should also implement
+// [SpaceMeasurer].
 type FS interface {
 	// Create creates an empty file for reading and writing. It fails if path exists.
 	Create(path string) (File, error)

@@ -3,17 +3,47 @@ package engine
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 )
 
+// measurementIntervalBytes is how much the log writes between two measurements of the volume.
+const measurementIntervalBytes = 1 << 20
+
+// maintenance is the state of runMaintenance.
+type maintenance struct {
+	due chan struct{}
+	// awaitsWrite says that maintenance continues after the next write.
+	awaitsWrite atomic.Bool
+	// hasSpaceError says that the last management of disk space has failed, and that this has been logged.
+	hasSpaceError bool
+}
+
+// startDisk starts the goroutines that write the log. The loop's first step already knows the free space.
+func (e *Engine) startDisk() {
+	e.maintenance.due = make(chan struct{}, 1)
+	e.PostEvent(e.manageSpace())
+	e.diskUsers.Go(e.runWriter)
+	e.diskUsers.Go(e.runMaintenance)
+}
+
+func (e *Engine) wakeMaintenance() {
+	select {
+	case e.maintenance.due <- struct{}{}:
+	default:
+	}
+}
+
 // runWriter writes each batch until it succeeds, and reports every try. While the moving average of the write
 // duration is below maxHoldTime, submissions are held during each write.
-func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
+func (e *Engine) runWriter() {
 	timeout := e.config.Loop.ElectionTimeout
 	var meanDuration time.Duration
+	unmeasuredBytes := 0
 	for write := range e.writes {
+		unmeasuredBytes += write.Batch.Len() + loop.FrameOverheadBytes
 		for backoff := timeout / 32; ; backoff = min(2*backoff, timeout/2) {
 			startedAt := e.GetTime()
 			if meanDuration < maxHoldTime {
@@ -32,11 +62,10 @@ func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 			if !isDurable {
 				postResult(err)
 			}
-			if e.Storage.Log.NeedsMaintenance() {
-				select {
-				case maintenanceDue <- struct{}{}:
-				default:
-				}
+			isAwaited := e.maintenance.awaitsWrite.Swap(false)
+			if isAwaited || unmeasuredBytes >= measurementIntervalBytes || e.Storage.Log.NeedsMaintenance() {
+				unmeasuredBytes = 0
+				e.wakeMaintenance()
 			}
 			if isDurable {
 				break
@@ -48,19 +77,25 @@ func (e *Engine) runWriter(maintenanceDue chan<- struct{}) {
 	}
 }
 
-// runMaintenance prepares and collects log segments, off the commit path. The log also has periodic work.
-func (e *Engine) runMaintenance(due <-chan struct{}) {
+// runMaintenance measures the volume, and prepares and collects log segments, off the commit path.
+func (e *Engine) runMaintenance() {
 	log := e.Storage.Log
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
+	wasLimited := true
 	for {
 		isPeriodic := false
 		select {
-		case <-due:
+		case <-e.maintenance.due:
 		case <-ticker.C:
 			isPeriodic = true
+			log.EndPeriod()
 		case <-e.stopping:
 			return
+		}
+		if report := e.manageSpace(); wasLimited || report.CapacityBytes > 0 {
+			wasLimited = report.CapacityBytes > 0
+			e.PostEvent(report)
 		}
 		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
 			err := log.Maintain()
@@ -73,7 +108,20 @@ func (e *Engine) runMaintenance(due <-chan struct{}) {
 				break
 			}
 		}
+		if log.NeedsWrite() {
+			e.maintenance.awaitsWrite.Store(true)
+			e.PostEvent(loop.RequestWrite{})
+		}
 	}
+}
+
+func (e *Engine) manageSpace() loop.SpaceReport {
+	report, err := e.Storage.ManageSpace()
+	if err != nil && !e.maintenance.hasSpaceError {
+		e.Log(loop.Notice{Level: slog.LevelWarn, Message: "cannot measure or reserve disk space", Err: err})
+	}
+	e.maintenance.hasSpaceError = err != nil
+	return report
 }
 
 func (e *Engine) isStopping() bool {
@@ -102,6 +150,7 @@ type throttle struct {
 }
 
 func (e *Engine) waitForBandwidth(byteCount int) {
+	e.wakeMaintenance() // the snapshot takes space from the log
 	t, now := &e.throttle, e.GetTime()
 	t.mutex.Lock()
 	// Up to 10 ms of unused bandwidth carries over, which absorbs the lateness of timers.

@@ -43,6 +43,8 @@ type Engine struct {
 	notices   chan loop.Notice
 	throttle  throttle
 
+	maintenance maintenance
+
 	// stopping is closed when Close is called, and loopDone when the loop has run its last step.
 	stopping, loopDone chan struct{}
 	// diskUsers counts the goroutines that use Storage, and logDone is closed when the last notice has been logged.
@@ -71,9 +73,7 @@ func Start(config Config) (*Engine, error) {
 	if e.Transport, err = transport.New(config.Transport); err != nil {
 		return nil, err
 	}
-	maintenanceDue := make(chan struct{}, 1)
-	e.diskUsers.Go(func() { e.runWriter(maintenanceDue) })
-	e.diskUsers.Go(func() { e.runMaintenance(maintenanceDue) })
+	e.startDisk()
 	go e.runLogger()
 	go e.runLoop()
 	return e, nil
@@ -174,6 +174,9 @@ func (e *Engine) dispatch(output *loop.Output) {
 func (e *Engine) StartTask(task loop.Task) {
 	e.diskUsers.Go(func() {
 		e.Storage.Run(task)
+		if _, freesSpace := task.(*loop.DiscardSnapshotTask); freesSpace {
+			e.wakeMaintenance()
+		}
 		e.PostEvent(task)
 	})
 }

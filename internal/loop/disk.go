@@ -24,6 +24,9 @@ type disk struct {
 	waiting fifo.Queue[*replica]
 	writing []*replica
 
+	// isScarce comes from the latest SpaceReport, and isWriteRequested from RequestWrite.
+	isScarce, isWriteRequested bool
+
 	err error // set while writes fail or stall
 	// trustedAt is the time from which a disk that has recovered no longer makes the host avoid leadership.
 	trustedAt time.Duration
@@ -62,10 +65,11 @@ func (l *Loop) queueWrite(r *replica) {
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d, h := &l.disk, &l.history
-	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isRegistryDirty || h.isPeerWriteDue
+	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isRegistryDirty || h.isPeerWriteDue || d.isWriteRequested
 	if d.isWriting || !isDue {
 		return
 	}
+	d.isWriteRequested = false
 	d.batch.Reset()
 	// A changed history is stored in one atomic batch with all new replica ids.
 	for _, r := range d.waiting.GetItems() {
@@ -124,6 +128,7 @@ func (event WriteResult) handle(l *Loop) {
 		return
 	}
 	d.isWriting = false
+	l.environment.Space.AvailableBytes -= int64(d.batch.Len() + FrameOverheadBytes) // until the next SpaceReport
 	l.history.handleWritten()
 	for _, r := range d.writing {
 		l.handleWritten(r)
@@ -181,7 +186,8 @@ func (l *Loop) tickDisk() {
 		l.setDiskError(errDiskStalled)
 		l.notify(Notice{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
 	}
-	e.Draining = l.draining || e.Now < d.trustedAt
+	l.updateDiskFull()
+	e.Draining = l.draining || e.Now < d.trustedAt || e.Space.IsFull
 }
 
 func (l *Loop) setDiskError(err error) {

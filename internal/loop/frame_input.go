@@ -44,6 +44,7 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 	if info.Sequence > p.sequence {
 		l.timers.hasWork = l.timers.hasWork || link.Unavailable != info.Unavailable
 		p.sequence, link.Unavailable, link.LeaderCount = info.Sequence, info.Unavailable, int(info.LeaderCount)
+		e.SetPeerDiskFull(link, info.DiskFull)
 	}
 	if info.Heartbeat {
 		l.joinPeerTick()
@@ -111,6 +112,7 @@ func (l *Loop) handleMessage(from *raft.Link) {
 	case wire.KindChunk:
 		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.handleChunk(r, from, m) })
 	default:
+		l.environment.Space.AwaitsResults = r.hasCalls && r.proposals.attempts.GetLength() > 0
 		if !r.raft.Step(from, envelope, body) {
 			return
 		}

@@ -14,6 +14,7 @@ func (l *Loop) finishFrames() {
 			Boot: l.boot, Sequence: l.stepCount, Watermark: l.getWatermark(p), Echo: p.state.Watermark,
 			AppVersion: l.config.AppVersion, LeaderCount: uint64(e.LeaderCount),
 			Unavailable: e.Draining || e.DiskFaulty, Incarnation: l.getIncarnation(),
+			DiskFull: e.Space.IsFull && !e.DiskFaulty,
 		}
 		for lane := range wire.LaneCount {
 			info.Heartbeat, info.Hello = false, false

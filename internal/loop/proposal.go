@@ -84,6 +84,9 @@ func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
 	}
 	term := r.raft.GetTerm()
 	reason := r.raft.CheckAdmission(term, size)
+	if reason == wire.RejectionNone {
+		reason = r.raft.CheckSpace(call.EntryKind, size)
+	}
 	// Every check precedes BeginAttempt, after which a timeout or a cancellation must report Unknown.
 	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
 		reason = r.raft.CheckChange(call.Data) // a membership change is never in a batch
@@ -104,6 +107,8 @@ func handleRejection(call *request.Request, reason wire.RejectionReason) bool {
 	case wire.RejectionNone:
 	case wire.RejectionOverloaded:
 		call.Abort(request.ErrOverloaded)
+	case wire.RejectionDiskFull:
+		call.Abort(request.ErrDiskFull)
 	case wire.RejectionInvalid:
 		call.Abort(request.ErrInvalidChange)
 	default:
@@ -155,6 +160,9 @@ func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
 		entry, reason := &m.Entries[i], wire.RejectionRetry
 		if r != nil {
 			reason = r.raft.CheckAdmission(l.envelope.Term, entry.Size())
+			if reason == wire.RejectionNone {
+				reason = r.raft.CheckSpace(entry.Kind, entry.Size())
+			}
 			if reason == wire.RejectionNone {
 				reason = r.raft.Propose(entry, from)
 			}

@@ -54,12 +54,13 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex, s.compactAt = current.Position.Index, e.Now+2*e.ElectionTimeout
 	}
-	if s.compactIndex != 0 && e.Now >= s.compactAt && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
+	isCompactionDue := s.compactIndex != 0 && (e.Now >= s.compactAt || l.disk.isScarce)
+	if isCompactionDue && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
 		l.compact(r, s.compactIndex)
 	}
 	// A new snapshot would restart the transfer of a peer that is fetching the current one.
 	isBeingFetched := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
-	hasGrown := logBytes >= max(uint64(l.config.Limits.SnapshotLogBytes), 2*current.Size)
+	hasGrown := logBytes >= l.getSnapshotLogBytes(current)
 	isDue := hasGrown && s.compactIndex == 0 && (isOverdue || !isBeingFetched)
 	if isDue || s.isRequested || s.isDamaged {
 		l.scheduleSnapshot(r)

@@ -57,7 +57,8 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 		}
 		l.abandonReceive(r)
 	}
-	if r.canStoreSnapshot(offered) && r.applier.haltErr == nil && !e.DiskFaulty && e.Now >= r.snapshots.retryAt {
+	if r.canStoreSnapshot(offered) && r.applier.haltErr == nil && !e.DiskFaulty && e.Now >= r.snapshots.retryAt &&
+		l.hasSpaceForSnapshot(r, offered) {
 		r.snapshots.receive = &receive{replica: r, snapshot: *offered, source: source}
 		l.receives.waiting.Push(r.snapshots.receive)
 		l.receives.hasChange = true

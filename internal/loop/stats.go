@@ -20,6 +20,9 @@ type Stats struct {
 	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
 	IsWriting, IsDraining atomic.Bool
 	DiskErr               atomic.Pointer[error]
+	// These come from the latest SpaceReport. IsDiskFull says that the host refuses commands.
+	DiskCapacityBytes, DiskAvailableBytes atomic.Int64
+	IsDiskFull                            atomic.Bool
 }
 
 // HistogramBucketCount is the number of buckets in a Histogram.

@@ -41,6 +41,8 @@ func (l *Loop) handleSubmission(submission Submission) {
 		call.Abort(request.ErrRemoved)
 	case call.Kind == request.KindRead:
 		r.reads.unconfirmed.Push(unconfirmedRead{request: call})
+	case l.lacksSpaceFor(r, call.EntryKind):
+		call.Abort(request.ErrDiskFull)
 	case l.disk.err != nil && !r.raft.CanForward() && !r.raft.IsLeader():
 		call.Abort(l.disk.err)
 	default:

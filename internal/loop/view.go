@@ -124,7 +124,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})
 	}
 	if state.Err == nil {
-		state.Err = l.disk.err
+		state.Err = l.getDiskError(r)
 	}
 	if state != view.State {
 		l.replaceView(group, state)

@@ -41,6 +41,8 @@ type Environment struct {
 	Draining, DiskFaulty bool
 	// Slow makes every replica prefer a leader on another host.
 	Slow bool
+	// Space is the disk space for commands.
+	Space DiskSpace
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int
 	// LeaderCount is the number of replicas that lead now, and ElectionsWon the number of leaderships ever begun.
@@ -121,6 +123,7 @@ type Link struct {
 	// InflightBytes is the size of the unacknowledged entries of all groups.
 	InflightBytes int
 	blocked       []wire.GroupID
+	isDiskFull    bool
 }
 
 // Enqueue adds link to Outgoing.

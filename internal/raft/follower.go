@@ -17,7 +17,7 @@ type following struct {
 	verified, acknowledged uint64
 	// responseDue says that the leader expects an AppendResponse even if acknowledged does not advance.
 	responseDue bool
-	// refusedBytes is the size of the last append, if that exceeded the memory limit.
+	// refusedBytes is the size of the last append, if that exceeded the memory limit or the disk space.
 	refusedBytes int
 
 	leaderCommit, leaderCommitAtTick uint64
@@ -92,7 +92,7 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	if len(entries) > 0 {
 		f.refusedBytes = sumSizes(entries)
 	}
-	if f.refusedBytes > 0 && !r.hasMemoryForAppend(f.refusedBytes) {
+	if f.refusedBytes > 0 && (!r.hasMemoryForAppend(f.refusedBytes) || !r.hasSpaceForAppend(m, f.refusedBytes)) {
 		r.rejectAppend(m, true)
 		r.followCommit(m.Commit)
 		f.synchronized = false

@@ -30,7 +30,7 @@ func (r *Replica) planChange(data []byte) (wire.Membership, wire.RejectionReason
 	}
 	if !slices.Equal(next.Voters, r.membership.Voters) {
 		// A joint membership whose new voters have no quorum could never be left.
-		if !hasQuorum(&next, r.isHealthyVoter) {
+		if !hasQuorum(&next, r.canStoreMembership) {
 			return next, wire.RejectionRetry
 		}
 		next.Outgoing = r.membership.Voters

@@ -144,7 +144,7 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	entries, size := limitEntries(entries, r.environment.Limits.AppendBytes)
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.Append{
 		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
-		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries,
+		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries, RefusesCommands: r.isRefusingCommands(),
 	})
 	f.sentCommit = r.commit
 	if len(entries) == 0 {

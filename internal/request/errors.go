@@ -1,12 +1,17 @@
 package request
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
 
 // The causes with which a request can end. The root package exports and documents them.
 var (
 	ErrTimeout       = errors.New("no result within two election timeouts")
 	ErrTermEnded     = errors.New("leadership term has ended")
 	ErrOverloaded    = errors.New("too much data is pending")
+	ErrDiskFull      = fmt.Errorf("%w, except for the host's reserve", syscall.ENOSPC)
 	ErrTooLarge      = errors.New("entry is too large")
 	ErrClosed        = errors.New("group is stopped or host is closed")
 	ErrRemoved       = errors.New("this host is not a member of the group")

@@ -11,7 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -29,11 +31,15 @@ const (
 
 // Store is the snapshot subdirectory of a data directory.
 type Store struct {
-	fs        vfs.FS
-	directory string
+	fs              vfs.FS
+	directory       string
+	reserve         *reserve.File
+	logReserveBytes atomic.Int64
 
 	mutex        sync.Mutex
 	readerCounts map[string]int // by path
+	payloads     map[wire.GroupID]payloadSizes
+	usage        Usage
 }
 
 func formatFileName(group wire.GroupID, file uint64) string {
@@ -48,7 +54,10 @@ func (s *Store) formatPath(group wire.GroupID, file uint64) string {
 // loss such a file may be the only copy of newer data, so it is moved to quarantine instead, where it replaces the
 // files of any earlier loss. The caller holds the lock on dataDirectory.
 func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup, loss wire.Loss) (*Store, error) {
-	s := &Store{fs: filesystem, directory: filepath.Join(dataDirectory, directoryName), readerCounts: map[string]int{}}
+	s := &Store{
+		fs: filesystem, directory: filepath.Join(dataDirectory, directoryName), readerCounts: map[string]int{},
+		payloads: map[wire.GroupID]payloadSizes{}, reserve: reserve.New(filesystem, dataDirectory),
+	}
 	if err := s.removeUnreferencedFiles(groups, loss != wire.LossNone); err != nil {
 		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)
 	}
@@ -85,6 +94,7 @@ func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bo
 	for i := range groups {
 		if file := groups[i].Snapshot.File; file != 0 {
 			isReferenced[formatFileName(groups[i].ID, file)] = true
+			s.recordPayloadBytes(groups[i].ID, file, groups[i].Snapshot.Size)
 		}
 	}
 	var unreferencedNames, quarantinedNames []string
@@ -123,6 +133,7 @@ func (s *Store) removeFiles(names []string) error {
 // Readers that are already open can still read the whole file.
 func (s *Store) Remove(group wire.GroupID, file uint64) error {
 	path := s.formatPath(group, file)
+	defer s.recordPayloadBytes(group, file, 0)
 	info, err := s.fs.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

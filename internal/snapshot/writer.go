@@ -73,7 +73,11 @@ func (w *Writer) createFile() error {
 	if w.file == 0 {
 		return errors.New("file is 0, which denotes an inline payload")
 	}
-	handle, err := w.store.fs.Create(w.store.formatPath(w.group, w.file))
+	var handle vfs.File
+	err := w.store.runWrite(headerBytes, func() (err error) {
+		handle, err = w.store.fs.Create(w.store.formatPath(w.group, w.file))
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -106,11 +110,15 @@ func (w *Writer) endBlock() {
 }
 
 func (w *Writer) flushBuffer() error {
-	if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
-		return err
-	}
+	w.store.recordPayloadBytes(w.group, w.file, uint64(w.offset)+uint64(len(w.buffer)))
+	err := w.store.runWrite(len(w.buffer), func() error {
+		if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
+			return err
+		}
+		return w.handle.Sync()
+	})
 	w.offset, w.buffer, w.blockStart = w.offset+int64(len(w.buffer)), w.buffer[:0], 0
-	return w.handle.Sync()
+	return err
 }
 
 // Finish makes the file, if there is one, and its directory entry durable. After an error it removes the file.
@@ -128,6 +136,7 @@ func (w *Writer) Finish() (Payload, error) {
 		if err := errors.Join(w.store.fs.SyncDirectory(w.store.directory), w.handle.Close()); err != nil {
 			return Payload{}, w.failWith(err)
 		}
+		w.store.recordPayloadBytes(w.group, w.file, w.payload.Size)
 	}
 	w.handle, w.buffer, w.err = nil, nil, errWriterClosed
 	return w.payload, nil

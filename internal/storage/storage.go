@@ -14,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // DefaultInlineBytes is the size up to which a snapshot is stored in the write-ahead log instead of a file.
@@ -22,8 +23,12 @@ const DefaultInlineBytes = 256 << 10
 // Storage is an open data directory. Its methods may be called concurrently.
 type Storage struct {
 	Log         *wal.Log
+	fs          vfs.FS
+	directory   string
 	snapshots   *snapshot.Store
 	inlineBytes int
+	// attainedReserveBytes is the largest reserve that the volume has allowed, up to the present target.
+	attainedReserveBytes int64
 	// Throttle, if set, is called before snapshot bytes are written, and may block to limit their rate.
 	Throttle func(byteCount int)
 }
@@ -38,7 +43,10 @@ func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, erro
 	if err != nil {
 		return nil, stored, errors.Join(err, log.Close())
 	}
-	return &Storage{Log: log, snapshots: snapshots, inlineBytes: inlineBytes}, stored, nil
+	snapshots.ShareReserve(log.GetReserve())
+	return &Storage{
+		Log: log, fs: options.FS, directory: options.Directory, snapshots: snapshots, inlineBytes: inlineBytes,
+	}, stored, nil
 }
 
 // openLog opens the write-ahead log. After a loss the files may be fresh copies, so it also syncs the snapshot files.

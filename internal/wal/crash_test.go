@@ -65,6 +65,7 @@ type crashTest struct {
 	pendingBatch     *Batch
 
 	checksEveryStep bool
+	reclaimsSpace   bool
 	errorPercent    int
 	inMaintain      bool
 	stopPercent     int
@@ -149,6 +150,10 @@ func (c *crashTest) runSteps(stepCount int) {
 	maintainPercent := []int{0, 30, 100, 100, 100}[c.random.IntN(5)]
 	for range stepCount {
 		c.writeBatch()
+		if c.reclaimsSpace {
+			c.log.EndPeriod()
+			c.log.PlanReclamation(Volume{IsScarce: c.random.IntN(2) == 0})
+		}
 		if c.random.IntN(100) < maintainPercent && (c.log.NeedsMaintenance() || c.random.IntN(10) == 0) {
 			c.inMaintain = true
 			if err := c.log.Maintain(); err != nil && !errors.Is(err, syscall.EIO) {
@@ -209,6 +214,14 @@ func TestPowerLossAtEveryStepKeepsWrittenBatches(t *testing.T) {
 func TestErrorsAndRestartsKeepWrittenBatches(t *testing.T) {
 	runSeeds(t, *seedCount*4, func(t *testing.T, random *rand.Rand) {
 		(&crashTest{t: t, random: random, errorPercent: random.IntN(3), stopPercent: random.IntN(2)}).runSteps(300)
+	})
+}
+
+func TestPowerLossWhileTheLogShrinksKeepsWrittenBatches(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		(&crashTest{
+			t: t, random: random, checksEveryStep: true, reclaimsSpace: true, errorPercent: random.IntN(2) * 2,
+		}).runSteps(120)
 	})
 }
 

@@ -15,7 +15,11 @@ const minFileBatchCount = 256
 // quiet host stays small, and with the size of the batches, so that Write need not create files after a sudden load.
 func (l *Log) computeTargetFileBytes() int64 {
 	size := int64(minSegmentBytes)
-	for size < l.segmentBytes && size*4 <= max(l.writtenBytes, minFileBatchCount*int64(l.meanBatchSize)) {
+	limitBytes := max(l.writtenBytes-l.reclamation.ignoredBytes, minFileBatchCount*int64(l.meanBatchSize))
+	if capacityBytes := l.reclamation.volume.CapacityBytes; capacityBytes > 0 {
+		limitBytes = min(limitBytes, capacityBytes/minFilesPerVolume)
+	}
+	for size < l.segmentBytes && size*4 <= limitBytes {
 		size *= 4
 	}
 	return roundUp(min(size, l.segmentBytes), l.blockBytes)
@@ -35,6 +39,11 @@ func (l *Log) reserveSpace(frameBytes int64) (file *segmentFile, offset int64, e
 	if l.writeOffset > 0 {
 		current = l.index.segments[len(l.index.segments)-1].file
 		if l.writeOffset+frameBytes <= current.size {
+			if l.prefersNewSegment && len(l.index.segments) < maxSegmentCount {
+				if spare, _ := l.takeSpare(frameBytes); spare != nil {
+					return spare, 0, nil
+				}
+			}
 			return current, l.writeOffset, nil
 		}
 	}
@@ -84,12 +93,21 @@ func (l *Log) discardFile(file *segmentFile) {
 	file.discarded, l.schedule.metadataIsStale = true, true
 }
 
+// changeDirectory runs a repeatable change that needs little space, which the reserve supplies on a full volume.
+func (l *Log) changeDirectory(change func() error) error {
+	return l.reserve.RunWrite(l.blockBytes, 0, change)
+}
+
 // addFile creates a sparse segment file and lists it in the metadata. The caller holds metadataMutex.
 func (l *Log) addFile(size int64) (*segmentFile, error) {
 	if l.unlistedFile == nil {
 		l.lastFileNumber++
 		name := formatSegmentName(l.lastFileNumber)
-		info, err := l.directory.createFile(name, func(file vfs.File, _ vfs.FileInfo) error { return file.Truncate(size) })
+		var info vfs.FileInfo
+		err := l.changeDirectory(func() (err error) {
+			info, err = l.directory.createFile(name, func(file vfs.File, _ vfs.FileInfo) error { return file.Truncate(size) })
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -125,7 +143,7 @@ func (l *Log) updateMetadata(addedFile *segmentFile) error {
 		l.metadata.files = append(l.metadata.files, addedFile.fileRecord)
 	}
 	if !l.deferMetadata {
-		if err := l.directory.writeMetadata(l.metadata); err != nil {
+		if err := l.changeDirectory(func() error { return l.directory.writeMetadata(l.metadata) }); err != nil {
 			return err
 		}
 	}

@@ -90,6 +90,7 @@ type index struct {
 	peers        []wire.PeerState // ascending by Host
 	liveBytes    int64
 	recovering   bool
+	hasDeletion  bool // a group with data has been deleted since the log last shrank
 
 	appends        []entriesHeader // read from the current frame, and not applied yet
 	scratchEntries []wire.Entry    // for recovery
@@ -185,6 +186,7 @@ func (x *index) discardEntries(group *groupIndex, base wire.Position) {
 }
 
 func (x *index) deleteGroup(group *groupIndex) {
+	x.hasDeletion = x.hasDeletion || len(group.extents) > 0 || group.snapshot.getSize() > 0
 	x.discardEntries(group, wire.Position{})
 	x.setLocation(&group.snapshot, location{})
 	group.commitIndex = 0

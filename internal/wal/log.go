@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -73,6 +74,7 @@ type Log struct {
 	directory                directory
 	lock                     io.Closer
 	handles                  *handleCache
+	reserve                  *reserve.File
 	logger                   *slog.Logger
 	segmentBytes, blockBytes int64
 	logID                    uint64
@@ -82,6 +84,7 @@ type Log struct {
 	frameBuffer       []byte
 	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
 	lastSegmentNumber uint64
+	prefersNewSegment bool  // the newest segment is to be emptied
 	indexErr          error // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex
@@ -106,6 +109,7 @@ type Log struct {
 	retiredCount     uint64 // of segments; tells a reader that a file may have been reused
 	schedule         schedule
 	relocation       relocation
+	reclamation      reclamation
 	damagedGroups    []wire.GroupID
 	closed           bool
 }
@@ -120,6 +124,9 @@ func (l *Log) DiskBytes() int64 {
 	}
 	return totalBytes
 }
+
+// GetReserve returns the disk space that the log uses when the volume is full.
+func (l *Log) GetReserve() *reserve.File { return l.reserve }
 
 // Close waits for Write and Maintain to return, records that the last batch is durable, and releases the directory.
 // Further calls return nil.

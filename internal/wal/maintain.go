@@ -53,6 +53,9 @@ func (l *Log) isZeroFillDue(spare *segmentFile) bool {
 	if spare.filledBytes >= spare.size || l.meanBatchSize > maxZeroFillBatchBytes || len(l.index.segments) == 0 {
 		return false
 	}
+	if l.reclamation.volume.IsScarce {
+		return spare.filledBytes == 0 // enough for a start that can allocate nothing
+	}
 	current := l.index.segments[len(l.index.segments)-1].file
 	return float64(spare.filledBytes)/float64(spare.size) <= float64(l.usedSegmentBytes)/float64(current.size)*4/3
 }
@@ -149,7 +152,7 @@ func (l *Log) prepareSpare() error {
 		err = l.extendSpare(spare, size)
 	} else {
 		piece := zeroBytes[:min(size-filledBytes, zeroFillBytes)]
-		err = spare.handle.writeAndSync(piece, filledBytes)
+		err = l.writeBlocks(spare, piece, filledBytes)
 		filledBytes += int64(len(piece))
 	}
 
@@ -183,7 +186,9 @@ func (l *Log) advanceMarker() error {
 	if marker == l.marker {
 		return nil
 	}
-	err := l.directory.fs.Rename(l.directory.joinPath(l.marker.formatName()), l.directory.joinPath(marker.formatName()))
+	err := l.changeDirectory(func() error {
+		return l.directory.fs.Rename(l.directory.joinPath(l.marker.formatName()), l.directory.joinPath(marker.formatName()))
+	})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -58,7 +59,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
 		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
-		metadataMutex: make(channelMutex, 1),
+		metadataMutex: make(channelMutex, 1), reserve: reserve.New(options.FS, options.Directory),
 		handles: &handleCache{
 			openFile: func(path string) (vfs.File, error) { return vfs.OpenSynchronous(options.FS, path) },
 		},
@@ -232,6 +233,7 @@ func (x *index) installGroups(groups map[wire.GroupID]recoveredGroup, translate 
 	for id, recovered := range groups {
 		group := new(recovered.index)
 		x.groups[id], x.groupList = group, append(x.groupList, group)
+		x.hasDeletion = x.hasDeletion || group.hardState.Tombstone // the previous run may have ended before it shrank
 		x.addLiveBytes(group.stateOrdinal, groupStateBytes)
 		installLocation(&group.snapshot)
 		for i := range group.extents {

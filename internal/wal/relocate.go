@@ -48,6 +48,8 @@ func (l *Log) needsRelocationStep() bool {
 		return true
 	case state.source == segments[0] && l.lastFrame.number < state.retryFrame:
 		return false
+	case l.isInPass(segments[0]):
+		return true
 	}
 	closedBytes := l.countUsedBytes() - segments[len(segments)-1].file.size
 	return closedBytes > spaceFactor*l.index.liveBytes+l.computeTargetFileBytes()

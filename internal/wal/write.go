@@ -39,6 +39,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.commitFrame(&written)
+	l.reclamation.batchBytes += roundUp(int64(batch.Len()), l.blockBytes)
 	l.meanBatchSize += (batch.Len() - l.meanBatchSize) / 8
 	notify()
 	l.indexErr = l.index.applyFrame(written.body, written.offset)
@@ -62,6 +63,10 @@ func (l *Log) beginFrame(batch *Batch) (header frameHeader, deadCount int) {
 	}
 	if header.oldestFrame = header.number; len(segments) > 0 {
 		header.oldestFrame = segments[deadCount].firstFrame
+		l.prefersNewSegment = l.isInPass(segments[len(segments)-1])
+	}
+	if l.prefersNewSegment { // memory shrinks along with the files
+		l.frameBuffer = nil
 	}
 	l.frameBuffer = l.appendRelocatedRecords(append(resetBuffer(l.frameBuffer), make([]byte, frameHeaderBytes)...))
 	if deadCount > 0 {
@@ -104,7 +109,7 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	header.bodyBytes, header.paddingBytes = uint32(len(body)), uint32(paddingBytes)
 	header.bodyChecksum = wire.UpdateChecksum(header.precedingChecksum, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
-	if err = file.handle.writeAndSync(l.frameBuffer, offset); err != nil {
+	if err = l.writeBlocks(file, l.frameBuffer, offset); err != nil {
 		l.writeOffset = 0
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -114,6 +119,14 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 		return writtenFrame{}, err
 	}
 	return writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}, nil
+}
+
+// writeBlocks returns when data is durable. A write that lacked space is repeated whole, so it depends on nothing that
+// the failed one has left in the page cache.
+func (l *Log) writeBlocks(file *segmentFile, data []byte, offset int64) error {
+	// A frame that cannot fit must leave the space to delete its file, and to start again.
+	keptBytes := min(int64(len(data)), 4*minSegmentBytes)
+	return l.reserve.RunWrite(int64(len(data)), keptBytes, func() error { return file.handle.writeAndSync(data, offset) })
 }
 
 // commitFrame makes a written frame the last one. It does not apply the frame's records.

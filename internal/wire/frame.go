@@ -27,6 +27,8 @@ type FrameInfo struct {
 	Hello bool
 	// Unavailable says that the sender is draining or has a faulty disk, and must not be given leadership.
 	Unavailable bool
+	// DiskFull says that the sender has no disk space for commands, but can store other entries.
+	DiskFull bool
 	// Timing is zero in all but one frame of a heartbeat interval.
 	Timing Timing
 }
@@ -39,7 +41,7 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
 	frame = AppendUvarint(frame, info.RoundSteps)
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Unavailable)
-	frame = info.Timing.appendTo(frame)
+	frame = info.Timing.appendTo(AppendBool(frame, info.DiskFull))
 	return append(frame, byte(len(frame)-len(messages)))
 }
 
@@ -56,7 +58,8 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 		Incarnation: d.ReadUvarint(), Catalog: decodeCatalogStamp(&d),
 		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
 		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
-		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), Timing: decodeTiming(&d),
+		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), DiskFull: d.ReadBool(),
+		Timing: decodeTiming(&d),
 	}
 	return info, frame[:start], d.Err()
 }

@@ -32,8 +32,10 @@ type Append struct {
 	Epoch    uint64 // lets the leader ignore rejections of appends that it has given up on
 	Previous Position
 	Commit   uint64
-	Starts   []TermStart
-	Entries  []Entry
+	// RefusesCommands says that a full disk keeps the leader from appending further commands.
+	RefusesCommands bool
+	Starts          []TermStart
+	Entries         []Entry
 }
 
 // Kind implements Body.
@@ -42,7 +44,7 @@ func (Append) Kind() MessageKind { return KindAppend }
 // AppendTo implements Body.
 func (m Append) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Epoch)
-	buffer = m.Previous.AppendTo(buffer)
+	buffer = AppendBool(m.Previous.AppendTo(buffer), m.RefusesCommands)
 	buffer = AppendUvarint(buffer, m.Commit)
 	buffer = appendTermStarts(buffer, m.Starts)
 	return AppendEntries(buffer, m.Entries)
@@ -51,11 +53,12 @@ func (m Append) AppendTo(buffer []byte) []byte {
 // DecodeAppend reads the body of a KindAppend message.
 func DecodeAppend(d *Decoder) Append {
 	return Append{
-		Epoch:    d.ReadUvarint(),
-		Previous: DecodePosition(d),
-		Commit:   d.ReadUvarint(),
-		Starts:   decodeTermStarts(d),
-		Entries:  d.readScratchEntries(),
+		Epoch:           d.ReadUvarint(),
+		Previous:        DecodePosition(d),
+		RefusesCommands: d.ReadBool(),
+		Commit:          d.ReadUvarint(),
+		Starts:          decodeTermStarts(d),
+		Entries:         d.readScratchEntries(),
 	}
 }
 
@@ -85,7 +88,7 @@ func DecodeAppendResponse(d *Decoder) AppendResponse {
 type AppendRejection struct {
 	Epoch uint64
 	Hint  Position // the last entry of the sender that may match the leader's log
-	Busy  bool     // the logs match, but the sender is at its memory limit
+	Busy  bool     // the logs match, but the sender is at its memory limit or its disk is full
 }
 
 // Kind implements Body.

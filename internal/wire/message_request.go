@@ -9,6 +9,7 @@ const (
 	RejectionRetry                      // not the term's leader, or a transfer or membership change is in progress
 	RejectionOverloaded                 // the group's backlog is at its limit
 	RejectionInvalid                    // the membership change is impossible
+	RejectionDiskFull                   // no leader and majority have disk space for commands
 )
 
 // Forward carries proposals that the recipient may append in the envelope's term only.

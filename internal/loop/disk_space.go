@@ -1,0 +1,90 @@
+package loop
+
+import (
+	"log/slog"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// FrameOverheadBytes bounds what the write-ahead log adds to a batch.
+const FrameOverheadBytes = 4 << 10
+
+// SpaceReport is a measurement of the volume. The zero value says that its size is unknown, which sets no limit.
+type SpaceReport struct {
+	CapacityBytes int64
+	// AvailableBytes and OverdraftBytes are those of raft.DiskSpace.
+	AvailableBytes, OverdraftBytes int64
+	// IsScarce says that the host should free what it can, even at the cost of more writes.
+	IsScarce bool
+}
+
+func (event SpaceReport) handle(l *Loop) {
+	space := &l.environment.Space
+	space.IsLimited = event.CapacityBytes > 0
+	space.AvailableBytes = event.AvailableBytes
+	space.OverdraftBytes = event.OverdraftBytes
+	l.disk.isScarce = event.IsScarce
+	l.stats.DiskCapacityBytes.Store(event.CapacityBytes)
+	l.stats.DiskAvailableBytes.Store(max(event.AvailableBytes, 0))
+	l.updateDiskFull()
+}
+
+// updateDiskFull renews or ends the refusal of commands, and reports a change.
+func (l *Loop) updateDiskFull() {
+	l.environment.UpdateDiskFull()
+	isFull := l.environment.Space.IsFull
+	if l.stats.IsDiskFull.Swap(isFull) == isFull {
+		return
+	}
+	l.endIdleness()
+	if isFull {
+		l.notify(Notice{Level: slog.LevelError, Message: "refusing proposals", Err: request.ErrDiskFull})
+	} else {
+		l.notify(Notice{Level: slog.LevelInfo, Message: "the disk has space for proposals again"})
+	}
+}
+
+// getDiskError returns the reason why the disk takes no commands of r, or nil.
+func (l *Loop) getDiskError(r *replica) error {
+	if l.disk.err == nil && l.lacksSpaceFor(r, wire.EntryCommand) {
+		return request.ErrDiskFull
+	}
+	return l.disk.err
+}
+
+// RequestWrite makes a batch due even if it is empty. The write-ahead log frees space only as it writes.
+type RequestWrite struct{}
+
+func (RequestWrite) handle(l *Loop) {
+	d := &l.disk
+	d.isWriteRequested = true
+	if !d.isWriting && !d.isScarce { // the host is quiet, so the buffer of its last burst is not needed
+		d.batch = wal.Batch{}
+	}
+}
+
+// lacksSpaceFor reports whether this host could not store an entry of kind, and so could not see committed.
+func (l *Loop) lacksSpaceFor(r *replica, kind wire.EntryKind) bool {
+	return l.environment.Space.IsFull && r.raft.NeedsAvailableSpace(kind)
+}
+
+// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot.
+func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
+	space := &l.environment.Space
+	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
+	return !space.IsFull || r.id == wire.CatalogGroup || growthBytes <= max(space.AvailableBytes+space.OverdraftBytes, 0)
+}
+
+// getSnapshotLogBytes returns the growth of the log after which the snapshot current is replaced.
+func (l *Loop) getSnapshotLogBytes(current *wire.Snapshot) uint64 {
+	configuredBytes := uint64(l.config.Limits.SnapshotLogBytes)
+	switch minBytes := min(configuredBytes, FrameOverheadBytes); {
+	case l.environment.Space.IsFull:
+		return minBytes
+	case l.disk.isScarce:
+		return max(minBytes, current.Size/8)
+	}
+	return max(configuredBytes, 2*current.Size)
+}
