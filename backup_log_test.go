@@ -64,6 +64,20 @@ func TestBackupOmitsRemovedGroupWhetherRunningOrNot(t *testing.T) {
 	})
 }
 
+// Host 1 is down during its removal, so its stored membership still lists it.
+func TestBackupOmitsStoppedGroupThatMissedItsRemoval(t *testing.T) {
+	runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.checkError(c.getGroup(2, 2).TransferLeadership(c.Context(), 2))
+		c.checkError(c.getGroup(2, 2).RemoveMember(c.Context(), 1))
+		time.Sleep(5 * time.Second)
+		c.startHosts(1)
+		time.Sleep(5 * time.Second)
+		c.checkError(c.getGroup(1, 2).Stop(c.Context()))
+		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false)
+	})
+}
+
 // The stored commit index lags the log. Only group 1 has an earlier snapshot, and both logs change the membership.
 func TestStaleBackupAfterRestartHasLastAcknowledgedWrite(t *testing.T) {
 	for name, startedGroupCount := range map[string]int{"running": 2, "not started": 0} {

@@ -113,13 +113,14 @@ func (h *Host) checkStoredLog(ctx context.Context, source *backupSource, options
 	}
 	const remedy = "so it may lack committed entries; leave it out of BackupOptions.Groups (--group), " +
 		"or set AllowStale (--allow-stale)"
-	self := wire.Member{Host: wire.HostID(h.ID()), Replica: h.engine.Storage.Log.GetGroupState(id).Replica}
+	state := h.engine.Storage.Log.GetGroupState(id)
+	self := wire.Member{Host: wire.HostID(h.ID()), Replica: state.Replica}
 	hasOtherVoter := slices.ContainsFunc(slices.Concat(membership.Voters, membership.Outgoing),
 		func(voter wire.Member) bool { return voter != self })
 	switch {
-	case source.group == nil && len(options.Groups) == 0 && !membership.HasHost(self.Host):
+	case source.group == nil && len(options.Groups) == 0 && (state.Removed || !membership.HasHost(self.Host)):
 		source.isRemoved = true
-	case !hasOtherVoter:
+	case !hasOtherVoter && !state.Removed:
 		source.scope = storage.ScopeCurrentLog
 	case options.AllowStale:
 	case source.group == nil:

@@ -202,6 +202,7 @@ type GroupState struct {
 	BaseIndex, LastIndex uint64
 	// TruncationCount changes whenever entries are replaced or discarded, so equal values enclose consistent reads.
 	TruncationCount uint32
+	Removed         bool // see wire.HardState
 }
 
 // GetGroupState returns the zero value for an unknown group. It does no I/O.
@@ -214,7 +215,7 @@ func (l *Log) GetGroupState(id wire.GroupID) GroupState {
 	}
 	state := GroupState{
 		Replica: group.hardState.Replica, BaseIndex: group.base.Index, LastIndex: group.base.Index,
-		TruncationCount: group.truncationCount,
+		TruncationCount: group.truncationCount, Removed: group.hardState.Removed,
 	}
 	if count := len(group.extents); count > 0 {
 		state.LastIndex = group.getLastIndex(count - 1)
