@@ -39,6 +39,9 @@ var errorKinds = []errorKind{
 
 // findErrorKind returns the index in errorKinds of the cause of err, or 0 if it has no listed cause.
 func findErrorKind(err error) int {
+	if errors.Is(err, termraft.ErrHalted) {
+		err = termraft.ErrHalted // the error of a committed entry also matches ErrApplyTimeout, which has a lower index
+	}
 	for index := 1; index < len(errorKinds); index++ {
 		if errors.Is(err, errorKinds[index].cause) {
 			return index
