@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -108,7 +109,7 @@ func (c *Config) applyDefaults() {
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
-	c.Logger = cmp.Or(c.Logger, slog.Default()).With("host", uint64(c.HostID))
+	c.Logger = guard.WrapLogger(cmp.Or(c.Logger, slog.Default())).With("host", uint64(c.HostID))
 	if c.FS == nil {
 		c.FS = vfs.OS()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/job"
@@ -196,6 +197,11 @@ func (d *groupDriver) HandleFailure(message string, err error) {
 
 // SetUnfit implements job.Replica.
 func (d *groupDriver) SetUnfit(isUnfit bool) { d.handle.JobsUnfit.Store(isUnfit) }
+
+// AvoidLeadership implements job.Replica.
+func (d *groupDriver) AvoidLeadership(duration time.Duration) {
+	d.handle.JobsFailingUntil.Store(int64(d.host.engine.GetTime() + duration))
+}
 
 type stateMachineAdapter struct{ StateMachine }
 

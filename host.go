@@ -15,6 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -76,7 +77,7 @@ func openHost(config *Config) (*Host, error) {
 			return nil, fmt.Errorf("Config.DataDir: %w", err)
 		}
 	}
-	options := newLogOptions(config.FS, config.DataDir)
+	options := newLogOptions(guard.WrapFS(config.FS), config.DataDir)
 	options.ClusterID, options.HostID, options.Logger = config.ClusterID, wire.HostID(config.HostID), config.Logger
 	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
 	if err != nil {

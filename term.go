@@ -15,8 +15,9 @@ import (
 // Run starts once the replica leads and has applied every entry of earlier terms. Its context is cancelled when the
 // leadership ends, and it never overlaps its own earlier run on that host. If it returns nil, it is done for the term.
 // If it or one of its children fails or panics, it restarts with backoff, and after five failures in a row the host
-// hands the group over. A run that has not returned three election timeouts after its cancellation is logged with its
-// stack, and the host avoids leading the group until it does.
+// hands the group over to a host on which it has not failed recently, if there is one. A run that has not returned
+// three election timeouts after its cancellation is logged with its stack, and the host avoids leading the group until
+// it does.
 type Job struct {
 	Name string
 	Run  func(ctx context.Context, term *Term) error
@@ -59,8 +60,8 @@ func (t *Term) Status() Status { return t.group.Status() }
 func (t *Term) MinAppVersion() uint64 { return t.group.handle.GetView().MinAppVersion }
 
 // Go starts a child of the job. The job's run lasts until its children have returned, and fails if one of them does.
-// On a handle from [Group.CurrentTerm] the child is supervised like a job of its own, for this term only. Go does
-// nothing once [Term.Context] is done.
+// On a handle from [Group.CurrentTerm] the child is supervised like a job of its own, for this term only, and its
+// context ends when it returns. Go does nothing once [Term.Context] is done.
 func (t *Term) Go(name string, run func(ctx context.Context) error) { t.run.Go(name, run) }
 
 // Propose is [Group.Propose], fenced by the term.

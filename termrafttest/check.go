@@ -21,7 +21,7 @@ func (c *Cluster[M]) CheckReplicas() {
 	histories := maps.Clone(c.histories)
 	c.mutex.Unlock()
 	for _, group := range slices.Sorted(maps.Keys(histories)) {
-		if err := guard.Call(histories[group].checkStates); err != nil {
+		if err := guard.AddStack(guard.Call(histories[group].checkStates)); err != nil {
 			c.reportViolation("group %d: %v", group, err)
 		}
 	}

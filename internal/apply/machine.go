@@ -31,7 +31,7 @@ type Sink interface {
 	StartTask(task loop.Task)
 }
 
-// Machine carries out the loop's apply items for one group. It starts no goroutine.
+// Machine carries out the loop's apply items for one group. It does nothing in the background.
 type Machine struct {
 	Group        *loop.Group
 	StateMachine StateMachine
@@ -43,7 +43,8 @@ type Machine struct {
 	openViews sync.WaitGroup
 }
 
-// Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped.
+// Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped. If Apply
+// calls runtime.Goexit, the goroutine ends after the last item.
 func (m *Machine) Run(items []loop.ApplyItem) {
 	for len(items) > 0 {
 		count := 1
@@ -66,7 +67,7 @@ func (m *Machine) Run(items []loop.ApplyItem) {
 func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 	copies := arenas.Get().(*arena)
 	defer arenas.Put(copies)
-	err := guard.CallForClient(func() error {
+	guard.Run(func() error {
 		for count < len(items) && items[count].Restore == nil && items[count].Capture == nil {
 			item := &items[count]
 			count++
@@ -81,11 +82,16 @@ func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 			}
 		}
 		return nil
-	}, func(err error) error { return fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err) })
-	if err != nil {
-		m.haltErr = err
-		m.Sink.PostEvent(loop.Halted{Group: m.Group, Err: err})
-	}
+	}, func(err error) {
+		if err == nil {
+			return
+		}
+		m.haltErr = fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err)
+		m.Sink.PostEvent(loop.Halted{Group: m.Group, Err: m.haltErr})
+		if errors.Is(err, guard.ErrGoexit) {
+			m.Run(items[count:]) // the caller does not continue, and the loop waits for the tasks among these
+		}
+	})
 	return count
 }
 
@@ -136,6 +142,7 @@ func (v countedView) Close() error {
 // capture starts the task that writes a snapshot, or posts it back with the error.
 func (m *Machine) capture(task *loop.SaveSnapshotTask) {
 	task.View, task.Err = m.openView()
+	m.Sink.PostEvent(loop.ViewCaptured{Group: m.Group})
 	if task.Err != nil {
 		m.Sink.PostEvent(task)
 	} else {
@@ -148,13 +155,9 @@ func (m *Machine) openView() (io.WriterTo, error) {
 	if m.haltErr != nil {
 		return nil, m.haltErr
 	}
-	var state io.WriterTo
-	err := guard.CallForClient(func() (err error) {
-		state, err = m.StateMachine.Snapshot()
-		return err
-	}, func(err error) error { return fmt.Errorf("StateMachine.Snapshot: %w", err) })
+	state, err := guard.CallForValue(m.StateMachine.Snapshot)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("StateMachine.Snapshot: %w", err)
 	}
 	if state == nil {
 		return nil, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")

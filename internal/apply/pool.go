@@ -121,24 +121,27 @@ func (p *Pool) ensureSeeker() {
 
 // runWorker starts as the seeker.
 func (p *Pool) runWorker() {
-	for {
-		p.mutex.Lock()
-		p.hasSeeker = false
-		for p.waiting.GetLength() > 0 {
-			p.runFirst()
-		}
-		shouldExit := p.isClosed || p.idleCount >= maxIdleWorkers
-		if !shouldExit {
-			p.idleCount++
-		}
-		p.mutex.Unlock()
-		if shouldExit {
-			return
-		}
+	for p.runWaiting() {
 		if _, isOpen := <-p.wake; !isOpen {
 			return
 		}
 	}
+}
+
+// runWaiting empties the queue, and reports whether the worker stays as an idle one.
+func (p *Pool) runWaiting() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	defer p.ensureSeeker() // replaces a worker that a state machine ends with runtime.Goexit
+	p.hasSeeker = false
+	for p.waiting.GetLength() > 0 {
+		p.runFirst()
+	}
+	if p.isClosed || p.idleCount >= maxIdleWorkers {
+		return false
+	}
+	p.idleCount++
+	return true
 }
 
 // runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
@@ -149,11 +152,29 @@ func (p *Pool) runFirst() {
 	m.first, m.last = nil, nil
 	p.ensureSeeker()
 	p.mutex.Unlock()
-	for b := blocks; b != nil; b = b.next {
+	defer func() {
+		p.mutex.Lock()
+		p.finishRun(m, blocks)
+	}()
+	m.runBlocks(blocks)
+}
+
+// runBlocks runs b and its successors, even if the state machine calls runtime.Goexit.
+func (m *Mailbox) runBlocks(b *block) {
+	defer func() {
+		if b != nil {
+			clear(b.items[:b.count])
+			m.runBlocks(b.next)
+		}
+	}()
+	for ; b != nil; b = b.next {
 		m.Machine.Run(b.items[:b.count])
 		clear(b.items[:b.count])
 	}
-	p.mutex.Lock()
+}
+
+// finishRun recycles blocks, and queues m again if it has got further items.
+func (p *Pool) finishRun(m *Mailbox, blocks *block) {
 	for blocks != nil && len(p.idleBlocks) < maxIdleBlocks {
 		b := blocks
 		blocks, b.next, p.idleBlocks = b.next, nil, append(p.idleBlocks, b)

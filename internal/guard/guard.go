@@ -1,48 +1,21 @@
-// Package guard keeps a panic in user code from ending the process that hosts every other group.
+// Package guard keeps a panic or a runtime.Goexit in user code from ending the process, or a goroutine that other
+// groups need.
 package guard
 
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"runtime/debug"
 )
 
-// ErrPanic is wrapped by the error that Call returns for a panic.
-var ErrPanic = errors.New("panic")
+var (
+	// ErrPanic is wrapped by the error for a function that has not returned.
+	ErrPanic = errors.New("panic")
+	// ErrGoexit is wrapped by the error for a function that has ended its goroutine. It wraps ErrPanic.
+	ErrGoexit = fmt.Errorf("%w: runtime.Goexit was called", ErrPanic)
+)
 
-// Call runs function, and returns its error, or its panic as an error with the stack.
-func Call(function func() error) error {
-	stack, err := recoverPanic(function)
-	if stack != nil {
-		return fmt.Errorf("%w\n%s", err, stack)
-	}
-	return err
-}
-
-// CallForClient is Call for an error that may reach a service's clients. The stack is not in its text, and appears
-// only when the error itself is the value of a log attribute. wrap adds context to any error.
-func CallForClient(function func() error, wrap func(error) error) error {
-	stack, err := recoverPanic(function)
-	switch {
-	case stack != nil:
-		return &panicError{error: wrap(err), stack: stack}
-	case err != nil:
-		return wrap(err)
-	}
-	return nil
-}
-
-func recoverPanic(function func() error) (stack []byte, err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			stack = debug.Stack()
-			err = fmt.Errorf("%w: %v", ErrPanic, value)
-		}
-	}()
-	return nil, function()
-}
-
+// panicError keeps the stack out of its text, which may reach a service's clients.
 type panicError struct {
 	error
 	stack []byte
@@ -50,7 +23,45 @@ type panicError struct {
 
 func (e *panicError) Unwrap() error { return e.error }
 
-// LogValue implements slog.LogValuer.
-func (e *panicError) LogValue() slog.Value {
-	return slog.AnyValue(fmt.Errorf("%w\n%s", e.error, e.stack))
+// AddStack returns err for the log: if it wraps a panic, its text ends with the stack.
+func AddStack(err error) error {
+	if cause, isPanic := errors.AsType[*panicError](err); isPanic {
+		return fmt.Errorf("%w\n%s", err, cause.stack)
+	}
+	return err
+}
+
+// Run runs function on the caller's goroutine, and passes its error or its panic to handleResult. After ErrGoexit, Run
+// does not return: the goroutine ends once handleResult has returned.
+func Run(function func() error, handleResult func(error)) {
+	var err error
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			cause := ErrGoexit
+			if value := recover(); value != nil {
+				cause = fmt.Errorf("%w: %v", ErrPanic, value)
+			}
+			err = &panicError{error: cause, stack: debug.Stack()}
+		}
+		handleResult(err)
+	}()
+	err = function()
+	hasReturned = true
+}
+
+// Call runs function on a goroutine of its own, and returns its error, its panic or ErrGoexit.
+func Call(function func() error) error {
+	result := make(chan error, 1)
+	go Run(function, func(err error) { result <- err })
+	return <-result
+}
+
+// CallForValue is Call for a function that also returns a value.
+func CallForValue[T any](function func() (T, error)) (value T, err error) {
+	err = Call(func() (err error) {
+		value, err = function()
+		return err
+	})
+	return value, err
 }

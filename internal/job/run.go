@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"runtime/pprof"
 	"strconv"
@@ -31,8 +30,6 @@ type Run struct {
 
 const profileLabelKey = "termraft_job"
 
-var errGoexit = errors.New("the goroutine exited without returning")
-
 // runOnce runs job and returns, with the first error, when the job and all its children have returned.
 func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) error {
 	run := &Run{
@@ -40,6 +37,10 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) er
 		label: fmt.Sprintf("%s term %d job %s", s.config.Label, leadership.Term, job.Name),
 	}
 	run.Context, run.cancel = context.WithCancelCause(leadership.context)
+	if job.isChild {
+		// The term's context references this one until it is cancelled. A job's own handle stays valid for the term.
+		defer run.cancel(nil)
+	}
 	go run.execute(func() error { return job.Run(run) })
 	select {
 	case <-run.done:
@@ -64,8 +65,8 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) er
 
 // execute runs function as one of the run's goroutines, which goroutineCount already includes.
 func (r *Run) execute(function func() error) {
-	err := errGoexit
-	defer func() {
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(profileLabelKey, r.label)))
+	guard.Run(function, func(err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err != nil && r.err == nil {
@@ -76,9 +77,7 @@ func (r *Run) execute(function func() error) {
 		if r.goroutineCount == 0 {
 			close(r.done)
 		}
-	}()
-	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(profileLabelKey, r.label)))
-	err = guard.Call(function)
+	})
 }
 
 // Go starts a child, unless the run's context is done. If the run has finished or belongs to no job, the child is
@@ -106,7 +105,7 @@ func (r *Run) Go(name string, function func(ctx context.Context) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.current == r.Leadership {
-		child := Job{Name: name, Run: func(run *Run) error { return function(run.Context) }}
+		child := Job{Name: name, Run: func(run *Run) error { return function(run.Context) }, isChild: true}
 		s.goroutines.Go(func() { s.superviseChild(child, r.Leadership) })
 	}
 }

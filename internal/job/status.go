@@ -83,4 +83,7 @@ func (s *Supervisor) superviseChild(child Job, leadership *Leadership) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.childStatuses, status)
+	if len(s.childStatuses) == 0 {
+		s.childStatuses = nil // a map never shrinks
+	}
 }

@@ -19,12 +19,16 @@ const (
 	stuckTimeouts = 3
 	// maxFailures is the number of consecutive failures in one term after which the host hands the group over.
 	maxFailures = 5
+	// healthyTimeouts is the number of election timeouts after which a run ends a series of failures.
+	healthyTimeouts = 10
 )
 
 // Job is one leader job.
 type Job struct {
 	Name string
 	Run  func(run *Run) error
+
+	isChild bool // of no job
 }
 
 // Leadership is one term's leadership, from the apply of its first entry to its end.
@@ -41,8 +45,10 @@ type Replica interface {
 	GetServingTerm() uint64
 	// HandleFailure reports a run that returned an error, panicked, or is stuck.
 	HandleFailure(message string, err error)
-	// SetUnfit says whether another replica should lead instead.
+	// SetUnfit says whether a job is stuck, so that another replica should lead instead.
 	SetUnfit(isUnfit bool)
+	// AvoidLeadership says that a replica whose jobs work should lead instead for duration. It replaces earlier calls.
+	AvoidLeadership(duration time.Duration)
 }
 
 // Counters holds the totals of a host's supervisors.
@@ -70,6 +76,7 @@ type Supervisor struct {
 	// isActive says, by job, that its goroutine exists.
 	isActive   []bool
 	unfitCount int
+	avoidance  avoidance
 	// statuses has one element for each configured job.
 	statuses      []Status
 	childStatuses map[*Status]struct{}
@@ -151,13 +158,16 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 	for leadership.context.Err() == nil {
 		startedAt := time.Now()
 		s.recordStart(status, leadership.Term)
+		successTimer := time.AfterFunc(healthyTimeouts*timeout, func() { s.recordSuccess(job.Name, leadership) })
 		err := s.runOnce(job, leadership, status)
+		successTimer.Stop()
 		if err == nil {
+			s.recordSuccess(job.Name, leadership)
 			s.setState(status, Done)
 			return
 		}
 		s.setState(status, Restarting)
-		if time.Since(startedAt) > 10*timeout {
+		if time.Since(startedAt) > healthyTimeouts*timeout {
 			failureCount = 0
 		}
 		failureCount++
@@ -173,8 +183,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 		s.config.Replica.HandleFailure("leader job failed",
 			fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
 		if failureCount >= maxFailures {
-			s.addUnfit(1)
-			time.AfterFunc(stuckTimeouts*timeout, func() { s.addUnfit(-1) })
+			s.avoidLeadership(job.Name, leadership.Term)
 		}
 	}
 }

@@ -18,10 +18,13 @@ type replica struct {
 	term       atomic.Uint64
 	isUnfit    atomic.Bool
 	lastReport atomic.Value
+	avoidance  atomic.Int64
 }
 
 func (r *replica) GetServingTerm() uint64 { return r.term.Load() }
 func (r *replica) SetUnfit(isUnfit bool)  { r.isUnfit.Store(isUnfit) }
+
+func (r *replica) AvoidLeadership(duration time.Duration) { r.avoidance.Store(int64(duration)) }
 
 func (r *replica) HandleFailure(message string, err error) {
 	r.lastReport.Store(message + ": " + err.Error())
@@ -94,7 +97,7 @@ func TestStuckRunIsReportedAfterThreeTimeouts(t *testing.T) {
 	})
 }
 
-func TestOnlyConsecutiveFailuresMakeTheReplicaUnfit(t *testing.T) {
+func TestOnlyConsecutiveFailuresMakeTheReplicaAvoidLeadership(t *testing.T) {
 	for runTime, expected := range map[time.Duration]bool{0: true, 11 * time.Second: false} {
 		synctest.Test(t, func(t *testing.T) {
 			r := startSupervisor(t, func(run *Run) error {
@@ -108,16 +111,29 @@ func TestOnlyConsecutiveFailuresMakeTheReplicaUnfit(t *testing.T) {
 				time.Sleep(10 * time.Millisecond)
 				synctest.Wait()
 			}
-			if r.isUnfit.Load() != expected {
-				t.Errorf("isUnfit is %t after runs of %v, expected %t", r.isUnfit.Load(), runTime, expected)
-			}
-			r.setTerm(0)
-			time.Sleep(4 * time.Second)
-			if r.isUnfit.Load() {
-				t.Error("the replica stays unfit after the term")
+			if isAvoiding := r.avoidance.Load() > 0; isAvoiding != expected {
+				t.Errorf("isAvoiding is %t after runs of %v, expected %t", isAvoiding, runTime, expected)
 			}
 		})
 	}
+}
+
+func TestAvoidanceDoublesWithEachFailingTermAndEndsAfterSuccess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startSupervisor(t, func(run *Run) error {
+			if run.Leadership.Term == 7 {
+				<-run.Context.Done()
+			}
+			return errors.New("injected failure")
+		})
+		for i, expectedSeconds := range []float64{32, 64, 128, 256, 512, 512, 0, 32} {
+			r.setTerm(uint64(i + 1))
+			time.Sleep(20 * time.Second)
+			if actual := time.Duration(r.avoidance.Load()); actual.Seconds() != expectedSeconds {
+				t.Errorf("the avoidance is %v in term %d, expected %v s", actual, i+1, expectedSeconds)
+			}
+		}
+	})
 }
 
 func TestFailingChildCancelsItsSiblingsAndRestartsTheJob(t *testing.T) {

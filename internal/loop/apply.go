@@ -32,6 +32,9 @@ type applier struct {
 	retryAt   time.Duration
 	// isRestoreRequired says that a restore has started and none has succeeded since, so the state may be partial.
 	isRestoreRequired bool
+	// isCapturing says that StateMachine.Snapshot has yet to return. Entries wait in the log, which can evict them.
+	isCapturing bool
+	hasPortion  bool // replica.portion counts against the replay budget
 
 	// lagIndex was the commit index at lagSince, a value of Loop.getRunningTime, and has not been applied yet.
 	lagIndex uint64
@@ -53,6 +56,9 @@ func (l *Loop) observeApplied(r *replica) {
 		return
 	}
 	r.raft.Applied = applied
+	if r.applier.hasPortion && applied >= r.applier.dispatched {
+		l.setPortionSize(r, 0)
+	}
 	committed, count := r.proposals.committed.GetItems(), 0
 	for ; count < len(committed) && committed[count].index <= applied; count++ {
 		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
@@ -94,37 +100,29 @@ func (l *Loop) watchApply(r *replica) {
 // an apply.
 func (r *replica) needsApplyProgress() bool {
 	return r.hasCalls && r.reads.waiters.GetLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
-		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog()
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog() ||
+		r.applier.hasPortion
 }
 
-// dispatchApply hands the state machine the next committed entries: from memory, as a snapshot, or from disk.
+// dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
 func (l *Loop) dispatchApply(r *replica) {
 	a, commit := &r.applier, r.raft.GetCommit()
-	if a.dispatched >= commit || a.isWaiting || a.haltErr != nil || l.environment.Now < a.retryAt {
+	if a.dispatched >= commit || a.isWaiting || a.isCapturing || a.haltErr != nil || l.environment.Now < a.retryAt {
 		return
 	}
 	r.publishCommit() // before the applied index can pass it
-	next := a.dispatched + 1
-	if entries := r.raft.GetEntries(next); entries != nil && !a.isRestoreRequired {
+	if entries := r.raft.GetEntries(a.dispatched + 1); entries != nil && !a.isRestoreRequired && !r.needsPortions() {
 		l.dispatchEntries(r, entries[:commit-a.dispatched])
 		// Evicting now keeps the tail short: it stays in the CPU cache, and the garbage collector has little to mark.
 		l.observeApplied(r)
-		r.raft.Evict(r.raft.Applied)
+		r.evictEntries()
 		return
 	}
 	if r.stored.hasSnapshot() || r.raft.Applied < a.dispatched {
 		return
 	}
 	a.isWaiting = true
-	if snapshot := r.raft.GetSnapshot(); snapshot.Position.Index >= next {
-		a.isRestoreRequired = true
-		l.dispatchItem(r, ApplyItem{Restore: &RestoreTask{Group: r.group, Snapshot: *snapshot}})
-		return
-	}
-	l.queueRead(&ReadEntriesTask{
-		Group: r.group, First: next, Last: min(commit, r.raft.GetFirstInMemory()-1),
-		MaxBytes: l.config.Limits.AppendBytes,
-	})
+	l.replays.waiting.Push(r.group)
 }
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
@@ -160,7 +158,7 @@ func (l *Loop) handleApplyRead(r *replica, task *ReadEntriesTask) {
 	if task.Err == nil {
 		r.applier.err, r.raft.RepairIndex = nil, 0
 		if r.raft.ObserveEntries(task.Entries) {
-			l.dispatchEntries(r, task.Entries)
+			l.dispatchPortion(r, task.Entries)
 		} else {
 			// Entries of the other leader may already follow these, so no state can be built from the log.
 			r.applier.haltErr = newHaltError(r.raft.GetHaltError())
@@ -194,6 +192,7 @@ func (task *RestoreTask) handle(l *Loop) {
 	}
 	a := &r.applier
 	a.isWaiting = false
+	l.setPortionSize(r, 0)
 	l.markDirty(r)
 	switch {
 	case task.Err == nil:

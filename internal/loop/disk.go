@@ -160,7 +160,7 @@ func (l *Loop) handleWritten(r *replica) {
 	}
 	s.writing, s.writingDeletions = nil, nil
 	if r.raft.IsHoldingMuchMemory() {
-		r.raft.Evict(r.raft.Applied)
+		r.evictEntries()
 	}
 	l.markDirty(r)
 }

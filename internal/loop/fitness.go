@@ -5,7 +5,7 @@ import "errors"
 var (
 	errApplyStuck    = errors.New("the state machine is more than one election timeout behind the commit index")
 	errLogUnreadable = errors.New("entries that the group needs from this replica are damaged")
-	errJobStuck      = errors.New("a leader job is stuck or keeps failing")
+	errJobStuck      = errors.New("a leader job is stuck")
 )
 
 // updateFitness decides whether the replica is fit to lead, and whether its state machine works.
@@ -14,8 +14,9 @@ func (l *Loop) updateFitness(r *replica) {
 	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
 		a.lagIndex, a.lagSince = r.raft.GetCommit(), l.getRunningTime()
 	}
-	r.raft.Unfit = l.getFitnessError(r) != nil
 	r.raft.ApplyFaulty = l.getApplyError(r) != nil
+	r.raft.Unfit = r.raft.ApplyFaulty
+	r.raft.JobsUnfit = r.group.JobsUnfit.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load()
 }
 
 // getApplyError returns why the replica cannot apply entries, or nil.
@@ -29,17 +30,17 @@ func (l *Loop) getApplyError(r *replica) error {
 		return a.err
 	case r.raft.Applied < a.lagIndex && l.getRunningTime()-a.lagSince >= l.environment.ElectionTimeout:
 		return errApplyStuck
+	case l.environment.Now < r.raft.AbstainUntil:
+		return errLogUnreadable
 	}
 	return nil
 }
 
-// getFitnessError returns why the replica is unfit to lead, or nil.
+// getFitnessError returns why the replica is unfit to lead, or nil. A job that fails is no fault of the replica.
 func (l *Loop) getFitnessError(r *replica) error {
 	switch err := l.getApplyError(r); {
 	case err != nil:
 		return err
-	case l.environment.Now < r.raft.AbstainUntil:
-		return errLogUnreadable
 	case r.group.JobsUnfit.Load():
 		return errJobStuck
 	}

@@ -55,8 +55,9 @@ type Limits struct {
 func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
 	return Limits{
 		Limits: raft.Limits{
-			AppendBytes: 256 << 10, GroupWindowBytes: 4 << 20, LinkWindowBytes: 16 << 20, FrameBytes: 512 << 10,
-			MemoryBytes: memoryBytes,
+			AppendBytes: 256 << 10, GroupWindowBytes: 4 << 20, FrameBytes: 512 << 10, MemoryBytes: memoryBytes,
+			// A host that catches up holds several copies of each link's window.
+			LinkWindowBytes: min(max(memoryBytes/4, 1<<20), 16<<20),
 		},
 		AttemptWindowBytes: 2 << 20, BatchBytes: 4 << 20, ChunkBytes: 1 << 20,
 		SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
@@ -132,6 +133,7 @@ type Loop struct {
 	disk         disk
 	timers       timers
 	reads        readScheduler
+	replays      replayScheduler
 	saves        saveScheduler
 	receives     receiveScheduler
 	congestion   congestion

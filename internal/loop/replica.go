@@ -35,6 +35,7 @@ type replica struct {
 	reads           reads
 	operations      fifo.Queue[operation]
 	snapshots       snapshots
+	portion         replayPortion
 	summary         ReplicaSummary // the last one in an output
 	creationErr     error          // see SetHint
 	runningIndex    int            // in Loop.running
@@ -62,6 +63,7 @@ func (event StartGroup) handle(l *Loop) {
 	r := l.ensureReplica(group.ID)
 	r.group, group.replica, r.publishedCommit = group, r, 0
 	r.applier = applier{}
+	r.portion = replayPortion{}
 	r.creationErr = nil
 	r.raft.Start()
 	r.runningIndex, l.running = len(l.running), append(l.running, r)
@@ -78,6 +80,7 @@ func (l *Loop) stopReplica(r *replica) {
 	r.raft.Stop()
 	l.abortRequests(r, request.ErrClosed)
 	l.abandonReceive(r)
+	l.setPortionSize(r, 0)
 	r.snapshots.isSaving, r.snapshots.isRequested = false, false
 	group := r.group
 	r.group, group.replica = nil, nil

@@ -112,6 +112,7 @@ func (l *Loop) startSaves() {
 		task.Snapshot.File = e.DrawID()
 		r.snapshots.isSaving, r.snapshots.isRequested = true, false
 		scheduler.active = append(scheduler.active, task)
+		r.applier.isCapturing = true
 		l.dispatchItem(r, ApplyItem{Capture: task})
 	}
 }

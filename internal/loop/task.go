@@ -32,19 +32,29 @@ func (l *Loop) startTask(task Task) { l.output.Tasks = append(l.output.Tasks, ta
 
 func (l *Loop) startTasks() {
 	s := &l.reads
-	for ; s.activeCount < maxActiveReads && s.waiting.GetLength() > 0; s.activeCount++ {
-		l.startTask(s.waiting.GetItems()[0].task)
+	for s.activeCount < maxActiveReads && s.waiting.GetLength() > 0 {
+		if task := s.waiting.GetItems()[0].task; admitRead(task) {
+			s.activeCount++
+			l.startTask(task)
+		}
 		s.waiting.Drop(1)
 	}
+	l.startReplays()
 	l.startSaves()
 	l.startReceives()
+}
+
+func admitRead(task Task) bool {
+	read, isEntryRead := task.(*ReadEntriesTask)
+	return !isEntryRead || read.Group.replica != nil && read.Group.replica.raft.AdmitLogRead(read.forFollower)
 }
 
 func isDamage(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, snapshot.ErrCorrupt)
 }
 
-// maxActiveReads bounds the disk reads of a host, and with them the catch-up traffic that it sends.
+// maxActiveReads bounds a host's disk reads for its peers, and with them the catch-up traffic that it sends. Its own
+// state machines get as many again.
 const maxActiveReads = 4
 
 type readScheduler struct {
@@ -69,7 +79,7 @@ func (l *Loop) dropStaleReads() {
 			return l.environment.Now-read.queuedAt < l.environment.ElectionTimeout // the receiver asks again
 		}
 		r := task.Group.replica
-		return r != nil && (task.forFollower.Host == 0 || r.raft.IsLogReadAwaited(task.forFollower))
+		return r != nil && r.raft.IsLogReadAwaited(task.forFollower)
 	})
 }
 
@@ -85,7 +95,11 @@ type ReadEntriesTask struct {
 }
 
 func (task *ReadEntriesTask) handle(l *Loop) {
-	l.reads.activeCount--
+	if task.forFollower.Host == 0 {
+		l.replays.readCount--
+	} else {
+		l.reads.activeCount--
+	}
 	r := task.Group.replica
 	if r == nil {
 		return

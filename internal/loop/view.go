@@ -18,6 +18,8 @@ type Group struct {
 	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsUnfit.
 	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
 	JobsUnfit                                atomic.Bool
+	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
+	JobsFailingUntil atomic.Int64
 
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.

@@ -90,7 +90,7 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	}
 	// A probe is refused as long as the append before it would be, or the leader would send its whole window again.
 	if len(entries) > 0 {
-		f.refusedBytes = sumSizes(entries)
+		f.refusedBytes = wire.SumSizes(entries)
 	}
 	if f.refusedBytes > 0 && (!r.hasMemoryForAppend(f.refusedBytes) || !r.hasSpaceForAppend(m, f.refusedBytes)) {
 		r.rejectAppend(m, true)
@@ -194,7 +194,7 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 		lane = wire.LaneData
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit, Behind: !r.following.synchronized,
+		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit || r.JobsUnfit, Behind: !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.Applied,
 	})
 }

@@ -5,10 +5,24 @@ package raft
 // a replica reaches it under continuous load. ApplyFaulty covers one that falls behind afterwards.
 func (r *Replica) HasApplyBacklog() bool { return r.Applied < max(r.applyTarget, r.log.base.Index) }
 
-// canApply reports whether the state machine works and has caught up. Unlike Unfit, it does not depend on leader jobs.
+// IsCatchingUp reports whether the replica has a backlog from its start, or follows a leader whose log is far ahead.
+func (r *Replica) IsCatchingUp() bool {
+	return r.HasApplyBacklog() || r.leadership == nil && !r.following.isKeepingUp
+}
+
+// canApply reports whether the state machine works and has caught up. It does not depend on leader jobs.
 func (r *Replica) canApply() bool {
 	return !r.ApplyFaulty && r.RepairIndex == 0 && !r.HasApplyBacklog()
 }
 
 // isServing reports whether both the log and the state machine of f have caught up.
 func (r *Replica) isServing(f *follower) bool { return f.canApply && r.isCaughtUp(f) }
+
+// shouldHandOverJobs reports whether the leader's jobs fail, and a successor exists whose jobs are not known to.
+func (r *Replica) shouldHandOverJobs() bool {
+	if !r.JobsUnfit {
+		return false
+	}
+	successor := r.selectSuccessor()
+	return successor != nil && !successor.jobsUnfit
+}

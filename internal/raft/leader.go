@@ -171,7 +171,7 @@ func (r *Replica) tickLeader() {
 		})
 		r.tickReplication(f)
 	}
-	if !r.canServe() {
+	if !r.canServe() || r.shouldHandOverJobs() {
 		r.StepDown()
 	}
 	l.commitAtTick, l.heartbeatAt, l.previousHeartbeatAt = r.commit, e.Now, l.heartbeatAt
@@ -195,7 +195,8 @@ func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
-	f.unfit, f.behind, f.repairIndex = m.Unfit, m.Behind, m.RepairIndex
+	f.unfit, f.behind, f.repairIndex = m.Unfit && !m.CanApply, m.Behind, m.RepairIndex
+	f.jobsUnfit = m.Unfit && m.CanApply
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
 	r.recordApplied(f, m.Applied)

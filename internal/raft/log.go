@@ -151,7 +151,7 @@ func (l *log) evict(index uint64) {
 }
 
 func (l *log) release(entries []wire.Entry) {
-	size := sumSizes(entries)
+	size := wire.SumSizes(entries)
 	l.tailBytes -= size
 	l.environment.MemoryBytes -= size
 }
@@ -170,14 +170,6 @@ func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
 	l.submitted, l.durable = min(l.submitted, commit), min(l.durable, commit)
 	l.base, l.last, l.lastTerm = snapshot.Position, snapshot.Position.Index, snapshot.Position.Term
 	l.lastTermIndex, l.termStarts, l.history = l.last, nil, []*wire.Membership{snapshot.Membership}
-}
-
-func sumSizes(entries []wire.Entry) int {
-	size := 0
-	for i := range entries {
-		size += entries[i].Size()
-	}
-	return size
 }
 
 // limitEntries returns the longest prefix of entries within maxBytes, but at least one entry, and its size.

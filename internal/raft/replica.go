@@ -49,9 +49,11 @@ type Replica struct {
 	// SnapshotRequested says that a follower needs a newer snapshot than the stored one. The loop clears it.
 	SnapshotRequested bool
 
-	// Unfit says that the state machine, a job or the log has a fault, so the replica should not lead.
+	// Unfit says that the state machine or the log has a fault, so the replica should not lead.
 	// The loop sets it.
 	Unfit bool
+	// JobsUnfit says that a leader job is stuck or keeps failing, so the replica leads only if no other is fitter.
+	JobsUnfit bool
 	// ApplyFaulty says that the state machine has halted, is stuck or cannot be restored. The loop sets it.
 	ApplyFaulty bool
 	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
@@ -102,6 +104,7 @@ func (r *Replica) Stop() {
 	r.becomeFollower()
 	r.following, r.grant, r.timer.deadline = following{}, grant{}, Never
 	r.Applied, r.Unfit, r.RepairIndex, r.Offer, r.LogReads = 0, false, 0, nil, nil
+	r.JobsUnfit = false
 	r.ApplyFaulty = false
 	r.applyTarget = 0
 	r.checked.applied = 0

@@ -42,6 +42,7 @@ type follower struct {
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
 	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
 	isDamaged, canApply bool
+	jobsUnfit           bool // its Replica.JobsUnfit
 }
 
 type inflightAppend struct {
@@ -93,10 +94,7 @@ func (r *Replica) replicate(f *follower) {
 func (r *Replica) sendEntries(f *follower) {
 	limits := &r.environment.Limits
 	for f.next <= r.log.last && int(f.inflightBytes+f.withheldBytes) < limits.GroupWindowBytes && !f.reading {
-		if f.link.InflightBytes >= limits.LinkWindowBytes {
-			if !f.paused {
-				f.paused, f.link.blocked = true, append(f.link.blocked, r.group)
-			}
+		if r.blockOnFullLink(f) {
 			return
 		}
 		if first := r.log.getFirstInMemory(); f.next < first {
@@ -108,6 +106,28 @@ func (r *Replica) sendEntries(f *follower) {
 		}
 		r.sendAppend(f, r.log.getTail(f.next))
 	}
+}
+
+// blockOnFullLink reports whether the window of f's link is full. If so, the group is flushed once it has space.
+func (r *Replica) blockOnFullLink(f *follower) bool {
+	isFull := f.link.InflightBytes >= r.environment.Limits.LinkWindowBytes
+	if isFull && !f.paused {
+		f.paused = true
+		f.link.blocked = append(f.link.blocked, r.group)
+	}
+	return isFull
+}
+
+// AdmitLogRead reports whether read should start. Other groups may have filled the link's window while it was queued,
+// and then it is requested again later.
+func (r *Replica) AdmitLogRead(read LogRead) bool {
+	f := r.findLogReader(read)
+	if f == nil {
+		return false
+	}
+	f.paused = false // the read was requested after the group had left Link.blocked
+	f.reading = !r.blockOnFullLink(f)
+	return f.reading
 }
 
 // IsLogReadAwaited reports whether a follower still waits for read.

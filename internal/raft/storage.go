@@ -51,6 +51,13 @@ func (r *Replica) GetEntries(first uint64) []wire.Entry {
 	return r.log.getTail(first)
 }
 
+// GetCommittedEntries is GetEntries for a committed index in memory. It returns at least one entry, and further
+// committed ones within maxBytes.
+func (r *Replica) GetCommittedEntries(first uint64, maxBytes int) []wire.Entry {
+	entries, _ := limitEntries(r.log.getTail(first)[:r.commit+1-first], maxBytes)
+	return entries
+}
+
 // GetFirstInMemory returns the lowest index that GetEntries can serve.
 func (r *Replica) GetFirstInMemory() uint64 { return r.log.getFirstInMemory() }
 

@@ -78,7 +78,7 @@ func (r *Replica) expireLeader() {
 	e := r.environment
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
-	if r.log.last > 0 && r.IsVoter() && !r.canServe() {
+	if r.log.last > 0 && r.IsVoter() && (!r.canServe() || r.JobsUnfit) {
 		r.timer.deadline += e.ElectionTimeout / 2
 	}
 	r.following.leader, r.timer.awaited = nil, nil

@@ -50,6 +50,9 @@ func (r *Replica) Rebalance(leaderCount int) bool {
 	if successor == nil || successor.link.Slow || !e.Slow && successor.link.LeaderCount+1 >= leaderCount {
 		return false
 	}
+	if successor.jobsUnfit && !e.Slow {
+		return false
+	}
 	successor.link.LeaderCount++
 	r.startTransfer(successor.link.Host, false)
 	return true
@@ -146,6 +149,7 @@ func (r *Replica) isEligible(f *follower) bool {
 
 // selectSuccessor returns the caught-up voter whose host leads the fewest groups, or nil. A slow host is chosen later.
 // A late voter is chosen last, because a transfer to a failed host holds proposals until it times out.
+// A voter whose jobs fail is chosen only if there is no other.
 func (r *Replica) selectSuccessor() (best *follower) {
 	bestRank := 0
 	for _, f := range r.leadership.followers {
@@ -154,6 +158,9 @@ func (r *Replica) selectSuccessor() (best *follower) {
 			rank = 2
 		} else if f.link.Slow {
 			rank = 1
+		}
+		if f.jobsUnfit {
+			rank += 3
 		}
 		if r.isEligible(f) && r.isCaughtUp(f) &&
 			(best == nil || cmp.Or(rank-bestRank, cmp.Compare(f.link.LeaderCount, best.link.LeaderCount)) < 0) {

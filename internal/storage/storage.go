@@ -145,13 +145,14 @@ func (s *Storage) saveSnapshot(task *loop.SaveSnapshotTask) error {
 	writer := &throttledWriter{
 		storage: s, group: task.Group, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes),
 	}
-	err := guard.CallForClient(func() error {
-		_, err := task.View.WriteTo(writer)
-		return err
-	}, func(err error) error { return fmt.Errorf("write the view: %w", err) })
+	_, err := guard.CallForValue(func() (int64, error) { return task.View.WriteTo(writer) })
+	if err != nil {
+		err = fmt.Errorf("write the view: %w", err)
+	}
 	if closer, isCloser := task.View.(io.Closer); isCloser {
-		closeErr := guard.CallForClient(closer.Close, func(err error) error { return fmt.Errorf("close the view: %w", err) })
-		err = cmp.Or(err, closeErr)
+		if closeErr := guard.Call(closer.Close); closeErr != nil {
+			err = cmp.Or(err, fmt.Errorf("close the view: %w", closeErr))
+		}
 	}
 	task.View = nil
 	if err == nil {

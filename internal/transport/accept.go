@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -17,7 +18,7 @@ var errTLSRequired = errors.New("the acceptor requires TLS, but the dialer sent 
 
 func (t *Transport) acceptConnections() {
 	for sequence := uint64(1); ; sequence++ {
-		conn, err := t.config.Listener.Accept()
+		conn, err := guard.CallForValue(t.config.Listener.Accept)
 		switch {
 		case err == nil && t.isClosing(): // Accept may keep succeeding after Listener.Close
 			_ = conn.Close()
@@ -92,7 +93,7 @@ func (t *Transport) receiveHello(
 	if t.serverTLS != nil {
 		server = tls.Server(conn, t.serverTLS)
 		stream = server
-		if err := server.HandshakeContext(trust.MarkPeerHandshake(ctx)); err != nil {
+		if err := runTLSHandshake(trust.MarkPeerHandshake(ctx), server); err != nil {
 			if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 				return conn, hello{}, errTLSRequired
 			}

@@ -63,7 +63,7 @@ func runHandshake(clientConfig, serverConfig *tls.Config) error {
 	results := make(chan error, len(conns))
 	for _, conn := range conns {
 		go func() {
-			err := conn.HandshakeContext(ctx)
+			err := runTLSHandshake(ctx, conn)
 			_ = conn.NetConn().Close() // cannot fail; ends the other side's write of an alert
 			results <- err
 		}()

@@ -6,11 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -91,7 +93,7 @@ func (d *addressDialer) runProbes(ctx context.Context) dialResult {
 // dialOnce connects until connectCtx is done, and runs the handshake until ctx is done.
 func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 	t := d.transport
-	conn, err := t.config.Dial(connectCtx, d.peer, d.address)
+	conn, err := guard.CallForValue(func() (net.Conn, error) { return t.config.Dial(connectCtx, d.peer, d.address) })
 	if err != nil {
 		cause := connectCtx.Err()
 		// A dialer that copies the deadline to its socket can time out an instant before the context does.
@@ -133,7 +135,7 @@ func (d *addressDialer) startTLS(ctx context.Context, connection *outbound) erro
 	}
 	client := tls.Client(connection.socket, tlsConfig)
 	connection.stream = client
-	return client.HandshakeContext(ctx)
+	return runTLSHandshake(ctx, client)
 }
 
 // sendHello runs the dialer's side of the handshake, and completes the fields of connection.

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -58,6 +60,11 @@ func makeClientTLSConfig(base *tls.Config, clusterID string, peer wire.HostID) *
 // makeServerTLSConfig returns the configuration for accepting. The dialer's identity is checked against its hello.
 func makeServerTLSConfig(base *tls.Config) *tls.Config {
 	return makeAcceptorConfig(base, runVerifyHooks)
+}
+
+// runTLSHandshake runs the handshake of conn, which calls the program's hooks.
+func runTLSHandshake(ctx context.Context, conn *tls.Conn) error {
+	return guard.Call(func() error { return conn.HandshakeContext(ctx) })
 }
 
 // runVerifyHooks returns err if it is set, and otherwise the first error of the program's hooks.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -162,7 +163,7 @@ func (t *Transport) stopGoroutines() {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		_ = t.config.Listener.Close()
+		_ = guard.Call(t.config.Listener.Close)
 		t.senderWait.Wait()
 		t.cancel()
 		t.otherWait.Wait()

@@ -78,6 +78,15 @@ type Entry struct {
 // Size returns the number of bytes that e counts for in byte budgets.
 func (e *Entry) Size() int { return len(e.Data) + EntryOverheadBytes }
 
+// SumSizes returns the total Size of entries.
+func SumSizes(entries []Entry) int {
+	size := 0
+	for i := range entries {
+		size += entries[i].Size()
+	}
+	return size
+}
+
 // Position returns the index and term of e.
 func (e *Entry) Position() Position { return Position{Index: e.Index, Term: e.Term} }
 

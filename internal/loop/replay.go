@@ -1,0 +1,118 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A state machine that is behind its log gets its work in portions: a restore, or up to Limits.AppendBytes of entries.
+// The rest waits on disk, and the portions of all groups share one budget. So memory depends neither on the length of
+// the logs nor on the number of groups, and a replica keeps storing entries however long its state machine takes.
+
+// replayScheduler gives out portions in the order of the requests.
+type replayScheduler struct {
+	waiting              fifo.Queue[*Group]
+	usedBytes, readCount int
+}
+
+// replayPortion is a replica's latest portion.
+type replayPortion struct {
+	size      int // its part of replayScheduler.usedBytes
+	startedAt time.Duration
+	lastIndex uint64
+}
+
+func (l *Loop) setPortionSize(r *replica, size int) {
+	l.replays.usedBytes += size - r.portion.size
+	r.portion.size = size
+	r.portion.startedAt = l.environment.Now
+	r.applier.hasPortion = size > 0
+}
+
+// expirePortion stops counting a portion after half an election timeout, so that blocked state machines do not stop
+// the other groups.
+func (l *Loop) expirePortion(r *replica) {
+	if e := &l.environment; r.applier.hasPortion && e.Now-r.portion.startedAt >= e.ElectionTimeout/2 {
+		l.setPortionSize(r, 0)
+	}
+}
+
+func (l *Loop) startReplays() {
+	s := &l.replays
+	budget := l.config.Limits.GroupWindowBytes + l.config.Limits.MemoryBytes/16
+	for s.waiting.GetLength() > 0 && s.usedBytes < budget && s.readCount < maxActiveReads {
+		r := s.waiting.GetItems()[0].replica
+		s.waiting.Drop(1)
+		if r != nil {
+			l.startPortion(r)
+		}
+	}
+}
+
+// startPortion continues r's state machine: from memory, with a snapshot, or from disk.
+func (l *Loop) startPortion(r *replica) {
+	a := &r.applier
+	maxBytes := l.config.Limits.AppendBytes
+	next := a.dispatched + 1
+	snapshot := r.raft.GetSnapshot()
+	switch {
+	case a.haltErr != nil || a.isCapturing || r.stored.hasSnapshot():
+		a.isWaiting = false // dispatchApply asks again
+	case next >= r.raft.GetFirstInMemory() && !a.isRestoreRequired:
+		a.isWaiting = false
+		l.dispatchPortion(r, r.raft.GetCommittedEntries(next, maxBytes))
+		l.watchApply(r)
+	case snapshot.Position.Index >= next:
+		a.isRestoreRequired = true
+		l.setPortionSize(r, int(min(snapshot.Size, uint64(maxBytes)))) // about the buffer of its reader
+		l.dispatchItem(r, ApplyItem{Restore: &RestoreTask{Group: r.group, Snapshot: *snapshot}})
+	default:
+		l.replays.readCount++
+		l.startTask(&ReadEntriesTask{
+			Group: r.group, First: next, Last: min(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1), MaxBytes: maxBytes,
+		})
+	}
+}
+
+func (l *Loop) dispatchPortion(r *replica, entries []wire.Entry) {
+	r.publishCommit() // before the applied index can pass it
+	l.dispatchEntries(r, entries)
+	l.setPortionSize(r, wire.SumSizes(entries))
+	r.portion.lastIndex = r.applier.dispatched
+}
+
+// needsPortions reports whether even the entries that are in memory must wait for the replay budget.
+func (r *replica) needsPortions() bool { return r.raft.IsHoldingMuchMemory() && r.raft.IsCatchingUp() }
+
+// evictEntries drops the applied entries from memory, and the other committed ones too if they have to wait.
+func (r *replica) evictEntries() {
+	index := r.raft.Applied
+	if r.raft.IsHoldingMuchMemory() && r.canEvictUnapplied() {
+		index = r.raft.GetCommit()
+		if r.proposals.attempts.GetLength() > 0 {
+			index = r.proposals.examined // resolveAttempts has yet to see the later entries
+		}
+	}
+	r.raft.Evict(index)
+}
+
+func (r *replica) canEvictUnapplied() bool {
+	a := &r.applier
+	first := r.raft.GetFirstInMemory()
+	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsPortions()
+	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts them.
+	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.Applied, r.portion.lastIndex)
+	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
+}
+
+// ViewCaptured reports that StateMachine.Snapshot has returned, so that the state machine can take entries again.
+type ViewCaptured struct{ Group *Group }
+
+func (event ViewCaptured) handle(l *Loop) {
+	if r := event.Group.replica; r != nil {
+		r.applier.isCapturing = false
+		l.markDirty(r)
+	}
+}
