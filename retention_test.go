@@ -62,7 +62,7 @@ func TestEndedGroupReleasesItsStateMachine(t *testing.T) {
 	})
 }
 
-// The logs have 64 MiB in all, and the state machines are slower than the disk and the network.
+// The logs have 64 MiB in all, and the state machines are slower than the disk.
 func TestReplayHoldsFewEntriesInMemory(t *testing.T) {
 	const groupCount, entryBytes = 128, 512 << 10
 	o := options{hostCount: 1, groupCount: groupCount, configure: func(config *termraft.Config) {
@@ -90,5 +90,37 @@ func TestReplayHoldsFewEntriesInMemory(t *testing.T) {
 		})
 		c.expectRecovery(1)
 		expectTrue(t, !isLimitExceeded.Load(), "the state machines held over 8 MiB of entries at once")
+	})
+}
+
+// Host 3 lacks 32 MiB that host 1 has only on disk, and its slow disk delays every acknowledgement.
+func TestCatchUpFromDiskKeepsTheLinkWindow(t *testing.T) {
+	var sentBytes atomic.Int64
+	o := options{groupCount: 128, configure: func(config *termraft.Config) {
+		config.MaxPendingBytes = 4 << 20
+		config.SnapshotLogBytes = 1 << 30
+		interceptWrites(func(to hostID, data []byte) {
+			if to == 3 {
+				sentBytes.Add(int64(len(data)))
+			}
+		})(config)
+	}}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.waitForLeaders()
+		c.StopHost(3)
+		requireNoError(t, c.GetHost(2).Drain(t.Context()))
+		for _, group := range c.GetHost(1).Groups() {
+			_, err := group.Propose(t.Context(), newPayload(256<<10))
+			requireNoError(t, err)
+		}
+		time.Sleep(electionTimeout)
+		c.StartHost(3)
+		c.delaySyncs(3, electionTimeout/5)
+		sentBytes.Store(0)
+		c.WaitUntil("the catch-up has started", func() bool { return sentBytes.Load() >= 1<<20 })
+		time.Sleep(electionTimeout / 10)
+		expectTrue(t, sentBytes.Load() <= 4<<20, "%d bytes were sent within one sync", sentBytes.Load())
+		c.delaySyncs(3, 0)
+		c.expectRecovery(3)
 	})
 }
