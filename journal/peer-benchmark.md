@@ -4,7 +4,7 @@
 systems get the same load, the harness costs little, the peers are tuned, and a wrong result cannot pass.
 `bench/peers/README.md` has the usage and the method; this entry has the choices.
 
-All figures are from one 32-core VM with one ext4 disk, in runs of 2 to 4 s, single unless stated. Other processes used
+Unless stated, figures are from single runs of 2 to 4 s on one 32-core VM with one ext4 disk. Other processes used
 2 to 15 cores meanwhile, so the figures rank options and are not results: the floor's p99 at 60,000/s ranged from 1.7 to
 9.7 ms with the machine's load. That is why the table has the row "Cores used by other processes".
 
@@ -61,12 +61,32 @@ Wrong guess: that a higher `GOGC` helps every peer. With the default queues it m
 
 | Variant | 60,000/s: p50 / p99, ms | Cores | 200,000/s: p50 / p99, ms | Resident at 200,000/s, MiB |
 |---|---|---|---|---|
-| **Sync in the loop, `GOGC=400`** | 3.4 / 10.2 | 6.5 | 8.7 / 31 | 109 |
+| Sync in the loop, `GOGC=400` | 3.4 / 10.2 | 6.5 | 8.7 / 31 | 109 |
 | `AsyncStorageWrites` and a writer goroutine | 2.7 / 11.1 | 7.4 | 6.9 / 31 | 135 |
 | Sync in the loop, `GOGC=1000` | 3.4 / 11.4 | 6.5 | 9.6 / 32 | 217 |
 
 The asynchronous variant lowers p50 by a fifth, but not p99, and costs 0.9 core. The targets compare p99 and cores, so
-we kept the synchronous one; the other was a throwaway prototype.
+we first kept the synchronous one, and published a lead of 3.9 times in rate against it.
+
+That was wrong: we had tried asynchronous writes only by themselves. The program now also defers proposals during a sync,
+so that they share one append, and drops appends that only announce a commit, and acceptances that the next one implies.
+A [prototype](speed-prototypes.md) of these changes raised its rate from 122,000 to 217,000/s on a slow VM, which cut our
+lead there from 4.4 to 2.4 times. The final program, on an idle VM, as median (worst) of three alternating rounds:
+
+| | Sync in the loop, 7812fe8 | **Tuned** | termraft |
+|---|---|---|---|
+| 60,000/s: p50, ms | 2.5 (3.2) | 1.8 (1.8) | 1.5 (1.6) |
+| p99, ms | 6.1 (8.8) | 4.3 (4.4) | 2.7 (3.1) |
+| Cores | 6.2 (6.5) | 5.7 (5.7) | 5.4 (5.5) |
+| Highest rate in trials of 2 s, thousands/s | 163 (148) | 245 (221) | 653 (653) |
+| One group, thousands/s | 696 (637) | 855 (802) | 1,142 (983) |
+| `churn-hot`: p99, ms | 11 (14) | 8.1 (8.6) | 3.6 (3.7) |
+| Failed attempts | 3,773 (4,453) | 2,305 (2,470) | 0 (0) |
+| Longest gap, ms | 700 (748) | 950 (1,049) | 7.5 (19) |
+| `kill`: longest gap, ms | 2,096 (2,221) | 2,608 (2,816) | 10 (11) |
+
+The changes were measured only together. Both longest gaps grew in every round, and we did not find out why. Commit-only
+appends stay in workloads that forward, because a follower needs them to acknowledge its own proposals.
 
 **The closed loop's window** decides the one-group figure, in proposals/s:
 
@@ -78,6 +98,41 @@ we kept the synchronous one; the other was a throwaway prototype.
 | **65,536** | 650,000 | 608,000 | 568,000 |
 
 The first choice, 4,096, halved dragonboat's rate. The default is the window at which the peers do best.
+
+## Confirming a rate for 30 s
+
+A search in trials of 2 s can pass by luck, and a search in trials of 30 s takes too long. `sustained-rate` searches once
+with short trials, and then lowers the rate by 10% after each long trial that fails. It never raises the rate or repeats
+one that failed, so the last round's rate is the worst, and each earlier round held that rate or a higher one.
+
+| Idle VM, thousands/s | Short search | Long trials, in order, with p99 in ms | Result |
+|---|---|---|---|
+| `ProposeAsync` on the leader | 653 | 653: 15.2, 16.9, 11.3 | 653 |
+| `Propose` on any replica | 277 | 277: 14.9, 20.2; 249: 15.8, 14.7 | 249 |
+| etcd/raft | 300 | 300: 14.0, 14.4, 17.8 | 300 |
+| dragonboat | 22.1 | 22.1: 32.8; 19.9: 23.2; 18.0: 22.7; 16.2: 22.8; 14.6: 19.6, 19.1, 17.3 | 14.6 |
+
+Wrong guess: that long trials lower every rate. dragonboat lost a third, but the other three had a lower p99 in their
+first long trial than in the short one. Three more short searches gave etcd/raft 221,000 to 300,000/s, and termraft
+653,000 to 800,000/s. A short trial can thus also fail by chance, and the results are lower bounds.
+
+## Separate machines
+
+A coordinator would need a control port on each machine. Instead, each machine computes all trials' times from its
+arguments, and the checks run later, on the result files. The price is a fixed setup and drain time for each trial, and no
+search for a rate.
+
+The loopback lead did not carry over: termraft's p99 at 60,000/s is 0.63 of etcd/raft's on loopback, and 1.08 on five
+2-core VMs. There even the floor has a p99 of 24 ms, and its generator's p99 lateness is 15 ms. etcd/raft makes a fifth
+fewer context switches than termraft, and its generator is late by 6.5 ms, against termraft's 14.
+
+Two trials of 4 to 5 s at 240,000/s preceded the published series, and disagreed with it:
+
+- On new VMs, etcd/raft collapsed, and its replicas had not converged 5 s after the load. Over half of its CPU time was in
+  the kernel. We suspect the first access to the VMs' memory, which ran at 0.4 to 1.3 GB/s or less. After we had touched
+  2 GB on each VM, the collapse did not recur.
+- In the next, termraft had a p99 of 231 ms with 33,000 refusals, and etcd/raft 75 ms. In the series, termraft had 57 to
+  71 ms. We did not isolate the cause.
 
 ## Preallocation and large folios
 
