@@ -125,9 +125,13 @@ func TestUpgradedClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		const newGroup = 1000
 		c.startHosts(1, 2)
 		expectError(t, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
-		expectMessage(t, c.requestGroup(2, newGroup, 2), "hosts [3]")
+		err := c.requestGroup(2, newGroup, 2)
+		expectMessage(t, err, "hosts [3]")
+		expectError(t, err, termraft.ErrOutcomeUnknown)
 		c.startHosts(3)
-		c.checkError(c.requestGroup(2, newGroup, 2))
+		c.waitForLocation(2, newGroup, 2)
+		expectError(t, c.requestGroup(2, newGroup, 2), termraft.ErrGroupExists)
+		c.checkError(c.requestGroup(2, newGroup+1, 2))
 		c.waitForLocation(3, termraft.CatalogGroupID, c.hostIDs...)
 		for id, group := range sample.Groups {
 			expectError(t, c.requestGroup(1, id, 1), termraft.ErrGroupExists)

@@ -2,6 +2,7 @@ package termraft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -78,6 +79,9 @@ func (h *Host) FinalizeUpgrade(ctx context.Context) error {
 func wrapError[T string | HostID | GroupID](err error, format string, subject T) error {
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, catalog.ErrRequestSent) {
+		return fmt.Errorf("%w: %s: %w", ErrOutcomeUnknown, fmt.Sprintf(format, subject), err)
 	}
 	return fmt.Errorf("termraft: %s: %w", fmt.Sprintf(format, subject), err)
 }

@@ -27,7 +27,11 @@ type GroupLocation struct {
 // have stored a replica. They start it through [Config].OnUnknownGroup, or by [Host.StartGroup].
 //
 // It fails with [ErrGroupExists] if the id is in use. The id of a destroyed group can be used again; the new group has
-// higher terms. A request that ctx has ended stays in the catalog, until it is fulfilled, replaced or destroyed.
+// higher terms.
+//
+// If the call ends after it has sent its request, the error wraps [ErrOutcomeUnknown]. The request stays in the catalog
+// until it is fulfilled, replaced or destroyed, so a retry may fail with [ErrGroupExists]. [Host.LocateGroup] then says
+// where the group is.
 func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement) error {
 	err := errors.Join(checkGroupID(id), checkVoters("Placement.Voters", placement.Voters))
 	if len(placement.Voters) == 0 {

@@ -239,7 +239,10 @@ func (s *disasterScenario) recreateGroup() {
 		if termraft.AcceptDataLoss(h.dataDirectory, group, fullGroup) == nil {
 			s.reportDefect("accept loss", errors.New("AcceptDataLoss accepted a group that has entries"))
 		}
-		s.reportFailure("accept loss", termraft.AcceptDataLoss(h.dataDirectory, group))
+		err := termraft.AcceptDataLoss(h.dataDirectory, group)
+		if !errors.Is(err, termraft.ErrGroupNotFound) || slices.Contains(members, h) { // others may never have stored it
+			s.reportFailure("accept loss", err)
+		}
 	}
 	s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(group), Text: record.ForkByAcceptance})
 	s.resumeHosts(s.hosts)

@@ -50,7 +50,6 @@ type Agent struct {
 	postedRevision uint64
 	// givenUpHosts lists the hosts that a recovery of this directory has declared lost.
 	givenUpHosts []wire.HostID
-	acceptedLoss *acceptedLoss
 
 	now, startedAt, deadline time.Duration
 	host                     loop.HostSummary
@@ -80,8 +79,6 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 			a.givenUpHosts = append(a.givenUpHosts, peer.Host)
 		}
 	}
-	a.acceptedLoss = a.stored.AcceptedLoss
-	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,7 +24,12 @@ type Call struct {
 	action       *action
 	nextAt       time.Duration // of the call's next exchange
 	isDone       bool
+	// hasSentChange says that a request of the call may take effect, whenever the call ends.
+	hasSentChange bool
 }
+
+// ErrRequestSent says that a call has been canceled after it has sent a change.
+var ErrRequestSent = errors.New("the request may still take effect")
 
 func (a *Agent) startCall(call *Call) *Call {
 	call.Done = make(chan struct{})
@@ -55,6 +61,9 @@ func (a *Agent) Cancel(call *Call, cause error) {
 	}
 	if reason != nil {
 		cause = fmt.Errorf("%w: %w", cause, reason)
+	}
+	if call.hasSentChange {
+		cause = fmt.Errorf("%w: %w", ErrRequestSent, cause)
 	}
 	call.finish(cause)
 	if current := a.client.current; call.action != nil && current != nil && slices.Contains(current.calls, call) {

@@ -150,6 +150,7 @@ func (a *Agent) addCalls(e *exchange) {
 		q.AllGroups = q.AllGroups || call.query.AllGroups
 		if call.action != nil {
 			e.request.Command.Actions = append(e.request.Command.Actions, *call.action)
+			call.hasSentChange = true
 		}
 	}
 }

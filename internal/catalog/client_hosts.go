@@ -53,12 +53,13 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 		a.storePeer(&record)
 	}
 	own := c.hosts[a.self]
-	if own.State == HostAwaited {
+	isOwnDirectory := !a.stored.IsNew && own.JoinedAt == a.stored.JoinedAt
+	if own.State == HostAwaited || own.State == HostActive && !isOwnDirectory {
 		c.registeredRevision = 0
 	}
 	// The catalog ignores a registration from before its last round, so only the record proves success.
 	isRegistered := own.IsDecommissioned ||
-		own.State == HostActive && (hasRegistered || own.isEqualTo(&a.config.Settings))
+		own.State == HostActive && isOwnDirectory && (hasRegistered || own.isEqualTo(&a.config.Settings))
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	if received.Epoch == a.stored.Epoch && !a.stored.IsNew && !isNewlyRegistered {
 		return
@@ -68,7 +69,7 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
 		if content.IsNew {
 			content.IsNew = false
-			content.JoinedAt = wire.CatalogStamp{Lineage: content.Catalog.Lineage, Epoch: received.Epoch}
+			content.JoinedAt = wire.CatalogStamp{Lineage: content.Catalog.Lineage, Epoch: received.Version}
 		}
 	})
 	if c.isFilling {

@@ -15,6 +15,7 @@ import (
 type fillFixture struct {
 	state  *State
 	agents map[wire.HostID]*Agent
+	peers  map[wire.HostID]string
 }
 
 // passiveEnvironment ignores the notifications of an agent that stores no replica.
@@ -24,7 +25,9 @@ func (passiveEnvironment) PostEvent(loop.Event)        {}
 func (passiveEnvironment) Wake()                       {}
 func (passiveEnvironment) Redial(wire.HostID)          {}
 func (passiveEnvironment) Disconnect(wire.HostID)      {}
-func (passiveEnvironment) GetUnixMicroseconds() uint64 { return 1 }
+func (passiveEnvironment) GetUnixMicroseconds() uint64 { return testUnixMicroseconds }
+
+const testUnixMicroseconds = 1 << 50
 
 // newFillFixture returns a fixture with the hosts 1 to hostCount, each of which has had its first answer.
 func newFillFixture(t *testing.T, hostCount wire.HostID) *fillFixture {
@@ -35,22 +38,28 @@ func newFillFixture(t *testing.T, hostCount wire.HostID) *fillFixture {
 		first.CatalogHosts = append(first.CatalogHosts, host)
 		peers[host] = "unused"
 	}
+	f.peers = peers
 	f.applyCommand(first)
 	for host := range peers {
-		registry, err := NewRegistry(RegistryConfig{Host: host, Peers: peers, OnChange: func() {}}, &wire.HostState{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		agent := NewAgent(Config{
-			ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(1, uint64(host))), Registry: registry,
-			Environment: passiveEnvironment{},
-		}, &wire.StoredHost{}, 0)
-		agent.host.Incarnation = wire.InheritedIncarnation
-		agent.learnCatalog(&Members{Lineage: first.CatalogLineage})
-		f.agents[host] = agent
+		f.startAgent(t, host, &wire.HostState{})
 		f.runExchanges(host)
 	}
 	return f
+}
+
+func (f *fillFixture) startAgent(t *testing.T, host wire.HostID, state *wire.HostState) {
+	t.Helper()
+	registry, err := NewRegistry(RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	agent := NewAgent(Config{
+		ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(1, uint64(host))), Registry: registry,
+		Environment: passiveEnvironment{},
+	}, &wire.StoredHost{}, 0)
+	agent.host.Incarnation = wire.InheritedIncarnation
+	agent.learnCatalog(&Members{Lineage: f.state.Lineage})
+	f.agents[host] = agent
 }
 
 func (f *fillFixture) applyCommand(c *command) { f.state.Apply(wire.Position{}, encodeJSON(c)) }

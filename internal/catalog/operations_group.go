@@ -99,6 +99,7 @@ func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
 		default:
 			call.Err = fmt.Errorf("the group has not committed its end on hosts %v; if it has lost its majority, "+
 				"pass --force (Host.ForceDestroyGroup)", record.Voters)
+			call.hasSentChange = true
 			for _, host := range record.Voters {
 				a.send(host, &message{Destroy: &destroyRequest{Group: id, Lineage: record.Lineage}})
 			}

@@ -8,11 +8,13 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // reconcileReplica takes the next step towards agreement between the stored replica and the catalog's record.
 func (a *Agent) reconcileReplica(r *replica) {
+	a.narrowAcceptedLoss(r)
 	if !a.host.IsVerified {
 		return // the disk may have been rolled back
 	}
@@ -33,8 +35,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 		}
 	}
 	isMissing := summary.Group == nil && r.shouldRun(a.self)
-	// The program gets time to start its groups itself.
-	if isMissing && a.now >= a.startedAt+a.config.ElectionTimeout/2 {
+	if isMissing && !a.isProgramStarting() {
 		a.environment.RequestStart(r.id)
 	}
 	// Either may be the result of a removal of which this host has not heard.
@@ -54,6 +55,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 		a.recreateIfAccepted(r, record)
 	}
 }
+
+// isProgramStarting reports whether the program still gets time to start its groups itself.
+func (a *Agent) isProgramStarting() bool { return a.now < a.startedAt+a.config.ElectionTimeout/2 }
 
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.
 var absentRecord = GroupRecord{State: GroupPending}
@@ -107,7 +111,14 @@ func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
 	if known != nil && known.Replica == r.summary.EmptyID && slices.Equal(known.Voters, voters) {
 		return nil
 	}
-	return &Enrollment{Group: r.id, Host: a.self, Replica: r.summary.EmptyID, Voters: voters, Generation: record.Generation}
+	enrollment := &Enrollment{
+		Group: r.id, Host: a.self, Replica: r.summary.EmptyID, Voters: voters, Generation: record.Generation,
+		JoinedAt: a.stored.JoinedAt,
+	}
+	if needsFill(a.stored.Catalog.Lineage) {
+		enrollment.MinTerm = max(a.environment.GetUnixMicroseconds(), r.summary.EmptyTerm+storage.RecoveryIncrement)
+	}
+	return enrollment
 }
 
 var errGroupDestroyed = errors.New("the group was destroyed; " +
@@ -140,17 +151,5 @@ func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 		r.hint = hint
 		r.hintErrText = getErrorText(err)
 		a.environment.PostEvent(loop.SetHint{Group: summary.Group, Hint: hint, Err: err})
-	}
-}
-
-// recreateIfAccepted creates a lost group again, if the operator has accepted its loss before this run of the host.
-func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
-	voters := r.summary.Group.InitialVoters
-	if a.acceptedLoss == nil || !r.summary.IsLost || r.isRecreating || !slices.Contains(voters, a.self) {
-		return
-	}
-	if record.State == GroupCreated && (!r.summary.IsTombstone || slices.Contains(a.acceptedLoss.Tombstones, r.id)) {
-		r.isRecreating = true
-		a.startAction(a.buildCreateAction(record, voters))
 	}
 }

@@ -84,6 +84,10 @@ type Enrollment struct {
 	Replica    wire.ReplicaID `json:"replica"`
 	Voters     []wire.HostID  `json:"voters"`
 	Generation uint64         `json:"generation,omitempty"` // of the record
+	// JoinedAt identifies the directory that stores Replica.
+	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// MinTerm is the least first term of the group. It is set if the catalog may have forgotten an earlier one.
+	MinTerm uint64 `json:"min_term,omitempty"`
 }
 
 // GroupRecord is the catalog's record of one group id. A record is immutable: a change replaces it.

@@ -50,11 +50,6 @@ type registryContent struct {
 	Peers         map[wire.HostID]peerRecord `json:"peers,omitempty"`
 }
 
-// acceptedLoss lets the next run of the host create lost groups again.
-type acceptedLoss struct {
-	Tombstones []wire.GroupID `json:"tombstones,omitempty"`
-}
-
 type peerRecord struct {
 	// Override replaces the configured address for as long as that is OverriddenAddress. IsRemoved drops it instead.
 	Override          string `json:"override,omitempty"`
@@ -95,15 +90,6 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 		}
 	}
 	return &Registry{config: config, content: content, incarnation: state.Incarnation, revision: 1}, err
-}
-
-// AcceptLoss changes state so that the host's next run creates the groups again that it starts as an initial voter,
-// and of which no member has any data. If the host has a tombstone of a group, tombstones must list it.
-func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
-	content, err := decodeRegistry(state)
-	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
-	state.Registry = encodeJSON(&content)
-	return err
 }
 
 // update calls change, and returns the revision that covers it.

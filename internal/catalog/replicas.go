@@ -157,6 +157,7 @@ func (a *Agent) reviewReplicas() {
 		a.client.isSyncDue = a.client.isSyncDue || isPeriodic && len(a.listCreationVoters(r)) > 0 // a notice may be lost
 		lacksGroup = lacksGroup || !r.isStored && r.isListed(a.self)
 	}
+	a.expireAcceptedLoss()
 	if a.stored.MayLackGroups && !lacksGroup {
 		a.registry.update(func(content *registryContent) { content.MayLackGroups = false })
 	}

@@ -60,3 +60,18 @@ func TestRegistrationNamesOnlyHostsThatTheCatalogLacks(t *testing.T) {
 		t.Fatalf("the registration names %+v, expected only host 3", named)
 	}
 }
+
+func TestReportOfSuccessorOnOtherHostsReplacesLeftoverReplica(t *testing.T) {
+	leftover := Members{Lineage: wire.MakeLineage(500, 0), Index: 9, Term: 3, Voters: []wire.HostID{1}}
+	// Counter 501 is a recovery of an outdated membership, and 9000 a group that was created again.
+	for counter, expected := range map[uint64]bool{501: false, 9000: true} {
+		f := newStateFixture()
+		successor := Members{Lineage: wire.MakeLineage(counter, 0), Index: 1, Term: 1 << 50, Voters: []wire.HostID{2}}
+		for _, members := range []Members{leftover, successor, leftover} {
+			f.reportMembers(members)
+		}
+		if isReplaced := f.getRecord().Lineage == successor.Lineage; isReplaced != expected {
+			t.Errorf("with lineage counter %d, isReplaced is %t, expected %t", counter, isReplaced, expected)
+		}
+	}
+}

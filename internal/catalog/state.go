@@ -76,7 +76,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	}
 	random := rand.New(rand.NewPCG(c.Random, s.Version))
 	for _, enrollment := range c.Enrollments {
-		s.applyEnrollment(enrollment, random.Uint64()|1)
+		s.applyEnrollment(enrollment, random)
 	}
 	return nil
 }

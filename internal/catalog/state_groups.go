@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -57,27 +58,45 @@ func (s *State) indexGroup(record *GroupRecord) {
 	}
 }
 
-// applyEnrollment records an initial voter's replica id. The last one creates the group, with lineage.
-func (s *State) applyEnrollment(enrollment Enrollment, lineage uint64) {
+// applyEnrollment records an initial voter's replica id. The last one creates the group.
+func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
+	if s.Hosts[enrollment.Host].JoinedAt.IsNewerThan(enrollment.JoinedAt) {
+		return // the directory that stored the replica id has been emptied
+	}
 	record := s.getGroup(enrollment.Group)
 	if s.IsFilling || record.State != GroupPending || record.Generation != enrollment.Generation {
 		return
 	}
-	isReplaced := func(other Enrollment) bool { return other.Host == enrollment.Host }
-	record.Enrollments = append(slices.DeleteFunc(slices.Clone(record.Enrollments), isReplaced), enrollment)
+	record.Enrollments = append(record.listOtherEnrollments(enrollment.Host), enrollment)
+	term := max(record.Term, 1)
 	var replicas []wire.ReplicaID
 	for _, host := range enrollment.Voters {
 		if other := record.findEnrollment(host); other != nil && slices.Equal(other.Voters, enrollment.Voters) {
 			replicas = append(replicas, other.Replica)
+			term = max(term, other.MinTerm)
 		}
 	}
 	if len(replicas) == len(enrollment.Voters) {
 		record.State = GroupCreated
-		record.Members = Members{Lineage: lineage, Term: max(record.Term, 1), Voters: enrollment.Voters}
+		record.Members = Members{Lineage: record.drawLineage(random), Term: term, Voters: enrollment.Voters}
 		record.Replicas = replicas
 		record.Enrollments = nil
 	}
 	s.putGroup(record)
+}
+
+func (r *GroupRecord) listOtherEnrollments(host wire.HostID) []Enrollment {
+	return slices.DeleteFunc(slices.Clone(r.Enrollments), func(other Enrollment) bool { return other.Host == host })
+}
+
+// dropEnrollments withdraws the replica ids that host has offered, so that no group begins with a voter that is lost.
+func (s *State) dropEnrollments(host wire.HostID) {
+	for id := range s.groupsByHost[host] {
+		if record := s.getGroup(id); record.findEnrollment(host) != nil {
+			record.Enrollments = record.listOtherEnrollments(host)
+			s.putGroup(record)
+		}
+	}
 }
 
 func (a *action) matches(record *GroupRecord) bool {
@@ -158,7 +177,25 @@ func (r *GroupRecord) acceptsReport(reported *report) bool {
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed
 		return reported.Index > 0
 	}
-	return storage.HasTermJump(reported.Term, r.Term) && r.mayBeRecoveredAs(&reported.Members)
+	// A group that was created again continues no membership of its predecessor, so only the terms order them.
+	return storage.HasTermJump(reported.Term, r.Term) &&
+		(!areRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
+}
+
+// areRelatedByRecovery reports whether recoveries of one group may have produced both lineages.
+func areRelatedByRecovery(first, second uint64) bool {
+	return first>>wire.LineageCounterShift == second>>wire.LineageCounterShift ||
+		storage.IsLaterLineage(first, second) || storage.IsLaterLineage(second, first)
+}
+
+// drawLineage returns a lineage that cannot be taken for a recovery of the last destroyed group with this id.
+func (r *GroupRecord) drawLineage(random *rand.Rand) uint64 {
+	for destroyed := r.DestroyedLineages; ; {
+		lineage := random.Uint64() | 1
+		if len(destroyed) == 0 || !areRelatedByRecovery(lineage, destroyed[len(destroyed)-1]) {
+			return lineage
+		}
+	}
 }
 
 // mayBeRecoveredAs reports whether recovered can be the successor of the recorded group. It cannot if it continues an

@@ -72,6 +72,9 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	if isNewDirectory {
 		s.beginRound()
 	}
+	if r.JoinedAt.IsNewerThan(record.JoinedAt) {
+		s.dropEnrollments(id)
+	}
 	record.JoinedAt = r.JoinedAt
 	record.SeenByLineage = s.Lineage
 	if isOutdated { // its directory is recorded, or each round would admit only one new directory

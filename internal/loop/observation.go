@@ -60,6 +60,10 @@ type ReplicaSummary struct {
 	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.
 	EmptyID                                         wire.ReplicaID
 	IsTombstone, IsRemoved, IsLeaderOverdue, IsLost bool
+	// EmptyTerm is the replica's term, which outlasts a deleted log. HasFoundGroup says that it has heard from a replica
+	// that has a log. Both are set only while the log is empty.
+	EmptyTerm     uint64
+	HasFoundGroup bool
 	// ServesCatalog wakes the agent of a new leader of the catalog, which maintains its voters.
 	ServesCatalog bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
@@ -80,6 +84,10 @@ func (l *Loop) summarizeReplica(r *replica) {
 		summary.Committed = p.GetCommittedMembership()
 		self := wire.Member{Host: l.environment.Host, Replica: p.GetHardState().Replica}
 		summary.IsCommittedVoter = summary.Committed.HasVoter(self)
+	}
+	if p.GetLastIndex() == 0 {
+		summary.EmptyTerm = p.GetTerm()
+		summary.HasFoundGroup = p.HasFoundGroup()
 	}
 	if r.group != nil {
 		summary.IsLeaderOverdue = p.IsLeaderOverdue()

@@ -52,6 +52,9 @@ func (r *Replica) IsLost() bool {
 		})
 }
 
+// HasFoundGroup reports whether a message has come from a replica that has a log.
+func (r *Replica) HasFoundGroup() bool { return r.discovery.foundGroup }
+
 // sendProbes asks the members, and the hosts of the hint, whether this host was removed.
 func (r *Replica) sendProbes() {
 	for _, link := range r.links {

@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// acceptedLoss lets the host create lost groups again. It outlasts restarts, until no group is left that it covers.
+type acceptedLoss struct {
+	Tombstones []wire.GroupID `json:"tombstones,omitempty"`
+	// Excluded lists, in ascending order, the groups that have had data or were destroyed since the acceptance.
+	Excluded []wire.GroupID `json:"excluded,omitempty"`
+}
+
+// AcceptLoss changes state so that the host creates the groups again that it starts as an initial voter, and of which
+// no member has any data. If the host has a tombstone of a group, tombstones must list it.
+func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
+	content, err := decodeRegistry(state)
+	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
+	state.Registry = encodeJSON(&content)
+	return err
+}
+
+// coversReplica reports whether l, which may be nil, applies to the group of r.
+func (l *acceptedLoss) coversReplica(r *replica) bool {
+	if l == nil {
+		return false
+	}
+	_, isExcluded := slices.BinarySearch(l.Excluded, r.id)
+	return !isExcluded && (!r.summary.IsTombstone || slices.Contains(l.Tombstones, r.id))
+}
+
+// narrowAcceptedLoss excludes the group of r once it is known not to be lost, since nobody has accepted a later loss.
+func (a *Agent) narrowAcceptedLoss(r *replica) {
+	loss := a.stored.AcceptedLoss
+	isDestroyed := r.record != nil && r.record.State == GroupDestroyed
+	if loss == nil || r.summary.Latest == nil && !r.summary.HasFoundGroup && !isDestroyed {
+		return
+	}
+	if i, isExcluded := slices.BinarySearch(loss.Excluded, r.id); !isExcluded {
+		a.registry.update(func(*registryContent) { loss.Excluded = slices.Insert(loss.Excluded, i, r.id) })
+	}
+}
+
+// expireAcceptedLoss deletes an acceptance that covers none of the groups which the host stores or is a member of.
+func (a *Agent) expireAcceptedLoss() {
+	loss := a.stored.AcceptedLoss
+	if loss == nil {
+		return
+	}
+	if !a.canEnroll() || a.isProgramStarting() || slices.ContainsFunc(a.replicas.list, loss.coversReplica) {
+		a.replicas.hasUnsettled = true
+		return
+	}
+	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
+}
+
+// recreateIfAccepted creates a lost group again, if the operator has accepted its loss.
+func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
+	voters := r.summary.Group.InitialVoters
+	isLost := r.summary.IsLost && record.State == GroupCreated
+	if isLost && !r.isRecreating && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
+		r.isRecreating = true
+		a.startAction(a.buildCreateAction(record, voters))
+	}
+}
