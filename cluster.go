@@ -60,6 +60,13 @@ func (h *Host) DecommissionHost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DecommissionHost), "decommission host %d", id)
 }
 
+// VacateHost tells the catalog to move off host id, and returns before it has done so. It has no effect if the host is
+// a member of a group. The catalog leaves a host that is removed from its last group without this call.
+func (h *Host) VacateHost(ctx context.Context, id HostID) error {
+	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.VacateHost(wire.HostID(id)) })
+	return wrapError(err, "vacate host %d", id)
+}
+
 func (h *Host) excludeHost(ctx context.Context, id HostID, begin func(*catalog.Agent, wire.HostID) *catalog.Call) error {
 	if id == 0 || id == h.ID() {
 		return fmt.Errorf("%w: the id must be positive, and not that of this host", ErrInvalidChange)

@@ -46,7 +46,10 @@ type client struct {
 	// version is that of the last answer, or zero.
 	version   uint64
 	isFilling bool
-	hosts     map[wire.HostID]HostRecord
+	// hosts holds the records that this run has received. During a fill, those include all awaited hosts.
+	hosts map[wire.HostID]HostRecord
+	// unresolvedHosts lists the hosts without an address, for the next query.
+	unresolvedHosts []wire.HostID
 }
 
 // maxExchangeReplicas bounds a command to about 100 KiB.
@@ -133,6 +136,10 @@ func (a *Agent) buildExchange() *exchange {
 			return nil
 		}
 	}
+	q := &e.request.Query
+	q.HostsSince = a.stored.Epoch
+	q.Hosts = append(q.Hosts, c.unresolvedHosts...)
+	c.unresolvedHosts = nil
 	c.isSyncDue = false
 	e.request.ID = a.config.Random.Uint64()
 	return e
@@ -147,6 +154,8 @@ func (a *Agent) addCalls(e *exchange) {
 		e.calls = append(e.calls, call)
 		q.Groups = append(q.Groups, call.query.Groups...)
 		q.GroupsOf = append(q.GroupsOf, call.query.GroupsOf...)
+		q.Hosts = append(q.Hosts, call.query.Hosts...)
+		q.AllHosts = q.AllHosts || call.query.AllHosts
 		q.AllGroups = q.AllGroups || call.query.AllGroups
 		if call.action != nil {
 			e.request.Command.Actions = append(e.request.Command.Actions, *call.action)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,8 +15,8 @@ func (a *Agent) buildRegistration() *registration {
 		return r
 	}
 	peers, hosts := a.registry.getPeers(), a.listKnownHosts()
-	for host, peer := range peers {
-		if peer.State != "" && host != a.self {
+	for _, host := range a.stored.KnownHosts.listHosts() {
+		if host != a.self {
 			hosts = append(hosts, host)
 		}
 	}
@@ -39,15 +38,18 @@ func (a *Agent) buildRegistration() *registration {
 }
 
 // rememberHosts makes buildRegistration name hosts from now on.
-func (a *Agent) rememberHosts(hosts []wire.HostID) {
-	for _, host := range hosts {
-		a.registry.updatePeer(host, func(peer *peerRecord) { peer.State = cmp.Or(peer.State, HostAwaited) })
+func (a *Agent) rememberHosts(hosts []wire.HostID) { a.rememberHostSet(newHostSet(hosts)) }
+
+func (a *Agent) rememberHostSet(hosts hostSet) {
+	if merged := mergeRanges(a.stored.KnownHosts, hosts); !slices.Equal(merged, a.stored.KnownHosts) {
+		a.registry.update(func(content *registryContent) { content.KnownHosts = merged })
 	}
 }
 
 // storeHosts keeps the host-level part of an answer.
 func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	c := &a.client
+	a.rememberHostSet(received.KnownHosts)
 	for _, record := range received.Hosts {
 		c.hosts[record.ID] = record
 		a.storePeer(&record)

@@ -47,6 +47,7 @@ const (
 	actionDestroy         actionKind = "destroy"
 	actionDeclareLost     actionKind = "declare_lost"
 	actionDecommission    actionKind = "decommission"
+	actionVacate          actionKind = "vacate"
 	actionFinalizeUpgrade actionKind = "finalize_upgrade"
 )
 

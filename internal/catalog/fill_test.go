@@ -127,7 +127,7 @@ func TestFillAwaitsGivenUpHostThatHasReturned(t *testing.T) {
 
 func TestFillAwaitsHostThatEarlierCatalogListedAsLost(t *testing.T) {
 	f := newFillFixture(t, 2)
-	f.agents[1].storePeer(&HostRecord{ID: 3, State: HostLost})
+	f.agents[1].storeHosts(&answer{KnownHosts: hostSet{{3, 3}}, Hosts: []HostRecord{{ID: 3, State: HostLost}}}, false)
 	f.runExchanges(1)
 	f.assertHostState(t, 3, HostAwaited)
 }

@@ -137,7 +137,7 @@ func (a *Agent) LocateGroup(id wire.GroupID) *Call {
 // If listsGroups is set, it returns every record.
 func (a *Agent) Synchronize(listsGroups bool) *Call {
 	return a.startCall(&Call{
-		query: query{AllGroups: listsGroups},
+		query: query{AllGroups: listsGroups, AllHosts: true},
 		handleAnswer: func(call *Call, received *answer) {
 			call.Groups = received.Groups
 			call.finish(nil)

@@ -16,10 +16,20 @@ func (a *Agent) startAction(requested *action) *Call {
 	return a.startCall(&Call{action: requested, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }})
 }
 
+// FetchHosts is Synchronize for only the changes that concern this host, and the records of hosts.
+func (a *Agent) FetchHosts(hosts ...wire.HostID) *Call {
+	return a.startCall(&Call{query: query{Hosts: hosts}, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }})
+}
+
+// VacateHost begins a call that makes the catalog leave host, unless that is a member of a group.
+func (a *Agent) VacateHost(host wire.HostID) *Call {
+	return a.startAction(&action{Kind: actionVacate, Host: host})
+}
+
 // DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
 func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	var probe survey
-	return a.startCall(&Call{handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, _ *answer) {
 		switch record, exists := a.client.hosts[host]; {
 		case !exists:
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
@@ -39,7 +49,8 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 	var failAt time.Duration
 	return a.startCall(&Call{
-		query: query{GroupsOf: []wire.HostID{host}}, action: &action{Kind: actionDecommission, Host: host},
+		query:  query{Hosts: []wire.HostID{host}, GroupsOf: []wire.HostID{host}},
+		action: &action{Kind: actionDecommission, Host: host},
 		handleAnswer: func(call *Call, received *answer) {
 			// The report of a removal may be on its way.
 			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)

@@ -65,6 +65,8 @@ type HostRecord struct {
 	// IsVacated says that the host has been removed from its last group, so that it may be switched off.
 	IsVacated bool   `json:"vacated,omitempty"`
 	Version   uint64 `json:"version"` // of the state, at the record's last change
+	// BroadcastVersion is that of the last change which every host must store, or zero. A first registration is none.
+	BroadcastVersion uint64 `json:"broadcast,omitempty"`
 }
 
 // GroupState is the phase of a group id.

@@ -38,16 +38,19 @@ type RegistryConfig struct {
 type registryContent struct {
 	// Catalog is the latest known membership of the catalog to which the host is bound. The host takes nothing from a
 	// catalog with a lower lineage.
-	Catalog            Members `json:"catalog,omitzero"`
-	Epoch              uint64  `json:"epoch,omitempty"`
-	MinProtocolVersion uint64  `json:"min_protocol,omitempty"`
+	Catalog Members `json:"catalog,omitzero"`
+	// Epoch is that of the last answer. Peers and KnownHosts cover it, so a restart fetches only later changes.
+	Epoch              uint64 `json:"epoch,omitempty"`
+	MinProtocolVersion uint64 `json:"min_protocol,omitempty"`
 	// IsNew says that the directory began empty and has not reached the catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
-	MayLackGroups bool                       `json:"may_lack_groups,omitempty"`
-	AcceptedLoss  *acceptedLoss              `json:"accepted_loss,omitempty"`
-	Peers         map[wire.HostID]peerRecord `json:"peers,omitempty"`
+	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
+	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
+	// KnownHosts holds every host that any catalog has listed or has had as a member.
+	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
+	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`
 }
 
 type peerRecord struct {
@@ -58,7 +61,7 @@ type peerRecord struct {
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`
-	// State is empty unless a catalog has listed the peer, or the founding of one has found it.
+	// State is empty unless a catalog has sent the peer's record.
 	State HostState `json:"state,omitempty"`
 	Exclusion
 }

@@ -117,23 +117,26 @@ func (r *Registry) ListContacts() []wire.HostID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.contacts == nil {
-		r.contacts = r.selectContacts()
+		isUnlisted := func(host wire.HostID) bool { return r.getBookAddress(host) == "" }
+		hosts := append(slices.DeleteFunc(r.listHosts(), isUnlisted), r.config.Host)
+		r.contacts = selectContacts(sortHosts(hosts), r.config.Host)
 	}
 	return slices.Clone(r.contacts)
 }
 
-// selectContacts computes the result of ListContacts. The caller holds the mutex.
-func (r *Registry) selectContacts() []wire.HostID {
-	hosts := slices.DeleteFunc(sortHosts(r.listHosts()), func(host wire.HostID) bool {
-		return host == r.config.Host || r.getBookAddress(host) == ""
-	})
-	if len(hosts) <= maxContactCount {
-		return hosts
+// selectContacts returns the contacts of self among hosts, which ascend. See ListContacts.
+func selectContacts(hosts []wire.HostID, self wire.HostID) (contacts []wire.HostID) {
+	next, isListed := slices.BinarySearch(hosts, self)
+	lowerHosts, otherCount := hosts[:next], len(hosts)
+	if isListed {
+		next++
+		otherCount--
 	}
-	next, _ := slices.BinarySearch(hosts, r.config.Host)
-	var contacts []wire.HostID
-	for distance := 1; distance <= len(hosts); distance *= 2 {
+	if otherCount <= maxContactCount {
+		return slices.Concat(lowerHosts, hosts[next:])
+	}
+	for distance := 1; distance <= otherCount; distance *= 2 {
 		contacts = append(contacts, hosts[(next+distance-1)%len(hosts)])
 	}
-	return sortHosts(append(contacts, hosts[(next+len(hosts)-1)%len(hosts)]))
+	return sortHosts(append(contacts, hosts[(next+otherCount-1)%len(hosts)]))
 }

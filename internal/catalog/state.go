@@ -22,6 +22,10 @@ type State struct {
 	// list each host as a member, and voterCounts those that list it as a voter. All follow from the records.
 	groupsByHost               map[wire.HostID]map[wire.GroupID]bool
 	replicaCounts, voterCounts map[wire.HostID]int
+	// hostIDs, which ascends, and hostSet hold the keys of Hosts. broadcastVersion is the highest of their records.
+	hostIDs          []wire.HostID
+	hostSet          hostSet
+	broadcastVersion uint64
 }
 
 // allHosts is the key in groupsByHost of the records that concern every host.
@@ -95,6 +99,8 @@ func (s *State) applyAction(c *command, a *action) {
 		}
 	case actionDecommission:
 		s.decommissionHost(a.Host, slices.Contains(c.CatalogHosts, a.Host))
+	case actionVacate:
+		s.setVacated(a.Host, s.replicaCounts[a.Host] == 0)
 	case actionFinalizeUpgrade:
 		s.raiseMinProtocolVersion()
 	default:
@@ -132,6 +138,12 @@ func (s *State) Restore(reader io.Reader) error {
 
 func (s *State) replaceContent(content stateContent) {
 	s.stateContent = content
+	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
+	s.hostSet = newHostSet(s.hostIDs)
+	s.broadcastVersion = 0
+	for _, record := range s.Hosts {
+		s.broadcastVersion = max(s.broadcastVersion, record.BroadcastVersion)
+	}
 	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}
 	s.replicaCounts = map[wire.HostID]int{}
 	s.voterCounts = map[wire.HostID]int{}

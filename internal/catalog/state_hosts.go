@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -13,8 +14,24 @@ func (s *State) putHost(id wire.HostID, record HostRecord) {
 	if record.IsDecommissioned {
 		record.State = HostDecommissioned
 	}
+	previous, exists := s.Hosts[id]
+	if !exists {
+		previous = HostRecord{State: HostActive, HostSettings: record.HostSettings}
+		i, _ := slices.BinarySearch(s.hostIDs, id)
+		s.hostIDs = slices.Insert(s.hostIDs, i, id)
+		s.hostSet = mergeRanges(s.hostSet, []hostRange{{id, id}})
+		s.Epoch = s.Version
+	}
+	if record.differsForPeers(&previous) {
+		record.BroadcastVersion = s.Version
+		s.Epoch = s.Version
+		s.broadcastVersion = s.Version
+	}
 	s.Hosts[id] = record
-	s.Epoch = s.Version
+}
+
+func (r *HostRecord) differsForPeers(other *HostRecord) bool {
+	return r.State != other.State || r.Address != other.Address || r.Exclusion != other.Exclusion
 }
 
 // setVacated leaves the version alone, because only the catalog's leader reads the flag.
@@ -102,7 +119,7 @@ func (s *State) mergeNamedHost(named *HostRecord) {
 	}
 	record.Address = cmp.Or(record.Address, named.Address)
 	record.merge(named.Exclusion)
-	if record.State != previous.State || record.Address != previous.Address || record.Exclusion != previous.Exclusion {
+	if record.differsForPeers(&previous) {
 		s.putHost(named.ID, record)
 	}
 	if record.State == HostLost && previous.State != HostLost {

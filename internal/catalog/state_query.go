@@ -17,6 +17,11 @@ type query struct {
 	Groups    []wire.GroupID `json:"groups,omitempty"`
 	GroupsOf  []wire.HostID  `json:"groups_of,omitempty"`
 	AllGroups bool           `json:"all_groups,omitempty"`
+	// HostsSince is the version up to which the host has stored the broadcast changes of host records.
+	HostsSince uint64 `json:"hosts_since,omitempty"`
+	// Hosts asks for these records, changed or not.
+	Hosts    []wire.HostID `json:"hosts,omitempty"`
+	AllHosts bool          `json:"all_hosts,omitempty"`
 }
 
 // answer holds the requested records, and those that concern the asking host and have changed.
@@ -25,6 +30,7 @@ type answer struct {
 	Epoch              uint64         `json:"epoch"`
 	IsFilling          bool           `json:"filling,omitempty"`
 	MinProtocolVersion uint64         `json:"min_protocol,omitempty"`
+	KnownHosts         hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
 	Hosts              []HostRecord   `json:"hosts,omitempty"`
 	Groups             []*GroupRecord `json:"groups,omitempty"` // ascending
 }
@@ -52,11 +58,6 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 		}
 	}
 	if s.Epoch > q.Since {
-		for _, record := range s.Hosts {
-			if record.Version > q.Since {
-				a.Hosts = append(a.Hosts, record)
-			}
-		}
 		addGroups(maps.Keys(s.groupsByHost[allHosts]), q.Since)
 	}
 	addGroups(maps.Keys(s.groupsByHost[host]), q.Since)
@@ -67,10 +68,33 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	if q.AllGroups {
 		addGroups(maps.Keys(s.Groups), 0)
 	}
-	slices.SortFunc(a.Hosts, func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
+	s.addHosts(a, host, q)
 	slices.SortFunc(a.Groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
 	a.Groups = slices.Compact(a.Groups)
 	return a
+}
+
+// addHosts gives host the ids of all hosts, but only the records that it needs. Those of its contacts are among them,
+// so that each address is stored on several hosts, and reaches a later catalog.
+func (s *State) addHosts(a *answer, host wire.HostID, q *query) {
+	ids := append([]wire.HostID{host}, q.Hosts...)
+	if s.Epoch > q.HostsSince {
+		a.KnownHosts = s.hostSet
+		ids = append(ids, selectContacts(s.hostIDs, host)...)
+	}
+	needsAll := q.AllHosts || s.IsFilling && q.Since == 0 // the host names only those that the fill lacks
+	if needsAll || s.broadcastVersion > q.HostsSince {
+		for id, record := range s.Hosts {
+			if needsAll || record.BroadcastVersion > q.HostsSince {
+				ids = append(ids, id)
+			}
+		}
+	}
+	for _, id := range sortHosts(ids) {
+		if record, exists := s.Hosts[id]; exists {
+			a.Hosts = append(a.Hosts, record)
+		}
+	}
 }
 
 // listHostsToNotify returns the hosts that must act on what c has done. sinceVersion precedes c.
@@ -103,7 +127,7 @@ func (s *State) getProgress() (stamp wire.CatalogStamp, version uint64) {
 func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(s.Hosts)) {
+	for _, id := range s.hostIDs {
 		record := s.Hosts[id]
 		candidates = append(candidates, voterCandidate{
 			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0, isActive: record.State == HostActive,
@@ -116,5 +140,5 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 func (s *State) listHosts() []wire.HostID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.Hosts))
+	return slices.Clone(s.hostIDs)
 }

@@ -174,3 +174,13 @@ func TestRestoredStateGivesTheSameAnswers(t *testing.T) {
 		t.Errorf("the candidates are %+v, expected %+v", actual, expectedCandidates)
 	}
 }
+
+func TestOnlyAHostWithoutGroupsIsVacated(t *testing.T) {
+	f := newStateFixture()
+	f.enrollHost(1, 10, 1)
+	for host, expected := range map[wire.HostID]bool{1: false, 2: true} {
+		if f.submitAction(&action{Kind: actionVacate, Host: host}); f.Hosts[host].IsVacated != expected {
+			t.Errorf("IsVacated of host %d is %t, expected %t", host, !expected, expected)
+		}
+	}
+}

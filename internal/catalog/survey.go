@@ -99,6 +99,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal s
 	if len(a.registry.GetAddresses(host)) == 0 && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
 		c.addressRequestedAt = now
 		a.client.isSyncDue = true
+		a.client.unresolvedHosts = sortHosts(append(a.client.unresolvedHosts, host))
 		for _, peer := range a.listMemberHosts() {
 			a.sendSurvey(peer, surveyRequest{AddressOf: host})
 		}

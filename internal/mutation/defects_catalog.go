@@ -96,10 +96,10 @@ var catalogDefects = []defect{
 	{"report omits the address book", "catalog/client_hosts.go", "a.listKnownHosts()", "slices.Clone(a.listMemberHosts())"},
 	{"report omits the memberships", "catalog/client_hosts.go", "a.listKnownHosts()", "a.registry.ListContacts()"},
 	{"report omits the previous members", "catalog/agent.go", "a.rememberHosts(members.ListHosts())", ""},
-	{"report omits the host table", "catalog/client_hosts.go", "peer.State = record.State", ""},
+	{"report omits the host table", "catalog/client_hosts.go", "a.rememberHostSet(received.KnownHosts)", ""},
 	{"report omits the deleted replica's table", "catalog/agent.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"founder omits its replica's table", "catalog/discovery.go", "a.rememberHosts(a.server.state.listHosts())", ""},
-	{"report omits all earlier catalogs", "catalog/client_hosts.go", `peer.State != "" &&`, `peer.State == "?" &&`},
+	{"report omits all earlier catalogs", "catalog/client_hosts.go", "if host != a.self", "if false"},
 	{"founded catalog binds before its commit", "catalog/server.go", " && isEstablished", " && (isEstablished || true)"},
 
 	// The catalog's members.

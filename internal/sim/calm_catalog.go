@@ -129,6 +129,12 @@ func (w *world) findUnfinishedOperation() string {
 			return fmt.Sprintf("group %d has not been created: %+v", g.id, record)
 		}
 		g.followRecord(&record)
+		for i, id := range record.Replicas {
+			protocol := w.hosts[record.Voters[i]-1].getRaft(g)
+			if protocol != nil && protocol.GetHardState().Replica == id && protocol.GetLastIndex() == 0 {
+				return fmt.Sprintf("host %d has not stored entry 1 of group %d", record.Voters[i], g.id)
+			}
+		}
 	}
 	return ""
 }

@@ -78,9 +78,13 @@ func TestFormerMemberDeletesDestroyedGroup(t *testing.T) {
 	runScript(t, getScriptSettings(6), 2, func(s *script) {
 		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 6))
 		s.runFor(10 * electionTimeout)
-		s.getHost(6).isolate(time.Hour)
+		lost := s.holdFrames(func(m message) bool { return m.receiver == 6 })
 		s.requireDestruction(1, operationDestroy)
 		s.runFor(10 * electionTimeout)
+		lost.stop()
+		s.waitUntil(catalogTimeouts*electionTimeout, "the deletion on host 6", func() bool {
+			return !s.getHost(6).storesEndedLineage(s.group)
+		})
 	})
 }
 
@@ -104,6 +108,19 @@ func TestGroupsWorkWithoutTheCatalogsMajority(t *testing.T) {
 func TestCatalogLeavesAHostWithoutReplicas(t *testing.T) {
 	runScript(t, getScriptSettings(5), 6, func(s *script) {
 		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 5))
+		s.waitUntil(10*electionTimeout, "the deletion of the catalog on host 5", func() bool {
+			return s.getHost(5).getReplica(s.catalog) == nil
+		})
+	})
+}
+
+// Host 5 shares no group with another host, and misses every frame about its removal.
+func TestVacatedHostThatMissedItsRemovalDeletesTheCatalog(t *testing.T) {
+	runScript(t, getCatalogSettings(5, 1), 2, func(s *script) {
+		lost := s.holdFrames(func(m message) bool { return m.receiver == 5 })
+		s.requireAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.VacateHost(5) })
+		s.runFor(10 * electionTimeout)
+		lost.stop()
 		s.waitUntil(10*electionTimeout, "the deletion of the catalog on host 5", func() bool {
 			return s.getHost(5).getReplica(s.catalog) == nil
 		})

@@ -171,17 +171,19 @@ func TestRegression_EmptyReplicaHearsADestroyedLineageFirst(t *testing.T) {
 		s.wipeHosts(0, 3)
 		s.requireCatalogRecovery()
 		s.waitForConvergence()
-		// A leader addresses its first heartbeats to no replica id.
+		// The leader of the destroyed group has learned the new replica id.
 		frame := heartbeats.frames[0].frame
 		var messages []byte
 		info := s.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
-			if envelope.To = 0; envelope.Group == s.group.id && envelope.Kind == wire.KindHeartbeat {
+			envelope.To = s.getRaft(3).GetHardState().Replica
+			if envelope.Group == s.group.id && envelope.Kind == wire.KindHeartbeat {
 				messages = wire.AppendMessage(messages, envelope, wire.DecodeHeartbeat(body))
 			}
 		})
 		frame.Data = wire.FinishFrame(messages, &info)
 		s.getHost(3).process.receive(frame)
 		s.runFor(electionTimeout / 10)
+		s.require(s.getRaft(3).HasApplyBacklog(), "host 3 has ignored the heartbeat of the destroyed group")
 		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 3})
 	})
 }

@@ -5,5 +5,5 @@ package sim
 const (
 	seedsPerCore          = 300
 	maxScriptSeeds        = 1000
-	defaultFleetHostCount = 400
+	defaultFleetHostCount = 1000
 )
