@@ -35,6 +35,37 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 - A retried destruction could destroy the next group with that id. It now names the lineage.
 - A host forgot the hosts of a superseded catalog. It keeps one cumulative set.
 
+## What tests and the simulator found
+
+[simulator.md](simulator.md) lists the simulator's first thirteen. These came from reviews, tests and later seeds:
+
+| Symptom | Cause and fix |
+|---|---|
+| A fill needed as many rounds as hosts | A round admitted one new directory. An outdated registration now records its directory |
+| A repeated init deleted a voter of a catalog that was committing | It trusted old answers. It now discards entry 1 only without a majority |
+| A replica from before a recovery revived a destroyed group | Its lineage was not among the destroyed ones. Lower terms are now rejected |
+| A learner of a recovered group halted as superseded | It reported a membership from before the recovery. Only a voter halts now |
+| 30,000 waiting replicas starved the catalog | Each had housekeeping at every tick, and used up the rate of elections |
+| After a rebuild, a live group halted as superseded (about 1 seed in 10,000) | A leftover of its destroyed predecessor reported first, and a check meant for recoveries rejected the other voters. Unrelated lineages are now ordered by term alone |
+| Fencing tokens fell when a rebuilt catalog had forgotten a group | It began again in term 1, or, in 1 of 50,000 seeds, at a clock that was behind the old terms. A filled catalog now takes the highest of the voters' clocks and stored terms |
+| A quick restart lost `AcceptDataLoss` | The start cleared it, three election timeouts before it could act. It now ends for each group when that is seen to have data |
+| A group could begin with voters that had been wiped | Enrollments never expired, and a wiped host with unchanged settings did not even register. They now end with their directory |
+| A retry of `CreateGroup` failed with `ErrGroupExists` | The first request was fulfilled after its timeout. That call now wraps `ErrOutcomeUnknown` |
+| The catalog stayed on a retiring host that never had a replica | Only the removal of a last replica vacated a host. `VacateHost` now does too |
+
+## The cost of a host table
+
+At first every registration raised the epoch, and every host fetched and stored every record. Encoding registries took 31 s
+of a simulation of 1,000 hosts. It now takes 1.3 s, and the whole test went from 291 s to 21 s (one run each, on a busy machine).
+
+| Option | Result |
+|---|---|
+| Raise the epoch only for exclusions and new addresses | Rejected. Older hosts would never hear of a new one, and the fill assumes that it is recorded on more disks than are lost |
+| Send all ids as ranges, and only the records of the host's contacts, of changed hosts and on demand | Chosen. With 3,000 consecutive ids a registry has under 2 KiB, and a restart fetches one record. The model is unchanged, because it needs only ids |
+
+Scattered ids still cost one range each. A fill still sends every record to every host, because all states change, and a host
+that joins such a catalog later fetches them once.
+
 ## Wrong guesses
 
 - **Catalogs need a clock to be ordered.** The recovery counter in the upper bits of a lineage already orders them.

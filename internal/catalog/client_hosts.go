@@ -29,7 +29,8 @@ func (a *Agent) buildRegistration() *registration {
 		}
 		// Otherwise every host would write every other one to the catalog's log.
 		known, isKnown := a.client.hosts[host]
-		isRedundant := isKnown && known.Address != "" && named.State == HostAwaited && named.Exclusion == known.Exclusion
+		isRedundant := isKnown && (known.Address != "" || named.Address == "") &&
+			named.State == HostAwaited && named.Exclusion == known.Exclusion
 		if !isRedundant {
 			r.Named = append(r.Named, named)
 		}

@@ -128,7 +128,8 @@ func TestFillAwaitsGivenUpHostThatHasReturned(t *testing.T) {
 func TestFillAwaitsHostThatEarlierCatalogListedAsLost(t *testing.T) {
 	f := newFillFixture(t, 2)
 	f.agents[1].storeHosts(&answer{KnownHosts: hostSet{{3, 3}}, Hosts: []HostRecord{{ID: 3, State: HostLost}}}, false)
-	f.runExchanges(1)
+	f.agents[1].restartClient(0)
+	f.runExchanges(1, 1)
 	f.assertHostState(t, 3, HostAwaited)
 }
 

@@ -70,7 +70,8 @@ func TestHostOfALargeClusterLearnsAddressesAndExclusions(t *testing.T) {
 
 func TestHostSetMergesAdjacentAndOverlappingRanges(t *testing.T) {
 	set := mergeRanges(newHostSet([]wire.HostID{math.MaxUint64, 4, 2, 2, 6}), hostSet{{1, 3}})
-	if expected := []wire.HostID{1, 2, 3, 4, 6, math.MaxUint64}; len(set) != 3 || !slices.Equal(set.listHosts(), expected) {
+	expected := []wire.HostID{1, 2, 3, 4, 6, math.MaxUint64}
+	if len(set) != 3 || !slices.Equal(set.listHosts(), expected) {
 		t.Errorf("the set is %v, expected three ranges with hosts %v", set, expected)
 	}
 }
