@@ -97,6 +97,10 @@ func (f *stuckJobFilter) Errorf(format string, arguments ...any) {
 
 func newFixture(t *testing.T, o options) *fixture {
 	c := &fixture{t: t, options: o, ledger: ledger{t: t, positions: make(map[string]position)}}
+	if o.configure != nil && !o.isRealTime {
+		// Close does not wait for a connection whose Write ignores it, as those of limitBandwidth do.
+		t.Cleanup(func() { time.Sleep(10 * time.Second) })
+	}
 	var reporter termrafttest.TB = t
 	if o.expectsStuckJob {
 		filter := &stuckJobFilter{T: t}
@@ -337,3 +341,10 @@ func (b *logBuffer) hasLine(parts ...string) bool {
 }
 
 var errInjected = errors.New("injected failure")
+
+// openWindow commits a burst through the leader, so that its admission window has room for one of count proposals.
+func (c *fixture) openWindow(count int) {
+	c.t.Helper()
+	c.commit(count, 0)
+	c.WaitForReplicas(1)
+}

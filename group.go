@@ -20,7 +20,6 @@ import (
 type Group struct {
 	host       *Host
 	handle     *loop.Group
-	account    request.Account
 	mailbox    apply.Mailbox
 	supervisor *job.Supervisor
 	// refusal is the result of every ProposeAsync that congestion refuses, so that overload costs no allocation.
@@ -44,11 +43,12 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	voters := convertIDs[wire.HostID](config.InitialVoters)
 	slices.Sort(voters)
 	g := &Group{
-		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters), account: request.Account{Ledger: &h.ledger},
+		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters),
 		machineDone: make(chan struct{}), done: make(chan struct{}), machine: identifyMachine(config.StateMachine),
 	}
 	g.refusal.group = g
 	g.refusal.request.Abort(ErrOverloaded)
+	g.handle.Quota.Host = &h.quota
 	g.handle.Driver = (*groupDriver)(g)
 	g.mailbox.Machine = apply.Machine{
 		Group: g.handle, StateMachine: stateMachineAdapter{config.StateMachine},

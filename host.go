@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
@@ -19,7 +20,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -33,7 +33,7 @@ type Host struct {
 	config      Config
 	engine      *engine.Engine
 	pool        *apply.Pool
-	ledger      request.Ledger
+	quota       admission.HostQuota
 	jobCounters job.Counters
 	certificate *transport.CertificateMonitor // nil without TLS
 
@@ -93,7 +93,7 @@ func openHost(config *Config) (*Host, error) {
 
 func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
-		config: *config, pool: apply.NewPool(getMailbox), ledger: request.Ledger{LimitBytes: config.MaxPendingBytes},
+		config: *config, pool: apply.NewPool(getMailbox), quota: admission.HostQuota{LimitBytes: config.MaxPendingBytes},
 		agent: engine.NewAgentRunner(), closed: make(chan struct{}), groups: make(map[GroupID]*Group),
 		stored: make(map[GroupID]bool), usedMachines: make(map[GroupID]usedMachine),
 	}
@@ -123,7 +123,7 @@ func (h *Host) start(store *storage.Storage, stored *wire.StoredHost) (err error
 		Loop: loop.Config{
 			Host: wire.HostID(config.HostID), Contacts: h.registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes), Ledger: &h.ledger,
+			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.agent.Observe,

@@ -63,7 +63,7 @@ func (h *Host) registerGroup(group *Group) (running *Group, err error) {
 	delete(h.usedMachines, id)
 	h.groups[id] = group
 	h.stored[id] = false
-	h.ledger.GroupCount.Add(1)
+	h.quota.GroupCount.Add(1)
 	h.engine.PostEvent(loop.StartGroup{Group: group.handle})
 	return nil, nil
 }
@@ -76,7 +76,7 @@ func (h *Host) unregisterGroup(group *Group) {
 		return
 	}
 	delete(h.groups, group.ID())
-	h.ledger.GroupCount.Add(-1)
+	h.quota.GroupCount.Add(-1)
 	if _, isStored := h.stored[group.ID()]; isStored && group.isStopRequested.Load() {
 		h.stored[group.ID()] = true
 	}

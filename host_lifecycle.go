@@ -179,7 +179,7 @@ func (h *Host) shutDown() error {
 	h.isClosed.Store(true)
 	h.mutex.Unlock()
 	runBounded(2*timeout, func(ctx context.Context) error {
-		return h.waitUntil(ctx, time.Millisecond, func() bool { return h.ledger.Bytes.Load() == 0 })
+		return h.waitUntil(ctx, time.Millisecond, func() bool { return h.quota.Bytes.Load() == 0 })
 	})
 	// The successors may still need this host's votes, which leave once they are durable.
 	runBounded(timeout/10, func(ctx context.Context) error {

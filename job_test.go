@@ -240,12 +240,18 @@ func TestRetriedBatchIsAdmittedAfterCongestion(t *testing.T) {
 		for _, host := range c.GetHostIDs() {
 			c.delaySyncs(host, electionTimeout/5)
 		}
-		_, err := replica.Propose(t.Context(), newPayload(0))
-		requireNoError(t, err)
+		c.GetStateMachine(1, 1).setHook(stepApply, func() error {
+			time.Sleep(10 * time.Millisecond)
+			return nil
+		})
+		for range 200 {
+			replica.ProposeAsync(newPayload(0))
+		}
 		c.waitWithin(electionTimeout, "congestion", func() bool { return c.GetHost(1).Stats().Congested })
 		for _, host := range c.GetHostIDs() {
 			c.delaySyncs(host, 0)
 		}
+		var err error
 		for deadline := time.Now().Add(10 * electionTimeout); time.Now().Before(deadline); {
 			if _, err = c.getTerm(1).ProposeBatch(t.Context(), batch); !termraft.IsRetryable(err) {
 				break

@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"runtime"
 	"sync"
@@ -112,6 +113,9 @@ func TestF02StepDownRacesProposalsBehindABacklog(t *testing.T) {
 				for range backlogCount {
 					payload := newPayload(0)
 					queue.Add(replica.ProposeAsync(payload), payload)
+					// The leader appends few of its own while its state machine is blocked, so a follower fills its log.
+					payload = newPayload(0)
+					queue.Add(c.getReplica(2).ProposeAsync(payload), payload)
 				}
 				c.WaitUntil("the backlog is committed", func() bool {
 					return replica.Status().CommitIndex >= firstIndex+backlogCount
@@ -119,19 +123,22 @@ func TestF02StepDownRacesProposalsBehindABacklog(t *testing.T) {
 				for i := range 8 {
 					l.goroutines.Go(func() { l.raceProposals(replica, i%2 == 0) })
 				}
-				c.ForceStepDown(1)
+				c.WaitUntil("host 1 has stepped down", func() bool {
+					return replica.StepDown(t.Context()) == nil || replica.Status().Role != termraft.Leader
+				})
 				release()
 				for range 30 {
 					c.SetLeader(1, 1)
 					c.ForceStepDown(1)
 				}
 				l.stop()
-				for receivedCount := 0; receivedCount < backlogCount; {
+				for receivedCount := 0; receivedCount < 2*backlogCount; {
 					completions, err := queue.Receive(t.Context(), nil)
 					requireNoError(t, err)
 					for _, completion := range completions {
 						receivedCount++
-						expectEqual(t, "outcome in the backlog", completion.Result.Outcome, termraft.Committed)
+						expectEqual(t, fmt.Sprint("outcome in the backlog, with error ", completion.Err),
+							completion.Result.Outcome, termraft.Committed)
 						l.record(call{key: completion.Tag, result: completion.Result, err: completion.Err})
 					}
 				}
@@ -174,6 +181,7 @@ func TestF03WriteFailsWithAppendsInFlight(t *testing.T) {
 func failWriteInFlight(t *testing.T, c *fixture, isKept bool) {
 	const appendCount = 64
 	c.setLeader(1)
+	c.openWindow(1000)
 	term, host, l := c.getTerm(1), c.GetHost(1), c.newLoad()
 	firstIndex := term.Status().CommitIndex + 1
 	wait, failWrite := newGate(t)

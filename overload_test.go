@@ -92,6 +92,8 @@ func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
 		const syncLatency = electionTimeout / 10
 		c.setLeader(1)
 		c.SetLeader(2, 2)
+		_, err := c.GetGroup(2, 2).Propose(context.Background(), newPayload(32<<10)) // opens the group's own window
+		requireNoError(c.t, err)
 		for _, host := range c.GetHostIDs() {
 			c.SetDiskHook(host, func(operation vfs.Operation, _ string) error {
 				if operation == vfs.OperationSync {
@@ -175,6 +177,7 @@ func TestCancelledCallsLeaveNoWorkBehind(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		startedAt := time.Now()
+		time.Sleep(20 * time.Millisecond) // the overload lasts until the last call has been cancelled
 		_, err := replica.Propose(t.Context(), newPayload(0))
 		requireNoError(t, err)
 		c.expectWithin("a proposal after the overload", startedAt, electionTimeout*6/10)

@@ -22,7 +22,7 @@ func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
 // ProposeAsync is [Group.Propose] without the wait. Proposals that overlap a leader change may commit in another order
 // than that of the calls; [Term.ProposeAsync] keeps the order.
 func (g *Group) ProposeAsync(data []byte) *Future {
-	if len(data) <= g.host.config.MaxEntryBytes && g.account.RefuseEarly(data) {
+	if len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data) {
 		return &g.refusal
 	}
 	return g.submit(g.newProposal(wire.EntryCommand, data, 0))
@@ -70,7 +70,7 @@ func (g *Group) admit(call *request.Request, isBatchTail bool) error {
 		return call.GetResult().Err
 	case g.host.isClosed.Load():
 		return ErrClosed
-	case isCharged && !g.account.Charge(call, isBatchTail):
+	case isCharged && !g.handle.Quota.Charge(call, isBatchTail):
 		return ErrOverloaded
 	}
 	call.Data = bytes.Clone(call.Data)

@@ -65,6 +65,8 @@ type Stats struct {
 	Groups, Leaders int
 	// LeaderChanges counts the elections that this host has won.
 	LeaderChanges uint64
+	// Suspicions counts the times that a peer has stopped answering this host for several round trips.
+	Suspicions uint64
 	// Draining says that [Host.Drain] is in effect.
 	Draining bool
 
@@ -75,7 +77,7 @@ type Stats struct {
 	CommitLatency, SyncLatency Histogram
 	// LoopBusyTime is the event loop's working time. The loop is saturated if it rises as fast as the clock.
 	LoopBusyTime time.Duration
-	// Congested says that the host admits less than [Config].MaxPendingBytes, because it cannot keep up.
+	// Congested says that a group admits less than its share of [Config].MaxPendingBytes, because it cannot keep up.
 	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
@@ -107,17 +109,17 @@ type Stats struct {
 func (h *Host) Stats() Stats {
 	s, network := h.engine.Stats, h.engine.Transport.Stats()
 	stats := Stats{
-		Groups: int(h.ledger.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
-		PendingBytes: h.ledger.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
+		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
+		PendingBytes: h.quota.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
-		Committed: h.ledger.Outcomes[request.Committed].Load(), NotLeader: h.ledger.Outcomes[request.NotLeader].Load(),
-		Unknown: h.ledger.Outcomes[request.Unknown].Load(), Refused: h.ledger.Refusals.Load(),
+		Committed: h.quota.Outcomes[request.Committed].Load(), NotLeader: h.quota.Outcomes[request.NotLeader].Load(),
+		Unknown: h.quota.Outcomes[request.Unknown].Load(), Refused: h.quota.Refusals.Load(),
 		CommitLatency: readHistogram(&s.CommitLatency), SyncLatency: readHistogram(&s.SyncLatency),
 		LoopBusyTime: time.Duration(s.BusyNanoseconds.Load()), Draining: s.IsDraining.Load(),
-		Congested:      h.ledger.CongestedLimitBytes.Load() != 0,
-		IdentityResets: s.IdentityResets.Load(),
-		StuckJobs:      int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
+		Congested:      h.quota.LimitedGroupCount.Load() > 0,
+		IdentityResets: s.IdentityResets.Load(), Suspicions: s.Suspicions.Load(),
+		StuckJobs: int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
 		BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
 		DiskCapacityBytes: s.DiskCapacityBytes.Load(), DiskAvailableBytes: s.DiskAvailableBytes.Load(),

@@ -14,7 +14,7 @@ import (
 	"testing/synctest"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -52,7 +52,7 @@ func expectJSON[T any](t testing.TB, host *termraft.Host, method, target string,
 
 func TestUnauthorizedCallersAreRefusedOnEveryEndpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := healthtest.StartCluster(t, 3, 1).GetHost(1)
+		host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 		posts := []string{"/?action=drain", "/api/backup"}
 		for action := range parametersByAction {
 			posts = append(posts, "/api/"+string(action))
@@ -94,7 +94,7 @@ func TestUnauthorizedCallersAreRefusedOnEveryEndpoint(t *testing.T) {
 
 func TestVerifiedCertificateIsAuthorizedAndLogged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := healthtest.StartCluster(t, 3, 1).GetHost(1)
+		host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 		request, certificate := newLocalRequest(http.MethodPost, "/api/drain"), &x509.Certificate{}
 		certificate.Subject.CommonName = "operator"
 		certificate.URIs = append(certificate.URIs, trust.MakeClientURI(host.Info().ClusterID, "operator"))
@@ -110,7 +110,7 @@ func TestVerifiedCertificateIsAuthorizedAndLogged(t *testing.T) {
 
 func TestInvalidRequestsNameTheParameter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := healthtest.StartCluster(t, 3, 1).GetHost(1)
+		host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 		for line, expected := range map[string]string{
 			"GET /api/status?limit=-1":                               `limit is "-1"`,
 			"GET /api/status?problem=x":                              `problem is "x"`,
@@ -144,7 +144,7 @@ func TestInvalidRequestsNameTheParameter(t *testing.T) {
 
 func TestChecksAndBackupFollowTheMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 2)
+		cluster := diagnosistest.StartCluster(t, 3, 2)
 		host := cluster.GetHost(1)
 		expectBackup := func(target string, expectedGroupCount int) {
 			body := expectBody(t, host, http.MethodPost, target, http.StatusOK)

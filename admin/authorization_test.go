@@ -11,7 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 func issueClientLeaf(t *testing.T, clusterID, name string) *x509.Certificate {
@@ -35,7 +35,7 @@ func newVerifiedRequest(method, target string, leaf *x509.Certificate) *http.Req
 
 func TestClusterAndRoleAreCheckedWithoutConfiguration(t *testing.T) {
 	const clusterID = "prod/eu ü"
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: clusterID}, 1)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: clusterID}, 1)
 	leaves := []*x509.Certificate{ // by decreasing rights
 		issueClientLeaf(t, clusterID, "operator"), issueClientLeaf(t, clusterID, "worker-1"),
 		{DNSNames: []string{"proxy.example.com"}}, issueClientLeaf(t, "prod", "operator"),

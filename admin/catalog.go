@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 // diagnoseCatalog returns the state of the catalog and its problems. It first sends the catalog one read, and waits up
@@ -19,15 +19,15 @@ func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Dura
 	if readErr == nil {
 		status.Replica = nil // the answer proves a majority, even if the replica here is still joining
 	}
-	state := health.GetCatalogState(status)
+	state := diagnosis.GetCatalogState(status)
 	catalog := Catalog{State: string(state), Voters: location.Voters}
 	cause := cmp.Or(status.Err, readErr)
 	switch state {
-	case health.CatalogNotInitialized:
+	case diagnosis.CatalogNotInitialized:
 		return catalog, []finding{{ProblemNotInitialized, "This host has not joined an initialized cluster", cause}}
-	case health.CatalogNoMajority:
+	case diagnosis.CatalogNoMajority:
 		return catalog, []finding{{ProblemCatalogNoMajority, "No majority of the catalog answers this host", cause}}
-	case health.CatalogFilling:
+	case diagnosis.CatalogFilling:
 		return catalog, []finding{{ProblemCatalogFilling, "A new catalog is waiting for hosts to report", cause}}
 	default:
 		return catalog, nil

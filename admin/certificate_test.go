@@ -9,7 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 )
 
@@ -25,7 +25,7 @@ func TestExpiringCertificateMakesHostUnhealthy(t *testing.T) {
 		if err := errors.Join(issueErr, configErr, listenErr); err != nil {
 			t.Fatal(err)
 		}
-		host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test", Listener: listener, TLS: tlsConfig}, 1)
+		host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test", Listener: listener, TLS: tlsConfig}, 1)
 		for _, expected := range []ProblemKind{"renewal_due", "certificate"} {
 			status := expectJSON[Status](t, host, http.MethodGet, "/api/status", http.StatusOK)
 			if status.Healthy || status.Problems[0].Kind != expected {

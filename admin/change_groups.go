@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 const (
@@ -75,7 +75,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 // finished change can be repeated. The catalog is asked last, so that a change of members works without it.
 func (h *handler) checkHostKnown(ctx context.Context, id termraft.HostID) error {
 	hasMember := func(group *termraft.Group) bool {
-		_, isMember := health.FindMember(new(group.Status()), id)
+		_, isMember := diagnosis.FindMember(new(group.Status()), id)
 		return isMember
 	}
 	if id == 0 || id == h.host.ID() || h.host.Info().Peers[id] != "" || slices.ContainsFunc(h.host.Groups(), hasMember) {
@@ -148,7 +148,7 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 	if c.action == ActionDeleteGroup || status.Removed {
 		return c.action == ActionDeleteGroup && status.Removed
 	}
-	member, isMember := health.FindMember(status, c.host)
+	member, isMember := diagnosis.FindMember(status, c.host)
 	// A replica without entries does not know its members, so it must try the change rather than omit the group.
 	mayBeMember := isMember || len(status.Members) == 0
 	switch c.action {
@@ -160,7 +160,7 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 		return !c.isComplete(status, self)
 	case ActionRemoveMember, ActionReplaceMember:
 		// An earlier request may have left a change that no longer lists c.host and is not yet committed.
-		_, hasReplacement := health.FindMember(status, c.replacement)
+		_, hasReplacement := diagnosis.FindMember(status, c.replacement)
 		return mayBeMember || status.ChangingMembers && (hasReplacement || c.action == ActionRemoveMember)
 	}
 	return true
@@ -171,11 +171,11 @@ func (c *change) isComplete(status *termraft.Status, self termraft.HostID) bool 
 	if status.Removed {
 		return c.action != ActionAddMember && c.host == self
 	}
-	member, isMember := health.FindMember(status, c.host)
+	member, isMember := diagnosis.FindMember(status, c.host)
 	if c.action == ActionAddMember {
 		return member.Voter && !status.ChangingMembers
 	}
-	replacement, _ := health.FindMember(status, c.replacement)
+	replacement, _ := diagnosis.FindMember(status, c.replacement)
 	return !isMember && (c.action == ActionRemoveMember || replacement.Voter) && !status.ChangingMembers
 }
 

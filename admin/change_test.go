@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 func expectSuccess(t *testing.T, host *termraft.Host, target, expectedGroups string) {
@@ -39,7 +39,7 @@ func expectMembers(t *testing.T, host *termraft.Host, group int, expected string
 
 func TestLeadershipChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 4, 3)
+		cluster := diagnosistest.StartCluster(t, 4, 3)
 		first, second := cluster.GetHost(1), cluster.GetHost(2)
 		expectLeaderCount := func(host *termraft.Host, expected int) {
 			t.Helper()
@@ -70,7 +70,7 @@ func TestLeadershipChanges(t *testing.T) {
 
 func TestReplacementWaitsForTheNewVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 4, 3)
+		cluster := diagnosistest.StartCluster(t, 4, 3)
 		host := cluster.GetHost(1)
 		cluster.StopHost(4)
 		const target = "replace-member?groups=all&host=3&replacement=4&wait=true"
@@ -94,7 +94,7 @@ func TestReplacementWaitsForTheNewVoter(t *testing.T) {
 func TestHostAddsAnotherAndRemovesItself(t *testing.T) {
 	for _, id := range []termraft.HostID{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster := healthtest.StartCluster(t, 4, 2)
+			cluster := diagnosistest.StartCluster(t, 4, 2)
 			host := cluster.GetHost(id)
 			expectFailure(t, host, "add-member?groups=all&host=9", "[1 2]", false)
 			expectSuccess(t, host, "add-member?groups=1&host=4&wait=true", "[1]")
@@ -111,7 +111,7 @@ func TestHostAddsAnotherAndRemovesItself(t *testing.T) {
 
 func TestMissingAddressIsReportedUntilItIsSet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		const target = "set-peer-address?host=9&address=host9.invalid:1"
 		expectSuccess(t, cluster.GetHost(1), target, "[]")
 		expectSuccess(t, cluster.GetHost(1), "add-member?groups=1&host=9", "[1]")
@@ -125,7 +125,7 @@ func TestMissingAddressIsReportedUntilItIsSet(t *testing.T) {
 
 func TestReplacementSucceedsOnHostThatHasNotLearnedOfIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 4, 1)
+		cluster := diagnosistest.StartCluster(t, 4, 1)
 		cluster.SetLeader(1, 1)
 		cluster.IsolateHost(3)
 		expectSuccess(t, cluster.GetHost(1), "replace-member?groups=all&host=3&replacement=4&wait=true", "[1]")

@@ -7,12 +7,12 @@ import (
 	"testing/synctest"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 func TestClusterCallsSeparateInvalidUnknownAndRefusedRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := healthtest.StartCluster(t, 3, 2).GetHost(1)
+		host := diagnosistest.StartCluster(t, 3, 2).GetHost(1)
 		for expectedCode, targets := range map[int][]string{
 			http.StatusBadRequest: {
 				"create-group?group=3", "create-group?voters=1", "create-group?group=3&voters=1,0", "destroy-group",
@@ -43,7 +43,7 @@ func TestClusterCallsSeparateInvalidUnknownAndRefusedRequests(t *testing.T) {
 
 func TestStatusFollowsTheCatalogThroughARebuild(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 5, 1)
+		cluster := diagnosistest.StartCluster(t, 5, 1)
 		host := cluster.GetHost(2)
 		waitForProblems(t, cluster, 2, "")
 		for id := termraft.HostID(3); id <= 5; id++ {

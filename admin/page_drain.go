@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 // runPageDrain drains the host as `termraft drain` does. The endpoint api/drain is only one step of that.
@@ -13,7 +13,7 @@ func (h *handler) runPageDrain(request *http.Request) (*ChangeResult, error) {
 	p := parseParameters(request, "action", "force", "timeout")
 	ctx, cancel := context.WithTimeout(request.Context(), p.getTimeout(defaultChangeTimeout))
 	defer cancel()
-	steps := health.DrainSteps{
+	steps := diagnosis.DrainSteps{
 		CheckSafeToStop: func() error { return h.host.CheckSafeToStop(ctx) },
 		Drain:           func() error { return h.host.Drain(ctx) },
 		Undrain:         func() error { return h.undrainHost(ctx) },
@@ -23,7 +23,7 @@ func (h *handler) runPageDrain(request *http.Request) (*ChangeResult, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	err := health.DrainHost(steps)
+	err := diagnosis.DrainHost(steps)
 	h.logChange(request, ActionDrain, err)
 	if err != nil {
 		return nil, fmt.Errorf("host %d is NOT safe to stop: %w", h.host.ID(), err)

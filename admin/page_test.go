@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
@@ -19,10 +19,10 @@ func expectPostText(t *testing.T, host *termraft.Host, target string, expectedCo
 	}
 }
 
-func startFiveVoters(t *testing.T) *healthtest.Cluster {
-	cluster := termrafttest.NewCluster(t, termrafttest.Config[healthtest.Machine]{
+func startFiveVoters(t *testing.T) *diagnosistest.Cluster {
+	cluster := termrafttest.NewCluster(t, termrafttest.Config[diagnosistest.Machine]{
 		HostCount: 5, VoterCount: 5, GroupCount: 1,
-		NewStateMachine: func() healthtest.Machine { return healthtest.Machine{} },
+		NewStateMachine: func() diagnosistest.Machine { return diagnosistest.Machine{} },
 	})
 	cluster.SetLeader(1, 1)
 	return cluster
@@ -51,7 +51,7 @@ func TestPageDrainsOnlyIfSafeToStopOrForced(t *testing.T) {
 
 func TestConcurrentPageDrainsDoNotBothSucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		codes := make(chan int)
 		for _, host := range []*termraft.Host{cluster.GetHost(2), cluster.GetHost(3)} {
 			go func() {
@@ -86,7 +86,7 @@ func TestDrainedHostIsUnhealthyOnceItsGroupsNeedIt(t *testing.T) {
 
 func TestChangesNameAnUnknownHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		host := healthtest.StartCluster(t, 4, 1).GetHost(1)
+		host := diagnosistest.StartCluster(t, 4, 1).GetHost(1)
 		for target, expectedCode := range map[string]int{
 			"remove-member?groups=1&host=99":                  http.StatusConflict,
 			"remove-member?groups=all&host=99":                http.StatusNotFound,

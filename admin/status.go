@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 const defaultGroupLimit = 50
@@ -38,7 +38,7 @@ func parseQuery(request *http.Request, extraNames ...string) (query, error) {
 
 func (q *query) matchGroup(row *groupRow) bool {
 	_, isListed := slices.BinarySearch(q.groups, row.id)
-	_, isMember := health.FindMember(&row.replica.Status, q.member)
+	_, isMember := diagnosis.FindMember(&row.replica.Status, q.member)
 	return (q.groups == nil || isListed) && (q.member == 0 || isMember) &&
 		(q.leader == 0 || q.leader == row.replica.Leader) &&
 		(q.problem == "" || slices.Contains(row.problems, q.problem))
@@ -47,7 +47,7 @@ func (q *query) matchGroup(row *groupRow) bool {
 // groupRow is one group before paging, which converts only the rows that it keeps.
 type groupRow struct {
 	id       termraft.GroupID
-	replica  health.Replica
+	replica  diagnosis.Replica
 	jobs     []termraft.JobStatus
 	problems []ProblemKind
 	rank     int // the position of its most severe problem in problemClasses
@@ -125,7 +125,7 @@ func findLeaderless(ctx context.Context, groups []*termraft.Group, duration time
 	groups = slices.Clone(groups)
 	_ = waitUntil(ctx, duration/10, func() bool { // a timeout leaves the result in groups
 		groups = slices.DeleteFunc(groups, func(group *termraft.Group) bool {
-			return !(&health.Replica{Status: group.Status()}).IsLeaderless()
+			return !(&diagnosis.Replica{Status: group.Status()}).IsLeaderless()
 		})
 		return len(groups) == 0
 	})
@@ -172,7 +172,7 @@ func (b *statusBuilder) getHost(id termraft.HostID) *Host {
 
 func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
 	row := &groupRow{
-		id: group.ID(), replica: health.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
+		id: group.ID(), replica: diagnosis.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
 		rank: len(problemClasses),
 	}
 	for _, f := range b.diagnoseReplica(row) {
@@ -199,7 +199,7 @@ func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
 	return row
 }
 
-func (b *statusBuilder) countMembers(replica *health.Replica) {
+func (b *statusBuilder) countMembers(replica *diagnosis.Replica) {
 	for i, member := range replica.Members {
 		host := b.getHost(member.HostID)
 		if member.Voter {
@@ -210,7 +210,7 @@ func (b *statusBuilder) countMembers(replica *health.Replica) {
 		if member.HostID == replica.Leader {
 			host.LeaderCount++
 		}
-		var peer health.Peer
+		var peer diagnosis.Peer
 		if replica.Peers != nil {
 			peer = replica.Peers[i]
 		}

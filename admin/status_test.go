@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -30,7 +30,7 @@ func formatProblems(status *Status) string {
 	return strings.Join(texts, " ")
 }
 
-func waitForProblems(t *testing.T, cluster *healthtest.Cluster, id termraft.HostID, expected string) Status {
+func waitForProblems(t *testing.T, cluster *diagnosistest.Cluster, id termraft.HostID, expected string) Status {
 	t.Helper()
 	return waitForHostProblems(t, cluster.GetHost(id), expected)
 }
@@ -50,7 +50,7 @@ func waitForHostProblems(t *testing.T, host *termraft.Host, expected string) Sta
 
 func TestStatusExplainsLostHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 12)
+		cluster := diagnosistest.StartCluster(t, 3, 12)
 		if status := waitForProblems(t, cluster, 1, ""); !status.Healthy || status.LeaderCount != 12 {
 			t.Fatalf("the status is %+v, expected a healthy leader of 12 groups", status)
 		}
@@ -73,7 +73,7 @@ func TestStatusExplainsLostHosts(t *testing.T) {
 
 func TestNewLeaderReportsNoProblem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		cluster.SetLeader(1, 2)
 		for range 200 {
 			if status := fetchStatus(t, cluster.GetHost(2), ""); len(status.Problems) > 0 {
@@ -86,7 +86,7 @@ func TestNewLeaderReportsNoProblem(t *testing.T) {
 
 func TestShortElectionIsNoProblem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		for _, id := range cluster.GetHostIDs() {
 			cluster.SetDiskHook(id, func(operation vfs.Operation, _ string) error {
 				if operation == vfs.OperationSync {
@@ -113,7 +113,7 @@ func TestShortElectionIsNoProblem(t *testing.T) {
 
 func TestStatusExplainsFullDiskAndLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		cluster.FillDisk(3)
 		for range laggingEntryCount {
 			cluster.GetGroup(1, 1).ProposeAsync([]byte("entry"))
@@ -138,12 +138,12 @@ func startMemoryHost(t *testing.T, groupCount int, jobs ...termraft.Job) *termra
 		t.Fatal(err)
 	}
 	config := termraft.Config{ClusterID: "test", Listener: listener, InsecurePlaintext: true}
-	return healthtest.StartSingleHost(t, config, groupCount, jobs...)
+	return diagnosistest.StartSingleHost(t, config, groupCount, jobs...)
 }
 
 func TestStatusFollowsJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		stuckJob, release := healthtest.NewStuckJob("stuck", errors.New("the cause"))
+		stuckJob, release := diagnosistest.NewStuckJob("stuck", errors.New("the cause"))
 		defer release()
 		host := startMemoryHost(t, 1, stuckJob,
 			termraft.Job{Name: "done", Run: func(context.Context, *termraft.Term) error { return nil }})
@@ -225,7 +225,7 @@ func TestProblemsOfOneKindAreBounded(t *testing.T) {
 }
 
 func BenchmarkStatusOf30000Groups(b *testing.B) {
-	host := healthtest.StartSingleHost(b, termraft.Config{ClusterID: "test"}, 30_000)
+	host := diagnosistest.StartSingleHost(b, termraft.Config{ClusterID: "test"}, 30_000)
 	for name, target := range map[string]string{"page": "/", "json": "/api/status", "all": "/api/status?limit=30000"} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

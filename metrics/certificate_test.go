@@ -9,7 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 )
 
@@ -29,7 +29,7 @@ func TestCertificateMetricsFollowExpiry(t *testing.T) {
 		checkError(t, err)
 		config := termraft.Config{ClusterID: "test", Listener: listener, TLS: newTLSConfig(t, time.Minute)}
 		now := time.Now()
-		host := healthtest.StartSingleHost(t, config, 1)
+		host := diagnosistest.StartSingleHost(t, config, 1)
 		for _, unusable := range []float64{0, 1} {
 			expectValues(t, host, map[string]float64{
 				"certificate_expiry_timestamp_seconds": float64(now.Add(time.Minute).Unix()),
@@ -43,7 +43,7 @@ func TestCertificateMetricsFollowExpiry(t *testing.T) {
 }
 
 func TestHostWithoutTLSExportsNoCertificateMetric(t *testing.T) {
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 1)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 1)
 	for name := range scrapeHost(t, host, Options{}) {
 		if strings.Contains(name, "certificate") {
 			t.Errorf("metric %s is exported", name)

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 // Options configures NewCollector.
@@ -27,12 +27,12 @@ type Options struct {
 // hostSample is the input of one scrape.
 type hostSample struct {
 	termraft.Stats
-	catalog                                           health.CatalogState
+	catalog                                           diagnosis.CatalogState
 	leaderless, degraded, atRisk, recovering, failing int
 	maxApplyLag, maxReplicationLag                    uint64
 }
 
-func (s *hostSample) addReplica(replica *health.Replica) {
+func (s *hostSample) addReplica(replica *diagnosis.Replica) {
 	if replica.Removed {
 		return
 	}
@@ -73,7 +73,7 @@ func NewCollector(host *termraft.Host, options Options) prometheus.Collector {
 	describe(commitDurationName, "Time from a proposal on this host to its commit.")
 	describe(syncDurationName, "Time to write and sync one batch of the log.")
 	if options.PerGroup {
-		for _, value := range listGroupValues(&health.Replica{}) {
+		for _, value := range listGroupValues(&diagnosis.Replica{}) {
 			describe(value.name, value.help, "group")
 		}
 	}
@@ -95,9 +95,9 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	sample, electionTimeout := hostSample{Stats: c.host.Stats()}, c.host.Info().ElectionTimeout
-	sample.catalog = health.GetCatalogState(c.host.GetCatalogStatus())
+	sample.catalog = diagnosis.GetCatalogState(c.host.GetCatalogStatus())
 	for _, group := range c.host.Groups() {
-		replica := health.Inspect(group, c.host.ID(), electionTimeout)
+		replica := diagnosis.Inspect(group, c.host.ID(), electionTimeout)
 		sample.addReplica(&replica)
 		if c.options.PerGroup && !replica.Removed {
 			emitValues(listGroupValues(&replica), strconv.FormatUint(uint64(group.ID()), 10))

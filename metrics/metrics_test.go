@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -57,7 +57,7 @@ func expectValues(t *testing.T, host *termraft.Host, expectedValues map[string]f
 
 func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 2)
+		cluster := diagnosistest.StartCluster(t, 3, 2)
 		host, group := cluster.GetHost(1), cluster.GetGroup(1, 1)
 		cluster.FillDisk(3)
 		for range 5 {
@@ -95,7 +95,7 @@ func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 
 func TestCommitLatencyFallsInItsBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := healthtest.StartCluster(t, 3, 1)
+		cluster := diagnosistest.StartCluster(t, 3, 1)
 		time.Sleep(time.Second)
 		before := cluster.GetHost(1).Stats().CommitLatency
 		for _, id := range cluster.GetHostIDs() {
@@ -125,9 +125,9 @@ func TestStuckAndFailedJobsAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, err := memnet.New().Listen("host1.invalid:1")
 		checkError(t, err)
-		job, release := healthtest.NewStuckJob("job", errors.New("failure"))
+		job, release := diagnosistest.NewStuckJob("job", errors.New("failure"))
 		config := termraft.Config{ClusterID: "test", Listener: listener, InsecurePlaintext: true}
-		host := healthtest.StartSingleHost(t, config, 2, job)
+		host := diagnosistest.StartSingleHost(t, config, 2, job)
 		time.Sleep(4 * time.Second)
 		expectValues(t, host, map[string]float64{"stuck_jobs": 2, "job_failures_total": 0})
 		release()
@@ -138,7 +138,7 @@ func TestStuckAndFailedJobsAreCounted(t *testing.T) {
 
 func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 	config := termraft.Config{ClusterID: "test"}
-	small, large := healthtest.StartSingleHost(t, config, 1), healthtest.StartSingleHost(t, config, 200)
+	small, large := diagnosistest.StartSingleHost(t, config, 1), diagnosistest.StartSingleHost(t, config, 200)
 	baseCount := len(scrapeHost(t, small, Options{}))
 	if count := len(scrapeHost(t, large, Options{})); count != baseCount {
 		t.Errorf("200 groups give %d series, expected %d", count, baseCount)
@@ -158,7 +158,7 @@ func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 
 func TestAlertsAndManualNameExistingMetrics(t *testing.T) {
 	exported := map[string]bool{}
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test", TLS: newTLSConfig(t, 0)}, 1)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test", TLS: newTLSConfig(t, 0)}, 1)
 	for series := range scrapeHost(t, host, Options{PerGroup: true}) {
 		name, _, _ := strings.Cut(series, "/")
 		exported[name] = true
@@ -185,7 +185,7 @@ func TestAlertsAndManualNameExistingMetrics(t *testing.T) {
 }
 
 func BenchmarkScrapeOf30000Groups(b *testing.B) {
-	host := healthtest.StartSingleHost(b, termraft.Config{ClusterID: "test"}, 30_000)
+	host := diagnosistest.StartSingleHost(b, termraft.Config{ClusterID: "test"}, 30_000)
 	for b.Loop() {
 		scrapeHost(b, host, Options{})
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 const (
@@ -51,11 +51,11 @@ func listHostValues(s *hostSample) []value {
 		newGauge("max_replication_lag_entries", s.maxReplicationLag,
 			"Most committed entries that a reachable member of a group led here lacks."),
 
-		newGauge("initialized", convertBool(s.catalog != health.CatalogNotInitialized),
+		newGauge("initialized", convertBool(s.catalog != diagnosis.CatalogNotInitialized),
 			"1 once the host has joined an initialized cluster."),
-		newGauge("catalog_no_majority", convertBool(s.catalog == health.CatalogNoMajority),
+		newGauge("catalog_no_majority", convertBool(s.catalog == diagnosis.CatalogNoMajority),
 			"1 while the host knows that no majority of the catalog answers it."),
-		newGauge("catalog_filling", convertBool(s.catalog == health.CatalogFilling),
+		newGauge("catalog_filling", convertBool(s.catalog == diagnosis.CatalogFilling),
 			"1 while a new catalog waits for hosts to report their groups."),
 
 		newGauge("stuck_jobs", s.StuckJobs, "Leader jobs that ignore their cancellation."),
@@ -90,7 +90,7 @@ func listCertificateValues(s *termraft.CertificateStatus) []value {
 	}
 }
 
-func listGroupValues(r *health.Replica) []value {
+func listGroupValues(r *diagnosis.Replica) []value {
 	return []value{
 		newGauge("group_is_leader", convertBool(r.Role == termraft.Leader), "1 if this replica leads."),
 		newGauge("group_has_leader", convertBool(r.Leader != 0), "1 if this replica knows a leader."),

@@ -16,7 +16,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 const (
@@ -81,7 +81,7 @@ func (b *browser) expectText(selector, expected string) {
 func clickElement(selector string) chromedp.Action[chromedp.Void] { return chromedp.Click(selector) }
 
 func TestOperatorPagesChangesAndSeesProblems(t *testing.T) {
-	cluster := healthtest.StartCluster(t, 3, 60)
+	cluster := diagnosistest.StartCluster(t, 3, 60)
 	host := cluster.GetHost(1)
 	b := startBrowser(t, host)
 	b.expectResponse(200, chromedp.Navigate(b.origin+prefix))
@@ -113,7 +113,7 @@ func TestOperatorPagesChangesAndSeesProblems(t *testing.T) {
 
 func TestUsersTextStaysText(t *testing.T) {
 	job := termraft.Job{Name: markup, Run: func(context.Context, *termraft.Term) error { return errors.New(markup) }}
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: markup}, 1, job)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: markup}, 1, job)
 	for host.Groups()[0].Jobs()[0].Failures == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -129,7 +129,7 @@ func TestUsersTextStaysText(t *testing.T) {
 }
 
 func TestOtherSitesCannotChangeOrRead(t *testing.T) {
-	host := healthtest.StartCluster(t, 3, 1).GetHost(1)
+	host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 	b := startBrowser(t, host)
 	site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(writer, `<!doctype html><form method=post action=%q><button id=api>API</button></form>

@@ -13,19 +13,19 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 // adminCluster serves the admin handlers of four hosts in this process. Hosts 1 to 3 vote in five groups.
 type adminCluster struct {
-	*healthtest.Cluster
+	*diagnosistest.Cluster
 	t            *testing.T
 	addressFlags []string
 	postCount    atomic.Int64
 }
 
 func startAdminCluster(t *testing.T) *adminCluster {
-	c := &adminCluster{Cluster: healthtest.StartCluster(t, 4, 5), t: t}
+	c := &adminCluster{Cluster: diagnosistest.StartCluster(t, 4, 5), t: t}
 	for _, id := range c.GetHostIDs() {
 		handler := admin.NewHandler(c.GetHost(id), admin.Options{Logger: slog.New(slog.DiscardHandler)})
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 const (
@@ -106,7 +106,7 @@ func (f *adminFlags) selectClient(
 }
 
 func isInitialized(status *admin.Status) bool {
-	return status != nil && status.Catalog.State != string(health.CatalogNotInitialized)
+	return status != nil && status.Catalog.State != string(diagnosis.CatalogNotInitialized)
 }
 
 func (c *adminClient) describeCluster(ctx context.Context) (*termraft.ClusterStatus, error) {

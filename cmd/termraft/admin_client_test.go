@@ -13,7 +13,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/health/healthtest"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 )
 
 func TestOnlineCommandsUseTLS(t *testing.T) {
@@ -37,7 +37,7 @@ func TestOnlineCommandsUseTLS(t *testing.T) {
 func TestBackupKeepsNoTruncatedFile(t *testing.T) {
 	t.Parallel()
 	var backup bytes.Buffer
-	host := healthtest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 2)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 2)
 	_, err := host.Backup(t.Context(), &backup, termraft.BackupOptions{})
 	checkError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 type drainFlags struct {
@@ -109,7 +109,7 @@ func drainHost(ctx context.Context, client *adminClient, flags *drainFlags, wasD
 	if flags.isForced {
 		deadline = time.Now()
 	}
-	return health.DrainHost(health.DrainSteps{
+	return diagnosis.DrainHost(diagnosis.DrainSteps{
 		CheckSafeToStop: func() error { return client.waitForCheck(ctx, "safe-to-stop", deadline) },
 		Drain: func() error {
 			_, err := client.runChange(ctx, admin.ActionDrain, url.Values{}, flags.timeout)

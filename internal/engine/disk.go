@@ -50,9 +50,10 @@ func (e *Engine) runWriter() {
 				e.inbox.holdSubmissions(startedAt + maxHoldTime)
 			}
 			postResult := func(err error) {
-				meanDuration += (e.GetTime() - startedAt - meanDuration) / 8
+				duration := e.GetTime() - startedAt
+				meanDuration += (duration - meanDuration) / 8
 				e.inbox.holdSubmissions(0)
-				e.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
+				e.PostEvent(loop.WriteResult{Number: write.Number, Duration: duration, Err: err})
 			}
 			isDurable := false
 			err := e.Storage.Log.WriteAndNotify(write.Batch, func() {

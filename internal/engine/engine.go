@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -38,7 +39,7 @@ type Engine struct {
 	startedAt time.Time
 	loop      *loop.Loop
 	inbox     inbox
-	watchdog  watchdog
+	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
 	notices   chan loop.Notice
 	throttle  throttle
@@ -62,8 +63,7 @@ func Start(config Config) (*Engine, error) {
 	}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
-	e.watchdog.electionTimeout, e.watchdog.getTime = config.Loop.ElectionTimeout, e.GetTime
-	e.watchdog.ledger, e.watchdog.minCongestedBytes = config.Loop.Ledger, config.Loop.Limits.GetMinCongestedBytes()
+	e.watchdog = deadline.NewWatchdog(config.Loop.ElectionTimeout, e.GetTime)
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth
@@ -95,7 +95,6 @@ func (e *Engine) runLoop() {
 		var input *loop.Input
 		input, isOpen = e.inbox.take()
 		now := e.GetTime()
-		e.watchdog.loopRanAt.Store(int64(now))
 		e.runSteps(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))

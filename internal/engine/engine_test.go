@@ -14,7 +14,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -42,7 +41,7 @@ func startEngine(t *testing.T, fs vfs.FS, handler slog.Handler, beforeStart func
 		EnqueueApplies: func([]loop.ApplyBatch) {},
 		Loop: loop.Config{
 			Host: 1, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(2, 2)),
-			Limits: loop.GetDefaultLimits(1<<20, 1<<10), Ledger: &request.Ledger{},
+			Limits: loop.GetDefaultLimits(1<<20, 1<<10),
 		},
 		Transport: transport.Config{
 			ClusterID: "test", HostID: 1, Listener: listener, InsecurePlaintext: true, Timeout: time.Second,

@@ -98,6 +98,7 @@ func (buffer *inputBuffer) reset() {
 }
 
 func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
+	receivedAt := b.getTime()
 	limit := maxInboxFrameBytes
 	if lane == wire.LaneControl {
 		limit *= 2
@@ -109,7 +110,7 @@ func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
 	if buffer := b.filling; !b.isClosed {
 		start := len(buffer.arena)
 		buffer.arena = append(buffer.arena, data...)
-		frame := loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:]}
+		frame := loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:], ReceivedAt: receivedAt}
 		buffer.input.Frames = append(buffer.input.Frames, frame)
 	}
 	b.signalAndUnlock()
@@ -129,7 +130,7 @@ func post[T any](b *inbox, item T, selectList func(*loop.Input) *[]T) bool {
 
 // Submit passes a call to the loop, and reports false if the loop has ended.
 func (e *Engine) Submit(submission loop.Submission) bool {
-	e.watchdog.watchCall(submission.Request)
+	e.watchdog.WatchCall(submission.Request)
 	b := &e.inbox
 	b.mutex.Lock()
 	if b.isClosed {

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -15,6 +16,7 @@ func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var b inbox
 		b.initialize()
+		b.getTime = func() time.Duration { return time.Second }
 		b.postFrame(2, wire.LaneData, make([]byte, maxInboxFrameBytes))
 		go b.postFrame(2, wire.LaneData, []byte("entries"))
 		synctest.Wait()
@@ -54,7 +56,7 @@ func checkRelease(t *testing.T, release func(e *Engine)) {
 	e := &Engine{startedAt: time.Now()}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
-	e.watchdog.electionTimeout, e.watchdog.getTime = time.Second, e.GetTime
+	e.watchdog = deadline.NewWatchdog(time.Second, e.GetTime)
 	e.inbox.holdSubmissions(e.GetTime() + maxHoldTime)
 	var expected []loop.Submission
 	for range 3 {

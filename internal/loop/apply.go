@@ -66,7 +66,7 @@ func (l *Loop) observeApplied(r *replica) {
 			call.Abort(request.ErrSkipped)
 		}
 	}
-	r.proposals.committed.Drop(count)
+	l.releaseApplied(r, count)
 	r.reads.waiters.Filter(r.completeUnlessWaiting)
 	if r.raft.IsHoldingMuchMemory() {
 		r.raft.Evict(applied)
@@ -79,7 +79,7 @@ const maxDeferredEntries = 64
 // canDeferApply reports whether r's committed entries may wait for the next housekeeping. With thousands of groups,
 // reaching a state machine costs far more than applying an entry.
 func (l *Loop) canDeferApply(r *replica) bool {
-	return l.saturation.isActive && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
+	return l.monitor.GetSample().IsSaturated && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
 		r.raft.CanForward() && !r.hasCalls && !r.raft.IsHoldingMuchMemory()
 }
 
@@ -96,12 +96,12 @@ func (l *Loop) watchApply(r *replica) {
 	}
 }
 
-// needsApplyProgress reports whether a read, the next disk read, the term's jobs, an eviction or a promotion waits for
+// needsApplyProgress reports whether a call, the next disk read, the term's jobs, an eviction or a promotion waits for
 // an apply.
 func (r *replica) needsApplyProgress() bool {
-	return r.hasCalls && r.reads.waiters.GetLength() > 0 || r.applier.dispatched+1 < r.raft.GetFirstInMemory() ||
-		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog() ||
-		r.applier.hasPortion
+	return r.hasCalls && (r.reads.waiters.GetLength() > 0 || r.proposals.isBlocked) ||
+		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasPortion ||
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog()
 }
 
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
@@ -127,7 +127,7 @@ func (l *Loop) dispatchApply(r *replica) {
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
 func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
-	var waiters []indexWaiter
+	var waiters []committedProposal
 	if r.hasCalls {
 		waiters = r.proposals.committed.GetItems()
 	}

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,8 +29,6 @@ type disk struct {
 	isScarce, isWriteRequested bool
 
 	err error // set while writes fail or stall
-	// trustedAt is the time from which a disk that has recovered no longer makes the host avoid leadership.
-	trustedAt time.Duration
 }
 
 // storedState is what a replica has to store besides its hard state and entries.
@@ -115,7 +114,9 @@ func (r *replica) encodeWrite(batch *wal.Batch) {
 // WriteResult reports one try of the Write with Number. After an error the driver tries the same batch again.
 type WriteResult struct {
 	Number uint64
-	Err    error
+	// Duration leaves out the wait for the loop. Zero stands for the time until the step.
+	Duration time.Duration
+	Err      error
 }
 
 func (event WriteResult) handle(l *Loop) {
@@ -135,9 +136,10 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.writing = d.writing[:0]
 	l.stats.Syncs.Add(1)
+	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-d.startedAt), d.batch.Len())
 	l.stats.SyncLatency.record(l.environment.Now - d.startedAt)
 	if d.err != nil {
-		d.trustedAt = l.environment.Now + 2*l.environment.ElectionTimeout
+		l.recordFailure()
 		l.setDiskError(nil)
 		l.notify(Notice{Level: slog.LevelInfo, Message: "the write-ahead log has recovered"})
 	}
@@ -187,11 +189,13 @@ func (l *Loop) tickDisk() {
 		l.notify(Notice{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
 	}
 	l.updateDiskFull()
-	e.Draining = l.draining || e.Now < d.trustedAt || e.Space.IsFull
+	l.standing.IsDiskFull = e.Space.IsFull
 }
 
 func (l *Loop) setDiskError(err error) {
 	l.disk.err, l.environment.DiskFaulty = err, err != nil
 	l.stats.DiskErr.Store(&err)
+	l.standing.HasDiskFault = err != nil
+	l.updatePriority()
 	l.endIdleness()
 }

@@ -8,22 +8,9 @@ type SetDraining struct {
 }
 
 func (event SetDraining) handle(l *Loop) {
-	l.draining = event.Draining
-	l.stats.IsDraining.Store(l.draining)
-	l.tickDisk()
-	for _, r := range l.running {
-		if l.draining && r.raft.IsLeader() {
-			r.raft.StepDown()
-			l.markDirty(r)
-		}
-	}
-	// Peers must stop choosing this host at once, not at the next tick.
-	for _, p := range l.peers {
-		if p.link.SharedAt != 0 && !p.link.Down {
-			p.isReplyDue = true
-			l.environment.Enqueue(p.link)
-		}
-	}
+	l.standing.IsDraining = event.Draining
+	l.stats.IsDraining.Store(event.Draining)
+	l.updatePriority()
 	l.countHandovers()
 	if event.Done != nil {
 		close(event.Done)

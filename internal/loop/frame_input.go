@@ -3,6 +3,7 @@ package loop
 import (
 	"log/slog"
 
+	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -17,7 +18,7 @@ func (l *Loop) handleFrame(frame *Frame) {
 		return
 	}
 	if err == nil {
-		l.handleFrameInfo(p, &info)
+		l.handleFrameInfo(p, frame, &info)
 		err = l.handleMessages(p, messages)
 	}
 	if err != nil {
@@ -29,21 +30,25 @@ func (l *Loop) handleFrame(frame *Frame) {
 }
 
 // handleFrameInfo updates what the host knows about p from the host-level part of a frame.
-func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
+func (l *Loop) handleFrameInfo(p *peer, frame *Frame, info *wire.FrameInfo) {
 	e, link := &l.environment, p.link
 	if info.Boot != p.boot {
 		if p.boot != 0 {
 			l.suspectPeer(p)
 		}
 		p.boot, p.sequence, link.HeartbeatSequence, link.Down = info.Boot, 0, 0, false
-		p.timing, link.Slow = peerTiming{}, false
+		p.health = health.Link{}
+		l.publishSuspicion(p)
 	}
 	if e.Now-p.refusedAt >= e.GetHeartbeatInterval()/2 {
 		link.Down = false
 	}
 	if info.Sequence > p.sequence {
-		l.timers.hasWork = l.timers.hasWork || link.Unavailable != info.Unavailable
-		p.sequence, link.Unavailable, link.LeaderCount = info.Sequence, info.Unavailable, int(info.LeaderCount)
+		l.timers.hasWork = l.timers.hasWork || link.Priority != info.Report.Priority
+		p.sequence = info.Sequence
+		p.health.Report = info.Report
+		link.Priority = info.Report.Priority
+		link.Load = info.Report.Load
 		e.SetPeerDiskFull(link, info.DiskFull)
 	}
 	if info.Heartbeat {
@@ -51,11 +56,14 @@ func (l *Loop) handleFrameInfo(p *peer, info *wire.FrameInfo) {
 		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
 	}
 	if info.Hello {
-		p.isReplyDue = true
-		e.Enqueue(link)
+		l.requestFrame(p, frame.Lane)
+	}
+	if info.Suspects {
+		l.recordBrokenLink(p)
+		e.Await(link) // only the followers can replace a leader whose entries do not arrive
 	}
 	e.FrameSequence = info.Sequence
-	l.handleTiming(p, &info.Timing)
+	l.handleTiming(p, frame, info.Timing)
 	p.incarnation = info.Incarnation
 	p.contactAt = e.Now
 	if info.Incarnation == 0 {

@@ -152,8 +152,8 @@ func (l *Loop) tickHistory() {
 		h.unverified = nil
 	}
 	for _, p := range h.unverified {
-		p.isHelloDue = true
-		e.Enqueue(p.link)
+		p.isHelloDue[wire.LaneControl] = true
+		l.requestFrame(p, wire.LaneControl)
 	}
 }
 

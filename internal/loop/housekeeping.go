@@ -69,6 +69,7 @@ func (l *Loop) serveHousekeeping(count int) {
 func (l *Loop) maintainReplica(r *replica) {
 	l.observeApplied(r)
 	l.updateFitness(r)
+	l.updateWeight(r)
 	l.resolveAttempts(r)
 	l.dispatchApply(r)
 	l.maintainWindow(r)
@@ -107,6 +108,7 @@ func (l *Loop) endIdleness() {
 // shrink frees the buffers that the replica has not needed since its previous housekeeping.
 func (r *replica) shrink() {
 	r.raft.Shrink()
+	r.proposals.urgent.Shrink()
 	r.proposals.pending.Shrink()
 	r.proposals.attempts.Shrink()
 	r.proposals.committed.Shrink()

@@ -1,13 +1,23 @@
 package loop
 
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
 // A host on which nothing happens ticks only every maxTicksPerRound heartbeat intervals, which is as often as a host
 // with very many groups serves each of them. Any work ends this at once. A replica sees only that its Ticks are further
 // apart, so it must not infer a missed heartbeat from the time alone. See journal/idle-hosts.md.
 
+// Below shortElectionTimeout, three heartbeat intervals and an ordinary scheduling delay could cause an election.
+const shortElectionTimeout = 150 * time.Millisecond
+
 // selectTickIntervals returns the number of heartbeat intervals until the tick after the current one.
 func (l *Loop) selectTickIntervals() int {
 	e := &l.environment
-	if l.timers.hasWork || l.hasHostWork() || e.ElectionTimeout < shortElectionTimeout || l.isShortOfCPU() {
+	if l.timers.hasWork || l.hasHostWork() || e.ElectionTimeout < shortElectionTimeout ||
+		l.monitor.GetSample().Lateness > e.GetHeartbeatInterval()/2 {
 		return 1
 	}
 	return maxTicksPerRound / e.TicksPerRound
@@ -23,7 +33,7 @@ func (l *Loop) advanceTickForWork() {
 
 func (l *Loop) hasHostWork() bool {
 	e := &l.environment
-	return l.disk.isWriting || len(l.history.dirtyPeers) > 0 || l.isVerifying() || e.Draining || e.DiskFaulty || e.Slow
+	return l.disk.isWriting || len(l.history.dirtyPeers) > 0 || l.isVerifying() || e.Priority <= wire.PrioritySlow
 }
 
 // joinPeerTick makes an idle host tick along with a peer, if its own tick is at most half a period away. Neighbours

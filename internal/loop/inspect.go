@@ -16,7 +16,12 @@ func (l *Loop) CountRequests(group *Group) int {
 }
 
 // GetAttemptBytes returns the part of the attempt windows that is in use. It is zero if the loop holds no call.
-func (l *Loop) GetAttemptBytes() int { return l.attemptBytes }
+func (l *Loop) GetAttemptBytes() (usedBytes int) {
+	for _, r := range l.replicas {
+		usedBytes += r.proposals.window.GetUsedBytes()
+	}
+	return usedBytes
+}
 
 // GetReplica returns the protocol state of a stored group, or nil.
 func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {

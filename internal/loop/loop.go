@@ -19,6 +19,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -37,18 +39,15 @@ type Config struct {
 	Limits           Limits
 	// GroupsPerTick is the group count for which a round of heartbeats takes one more tick. Zero selects the default.
 	GroupsPerTick int
-	// Ledger, if set, admits the calls. The loop lowers its limit while the host is congested.
-	Ledger *request.Ledger
 }
 
 // Limits holds the loop's sizes, in bytes.
 type Limits struct {
 	raft.Limits
-	AttemptWindowBytes int // the host's uncommitted proposals beyond its recent commits; see hasWindow
-	BatchBytes         int // no further replica is added to a write batch of this size
-	ChunkBytes         int // snapshot payload in one message
-	SnapshotLogBytes   int // least log growth between two snapshots of a group
-	RetainedLogBytes   int // least log growth after which a lagging follower no longer holds back compaction
+	BatchBytes       int // no further replica is added to a write batch of this size
+	ChunkBytes       int // snapshot payload in one message
+	SnapshotLogBytes int // least log growth between two snapshots of a group
+	RetainedLogBytes int // least log growth after which a lagging follower no longer holds back compaction
 }
 
 // GetDefaultLimits returns the production limits for a host that may hold memoryBytes of entries.
@@ -59,7 +58,7 @@ func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
 			// A host that catches up holds several copies of each link's window.
 			LinkWindowBytes: min(max(memoryBytes/4, 1<<20), 16<<20),
 		},
-		AttemptWindowBytes: 2 << 20, BatchBytes: 4 << 20, ChunkBytes: 1 << 20,
+		BatchBytes: 4 << 20, ChunkBytes: 1 << 20,
 		SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
 	}
 }
@@ -69,6 +68,8 @@ type Frame struct {
 	Peer wire.HostID
 	Lane wire.Lane
 	Data []byte
+	// ReceivedAt is the time at which an incoming frame was read. Zero stands for the time of the step.
+	ReceivedAt time.Duration
 }
 
 // Submission is a call on one group.
@@ -97,6 +98,7 @@ type Output struct {
 	Changed      []*Group
 	Notices      []Notice
 	Observations Observations
+	Suspicions   []Suspicion
 }
 
 // Write is one batch for the write-ahead log.
@@ -121,7 +123,6 @@ type Loop struct {
 	boot        wire.BootID
 	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
 	stepCount, attemptCount uint64
-	attemptBytes            int // the use of the replicas' attempt windows; see addUsedBytes
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
@@ -136,21 +137,21 @@ type Loop struct {
 	replays      replayScheduler
 	saves        saveScheduler
 	receives     receiveScheduler
-	congestion   congestion
-	slowness     slowness
-	balance      balance
-	saturation   saturation
+	monitor      health.Monitor
+	standing     leadership.Standing
+	balancer     leadership.Balancer
 	housekeeping housekeeping
-	draining     bool
 	stats        Stats
 
 	output         Output
 	applyItems     []ApplyItem
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
-	entries  []wire.Entry
-	envelope wire.Envelope
-	decoder  wire.Decoder
+	entries     []wire.Entry
+	activeLinks []*health.Link
+	peerLoads   []int
+	envelope    wire.Envelope
+	decoder     wire.Decoder
 }
 
 // New returns the loop of a host that has recovered and migrated stored. now is a positive monotonic time.
@@ -161,7 +162,9 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 		Random: config.Random, Now: now, TicksPerRound: 1,
 	}
 	l.boot = wire.BootID(l.environment.DrawID())
-	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never}
+	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
+	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
+	l.standing = leadership.Standing{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
 	for i := range stored.Groups {
 		l.addReplica(&stored.Groups[i])
 	}
@@ -205,6 +208,9 @@ func (l *Loop) beginStep(now time.Duration) {
 		// The process was paused, so the peers' silence means nothing until their frames have been read.
 		e.ResumeAt = now + 2*e.GetHeartbeatInterval()
 	}
+	if l.stepCount > 0 { // the first step follows the recovery, which is no delay
+		l.monitor.RecordStep(now, max(l.GetDeadline(), e.Now))
+	}
 	e.Now = now
 	l.stepCount++
 	if l.stepCount > 1 {
@@ -213,6 +219,7 @@ func (l *Loop) beginStep(now time.Duration) {
 	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
 	o.Changed, o.Write = Reuse(o.Changed), Write{}
 	o.Observations = Observations{}
+	o.Suspicions = o.Suspicions[:0]
 	clear(l.applyItems)
 	l.peakApplyItems, l.applyItems = max(l.peakApplyItems, len(l.applyItems)), l.applyItems[:0]
 }

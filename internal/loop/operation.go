@@ -32,8 +32,18 @@ func (l *Loop) addOperation(r *replica, call *request.Request) {
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
+		r.supersedeTransfers(call)
 		index := min(r.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
 		r.operations.Push(operation{request: call, index: index, lastSequence: l.attemptCount})
+	}
+}
+
+// supersedeTransfers ends the earlier transfers to another host than that of call, whose retries would undo it.
+func (r *replica) supersedeTransfers(call *request.Request) {
+	for _, earlier := range r.operations.GetItems() {
+		if call.Kind == request.KindTransfer && earlier.request.Kind == call.Kind && earlier.request.Argument != call.Argument {
+			earlier.request.Abort(fmt.Errorf("a later call transfers the leadership to host %d", call.Argument))
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package loop
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,8 +18,9 @@ type peer struct {
 	sequence    uint64        // of the latest frame
 	incarnation uint64        // of the latest frame
 	contactAt   time.Duration // of the latest frame
+	brokenAt    time.Duration // see recordBrokenLink
 	refusedAt   time.Duration
-	timing      peerTiming
+	health      health.Link
 	// chunkShift scales the snapshot chunks requested from the peer. The latest one was requested at chunkRequestedAt,
 	// and arrived at chunkAt.
 	chunkShift                int
@@ -27,8 +29,9 @@ type peer struct {
 	peakFrameBytes [wire.LaneCount]int
 	// isChecked says that this boot has compared the peer's echo with its history.
 	isChecked bool
-	// These flags ask for a frame on the control lane, even one without messages.
-	isHeartbeatDue, isHelloDue, isReplyDue bool
+	// isFrameDue asks for a frame on a lane, even one without messages. The other flags are those of its FrameInfo.
+	isFrameDue, isHelloDue [wire.LaneCount]bool
+	isHeartbeatDue         bool
 }
 
 func (l *Loop) getPeer(link *raft.Link) *peer {
@@ -38,6 +41,11 @@ func (l *Loop) getPeer(link *raft.Link) *peer {
 		})
 	}
 	return l.peers[link.Index]
+}
+
+func (l *Loop) requestFrame(p *peer, lane wire.Lane) {
+	p.isFrameDue[lane] = true
+	l.environment.Enqueue(p.link)
 }
 
 // PeerDown reports that a peer refuses connections, which means that its process is gone.

@@ -2,7 +2,9 @@ package loop
 
 import (
 	"sort"
+	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -12,14 +14,15 @@ import (
 // proposals holds a replica's proposals. Each moves from pending to attempts to committed. They belong to the replica
 // and not to a term: after a step-down the log, or the deadline, gives the result.
 type proposals struct {
-	pending   fifo.Queue[pendingProposal]
-	attempts  fifo.Queue[attempt]     // ascending by sequence and by term
-	committed fifo.Queue[indexWaiter] // ascending by index; kept until applied, for the deadline
-	window    attemptWindow
+	// urgent holds the pending fenced proposals, membership changes and repeated attempts, which are dispatched first.
+	urgent, pending fifo.Queue[pendingProposal]
+	attempts        fifo.Queue[attempt]           // ascending by sequence and by term
+	committed       fifo.Queue[committedProposal] // ascending by index; kept until applied
+	window          admission.Window
+	// isBlocked says that the last dispatch left proposals waiting for the window.
+	isBlocked bool
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
-	// hasFenced says that pending may hold a fenced proposal. It lets that end without a leader or a window.
-	hasFenced bool
 }
 
 type pendingProposal struct {
@@ -33,9 +36,21 @@ type pendingProposal struct {
 type attempt struct {
 	request        *request.Request // nil once resolved
 	sequence, term uint64
-	size           int32 // in the window
+	dispatch
 	// isSkipped says that the attempt may be among entries that this replica never saw.
 	isSkipped bool
+}
+
+// dispatch is a proposal's part of the window.
+type dispatch struct {
+	dispatchedAt    time.Duration
+	size, usedBytes int32 // the argument and the result of admission.Window.Take
+}
+
+type committedProposal struct {
+	indexWaiter
+	dispatch
+	committedAt time.Duration
 }
 
 type indexWaiter struct {
@@ -48,7 +63,7 @@ type indexWaiter struct {
 func (l *Loop) dispatchProposals(r *replica) {
 	p := &r.proposals
 	switch {
-	case p.pending.GetLength() == 0:
+	case !p.hasPending():
 	case r.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
 		if r.raft.CheckAdmission(r.raft.GetTerm(), 0) != wire.RejectionRetry {
@@ -57,10 +72,18 @@ func (l *Loop) dispatchProposals(r *replica) {
 	case r.raft.CanForward():
 		l.forwardProposals(r)
 	}
-	if p.hasFenced && !r.raft.IsLeader() {
-		p.hasFenced = false
-		p.pending.Filter(func(item *pendingProposal) bool { return r.enforceFence(item.request) })
+	if p.urgent.GetLength() > 0 && !r.raft.IsLeader() {
+		p.urgent.Filter(func(item *pendingProposal) bool { return r.enforceFence(item.request) })
 	}
+}
+
+func (p *proposals) hasPending() bool { return p.urgent.GetLength()+p.pending.GetLength() > 0 }
+
+// filterWaiting drops the pending proposals for whose call keep returns false.
+func (p *proposals) filterWaiting(keep func(*request.Request) bool) {
+	keepItem := func(item *pendingProposal) bool { return keep(item.request) }
+	p.urgent.Filter(keepItem)
+	p.pending.Filter(keepItem)
 }
 
 // enforceFence ends call if it is fenced to a term that r does not lead now, and reports whether it may proceed. It
@@ -180,7 +203,7 @@ func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
 		call.RejectAttempt()
 		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
-			r.proposals.pending.Push(pendingProposal{request: call, rejectedTerm: a.term})
+			r.proposals.urgent.Push(pendingProposal{request: call, rejectedTerm: a.term})
 		}
 	}
 }
@@ -212,8 +235,9 @@ func (l *Loop) resolveAttempts(r *replica) {
 	commitTerm := r.raft.GetCommitTerm()
 	if firstInMemory := r.raft.GetFirstInMemory(); first < firstInMemory {
 		first = firstInMemory
-		p.markSkipped(commitTerm)
+		p.markSkipped(r.raft.GetTermAt(min(firstInMemory-1, commit)))
 	}
+	var lastSequence uint64
 	entries := r.raft.GetEntries(first)
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
 		a := l.findAttempt(r, entries[i].Origin)
@@ -221,28 +245,28 @@ func (l *Loop) resolveAttempts(r *replica) {
 			continue
 		}
 		a.request.MarkCommitted(entries[i].Position())
-		latency := l.environment.Now - a.request.StartedAt
 		if r.id != wire.CatalogGroup {
-			l.stats.CommitLatency.record(latency)
+			l.stats.CommitLatency.record(l.environment.Now - a.request.StartedAt)
 		}
-		l.widenWindow(r, a)
-		// A call that waited for a leader, through a pause or behind a lost attempt says nothing about the host's queue.
-		if a.request.StartedAt >= max(r.leaderChangedAt, l.environment.ResumeAt, p.window.lossFoundAt) {
-			l.recordCommitLatency(latency)
-		}
-		p.committed.Push(indexWaiter{request: l.releaseAttempt(r, a), index: entries[i].Index})
+		lastSequence = a.sequence
+		p.committed.Push(committedProposal{
+			indexWaiter: indexWaiter{request: a.request, index: entries[i].Index}, dispatch: a.dispatch,
+			committedAt: l.environment.Now,
+		})
+		a.request = nil
 		if a == &p.attempts.GetItems()[0] {
 			p.attempts.Drop(1) // so that findAttempt finds the next one without a search
 		}
 	}
+	p.releaseOvertaken(lastSequence)
 	l.dropLostAttempts(r, commitTerm)
 }
 
-// markSkipped flags the attempts that may be among the committed entries up to commitTerm, which are not in memory.
-func (p *proposals) markSkipped(commitTerm uint64) {
+// markSkipped flags the attempts that may be among the committed entries up to lastTerm, which are not in memory.
+func (p *proposals) markSkipped(lastTerm uint64) {
 	attempts := p.attempts.GetItems()
 	for i := range attempts {
-		attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= commitTerm
+		attempts[i].isSkipped = attempts[i].isSkipped || attempts[i].term <= lastTerm
 	}
 }
 
@@ -265,7 +289,7 @@ func (l *Loop) dropLostAttempts(r *replica, commitTerm uint64) {
 		case a.isSkipped:
 			call.Abort(request.ErrSkipped)
 		default:
-			p.pending.Push(pendingProposal{request: call})
+			p.urgent.Push(pendingProposal{request: call})
 		}
 	}
 }

@@ -1,9 +1,9 @@
 package loop
 
 import (
-	"time"
-
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -29,16 +29,16 @@ type replica struct {
 	stored          storedState
 	applier         applier
 
-	raft            raft.Replica
-	proposals       proposals
-	leaderChangedAt time.Duration
-	reads           reads
-	operations      fifo.Queue[operation]
-	snapshots       snapshots
-	portion         replayPortion
-	summary         ReplicaSummary // the last one in an output
-	creationErr     error          // see SetHint
-	runningIndex    int            // in Loop.running
+	raft         raft.Replica
+	proposals    proposals
+	meter        leadership.Meter
+	reads        reads
+	operations   fifo.Queue[operation]
+	snapshots    snapshots
+	portion      replayPortion
+	summary      ReplicaSummary // the last one in an output
+	creationErr  error          // see SetHint
+	runningIndex int            // in Loop.running
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -65,7 +65,9 @@ func (event StartGroup) handle(l *Loop) {
 	r.applier = applier{}
 	r.portion = replayPortion{}
 	r.creationErr = nil
+	r.proposals.window = admission.Window{}
 	r.raft.Start()
+	l.updateWeight(r)
 	r.runningIndex, l.running = len(l.running), append(l.running, r)
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount++
@@ -83,6 +85,7 @@ func (l *Loop) stopReplica(r *replica) {
 	l.setPortionSize(r, 0)
 	r.snapshots.isSaving, r.snapshots.isRequested = false, false
 	group := r.group
+	group.Quota.SetLimit(0)
 	r.group, group.replica = nil, nil
 	last := l.running[len(l.running)-1]
 	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
@@ -143,7 +146,7 @@ func (l *Loop) flushWithCalls(r *replica) {
 	r.raft.Flush()
 	l.resolveAttempts(r)
 	hasUnsentReads := r.reads.unconfirmed.GetLength() > 0 && r.reads.term != r.raft.GetTerm()
-	if r.proposals.pending.GetLength() > 0 || hasUnsentReads {
+	if r.proposals.hasPending() || hasUnsentReads {
 		// The flush may have won an election, or proved that an attempt can be repeated.
 		l.dispatchProposals(r)
 		l.dispatchReads(r)

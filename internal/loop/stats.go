@@ -8,7 +8,7 @@ import (
 
 // Stats holds the host's counters and gauges. Any goroutine may read them.
 type Stats struct {
-	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets atomic.Uint64
+	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets, Suspicions atomic.Uint64
 	// BusyNanoseconds is the time spent in steps. The driver adds to it.
 	BusyNanoseconds atomic.Uint64
 	// CommitLatency runs from a call on this host to its commit, and SyncLatency from the start of a write to its end.
@@ -53,7 +53,7 @@ func (l *Loop) publishStats() {
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
 	hasTicked := l.timers.ticks[0].time == e.Now
 	hasHandedOverAll := e.LeaderCount == 0 && !e.LeadsCatalog && s.Handovers.Load() > 0
-	if l.draining && (hasNewLeaderCount || hasTicked || hasHandedOverAll) {
+	if l.standing.IsDraining && (hasNewLeaderCount || hasTicked || hasHandedOverAll) {
 		l.countHandovers()
 	}
 	if hasTicked {

@@ -45,23 +45,32 @@ func (l *Loop) handleSubmission(submission Submission) {
 		call.Abort(request.ErrDiskFull)
 	case l.disk.err != nil && !r.raft.CanForward() && !r.raft.IsLeader():
 		call.Abort(l.disk.err)
+	case call.Fence != 0 || call.EntryKind == wire.EntryMembership:
+		if r.proposals.pending.GetLength() > 0 {
+			l.dispatchProposals(r) // it overtakes only those for which the window has no room
+		}
+		r.proposals.urgent.Push(pendingProposal{request: call})
 	default:
 		r.proposals.pending.Push(pendingProposal{request: call})
-		r.proposals.hasFenced = r.proposals.hasFenced || call.Fence != 0
 	}
 }
 
 // enableRetries lets the next flush send rejected proposals, transfer requests, redundancy checks and lost read
 // requests again.
 func (l *Loop) enableRetries(r *replica) {
-	pending, operations := r.proposals.pending.GetItems(), r.operations.GetItems()
-	for i := range pending {
-		pending[i].rejectedTerm = 0
+	for _, pending := range [...][]pendingProposal{r.proposals.urgent.GetItems(), r.proposals.pending.GetItems()} {
+		for i := range pending {
+			pending[i].rejectedTerm = 0
+		}
 	}
+	operations := r.operations.GetItems()
 	for i := range operations {
 		operations[i].requestedTerm = 0
 	}
 	l.detectLostReads(r)
+	if r.proposals.attempts.GetLength() > 0 || r.proposals.hasPending() {
+		r.raft.AwaitLeader()
+	}
 }
 
 func (l *Loop) abortRequests(r *replica, cause error) {
@@ -71,6 +80,10 @@ func (l *Loop) abortRequests(r *replica, cause error) {
 	}
 	r.filterRequests(abort)
 	l.filterAttempts(r, abort)
+	r.proposals.committed.Filter(func(committed *committedProposal) bool {
+		r.proposals.window.Release(int(committed.size))
+		return abort(committed.request)
+	})
 }
 
 // abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
@@ -80,7 +93,7 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 		call.Abort(request.ErrRemoved)
 		return false
 	}
-	p.pending.Filter(func(item *pendingProposal) bool { return abort(item.request) })
+	p.filterWaiting(abort)
 	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
 	l.filterAttempts(r, func(call *request.Request) bool {
 		mayBeRejected := e.Now-call.StartedAt < e.GetHeartbeatInterval()
@@ -88,11 +101,9 @@ func (l *Loop) abortAfterRemoval(r *replica) {
 	})
 }
 
-// filterRequests drops the waiting calls for which keep returns false, except for the attempts.
+// filterRequests drops the waiting calls for which keep returns false, except for the dispatched proposals.
 func (r *replica) filterRequests(keep func(*request.Request) bool) {
-	p := &r.proposals
-	p.pending.Filter(func(item *pendingProposal) bool { return keep(item.request) })
-	p.committed.Filter(func(item *indexWaiter) bool { return keep(item.request) })
+	r.proposals.filterWaiting(keep)
 	r.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
 	r.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })
 	r.operations.Filter(func(item *operation) bool { return keep(item.request) })
@@ -100,6 +111,6 @@ func (r *replica) filterRequests(keep func(*request.Request) bool) {
 
 func (r *replica) countRequests() int {
 	p := &r.proposals
-	return p.pending.GetLength() + p.attempts.GetLength() + p.committed.GetLength() +
+	return p.urgent.GetLength() + p.pending.GetLength() + p.attempts.GetLength() + p.committed.GetLength() +
 		r.reads.unconfirmed.GetLength() + r.reads.waiters.GetLength() + r.operations.GetLength()
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
-// timers holds the host's three timers. A replica with a healthy leader is in no list, and costs only its Tick.
+// timers holds the host's timers. A replica with a healthy leader is in no list, and costs only its Tick.
 type timers struct {
 	tickAt time.Duration
 	// intervalCount is the number of heartbeat intervals from the last tick to the next, and hasWork says that a
@@ -24,8 +24,9 @@ type timers struct {
 	// ticks holds the most recent ticks, latest first.
 	ticks [maxTicksPerRound]tickRecord
 	// notices lists the leaders that owe a follower the commit index.
-	notices  []*replica
-	noticeAt time.Duration
+	notices     []*replica
+	noticeAt    time.Duration
+	linkCheckAt time.Duration
 }
 
 // maxCommitNotices is the number of groups above which a round of commit notices is left out. No call waits for them,
@@ -41,7 +42,7 @@ func (l *Loop) GetDeadline() time.Duration {
 	if l.isVerifying() {
 		return t.tickAt
 	}
-	return min(t.tickAt, t.electionAt, t.noticeAt)
+	return min(t.tickAt, t.electionAt, t.noticeAt, t.linkCheckAt)
 }
 
 func (l *Loop) runTimers() {
@@ -50,6 +51,9 @@ func (l *Loop) runTimers() {
 		l.tick()
 	}
 	l.runHousekeeping()
+	if now >= t.linkCheckAt {
+		l.checkLinks()
+	}
 	if now >= t.electionAt && !l.isVerifying() {
 		l.runElectionTimers()
 	}
@@ -152,9 +156,8 @@ func (l *Loop) tick() {
 	copy(t.ticks[1:], t.ticks[:])
 	t.ticks[0] = tickRecord{time: e.Now, step: l.stepCount}
 	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
-	l.tickSaturation()
 	l.tickDisk()
-	l.tickCongestion()
+	l.tickLeadership()
 	l.tickHistory()
 	t.intervalCount, t.hasWork = l.selectTickIntervals(), false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
@@ -173,7 +176,6 @@ func (l *Loop) tick() {
 			l.queueHousekeeping(r)
 		}
 	}
-	l.tickSlowness()
 	l.tickPeers()
 	l.shrinkApplyItems()
 	l.rebalance()

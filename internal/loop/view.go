@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,6 +15,8 @@ type Group struct {
 	InitialVoters []wire.HostID // ascending
 	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
 	Driver Driver
+	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
+	Quota admission.GroupQuota
 
 	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsUnfit.
 	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
@@ -108,9 +111,6 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 	// Set after the comparison, so that every flush checks again while it is true: the promotion job must see at once
 	// that it has become false.
 	urgent.hasPromotable = p.HasPromotable()
-	if urgent.leader != r.published.leader {
-		r.leaderChangedAt = l.environment.Now
-	}
 	r.published = urgent
 	view := group.view.Load()
 	state := State{

@@ -89,7 +89,7 @@ func (r *Replica) recordRefusal(voter wire.Member) {
 	}
 	backoff := e.ElectionTimeout / 8
 	if !hasQuorum(r.membership, func(m wire.Member) bool {
-		return !slices.Contains(c.refused, m) && (m.Host == e.Host || !e.GetLink(m.Host).Down)
+		return !slices.Contains(c.refused, m) && (m.Host == e.Host || e.GetLink(m.Host).isAnswering())
 	}) {
 		backoff = 0
 	}

@@ -37,12 +37,15 @@ type Environment struct {
 	ResumeAt time.Duration
 	// FrameSequence is the FrameInfo.Sequence of the frame being processed.
 	FrameSequence uint64
-	// Draining and DiskFaulty make every replica avoid leadership.
-	Draining, DiskFaulty bool
-	// Slow makes every replica prefer a leader on another host.
-	Slow bool
+	// Priority is the host's. DiskFaulty says that it cannot store a vote.
+	Priority   wire.Priority
+	DiskFaulty bool
 	// Space is the disk space for commands.
 	Space DiskSpace
+	// RetryInterval is the least time in which a peer that is asked for a pre-vote can check its leader and answer.
+	RetryInterval time.Duration
+	// Load is the total weight of the replicas that lead.
+	Load int
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
 	GroupCount, MemoryBytes int
 	// LeaderCount is the number of replicas that lead now, and ElectionsWon the number of leaderships ever begun.
@@ -86,16 +89,18 @@ func (e *Environment) GetLink(host wire.HostID) *Link {
 // DrawID returns a random identifier that is not zero.
 func (e *Environment) DrawID() uint64 { return e.Random.Uint64() | 1 }
 
-// countLeadership records the beginning or the end of a leadership of group.
-func (e *Environment) countLeadership(group wire.GroupID, isLeader bool) {
+// countLeadership records the beginning or the end of a leadership of r.
+func (e *Environment) countLeadership(r *Replica, isLeader bool) {
 	switch {
-	case group == wire.CatalogGroup:
+	case r.group == wire.CatalogGroup:
 		e.LeadsCatalog = isLeader
 	case isLeader:
 		e.LeaderCount++
 		e.ElectionsWon++
+		e.Load += r.weight
 	default:
 		e.LeaderCount--
+		e.Load -= r.weight
 	}
 }
 
@@ -104,11 +109,13 @@ type Link struct {
 	Host  wire.HostID
 	Index int // in Environment.Links
 
-	// Down is set while the peer refuses connections. Unavailable and LeaderCount come from its latest frame.
-	Down, Unavailable bool
-	LeaderCount       int
-	// Slow is the peer's Environment.Slow.
-	Slow bool
+	// Down is set while the peer refuses connections, and Suspected while its data lane does not answer.
+	Down, Suspected bool
+	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
+	IsAwaited bool
+	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun since.
+	Priority wire.Priority
+	Load     int
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
@@ -132,6 +139,22 @@ func (e *Environment) Enqueue(link *Link) {
 		link.Queued = true
 		e.Outgoing = append(e.Outgoing, link)
 	}
+}
+
+// Await notes that a call or a vote depends on an answer of the host of link.
+func (e *Environment) Await(link *Link) {
+	link.IsAwaited = true
+	e.Enqueue(link)
+}
+
+func (l *Link) isAnswering() bool { return !l.Down && !l.Suspected }
+
+// getPriority returns the peer's priority, as far as this host can reach it.
+func (l *Link) getPriority() wire.Priority {
+	if !l.isAnswering() {
+		return wire.PriorityIneligible
+	}
+	return l.Priority
 }
 
 // Send encodes one message into the open frame of a lane.

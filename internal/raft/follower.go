@@ -29,8 +29,9 @@ type following struct {
 	lagIndex    uint64
 	lagSince    time.Duration
 
-	lineage uint64              // of the leader with leaderID
-	offer   *wire.SnapshotOffer // the latest one that the loop was asked to fetch
+	challenger *Link               // the last host that got a pre-vote against the leader
+	lineage    uint64              // of the leader with leaderID
+	offer      *wire.SnapshotOffer // the latest one that the loop was asked to fetch
 }
 
 // acceptLeader reports whether a message comes from the leader of the current or a later term, and follows it if so.
@@ -54,9 +55,14 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		f.leader, f.frameSequence = from, 0
 		r.campaign, r.timer = nil, electionTimer{}
 		r.setRemoved(false)
+		if from.Suspected {
+			r.scheduleChallenge()
+		}
 	}
 	f.leaderID, f.contactAt, f.frameSequence = envelope.From, e.Now, max(f.frameSequence, e.FrameSequence)
-	r.timer.deadline = e.Now + e.ElectionTimeout
+	if !from.Suspected {
+		r.timer.deadline = e.Now + e.ElectionTimeout
+	}
 	return true
 }
 

@@ -53,7 +53,7 @@ func (r *Replica) becomeLeader() {
 	r.leadership = &leadership{startedAt: e.Now, firstIndex: r.log.last + 1, commitAtTick: r.commit, pinned: c.pinned}
 	r.campaign, r.following, r.timer = nil, following{}, electionTimer{deadline: Never}
 	r.setRemoved(false)
-	e.countLeadership(r.group, true)
+	e.countLeadership(r, true)
 	r.refreshFollowers()
 	first := wire.Entry{Kind: wire.EntryNoop, Origin: wire.AttemptID{Boot: wire.BootID(c.request.Campaign)}}
 	r.appendAsLeader(&first)
@@ -65,7 +65,7 @@ func (r *Replica) endLeadership() {
 		r.clearInflight(f)
 	}
 	r.leadership, r.LogReads = nil, nil
-	r.environment.countLeadership(r.group, false)
+	r.environment.countLeadership(r, false)
 	r.timer = electionTimer{deadline: r.environment.Now + r.environment.ElectionTimeout}
 }
 
@@ -76,7 +76,7 @@ func (r *Replica) Resign() {
 	if l == nil {
 		return
 	}
-	if successor := r.selectSuccessor(); successor != nil && successor.next > r.log.last {
+	if successor := r.selectSuccessor(); successor != nil && successor.next > r.log.last && !r.isLate(successor) {
 		r.sendTimeoutNow(successor)
 	} else {
 		for _, f := range l.followers {
@@ -171,9 +171,7 @@ func (r *Replica) tickLeader() {
 		})
 		r.tickReplication(f)
 	}
-	if !r.canServe() || r.shouldHandOverJobs() {
-		r.StepDown()
-	}
+	r.YieldToBetterHost()
 	l.commitAtTick, l.heartbeatAt, l.previousHeartbeatAt = r.commit, e.Now, l.heartbeatAt
 }
 
@@ -188,10 +186,10 @@ func (r *Replica) hasRecentQuorum() bool {
 // isHealthyVoter reports whether voter is ready to commit, apply and serve.
 func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 	if voter == r.getSelf() {
-		return !r.environment.Draining && !r.environment.DiskFaulty && r.canApply()
+		return r.environment.Priority != wire.PriorityIneligible && r.canApply()
 	}
 	f := r.leadership.findVoter(voter)
-	return f != nil && !f.link.Unavailable && r.isServing(f)
+	return f != nil && f.link.Priority != wire.PriorityIneligible && r.isServing(f)
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {

@@ -27,6 +27,7 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 		r.queueRead(nil, id)
 	} else {
 		SendToLeader(r, wire.LaneData, wire.ReadRequest{ID: id})
+		r.AwaitLeader()
 	}
 }
 

@@ -71,6 +71,7 @@ type Replica struct {
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one
+	weight    int           // see SetWeight
 	discovery discovery
 }
 
@@ -150,7 +151,7 @@ func (r *Replica) Tick() bool {
 func (r *Replica) isSteady() bool {
 	l := r.leadership
 	if l == nil {
-		return r.following.leader != nil || r.IsDormant()
+		return r.following.leader != nil && !r.following.leader.Suspected || r.IsDormant()
 	}
 	needsProbeOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
 	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
@@ -195,7 +196,7 @@ func (r *Replica) getSelf() wire.Member {
 
 // canServe reports whether the replica is a good choice of leader.
 func (r *Replica) canServe() bool {
-	return !r.Unfit && !r.environment.Draining && !r.environment.DiskFaulty &&
+	return !r.Unfit && r.environment.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, r.getSelf())
 }
 

@@ -76,7 +76,10 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	"step-down": func(_ *script, h *scriptHost) { h.replica.StepDown() },
 	"resign":    func(_ *script, h *scriptHost) { h.replica.Resign() },
 	// rebalance leaders=N gives the number of groups that the host leads.
-	"rebalance": func(s *script, h *scriptHost) { h.replica.Rebalance(s.getNumber("leaders")) },
+	"rebalance": func(s *script, h *scriptHost) {
+		h.replica.SetWeight(1)
+		h.replica.OfferLeadership(func(weight, load int) bool { return load+2*weight <= s.getNumber("leaders") })
+	},
 
 	// write starts a write. sync completes it, or starts and completes one.
 	"write":   func(_ *script, h *scriptHost) { h.startWrite() },
@@ -236,7 +239,7 @@ func (s *script) checkExpectations(h *scriptHost) {
 func (s *script) setFields(h *scriptHost) {
 	r := h.replica
 	flags := map[string]*bool{
-		"unfit": &r.Unfit, "apply-faulty": &r.ApplyFaulty, "draining": &h.environment.Draining,
+		"unfit": &r.Unfit, "apply-faulty": &r.ApplyFaulty,
 		"disk-faulty": &h.environment.DiskFaulty,
 	}
 	numbers := map[string]*uint64{
@@ -246,8 +249,13 @@ func (s *script) setFields(h *scriptHost) {
 		switch key := argument.Key; {
 		case flags[key] != nil:
 			*flags[key] = s.getNumber(key) != 0
+			if key == "disk-faulty" {
+				h.environment.Priority = wire.PriorityIneligible * wire.Priority(s.getNumber(key))
+			}
 		case numbers[key] != nil:
 			*numbers[key] = uint64(s.getNumber(key))
+		case key == "draining":
+			h.environment.Priority = wire.PriorityIneligible * wire.Priority(s.getNumber(key))
 		case key == "memory":
 			h.environment.Limits.MemoryBytes = s.getNumber(key)
 		case key == "last":

@@ -18,6 +18,9 @@ func (r *Replica) GetCommit() uint64 { return r.commit }
 // GetCommitTerm returns the term of the entry at the commit index.
 func (r *Replica) GetCommitTerm() uint64 { return r.log.getTerm(r.commit) }
 
+// GetTermAt returns the term of the entry at index, which must be between the base and the last index.
+func (r *Replica) GetTermAt(index uint64) uint64 { return r.log.getTerm(index) }
+
 // GetBase returns the position that precedes the first entry of the log.
 func (r *Replica) GetBase() wire.Position { return r.log.base }
 
@@ -36,8 +39,8 @@ func (r *Replica) GetLinks() []*Link { return r.links }
 // IsLeader reports whether the replica leads.
 func (r *Replica) IsLeader() bool { return r.leadership != nil }
 
-// IsCampaigning reports whether the replica is asking for pre-votes or votes.
-func (r *Replica) IsCampaigning() bool { return r.campaign != nil }
+// IsCampaigning reports whether the replica has no leader, and is asking for pre-votes or votes.
+func (r *Replica) IsCampaigning() bool { return r.campaign != nil && r.following.leader == nil }
 
 // IsVoter reports whether the latest membership lists this replica's id.
 func (r *Replica) IsVoter() bool { return r.membership.HasVoter(r.getSelf()) }
@@ -82,6 +85,9 @@ func (r *Replica) GetLeader() wire.HostID {
 	}
 	return 0
 }
+
+// GetLeaderLink returns the link to the leader, or nil unless another replica is known to lead.
+func (r *Replica) GetLeaderLink() *Link { return r.following.leader }
 
 // CanForward reports whether the replica follows a leader closely enough to see the result of a forwarded proposal.
 func (r *Replica) CanForward() bool {

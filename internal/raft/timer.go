@@ -3,6 +3,8 @@ package raft
 import (
 	"cmp"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // electionTimer decides when a replica that does not lead acts next. It is reset whenever a leader is found.
@@ -31,6 +33,8 @@ func (r *Replica) GetDeadline() time.Duration { return max(r.timer.deadline, r.e
 func (r *Replica) HandleDeadline() {
 	e := r.environment
 	switch {
+	case r.isLeaderSuspected() && e.Now < r.following.contactAt+e.ElectionTimeout:
+		r.challengeLeader()
 	case r.following.leader != nil || r.timer.awaited != nil:
 		r.expireLeader()
 	case r.campaign != nil && e.Now < r.campaign.expiresAt:
@@ -81,6 +85,10 @@ func (r *Replica) expireLeader() {
 	if r.log.last > 0 && r.IsVoter() && (!r.canServe() || r.JobsUnfit) {
 		r.timer.deadline += e.ElectionTimeout / 2
 	}
+	if r.following.leader != nil {
+		r.campaign = nil // a challenge, whose backoff must not carry over
+		r.timer.failedCampaigns = 0
+	}
 	r.following.leader, r.timer.awaited = nil, nil
 }
 
@@ -89,7 +97,7 @@ func (r *Replica) expireLeader() {
 func (r *Replica) computeStagger() time.Duration {
 	rank := 0
 	for _, link := range r.links {
-		if link != r.following.leader && !link.Down && !link.Unavailable && r.isOutrankedBy(link) &&
+		if link != r.following.leader && link.getPriority() != wire.PriorityIneligible && r.isOutrankedBy(link) &&
 			findHost(r.membership.Voters, link.Host) >= 0 {
 			rank++
 		}
@@ -99,10 +107,10 @@ func (r *Replica) computeStagger() time.Duration {
 
 func (r *Replica) getStaggerStep() time.Duration { return r.environment.ElectionTimeout / 64 }
 
-// isOutrankedBy reports whether the replica on the host of link campaigns before this one. Slow hosts come last.
+// isOutrankedBy reports whether the replica on the host of link campaigns before this one.
 func (r *Replica) isOutrankedBy(link *Link) bool {
-	if link.Slow != r.environment.Slow {
-		return !link.Slow
+	if link.Priority != r.environment.Priority {
+		return link.Priority > r.environment.Priority
 	}
 	seed := mixBits(uint64(r.group)) + r.state.Term
 	return mixBits(mixBits(seed)+uint64(link.Host)) < mixBits(mixBits(seed)+uint64(r.environment.Host))

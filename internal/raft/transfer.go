@@ -15,7 +15,8 @@ type transfer struct {
 	target      wire.HostID   // zero selects the best follower
 	pinned      bool
 	timeoutSent bool
-	isHolding   bool // no proposal is admitted
+	isHolding   bool   // no proposal is admitted
+	readRound   uint64 // one more than the last round of the reads that precede the transfer, or zero
 }
 
 // StepDown starts a transfer to the best follower, if the replica leads and has no transfer in progress.
@@ -29,33 +30,58 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 			r.leadership.pinned = true
 		}
 	case r.leadership != nil:
+		t, f := &r.leadership.transfer, r.leadership.findFollower(target)
+		if t.target != target && !t.timeoutSent && f != nil && r.isEligible(f) {
+			*t = transfer{} // the later request wins
+		}
 		r.startTransfer(target, true)
 	case r.following.leader != nil:
 		SendToLeader(r, wire.LaneControl, wire.TransferRequest{Target: target})
 	}
 }
 
-// Rebalance starts a transfer if this host is slow, or if a follower's host leads at least two groups fewer than
-// leaderCount, and reports whether it did. It leaves alone a leadership that a caller chose, and on a host that is not
-// slow one that is recent or that awaits a member.
-func (r *Replica) Rebalance(leaderCount int) bool {
-	e, l := r.environment, r.leadership
-	if l == nil || l.pinned || l.transfer.deadline != 0 || !e.Slow && e.Now-l.startedAt < 3*e.ElectionTimeout {
-		return false
+// SetWeight sets the load that the group adds to the host of its leader.
+func (r *Replica) SetWeight(weight int) {
+	if r.leadership != nil {
+		r.environment.Load += weight - r.weight
 	}
-	if !e.Slow && (r.group == wire.CatalogGroup || slices.ContainsFunc(l.followers, r.isReturnAwaited)) {
+	r.weight = weight
+}
+
+// YieldToBetterHost starts a transfer if the replica leads although it cannot serve, or on a slow host while a follower's
+// is better. A slow host keeps a leadership that a caller chose.
+func (r *Replica) YieldToBetterHost() {
+	switch l := r.leadership; {
+	case l == nil || l.transfer.deadline != 0:
+	case !r.canServe() || r.shouldHandOverJobs():
+		r.StepDown()
+	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
+		if successor := r.selectSuccessor(); successor != nil && successor.link.Priority > wire.PrioritySlow {
+			r.transferTo(successor)
+		}
+	}
+}
+
+// OfferLeadership starts a transfer to the best follower if accept returns true for the group's weight and that host's
+// load, and reports whether it did. It offers no leadership that a caller chose, that is recent, or that awaits a member.
+func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) bool {
+	e, l := r.environment, r.leadership
+	if l == nil || l.pinned || l.transfer.deadline != 0 || e.Now-l.startedAt < 3*e.ElectionTimeout || r.weight == 0 ||
+		slices.ContainsFunc(l.followers, r.isReturnAwaited) {
 		return false
 	}
 	successor := r.selectSuccessor()
-	if successor == nil || successor.link.Slow || !e.Slow && successor.link.LeaderCount+1 >= leaderCount {
+	if successor == nil || successor.jobsUnfit || successor.link.Priority != wire.PriorityNormal ||
+		!accept(r.weight, successor.link.Load) {
 		return false
 	}
-	if successor.jobsUnfit && !e.Slow {
-		return false
-	}
-	successor.link.LeaderCount++
-	r.startTransfer(successor.link.Host, false)
+	r.transferTo(successor)
 	return true
+}
+
+func (r *Replica) transferTo(successor *follower) {
+	successor.link.Load += r.weight
+	r.startTransfer(successor.link.Host, false)
 }
 
 // isReturnAwaited reports whether f has failed, or has begun its rebuild, within the last ten election timeouts. Its
@@ -105,6 +131,10 @@ func (r *Replica) advanceTransfer() {
 	if t.timeoutSent || r.commit < l.firstIndex {
 		return
 	}
+	if r.hasWorkBeforeTransfer() {
+		t.deadline = r.environment.Now + r.environment.ElectionTimeout/2
+		return
+	}
 	if t.target == 0 {
 		target = r.selectSuccessor()
 	}
@@ -129,42 +159,60 @@ func (r *Replica) advanceTransfer() {
 	}
 }
 
+// hasWorkBeforeTransfer reports whether a term that is only a few round trips old has reads or a promotion in progress.
+// A successor starts both from the beginning, so terms that always ended sooner would never finish them.
+func (r *Replica) hasWorkBeforeTransfer() bool {
+	e, l := r.environment, r.leadership
+	age := e.Now - l.startedAt
+	if !r.canServe() || age >= min(4*e.RetryInterval+e.GetHeartbeatInterval(), e.ElectionTimeout) {
+		return false
+	}
+	l.transfer.readRound = cmp.Or(l.transfer.readRound, l.reads.round+1)
+	if len(l.reads.pending) > 0 && l.reads.pending[0].round < l.transfer.readRound {
+		return true
+	}
+	return slices.ContainsFunc(l.followers, func(f *follower) bool {
+		isVoter := r.membership.HasVoter(wire.Member{Host: f.link.Host, Replica: f.replica})
+		return !isVoter && f.mode != modeSnapshot && r.isResponsive(f)
+	})
+}
+
 // sendTimeoutNow follows the last append on the same lane without waiting for its acknowledgement. The target's
 // campaign stores those entries together with its term.
 func (r *Replica) sendTimeoutNow(target *follower) {
 	e, t := r.environment, &r.leadership.transfer
 	if t.target == 0 {
-		target.link.LeaderCount++
+		target.link.Load += r.weight
 	}
 	t.target, t.timeoutSent, t.deadline = target.link.Host, true, e.Now+e.ElectionTimeout/2
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
 		Last: r.log.getLastPosition(), Pinned: t.pinned,
 	})
+	e.Await(target.link)
 }
 
 func (r *Replica) isEligible(f *follower) bool {
-	return !f.unfit && !f.link.Unavailable &&
+	return !f.unfit && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
-// selectSuccessor returns the caught-up voter whose host leads the fewest groups, or nil. A slow host is chosen later.
-// A late voter is chosen last, because a transfer to a failed host holds proposals until it times out.
+// selectSuccessor returns the caught-up voter whose host has the highest priority and then the least load, or nil.
+// A late voter is chosen last, because a transfer to a failed host holds proposals until that is suspected.
 // A voter whose jobs fail is chosen only if there is no other.
 func (r *Replica) selectSuccessor() (best *follower) {
-	bestRank := 0
+	var bestPriority wire.Priority
 	for _, f := range r.leadership.followers {
-		rank := 0
+		priority := f.link.Priority
 		if r.isLate(f) {
-			rank = 2
-		} else if f.link.Slow {
-			rank = 1
+			priority = wire.PriorityIneligible
 		}
 		if f.jobsUnfit {
-			rank += 3
+			priority += wire.PriorityIneligible - 1
 		}
 		if r.isEligible(f) && r.isCaughtUp(f) &&
-			(best == nil || cmp.Or(rank-bestRank, cmp.Compare(f.link.LeaderCount, best.link.LeaderCount)) < 0) {
-			best, bestRank = f, rank
+			(best == nil || priority > bestPriority || priority == bestPriority && f.link.Load < best.link.Load) {
+			best = f
+			bestPriority = priority
 		}
 	}
 	return best

@@ -19,7 +19,10 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
-	if r.isSticky() && !m.Transfer {
+	// A candidate that this replica has encouraged has raised its term, which ends the leadership anyway.
+	isEncouraged := !m.PreVote && r.following.challenger == from
+	if r.isSticky() && !m.Transfer && !isEncouraged {
+		r.AwaitLeader()
 		return false
 	}
 	if r.isSticky() && !m.PreVote && envelope.Term <= r.state.Term {
@@ -38,6 +41,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		return false
 	}
 	if m.PreVote {
+		r.following.challenger = from
 		r.yieldTo(from, m)
 		return true
 	}
@@ -55,7 +59,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 // the election timeout, because followers last heard from a failed leader at slightly different times.
 func (r *Replica) isSticky() bool {
 	e := r.environment
-	return r.leadership != nil || r.following.leader != nil &&
+	return r.leadership != nil || r.following.leader != nil && !r.following.leader.Suspected &&
 		(e.Now-r.following.contactAt < e.ElectionTimeout*8/10 || e.Now < e.ResumeAt)
 }
 
@@ -69,7 +73,10 @@ func (r *Replica) obligeCampaign() {
 	if !r.canServe() {
 		delay += r.environment.GetHeartbeatInterval()
 	}
-	r.following.leader, r.timer.deadline = nil, min(r.timer.deadline, r.environment.Now+delay)
+	if !r.isLeaderSuspected() {
+		r.following.leader = nil
+	}
+	r.timer.deadline = min(r.timer.deadline, r.environment.Now+delay)
 }
 
 // yieldTo postpones the replica's own campaign after it has granted a pre-vote. It yields once per campaign, so that

@@ -51,6 +51,12 @@ type Result struct {
 // Listener is told once that a request has ended. It must not block.
 type Listener interface{ HandleDone() }
 
+// Quota counts the bytes of requests.
+type Quota interface {
+	// Release is called once, when the request has its result.
+	Release(*Request)
+}
+
 // Request is one call. Its exported fields are immutable once it is submitted.
 type Request struct {
 	Data []byte
@@ -61,6 +67,7 @@ type Request struct {
 	StartedAt time.Duration
 	// Batch, if set, lists requests that are appended together or not at all. Only the first is submitted.
 	Batch     *[]*Request
+	Quota     Quota // or nil
 	Kind      Kind
 	EntryKind wire.EntryKind
 
@@ -69,7 +76,6 @@ type Request struct {
 	// possibleAppends counts the attempts that were made and not explicitly rejected.
 	possibleAppends int32
 	result          Result
-	account         *Account
 	doneChannel     chan struct{}
 	listener        Listener
 	slot            *atomic.Pointer[Request] // see PublishUntilDone
@@ -80,8 +86,6 @@ const overheadBytes = 256
 
 // GetSize returns the number of bytes that a request with data is charged.
 func GetSize(data []byte) int { return len(data) + overheadBytes }
-
-func (r *Request) getSize() int64 { return int64(GetSize(r.Data)) }
 
 // HasDeadline reports whether the request ends within two election timeouts.
 func (r *Request) HasDeadline() bool {
@@ -176,8 +180,8 @@ func (r *Request) Abort(cause error) {
 }
 
 func (r *Request) finishAndUnlock() {
-	if r.account != nil {
-		r.account.release(r)
+	if r.Quota != nil {
+		r.Quota.Release(r)
 	}
 	if r.slot != nil {
 		r.slot.Store(nil)

@@ -43,13 +43,13 @@ type countingListener struct{ atomic.Int64 }
 
 func (l *countingListener) HandleDone() { l.Add(1) }
 
+func (l *countingListener) Release(*Request) { l.Add(1) }
+
 func TestRacingEndsGiveOneTrueResult(t *testing.T) {
-	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
 	for range 5000 {
 		r, listener, isAppended := &Request{Data: []byte("data")}, &countingListener{}, false
-		if !account.Charge(r, false) {
-			t.Fatal("an empty account refuses a request")
-		}
+		quota := &countingListener{}
+		r.Quota = quota
 		var racers sync.WaitGroup
 		racers.Go(func() {
 			if isAppended = r.BeginAttempt(); isAppended {
@@ -61,7 +61,8 @@ func TestRacingEndsGiveOneTrueResult(t *testing.T) {
 		racers.Go(func() { r.SetListener(listener) })
 		racers.Go(func() { <-r.GetDoneChannel() })
 		racers.Wait()
-		if result := r.GetResult(); (result.Outcome == NotLeader) == isAppended || listener.Load() != 1 {
+		if result := r.GetResult(); (result.Outcome == NotLeader) == isAppended || listener.Load() != 1 ||
+			quota.Load() != 1 {
 			t.Fatalf("result is %+v, isAppended is %t, and the listener ran %d times", result, isAppended, listener.Load())
 		}
 	}
@@ -85,53 +86,5 @@ func TestBatchIsAttemptedOrAbortedAsAWhole(t *testing.T) {
 				t.Fatalf("outcome of member %d is %d, but isAppended is %t", i, outcome, isAppended)
 			}
 		}
-	}
-}
-
-func TestAccountRefusesBeyondItsShareUntilRequestsEnd(t *testing.T) {
-	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
-	fillAccount := func() (charged []*Request) {
-		for {
-			r := &Request{Data: make([]byte, 1000)}
-			if !account.Charge(r, false) {
-				r.Abort(ErrOverloaded)
-				return charged
-			}
-			charged = append(charged, r)
-		}
-	}
-	first := fillAccount()
-	if size := len(first) * GetSize(first[0].Data); size < 1<<18 || size > 1<<19 {
-		t.Errorf("the account took %d bytes, expected between a quarter and half of the limit", size)
-	}
-	for _, r := range first {
-		r.Abort(ErrTimeout)
-	}
-	if second := fillAccount(); len(second) != len(first) {
-		t.Errorf("the account took %d requests after a release, expected %d", len(second), len(first))
-	}
-}
-
-func TestLedgerCountsOnlyTheBytesOfSuccessfulRequests(t *testing.T) {
-	account := Account{Ledger: &Ledger{LimitBytes: 1 << 20}}
-	succeeding, expiring := &Request{Data: make([]byte, 10)}, &Request{Data: make([]byte, 1000)}
-	account.Charge(succeeding, false)
-	account.Charge(expiring, false)
-	succeeding.Complete(wire.Position{}, nil, nil)
-	expiring.Abort(ErrTimeout)
-	if actual, expected := account.Ledger.SucceededBytes.Load(), uint64(GetSize(succeeding.Data)); actual != expected {
-		t.Errorf("SucceededBytes is %d, expected %d", actual, expected)
-	}
-}
-
-// A request above the limit would otherwise be refused at every retry for as long as its group has other traffic.
-func TestCongestionLimitsTheBacklogAndNotTheSizeOfARequest(t *testing.T) {
-	account, data := Account{Ledger: &Ledger{LimitBytes: 256 << 20}}, make([]byte, 8<<20)
-	account.Ledger.CongestedLimitBytes.Store(4 << 20)
-	if !account.Charge(&Request{}, false) || account.RefuseEarly(data) || !account.Charge(&Request{Data: data}, false) {
-		t.Fatal("a request of 8 MiB was refused behind one empty request")
-	}
-	if !account.RefuseEarly(nil) || account.Charge(&Request{}, false) {
-		t.Error("a request was admitted behind 8 MiB, with a CongestedLimitBytes of 4 MiB")
 	}
 }

@@ -233,17 +233,26 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 	})
 }
 
-// A host that waits for a core has long round trips and writes, but only while its machine is busy.
-func TestHostThatIsShortOfCPUKeepsItsLeaders(t *testing.T) {
-	runScript(t, getBalancedSettings(15), 3, func(s *script) {
-		s.startClients()
+// A host that keeps waiting for a core may lose its groups to better ones, but only once. Where all hosts wait, the
+// suspicion timeout rises instead.
+func TestShortageOfCPUCausesNoElectionStorm(t *testing.T) {
+	variants := map[string][]wire.HostID{"one host": {2}, "all hosts": {1, 2, 3, 4, 5}}
+	runVariants(t, getBalancedSettings(15), 3, variants, func(s *script, hosts []wire.HostID) {
+		s.startProposals(new([]*call), func(*host) bool { return true })
 		s.runFor(5 * electionTimeout)
-		electionCount := s.getElectionCount()
-		for endAt := s.now + 8*electionTimeout; s.now < endAt; {
-			duration := 20*time.Millisecond + s.drawDuration(40*time.Millisecond)
-			s.getHost(2).process.pause(duration)
-			s.runFor(duration + 100*time.Microsecond)
+		endAt, maxElectionCount := s.now+20*electionTimeout, s.getElectionCount()
+		var pauseRepeatedly func(wire.HostID)
+		pauseRepeatedly = func(id wire.HostID) {
+			if duration := 20*time.Millisecond + s.drawDuration(40*time.Millisecond); s.now < endAt {
+				s.getHost(id).process.pause(duration)
+				s.schedule(duration+100*time.Microsecond, func() { pauseRepeatedly(id) })
+			}
 		}
-		s.require(s.getElectionCount() == electionCount, "%d elections", s.getElectionCount()-electionCount)
+		for _, id := range hosts {
+			maxElectionCount += int(s.getStats(id).Leaders.Load())
+			pauseRepeatedly(id)
+		}
+		s.runFor(endAt - s.now)
+		s.require(s.getElectionCount() <= maxElectionCount, "%d elections too many", s.getElectionCount()-maxElectionCount)
 	})
 }

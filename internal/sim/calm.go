@@ -240,10 +240,10 @@ func (p *process) findLeak() string {
 		}
 	}
 	memoryBytes := stats.MemoryBytes.Load() - int64(uncommittedBytes)
-	if requestCount != 0 || memoryBytes != 0 || stats.InflightBytes.Load() != 0 || p.ledger.Bytes.Load() != 0 ||
+	if requestCount != 0 || memoryBytes != 0 || stats.InflightBytes.Load() != 0 || p.quota.Bytes.Load() != 0 ||
 		p.loop.GetAttemptBytes() != 0 || p.loop.CountBackgroundWork() != 0 {
 		return fmt.Sprintf("%d requests, %d entry bytes, %d bytes in flight, %d bytes admitted, %d bytes attempted, "+
-			"%d background tasks", requestCount, memoryBytes, stats.InflightBytes.Load(), p.ledger.Bytes.Load(),
+			"%d background tasks", requestCount, memoryBytes, stats.InflightBytes.Load(), p.quota.Bytes.Load(),
 			p.loop.GetAttemptBytes(), p.loop.CountBackgroundWork())
 	}
 	return ""

@@ -127,7 +127,7 @@ func (r *replica) newProposal(fence uint64) *call {
 }
 
 func (r *replica) submit(c *call) *call {
-	if r.account.Charge(&c.request, false) {
+	if r.handle.Quota.Charge(&c.request, false) {
 		r.process.submit(r, &c.request)
 	} else {
 		c.request.Abort(request.ErrOverloaded)

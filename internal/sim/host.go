@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -42,7 +43,7 @@ type process struct {
 	host     *host
 	loop     *loop.Loop
 	storage  *storage.Storage
-	ledger   request.Ledger
+	quota    admission.HostQuota
 	runner   *agentRunner
 	replicas []*replica // by GroupID; nil while stopped
 	// stoppedGroups holds the groups that the program has stopped, and deletedGroups those that the next step deletes.
@@ -86,7 +87,6 @@ type replica struct {
 	handle  *loop.Group
 	state   *stateMachine
 	machine apply.Machine
-	account request.Account
 
 	items      []loop.ApplyItem
 	stuckUntil time.Duration
@@ -148,14 +148,14 @@ func (h *host) start() {
 		host: h, storage: store, replicas: make([]*replica, s.groupCount+1),
 		stoppedGroups: map[wire.GroupID]bool{}, storedLogs: make([]storedLog, s.groupCount+1),
 		echoes: make([]wire.Watermark, s.hostCount), receivedAt: make([]time.Duration, s.hostCount),
-		ledger: request.Ledger{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
+		quota: admission.HostQuota{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
 	}
-	p.ledger.GroupCount.Store(int64(len(h.groups) - 1))
+	p.quota.GroupCount.Store(int64(len(h.groups) - 1))
 	p.checkIncarnation(stored.State.Incarnation)
 	p.runner = newAgentRunner(p, &stored)
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
-		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(), Ledger: &p.ledger,
+		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
 		GroupsPerTick: s.groupsPerTick,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
@@ -206,10 +206,10 @@ func (p *process) startGroup(record *groupRecord) *replica {
 	}
 	r := &replica{
 		process: p, record: record, lineage: record.getLineage(0), handle: loop.NewGroup(record.id, initialVoters),
-		account: request.Account{Ledger: &p.ledger},
 	}
 	r.state = &stateMachine{replica: r}
 	r.handle.Driver = r
+	r.handle.Quota.Host = &p.quota
 	r.machine = apply.Machine{Group: r.handle, StateMachine: r.state, Storage: p.storage, Sink: p}
 	p.replicas[record.id] = r
 	delete(p.stoppedGroups, record.id)

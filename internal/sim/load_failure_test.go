@@ -55,9 +55,11 @@ func TestF02_ProposalAtEveryPointOfAStepDown(t *testing.T) {
 	}, func(s *script, stepDown func(*script)) {
 		r := s.getReplica(1)
 		term, stepCount := r.servingTerm, uint64(0)
+		s.openWindow(1, 3000)
+		commit := s.group.getCommit()
 		r.stuckUntil = s.now + time.Hour
 		queued := s.proposeMany(1, 10000)
-		s.waitUntil(electionTimeout, "5,000 commits", func() bool { return s.group.getCommit() > 5000 })
+		s.waitUntil(electionTimeout, "5,000 commits", func() bool { return s.group.getCommit() > commit+5000 })
 		stepDown(s)
 		var racing []*call
 		s.waitUntil(2*electionTimeout, "the successor", func() bool {
@@ -79,6 +81,7 @@ func TestF02_ProposalAtEveryPointOfAStepDown(t *testing.T) {
 func TestF03_WriteFailsWithAppendsInFlight(t *testing.T) {
 	variants := map[string]bool{"same entries": true, "different entries": false}
 	runVariants(t, getScriptSettings(5), 5, variants, func(s *script, isSame bool) {
+		s.openWindow(1, 10)
 		term, first := s.getRaft(1).GetTerm(), s.getLastIndex(1)+1
 		s.getHost(1).stallDisk(time.Hour)
 		appends := s.holdFrames(func(m message) bool { return m.sender == 1 && m.Kind == wire.KindAppend })

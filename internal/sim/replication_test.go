@@ -110,12 +110,14 @@ func TestF11_TermChangesWhileProposalsArrive(t *testing.T) {
 func TestF12_StaleWriteCompletion(t *testing.T) {
 	runScript(t, getScriptSettings(5), 12, func(s *script) {
 		term, index := s.getRaft(1).GetTerm(), s.getLastIndex(1)+1
+		votes := s.holdFrames(func(m message) bool { return m.Kind == wire.KindVoteRequest })
 		s.partition(hostIDs{1, 5}, hostIDs{2, 3, 4})
 		s.runFor(electionTimeout / 2)
 		s.getHost(5).stallDisk(time.Hour)
 		s.getReplica(1).propose(term)
 		s.waitUntil(electionTimeout, "A on host 5", func() bool { return s.getLastIndex(5) == index })
 		s.partition(hostIDs{1}, hostIDs{2, 3, 4, 5})
+		votes.stop()
 		lost := s.holdFrames(func(m message) bool {
 			return m.Kind == wire.KindAppend && m.receiver != 5 || m.Kind == wire.KindVoteRequest && m.sender == 5
 		})
@@ -305,7 +307,6 @@ func TestFencedProposalInTheLastStepOfATermIsNotForwarded(t *testing.T) {
 // Host 1 learns of the next term from the successor's entries, and forwards until its window is full.
 func TestFencedProposalBehindAFullWindowEndsWithItsTerm(t *testing.T) {
 	settings := getScriptSettings(3)
-	settings.limits.AttemptWindowBytes = 0
 	runScript(t, settings, 5, func(s *script) {
 		r := s.getReplica(1)
 		lost := s.holdFrames(func(m message) bool {

@@ -279,3 +279,8 @@ func (s *script) deliverFrames(frames ...heldFrame) {
 func (h *hold) getFramesTo(receiver wire.HostID) []heldFrame {
 	return slices.DeleteFunc(slices.Clone(h.frames), func(f heldFrame) bool { return f.receiver != receiver })
 }
+
+// openWindow commits a burst through host, so that its admission window has room for the next one.
+func (s *script) openWindow(host wire.HostID, count int) {
+	s.waitForSuccess(s.proposeMany(host, count)...)
+}

@@ -108,8 +108,7 @@ func drawSettings(random *rand.Rand) settings {
 				LinkWindowBytes: pick(random, 500, 3000, 100000), FrameBytes: pick(random, 100, 100000),
 				MemoryBytes: pick(random, 8000, 30000, 1<<20),
 			},
-			AttemptWindowBytes: pick(random, 0, 3000, 1<<20, 1<<20),
-			BatchBytes:         pick(random, 1, 100000), ChunkBytes: pick(random, 400, 1000, 10000),
+			BatchBytes: pick(random, 1, 100000), ChunkBytes: pick(random, 400, 1000, 10000),
 			SnapshotLogBytes: s.limits.SnapshotLogBytes, RetainedLogBytes: pick(random, 5000, 100000),
 		}
 	}

@@ -20,6 +20,7 @@ func getSnapshotSettings() settings {
 // arrives a second time.
 func TestF24_SnapshotOverAConflictingLog(t *testing.T) {
 	runScript(t, getSnapshotSettings(), 5, func(s *script) {
+		s.openWindow(1, 30)
 		s.getHost(1).isolate(time.Hour)
 		s.proposeMany(1, 100)
 		leader := s.waitForLeader(2*electionTimeout, s.getRaft(1).GetTerm()).getHostID()

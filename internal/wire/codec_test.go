@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"runtime/metrics"
 	"testing"
+	"time"
 )
 
 type encodable interface{ AppendTo(buffer []byte) []byte }
@@ -46,7 +47,11 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 	case reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)
 	case reflect.Int64:
-		value.SetInt(random.Int64())
+		value.SetInt(int64(random.Int32()) * int64(time.Microsecond))
+	case reflect.Int:
+		value.SetInt(int64(random.Int32()))
+	case reflect.Int8:
+		value.SetInt(-random.Int64N(int64(1 - PriorityIneligible)))
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(random, value.Elem())

@@ -16,21 +16,20 @@ type FrameInfo struct {
 	// Watermark is the sender's own. It is zero until the sender has checked the recipient's Echo.
 	Watermark Watermark
 	// Echo is the latest watermark that the sender holds for the recipient.
-	Echo        Watermark
-	AppVersion  uint64
-	LeaderCount uint64
+	Echo       Watermark
+	AppVersion uint64
 	// Heartbeat marks a frame that completes the list of the groups that the sender leads and the recipient is in.
 	Heartbeat bool
 	// RoundSteps is how far before Sequence that list began.
 	RoundSteps uint64
-	// Hello asks for a frame in reply.
+	// Hello asks for a frame in reply, on the same lane.
 	Hello bool
-	// Unavailable says that the sender is draining or has a faulty disk, and must not be given leadership.
-	Unavailable bool
+	// Suspects says that the sender gets no answer from the recipient on the data lane.
+	Suspects bool
 	// DiskFull says that the sender has no disk space for commands, but can store other entries.
 	DiskFull bool
-	// Timing is zero in all but one frame of a heartbeat interval.
-	Timing Timing
+	Report   HostReport
+	Timing   Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.
@@ -38,10 +37,10 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame := AppendUvarint(AppendFixed64(messages, info.Boot), info.Sequence)
 	frame = info.Catalog.appendTo(AppendUvarint(frame, info.Incarnation))
 	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
-	frame = AppendUvarint(AppendUvarint(frame, info.AppVersion), info.LeaderCount)
+	frame = AppendUvarint(frame, info.AppVersion)
 	frame = AppendUvarint(frame, info.RoundSteps)
-	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Unavailable)
-	frame = info.Timing.appendTo(AppendBool(frame, info.DiskFull))
+	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Suspects)
+	frame = info.Timing.appendTo(info.Report.appendTo(AppendBool(frame, info.DiskFull)))
 	return append(frame, byte(len(frame)-len(messages)))
 }
 
@@ -57,9 +56,9 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
 		Incarnation: d.ReadUvarint(), Catalog: decodeCatalogStamp(&d),
 		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
-		AppVersion: d.ReadUvarint(), LeaderCount: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
-		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Unavailable: d.ReadBool(), DiskFull: d.ReadBool(),
-		Timing: decodeTiming(&d),
+		AppVersion: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
+		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Suspects: d.ReadBool(), DiskFull: d.ReadBool(),
+		Report: decodeHostReport(&d), Timing: decodeTiming(&d),
 	}
 	return info, frame[:start], d.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 )
 
 type encodedMessage struct {
@@ -53,7 +54,9 @@ func TestLargestFrameInfo(t *testing.T) {
 	watermark := Watermark{Generation: largest, Boot: largest, Sequence: largest}
 	expected := FrameInfo{
 		Boot: largest, Sequence: largest, Watermark: watermark, Echo: watermark, AppVersion: largest,
-		LeaderCount: largest,
+		Incarnation: largest, Catalog: CatalogStamp{Lineage: largest, Epoch: largest}, RoundSteps: largest,
+		Timing: Timing{SentAt: largest, Echo: largest, Held: largest},
+		Report: HostReport{Priority: PriorityIneligible, Load: 1<<31 - 1, RoundTrip: 30 * time.Minute, WriteTime: 30 * time.Minute},
 	}
 	if info, messages, err := SplitFrame(FinishFrame(nil, &expected)); err != nil || info != expected ||
 		len(messages) > 0 {

@@ -1,31 +1,59 @@
 package wire
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// Timing lets two hosts measure their round trip without synchronized clocks, and compare their delays.
+// Timing lets two hosts measure the round trip of one lane without synchronized clocks. All its values are
+// microseconds.
 type Timing struct {
 	// SentAt is the sender's monotonic time.
-	SentAt time.Duration
-	// EchoAt is the recipient's latest SentAt plus the time since it arrived, or zero.
-	EchoAt time.Duration
-	// Delay is the sender's median round trip to its peers plus the duration of its log writes.
-	Delay time.Duration
-	// Slow says that the sender's Delay is far above its peers', so that it should not lead.
-	Slow bool
+	SentAt uint64
+	// Echo is the latest SentAt that the sender has received on this lane, or zero, and Held the time since it arrived.
+	Echo, Held uint64
 }
 
 func (t *Timing) appendTo(buffer []byte) []byte {
-	if *t == (Timing{}) {
-		return AppendBool(buffer, false)
-	}
-	buffer = AppendUvarint(AppendBool(buffer, true), uint64(t.SentAt))
-	return AppendBool(AppendUvarint(AppendUvarint(buffer, uint64(t.EchoAt)), uint64(t.Delay)), t.Slow)
+	return AppendUvarint(AppendUvarint(AppendUvarint(buffer, t.SentAt), t.Echo), t.Held)
 }
 
-func decodeTiming(d *Decoder) (t Timing) {
-	if d.ReadBool() {
-		t.SentAt, t.EchoAt = time.Duration(d.ReadUvarint()), time.Duration(d.ReadUvarint())
-		t.Delay, t.Slow = time.Duration(d.ReadUvarint()), d.ReadBool()
+func decodeTiming(d *Decoder) Timing {
+	return Timing{SentAt: d.ReadUvarint(), Echo: d.ReadUvarint(), Held: d.ReadUvarint()}
+}
+
+// Priority says how good a choice of leader a host or a replica is. It never affects a vote.
+type Priority int8
+
+// The priorities, from the best to the worst.
+const (
+	PriorityNormal     Priority = -iota
+	PriorityRecovering          // has failed recently: keeps its groups, but is given none while there is a better host
+	PrioritySlow                // hands its groups to any better host
+	PriorityIneligible          // hands its groups over, and leads only if no other replica can
+)
+
+// HostReport is what a host tells its peers for the choice of leaders.
+type HostReport struct {
+	Priority Priority
+	// Load is the total weight of the groups that the host leads.
+	Load int
+	// RoundTrip is the host's mean round trip to a majority, and WriteTime the mean duration of its log writes.
+	RoundTrip, WriteTime time.Duration
+}
+
+func (r *HostReport) appendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(append(buffer, byte(-r.Priority)), uint64(r.Load))
+	return AppendUvarint(AppendUvarint(buffer, uint64(r.RoundTrip.Microseconds())), uint64(r.WriteTime.Microseconds()))
+}
+
+func decodeHostReport(d *Decoder) HostReport {
+	return HostReport{
+		Priority: -Priority(min(d.ReadUint8(), byte(-PriorityIneligible))), Load: int(min(d.ReadUvarint(), math.MaxInt32)),
+		RoundTrip: decodeMicroseconds(d), WriteTime: decodeMicroseconds(d),
 	}
-	return t
+}
+
+func decodeMicroseconds(d *Decoder) time.Duration {
+	return time.Duration(min(d.ReadUvarint(), math.MaxInt32)) * time.Microsecond
 }

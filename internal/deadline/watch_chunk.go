@@ -1,4 +1,4 @@
-package engine
+package deadline
 
 import (
 	"sync/atomic"

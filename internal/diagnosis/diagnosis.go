@@ -1,5 +1,5 @@
-// Package health derives a replica's lag and its unreachable members from its status, for packages admin and metrics.
-package health
+// Package diagnosis derives a replica's lag and its unreachable members from its status, for packages admin and metrics.
+package diagnosis
 
 import (
 	"slices"

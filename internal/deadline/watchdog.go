@@ -1,28 +1,21 @@
-package engine
+package deadline
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
-// watchdog enforces the calls' deadline outside the loop. The loop ends calls only in housekeeping, and only those
+// Watchdog enforces the calls' deadline outside the loop. The loop ends calls only in housekeeping, and only those
 // that it has taken from the inbox; on a host that gets a tenth of a core, one step can outlast an election timeout.
 // See journal/fleet-starvation.md.
 //
 // A check's own work allocates nothing, and chunks are allocated outside the mutex: a goroutine that allocates during a
 // garbage collection can be parked for tens of milliseconds. See journal/deadline-allocation.md.
-type watchdog struct {
+type Watchdog struct {
 	electionTimeout time.Duration
 	getTime         func() time.Duration
-	// loopRanAt is the time at which the loop last took its input.
-	loopRanAt atomic.Int64
-	// ledger, if set, is limited to minCongestedBytes while the loop is too late to do that itself.
-	ledger            *request.Ledger
-	minCongestedBytes int64
 
 	mutex sync.Mutex
 	// chunks holds the calls since the last check. freeCount is the number of unused slots in the last chunk.
@@ -51,17 +44,13 @@ func (d *checkDelays) addDelay(delay time.Duration) {
 	d.highest = max(d.highest*63/64, delay)
 }
 
-// getCallTimeout leaves four times the watchdog's recent delay until the bound of two election timeouts, and at least
-// three tenths of one, for a first delay.
-func (w *watchdog) getCallTimeout(isLoopLate bool) time.Duration {
-	safeTimeout := 2*w.electionTimeout - w.getCheckInterval() - max(4*w.delays.repeated, w.electionTimeout*3/10)
-	return min(loop.GetCallTimeout(w.electionTimeout, isLoopLate), max(safeTimeout, w.electionTimeout*7/10))
+// NewWatchdog returns a watchdog that reads the monotonic time from getTime.
+func NewWatchdog(electionTimeout time.Duration, getTime func() time.Duration) *Watchdog {
+	return &Watchdog{electionTimeout: electionTimeout, getTime: getTime}
 }
 
-func (w *watchdog) getCheckInterval() time.Duration { return w.electionTimeout / 10 }
-
-// watchCall adds call, with the rest of its batch.
-func (w *watchdog) watchCall(call *request.Request) {
+// WatchCall adds call, with the rest of its batch.
+func (w *Watchdog) WatchCall(call *request.Request) {
 	if !call.HasDeadline() {
 		return
 	}
@@ -83,32 +72,25 @@ func (w *watchdog) watchCall(call *request.Request) {
 		w.freeCount--
 	}
 	if w.timer == nil {
-		w.timer = time.AfterFunc(w.getCheckInterval(), w.checkCalls)
+		w.timer = time.AfterFunc(GetCheckInterval(w.electionTimeout), w.checkCalls)
 	}
 }
 
 // checkCalls ends the overdue calls, and schedules the next check if any call is in progress.
-func (w *watchdog) checkCalls() {
+func (w *Watchdog) checkCalls() {
 	w.mutex.Lock()
 	chunks := w.chunks
 	w.chunks, w.freeCount = chunkList{}, 0
 	w.mutex.Unlock()
 
-	now := w.getTime()
-	isLoopLate := now-time.Duration(w.loopRanAt.Load()) > 2*w.getCheckInterval()
-	// A pause of the process makes the loop late at one check only.
-	if isLoopLate && w.wasLoopLate && w.ledger != nil {
-		w.ledger.CongestedLimitBytes.CompareAndSwap(0, w.minCongestedBytes)
-	}
-	w.wasLoopLate = isLoopLate
-	expiredBefore := now - w.getCallTimeout(isLoopLate)
+	expiredBefore := w.getTime() - GetTimeout(w.electionTimeout, w.delays.repeated)
 	var remaining chunkList
 	remaining.expireAndTake(&w.watched, expiredBefore)
 	remaining.expireAndTake(&chunks, expiredBefore)
 	w.watched = remaining
 	endedAt := w.getTime()
 	if w.delays.previousCheckAt != 0 {
-		w.delays.addDelay(endedAt - w.delays.previousCheckAt - w.getCheckInterval())
+		w.delays.addDelay(endedAt - w.delays.previousCheckAt - GetCheckInterval(w.electionTimeout))
 	}
 	w.delays.previousCheckAt = endedAt
 
@@ -117,6 +99,6 @@ func (w *watchdog) checkCalls() {
 	if w.watched.first == nil && w.chunks.first == nil {
 		w.timer, w.wasLoopLate, w.delays = nil, false, checkDelays{}
 	} else {
-		w.timer.Reset(w.getCheckInterval())
+		w.timer.Reset(GetCheckInterval(w.electionTimeout))
 	}
 }

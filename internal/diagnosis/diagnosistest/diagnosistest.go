@@ -1,5 +1,5 @@
-// Package healthtest provides the cluster on which packages admin and metrics are tested.
-package healthtest
+// Package diagnosistest provides the cluster on which packages admin and metrics are tested.
+package diagnosistest
 
 import (
 	"bytes"

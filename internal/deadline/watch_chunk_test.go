@@ -1,4 +1,4 @@
-package engine
+package deadline
 
 import (
 	"sync"
@@ -22,10 +22,10 @@ func (l *orderListener) HandleDone() {
 	l.remaining.Done()
 }
 
-// watchCall releases its lock to allocate chunks, so other callers and checks change freeCount meanwhile. Each call is
+// WatchCall releases its lock to allocate chunks, so other callers and checks change freeCount meanwhile. Each call is
 // overdue at once. Its batch has been attempted, so the end of the first call does not end the others.
 func TestConcurrentBatchesEndCompletelyAndInOrder(t *testing.T) {
-	w := watchdog{electionTimeout: 100 * time.Microsecond, getTime: func() time.Duration { return time.Hour }}
+	w := Watchdog{electionTimeout: 100 * time.Microsecond, getTime: func() time.Duration { return time.Hour }}
 	var remaining sync.WaitGroup
 	for range 8 {
 		remaining.Go(func() {
@@ -38,7 +38,7 @@ func TestConcurrentBatchesEndCompletelyAndInOrder(t *testing.T) {
 				}
 				batch[0].Batch = &batch
 				batch[0].BeginAttempt()
-				w.watchCall(batch[0])
+				w.WatchCall(batch[0])
 			}
 		})
 	}

@@ -1,0 +1,105 @@
+// Package admission decides which calls enter a host.
+//
+// One controller, Window, limits each group's proposals between their dispatch and their Apply to what the group
+// finishes within a target latency, whichever stage is slowest. Further proposals wait in order. While they keep
+// waiting, the window also limits the group's Quota, so that callers are refused before anything is allocated for them.
+// No limit depends on refusals, so refusals and retries cannot sustain each other. See journal/admission.md.
+package admission
+
+import (
+	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/budget"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// HostQuota counts the bytes of a host's calls that have no result yet. Any goroutine may use it.
+type HostQuota struct {
+	LimitBytes        int
+	GroupCount, Bytes atomic.Int64
+	// LimitedGroupCount is the number of groups that admit less than their share of LimitBytes.
+	LimitedGroupCount atomic.Int64
+	Refusals          atomic.Uint64
+	// Outcomes counts the proposals that have ended after their admission, or were refused it, by request.Outcome.
+	Outcomes [request.Committed + 1]atomic.Uint64
+}
+
+// GroupQuota is one group's part of a HostQuota. Any goroutine may use it.
+type GroupQuota struct {
+	Host *HostQuota
+	// bytes includes fencedBytes. limitBytes, unless it is zero, limits each of the two.
+	bytes, fencedBytes, limitBytes atomic.Int64
+}
+
+// SetLimit limits the bytes of the group's calls, or lifts the limit if limitBytes is zero. Only the loop calls it.
+func (q *GroupQuota) SetLimit(limitBytes int) {
+	previous := q.limitBytes.Load()
+	if previous == int64(limitBytes) || q.Host == nil {
+		return
+	}
+	q.limitBytes.Store(int64(limitBytes))
+	if previous == 0 {
+		q.Host.LimitedGroupCount.Add(1)
+	} else if limitBytes == 0 {
+		q.Host.LimitedGroupCount.Add(-1)
+	}
+}
+
+// Charge counts a call that has not been submitted, until it ends. It reports false, and charges nothing, if the group
+// has no room. isBatchTail marks the members of a batch after the first, which the first has passed SetLimit for.
+func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
+	size := request.GetSize(call.Data)
+	isLimited := call.Kind == request.KindPropose && !isBatchTail && q.isAtLimit(call.Fence != 0)
+	totalBytes, groupBytes := q.addBytes(call, size)
+	if isLimited || !budget.Fits(q.Host.LimitBytes, int(q.Host.GroupCount.Load()), totalBytes-size, groupBytes-size, size) {
+		q.addBytes(call, -size)
+		q.countRefusal(call.Kind)
+		return false
+	}
+	call.Quota = q
+	return true
+}
+
+// RefuseEarly reports whether an unfenced proposal of data is refused, before anything has been allocated for it.
+func (q *GroupQuota) RefuseEarly(data []byte) bool {
+	host := q.Host
+	if !q.isAtLimit(false) && budget.Fits(
+		host.LimitBytes, int(host.GroupCount.Load()), int(host.Bytes.Load()), int(q.bytes.Load()), request.GetSize(data),
+	) {
+		return false
+	}
+	q.countRefusal(request.KindPropose)
+	return true
+}
+
+// isAtLimit counts only the backlog, so that a call which is larger than the limit can be admitted too. Fenced calls
+// compete only with each other, because leader jobs must get their work done while clients are being refused.
+func (q *GroupQuota) isAtLimit(isFenced bool) bool {
+	limit := q.limitBytes.Load()
+	if isFenced {
+		return limit != 0 && q.fencedBytes.Load() >= max(limit, initialWindowBytes)
+	}
+	return limit != 0 && q.bytes.Load() >= limit
+}
+
+func (q *GroupQuota) addBytes(call *request.Request, size int) (totalBytes, groupBytes int) {
+	if call.Fence != 0 {
+		q.fencedBytes.Add(int64(size))
+	}
+	return int(q.Host.Bytes.Add(int64(size))), int(q.bytes.Add(int64(size)))
+}
+
+func (q *GroupQuota) countRefusal(kind request.Kind) {
+	q.Host.Refusals.Add(1)
+	if kind == request.KindPropose {
+		q.Host.Outcomes[request.NotLeader].Add(1)
+	}
+}
+
+// Release implements request.Quota.
+func (q *GroupQuota) Release(call *request.Request) {
+	q.addBytes(call, -request.GetSize(call.Data))
+	if call.Kind == request.KindPropose {
+		q.Host.Outcomes[call.GetResult().Outcome].Add(1)
+	}
+}

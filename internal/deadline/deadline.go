@@ -1,0 +1,17 @@
+// Package deadline ends every call early enough for it to return within two election timeouts.
+package deadline
+
+import "time"
+
+// minSchedulingMargin is an ordinary scheduling delay. It matters only at short election timeouts.
+const minSchedulingMargin = 50 * time.Millisecond
+
+// GetCheckInterval returns the time between two checks of the calls in progress.
+func GetCheckInterval(electionTimeout time.Duration) time.Duration { return electionTimeout / 10 }
+
+// GetTimeout returns the age from which a check ends a call. lateness is by how much recent checks were late. What
+// remains of two election timeouts is the margin for the next check and for waking the caller.
+func GetTimeout(electionTimeout, lateness time.Duration) time.Duration {
+	margin := max(electionTimeout*3/10, min(minSchedulingMargin, electionTimeout/2), 4*lateness)
+	return max(2*electionTimeout-GetCheckInterval(electionTimeout)-margin, electionTimeout*7/10)
+}

@@ -1,0 +1,77 @@
+package health
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Link measures the connection to one run of a peer. The zero value is ready for use.
+type Link struct {
+	// Report is the peer's latest.
+	Report wire.HostReport
+	// The bulk lane is not measured.
+	lanes  [wire.LaneBulk]lane
+	period summary // of the round trips in the last period
+	// roundTrip is the base of the control lane, on which nothing queues.
+	roundTrip time.Duration
+	suspicion
+}
+
+// lane is the exchange of wire.Timing on one lane.
+type lane struct {
+	peerSentAt, echo uint64
+	receivedAt       time.Duration // when peerSentAt arrived
+	roundTrips       durations
+}
+
+func convertToMicroseconds(duration time.Duration) uint64 {
+	return uint64(max(duration, 0) / time.Microsecond)
+}
+
+// GetRoundTrip returns the link's round trip without a queue.
+func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
+
+// Stamp returns the Timing of a frame that leaves at now.
+func (l *Link) Stamp(now time.Duration, laneIndex wire.Lane) wire.Timing {
+	if laneIndex == wire.LaneBulk {
+		return wire.Timing{}
+	}
+	ln := &l.lanes[laneIndex]
+	timing := wire.Timing{SentAt: convertToMicroseconds(now), Echo: ln.peerSentAt}
+	if ln.peerSentAt != 0 {
+		timing.Held = convertToMicroseconds(now - ln.receivedAt)
+	}
+	return timing
+}
+
+// Observe processes the Timing of a frame. receivedAt precedes its wait for the loop, so that a round trip includes
+// neither host's backlog. It reports whether the frame answers one that had no answer.
+func (l *Link) Observe(receivedAt time.Duration, laneIndex wire.Lane, timing wire.Timing) (isAnswer bool) {
+	if laneIndex == wire.LaneBulk {
+		return false
+	}
+	ln := &l.lanes[laneIndex]
+	if timing.SentAt > ln.peerSentAt {
+		ln.peerSentAt = timing.SentAt
+		ln.receivedAt = receivedAt
+	}
+	arrival := convertToMicroseconds(receivedAt)
+	if timing.Echo <= ln.echo || timing.Echo > arrival || timing.Held > arrival {
+		return false
+	}
+	ln.echo = timing.Echo
+	ln.roundTrips.add(max(time.Duration(arrival-timing.Echo)-time.Duration(timing.Held), 0) * time.Microsecond)
+	return true
+}
+
+// endPeriod prefers the data lane, because loss and a lack of bandwidth hardly delay the little that the other carries.
+func (l *Link) endPeriod(now, elapsed time.Duration) {
+	control, data := &l.lanes[wire.LaneControl].roundTrips, &l.lanes[wire.LaneData].roundTrips
+	l.period = control.summarize(0)
+	l.roundTrip = control.base
+	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
+		l.period = period
+	}
+	l.peakSilence -= time.Duration(float64(l.peakSilence) * min(1, float64(elapsed)/float64(silenceMemory)))
+}

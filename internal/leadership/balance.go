@@ -1,0 +1,84 @@
+package leadership
+
+import "time"
+
+// IdleWeight is the weight of a group without entries. Each entry a second adds one, so that idle groups are balanced
+// by their number and busy ones by their traffic.
+const IdleWeight = 100
+
+// Meter measures the weight of one group.
+type Meter struct {
+	commit     uint64
+	measuredAt time.Duration
+	rate       float64 // entries a second
+}
+
+// Update records the commit index at now, and returns the group's weight. It averages over ten election timeouts.
+func (m *Meter) Update(now, electionTimeout time.Duration, commit uint64) (weight int) {
+	if m.measuredAt != 0 && commit >= m.commit {
+		period := 10 * electionTimeout.Seconds()
+		m.rate = (m.rate*period + float64(commit-m.commit)) / (period + (now - m.measuredAt).Seconds())
+	}
+	m.commit = commit
+	m.measuredAt = now
+	return IdleWeight + int(m.rate)
+}
+
+// Balancer plans the transfers of one host.
+type Balancer struct {
+	// changedAt is when hostCount last changed, or highestLoad by a whole group.
+	hostCount, highestLoad int
+	changedAt              time.Duration
+}
+
+// Plan limits the transfers of one tick.
+type Plan struct {
+	load int // of this host, after the transfers so far
+	// budget is the load that may still move, and maxRecipientLoad the load that a recipient may reach.
+	budget, maxRecipientLoad int
+	// tolerance is the difference in load that is taken for noise.
+	tolerance int
+}
+
+// MakePlan returns the plan of a host that leads groupCount groups with load. peerLoads holds the loads of the peers
+// that can take groups.
+//
+// The budget is a sixteenth of the gap to the least loaded peer, so that hosts which act at the same time do not
+// overshoot. While the most loaded host may still hand over, no transfer takes either side past the mean, because a
+// second one would have to undo it.
+func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load int, peerLoads []int) Plan {
+	lowest, highest, total := load, load, load
+	for _, peerLoad := range peerLoads {
+		lowest = min(lowest, peerLoad)
+		highest = max(highest, peerLoad)
+		total += peerLoad
+	}
+	hostCount, tolerance := 1+len(peerLoads), max(load-groupCount*IdleWeight, 0)/4
+	if hostCount != b.hostCount || max(highest-b.highestLoad, b.highestLoad-highest) >= IdleWeight+tolerance {
+		*b = Balancer{hostCount: hostCount, highestLoad: highest, changedAt: now}
+	}
+	gap := load - lowest
+	plan := Plan{load: load, budget: (1 + gap/16/IdleWeight) * IdleWeight, maxRecipientLoad: load, tolerance: tolerance}
+	if gap < 2*IdleWeight+tolerance {
+		plan.budget = 0
+	} else if now-b.changedAt < electionTimeout {
+		// The mean is rounded up to a whole group, because no host counts a transfer in progress.
+		plan.maxRecipientLoad = (total + hostCount*IdleWeight - 1) / (hostCount * IdleWeight) * IdleWeight
+		plan.budget = min(plan.budget, load-plan.maxRecipientLoad)
+	}
+	return plan
+}
+
+// HasBudget reports whether another group may move.
+func (p *Plan) HasBudget() bool { return p.budget > 0 }
+
+// Take reports whether a group with weight is to move to a host with recipientLoad, and counts it if so. The recipient
+// must not end up with more load than this host, so no group moves back.
+func (p *Plan) Take(weight, recipientLoad int) bool {
+	if recipientLoad+weight > min(p.maxRecipientLoad, p.load-weight-p.tolerance) {
+		return false
+	}
+	p.load -= weight
+	p.budget -= weight
+	return true
+}

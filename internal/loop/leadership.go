@@ -1,0 +1,94 @@
+package loop
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// tickLeadership takes the health sample, and derives the host's priority from it.
+func (l *Loop) tickLeadership() {
+	e := &l.environment
+	l.activeLinks = l.activeLinks[:0]
+	for _, p := range l.peers {
+		if l.isActive(p, 3*e.ElectionTimeout) {
+			l.activeLinks = append(l.activeLinks, &p.health)
+		}
+	}
+	var writeAge time.Duration
+	if l.disk.isWriting {
+		writeAge = e.Now - l.disk.startedAt
+	}
+	sample := l.monitor.TakeSample(e.Now, time.Duration(l.stats.BusyNanoseconds.Load()), writeAge, l.activeLinks)
+	e.RetryInterval = sample.SuspicionTimeout/4 + 2*sample.RoundTrip
+	l.standing.Update(e.Now, sample)
+	l.updatePriority()
+}
+
+// isActive reports whether p has shared a group with this host, and has sent a frame, within timeout.
+func (l *Loop) isActive(p *peer, timeout time.Duration) bool {
+	now := l.environment.Now
+	return p.link.SharedAt != 0 && p.contactAt != 0 && now-min(p.link.SharedAt, p.contactAt) <= timeout && !p.link.Down
+}
+
+// updatePriority passes a change of the host's priority to its replicas and its peers.
+func (l *Loop) updatePriority() {
+	e := &l.environment
+	priority, reason := l.standing.GetPriority(e.Now)
+	if priority == e.Priority {
+		return
+	}
+	e.Priority = priority
+	notice := Notice{Level: slog.LevelInfo, Message: "this host's priority as a leader has changed: " + reason}
+	if sample := l.monitor.GetSample(); priority == wire.PrioritySlow {
+		notice.Level = slog.LevelWarn
+		notice.Err = fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer",
+			sample.Delay, sample.PeerDelay)
+	}
+	l.notify(notice)
+	for _, r := range l.running {
+		if r.raft.IsLeader() && priority <= wire.PrioritySlow {
+			r.raft.YieldToBetterHost()
+			l.markDirty(r)
+		}
+	}
+	for _, p := range l.peers {
+		if p.link.SharedAt != 0 && !p.link.Down {
+			l.requestFrame(p, wire.LaneControl)
+		}
+	}
+}
+
+// rebalance offers a few leaderships to hosts that have less load.
+func (l *Loop) rebalance() {
+	e := &l.environment
+	if l.config.DisableBalancing || e.Priority <= wire.PrioritySlow || e.LeaderCount == 0 {
+		return
+	}
+	l.peerLoads = l.peerLoads[:0]
+	for _, p := range l.peers {
+		if l.isActive(p, e.ElectionTimeout/2) && p.link.Priority == wire.PriorityNormal {
+			l.peerLoads = append(l.peerLoads, p.link.Load)
+		}
+	}
+	plan := l.balancer.MakePlan(e.Now, e.ElectionTimeout, e.LeaderCount, e.Load, l.peerLoads)
+	start := e.Random.IntN(len(l.running))
+	for i := 0; i < len(l.running) && plan.HasBudget(); i++ {
+		if r := l.running[(start+i)%len(l.running)]; r.raft.OfferLeadership(plan.Take) {
+			l.markDirty(r)
+		}
+	}
+}
+
+// updateWeight measures the load of r. The catalog has none.
+func (l *Loop) updateWeight(r *replica) {
+	if r.id != wire.CatalogGroup {
+		r.raft.SetWeight(r.meter.Update(l.environment.Now, l.environment.ElectionTimeout, r.raft.GetCommit()))
+	}
+	if !r.raft.IsLeader() && !r.raft.CanForward() {
+		r.meter = leadership.Meter{} // catching up is not the group's traffic
+	}
+}

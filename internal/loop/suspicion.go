@@ -1,0 +1,87 @@
+package loop
+
+import (
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// checkLinks sends the probes that are due, and passes new suspicions to the replicas.
+func (l *Loop) checkLinks() {
+	e := &l.environment
+	l.timers.linkCheckAt = raft.Never
+	for _, p := range l.peers {
+		if p.link.Down || p.link.Suspected && e.Now-p.link.SharedAt > e.ElectionTimeout {
+			p.health.EndProbes()
+			l.publishSuspicion(p)
+			continue
+		}
+		if l.monitor.Check(&p.health, e.Now) {
+			p.isHelloDue[wire.LaneData] = true
+			l.requestFrame(p, wire.LaneData)
+		}
+		l.publishSuspicion(p)
+		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.health, e.Now))
+	}
+}
+
+// recordBrokenLink notes that this host suspects p, or p this host. If most of its links have recently been broken, the
+// host itself has been paused or cut off.
+func (l *Loop) recordBrokenLink(p *peer) {
+	e := &l.environment
+	p.brokenAt = e.Now
+	peerCount, brokenCount := 0, 0
+	for _, other := range l.peers {
+		if l.isShared(other.link) {
+			peerCount++
+			if other.link.Suspected || other.brokenAt != 0 && e.Now-other.brokenAt < e.ElectionTimeout/2 {
+				brokenCount++
+			}
+		}
+	}
+	if brokenCount > peerCount/2 {
+		l.recordFailure()
+	}
+}
+
+func (l *Loop) recordFailure() {
+	l.standing.RecordFailure(l.environment.Now)
+	l.updatePriority()
+}
+
+// handleTiming measures the link to p by one of its frames.
+func (l *Loop) handleTiming(p *peer, frame *Frame, timing wire.Timing) {
+	now := l.environment.Now
+	if p.health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing) && frame.Lane == wire.LaneData {
+		l.monitor.RecordAnswer(&p.health, now)
+		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.health, now))
+		l.publishSuspicion(p)
+	}
+}
+
+// publishSuspicion tells the replicas, the peer and the transport if the suspicion of p has begun or ended.
+func (l *Loop) publishSuspicion(p *peer) {
+	link := p.link
+	if link.Suspected == p.health.IsSuspected() {
+		return
+	}
+	link.Suspected = !link.Suspected
+	l.output.Suspicions = append(l.output.Suspicions, Suspicion{Peer: link.Host, IsSuspected: link.Suspected})
+	l.recordBrokenLink(p)
+	if link.Suspected {
+		l.stats.Suspicions.Add(1)
+		l.requestFrame(p, wire.LaneControl)
+	}
+	for _, r := range l.running {
+		if r.raft.HandleSuspicion(link) {
+			l.markDirty(r)
+		}
+	}
+}
+
+// Suspicion says that Peer has stopped answering on the data lane, or answers again.
+type Suspicion struct {
+	Peer        wire.HostID
+	IsSuspected bool
+}
