@@ -96,6 +96,8 @@ type Config struct {
 	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer, and from handing over its
 	// groups when its links or its disk are much slower than its peers'.
 	DisableLeaderBalancing bool
+	// DisableRelays keeps this host from routing around a dead link through a third host, and from relaying for others.
+	DisableRelays bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 

@@ -38,7 +38,7 @@ func (c *fixture) delaySyncs(host hostID, delay time.Duration) {
 // The leader's write of an entry fails once, after one follower has received it. The failure must end the term, so that
 // no second entry gets that index and term, and the proposer must not be told "not leader".
 func TestF04FailedWriteEndsTheTerm(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		term := c.getTerm(1)
 		c.CutLink(1, 3)

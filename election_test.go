@@ -193,7 +193,7 @@ func TestF10TransferSucceedsUnderLoad(t *testing.T) {
 // The target of a transfer is a learner, is down, hears nothing, or cannot send its vote requests. The call must fail in
 // time, writes must go on, and the target must follow a leader again afterwards.
 func TestF10TransferToABadTargetEnds(t *testing.T) {
-	runCases(t, options{hostCount: 4, voterCount: 3}, map[string]func(*fixture) hostID{
+	runCases(t, options{disablesRelays: true, hostCount: 4, voterCount: 3}, map[string]func(*fixture) hostID{
 		"learner": func(c *fixture) hostID {
 			c.StallDisk(4)
 			requireNoError(c.t, c.getReplica(1).AddMember(c.t.Context(), 4))
@@ -235,7 +235,7 @@ func TestF10TransferToABadTargetEnds(t *testing.T) {
 
 // The only live majority consists of a replica with the longer log and one with the higher term.
 func TestF17LongerLogAndHigherTermElectALeader(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)
 		time.Sleep(electionTimeout / 2)
 		c.CutLink(1, 2)
@@ -278,7 +278,7 @@ func TestF18BrokenLinkCausesNoElection(t *testing.T) {
 // The leader's heartbeats arrive, but it has no majority: no reply returns, or only one follower's links survive. It
 // must step down and cancel its jobs, and the others, or that follower, must take over.
 func TestF19LeaderWithoutQuorumReleasesItsFollowers(t *testing.T) {
-	runCases(t, options{hostCount: 5}, map[string]func(c *fixture, from, to hostID){
+	runCases(t, options{disablesRelays: true, hostCount: 5}, map[string]func(c *fixture, from, to hostID){
 		"no replies": func(c *fixture, from, to hostID) {
 			if to == 1 {
 				c.CutOneWay(from, to)
@@ -341,10 +341,12 @@ func TestF20RestartOfAFollowerKeepsTheLeader(t *testing.T) {
 // jobs, and the old follower's return must not depose it.
 func TestF33IdleGroupElectsALeader(t *testing.T) {
 	var latestTerm atomic.Uint64
-	runCluster(t, withJob(func(_ context.Context, term *termraft.Term) error {
+	o := withJob(func(_ context.Context, term *termraft.Term) error {
 		latestTerm.Store(term.Number())
 		return nil
-	}), func(t *testing.T, c *fixture) {
+	})
+	o.disablesRelays = true
+	runCluster(t, o, func(t *testing.T, c *fixture) {
 		term := c.setLeader(1).Status().Term
 		c.CutLink(1, 3)
 		c.commit(10, 0)

@@ -30,7 +30,7 @@ func TestF05MembershipCallBeforeADepositionIsDetectedHasNoEffect(t *testing.T) {
 		"remove after the transfer":   {removeMember, longDelay, termraft.ErrNotLeader}, // waits for a healthy majority
 		"replace after the transfer":  {replaceMember, longDelay, termraft.ErrOutcomeUnknown},
 	}
-	runCases(t, options{hostCount: 4, voterCount: 3}, cases, func(t *testing.T, c *fixture, v testCase) {
+	runCases(t, options{disablesRelays: true, hostCount: 4, voterCount: 3}, cases, func(t *testing.T, c *fixture, v testCase) {
 		replica := c.setLeader(1)
 		c.commit(1, 0) // a transfer needs a recent reply of its target
 		term := c.getTerm(1)

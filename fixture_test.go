@@ -42,6 +42,8 @@ type options struct {
 	isRealTime                        bool
 	// expectsStuckJob makes the cluster's report of a stuck job required instead of fatal.
 	expectsStuckJob bool
+	// disablesRelays is for a test whose cut links must stay visible to Raft.
+	disablesRelays bool
 }
 
 // fixture is a cluster that also checks that each term has one leader and that no payload is applied twice.
@@ -117,6 +119,7 @@ func newFixture(t *testing.T, o options) *fixture {
 		Seed: o.seed, FormatState: (*machine).formatState, NewStateMachine: c.newMachine, NewJobs: c.newJobs,
 		ConfigureHost: func(config *termraft.Config) {
 			config.DisableLeaderBalancing, config.Logger = true, slog.New(slog.NewTextHandler(&c.logs, nil))
+			config.DisableRelays = o.disablesRelays
 			if o.configure != nil {
 				o.configure(config)
 			}

@@ -52,7 +52,7 @@ func TestF29SoleInitialVoterReturnsEmptyDuringACut(t *testing.T) {
 
 // Only one of the three voters loses its disk. The two replaced hosts return empty with their old configuration.
 func TestF29InitialVotersReturnEmptyWhileTheirSuccessorsAreCutOff(t *testing.T) {
-	runCluster(t, options{hostCount: 5, voterCount: 3}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true, hostCount: 5, voterCount: 3}, func(t *testing.T, c *fixture) {
 		c.addVoters(4, 5)
 		for _, host := range []hostID{2, 3} {
 			requireNoError(t, c.getReplica(1).RemoveMember(t.Context(), host))
@@ -151,7 +151,7 @@ func TestDeletedReplicaThatIsStartedAgainCountsAsRemoved(t *testing.T) {
 
 // An empty replica with a tombstone is what a deletion leaves, but also damage, or a restart early in a rebuild.
 func TestEmptyMemberWithATombstoneIsNotReady(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		c.commit(10, 0)
 		requireNoError(t, c.GetHost(3).DeleteGroup(t.Context(), 1))

@@ -177,7 +177,7 @@ func TestF36ReturningHostCatchesUpWithoutElections(t *testing.T) {
 func TestF37BlockedGroupsAndAStalledPeerDelayNoOther(t *testing.T) {
 	const healthyCount = 3
 	blockedCount := 3 * (runtime.GOMAXPROCS(0) + 1)
-	runCluster(t, options{groupCount: healthyCount + blockedCount}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true, groupCount: healthyCount + blockedCount}, func(t *testing.T, c *fixture) {
 		c.avoidLeadershipOn(3)
 		wait, _ := newGate(t)
 		groups := c.GetHost(1).Groups()

@@ -160,7 +160,7 @@ func (h *Host) newTransportConfig() transport.Config {
 		GetGreeting: h.registry.GetGreeting, CheckGreeting: h.registry.CheckGreeting,
 		PeerUnreachable: h.agent.ReportUnreachable, GetVersions: h.getProtocolVersions, Codecs: config.protocolCodecs,
 		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,
-		Timeout: config.ElectionTimeout, Logger: config.Logger,
+		Timeout: config.ElectionTimeout, Logger: config.Logger, EnableRelays: !config.DisableRelays,
 		// The frame limit is the same on all hosts, so that MaxEntryBytes can be changed one host at a time. The queue
 		// has room for everything that admission and the replication windows allow.
 		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxQueueBytes: config.MaxPendingBytes + 32<<20,

@@ -99,7 +99,7 @@ func filterUnready(ctx context.Context, groups []*Group) []*Group {
 // CheckSafeToStop returns nil if every group here has a majority of reachable, caught-up voters on other hosts that
 // are not draining. Only voters that answer their leader during the call count, and a group gets up to one election
 // timeout for that. The call reserves nothing, so stop one host at a time. The catalog counts as group 0 while it has
-// a leader.
+// a leader. A group also fails the check while this host relays a connection between two of its voters.
 func (h *Host) CheckSafeToStop(ctx context.Context) error {
 	var checks []*Future
 	for _, group := range h.listCheckedGroups() {
@@ -111,7 +111,11 @@ func (h *Host) CheckSafeToStop(ctx context.Context) error {
 	defer cancel()
 	var unsafeIDs []GroupID
 	for _, check := range checks {
-		if _, err := check.waitContext(checkContext); err != nil && isMember(check.group) {
+		_, err := check.waitContext(checkContext)
+		if err == nil { // the tunnel of a probe closes within the wait
+			err = h.waitUntil(checkContext, time.Millisecond, func() bool { return !h.isRelayForVoters(check.group) })
+		}
+		if err != nil && isMember(check.group) {
 			unsafeIDs = append(unsafeIDs, check.group.ID())
 		}
 	}

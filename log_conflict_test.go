@@ -58,8 +58,11 @@ func newForkedFixture(t *testing.T, f fork) *fixture {
 	c := &fixture{t: t}
 	c.Cluster = termrafttest.NewCluster(forkReporter{t}, termrafttest.Config[*machine]{
 		HostCount: 5, NewStateMachine: func() *machine { return &machine{} },
-		FormatState:   func(*machine) string { return "" }, // the states differ on purpose
-		ConfigureHost: func(config *termraft.Config) { config.Logger = slog.New(slog.NewTextHandler(&c.logs, nil)) },
+		FormatState: func(*machine) string { return "" }, // the states differ on purpose
+		ConfigureHost: func(config *termraft.Config) {
+			config.Logger = slog.New(slog.NewTextHandler(&c.logs, nil))
+			config.DisableRelays = true // through a relay, host 3 would learn of its rollback
+		},
 	})
 	c.setLeader(1)
 	c.CrashHost(4)

@@ -278,7 +278,7 @@ func TestF22PromotedLearnerVotesWithoutKnowingIt(t *testing.T) {
 // A host is removed and added again within one term, with its old data or with none, while the network holds the
 // acknowledgements of its earlier replica. It must really catch up before the group relies on it.
 func TestF23HostIsAddedAgainAfterItsRemoval(t *testing.T) {
-	runCases(t, options{}, map[string]func(*fixture){
+	runCases(t, options{disablesRelays: true}, map[string]func(*fixture){
 		"data kept": func(*fixture) {},
 		"restarted": func(c *fixture) { c.RestartHost(3) },
 		"wiped":     func(c *fixture) { c.WipeHost(3) },
@@ -309,7 +309,7 @@ func TestF23HostIsAddedAgainAfterItsRemoval(t *testing.T) {
 // Two of three voters are replaced while they are cut off, and never learn of it. When they return, they must neither
 // depose the leader nor form a majority of their own.
 func TestF23RemovedReplicasCannotDisturbTheGroup(t *testing.T) {
-	runCluster(t, options{hostCount: 5, voterCount: 3}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true, hostCount: 5, voterCount: 3}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)
 		term := leader.Status().Term
 		c.CrashHost(2)

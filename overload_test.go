@@ -88,7 +88,7 @@ func TestGroupWithAFullWindowDoesNotDelayOthers(t *testing.T) {
 
 // Among many groups the equal share is a few entries, and a window that grows from there needs many slow commits.
 func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
-	runCluster(t, options{groupCount: 100}, func(_ *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true, groupCount: 100}, func(_ *testing.T, c *fixture) {
 		const syncLatency = electionTimeout / 10
 		c.setLeader(1)
 		c.SetLeader(2, 2)

@@ -192,7 +192,7 @@ func TestLargestEntryFitsTheSmallestMemoryLimit(t *testing.T) {
 }
 
 func TestForwardedProposalSurvivesTheLeadersCrash(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{disablesRelays: true}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		c.CutOneWay(2, 1)
 		future := c.getReplica(2).ProposeAsync(newPayload(0))

@@ -40,6 +40,7 @@ func (c *cluster) startBystander(id termraft.HostID) {
 	bystander, err := termraft.Open(termraft.Config{
 		ClusterID: c.ClusterID, HostID: id, DataDir: filepath.Join(c.directory, fmt.Sprintf("host%d-data", id)),
 		Peers: c.Peers, ElectionTimeout: c.ElectionTimeout, Logger: slog.New(slog.DiscardHandler), TLS: tlsConfig,
+		DisableRelays: true, // no cut affects a bystander, so as a relay it would join the sides of a partition
 	})
 	if c.abortOnError(err); err == nil {
 		c.bystanders[id] = bystander

@@ -1,31 +1,25 @@
-# A follower that cannot reach its leader
+# Routes around a dead link
 
-## Problem
+When two hosts cannot reach each other, calls on one cannot reach leaders on the other. The transport can tunnel such a
+connection through a third host (`Config.EnableRelays`). A hello with lane 255, and the target's id after the greeting,
+requests the tunnel. After the relay's reply, the two ends run their own TLS and handshake over it.
 
-If hosts A and C cannot reach each other and both reach B (`faults/bridge.json`), every group keeps committing, but calls
-on C fail for the groups that A leads, and the reverse, for as long as the fault lasts. No result is wrong.
+- A relay dials only a host to which it has a direct connection, so it never uses a further relay.
+- A completed handshake does not prove that the old connection is dead: a paused peer completes one when it resumes. So
+  the acceptor sends a keepalive on the old connection, and the dialer switches only if none arrives.
+- After a refused dial, relays get 40 ms, once. That bounds the delay in reporting a killed process.
+- Three direct handshakes in a row, one timeout apart, end a tunnel. It is drained first.
 
-## Options
+The first version took any keepalive as proof. That was wrong for a cut of only the dialer's direction, where keepalives
+still arrive. Now one counts only if it confirms what had been written, or says that the acceptor is reading.
 
-None of these was built, so there are no figures.
+`CheckSafeToStop` uses the relay's own list of tunnels, and refuses if one joins two voters. That needs no new message,
+but also refuses where the majority does not depend on the tunnel. No alternative design has been built.
 
-| Option | Why not |
-|---|---|
-| The leader hands over to a replica that reaches more members | Failure case F18 requires that the term does not change while the leader has two-way links to a majority, and two tests assert it for exactly this fault. The leader also cannot tell a broken link from a dead host, so heartbeat responses would need a count of reachable members, which is a new protocol version |
-| The same, but only when C has waiting calls and asks through B | It passes today's F18 tests only because they put no load on C. One-way and changing faults would move leaders on the word of the worst-connected host. The balancer then returns the groups to A and C, which lead none, unless it also learns who reaches whom |
-| B relays C's proposals | A call returns once C has applied the entry, and a read once C has applied the read index. So B would have to relay the log and snapshots too, with its own flow control: a second replication path |
-| C fails its calls at once | C cannot tell the fault from an election, through which calls must wait |
+One run on a busy machine, with the silence timeout as the only trigger: five hosts, 300 groups, 60,000 in-process
+proposals a second, and one link cut for 10 s. All 839,314 writes committed, with no leader change, a p99 of 16.5 ms and a
+longest gap of 205 ms. p99.9 was 1.5 s, and 4,193 calls ended `Unknown` and were retried. `SetSuspected` is meant to
+shorten that tail, and has not been measured under load.
 
-If F18 is ever relaxed, the first option is the one to build. A leader hands over only to a voter whose count has exceeded
-its own for a few election timeouts, and the balancer never chooses a lower count. Each handover then raises the count, so
-a constant fault causes a bounded number of them.
-
-## What works today
-
-Once C has lost its leader, its calls end `NotLeader`, so a retry on another host is safe; the scheduler's client makes
-one. Draining A and C moves their leaderships to hosts that both reach, and drained hosts still forward calls.
-`TestDrainingBothEndsOfABrokenLinkRestoresService` shows both.
-
-No promise is broken. The calls end within 2 ET with a true outcome (P1), reads fail instead of returning old data (P6), and
-P4 concerns the group, which keeps committing. `TestCallsBehindABrokenLinkFailUntilItHeals` checks the outcomes that
-`docs/faults.md` states.
+With relays, the audit reported calls that succeeded without a quorum (seed 969240227). Its hosts without groups are on
+neither side of a partition, so they could relay across it. They now set `DisableRelays`; the checks are unchanged.

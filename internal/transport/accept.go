@@ -68,8 +68,21 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 		return
 	}
 	response.greeting = string(t.config.GetGreeting())
-	if _, err := stream.Write(response.encode()); err != nil || !handshakeTimer.Stop() || ctx.Err() != nil {
+	sendReply := func() bool {
+		_, err := stream.Write(response.encode())
+		return err == nil && handshakeTimer.Stop() && ctx.Err() == nil
+	}
+	if request.lane == laneTunnel {
+		if err := t.serveTunnel(ctx, conn, stream, Tunnel{request.from, request.target}, sendReply); err != nil {
+			t.refuseConnection(conn, stream, request, err)
+		}
 		return
+	}
+	if !sendReply() {
+		return
+	}
+	if t.config.EnableRelays {
+		t.requestKeepalives(route{request.from, request.lane})
 	}
 	// Disconnect closes the socket only after the reply, or the dialer would report this host as down.
 	context.AfterFunc(ctx, conn.abort)

@@ -38,13 +38,13 @@ func (s *sender) getCandidates() []string {
 }
 
 // dialPeer returns a connection, or else one error for each candidate address.
-func (s *sender) dialPeer() (*outbound, []error) {
+func (s *sender) dialPeer(ctx context.Context) (*outbound, []error) {
 	for {
 		select {
 		case <-s.redial: // this dial satisfies the request
 		default:
 		}
-		if connection, failures, isOutdated := s.dialCandidates(s.getCandidates()); !isOutdated {
+		if connection, failures, isOutdated := s.dialCandidates(ctx, s.getCandidates()); !isOutdated {
 			return connection, failures
 		}
 	}
@@ -52,12 +52,14 @@ func (s *sender) dialPeer() (*outbound, []error) {
 
 // dialCandidates starts the next of addresses whenever one fails or the fallback delay passes. It ends when one has
 // connected, when each has failed, or when a redial request finds that addresses is outdated.
-func (s *sender) dialCandidates(addresses []string) (connection *outbound, failures []error, isOutdated bool) {
+func (s *sender) dialCandidates(
+	ctx context.Context, addresses []string,
+) (connection *outbound, failures []error, isOutdated bool) {
 	t := s.transport
 	if len(addresses) == 0 {
 		return nil, nil, false
 	}
-	ctx, cancel := context.WithCancel(t.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan candidateResult)
 	fallbackDelay := min(t.config.Timeout/2, maxFallbackDelay)
@@ -66,7 +68,9 @@ func (s *sender) dialCandidates(addresses []string) (connection *outbound, failu
 	var candidates []*candidate
 	startNextCandidate := func() {
 		if len(candidates) < len(addresses) {
-			dialer := addressDialer{s.route, t, addresses[len(candidates)], make(chan struct{}, 1)}
+			dialer := addressDialer{
+				route: s.route, transport: t, address: addresses[len(candidates)], redial: make(chan struct{}, 1),
+			}
 			next := &candidate{addressDialer: dialer}
 			candidates = append(candidates, next)
 			next.startAttempt(ctx, results)

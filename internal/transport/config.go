@@ -59,6 +59,8 @@ type Config struct {
 	GetVersions func() VersionRange
 	// Codecs transforms the frames of each connection whose negotiated version has an entry.
 	Codecs map[uint64]Codec
+	// EnableRelays routes around a dead link through a third host, and lets this host relay.
+	EnableRelays bool
 }
 
 // CheckAddress checks that address has the form host:port and, if plaintextMustBeLoopback, that host is "localhost" or

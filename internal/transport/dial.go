@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // minProbeTimeout limits the rate at which probes fill the accept queue of a paused peer.
@@ -30,6 +31,8 @@ type addressDialer struct {
 	transport *Transport
 	address   string
 	redial    chan struct{} // receives the sender's redial requests
+	relay     wire.HostID   // the host at address that tunnels to peer, or 0
+	target    wire.HostID   // of the tunnel, on laneTunnel
 }
 
 // dialWithProbes returns the first connection to complete its handshake. The first attempt has a long timeout, for a
@@ -93,7 +96,7 @@ func (d *addressDialer) runProbes(ctx context.Context) dialResult {
 // dialOnce connects until connectCtx is done, and runs the handshake until ctx is done.
 func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 	t := d.transport
-	conn, err := guard.CallForValue(func() (net.Conn, error) { return t.config.Dial(connectCtx, d.peer, d.address) })
+	conn, err := guard.CallForValue(func() (net.Conn, error) { return d.openConnection(connectCtx) })
 	if err != nil {
 		cause := connectCtx.Err()
 		// A dialer that copies the deadline to its socket can time out an instant before the context does.
@@ -105,7 +108,7 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 		}
 		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}
 	}
-	connection := &outbound{socket: &socket{Conn: conn}, address: d.address}
+	connection := &outbound{socket: &socket{Conn: conn}, address: d.address, relay: d.relay}
 	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
 	stopAbort := context.AfterFunc(ctx, connection.socket.abort)
 	if err = ctx.Err(); err == nil {
@@ -149,7 +152,7 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) err
 	}
 	request := hello{
 		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: d.peer, lane: d.lane,
-		greeting: string(config.GetGreeting()),
+		greeting: string(config.GetGreeting()), target: d.target,
 	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err

@@ -38,13 +38,18 @@ type hello struct {
 	from, to  wire.HostID
 	lane      wire.Lane
 	greeting  string
+	target    wire.HostID // only on laneTunnel
 }
 
 func (h hello) encode() []byte {
 	body := wire.AppendUvarint(wire.AppendUvarint(nil, h.versions.Max), h.versions.Min)
 	body = wire.AppendBytes(body, []byte(h.clusterID))
 	body = append(wire.AppendUvarint(wire.AppendUvarint(body, h.from), h.to), byte(h.lane))
-	return appendFrame([]byte(handshakeMagic), wire.AppendBytes(body, []byte(h.greeting)))
+	body = wire.AppendBytes(body, []byte(h.greeting))
+	if h.lane == laneTunnel {
+		body = wire.AppendUvarint(body, h.target)
+	}
+	return appendFrame([]byte(handshakeMagic), body)
 }
 
 // readHello decodes a hello. acceptorVersions is for the error about a dialer that cannot negotiate.
@@ -65,6 +70,9 @@ func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 		lane:      wire.Lane(d.ReadUint8()),
 		greeting:  string(d.ReadBytes()),
 	}
+	if h.lane == laneTunnel {
+		h.target = wire.HostID(d.ReadUvarint())
+	}
 	return h, d.Err()
 }
 
@@ -79,7 +87,7 @@ func (h hello) checkFields(clusterID string, hostID wire.HostID) error {
 			errWrongPeer, h.to, hostID)
 	case h.from == 0 || h.from == hostID:
 		return fmt.Errorf("the dialer has host id %d, which is invalid or the acceptor's own", h.from)
-	case h.lane >= wire.LaneCount:
+	case h.lane >= wire.LaneCount && h.lane != laneTunnel:
 		return fmt.Errorf("the dialer requested lane %d, expected less than %d", h.lane, wire.LaneCount)
 	}
 	return nil

@@ -8,12 +8,16 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const (
 	// A keepalive is a frame that holds the number of bytes that the acceptor has read from the socket. The acceptor
 	// sends about one in each tick in which that number has grown or Deliver is running, and none when idle.
 	keepaliveBytes = 8
+	// keepaliveActiveBit says that the acceptor has read or delivered since it accepted another connection of the route.
+	keepaliveActiveBit = 1 << 63
 	// silenceTimeoutResetTime is how long a connection must be free of long silences to lose a raised silenceTimeout.
 	silenceTimeoutResetTime = 30 * time.Second
 )
@@ -34,6 +38,7 @@ type outbound struct {
 	socket  *socket
 	stream  io.ReadWriter // socket, or TLS over it
 	address string
+	relay   wire.HostID // the host at address, or 0 on a direct connection
 	isProbe bool
 	encode  func(frame []byte) ([]byte, error) // nil without a Codec
 	ctx     context.Context
@@ -41,14 +46,18 @@ type outbound struct {
 
 	confirmedBytes atomic.Uint64
 	hasKeepalive   atomic.Bool // since the last tick
+	isActive       atomic.Bool // set by keepaliveActiveBit
 
 	// Only the watchdog uses these once the connection is served.
 	minSilenceTimeout, silenceTimeout time.Duration
 	silentTime, stableTime            time.Duration
 }
 
-// discardConnection closes a connection that will not be served.
+// discardConnection closes a connection that will not be served. o may be nil.
 func (o *outbound) discardConnection() {
+	if o == nil {
+		return
+	}
 	o.cancel(nil)
 	o.socket.abort()
 }
@@ -68,7 +77,11 @@ func (o *outbound) readKeepalives() error {
 		if len(keepalive) != keepaliveBytes {
 			return fmt.Errorf("%w: keepalive of %d bytes, expected %d", errBadFrame, len(keepalive), keepaliveBytes)
 		}
-		o.confirmedBytes.Store(binary.LittleEndian.Uint64(keepalive))
+		value := binary.LittleEndian.Uint64(keepalive)
+		o.confirmedBytes.Store(value &^ keepaliveActiveBit)
+		if value&keepaliveActiveBit != 0 {
+			o.isActive.Store(true)
+		}
 		o.hasKeepalive.Store(true)
 	}
 }

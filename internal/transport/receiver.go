@@ -26,6 +26,8 @@ type receiver struct {
 	// quietTicks counts the ticks since the last keepalive, and reportedBytes is the value that it carried.
 	quietTicks    atomic.Int64
 	reportedBytes atomic.Uint64
+	// isProbed makes the next read set isActive, which sets keepaliveActiveBit in the next keepalive.
+	isProbed, isActive atomic.Bool
 }
 
 // The control lane always has traffic, so its reads trigger its keepalives, and an idle host sends them while it is
@@ -69,7 +71,10 @@ func (r *receiver) Read(output []byte) (int, error) {
 	r.isDelivering.Store(false)
 	size, err := r.stream.Read(output)
 	r.isDelivering.Store(true)
-	if r.lane == wire.LaneControl && r.quietTicks.Load() > 0 {
+	if size > 0 && r.isProbed.Swap(false) {
+		r.isActive.Store(true)
+		r.requestKeepalive()
+	} else if r.lane == wire.LaneControl && r.quietTicks.Load() > 0 {
 		r.requestKeepalive()
 	}
 	return size, err
@@ -135,7 +140,11 @@ func (r *receiver) writeKeepalives(ctx context.Context) {
 			return
 		case <-r.keepaliveDue:
 		}
-		payload = binary.LittleEndian.AppendUint64(payload[:0], r.socket.readBytes.Load())
+		value := r.socket.readBytes.Load()
+		if r.isActive.Swap(false) {
+			value |= keepaliveActiveBit
+		}
+		payload = binary.LittleEndian.AppendUint64(payload[:0], value)
 		frame = appendFrame(frame[:0], payload)
 		if _, err := r.stream.Write(frame); err != nil {
 			return

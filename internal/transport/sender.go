@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -21,10 +22,14 @@ type frameQueue struct {
 // sender owns the queue and the successive outbound connections of one route.
 type sender struct {
 	route
-	transport  *Transport
-	wake       chan struct{} // signalled after any change that the sender's goroutine must act on
-	redial     chan struct{} // signalled when a new dial is likely to succeed
-	connection atomic.Pointer[outbound]
+	transport   *Transport
+	wake        chan struct{} // signalled after any change that the sender's goroutine must act on
+	redial      chan struct{} // signalled when a new dial is likely to succeed
+	suspicion   chan struct{} // signalled when the peer becomes suspected
+	connection  atomic.Pointer[outbound]
+	replacement atomic.Pointer[outbound] // established, and served once connection has ended
+	// remainingCheckCount is the number of route checks that are due without a suspicion.
+	remainingCheckCount atomic.Int64
 
 	mutex         sync.Mutex
 	queue         frameQueue
@@ -113,7 +118,10 @@ func (s *sender) handleTick(interval time.Duration) {
 
 func (s *sender) closeOutdatedConnection() {
 	connection := s.connection.Load()
-	if connection != nil && !slices.Contains(s.transport.config.GetAddresses(s.peer), connection.address) {
+	if connection == nil {
+		return
+	}
+	if !slices.Contains(s.transport.config.GetAddresses(cmp.Or(connection.relay, s.peer)), connection.address) {
 		connection.cancel(errAddressChanged)
 	}
 }
@@ -125,8 +133,15 @@ func (s *sender) runConnections() {
 	var delay, silenceTimeout time.Duration
 	var lastLoss time.Time
 	connectedAt := time.Now()
+	isFirstDial := true
+	defer func() { s.replacement.Load().discardConnection() }()
 	for !s.retireIfUnused() {
-		connection, failures := s.dialPeer()
+		var failures []error
+		connection := s.replacement.Swap(nil)
+		if connection == nil {
+			connection, failures = s.dialRoutes(isFirstDial)
+		}
+		isFirstDial = connection != nil
 		if connection == nil {
 			s.dropQueue()
 			s.reportDialFailures(failures, time.Since(connectedAt))
@@ -155,7 +170,9 @@ func (s *sender) runConnections() {
 			t.warnings.logWarning("closed an outbound connection", s.peer, "lane", s.lane, "error", err)
 		}
 		// Redial at once, even with nothing to send, to learn whether the peer is down; but not in a busy loop.
-		s.waitForDelay(time.Until(lastLoss.Add(maxDelay)))
+		if s.replacement.Load() == nil {
+			s.waitForDelay(time.Until(lastLoss.Add(maxDelay)))
+		}
 		lastLoss = time.Now()
 		connectedAt = lastLoss
 	}
@@ -202,11 +219,14 @@ func (s *sender) serveConnection(connection *outbound) error {
 	s.closeOutdatedConnection()
 	var readerWait sync.WaitGroup
 	readerWait.Go(func() { connection.cancel(connection.readKeepalives()) })
+	if t.config.EnableRelays {
+		readerWait.Go(func() { s.monitorRoute(connection) })
+	}
 
 	var batch frameQueue
 	for ctx.Err() == nil {
 		isClosing := t.isClosing() // read before the queue, which receives no frame afterwards
-		isIdle := s.swapQueue(&batch)
+		isUnused := s.replacement.Load() != nil || s.swapQueue(&batch)
 		switch {
 		case batch.frameCount > 0:
 			if connection.encode != nil {
@@ -220,7 +240,7 @@ func (s *sender) serveConnection(connection *outbound) error {
 			}
 			batch.reset()
 			batch.frameCount = 0
-		case !isClosing && !isIdle:
+		case !isClosing && !isUnused:
 			<-s.wake
 		case connection.hasUnconfirmedBytes():
 			// Closing now could reset the connection, which discards what the peer has not read.

@@ -56,6 +56,8 @@ type Transport struct {
 
 	mutex     sync.Mutex // taken before any sender's mutex
 	senders   map[route]*sender
+	suspected map[wire.HostID]bool
+	tunnels   []Tunnel
 	receivers map[*receiver]struct{}
 	// latestReceivers holds, for each route, the newest receiver that has read a frame.
 	latestReceivers map[route]*receiver
@@ -72,7 +74,7 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		senders:   map[route]*sender{},
+		senders: map[route]*sender{}, suspected: map[wire.HostID]bool{},
 		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
 	}
 	if config.Dial == nil {
@@ -100,6 +102,7 @@ func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
 	s := t.senders[key]
 	if s == nil {
 		s = &sender{transport: t, route: key, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
+		s.suspicion = make(chan struct{}, 1)
 		t.senders[key] = s
 		t.senderWait.Go(s.runConnections)
 	}

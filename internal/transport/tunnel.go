@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	// laneTunnel in a hello requests a tunnel to the host whose id follows the greeting.
+	laneTunnel wire.Lane = 255
+)
+
+const maxTunnelCount = 256
+
+// Tunnel names the two ends of a connection that this host relays.
+type Tunnel struct{ From, To wire.HostID }
+
+// ListTunnels returns one element for each connection that this host relays.
+func (t *Transport) ListTunnels() []Tunnel {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.tunnels)
+}
+
+// addTunnel records tunnel, or returns false at maxTunnelCount.
+func (t *Transport) addTunnel(tunnel Tunnel) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.tunnels) == maxTunnelCount {
+		return false
+	}
+	t.tunnels = append(t.tunnels, tunnel)
+	return true
+}
+
+func (t *Transport) removeTunnel(tunnel Tunnel) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.Index(t.tunnels, tunnel)
+	t.tunnels = slices.Delete(t.tunnels, index, index+1)
+}
+
+// tunnelConn is the dialer's end of a tunnel: the socket to the relay, used through the stream over it.
+type tunnelConn struct {
+	net.Conn
+	outer *outbound
+}
+
+func (c tunnelConn) Read(output []byte) (int, error) { return c.outer.stream.Read(output) }
+func (c tunnelConn) Write(data []byte) (int, error)  { return c.outer.stream.Write(data) }
+
+func (c tunnelConn) Close() error {
+	c.outer.discardConnection()
+	return nil
+}
+
+// openConnection returns the connection on which d runs its handshake: a direct one, or a tunnel through d.relay.
+func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
+	if d.relay == 0 {
+		return d.transport.config.Dial(ctx, d.peer, d.address)
+	}
+	outer := addressDialer{
+		route: route{d.relay, laneTunnel}, transport: d.transport, address: d.address, target: d.peer,
+	}
+	result := outer.dialOnce(ctx, ctx)
+	if result.err != nil {
+		return nil, result.err
+	}
+	context.AfterFunc(result.connection.ctx, result.connection.socket.abort)
+	return tunnelConn{result.connection.socket, result.connection}, nil
+}
+
+// dialTarget connects a relay to target, at the address at which it already has a direct connection to that host.
+func (t *Transport) dialTarget(ctx context.Context, target wire.HostID) (net.Conn, error) {
+	address, isConnected := t.getDirectAddresses()[target]
+	if !isConnected {
+		return nil, fmt.Errorf("the relay has no direct connection to host %d", target)
+	}
+	return guard.CallForValue(func() (net.Conn, error) { return t.config.Dial(ctx, target, address) })
+}
+
+// serveTunnel answers an admitted peer's request for a tunnel, and copies bytes until either end closes or ctx is done.
+// sendReply accepts the request, and reports whether that succeeded. An error is the reason for a refusal.
+func (t *Transport) serveTunnel(
+	ctx context.Context, conn *socket, stream io.ReadWriter, tunnel Tunnel, sendReply func() bool,
+) error {
+	if !t.config.EnableRelays {
+		return errors.New("the acceptor does not relay")
+	}
+	if !t.addTunnel(tunnel) {
+		return fmt.Errorf("the relay has reached its limit of %d tunnels", maxTunnelCount)
+	}
+	defer t.removeTunnel(tunnel)
+	ctx, cancel := t.connections.registerConnection(ctx, tunnel.To)
+	defer cancel(nil)
+	targetConn, err := t.dialTarget(ctx, tunnel.To)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() {
+		conn.abort()
+		_ = targetConn.Close()
+	})
+	if sendReply() {
+		t.otherWait.Go(func() {
+			_, _ = io.Copy(stream, targetConn)
+			cancel(nil)
+		})
+		_, _ = io.Copy(targetConn, stream)
+	}
+	return nil
+}
