@@ -157,6 +157,9 @@ func (e *Engine) dispatch(output *loop.Output) {
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
 	}
+	for _, suspicion := range output.Suspicions {
+		e.Transport.SetSuspected(suspicion.Peer, suspicion.IsSuspected)
+	}
 	e.config.EnqueueApplies(output.Applies)
 	for _, task := range output.Tasks {
 		e.StartTask(task)
