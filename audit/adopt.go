@@ -22,8 +22,8 @@ func (s *disasterScenario) moveDirectories() {
 	s.recordFault("move of all directories", s.hosts[0])
 	runOnHosts(s.random, s.hosts, s.stopHost)
 	runConcurrently(s.hosts, func(h *host) {
-		files, err := captureImage(h.dataDirectory, h.dataDirectory+"-image")
-		s.abortOnError(errors.Join(err, files.restoreFiles(h.dataDirectory, false)))
+		files, err := captureImage(h.dataDirectory)
+		s.abortOnError(errors.Join(err, files.RestoreFiles(false)))
 	})
 	if s.random.IntN(2) == 0 {
 		start := record.GetTime()

@@ -12,6 +12,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
 
 // canLoseBoth reports whether every group keeps a majority without a and b.
@@ -39,7 +40,7 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 	if name == "rolled-back disk" {
 		backup := c.captureHostImage(victim)
 		c.createWitnesses(victim)
-		replaceData = func() error { return backup.restoreFiles(victim.dataDirectory, true) }
+		replaceData = func() error { return backup.RestoreFiles(true) }
 	}
 	return func(c *cluster, random *rand.Rand) {
 		// In the worst case the victim commits with a bare majority, and then meets only the hosts that missed that.
@@ -51,7 +52,7 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 		// The lagging hosts are no witnesses of this backup's age, so the victim must notice the restore by itself.
 		if name == "restored disk" {
 			backup := c.captureHostImage(victim)
-			replaceData = func() error { return backup.restoreFiles(victim.dataDirectory, false) }
+			replaceData = func() error { return backup.RestoreFiles(false) }
 		}
 		time.Sleep(2 * c.ElectionTimeout)
 		defer c.lockHosts(victim)()
@@ -98,10 +99,10 @@ func (c *cluster) leadAndCommit(h *host) {
 	})
 }
 
-func (c *cluster) captureHostImage(h *host) (backup image) {
+func (c *cluster) captureHostImage(h *host) (backup diskfault.Image) {
 	c.runWhilePaused(h, func() {
 		var err error
-		backup, err = captureImage(h.dataDirectory, h.dataDirectory+"-image")
+		backup, err = captureImage(h.dataDirectory)
 		c.abortOnError(err)
 	})
 	return backup
@@ -135,7 +136,7 @@ func (c *cluster) loseDataWithFewWitnesses(random *rand.Rand) {
 	if random.IntN(2) == 0 {
 		backup := c.captureHostImage(victim)
 		name = "rolled-back disk with two witnesses"
-		loseData = func() error { return backup.restoreFiles(victim.dataDirectory, true) }
+		loseData = func() error { return backup.RestoreFiles(true) }
 	}
 	c.leadAndCommit(victim)
 	c.sleepUpTo(random, 2)

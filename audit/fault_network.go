@@ -8,17 +8,18 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 // cut is a failure of the connections that dialer opens to peer.
 type cut struct {
 	dialer, peer *host
-	link         node.Link
+	link         netfault.Link
 }
 
 // getLinks combines the cuts that affect the connections that h dials. The caller holds c.mutex.
 func (c *cluster) getLinks(h *host) node.Links {
-	links := node.Links{Version: c.linkVersion, ByPeer: map[termraft.HostID]node.Link{}}
+	links := node.Links{Version: c.linkVersion, ByPeer: map[termraft.HostID]netfault.Link{}}
 	for _, active := range c.cuts {
 		if link := links.ByPeer[active.peer.id]; active.dialer == h {
 			link.Outbound = max(link.Outbound, active.link.Outbound)
@@ -43,8 +44,8 @@ func (c *cluster) updateCuts(added, removed []*cut) {
 	})
 }
 
-func drawCut(random *rand.Rand) node.Cut {
-	return drawElement(random, node.CutDelay, node.CutDelay, node.CutDrop, node.CutReset)
+func drawCut(random *rand.Rand) netfault.Cut {
+	return drawElement(random, netfault.CutDelay, netfault.CutDelay, netfault.CutDrop, netfault.CutReset)
 }
 
 // partitionHosts cuts all traffic between left and right.
@@ -52,8 +53,8 @@ func (c *cluster) partitionHosts(random *rand.Rand, left, right []*host) (heal f
 	return c.cutHosts(drawCut(random), left, right)
 }
 
-func (c *cluster) cutHosts(kind node.Cut, left, right []*host) (heal func()) {
-	link := node.Link{Outbound: kind, Inbound: kind}
+func (c *cluster) cutHosts(kind netfault.Cut, left, right []*host) (heal func()) {
+	link := netfault.Link{Outbound: kind, Inbound: kind}
 	var cuts []*cut
 	for _, a := range left {
 		for _, b := range right {
@@ -80,7 +81,7 @@ func (c *cluster) cutRandomLinks(random *rand.Rand) {
 			for _, peer := range c.hosts {
 				if [...]bool{dialer == target, peer == target, random.IntN(3) == 0}[shape] {
 					kind := drawCut(random)
-					outbound, inbound := node.Link{Outbound: kind}, node.Link{Inbound: kind}
+					outbound, inbound := netfault.Link{Outbound: kind}, netfault.Link{Inbound: kind}
 					link := drawElement(random, outbound, outbound, inbound)
 					cuts = append(cuts, &cut{dialer, peer, link})
 				}

@@ -15,6 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
 
 // formationScenario creates groups under faults, moves them, and erases them from their initial voters while the other
@@ -26,7 +27,7 @@ type formationScenario struct {
 	victims, destinations      []*host
 	initialVoters, finalVoters map[termraft.GroupID][]*host
 	// backups holds an image of each victim from before the groups existed. Without images, the victims are wiped.
-	backups map[*host]image
+	backups map[*host]diskfault.Image
 	// erasedGroup is the group that loses every copy.
 	erasedGroup termraft.GroupID
 }
@@ -38,7 +39,7 @@ func (c *cluster) runFormationScenario(random *rand.Rand) {
 	s := &formationScenario{
 		cluster: c, random: random, victims: hosts[:victimCount], destinations: hosts[hostCount-destinationCount:],
 		initialVoters: map[termraft.GroupID][]*host{}, finalVoters: map[termraft.GroupID][]*host{},
-		backups: map[*host]image{},
+		backups: map[*host]diskfault.Image{},
 	}
 	if random.IntN(4) == 0 {
 		for _, h := range s.victims {
@@ -145,7 +146,7 @@ func (s *formationScenario) eraseInitialVoters() {
 	lostGroups := s.removeLostGroups()
 	for _, h := range s.victims {
 		if backup, exists := s.backups[h]; exists {
-			s.recordDataLoss("restored disk", h, backup.restoreFiles(h.dataDirectory, false))
+			s.recordDataLoss("restored disk", h, backup.RestoreFiles(false))
 		} else {
 			s.recordDataLoss("wiped disk", h, os.RemoveAll(h.dataDirectory))
 		}

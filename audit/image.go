@@ -10,20 +10,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
-
-// image is a copy of a data directory.
-type image []imageFile
-
-type imageFile struct {
-	// link is a hard link that keeps the file's inode.
-	path, link       string
-	content          []byte
-	modificationTime time.Time
-}
 
 func listFiles(directory string) (paths []string, err error) {
 	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
@@ -35,42 +25,9 @@ func listFiles(directory string) (paths []string, err error) {
 	return paths, err
 }
 
-func captureImage(directory, linkDirectory string) (image, error) {
-	paths, err := listFiles(directory)
-	if err := errors.Join(err, os.RemoveAll(linkDirectory), os.Mkdir(linkDirectory, 0o700)); err != nil {
-		return nil, err
-	}
-	var files image
-	for i, path := range paths {
-		link := filepath.Join(linkDirectory, strconv.Itoa(i))
-		info, statErr := os.Stat(path)
-		content, readErr := os.ReadFile(path)
-		if err := errors.Join(statErr, readErr, os.Link(path, link)); err != nil {
-			return nil, err
-		}
-		files = append(files, imageFile{path: path, link: link, content: content, modificationTime: info.ModTime()})
-	}
-	return files, nil
-}
-
-// restoreFiles replaces the files in directory. With keepsIdentity they get their old inodes, as in a block-level
-// rollback. Without it they are new files with the old modification times, as after cp -a.
-func (files image) restoreFiles(directory string, keepsIdentity bool) error {
-	paths, err := listFiles(directory)
-	errs := []error{err}
-	for _, path := range paths {
-		errs = append(errs, os.Remove(path))
-	}
-	for _, file := range files {
-		if keepsIdentity {
-			errs = append(errs, os.Link(file.link, file.path))
-		} else {
-			errs = append(errs, os.Remove(file.link))
-		}
-		errs = append(errs, os.WriteFile(file.path, file.content, 0o600),
-			os.Chtimes(file.path, time.Time{}, file.modificationTime))
-	}
-	return errors.Join(errs...)
+func captureImage(directory string) (diskfault.Image, error) {
+	image := diskfault.Image{Source: directory, Directory: directory + "-image"}
+	return image, image.CaptureFiles()
 }
 
 // blockBytes is the alignment of the log's frames; see docs/disk-format.md.

@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 // maxQuietExtension lets a quiet period outlast the election timeouts for which a host remembers a lack of CPU time.
@@ -87,7 +88,7 @@ func (c *cluster) failIdleLeader(random *rand.Rand, resumeCalls func()) {
 	case "pause":
 		c.runWhilePaused(victim, runOutage)
 	default:
-		defer c.cutHosts(drawElement(random, node.CutDelay, node.CutDrop), []*host{victim},
+		defer c.cutHosts(drawElement(random, netfault.CutDelay, netfault.CutDrop), []*host{victim},
 			excludeHosts(c.hosts, victim))()
 		start := record.GetTime()
 		runOutage()

@@ -7,10 +7,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fleet/diskfault"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
 
 const (
@@ -85,7 +85,7 @@ func (s *supervisor) applyEvent(ctx context.Context, event scenario.Event) error
 		s.suspendCount++
 		s.suspendProcess()
 		time.Sleep(signalLatency)
-		err := s.getBackup(event.Window).Create()
+		err := s.getBackup(event.Window).CaptureFiles()
 		s.suspendCount--
 		s.resumeProcess()
 		return err
@@ -150,15 +150,18 @@ func (s *supervisor) injectCrash(ctx context.Context, window scenario.Window) er
 			s.machine.printProgress("%s has no backup, as this machine was down; it keeps its disk", s.launch.name)
 			return nil
 		}
-		return backup.Restore()
+		if err := backup.RestoreFiles(window.Fault.Restore != scenario.RestoreFiles); err != nil {
+			return err
+		}
+		return os.RemoveAll(backup.Directory)
 	}
 	return nil
 }
 
-func (s *supervisor) getBackup(window scenario.Window) diskfault.Backup {
+func (s *supervisor) getBackup(window scenario.Window) diskfault.Image {
 	source, fault := s.launch.config.DataDirectory, window.Fault
 	directory := fmt.Sprintf("%s-backup-%d-%v-%s", source, window.Start, fault.BackupAge, fault.Restore)
-	return diskfault.Backup{Source: source, Directory: directory, Mode: fault.Restore}
+	return diskfault.Image{Source: source, Directory: directory}
 }
 
 // stopProcess stops the process gracefully: a host moves its clients and its leaderships first.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
 
 // storageTimeout bounds Backup, Stop, DeleteGroup and RebuildCatalog, which have no bound of their own.
@@ -28,7 +29,7 @@ type node struct {
 	Config
 	writer  *record.Writer
 	host    *termraft.Host
-	disk    *disk
+	disk    *diskfault.Disk
 	network *network
 
 	replicaMutex sync.Mutex
@@ -52,8 +53,12 @@ func Run(input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&n.Config); err != nil {
 		return fmt.Errorf("read Config: %w", err)
 	}
+	var err error
+	if n.disk, err = diskfault.NewDisk(n.LinkDirectory); err != nil {
+		return err
+	}
 	if n.Offline != nil {
-		return n.Offline.runUntilCrash(newDisk(n.LinkDirectory))
+		return n.Offline.runUntilCrash(n.disk)
 	}
 	if err := n.openHost(); err != nil {
 		return err
@@ -86,9 +91,9 @@ func (n *node) openHost() (err error) {
 	n.lastID.Store(n.Boot << 32)
 	n.payloadLimit.Store(int64(n.MaxPayloadBytes))
 	n.setQuiet(n.IsQuiet)
-	n.disk, n.network = newDisk(n.LinkDirectory), &network{links: n.Links}
+	n.network = &network{links: n.Links}
 	if n.LosePowerAtOpen {
-		n.disk.schedulePowerLoss(rand.IntN(16), time.Millisecond)
+		n.schedulePowerLoss(rand.Int64N(16), time.Millisecond)
 	}
 	tlsConfig, err := NewTLSConfig(n.Authority, n.Host)
 	if err != nil {
@@ -124,6 +129,18 @@ func (n *node) openHost() (err error) {
 		n.writeEvent(record.Event{Kind: record.IdentityReset, Start: startTime})
 	}()
 	return nil
+}
+
+// schedulePowerLoss lets syncCount more syncs complete and blocks the rest. The process runs on for delay, in which it
+// could wrongly acknowledge unsynced data. Then it loses that data and kills itself.
+func (n *node) schedulePowerLoss(syncCount int64, delay time.Duration) {
+	waitUntilBlocked := n.disk.LimitSyncs(syncCount)
+	go func() {
+		waitUntilBlocked(300 * time.Millisecond)
+		time.Sleep(delay)
+		lossRate := []float64{1, 1, 0.5, 0.05}[rand.IntN(4)]
+		n.disk.CrashProcess(lossRate)
+	}()
 }
 
 func (n *node) writeEvent(event record.Event) {
@@ -198,9 +215,9 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	case SetMaxPayload:
 		n.payloadLimit.Store(int64(command.Bytes))
 	case StallDisk:
-		n.disk.syncGate.setBlocked(command.IsEnabled)
+		n.disk.SetStalled(command.IsEnabled)
 	case FailDisk:
-		n.disk.setFailing(command.IsEnabled)
+		n.disk.SetFailing(command.IsEnabled)
 	case BlockApply:
 		n.applyGate.setBlocked(command.IsEnabled)
 	case SlowDisk:
@@ -208,7 +225,7 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		if command.IsEnabled {
 			delay = n.ElectionTimeout / 6
 		}
-		n.disk.syncDelay.Store(int64(delay))
+		n.disk.SetSyncDelay(delay)
 	case BlockGroup:
 		r.applyGate.setBlocked(command.IsEnabled)
 	case Flood:
@@ -222,7 +239,7 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	case BlockJobs:
 		n.jobGate.setBlocked(command.IsEnabled)
 	case LosePower:
-		n.disk.schedulePowerLoss(rand.IntN(3), rand.N(n.ElectionTimeout/4))
+		n.schedulePowerLoss(rand.Int64N(3), rand.N(n.ElectionTimeout/4))
 	case Drain:
 		if command.IsEnabled {
 			return n.host.Drain(ctx)

@@ -5,11 +5,11 @@ package node
 import (
 	"bytes"
 	"io"
+	"math"
 	"os"
-	"sync/atomic"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 )
 
 // OfflineOperation is a restore or a recovery in a process that crashes during it, or as soon as it has returned.
@@ -37,15 +37,11 @@ func RestoreBackups(options termraft.RestoreOptions, backups [][]byte) error {
 }
 
 // runUntilCrash returns only if the operation fails.
-func (o *OfflineOperation) runUntilCrash(d *disk) (err error) {
-	remaining := new(atomic.Int64)
-	remaining.Store(o.SyncCount)
-	d.syncsUntilPowerLoss.Store(remaining)
+func (o *OfflineOperation) runUntilCrash(d *diskfault.Disk) (err error) {
+	waitUntilBlocked := d.LimitSyncs(o.SyncCount)
 	go func() {
-		for remaining.Load() >= 0 {
-			time.Sleep(time.Millisecond)
-		}
-		d.crashProcess(o.LossRate)
+		waitUntilBlocked(math.MaxInt64)
+		d.CrashProcess(o.LossRate)
 	}()
 	if o.Restore != nil {
 		o.Restore.FS = d
@@ -58,7 +54,7 @@ func (o *OfflineOperation) runUntilCrash(d *disk) (err error) {
 		err = os.WriteFile(o.SuccessPath, nil, 0o600)
 	}
 	if err == nil {
-		d.crashProcess(o.LossRate)
+		d.CrashProcess(o.LossRate)
 	}
 	return err
 }

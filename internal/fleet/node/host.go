@@ -16,12 +16,12 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/diskfault"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/netfault"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/inject"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -104,26 +104,29 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	if h.isSpare() {
 		config.OnUnknownGroup = h.joinGroup
 	}
-	dialer := &netfault.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock}
+	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock}
 	config.Dial = func(ctx context.Context, peer termraft.HostID, address string) (net.Conn, error) {
 		return dialer.DialPeer(ctx, workload.GetHostIndex(peer), address)
 	}
 	if len(s.SelectFaults(h.Host, scenario.PowerLoss)) > 0 {
-		volatile := diskfault.NewVolatileFS(config.FS)
-		config.FS = volatile
+		disk, err := diskfault.NewDisk(h.DataDirectory + "-links")
+		if err != nil {
+			return config, err
+		}
+		config.FS = disk
 		signals := make(chan os.Signal, 1)
 		signal.Notify(signals, PowerLossSignal)
-		go h.cutPowerOnSignal(signals, volatile)
+		go h.cutPowerOnSignal(signals, disk)
 	}
-	config.FS = diskfault.WrapFS(config.FS, s, h.Host, h.readClock)
+	config.FS = inject.WrapFS(config.FS, s, h.Host, h.readClock)
 	var err error
 	config.TLS, err = newTLSConfig(h.Config)
 	return config, err
 }
 
-func (h *host) cutPowerOnSignal(signals <-chan os.Signal, volatile *diskfault.VolatileFS) {
+func (h *host) cutPowerOnSignal(signals <-chan os.Signal, disk *diskfault.Disk) {
 	<-signals
-	lostBytes, err := volatile.CutPower()
+	lostBytes, err := disk.CutPower(1)
 	if err != nil {
 		h.sendViolation("fleet", fmt.Sprintf("host %d: undo unsynced writes: %v", h.Host, err))
 	}

@@ -1,3 +1,5 @@
+// Package netfault injects faults into real connections. Every connection has one dialing end, which applies the faults
+// of both directions.
 package netfault
 
 import (
@@ -9,8 +11,14 @@ import (
 	"time"
 )
 
-// sendBufferBytes is the amount of undelivered data at which Write blocks, as on a full socket buffer.
-const sendBufferBytes = 4 << 20
+// SendBufferBytes is the amount of undelivered data at which Write blocks, as on a full socket buffer.
+const SendBufferBytes = 4 << 20
+
+// flushTimeout bounds the write of one delayed segment.
+const flushTimeout = 3200 * time.Millisecond
+
+// DelayFunc returns the delay of a segment that is sent now. A connection never calls it concurrently.
+type DelayFunc func() time.Duration
 
 // segment is data in flight.
 type segment struct {
@@ -21,18 +29,17 @@ type segment struct {
 // connection delays the data of a socket. While no fault is active, Read and Write go straight to the socket.
 type connection struct {
 	net.Conn
-	clock Clock
 
-	readMutex sync.Mutex
-	inbound   *link
-	held      segment // read from the socket, not yet delivered
-	heldError error
+	readMutex        sync.Mutex
+	drawInboundDelay DelayFunc
+	held             segment // read from the socket, not yet delivered
+	heldError        error
 
 	writeMutex sync.Mutex
 
 	mutex                       sync.Mutex
 	changed                     chan struct{} // closed and replaced when a field below changes
-	outbound                    *link
+	drawOutboundDelay           DelayFunc
 	queue                       []segment
 	queuedBytes                 int
 	isFlushing, isClosed        bool
@@ -40,8 +47,11 @@ type connection struct {
 	readDeadline, writeDeadline time.Time
 }
 
-func newConnection(socket net.Conn, clock Clock, outbound, inbound *link) *connection {
-	return &connection{Conn: socket, clock: clock, outbound: outbound, inbound: inbound, changed: make(chan struct{})}
+// AddDelays delays the data of socket, and its close. A delayed segment blocks the bytes behind it.
+func AddDelays(socket net.Conn, outbound, inbound DelayFunc) net.Conn {
+	return &connection{
+		Conn: socket, drawOutboundDelay: outbound, drawInboundDelay: inbound, changed: make(chan struct{}),
+	}
 }
 
 func (c *connection) notifyLocked() {
@@ -89,7 +99,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		if isClosed {
 			return 0, net.ErrClosed
 		}
-		delay := computeDelay(c.clock(), initialRetransmissionTimeout, c.inbound)
+		delay := c.drawInboundDelay()
 		if delay == 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -127,7 +137,7 @@ func (c *connection) Write(data []byte) (int, error) {
 func (c *connection) enqueueIfDelayed(data []byte) (bool, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for c.queuedBytes >= sendBufferBytes || c.isClosed {
+	for c.queuedBytes >= SendBufferBytes || c.isClosed {
 		if err := c.waitLocked(time.Time{}, c.writeDeadline); err != nil {
 			return false, err
 		}
@@ -140,7 +150,7 @@ func (c *connection) enqueueIfDelayed(data []byte) (bool, error) {
 
 // enqueueLocked queues data and returns true, unless it can be sent at once.
 func (c *connection) enqueueLocked(data []byte) bool {
-	delay := computeDelay(c.clock(), initialRetransmissionTimeout, c.outbound)
+	delay := c.drawOutboundDelay()
 	if delay == 0 && !c.isFlushing {
 		return false
 	}
@@ -164,7 +174,7 @@ func (c *connection) flushQueue() {
 		if err == nil {
 			// The caller's deadline applied to its Write, which has returned. This one releases the goroutine if the
 			// peer never reads.
-			err = c.Conn.SetWriteDeadline(time.Now().Add(maxRetransmissionTimeout))
+			err = c.Conn.SetWriteDeadline(time.Now().Add(flushTimeout))
 		}
 		if err == nil && len(next.data) > 0 {
 			_, err = c.Conn.Write(next.data)

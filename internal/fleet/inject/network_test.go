@@ -1,4 +1,4 @@
-package netfault
+package inject
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 // newDialer returns the dialer of host 0, whose time 0 is now, in a scenario with one fault.
@@ -29,7 +30,7 @@ func newDialer(t *testing.T, fault string) *Dialer {
 // connectPipe returns the two ends of a connection from host 0 to host 1.
 func connectPipe(dialer *Dialer) (local, remote net.Conn) {
 	socket, remote := net.Pipe()
-	return newConnection(socket, dialer.Clock, dialer.newLink(0, 1), dialer.newLink(1, 0)), remote
+	return dialer.addDelays(socket, dialer.newLink(0, 1), dialer.newLink(1, 0)), remote
 }
 
 // writeSequence writes the bytes from 0 to count-1, one every 100 ms, and closes the connection.
@@ -114,7 +115,7 @@ func TestDeadlinesAndCloseEndCallsDuringACut(t *testing.T) {
 		dialer := newDialer(t, `"kind": "isolate", "hosts": [0], "duration_s": 10`)
 		local, remote := connectPipe(dialer)
 		go func() { _, _ = remote.Write([]byte("reply")) }()
-		payload := bytes.Repeat([]byte{7}, sendBufferBytes)
+		payload := bytes.Repeat([]byte{7}, netfault.SendBufferBytes)
 		_ = local.SetDeadline(time.Now().Add(time.Second))
 		if _, err := local.Write(payload); err != nil {
 			t.Fatal(err)

@@ -1,6 +1,5 @@
-// Package diskfault injects a scenario's disk faults into a real data directory: slow and failing operations, the loss
-// of unsynced writes, and the return to an earlier copy.
-package diskfault
+// Package inject applies a scenario's schedule of faults to the disk and the connections of one host.
+package inject
 
 import (
 	"syscall"

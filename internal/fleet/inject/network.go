@@ -1,9 +1,4 @@
-// Package netfault injects a scenario's network faults into the connections that a host dials. Every connection between
-// two hosts has one dialing end, which knows both hosts and applies the faults of both directions.
-//
-// Faults are silent and behave as they do under TCP: a lost segment is retransmitted with exponential backoff and
-// blocks the bytes behind it, so a stream stalls but never has a gap.
-package netfault
+package inject
 
 import (
 	"context"
@@ -13,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 const (
@@ -57,7 +53,8 @@ func computeDelay(now, timeout time.Duration, links ...*link) time.Duration {
 	}
 }
 
-// Dialer dials the peers of one host.
+// Dialer dials the peers of one host. Faults are silent and behave as they do under TCP: a lost segment is
+// retransmitted with exponential backoff and blocks the bytes behind it, so a stream stalls but never has a gap.
 type Dialer struct {
 	Scenario *scenario.Scenario
 	Host     int
@@ -90,5 +87,11 @@ func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (net.Co
 	if err != nil || len(outbound.faults)+len(inbound.faults) == 0 {
 		return socket, err
 	}
-	return newConnection(socket, d.Clock, outbound, inbound), nil
+	return d.addDelays(socket, outbound, inbound), nil
+}
+
+func (d *Dialer) addDelays(socket net.Conn, outbound, inbound *link) net.Conn {
+	return netfault.AddDelays(socket,
+		func() time.Duration { return computeDelay(d.Clock(), initialRetransmissionTimeout, outbound) },
+		func() time.Duration { return computeDelay(d.Clock(), initialRetransmissionTimeout, inbound) })
 }
