@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -20,11 +21,18 @@ import (
 //
 // A host that has lost data learns its groups from the catalog, so it is not ready before the catalog has answered.
 func (h *Host) WaitReady(ctx context.Context) error {
-	h.synchronizeCatalog(ctx)
+	var synchronization sync.WaitGroup
+	synchronization.Go(func() { h.synchronizeCatalog(ctx) })
+	defer synchronization.Wait()
 	var reason error
 	ready := make(map[*Group]bool)
 	err := h.waitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
-		reason = cmp.Or(h.checkGroupsRunning(), h.checkGroupsReady(ctx, ready))
+		if reason = h.checkGroupsReady(ctx, ready); reason == nil {
+			synchronization.Wait()
+		}
+		if reason = cmp.Or(h.checkGroupsRunning(), reason); reason == nil {
+			reason = h.checkGroupsReady(ctx, ready) // groups may have started meanwhile
+		}
 		return reason == nil
 	})
 	if err == nil && h.isClosed.Load() {

@@ -95,9 +95,10 @@ func (a *Agent) serveRequest(from wire.HostID, lineage uint64, received *exchang
 	stamp, version := s.state.getProgress()
 	served := &servedRequest{from: from, request: received, state: s.state, sinceVersion: version, environment: a.environment}
 	served.call.Kind = request.KindRead
+	c := received.Command
+	c.Reports = s.state.filterNewReports(c.Reports)
 	// The first command of a lineage starts its fill, so nothing is answered before one has committed.
-	if !received.Command.isEmpty() || stamp.Lineage != known.Lineage {
-		c := received.Command
+	if !c.isEmpty() || stamp.Lineage != known.Lineage {
 		c.CatalogLineage = known.Lineage
 		c.CatalogHosts = sortHosts(append(known.ListHosts(), s.group.GetView().Membership.ListHosts()...))
 		c.Random = a.config.Random.Uint64()

@@ -142,3 +142,13 @@ func (s *State) listHosts() []wire.HostID {
 	defer s.mutex.Unlock()
 	return slices.Clone(s.hostIDs)
 }
+
+// filterNewReports leaves out the memberships that the state has already. Every member of a group reports each one.
+func (s *State) filterNewReports(reports []report) []report {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(reports), func(reported report) bool {
+		record := s.getGroup(reported.Group)
+		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index
+	})
+}

@@ -78,13 +78,15 @@ func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 }
 
 // getSnapshotLogBytes returns the growth of the log after which the snapshot current is replaced.
-func (l *Loop) getSnapshotLogBytes(current *wire.Snapshot) uint64 {
+func (l *Loop) getSnapshotLogBytes(group wire.GroupID, current *wire.Snapshot) uint64 {
 	configuredBytes := uint64(l.config.Limits.SnapshotLogBytes)
 	switch minBytes := min(configuredBytes, FrameOverheadBytes); {
 	case l.environment.Space.IsFull:
 		return minBytes
 	case l.disk.isScarce:
 		return max(minBytes, current.Size/8)
+	case group == wire.CatalogGroup: // it changes rarely, and a host is not ready until it has replayed the log
+		return max(configuredBytes, current.Size/8)
 	}
 	return max(configuredBytes, 2*current.Size)
 }

@@ -60,7 +60,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	}
 	// A new snapshot would restart the transfer of a peer that is fetching the current one.
 	isBeingFetched := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
-	hasGrown := logBytes >= l.getSnapshotLogBytes(current)
+	hasGrown := logBytes >= l.getSnapshotLogBytes(r.id, current)
 	isDue := hasGrown && s.compactIndex == 0 && (isOverdue || !isBeingFetched)
 	if isDue || s.isRequested || s.isDamaged {
 		l.scheduleSnapshot(r)
