@@ -13,13 +13,14 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Group is this host's replica of one group, from [Host.StartGroup] to [Group.Stop].
 type Group struct {
 	host       *Host
-	handle     *loop.Group
+	handle     *task.Group
 	mailbox    apply.Mailbox
 	supervisor *job.Supervisor
 	// refusal is the result of every ProposeAsync that congestion refuses, so that overload costs no allocation.
@@ -43,7 +44,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	voters := convertIDs[wire.HostID](config.InitialVoters)
 	slices.Sort(voters)
 	g := &Group{
-		host: h, handle: loop.NewGroup(wire.GroupID(config.ID), voters),
+		host: h, handle: task.NewGroup(wire.GroupID(config.ID), voters),
 		machineDone: make(chan struct{}), done: make(chan struct{}), machine: identifyMachine(config.StateMachine),
 	}
 	g.refusal.group = g
@@ -165,15 +166,15 @@ func (g *Group) beginStop() {
 // groupDriver holds the methods through which the engine and the supervisor reach a Group.
 type groupDriver Group
 
-func getGroup(handle *loop.Group) *Group {
+func getGroup(handle *task.Group) *Group {
 	driver, _ := handle.Driver.(*groupDriver)
 	return (*Group)(driver)
 }
 
 // getMailbox returns the queue in which the apply pool collects the entries of handle's group.
-func getMailbox(handle *loop.Group) *apply.Mailbox { return &getGroup(handle).mailbox }
+func getMailbox(handle *task.Group) *apply.Mailbox { return &getGroup(handle).mailbox }
 
-// HandleView implements loop.Driver.
+// HandleView implements task.Driver.
 func (d *groupDriver) HandleView() {
 	d.supervisor.Refresh()
 	(*Group)(d).startPromotion()

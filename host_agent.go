@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -95,13 +96,13 @@ func (e *agentEnvironment) PostEvent(event loop.Event) {
 }
 
 // Submit implements catalog.Environment.
-func (e *agentEnvironment) Submit(handle *loop.Group, call *request.Request) {
+func (e *agentEnvironment) Submit(handle *task.Group, call *request.Request) {
 	call.StartedAt = e.engine.GetTime()
 	getGroup(handle).post(call)
 }
 
 // StartCatalog implements catalog.Environment.
-func (e *agentEnvironment) StartCatalog(state *catalog.State) *loop.Group {
+func (e *agentEnvironment) StartCatalog(state *catalog.State) *task.Group {
 	group := newGroup((*Host)(e), &GroupConfig{ID: CatalogGroupID})
 	group.mailbox.Machine.StateMachine = state
 	e.mutex.Lock()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/job"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -67,7 +67,7 @@ type Status struct {
 // Status returns the replica's status. It never blocks.
 func (g *Group) Status() Status { return g.buildStatus(g.handle.GetView()) }
 
-func (g *Group) buildStatus(view *loop.View) Status {
+func (g *Group) buildStatus(view *task.View) Status {
 	status := Status{
 		Leader: HostID(view.Leader), Term: view.Term, AppliedIndex: g.handle.AppliedIndex.Load(),
 		Members: make([]Member, len(view.Progress)), Recovering: view.Recovering, Removed: view.Removed, Err: view.Err,
@@ -105,7 +105,7 @@ func (g *Group) buildStatus(view *loop.View) Status {
 // when ctx is done, or after the status of a stopped group.
 func (g *Group) Watch(ctx context.Context) iter.Seq[Status] {
 	return func(yield func(Status) bool) {
-		var previous loop.State
+		var previous task.State
 		for isFirst := true; ctx.Err() == nil; isFirst = false {
 			view := g.handle.GetView()
 			state := view.State

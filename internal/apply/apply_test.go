@@ -8,8 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -18,7 +18,7 @@ type recorder struct {
 	StateMachine
 	beforeApply func(index uint64)
 	indexes     []uint64
-	events      []loop.Event
+	events      []task.Completion
 }
 
 func (r *recorder) Apply(position wire.Position, _ []byte) any {
@@ -29,22 +29,22 @@ func (r *recorder) Apply(position wire.Position, _ []byte) any {
 	return len(r.indexes)
 }
 
-func (r *recorder) Snapshot() (io.WriterTo, error) { return nil, nil }
-func (r *recorder) PostEvent(event loop.Event)     { r.events = append(r.events, event) }
-func (r *recorder) PostApplied(*loop.Group)        {}
-func (r *recorder) StartTask(task loop.Task)       { r.PostEvent(task) }
+func (r *recorder) Snapshot() (io.WriterTo, error)       { return nil, nil }
+func (r *recorder) PostCompletion(event task.Completion) { r.events = append(r.events, event) }
+func (r *recorder) PostApplied(*task.Group)              {}
+func (r *recorder) StartTask(work task.Task)             { r.PostCompletion(work) }
 
 func newMachine(r *recorder) *Machine {
-	return &Machine{Group: loop.NewGroup(1, nil), StateMachine: r, Sink: r}
+	return &Machine{Group: task.NewGroup(1, nil), StateMachine: r, Sink: r}
 }
 
-func newItem(index uint64, kind wire.EntryKind) loop.ApplyItem {
-	return loop.ApplyItem{Entry: wire.Entry{Index: index, Term: 1, Kind: kind}, Request: &request.Request{}}
+func newItem(index uint64, kind wire.EntryKind) task.ApplyItem {
+	return task.ApplyItem{Entry: wire.Entry{Index: index, Term: 1, Kind: kind}, Request: &request.Request{}}
 }
 
 func TestMachineAppliesOnlyCommandsAndCompletesEveryRequest(t *testing.T) {
 	r := &recorder{}
-	machine, items := newMachine(r), []loop.ApplyItem{newItem(1, wire.EntryCommand), newItem(2, wire.EntryNoop)}
+	machine, items := newMachine(r), []task.ApplyItem{newItem(1, wire.EntryCommand), newItem(2, wire.EntryNoop)}
 	machine.Run(items)
 	if !slices.Equal(r.indexes, []uint64{1}) || machine.Group.AppliedIndex.Load() != 2 {
 		t.Errorf("applied %v up to index %d, expected [1] up to 2", r.indexes, machine.Group.AppliedIndex.Load())
@@ -62,12 +62,12 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 			panic("injected panic")
 		}
 	}}
-	machine, capture := newMachine(r), &loop.SaveSnapshotTask{}
-	machine.Run([]loop.ApplyItem{
+	machine, capture := newMachine(r), &task.SaveSnapshot{}
+	machine.Run([]task.ApplyItem{
 		newItem(1, wire.EntryCommand), newItem(2, wire.EntryCommand), newItem(3, wire.EntryNoop),
 	})
-	machine.Run([]loop.ApplyItem{newItem(4, wire.EntryCommand), {Capture: capture}})
-	if halted, _ := r.events[0].(loop.Halted); halted.Err == nil || !strings.Contains(halted.Err.Error(), "entry 2") {
+	machine.Run([]task.ApplyItem{newItem(4, wire.EntryCommand), {Capture: capture}})
+	if halted, _ := r.events[0].(task.Halted); halted.Err == nil || !strings.Contains(halted.Err.Error(), "entry 2") {
 		t.Errorf("first event is %+v, expected a halt at entry 2", r.events[0])
 	}
 	if machine.Group.AppliedIndex.Load() != 1 || capture.Err == nil || !strings.Contains(capture.Err.Error(), "panic") {
@@ -76,8 +76,8 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 }
 
 func TestNilSnapshotViewIsAnError(t *testing.T) {
-	capture := &loop.SaveSnapshotTask{}
-	newMachine(&recorder{}).Run([]loop.ApplyItem{{Capture: capture}})
+	capture := &task.SaveSnapshot{}
+	newMachine(&recorder{}).Run([]task.ApplyItem{{Capture: capture}})
 	if capture.Err == nil || !strings.Contains(capture.Err.Error(), "nil io.WriterTo") {
 		t.Errorf("error is %v, expected one about the nil view", capture.Err)
 	}
@@ -87,7 +87,7 @@ func TestPoolKeepsOrderWhileOtherMachinesBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount = 500
 		recorders, mailboxes := make([]*recorder, 100), make([]Mailbox, 100)
-		pool := NewPool(func(group *loop.Group) *Mailbox { return &mailboxes[group.ID] })
+		pool := NewPool(func(group *task.Group) *Mailbox { return &mailboxes[group.ID] })
 		defer pool.Close()
 		release := make(chan struct{})
 		var producers sync.WaitGroup
@@ -95,13 +95,13 @@ func TestPoolKeepsOrderWhileOtherMachinesBlock(t *testing.T) {
 			if recorders[i] = (&recorder{}); i%2 == 0 {
 				recorders[i].beforeApply = func(uint64) { <-release }
 			}
-			group := loop.NewGroup(wire.GroupID(i), nil)
+			group := task.NewGroup(wire.GroupID(i), nil)
 			mailboxes[i].Machine = Machine{Group: group, StateMachine: recorders[i], Sink: recorders[i]}
 			producers.Go(func() {
-				items := make([]loop.ApplyItem, 1)
+				items := make([]task.ApplyItem, 1)
 				for index := range uint64(entryCount) {
 					items[0] = newItem(index+1, wire.EntryCommand)
-					pool.Enqueue([]loop.ApplyBatch{{Group: group, Items: items}})
+					pool.Enqueue([]task.ApplyBatch{{Group: group, Items: items}})
 				}
 			})
 		}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func TestRetainedDataStaysValidAndAliasesNothing(t *testing.T) {
 	machine.StateMachine = dataMachine{useData: func(data []byte) { retained = append(retained, data) }}
 	original := bytes.Repeat([]byte{1}, 1000)
 	for size := range original {
-		machine.Run([]loop.ApplyItem{{Entry: wire.Entry{Data: original[:size]}}})
+		machine.Run([]task.ApplyItem{{Entry: wire.Entry{Data: original[:size]}}})
 	}
 	for size, data := range retained {
 		if len(data) != size || bytes.Contains(data, []byte{0}) || bytes.Contains(original, []byte{0}) {
@@ -41,7 +41,7 @@ func BenchmarkApplyOneEntry(b *testing.B) {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			machine := newMachine(&recorder{})
 			machine.StateMachine = dataMachine{useData: func([]byte) {}}
-			items := []loop.ApplyItem{{Entry: wire.Entry{Data: make([]byte, size)}}}
+			items := []task.ApplyItem{{Entry: wire.Entry{Data: make([]byte, size)}}}
 			b.ReportAllocs()
 			for b.Loop() {
 				machine.Run(items)

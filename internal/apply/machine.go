@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -23,17 +23,17 @@ type StateMachine interface {
 
 // Sink takes what a Machine produces. Its methods must not block.
 type Sink interface {
-	// PostEvent passes event to the loop.
-	PostEvent(event loop.Event)
+	// PostCompletion passes completion to the loop.
+	PostCompletion(completion task.Completion)
 	// PostApplied tells the loop that group's AppliedIndex has advanced.
-	PostApplied(group *loop.Group)
-	// StartTask runs task in the background, then passes it to the loop.
-	StartTask(task loop.Task)
+	PostApplied(group *task.Group)
+	// StartTask runs work in the background, then passes it to the loop.
+	StartTask(work task.Task)
 }
 
 // Machine carries out the loop's apply items for one group. It does nothing in the background.
 type Machine struct {
-	Group        *loop.Group
+	Group        *task.Group
 	StateMachine StateMachine
 	Storage      *storage.Storage
 	Sink         Sink
@@ -45,7 +45,7 @@ type Machine struct {
 
 // Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped. If Apply
 // calls runtime.Goexit, the goroutine ends after the last item.
-func (m *Machine) Run(items []loop.ApplyItem) {
+func (m *Machine) Run(items []task.ApplyItem) {
 	for len(items) > 0 {
 		count := 1
 		switch item := &items[0]; {
@@ -64,7 +64,7 @@ func (m *Machine) Run(items []loop.ApplyItem) {
 }
 
 // applyEntries applies the entries at the start of items, and returns how many it has consumed.
-func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
+func (m *Machine) applyEntries(items []task.ApplyItem) (count int) {
 	copies := arenas.Get().(*arena)
 	defer arenas.Put(copies)
 	guard.Run(func() error {
@@ -87,7 +87,7 @@ func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 			return
 		}
 		m.haltErr = fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err)
-		m.Sink.PostEvent(loop.Halted{Group: m.Group, Err: m.haltErr})
+		m.Sink.PostCompletion(task.Halted{Group: m.Group, Err: m.haltErr})
 		if errors.Is(err, guard.ErrGoexit) {
 			m.Run(items[count:]) // the caller does not continue, and the loop waits for the tasks among these
 		}
@@ -97,7 +97,7 @@ func (m *Machine) applyEntries(items []loop.ApplyItem) (count int) {
 
 var errStopped = errors.New("the group has stopped")
 
-func (m *Machine) applyEntry(item *loop.ApplyItem, data []byte) {
+func (m *Machine) applyEntry(item *task.ApplyItem, data []byte) {
 	var value any
 	position := item.Entry.Position()
 	if item.Entry.Kind == wire.EntryCommand {
@@ -110,7 +110,7 @@ func (m *Machine) applyEntry(item *loop.ApplyItem, data []byte) {
 }
 
 // applySessionEntry returns an error for an operation that this build does not know. Skipping it would diverge.
-func (m *Machine) applySessionEntry(item *loop.ApplyItem, data []byte) error {
+func (m *Machine) applySessionEntry(item *task.ApplyItem, data []byte) error {
 	operation, err := session.DecodeOperation(data)
 	if err != nil {
 		return err
@@ -140,13 +140,13 @@ func (v countedView) Close() error {
 }
 
 // capture starts the task that writes a snapshot, or posts it back with the error.
-func (m *Machine) capture(task *loop.SaveSnapshotTask) {
-	task.View, task.Err = m.openView()
-	m.Sink.PostEvent(loop.ViewCaptured{Group: m.Group})
-	if task.Err != nil {
-		m.Sink.PostEvent(task)
+func (m *Machine) capture(work *task.SaveSnapshot) {
+	work.View, work.Err = m.openView()
+	m.Sink.PostCompletion(task.ViewCaptured{Group: m.Group})
+	if work.Err != nil {
+		m.Sink.PostCompletion(work)
 	} else {
-		m.Sink.StartTask(task)
+		m.Sink.StartTask(work)
 	}
 }
 
@@ -166,20 +166,20 @@ func (m *Machine) openView() (io.WriterTo, error) {
 	return countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: state}, open: &m.openViews}, nil
 }
 
-func (m *Machine) restore(task *loop.RestoreTask) {
-	defer m.Sink.PostEvent(task)
-	reader, err := m.Storage.OpenSnapshot(m.Group.ID, &task.Snapshot)
+func (m *Machine) restore(work *task.Restore) {
+	defer m.Sink.PostCompletion(work)
+	reader, err := m.Storage.OpenSnapshot(m.Group.ID, &work.Snapshot)
 	if err != nil {
-		task.Err = err
+		work.Err = err
 		return
 	}
 	err = m.sessions.ReadHeader(reader)
 	if err == nil {
 		err = guard.Call(func() error { return m.StateMachine.Restore(reader) })
 	}
-	task.Err = errors.Join(err, reader.Close())
-	if task.Err == nil {
-		m.Group.RestoredIndex.Store(task.Snapshot.Position.Index)
-		m.Group.AppliedIndex.Store(task.Snapshot.Position.Index)
+	work.Err = errors.Join(err, reader.Close())
+	if work.Err == nil {
+		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
+		m.Group.AppliedIndex.Store(work.Snapshot.Position.Index)
 	}
 }

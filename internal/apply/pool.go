@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 // Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
 // machine is waiting, one worker is on its way to the queue and is not inside user code.
 type Pool struct {
-	getMailbox func(*loop.Group) *Mailbox
+	getMailbox func(*task.Group) *Mailbox
 
 	mutex   sync.Mutex
 	waiting fifo.Queue[*Mailbox] // have items and no worker
@@ -30,14 +30,14 @@ type Pool struct {
 }
 
 // NewPool returns a pool that has no goroutines yet. getMailbox must not block.
-func NewPool(getMailbox func(*loop.Group) *Mailbox) *Pool {
+func NewPool(getMailbox func(*task.Group) *Mailbox) *Pool {
 	return &Pool{getMailbox: getMailbox, wake: make(chan struct{}, 1)}
 }
 
 type block struct {
 	count int
 	next  *block
-	items [blockItems]loop.ApplyItem
+	items [blockItems]task.ApplyItem
 }
 
 func (p *Pool) takeBlock() *block {
@@ -60,7 +60,7 @@ type Mailbox struct {
 }
 
 // Enqueue copies the items of each batch to the end of its group's mailbox. It never blocks.
-func (p *Pool) Enqueue(batches []loop.ApplyBatch) {
+func (p *Pool) Enqueue(batches []task.ApplyBatch) {
 	if len(batches) == 0 {
 		return
 	}
@@ -72,7 +72,7 @@ func (p *Pool) Enqueue(batches []loop.ApplyBatch) {
 	p.ensureSeeker()
 }
 
-func (p *Pool) enqueueItems(m *Mailbox, items []loop.ApplyItem) {
+func (p *Pool) enqueueItems(m *Mailbox, items []task.ApplyItem) {
 	if m.drained != nil {
 		return // the step that stopped the group had already produced these entries
 	}

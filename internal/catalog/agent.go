@@ -7,6 +7,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -15,9 +16,9 @@ type Environment interface {
 	// PostEvent passes event to the loop.
 	PostEvent(event loop.Event)
 	// Submit sets the start time of call, and passes it to the loop without admission.
-	Submit(group *loop.Group, call *request.Request)
+	Submit(group *task.Group, call *request.Request)
 	// StartCatalog starts this host's replica of the catalog.
-	StartCatalog(state *State) *loop.Group
+	StartCatalog(state *State) *task.Group
 	// RequestStart asks the program to start a group of which this host is a member.
 	RequestStart(id wire.GroupID)
 	// Redial says that host has a new address, and Disconnect that its connections need a new handshake.

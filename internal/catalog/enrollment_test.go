@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func (f *fillFixture) finishExchanges() {
 }
 
 func newEmptySummary(voters ...wire.HostID) *loop.ReplicaSummary {
-	return &loop.ReplicaSummary{ID: testGroupID, Group: loop.NewGroup(testGroupID, voters), EmptyID: 5}
+	return &loop.ReplicaSummary{ID: testGroupID, Group: task.NewGroup(testGroupID, voters), EmptyID: 5}
 }
 
 func TestFilledCatalogBeginsAboveTheTermsOfAForgottenGroup(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 func TestEverySurveyAnswerOffersThePreparedReplica(t *testing.T) {
 	agent := newFillFixture(t, 1).agents[1]
 	agent.host = loop.HostSummary{IsVerified: true}
-	agent.server = server{group: loop.NewGroup(wire.CatalogGroup, nil), summary: loop.ReplicaSummary{EmptyID: 5}}
+	agent.server = server{group: task.NewGroup(wire.CatalogGroup, nil), summary: loop.ReplicaSummary{EmptyID: 5}}
 	agent.ownMessages = nil
 	agent.answerSurvey(1, &surveyRequest{ID: 1})
 	if answer := agent.ownMessages[0].SurveyAnswer; answer.EmptyID != 5 {

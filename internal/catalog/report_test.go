@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func TestOnlyVoterOfRejectedLineageIsSuperseded(t *testing.T) {
 		// A learner of the recovered group receives this membership first.
 		first := &wire.Membership{Position: wire.Position{Index: 1, Term: 1}, Lineage: 6}
 		agent.observeReplica(&loop.ReplicaSummary{
-			ID: 7, Group: loop.NewGroup(7, nil), Latest: first, Committed: first, IsCommittedVoter: isVoter,
+			ID: 7, Group: task.NewGroup(7, nil), Latest: first, Committed: first, IsCommittedVoter: isVoter,
 		})
 		f.runExchanges(1)
 		if hint := agent.replicas.byID[7].hint; hint.IsSuperseded != isVoter {

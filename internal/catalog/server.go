@@ -7,12 +7,13 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // server is this host's replica of the catalog, and the requests that it is serving.
 type server struct {
-	group   *loop.Group // nil while no replica runs
+	group   *task.Group // nil while no replica runs
 	state   *State
 	summary loop.ReplicaSummary
 	served  []*servedRequest

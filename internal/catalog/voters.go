@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -30,7 +30,7 @@ type planner struct {
 	change    *request.Request // the last one, or nil
 	changedAt time.Duration
 	// The plan is made again when the view or the state's version has changed, and at nextAt.
-	view    *loop.View
+	view    *task.View
 	version uint64
 	nextAt  time.Duration
 	// silentAt holds when each host was last found to be silent.
@@ -70,7 +70,7 @@ func (a *Agent) maintainCatalogVoters() {
 	}
 }
 
-func (a *Agent) markSilentHosts(view *loop.View, candidates []voterCandidate) {
+func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 	p, timeout := &a.planner, a.config.ElectionTimeout
 	for i := range view.Progress {
 		host, contactAt := view.Progress[i].Host, time.Duration(view.Progress[i].ContactAt.Load())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -20,11 +21,11 @@ type blockingDriver struct {
 func (d *blockingDriver) HandleView() { <-d.release }
 
 // startBlockedEngine returns an engine whose loop is blocked in the driver of its only group.
-func startBlockedEngine(t *testing.T) (*Engine, *loop.Group, *blockingDriver) {
+func startBlockedEngine(t *testing.T) (*Engine, *task.Group, *blockingDriver) {
 	t.Helper()
 	e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
 	driver := &blockingDriver{release: make(chan struct{})}
-	group := loop.NewGroup(1, nil)
+	group := task.NewGroup(1, nil)
 	group.Driver = driver
 	e.PostCommand(loop.StartGroup{Group: group})
 	synctest.Wait()

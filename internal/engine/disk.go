@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
 // measurementIntervalBytes is how much the log writes between two measurements of the volume.
@@ -24,7 +25,7 @@ type maintenance struct {
 // startDisk starts the goroutines that write the log. The loop's first step already knows the free space.
 func (e *Engine) startDisk() {
 	e.maintenance.due = make(chan struct{}, 1)
-	e.PostEvent(e.manageSpace())
+	e.PostCompletion(e.manageSpace())
 	e.diskUsers.Go(e.runWriter)
 	e.diskUsers.Go(e.runMaintenance)
 }
@@ -96,7 +97,7 @@ func (e *Engine) runMaintenance() {
 		}
 		if report := e.manageSpace(); wasLimited || report.CapacityBytes > 0 {
 			wasLimited = report.CapacityBytes > 0
-			e.PostEvent(report)
+			e.PostCompletion(report)
 		}
 		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
 			err := log.Maintain()
@@ -116,7 +117,7 @@ func (e *Engine) runMaintenance() {
 	}
 }
 
-func (e *Engine) manageSpace() loop.SpaceReport {
+func (e *Engine) manageSpace() task.SpaceReport {
 	report, err := e.Storage.ManageSpace()
 	if err != nil && !e.maintenance.hasSpaceError {
 		e.Log(loop.Notice{Level: slog.LevelWarn, Message: "cannot measure or reserve disk space", Err: err})

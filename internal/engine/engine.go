@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -25,7 +26,7 @@ type Config struct {
 	// SnapshotBytesPerSecond limits the writing of snapshot files.
 	SnapshotBytesPerSecond int
 	// EnqueueApplies and Observe are called on the loop's goroutine, and must not block.
-	EnqueueApplies func(batches []loop.ApplyBatch)
+	EnqueueApplies func(batches []task.ApplyBatch)
 	Observe        func(observations *loop.Observations)
 }
 
@@ -161,8 +162,8 @@ func (e *Engine) dispatch(output *loop.Output) {
 		e.Transport.SetSuspected(suspicion.Peer, suspicion.IsSuspected)
 	}
 	e.config.EnqueueApplies(output.Applies)
-	for _, task := range output.Tasks {
-		e.StartTask(task)
+	for _, work := range output.Tasks {
+		e.StartTask(work)
 	}
 	if !output.Observations.IsEmpty() {
 		e.config.Observe(&output.Observations)
@@ -172,14 +173,14 @@ func (e *Engine) dispatch(output *loop.Output) {
 	}
 }
 
-// StartTask runs task on its own goroutine and passes it back to the loop. The loop bounds the number of tasks.
-func (e *Engine) StartTask(task loop.Task) {
+// StartTask runs work on its own goroutine and passes it back to the loop. The loop bounds the number of tasks.
+func (e *Engine) StartTask(work task.Task) {
 	e.diskUsers.Go(func() {
-		e.Storage.Run(task)
-		if _, freesSpace := task.(*loop.DiscardSnapshotTask); freesSpace {
+		e.Storage.Run(work)
+		if _, freesSpace := work.(*task.DiscardSnapshot); freesSpace {
 			e.wakeMaintenance()
 		}
-		e.PostEvent(task)
+		e.PostCompletion(work)
 	})
 }
 

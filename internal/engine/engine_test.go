@@ -15,6 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -38,7 +39,7 @@ func startEngine(t *testing.T, fs vfs.FS, handler slog.Handler, beforeStart func
 	beforeStart()
 	e, err := Start(Config{
 		Observe:        func(*loop.Observations) {},
-		EnqueueApplies: func([]loop.ApplyBatch) {},
+		EnqueueApplies: func([]task.ApplyBatch) {},
 		Loop: loop.Config{
 			Host: 1, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(2, 2)),
 			Limits: loop.GetDefaultLimits(1<<20, 1<<10),
@@ -120,14 +121,14 @@ func TestThrottleSavesNoBandwidthWhileIdle(t *testing.T) {
 
 func TestStepInputIsBoundedAndOrderedByUrgency(t *testing.T) {
 	remaining := loop.Input{
-		Events: []loop.Event{loop.PeerDown{}}, Applied: make([]*loop.Group, 2),
+		Events: []loop.Event{loop.PeerDown{}}, Applied: make([]*task.Group, 2),
 		Submissions: make([]loop.Submission, 2*maxStepSubmissions+1),
 	}
 	for _, size := range []int{10 * maxStepFrameBytes, maxStepFrameBytes - 1, 1, 1} {
 		remaining.Frames = append(remaining.Frames, loop.Frame{Data: make([]byte, size)})
 	}
 	for i := range remaining.Submissions {
-		remaining.Submissions[i].Group = &loop.Group{}
+		remaining.Submissions[i].Group = &task.Group{}
 	}
 	expectedSubmissions := slices.Clone(remaining.Submissions)
 	var submissions []loop.Submission

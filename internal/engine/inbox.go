@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -159,10 +160,15 @@ func (e *Engine) PostCommand(event loop.Event) bool {
 	return post(&e.inbox, event, func(input *loop.Input) *[]loop.Event { return &input.Events })
 }
 
-// PostEvent passes a completion to the loop, or drops it if the loop has ended.
+// PostCompletion implements apply.Sink.
+func (e *Engine) PostCompletion(completion task.Completion) {
+	e.PostEvent(loop.Completed{Completion: completion})
+}
+
+// PostEvent passes event to the loop, or drops it if the loop has ended.
 func (e *Engine) PostEvent(event loop.Event) { e.PostCommand(event) }
 
 // PostApplied tells the loop that group's AppliedIndex has advanced.
-func (e *Engine) PostApplied(group *loop.Group) {
-	post(&e.inbox, group, func(input *loop.Input) *[]*loop.Group { return &input.Applied })
+func (e *Engine) PostApplied(group *task.Group) {
+	post(&e.inbox, group, func(input *loop.Input) *[]*task.Group { return &input.Applied })
 }

@@ -6,22 +6,9 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
-
-// ApplyBatch is work for one group's state machine. Batches of one group must run in order.
-type ApplyBatch struct {
-	Group *Group
-	Items []ApplyItem
-}
-
-// ApplyItem is one step of a state machine: Entry, unless Restore or Capture is set.
-type ApplyItem struct {
-	Entry   wire.Entry
-	Request *request.Request // to complete with the entry's result, or nil
-	Restore *RestoreTask
-	Capture *SaveSnapshotTask
-}
 
 // applier tracks what a replica's state machine has been given.
 type applier struct {
@@ -137,7 +124,7 @@ func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
 	}
 	start := len(l.applyItems)
 	for i := range entries {
-		item := ApplyItem{Entry: entries[i]}
+		item := task.ApplyItem{Entry: entries[i]}
 		if nextWaiter < len(waiters) && waiters[nextWaiter].index == item.Entry.Index {
 			item.Request = waiters[nextWaiter].request
 			nextWaiter++
@@ -145,26 +132,26 @@ func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
 		l.applyItems = append(l.applyItems, item)
 	}
 	r.applier.dispatched += uint64(len(entries))
-	l.output.Applies = append(l.output.Applies, ApplyBatch{Group: r.group, Items: l.applyItems[start:]})
+	l.output.Applies = append(l.output.Applies, task.ApplyBatch{Group: r.group, Items: l.applyItems[start:]})
 }
 
-func (l *Loop) dispatchItem(r *replica, item ApplyItem) {
-	l.output.Applies = append(l.output.Applies, ApplyBatch{Group: r.group, Items: []ApplyItem{item}})
+func (l *Loop) dispatchItem(r *replica, item task.ApplyItem) {
+	l.output.Applies = append(l.output.Applies, task.ApplyBatch{Group: r.group, Items: []task.ApplyItem{item}})
 }
 
 // handleApplyRead continues with entries that were read from disk.
-func (l *Loop) handleApplyRead(r *replica, task *ReadEntriesTask) {
+func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 	r.applier.isWaiting = false
-	if task.Err == nil {
+	if work.Err == nil {
 		r.applier.err, r.raft.RepairIndex = nil, 0
-		if r.raft.ObserveEntries(task.Entries) {
-			l.dispatchPortion(r, task.Entries)
+		if r.raft.ObserveEntries(work.Entries) {
+			l.dispatchPortion(r, work.Entries)
 		} else {
 			// Entries of the other leader may already follow these, so no state can be built from the log.
 			r.applier.haltErr = newHaltError(r.raft.GetHaltError())
 		}
-	} else if task.First > r.raft.GetSnapshot().Position.Index && !r.stored.hasSnapshot() {
-		l.handleApplyError(r, fmt.Errorf("read entries %d to %d: %w", task.First, task.Last, task.Err), task.Last)
+	} else if work.First > r.raft.GetSnapshot().Position.Index && !r.stored.hasSnapshot() {
+		l.handleApplyError(r, fmt.Errorf("read entries %d to %d: %w", work.First, work.Last, work.Err), work.Last)
 	}
 }
 
@@ -178,15 +165,8 @@ func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	l.publishView(r, true)
 }
 
-// RestoreTask restores a state machine from Snapshot. It runs on the apply worker, which sets Err and posts it back.
-type RestoreTask struct {
-	Group    *Group
-	Snapshot wire.Snapshot
-	Err      error
-}
-
-func (task *RestoreTask) handle(l *Loop) {
-	r, index := task.Group.replica, task.Snapshot.Position.Index
+func (l *Loop) handleRestored(work *task.Restore) {
+	r, index := l.findRunning(work.Group), work.Snapshot.Position.Index
 	if r == nil {
 		return
 	}
@@ -195,23 +175,17 @@ func (task *RestoreTask) handle(l *Loop) {
 	l.setPortionSize(r, 0)
 	l.markDirty(r)
 	switch {
-	case task.Err == nil:
+	case work.Err == nil:
 		a.dispatched, a.isRestoreRequired, a.err, r.raft.RepairIndex = index, false, nil, 0
 		l.observeApplied(r)
 		l.publishView(r, true)
-	case r.isCurrentSnapshot(&task.Snapshot):
-		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, task.Err), index)
+	case r.isCurrentSnapshot(&work.Snapshot):
+		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, work.Err), index)
 	}
 }
 
-// Halted reports that a state machine has panicked. It applies nothing further.
-type Halted struct {
-	Group *Group
-	Err   error
-}
-
-func (event Halted) handle(l *Loop) {
-	if r := event.Group.replica; r != nil {
+func (l *Loop) handleHalted(event task.Halted) {
+	if r := l.findRunning(event.Group); r != nil {
 		r.applier.haltErr = newHaltError(event.Err)
 		l.reportHalt(r, "state machine halted", event.Err)
 	}

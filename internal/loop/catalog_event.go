@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -75,13 +76,13 @@ func (event StoreFirstEntry) handle(l *Loop) {
 
 // SetHint passes the catalog's knowledge to a running replica. Err, if set, is why its group does not exist.
 type SetHint struct {
-	Group *Group
+	Group *task.Group
 	Hint  raft.Hint
 	Err   error
 }
 
 func (event SetHint) handle(l *Loop) {
-	if r := event.Group.replica; r != nil {
+	if r := l.findRunning(event.Group); r != nil {
 		r.raft.SetHint(event.Hint)
 		r.creationErr = event.Err
 		l.markDirty(r)

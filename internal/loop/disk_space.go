@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -11,16 +12,7 @@ import (
 // FrameOverheadBytes bounds what the write-ahead log adds to a batch.
 const FrameOverheadBytes = 4 << 10
 
-// SpaceReport is a measurement of the volume. The zero value says that its size is unknown, which sets no limit.
-type SpaceReport struct {
-	CapacityBytes int64
-	// AvailableBytes and OverdraftBytes are those of raft.DiskSpace.
-	AvailableBytes, OverdraftBytes int64
-	// IsScarce says that the host should free what it can, even at the cost of more writes.
-	IsScarce bool
-}
-
-func (event SpaceReport) handle(l *Loop) {
+func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	space := &l.environment.Space
 	space.IsLimited = event.CapacityBytes > 0
 	space.AvailableBytes = event.AvailableBytes

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -37,7 +38,7 @@ func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
 	storedStart := h.input.Events[lastIndex]
 	h.input.Events = h.input.Events[:lastIndex]
 	for id := range wire.GroupID(emptyCount) {
-		h.input.Events = append(h.input.Events, StartGroup{NewGroup(id+2, nil)})
+		h.input.Events = append(h.input.Events, StartGroup{task.NewGroup(id+2, nil)})
 	}
 	h.runStep(nil, nil)
 	h.input.Events = append(h.input.Events, storedStart)
@@ -59,7 +60,7 @@ func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
 
 // electLeaderWithUnreadableLog runs a group whose leader needs entries from its disk for its only live follower. It
 // returns once the first read has failed with readErr, with a function that runs both hosts for a millisecond.
-func electLeaderWithUnreadableLog(t *testing.T, readErr error) (group *Group, advance func()) {
+func electLeaderWithUnreadableLog(t *testing.T, readErr error) (group *task.Group, advance func()) {
 	leader, follower := newRestartedHost(1, 1, 5), newRestartedHost(2, 1, 1)
 	readCount := 0
 	advance = func() {

@@ -4,6 +4,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
 // generateFrame returns the generator's next frame. Arbitrary frames soon fail an assertion, and a halted replica
@@ -19,7 +20,7 @@ func (d *driver) restartGroup() {
 	stop := loop.Submission{Group: d.machine.Group, Request: &request.Request{Kind: request.KindStop}}
 	d.input.Submissions = append(d.input.Submissions, stop)
 	d.step(0)
-	group := loop.NewGroup(groupID, d.machine.Group.InitialVoters)
+	group := task.NewGroup(groupID, d.machine.Group.InitialVoters)
 	d.machine = apply.Machine{Group: group, StateMachine: emptyStateMachine{}, Storage: d.machine.Storage, Sink: d}
 	d.PostEvent(loop.StartGroup{Group: group})
 	d.step(0)

@@ -15,6 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -61,7 +62,7 @@ func newDriver(t testing.TB, seed uint64) *driver {
 		Host: 1, ElectionTimeout: electionTimeout, Random: random,
 		Limits: loop.GetDefaultLimits(1<<20, 100),
 	}, &stored, d.now)
-	group := loop.NewGroup(groupID, []wire.HostID{1, 2, 3})
+	group := task.NewGroup(groupID, []wire.HostID{1, 2, 3})
 	d.machine = apply.Machine{Group: group, StateMachine: emptyStateMachine{}, Storage: store, Sink: d}
 	d.PostEvent(loop.StartGroup{Group: group})
 	d.step(0)
@@ -69,12 +70,16 @@ func newDriver(t testing.TB, seed uint64) *driver {
 	return d
 }
 
-func (d *driver) PostEvent(event loop.Event)    { d.input.Events = append(d.input.Events, event) }
-func (d *driver) PostApplied(group *loop.Group) { d.input.Applied = append(d.input.Applied, group) }
+func (d *driver) PostCompletion(completion task.Completion) {
+	d.PostEvent(loop.Completed{Completion: completion})
+}
 
-func (d *driver) StartTask(task loop.Task) {
-	d.machine.Storage.Run(task)
-	d.PostEvent(task)
+func (d *driver) PostEvent(event loop.Event)    { d.input.Events = append(d.input.Events, event) }
+func (d *driver) PostApplied(group *task.Group) { d.input.Applied = append(d.input.Applied, group) }
+
+func (d *driver) StartTask(work task.Task) {
+	d.machine.Storage.Run(work)
+	d.PostCompletion(work)
 }
 
 func getAllocatedBytes() uint64 {
@@ -110,8 +115,8 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 	for _, batch := range output.Applies {
 		d.machine.Run(batch.Items)
 	}
-	for _, task := range output.Tasks {
-		d.StartTask(task)
+	for _, work := range output.Tasks {
+		d.StartTask(work)
 	}
 	return slices.ContainsFunc(output.Notices, func(n loop.Notice) bool {
 		return n.Peer != 0 && (n.Err != nil || n.Message == "dropped a frame of another incarnation")

@@ -2,17 +2,18 @@ package loop
 
 import (
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // The methods in this file are for tests that drive the loop, such as the simulator.
 
 // CountRequests returns the number of calls that the loop holds for group.
-func (l *Loop) CountRequests(group *Group) int {
-	if group.replica == nil {
+func (l *Loop) CountRequests(group *task.Group) int {
+	if l.findRunning(group) == nil {
 		return 0
 	}
-	return group.replica.countRequests()
+	return l.findRunning(group).countRequests()
 }
 
 // GetAttemptBytes returns the part of the attempt windows that is in use. It is zero if the loop holds no call.

@@ -23,6 +23,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -74,14 +75,14 @@ type Frame struct {
 
 // Submission is a call on one group.
 type Submission struct {
-	Group   *Group
+	Group   *task.Group
 	Request *request.Request
 }
 
 // Input is everything that has happened since the previous step. Step keeps no reference to its slices or frames.
 type Input struct {
 	Events      []Event
-	Applied     []*Group // whose AppliedIndex has advanced
+	Applied     []*task.Group // whose AppliedIndex has advanced
 	Frames      []Frame
 	Submissions []Submission
 }
@@ -92,10 +93,10 @@ type Output struct {
 	Frames []Frame
 	// Write, if its Batch is set, must be written until it succeeds, with a WriteResult for every try.
 	Write   Write
-	Applies []ApplyBatch
-	Tasks   []Task
+	Applies []task.ApplyBatch
+	Tasks   []task.Task
 	// Changed lists the groups that have a new View.
-	Changed      []*Group
+	Changed      []*task.Group
 	Notices      []Notice
 	Observations Observations
 	Suspicions   []Suspicion
@@ -144,7 +145,7 @@ type Loop struct {
 	stats        Stats
 
 	output         Output
-	applyItems     []ApplyItem
+	applyItems     []task.ApplyItem
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
 	entries     []wire.Entry
@@ -179,7 +180,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 		event.handle(l)
 	}
 	for _, group := range input.Applied {
-		if r := group.replica; r != nil {
+		if r := l.findRunning(group); r != nil {
 			l.markDirty(r)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -54,7 +55,7 @@ type HostSummary struct {
 // ReplicaSummary is the state of a stored replica that the catalog agent acts on. Only the catalog's shows elections.
 type ReplicaSummary struct {
 	ID    wire.GroupID
-	Group *Group // nil while the replica is stopped
+	Group *task.Group // nil while the replica is stopped
 	// Latest is nil if the log is empty, and Committed if no entry is known to be committed.
 	Latest, Committed *wire.Membership
 	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // replayScheduler gives out portions in the order of the requests.
 type replayScheduler struct {
-	waiting              fifo.Queue[*Group]
+	waiting              fifo.Queue[*task.Group]
 	usedBytes, readCount int
 }
 
@@ -43,7 +44,7 @@ func (l *Loop) startReplays() {
 	s := &l.replays
 	budget := l.config.Limits.GroupWindowBytes + l.config.Limits.MemoryBytes/16
 	for s.waiting.GetLength() > 0 && s.usedBytes < budget && s.readCount < maxActiveReads {
-		r := s.waiting.GetItems()[0].replica
+		r := l.findRunning(s.waiting.GetItems()[0])
 		s.waiting.Drop(1)
 		if r != nil {
 			l.startPortion(r)
@@ -67,10 +68,10 @@ func (l *Loop) startPortion(r *replica) {
 	case snapshot.Position.Index >= next:
 		a.isRestoreRequired = true
 		l.setPortionSize(r, int(min(snapshot.Size, uint64(maxBytes)))) // about the buffer of its reader
-		l.dispatchItem(r, ApplyItem{Restore: &RestoreTask{Group: r.group, Snapshot: *snapshot}})
+		l.dispatchItem(r, task.ApplyItem{Restore: &task.Restore{Group: r.group, Snapshot: *snapshot}})
 	default:
 		l.replays.readCount++
-		l.startTask(&ReadEntriesTask{
+		l.startTask(&task.ReadEntries{
 			Group: r.group, First: next, Last: min(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1), MaxBytes: maxBytes,
 		})
 	}
@@ -107,11 +108,8 @@ func (r *replica) canEvictUnapplied() bool {
 	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
 }
 
-// ViewCaptured reports that StateMachine.Snapshot has returned, so that the state machine can take entries again.
-type ViewCaptured struct{ Group *Group }
-
-func (event ViewCaptured) handle(l *Loop) {
-	if r := event.Group.replica; r != nil {
+func (l *Loop) handleViewCaptured(event task.ViewCaptured) {
+	if r := l.findRunning(event.Group); r != nil {
 		r.applier.isCapturing = false
 		l.markDirty(r)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,7 +15,7 @@ type replica struct {
 	// The fields before raft are those that every flush reads.
 	id wire.GroupID
 	// group is the handle of the current run, or nil while the replica is stopped.
-	group *Group
+	group *task.Group
 
 	// These flags say that the replica is in the corresponding list of the Loop.
 	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
@@ -29,16 +30,15 @@ type replica struct {
 	stored          storedState
 	applier         applier
 
-	raft         raft.Replica
-	proposals    proposals
-	meter        leadership.Meter
-	reads        reads
-	operations   fifo.Queue[operation]
-	snapshots    snapshots
-	portion      replayPortion
-	summary      ReplicaSummary // the last one in an output
-	creationErr  error          // see SetHint
-	runningIndex int            // in Loop.running
+	raft        raft.Replica
+	proposals   proposals
+	meter       leadership.Meter
+	reads       reads
+	operations  fifo.Queue[operation]
+	snapshots   snapshots
+	portion     replayPortion
+	summary     ReplicaSummary // the last one in an output
+	creationErr error          // see SetHint
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -55,20 +55,28 @@ func (l *Loop) ensureReplica(id wire.GroupID) *replica {
 	return l.addReplica(&wire.StoredGroup{ID: id})
 }
 
+// findRunning returns the replica of group, or nil before its start and after its stop.
+func (l *Loop) findRunning(group *task.Group) *replica {
+	if index := group.RunningIndex; index < len(l.running) && l.running[index].group == group {
+		return l.running[index]
+	}
+	return nil
+}
+
 // StartGroup starts the replica of Group, which must not be running, and creates it if it is not stored.
-type StartGroup struct{ Group *Group }
+type StartGroup struct{ Group *task.Group }
 
 func (event StartGroup) handle(l *Loop) {
 	group := event.Group
 	r := l.ensureReplica(group.ID)
-	r.group, group.replica, r.publishedCommit = group, r, 0
+	r.group, r.publishedCommit = group, 0
 	r.applier = applier{}
 	r.portion = replayPortion{}
 	r.creationErr = nil
 	r.proposals.window = admission.Window{}
 	r.raft.Start()
 	l.updateWeight(r)
-	r.runningIndex, l.running = len(l.running), append(l.running, r)
+	group.RunningIndex, l.running = len(l.running), append(l.running, r)
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount++
 	}
@@ -86,15 +94,15 @@ func (l *Loop) stopReplica(r *replica) {
 	r.snapshots.isSaving, r.snapshots.isRequested = false, false
 	group := r.group
 	group.Quota.SetLimit(0)
-	r.group, group.replica = nil, nil
 	last := l.running[len(l.running)-1]
-	l.running[r.runningIndex], last.runningIndex = last, r.runningIndex
+	l.running[group.RunningIndex], last.group.RunningIndex = last, group.RunningIndex
 	l.running = l.running[:len(l.running)-1]
+	r.group = nil
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount--
 	}
 	group.IsStopped.Store(true)
-	l.replaceView(group, State{
+	l.replaceView(group, task.State{
 		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,
 	})
 	l.markDirty(r)
@@ -163,9 +171,9 @@ func (l *Loop) flushWithCalls(r *replica) {
 // collectRequestedWork takes over what the protocol needs from the disk or from a peer.
 func (l *Loop) collectRequestedWork(r *replica) {
 	for _, read := range r.raft.LogReads {
-		l.queueRead(&ReadEntriesTask{
+		l.queueRead(&task.ReadEntries{
 			Group: r.group, First: read.First, Last: read.Last, MaxBytes: l.config.Limits.AppendBytes,
-			forFollower: read,
+			ForFollower: read,
 		})
 	}
 	r.raft.LogReads = r.raft.LogReads[:0]

@@ -4,13 +4,14 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // restartedHost is a loop with an election timeout of one second, whose groups have voters on hosts 1, 2 and 3.
 type restartedHost struct {
 	*Loop
-	groups []*Group
+	groups []*task.Group
 	input  Input
 }
 
@@ -24,7 +25,7 @@ func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *resta
 	h, stored := &restartedHost{}, &wire.StoredHost{State: wire.HostState{Incarnation: 1}}
 	h.input.Events = []Event{PeerDown{host%3 + 1}, PeerDown{(host+1)%3 + 1}}
 	for i := range groupCount {
-		group := NewGroup(wire.GroupID(i+1), nil)
+		group := task.NewGroup(wire.GroupID(i+1), nil)
 		h.groups, h.input.Events = append(h.groups, group), append(h.input.Events, StartGroup{group})
 		stored.Groups = append(stored.Groups, wire.StoredGroup{
 			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex,
@@ -47,9 +48,9 @@ func (h *restartedHost) runStep(peer *restartedHost, readErr error) (readCount i
 	if output.Write.Batch != nil {
 		h.input.Events = append(h.input.Events, WriteResult{Number: output.Write.Number})
 	}
-	for _, task := range output.Tasks {
-		if read, isRead := task.(*ReadEntriesTask); isRead {
-			read.Err, h.input.Events = readErr, append(h.input.Events, read)
+	for _, work := range output.Tasks {
+		if read, isRead := work.(*task.ReadEntries); isRead {
+			read.Err, h.input.Events = readErr, append(h.input.Events, Completed{read})
 			readCount++
 		}
 	}

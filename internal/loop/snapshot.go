@@ -2,12 +2,12 @@ package loop
 
 import (
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -39,7 +39,7 @@ func (s *snapshots) hasWork(now time.Duration) bool {
 
 type saveScheduler struct {
 	waiting fifo.Queue[*replica]
-	active  []*SaveSnapshotTask
+	active  []*task.SaveSnapshot
 }
 
 // maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
@@ -95,8 +95,8 @@ func (l *Loop) startSaves() {
 	if scheduler.waiting.GetLength() == 0 {
 		return
 	}
-	scheduler.active = slices.DeleteFunc(scheduler.active, func(task *SaveSnapshotTask) bool {
-		return e.Now-task.startedAt >= e.ElectionTimeout/2
+	scheduler.active = slices.DeleteFunc(scheduler.active, func(work *task.SaveSnapshot) bool {
+		return e.Now-work.StartedAt >= e.ElectionTimeout/2
 	})
 	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.GetLength() > 0 {
 		r := scheduler.waiting.GetItems()[0]
@@ -105,53 +105,39 @@ func (l *Loop) startSaves() {
 		if !l.canSnapshot(r) {
 			continue
 		}
-		task := &SaveSnapshotTask{
+		work := &task.SaveSnapshot{
 			Group: r.group, Snapshot: r.raft.DescribeSnapshot(r.applier.dispatched),
-			startedAt: e.Now, appendedBytes: r.raft.GetAppendedBytes(), repairsDamage: r.snapshots.isDamaged,
+			StartedAt: e.Now, AppendedBytes: r.raft.GetAppendedBytes(), RepairsDamage: r.snapshots.isDamaged,
 		}
-		task.Snapshot.File = e.DrawID()
+		work.Snapshot.File = e.DrawID()
 		r.snapshots.isSaving, r.snapshots.isRequested = true, false
-		scheduler.active = append(scheduler.active, task)
+		scheduler.active = append(scheduler.active, work)
 		r.applier.isCapturing = true
-		l.dispatchItem(r, ApplyItem{Capture: task})
+		l.dispatchItem(r, task.ApplyItem{Capture: work})
 	}
 }
 
-// SaveSnapshotTask takes a snapshot. It starts as an ApplyItem, for which the apply worker sets View, and continues as
-// a Task that writes View and completes Snapshot and Inline. Either step may set Err and post the task back.
-type SaveSnapshotTask struct {
-	Group    *Group
-	Snapshot wire.Snapshot
-	View     io.WriterTo
-	Inline   []byte
-	Err      error
-
-	startedAt     time.Duration
-	appendedBytes uint64
-	repairsDamage bool
-}
-
-func (task *SaveSnapshotTask) handle(l *Loop) {
-	l.saves.active = slices.DeleteFunc(l.saves.active, func(other *SaveSnapshotTask) bool { return other == task })
-	r := task.Group.replica
+func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
+	l.saves.active = slices.DeleteFunc(l.saves.active, func(other *task.SaveSnapshot) bool { return other == work })
+	r := l.findRunning(work.Group)
 	if r != nil {
 		r.snapshots.isSaving = false
 		l.markDirty(r)
 	}
 	switch {
-	case task.Err != nil:
+	case work.Err != nil:
 		if r != nil {
-			l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: task.Group.ID, Err: task.Err})
+			l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
-			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", task.Snapshot.Position.Index, task.Err))
+			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index, work.Err))
 		}
-	case r == nil || !r.canStoreSnapshot(&task.Snapshot):
-		l.removeSnapshotFile(task.Group.ID, task.Snapshot.File)
+	case r == nil || !r.canStoreSnapshot(&work.Snapshot):
+		l.removeSnapshotFile(work.Group.ID, work.Snapshot.File)
 	default:
 		l.stats.SnapshotsSaved.Add(1)
-		r.snapshots.appendedBytes = task.appendedBytes
+		r.snapshots.appendedBytes = work.AppendedBytes
 		r.stored.pending = &storedSnapshot{
-			snapshot: task.Snapshot, inline: task.Inline, repairsDamage: task.repairsDamage,
+			snapshot: work.Snapshot, inline: work.Inline, repairsDamage: work.RepairsDamage,
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -34,8 +35,8 @@ type receive struct {
 	offset       uint64
 	requestedAt  time.Duration
 	requestCount int
-	chunkShift   int // of the last request
-	isWriting    bool
+	chunkShift   int              // of the last request
+	write        *task.WriteChunk // in flight, or nil
 	writer       *snapshot.Writer
 }
 
@@ -52,7 +53,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 			current.snapshot, current.source = *offered, source
 			return
 		}
-		if source == current.source || current.isWriting || e.Now-current.requestedAt < e.ElectionTimeout/2 {
+		if source == current.source || current.write != nil || e.Now-current.requestedAt < e.ElectionTimeout/2 {
 			return
 		}
 		l.abandonReceive(r)
@@ -112,7 +113,7 @@ func (l *Loop) adaptChunkSize(transfer *receive) {
 
 func (l *Loop) maintainReceive(r *replica) {
 	transfer, e := r.snapshots.receive, &l.environment
-	if transfer == nil || transfer.isWriting {
+	if transfer == nil || transfer.write != nil {
 		return
 	}
 	// The lane is shared, so a chunk is overdue only once those that were requested before it have stopped arriving.
@@ -136,14 +137,14 @@ func (l *Loop) abandonReceive(r *replica) {
 	}
 	r.snapshots.receive, l.receives.hasChange = nil, true
 	l.receives.usedSlots -= transfer.slots
-	if !transfer.isWriting && transfer.writer != nil {
-		l.startTask(&DiscardSnapshotTask{Group: r.id, Writer: transfer.writer})
+	if transfer.write == nil && transfer.writer != nil {
+		l.startTask(&task.DiscardSnapshot{Group: r.id, Writer: transfer.writer})
 	}
 }
 
 func (l *Loop) handleChunk(r *replica, from *raft.Link, m wire.Chunk) {
 	transfer := r.snapshots.receive
-	if transfer == nil || transfer.slots == 0 || transfer.isWriting || from != transfer.source ||
+	if transfer == nil || transfer.slots == 0 || transfer.write != nil || from != transfer.source ||
 		m.Index != transfer.snapshot.Position.Index || m.Offset != transfer.offset {
 		return
 	}
@@ -155,36 +156,24 @@ func (l *Loop) handleChunk(r *replica, from *raft.Link, m wire.Chunk) {
 	source.chunkAt, source.chunkRequestedAt = l.environment.Now, transfer.requestedAt
 	transfer.offset += uint64(len(m.Data))
 	l.adaptChunkSize(transfer)
-	transfer.isWriting, transfer.requestCount = true, 0
-	l.startTask(&WriteChunkTask{
+	transfer.requestCount = 0
+	transfer.write = &task.WriteChunk{
 		Group: r.id, Snapshot: transfer.snapshot, Data: slices.Clone(m.Data),
-		IsLast: transfer.offset >= transfer.snapshot.Size, Writer: transfer.writer, transfer: transfer,
-	})
+		IsLast: transfer.offset >= transfer.snapshot.Size, Writer: transfer.writer,
+	}
+	l.startTask(transfer.write)
 }
 
-// WriteChunkTask appends Data to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
-// verifies the payload and completes Snapshot and Inline. On an error it removes what was written.
-type WriteChunkTask struct {
-	Group    wire.GroupID
-	Snapshot wire.Snapshot
-	Data     []byte
-	IsLast   bool
-	Writer   *snapshot.Writer
-	Inline   []byte
-	Err      error
-
-	transfer *receive
-}
-
-func (task *WriteChunkTask) handle(l *Loop) {
-	transfer, r := task.transfer, task.transfer.replica
-	isCurrent := r.snapshots.receive == transfer
-	if task.Err == nil && !task.IsLast {
+func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
+	r := l.replicas[work.Group]
+	transfer := r.snapshots.receive
+	isCurrent := transfer != nil && transfer.write == work
+	if work.Err == nil && !work.IsLast {
 		if isCurrent {
-			transfer.isWriting, transfer.writer = false, task.Writer
+			transfer.write, transfer.writer = nil, work.Writer
 			l.requestChunk(transfer)
 		} else {
-			l.startTask(&DiscardSnapshotTask{Group: r.id, Writer: task.Writer})
+			l.startTask(&task.DiscardSnapshot{Group: r.id, Writer: work.Writer})
 		}
 		return
 	}
@@ -192,16 +181,16 @@ func (task *WriteChunkTask) handle(l *Loop) {
 		l.abandonReceive(r)
 	}
 	switch {
-	case task.Err != nil:
+	case work.Err != nil:
 		r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout/2
-		l.notify(Notice{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: task.Err})
-	case !isCurrent || !r.canStoreSnapshot(&task.Snapshot):
-		l.removeSnapshotFile(r.id, task.Snapshot.File)
+		l.notify(Notice{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err})
+	case !isCurrent || !r.canStoreSnapshot(&work.Snapshot):
+		l.removeSnapshotFile(r.id, work.Snapshot.File)
 	default:
 		l.stats.SnapshotsReceived.Add(1)
 		r.stored.pending = &storedSnapshot{
-			snapshot: task.Snapshot, inline: task.Inline,
-			repairsDamage: r.raft.RepairIndex != 0, discardsLog: r.raft.InstallSnapshot(&task.Snapshot),
+			snapshot: work.Snapshot, inline: work.Inline,
+			repairsDamage: r.raft.RepairIndex != 0, discardsLog: r.raft.InstallSnapshot(&work.Snapshot),
 		}
 		r.snapshots.appendedBytes = r.raft.GetAppendedBytes()
 		l.markDirty(r)
@@ -216,34 +205,22 @@ func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkReque
 	}
 	r.snapshots.servedAt = l.environment.Now
 	r.raft.RecordProgress(from.Host)
-	l.queueRead(&ReadChunkTask{
-		Group: r.group, Snapshot: *current, Offset: m.Offset, receiver: from,
+	l.queueRead(&task.ReadChunk{
+		Group: r.group, Snapshot: *current, Offset: m.Offset, Receiver: from.Host,
 		MaxBytes: int(max(1, min(m.MaxBytes, uint64(l.config.Limits.ChunkBytes)))),
 	})
 }
 
-// ReadChunkTask reads part of a snapshot's payload for a peer.
-type ReadChunkTask struct {
-	Group    *Group
-	Snapshot wire.Snapshot
-	Offset   uint64
-	MaxBytes int
-	Data     []byte
-	Err      error
-
-	receiver *raft.Link
-}
-
-func (task *ReadChunkTask) handle(l *Loop) {
+func (l *Loop) handleChunkRead(work *task.ReadChunk) {
 	l.reads.activeCount--
-	r := task.Group.replica
+	r := l.findRunning(work.Group)
 	if r == nil {
 		return
 	}
-	raft.SendTo(&r.raft, task.receiver, 0, wire.LaneBulk, wire.Chunk{
-		Index: task.Snapshot.Position.Index, Offset: task.Offset, Missing: task.Err != nil, Data: task.Data,
+	raft.SendTo(&r.raft, l.environment.GetLink(work.Receiver), 0, wire.LaneBulk, wire.Chunk{
+		Index: work.Snapshot.Position.Index, Offset: work.Offset, Missing: work.Err != nil, Data: work.Data,
 	})
-	if isDamage(task.Err) && r.isCurrentSnapshot(&task.Snapshot) {
-		l.handleDamage(r, task.Err)
+	if isDamage(work.Err) && r.isCurrentSnapshot(&work.Snapshot) {
+		l.handleDamage(r, work.Err)
 	}
 }

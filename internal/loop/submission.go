@@ -7,7 +7,7 @@ import (
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
 func (l *Loop) handleSubmission(submission Submission) {
-	r, call := submission.Group.replica, submission.Request
+	r, call := l.findRunning(submission.Group), submission.Request
 	switch {
 	case r == nil:
 		call.Abort(request.ErrClosed)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,27 +15,40 @@ import (
 // Event is a completion or a command for the loop.
 type Event interface{ handle(l *Loop) }
 
-// Task is disk work that may run concurrently with other tasks. The driver fills in the task's result fields, then
-// passes the task back as an Event.
-type Task interface {
-	Event
-	isTask()
+// Completed is the event of a worker's Completion.
+type Completed struct{ Completion task.Completion }
+
+func (event Completed) handle(l *Loop) {
+	switch completion := event.Completion.(type) {
+	case *task.ReadEntries:
+		l.handleEntriesRead(completion)
+	case *task.ReadChunk:
+		l.handleChunkRead(completion)
+	case *task.WriteChunk:
+		l.handleChunkWritten(completion)
+	case *task.SaveSnapshot:
+		l.handleSnapshotSaved(completion)
+	case *task.DiscardSnapshot:
+		l.handleSnapshotDiscarded(completion)
+	case *task.Restore:
+		l.handleRestored(completion)
+	case task.Halted:
+		l.handleHalted(completion)
+	case task.ViewCaptured:
+		l.handleViewCaptured(completion)
+	case task.SpaceReport:
+		l.handleSpaceReport(completion)
+	}
 }
 
-func (*ReadEntriesTask) isTask()     {}
-func (*ReadChunkTask) isTask()       {}
-func (*WriteChunkTask) isTask()      {}
-func (*SaveSnapshotTask) isTask()    {}
-func (*DiscardSnapshotTask) isTask() {}
-
-func (l *Loop) startTask(task Task) { l.output.Tasks = append(l.output.Tasks, task) }
+func (l *Loop) startTask(work task.Task) { l.output.Tasks = append(l.output.Tasks, work) }
 
 func (l *Loop) startTasks() {
 	s := &l.reads
 	for s.activeCount < maxActiveReads && s.waiting.GetLength() > 0 {
-		if task := s.waiting.GetItems()[0].task; admitRead(task) {
+		if work := s.waiting.GetItems()[0].work; l.admitRead(work) {
 			s.activeCount++
-			l.startTask(task)
+			l.startTask(work)
 		}
 		s.waiting.Drop(1)
 	}
@@ -44,9 +57,13 @@ func (l *Loop) startTasks() {
 	l.startReceives()
 }
 
-func admitRead(task Task) bool {
-	read, isEntryRead := task.(*ReadEntriesTask)
-	return !isEntryRead || read.Group.replica != nil && read.Group.replica.raft.AdmitLogRead(read.forFollower)
+func (l *Loop) admitRead(work task.Task) bool {
+	read, isEntryRead := work.(*task.ReadEntries)
+	if !isEntryRead {
+		return true
+	}
+	r := l.findRunning(read.Group)
+	return r != nil && r.raft.AdmitLogRead(read.ForFollower)
 }
 
 func isDamage(err error) bool {
@@ -63,56 +80,45 @@ type readScheduler struct {
 }
 
 type queuedRead struct {
-	task     Task
+	work     task.Task
 	queuedAt time.Duration
 }
 
-func (l *Loop) queueRead(task Task) {
-	l.reads.waiting.Push(queuedRead{task: task, queuedAt: l.environment.Now})
+func (l *Loop) queueRead(work task.Task) {
+	l.reads.waiting.Push(queuedRead{work: work, queuedAt: l.environment.Now})
 }
 
 // dropStaleReads keeps the queue bounded while the disk hangs.
 func (l *Loop) dropStaleReads() {
 	l.reads.waiting.Filter(func(read *queuedRead) bool {
-		task, isEntryRead := read.task.(*ReadEntriesTask)
+		work, isEntryRead := read.work.(*task.ReadEntries)
 		if !isEntryRead {
 			return l.environment.Now-read.queuedAt < l.environment.ElectionTimeout // the receiver asks again
 		}
-		r := task.Group.replica
-		return r != nil && r.raft.IsLogReadAwaited(task.forFollower)
+		r := l.findRunning(work.Group)
+		return r != nil && r.raft.IsLogReadAwaited(work.ForFollower)
 	})
 }
 
-// ReadEntriesTask reads at least one entry, starting at First, from the write-ahead log.
-type ReadEntriesTask struct {
-	Group       *Group
-	First, Last uint64
-	MaxBytes    int
-	forFollower raft.LogRead // zero if the entries are for the state machine
-
-	Entries []wire.Entry
-	Err     error
-}
-
-func (task *ReadEntriesTask) handle(l *Loop) {
-	if task.forFollower.Host == 0 {
+func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
+	if work.ForFollower.Host == 0 {
 		l.replays.readCount--
 	} else {
 		l.reads.activeCount--
 	}
-	r := task.Group.replica
+	r := l.findRunning(work.Group)
 	if r == nil {
 		return
 	}
 	l.markDirty(r)
-	if task.forFollower.Host == 0 {
-		l.handleApplyRead(r, task)
+	if work.ForFollower.Host == 0 {
+		l.handleApplyRead(r, work)
 		return
 	}
-	isAwaited := r.raft.IsLogReadAwaited(task.forFollower)
-	r.raft.HandleLogRead(task.forFollower, task.Entries)
-	if isAwaited && isDamage(task.Err) {
-		l.handleDamage(r, task.Err)
+	isAwaited := r.raft.IsLogReadAwaited(work.ForFollower)
+	r.raft.HandleLogRead(work.ForFollower, work.Entries)
+	if isAwaited && isDamage(work.Err) {
+		l.handleDamage(r, work.Err)
 		if !r.raft.IsServingLeader() {
 			// It has not applied the entries, so it cannot snapshot them: another replica must lead and supply them.
 			r.raft.Resign()
@@ -142,25 +148,16 @@ func (event GroupsDamaged) handle(l *Loop) {
 	}
 }
 
-// DiscardSnapshotTask aborts Writer if that is set, and otherwise removes a snapshot file.
-type DiscardSnapshotTask struct {
-	Group  wire.GroupID
-	File   uint64
-	Writer *snapshot.Writer
-
-	Err error
-}
-
-func (task *DiscardSnapshotTask) handle(l *Loop) {
-	if task.Err != nil {
+func (l *Loop) handleSnapshotDiscarded(work *task.DiscardSnapshot) {
+	if work.Err != nil {
 		l.notify(Notice{
-			Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: task.Group, Err: task.Err,
+			Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: work.Group, Err: work.Err,
 		})
 	}
 }
 
 func (l *Loop) removeSnapshotFile(group wire.GroupID, file uint64) {
 	if file != 0 {
-		l.startTask(&DiscardSnapshotTask{Group: group, File: file})
+		l.startTask(&task.DiscardSnapshot{Group: group, File: file})
 	}
 }

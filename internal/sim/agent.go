@@ -8,6 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -102,12 +103,12 @@ func (a *agentRunner) Wake() {
 func (a *agentRunner) PostEvent(event loop.Event) { a.process.PostEvent(event) }
 
 // Submit implements catalog.Environment.
-func (a *agentRunner) Submit(group *loop.Group, call *request.Request) {
+func (a *agentRunner) Submit(group *task.Group, call *request.Request) {
 	a.process.submit(group.Driver.(*replica), call)
 }
 
 // StartCatalog implements catalog.Environment.
-func (a *agentRunner) StartCatalog(state *catalog.State) *loop.Group {
+func (a *agentRunner) StartCatalog(state *catalog.State) *task.Group {
 	r := a.process.startGroup(a.process.host.cluster.catalog)
 	r.machine.StateMachine = &catalogMachine{State: state, replica: r}
 	return r.handle

@@ -65,7 +65,7 @@ func getTermAt(protocol *raft.Replica, index uint64) uint64 {
 	return protocol.DescribeSnapshot(index).Position.Term
 }
 
-// HandleView implements loop.Driver. It checks each new leadership.
+// HandleView implements task.Driver. It checks each new leadership.
 func (r *replica) HandleView() {
 	w, g, id, view := r.process.host.world, r.record, r.process.host.id, r.handle.GetView()
 	if w.trace != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -144,13 +145,13 @@ func (p *process) startMaintenance() {
 }
 
 // StartTask implements apply.Sink.
-func (p *process) StartTask(task loop.Task) {
+func (p *process) StartTask(work task.Task) {
 	w := p.host.world
 	p.scheduleIO(func() {
-		p.storage.Run(task)
-		if read, isRead := task.(*loop.ReadEntriesTask); isRead && errors.Is(read.Err, wal.ErrCorrupt) {
+		p.storage.Run(work)
+		if read, isRead := work.(*task.ReadEntries); isRead && errors.Is(read.Err, wal.ErrCorrupt) {
 			read.Group.Driver.(*replica).hasDamagedLog = p.host.hasFlippedBit
 		}
-		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostEvent(task) })
+		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostCompletion(work) })
 	})
 }

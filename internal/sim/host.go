@@ -14,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -84,11 +85,11 @@ type replica struct {
 	process *process
 	record  *groupRecord
 	lineage *lineageRecord // of the last log that this run has had
-	handle  *loop.Group
+	handle  *task.Group
 	state   *stateMachine
 	machine apply.Machine
 
-	items      []loop.ApplyItem
+	items      []task.ApplyItem
 	stuckUntil time.Duration
 	promotion  *call
 	// hasDamagedLog says that an injected bit flip made a log read fail, so the replica has not kept its disk.
@@ -205,7 +206,7 @@ func (p *process) startGroup(record *groupRecord) *replica {
 		initialVoters = nil
 	}
 	r := &replica{
-		process: p, record: record, lineage: record.getLineage(0), handle: loop.NewGroup(record.id, initialVoters),
+		process: p, record: record, lineage: record.getLineage(0), handle: task.NewGroup(record.id, initialVoters),
 	}
 	r.state = &stateMachine{replica: r}
 	r.handle.Driver = r
@@ -230,18 +231,23 @@ func (p *process) submit(r *replica, call *request.Request) {
 	p.wake()
 }
 
-// PostEvent implements apply.Sink.
-func (p *process) PostEvent(event loop.Event) {
-	if restore, isRestore := event.(*loop.RestoreTask); isRestore {
+// PostCompletion implements apply.Sink.
+func (p *process) PostCompletion(completion task.Completion) {
+	if restore, isRestore := completion.(*task.Restore); isRestore {
 		isDamaged := errors.Is(restore.Err, snapshot.ErrCorrupt) || errors.Is(restore.Err, wal.ErrCorrupt)
 		restore.Group.Driver.(*replica).hasDamagedSnapshot = isDamaged && p.host.hasFlippedBit
 	}
+	p.PostEvent(loop.Completed{Completion: completion})
+}
+
+// PostEvent passes event to the next step.
+func (p *process) PostEvent(event loop.Event) {
 	p.input.Events = append(p.input.Events, event)
 	p.wake()
 }
 
 // PostApplied implements apply.Sink.
-func (p *process) PostApplied(group *loop.Group) {
+func (p *process) PostApplied(group *task.Group) {
 	p.input.Applied = append(p.input.Applied, group)
 	p.wake()
 }
@@ -305,8 +311,8 @@ func (p *process) step() {
 			r.enqueueApply(batch.Items)
 		}
 	}
-	for _, task := range output.Tasks {
-		p.StartTask(task)
+	for _, work := range output.Tasks {
+		p.StartTask(work)
 	}
 	resetCount := p.loop.GetStats().IdentityResets.Load()
 	if wasUninitialized && w.faults.hasStartedRetiredHost && resetCount > p.excusedResetCount {
@@ -326,7 +332,7 @@ func (p *process) step() {
 	}
 }
 
-func (r *replica) enqueueApply(items []loop.ApplyItem) {
+func (r *replica) enqueueApply(items []task.ApplyItem) {
 	if r.items == nil {
 		r.scheduleApply()
 	}
@@ -343,7 +349,7 @@ func (r *replica) scheduleApply() {
 		items := r.items
 		r.items = nil
 		r.machine.Run(items)
-		if slices.ContainsFunc(items, func(item loop.ApplyItem) bool { return item.Restore != nil }) {
+		if slices.ContainsFunc(items, func(item task.ApplyItem) bool { return item.Restore != nil }) {
 			w.count("restore")
 			w.fireTrigger(triggerRestore, r.process.host)
 		}

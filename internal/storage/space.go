@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -19,14 +19,14 @@ const (
 
 // ManageSpace measures the volume, adjusts the reserve, and makes the log shrink if space is scarce. The result is
 // valid even with an error. Calls must not overlap.
-func (s *Storage) ManageSpace() (loop.SpaceReport, error) {
+func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 	space, err := vfs.MeasureSpace(s.fs, s.directory)
 	if err != nil {
 		s.Log.PlanReclamation(wal.Volume{})
 		if errors.Is(err, errors.ErrUnsupported) {
 			err = nil
 		}
-		return loop.SpaceReport{}, err
+		return task.SpaceReport{}, err
 	}
 	logBytes := min(minLogReserveBytes+min(s.Log.DiskBytes(), maxRelocationBytes), space.CapacityBytes/8)
 	snapshots := s.snapshots.GetUsage()
@@ -40,7 +40,7 @@ func (s *Storage) ManageSpace() (loop.SpaceReport, error) {
 	s.attainedReserveBytes = min(max(s.attainedReserveBytes, unusedBytes, logBytes), targetBytes)
 	// The margin absorbs what is written between two measurements, so that the volume never fills through the log.
 	marginBytes := logBytes / 2
-	report := loop.SpaceReport{
+	report := task.SpaceReport{
 		CapacityBytes:  space.CapacityBytes,
 		AvailableBytes: unusedBytes - targetBytes - marginBytes,
 		// Followers may use half of the log's part, even if a new snapshot has raised the target out of reach.

@@ -9,9 +9,9 @@ import (
 	"io"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -60,22 +60,22 @@ func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
 	return log, stored, err
 }
 
-// Run carries out task and fills in its result.
-func (s *Storage) Run(task loop.Task) {
-	switch task := task.(type) {
-	case *loop.ReadEntriesTask:
-		task.Entries, task.Err = s.Log.ReadEntries(task.Group.ID, task.First, task.Last, task.MaxBytes)
-	case *loop.ReadChunkTask:
-		task.Data, task.Err = s.readChunk(task)
-	case *loop.WriteChunkTask:
-		task.Err = s.writeChunk(task)
-	case *loop.SaveSnapshotTask:
-		task.Err = s.saveSnapshot(task)
-	case *loop.DiscardSnapshotTask:
-		if task.Writer != nil {
-			task.Writer.Abort()
+// Run carries out work and fills in its result.
+func (s *Storage) Run(work task.Task) {
+	switch work := work.(type) {
+	case *task.ReadEntries:
+		work.Entries, work.Err = s.Log.ReadEntries(work.Group.ID, work.First, work.Last, work.MaxBytes)
+	case *task.ReadChunk:
+		work.Data, work.Err = s.readChunk(work)
+	case *task.WriteChunk:
+		work.Err = s.writeChunk(work)
+	case *task.SaveSnapshot:
+		work.Err = s.saveSnapshot(work)
+	case *task.DiscardSnapshot:
+		if work.Writer != nil {
+			work.Writer.Abort()
 		} else {
-			task.Err = s.snapshots.Remove(task.Group, task.File)
+			work.Err = s.snapshots.Remove(work.Group, work.File)
 		}
 	}
 }
@@ -89,13 +89,13 @@ func (s *Storage) readInline(group wire.GroupID, expected *wire.Snapshot) ([]byt
 	return payload, err
 }
 
-func (s *Storage) readChunk(task *loop.ReadChunkTask) ([]byte, error) {
-	if task.Snapshot.File != 0 {
-		return s.snapshots.ReadChunk(task.Group.ID, task.Snapshot, task.Offset, task.MaxBytes)
+func (s *Storage) readChunk(work *task.ReadChunk) ([]byte, error) {
+	if work.Snapshot.File != 0 {
+		return s.snapshots.ReadChunk(work.Group.ID, work.Snapshot, work.Offset, work.MaxBytes)
 	}
-	payload, err := s.readInline(task.Group.ID, &task.Snapshot)
-	payload = payload[min(task.Offset, uint64(len(payload))):]
-	return payload[:min(task.MaxBytes, len(payload))], err
+	payload, err := s.readInline(work.Group.ID, &work.Snapshot)
+	payload = payload[min(work.Offset, uint64(len(payload))):]
+	return payload[:min(work.MaxBytes, len(payload))], err
 }
 
 // OpenSnapshot returns the payload of a stored snapshot. It verifies all of it first, so that a state machine never
@@ -116,7 +116,7 @@ func (s *Storage) OpenSnapshot(group wire.GroupID, description *wire.Snapshot) (
 type throttledWriter struct {
 	storage      *Storage
 	writer       *snapshot.Writer
-	group        *loop.Group // if set, its stop ends the writing
+	group        *task.Group // if set, its stop ends the writing
 	pendingBytes int
 	err          error
 }
@@ -141,25 +141,25 @@ func (w *throttledWriter) Write(data []byte) (int, error) {
 	return count, w.err
 }
 
-func (s *Storage) saveSnapshot(task *loop.SaveSnapshotTask) error {
+func (s *Storage) saveSnapshot(work *task.SaveSnapshot) error {
 	writer := &throttledWriter{
-		storage: s, group: task.Group, writer: s.snapshots.NewWriter(task.Group.ID, task.Snapshot.File, s.inlineBytes),
+		storage: s, group: work.Group, writer: s.snapshots.NewWriter(work.Group.ID, work.Snapshot.File, s.inlineBytes),
 	}
-	_, err := guard.CallForValue(func() (int64, error) { return task.View.WriteTo(writer) })
+	_, err := guard.CallForValue(func() (int64, error) { return work.View.WriteTo(writer) })
 	if err != nil {
 		err = fmt.Errorf("write the view: %w", err)
 	}
-	if closer, isCloser := task.View.(io.Closer); isCloser {
+	if closer, isCloser := work.View.(io.Closer); isCloser {
 		if closeErr := guard.Call(closer.Close); closeErr != nil {
 			err = cmp.Or(err, fmt.Errorf("close the view: %w", closeErr))
 		}
 	}
-	task.View = nil
+	work.View = nil
 	if err == nil {
 		err = writer.err
 	}
 	if err == nil {
-		task.Inline, err = finishSnapshot(writer.writer, &task.Snapshot)
+		work.Inline, err = finishSnapshot(writer.writer, &work.Snapshot)
 	}
 	if err != nil {
 		writer.writer.Abort()
@@ -174,23 +174,23 @@ func finishSnapshot(writer *snapshot.Writer, description *wire.Snapshot) ([]byte
 	return payload.Inline, err
 }
 
-func (s *Storage) writeChunk(task *loop.WriteChunkTask) error {
-	if task.Writer == nil {
-		task.Writer = s.snapshots.NewWriter(task.Group, task.Snapshot.File, s.inlineBytes)
+func (s *Storage) writeChunk(work *task.WriteChunk) error {
+	if work.Writer == nil {
+		work.Writer = s.snapshots.NewWriter(work.Group, work.Snapshot.File, s.inlineBytes)
 	}
-	expected := task.Snapshot
-	_, err := (&throttledWriter{storage: s, writer: task.Writer}).Write(task.Data)
-	if err == nil && task.IsLast {
-		task.Inline, err = finishSnapshot(task.Writer, &task.Snapshot)
+	expected := work.Snapshot
+	_, err := (&throttledWriter{storage: s, writer: work.Writer}).Write(work.Data)
+	if err == nil && work.IsLast {
+		work.Inline, err = finishSnapshot(work.Writer, &work.Snapshot)
 	}
 	if err != nil {
-		task.Writer.Abort()
+		work.Writer.Abort()
 		return err
 	}
-	if actual := &task.Snapshot; actual.Size != expected.Size || actual.Checksum != expected.Checksum {
+	if actual := &work.Snapshot; actual.Size != expected.Size || actual.Checksum != expected.Checksum {
 		err = fmt.Errorf("snapshot at index %d does not match its checksum", expected.Position.Index)
 		if actual.File != 0 {
-			err = errors.Join(err, s.snapshots.Remove(task.Group, actual.File))
+			err = errors.Join(err, s.snapshots.Remove(work.Group, actual.File))
 		}
 	}
 	return err

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -56,24 +56,24 @@ func (s *testStorage) recordSnapshot(description wire.Snapshot, inline []byte) {
 	s.requireNoError(s.Log.Write(&batch))
 }
 
-func (s *testStorage) saveView(view io.WriterTo) *loop.SaveSnapshotTask {
-	task := &loop.SaveSnapshotTask{Group: loop.NewGroup(1, nil), View: view, Snapshot: wire.Snapshot{
+func (s *testStorage) saveView(view io.WriterTo) *task.SaveSnapshot {
+	work := &task.SaveSnapshot{Group: task.NewGroup(1, nil), View: view, Snapshot: wire.Snapshot{
 		Position: wire.Position{Index: 5, Term: 1}, Membership: &wire.Membership{}, File: 77,
 	}}
-	if s.Run(task); task.Err == nil {
-		s.recordSnapshot(task.Snapshot, task.Inline)
+	if s.Run(work); work.Err == nil {
+		s.recordSnapshot(work.Snapshot, work.Inline)
 	}
-	return task
+	return work
 }
 
 // receiveSnapshot copies a snapshot from source in chunks, and passes each through alter.
 func (s *testStorage) receiveSnapshot(
 	source *testStorage, sent wire.Snapshot, alter func([]byte),
-) *loop.WriteChunkTask {
-	write := &loop.WriteChunkTask{Group: 1, Snapshot: sent}
+) *task.WriteChunk {
+	write := &task.WriteChunk{Group: 1, Snapshot: sent}
 	write.Snapshot.File = 88
 	for offset := uint64(0); !write.IsLast && write.Err == nil; {
-		read := &loop.ReadChunkTask{Group: loop.NewGroup(1, nil), Snapshot: sent, Offset: offset, MaxBytes: 7001}
+		read := &task.ReadChunk{Group: task.NewGroup(1, nil), Snapshot: sent, Offset: offset, MaxBytes: 7001}
 		source.Run(read)
 		s.requireNoError(read.Err)
 		offset += uint64(len(read.Data))
@@ -149,7 +149,7 @@ func (errorIgnoringView) WriteTo(writer io.Writer) (int64, error) {
 func TestSaveFailsEvenIfTheViewIgnoresAWriteError(t *testing.T) {
 	s := openTestStorage(t)
 	s.disk.SetCapacity(s.disk.UsedBytes() + 10_000)
-	if task := s.saveView(errorIgnoringView{}); !errors.Is(task.Err, syscall.ENOSPC) || len(s.listSnapshotFiles()) > 0 {
-		t.Errorf("error is %v, and files are %v", task.Err, s.listSnapshotFiles())
+	if work := s.saveView(errorIgnoringView{}); !errors.Is(work.Err, syscall.ENOSPC) || len(s.listSnapshotFiles()) > 0 {
+		t.Errorf("error is %v, and files are %v", work.Err, s.listSnapshotFiles())
 	}
 }

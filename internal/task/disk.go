@@ -1,0 +1,78 @@
+package task
+
+import (
+	"io"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ReadEntries reads at least one entry, starting at First, from the write-ahead log.
+type ReadEntries struct {
+	Group       *Group
+	First, Last uint64
+	MaxBytes    int
+	ForFollower raft.LogRead // zero if the entries are for the state machine
+
+	Entries []wire.Entry
+	Err     error
+}
+
+// ReadChunk reads part of a snapshot's payload for a peer.
+type ReadChunk struct {
+	Group    *Group
+	Snapshot wire.Snapshot
+	Offset   uint64
+	MaxBytes int
+	Data     []byte
+	Err      error
+
+	Receiver wire.HostID
+}
+
+// WriteChunk appends Data to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
+// verifies the payload and completes Snapshot and Inline. On an error it removes what was written.
+type WriteChunk struct {
+	Group    wire.GroupID
+	Snapshot wire.Snapshot
+	Data     []byte
+	IsLast   bool
+	Writer   *snapshot.Writer
+	Inline   []byte
+	Err      error
+}
+
+// SaveSnapshot takes a snapshot. It starts as an ApplyItem, for which the apply worker sets View, and continues as
+// a Task that writes View and completes Snapshot and Inline. Either step may set Err and post the task back.
+type SaveSnapshot struct {
+	Group    *Group
+	Snapshot wire.Snapshot
+	View     io.WriterTo
+	Inline   []byte
+	Err      error
+
+	// The remaining fields record the state of the loop at the start of the task. Workers leave them alone.
+	StartedAt     time.Duration
+	AppendedBytes uint64
+	RepairsDamage bool
+}
+
+// DiscardSnapshot aborts Writer if that is set, and otherwise removes a snapshot file.
+type DiscardSnapshot struct {
+	Group  wire.GroupID
+	File   uint64
+	Writer *snapshot.Writer
+
+	Err error
+}
+
+// SpaceReport is a measurement of the volume. The zero value says that its size is unknown, which sets no limit.
+type SpaceReport struct {
+	CapacityBytes int64
+	// AvailableBytes and OverdraftBytes are those of raft.DiskSpace.
+	AvailableBytes, OverdraftBytes int64
+	// IsScarce says that the host should free what it can, even at the cost of more writes.
+	IsScarce bool
+}

@@ -1,0 +1,98 @@
+package task
+
+import (
+	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/admission"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Group is the handle of one run of a replica, from its start to its stop. Any goroutine may read its published state
+// without waiting for the loop.
+type Group struct {
+	ID            wire.GroupID
+	InitialVoters []wire.HostID // ascending
+	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
+	Driver Driver
+	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
+	Quota admission.GroupQuota
+
+	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsUnfit.
+	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
+	JobsUnfit                                atomic.Bool
+	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
+	JobsFailingUntil atomic.Int64
+
+	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
+	// handles the replica, which saves a step for most entries.
+	IsApplyAwaited atomic.Bool
+	// IsStopped is set just before the view says so. The apply worker reads it for every entry.
+	IsStopped atomic.Bool
+
+	// RunningIndex is the group's index among the loop's running replicas. Only the loop may use it.
+	RunningIndex int
+
+	view atomic.Pointer[View]
+}
+
+// Driver is the owner of a Group outside the loop.
+type Driver interface {
+	// HandleView is called after the group has got a new View. It must not block.
+	HandleView()
+}
+
+// NewGroup returns a handle to pass to loop.StartGroup.
+func NewGroup(id wire.GroupID, initialVoters []wire.HostID) *Group {
+	group := &Group{ID: id, InitialVoters: initialVoters}
+	group.view.Store(&View{State: State{Membership: &wire.Membership{}}, Superseded: make(chan struct{})})
+	return group
+}
+
+// GetView returns the latest view.
+func (g *Group) GetView() *View { return g.view.Load() }
+
+// PublishState replaces the view with one of state. Only the loop calls it.
+func (g *Group) PublishState(state State) {
+	previous := g.view.Load()
+	view := &View{State: state, Progress: previous.Progress, Superseded: make(chan struct{})}
+	if state.Membership != previous.Membership {
+		hosts := state.Membership.ListHosts()
+		view.Progress = make([]Progress, len(hosts))
+		for i, host := range hosts {
+			view.Progress[i].Host = host
+		}
+	}
+	g.view.Store(view)
+	close(previous.Superseded)
+}
+
+// State is the part of a replica's status that changes rarely.
+type State struct {
+	Term       uint64
+	Leader     wire.HostID
+	Membership *wire.Membership
+	// IsServing says that the replica leads and has applied the first entry of Term, so that its jobs may run.
+	IsLeader, IsServing, IsCampaigning bool
+
+	// The remaining fields may be as old as the last housekeeping.
+	IsVoter, Recovering, Removed, Stopped bool
+	// HasPromotable says that a ChangePromote would have an effect.
+	HasPromotable bool
+	MinAppVersion uint64
+	Err           error
+}
+
+// View is an immutable State, with the members' progress.
+type View struct {
+	State
+	Progress []Progress // ascending by host
+	// Superseded is closed when a newer view exists.
+	Superseded chan struct{}
+}
+
+// Progress is what a replica knows about one member. It is updated by housekeeping.
+type Progress struct {
+	Host       wire.HostID
+	MatchIndex atomic.Uint64
+	ContactAt  atomic.Int64 // monotonic time, or zero
+}
