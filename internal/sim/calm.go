@@ -169,8 +169,8 @@ func (w *world) hasMajority(g *groupRecord, isAvailable func(wire.Member) bool) 
 			}
 		}
 	}
-	// Only the catalog that has created a group hands out its entry 1.
-	canBegin := g.getCommit() > 0 || !w.hasFilledCatalog() ||
+	// Only the catalog that has created a group hands out its entry 1, and nothing hands out that of the catalog.
+	canBegin := g.getCommit() > 0 || g != w.catalog && !w.hasFilledCatalog() ||
 		slices.ContainsFunc(g.membership.Voters, func(voter wire.Member) bool {
 			protocol := w.hosts[voter.Host-1].getRaft(g)
 			return isAvailable(voter) && protocol != nil && protocol.GetLastIndex() > 0

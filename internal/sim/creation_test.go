@@ -114,12 +114,28 @@ func TestCatalogLeavesAHostWithoutReplicas(t *testing.T) {
 	})
 }
 
-// Host 5 shares no group with another host, and misses every frame about its removal.
+// Host 5 shares no group with another host, and learns of its removal only from a probe, after which it is silent.
 func TestVacatedHostThatMissedItsRemovalDeletesTheCatalog(t *testing.T) {
 	runScript(t, getCatalogSettings(5, 1), 2, func(s *script) {
+		s.getHost(5).process.stopGroup(s.getReplica(5)) // its lookups would bring the catalog's members too
+		s.runFor(electionTimeout)
+		responses := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Kind == wire.KindProbeResponse })
 		lost := s.holdFrames(func(m message) bool { return m.receiver == 5 })
 		s.requireAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.VacateHost(5) })
 		s.runFor(10 * electionTimeout)
+		// The sender's agent has not seen the removal yet, so the frame has no newer stamp.
+		frame := responses.frames[len(responses.frames)-1].frame
+		var messages []byte
+		info := s.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
+			if envelope.Kind == wire.KindProbeResponse {
+				messages = wire.AppendMessage(messages, envelope, wire.DecodeProbeResponse(body))
+			}
+		})
+		info.Catalog = wire.CatalogStamp{}
+		frame.Data = wire.FinishFrame(messages, &info)
+		s.getHost(5).process.receive(frame)
+		s.runFor(5 * electionTimeout)
+		responses.stop()
 		lost.stop()
 		s.waitUntil(10*electionTimeout, "the deletion of the catalog on host 5", func() bool {
 			return s.getHost(5).getReplica(s.catalog) == nil
