@@ -85,6 +85,8 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 type CatalogStatus struct {
 	// Initialized says that the host has joined its cluster.
 	Initialized bool
+	// Incarnation is as in [ClusterStatus].
+	Incarnation uint64
 	// Replica is the status of this host's replica of the catalog, or nil if it is no member.
 	Replica *Status
 	// Err says why the host is not initialized, why the catalog does not answer it, or why no group can be created.
@@ -94,7 +96,10 @@ type CatalogStatus struct {
 // GetCatalogStatus returns this host's view of the catalog. It sends no message.
 func (h *Host) GetCatalogStatus() CatalogStatus {
 	var status CatalogStatus
-	h.agent.Use(func(agent *catalog.Agent) { status.Initialized, status.Err = agent.GetHealth() })
+	h.agent.Use(func(agent *catalog.Agent) {
+		status.Initialized, status.Err = agent.GetHealth()
+		status.Incarnation = agent.GetIncarnation()
+	})
 	for _, group := range h.listCatalogRuns() {
 		if isMember(group) {
 			status.Replica = new(group.Status())

@@ -20,7 +20,7 @@ func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Dura
 		status.Replica = nil // the answer proves a majority, even if the replica here is still joining
 	}
 	state := diagnosis.GetCatalogState(status)
-	catalog := Catalog{State: string(state), Voters: location.Voters}
+	catalog := Catalog{State: string(state), Voters: location.Voters, Incarnation: status.Incarnation}
 	cause := cmp.Or(status.Err, readErr)
 	switch state {
 	case diagnosis.CatalogNotInitialized:

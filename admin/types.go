@@ -36,6 +36,8 @@ type Status struct {
 type Catalog struct {
 	// State is "not_initialized", "no_majority", "filling" or "available".
 	State string `json:"state"`
+	// Incarnation is as in [termraft.ClusterStatus].
+	Incarnation uint64 `json:"incarnation,string"`
 	// Voters is empty unless the catalog has answered during the request.
 	Voters []termraft.HostID `json:"voters,omitempty"`
 }

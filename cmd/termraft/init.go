@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func initializeCluster(ctx context.Context, flags adminFlags) (*admin.ChangeResu
 	if i := slices.IndexFunc(statuses, isInitialized); i >= 0 {
 		err = fmt.Errorf("host %d reports that %w", statuses[i].HostID, termraft.ErrClusterExists)
 	} else if err == nil {
-		err = checkSameCluster(statuses)
+		err = cmp.Or(checkSameCluster(statuses), checkCommonPeers(statuses))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
@@ -77,6 +78,21 @@ func initializeCluster(ctx context.Context, flags adminFlags) (*admin.ChangeResu
 	flags.timeout = max(time.Until(deadline), time.Second)
 	change := clusterChange{flags: &flags, action: admin.ActionInitCluster, parameters: url.Values{}}
 	return clients[0].runClusterChange(ctx, &change)
+}
+
+// checkCommonPeers fails if the initialization of the first host would leave out another one.
+func checkCommonPeers(statuses []*admin.Status) error {
+	isPeer := map[termraft.HostID]bool{}
+	for _, host := range statuses[0].Hosts {
+		isPeer[host.ID] = true
+	}
+	for _, status := range statuses[1:] {
+		if !slices.ContainsFunc(status.Hosts, func(host admin.Host) bool { return isPeer[host.ID] }) {
+			return fmt.Errorf("the peers of hosts %d and %d have no host in common; correct their --peers",
+				statuses[0].HostID, status.HostID)
+		}
+	}
+	return nil
 }
 
 // mayBeStarting reports whether err is a failed dial or a timeout, as opposed to a refused certificate or request.

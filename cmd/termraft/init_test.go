@@ -23,6 +23,20 @@ func TestInitWaitsForStartingHostsAndRunsOnce(t *testing.T) {
 	c.runCommand(1, "already initialized", "init")
 }
 
+func TestHostsWithDisjointPeersAreNotOneCluster(t *testing.T) {
+	t.Parallel()
+	c := newRunbookCluster(t, 2)
+	for id, address := range c.peers {
+		c.peers = map[int]string{id: address}
+		c.startHost(id)
+	}
+	c.runCommand(1, "hosts 1 and 2 have no host in common", "init")
+	c.runCommand(0, "is initialized", "init", 1)
+	c.runCommand(0, "is initialized", "init", 2)
+	c.runCommand(3, "were initialized separately", "status")
+	c.runCommand(1, "were initialized separately", "groups destroy 1 --confirm")
+}
+
 func TestClusterDoesNotInitializeExistingDirectories(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -55,7 +55,7 @@ With "--wait ready", 0 means ready, and 3 means not ready within --timeout.`,
 type statusReport struct {
 	Healthy bool            `json:"healthy"`
 	Hosts   []*admin.Status `json:"hosts"`
-	// Errors has one message for each address that gave no status.
+	// Errors has one message for each address that gave no status, and one if two clusters have the same id.
 	Errors []string `json:"errors"`
 }
 
@@ -68,6 +68,10 @@ func newStatusReport(statuses []*admin.Status, errs []error) *statusReport {
 			report.Hosts = append(report.Hosts, status)
 		}
 		report.Healthy = report.Healthy && errs[i] == nil && status.Healthy
+	}
+	if err := checkSameIncarnation(report.Hosts); err != nil {
+		report.Errors = append(report.Errors, err.Error())
+		report.Healthy = false
 	}
 	return report
 }

@@ -64,5 +64,22 @@ func checkSameCluster(statuses []*admin.Status) error {
 			return fmt.Errorf("--address lists hosts of clusters %q and %q", statuses[0].ClusterID, status.ClusterID)
 		}
 	}
+	return checkSameIncarnation(statuses)
+}
+
+// checkSameIncarnation fails if two clusters have one cluster id. Their hosts cannot report that unless they connect.
+func checkSameIncarnation(statuses []*admin.Status) error {
+	previousByCluster := map[string]*admin.Status{}
+	for _, status := range statuses {
+		if status.Catalog.Incarnation == 0 {
+			continue
+		}
+		previous := previousByCluster[status.ClusterID]
+		if previous != nil && previous.Catalog.Incarnation != status.Catalog.Incarnation {
+			return fmt.Errorf("hosts %d and %d were initialized separately, so two clusters have the id %q; "+
+				"stop the hosts of the unintended one", previous.HostID, status.HostID, status.ClusterID)
+		}
+		previousByCluster[status.ClusterID] = status
+	}
 	return nil
 }

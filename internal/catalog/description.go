@@ -34,6 +34,9 @@ func (a *Agent) Describe() Description {
 	return d
 }
 
+// GetIncarnation returns the incarnation of the host's cluster, or zero if the host is not initialized.
+func (a *Agent) GetIncarnation() uint64 { return a.host.Incarnation }
+
 // GetHealth reports whether the host is initialized, and why it could create no group now.
 func (a *Agent) GetHealth() (isInitialized bool, err error) {
 	return a.isInitialized(), cmp.Or(a.describeUnavailability(), a.describeFill())
