@@ -151,6 +151,33 @@ func TestRecoverySkipsAGroupThatHasMovedAway(t *testing.T) {
 	})
 }
 
+func TestRecoveredReplicaOfAGroupThatRunsElsewhereNeverServes(t *testing.T) {
+	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
+	runVariants(t, map[string]func(c *directoryCluster){
+		"moved": func(c *directoryCluster) { c.moveGroup(2, oldHosts, newHosts) },
+		"created again": func(c *directoryCluster) {
+			c.checkError(c.hosts[4].DestroyGroup(c.Context(), 2))
+			c.checkError(c.hosts[4].CreateGroup(c.Context(), 2, termraft.Placement{Voters: newHosts}))
+			for _, host := range newHosts {
+				c.startGroup(host, 2, nil)
+			}
+			time.Sleep(time.Minute)
+		},
+	}, func(t *testing.T, relocateGroup func(c *directoryCluster)) {
+		runDeployment(t, 6, placement{1: oldHosts, 2: oldHosts}, func(c *directoryCluster) {
+			c.stopHosts(1)
+			relocateGroup(c)
+			c.commitCommand(4, 2, "second")
+			c.wipeHosts(2, 3)
+			c.expectRecovery(1, nil, []hostID{2, 3}, 2, 0)
+			c.startHosts(1)
+			c.expectNoAnswers(2, 1)
+			c.commitCommand(4, 2, "third")
+			c.expectCommands(1, 1, "first")
+		})
+	})
+}
+
 func TestVolumeRolledBackToASoleVoterIsDetected(t *testing.T) {
 	runVariants(t, map[string][]hostID{
 		"Peers lists the others": listHosts(1, 5), "Peers lists no other": {1},

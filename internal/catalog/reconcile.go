@@ -139,6 +139,8 @@ func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 	// catching up: a recovery gives its lineage also to the earlier memberships, whose terms the catalog rejects.
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported && record.Lineage != 0 &&
 		record.Lineage != summary.Committed.Lineage
+	hint.IsLineageRecorded = summary.IsCommittedVoter && len(summary.Committed.Voters) == 1 &&
+		record.Lineage == summary.Committed.Lineage
 	var err error
 	if hint.IsDestroyed {
 		err = errGroupDestroyed

@@ -176,10 +176,21 @@ func (r *GroupRecord) acceptsReport(reported *report) bool {
 		return reported.Index > r.Index
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed
 		return reported.Index > 0
+	case r.isRecoveryOfPredecessor(reported.Lineage):
+		return false
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
 	return storage.HasTermJump(reported.Term, r.Term) &&
 		(!areRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
+}
+
+// isRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
+// recovery takes its term from the clock, so it would otherwise replace the recorded group.
+func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
+	return !areRelatedByRecovery(r.Lineage, lineage) &&
+		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
+			return storage.IsLaterLineage(lineage, destroyed)
+		})
 }
 
 // areRelatedByRecovery reports whether recoveries of one group may have produced both lineages.

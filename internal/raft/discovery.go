@@ -14,6 +14,8 @@ type Hint struct {
 	Exists, IsDestroyed bool
 	// IsSuperseded says that the id belongs to a group with another lineage.
 	IsSuperseded bool
+	// IsLineageRecorded says that the catalog has this replica's lineage. It is set only for a sole voter.
+	IsLineageRecorded bool
 }
 
 // discovery is what a replica without a leader has found out about its group.
@@ -41,6 +43,18 @@ func (r *Replica) SetHint(hint Hint) {
 	if r.GetLeader() == 0 {
 		r.probeHintedHosts()
 	}
+}
+
+// isRecoveryUnconfirmed reports whether the replica was promoted by a recovery, and must not lead before the catalog
+// has answered: the group may run on other hosts, of which this one never heard. The wait ends when a leader is
+// overdue, because the catalog may have lost its majority too.
+func (r *Replica) isRecoveryUnconfirmed() bool {
+	// A leader begins its term with an empty entry, so only a recovery begins a later term with a membership.
+	position := r.membership.Position
+	isPromoted := len(r.membership.Voters) == 1 && position.Term == r.state.Term && position.Index == r.log.last &&
+		position.Index > 1 && r.log.findTerm(position.Index-1) != position.Term
+	return isPromoted && r.group != wire.CatalogGroup && !r.discovery.hint.IsLineageRecorded &&
+		r.timer.leaderlessSince != 0 && !r.IsLeaderOverdue()
 }
 
 // IsLost reports whether the group exists, and none of the hosts that the catalog lists has any of its entries.

@@ -52,7 +52,7 @@ func (r *Replica) attemptElection() {
 	if !r.state.Removed && (r.campaign != nil || !r.IsVoter()) {
 		r.sendProbes()
 	}
-	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil
+	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil || r.isRecoveryUnconfirmed()
 	if (r.timer.obliged || r.IsVoter() && !r.state.Removed) && !isUnable {
 		r.startPreVote()
 		return
