@@ -55,6 +55,10 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 | A retry of `CreateGroup` failed with `ErrGroupExists` | The first request was fulfilled after its timeout. That call now wraps `ErrOutcomeUnknown` |
 | The catalog stayed on a retiring host that never had a replica | Only the removal of a last replica vacated a host. `VacateHost` now does too |
 
+Three failures in 150,000 seeds were the checker's. It judged a group before its voters had fetched entry 1. It missed two
+cases that the models' assumptions exclude: an orphaned entry 1 of the catalog, and lost hosts that run again and create a
+group through the superseded catalog.
+
 ## The cost of a host table
 
 At first every registration raised the epoch, and every host fetched and stored every record. Encoding registries took 31 s

@@ -157,6 +157,11 @@ func (w *world) checkSuccession(l *lineageRecord) {
 		w.checkCatalogSuccession(l)
 		return
 	}
+	// Lost hosts that run again can be a majority of the superseded catalog, and create the group among themselves.
+	isRetained := func(id wire.HostID) bool { return !w.hosts[id-1].isLost }
+	if l != g.lineageRecord && w.hasFilledCatalog() && !slices.ContainsFunc(l.membership.ListHosts(), isRetained) {
+		l.isGivenUp = true
+	}
 	if l.isGivenUp {
 		return // its voters have not heard of that yet
 	}
