@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -51,9 +50,9 @@ type cluster struct {
 	isReconfigured bool
 	// isUninitialized leaves the call of InitCluster to the scenario.
 	isUninitialized bool
-	// sockets reserves the addresses that the hosts have had.
-	sockets    []*os.File
-	bystanders map[termraft.HostID]*termraft.Host
+	// addressReleases end the reservations of the addresses that the hosts have had.
+	addressReleases []func()
+	bystanders      map[termraft.HostID]*termraft.Host
 	// ctx is cancelled when the run cannot continue. Its cause is errViolation or a failure of the audit itself.
 	ctx   context.Context
 	abort context.CancelCauseFunc
@@ -114,7 +113,6 @@ func (c *cluster) sendCommand(h *host, command node.Command) (node.Reply, error)
 
 // startHost returns when the host has started its groups or, with losePowerAtOpen, has lost power again.
 func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
-	c.abortOnError(errors.Join(os.RemoveAll(h.linkDirectory), os.Mkdir(h.linkDirectory, 0o700)))
 	c.mutex.Lock()
 	c.lastBoot++
 	prefix := filepath.Join(c.directory, fmt.Sprintf("host%d-boot%03d", h.id, c.lastBoot))
@@ -132,7 +130,7 @@ func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
 	case err != nil:
 		c.abort(err)
 	case losePowerAtOpen:
-		<-p.exited
+		<-p.Exited
 	default:
 		_, _ = c.sendCommand(h, node.Command{Action: node.GetStatus, Group: fullGroup})
 	}

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -80,13 +79,13 @@ func (c *cluster) drawHosts(random *rand.Rand) []*host {
 
 func (c *cluster) killHost(h *host) {
 	c.recordFault("kill", h)
-	h.process.Load().killAndWait()
+	h.process.Load().Kill()
 }
 
 func (c *cluster) losePower(h *host) {
 	c.recordFault("power loss", h)
 	_, _ = c.sendCommand(h, node.Command{Action: node.LosePower})
-	<-h.process.Load().exited
+	<-h.process.Load().Exited
 }
 
 // closeHost returns the error of Host.Close.
@@ -94,7 +93,7 @@ func (c *cluster) closeHost(h *host) error {
 	c.recordFault("graceful restart", h)
 	err := c.makeCall(h, record.Close, fullGroup)
 	time.Sleep(50 * time.Millisecond) // lets the clients call the closed host, and the process record a Tick
-	h.process.Load().killAndWait()
+	h.process.Load().Kill()
 	return err
 }
 
@@ -148,11 +147,11 @@ func (c *cluster) runWhilePaused(h *host, run func()) {
 func (c *cluster) pauseHost(h *host) (resume func()) {
 	c.recordFault("pause", h)
 	p := h.process.Load()
-	p.stopAndWait()
+	p.Suspend()
 	start := record.GetTime()
 	return func() {
 		c.writeEvent(record.Event{Kind: record.Pause, Host: uint64(h.id), Boot: p.boot, Start: start})
-		p.sendSignal(syscall.SIGCONT)
+		p.Resume()
 	}
 }
 

@@ -28,18 +28,17 @@ func (c *cluster) runOffline(random *rand.Rand, h *host, rule string, operation 
 	operation.SyncCount = drawElement(random, random.Int64N(4), random.Int64N(12), random.Int64N(24), math.MaxInt64)
 	operation.LossRate = drawElement(random, 0, 1, 1, 0.5, 0.05)
 	operation.SuccessPath = h.dataDirectory + "-success"
-	c.abortOnError(errors.Join(
-		os.RemoveAll(operation.SuccessPath), os.RemoveAll(h.linkDirectory), os.Mkdir(h.linkDirectory, 0o700)))
+	c.abortOnError(os.RemoveAll(operation.SuccessPath))
 	p, err := startProcess(node.Config{LinkDirectory: h.linkDirectory, Offline: &operation},
 		h.dataDirectory+"-offline.log", func(err error) { c.reportDefect(rule, err) })
 	if c.abortOnError(err); p == nil {
 		return false
 	}
 	select {
-	case <-p.exited:
+	case <-p.Exited:
 	case <-time.After(commandTimeout):
 		c.reportDefect(rule, fmt.Errorf("host %d: %w", h.id, errUnresponsive))
-		p.killAndWait()
+		p.Kill()
 	}
 	_, err = os.Stat(operation.SuccessPath)
 	moment := "during"

@@ -82,7 +82,7 @@ func (c *cluster) failIdleLeader(random *rand.Rand, resumeCalls func()) {
 	c.recordFault(name+" of an idle leader", victim)
 	switch name {
 	case "kill":
-		victim.process.Load().killAndWait()
+		victim.process.Load().Kill()
 		runOutage()
 		c.restartHost(random, victim)
 	case "pause":

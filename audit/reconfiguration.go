@@ -12,6 +12,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 )
 
 // sessionSlotCount is the capacity of a group's client table; see termraft.Group.RegisterClient.
@@ -63,20 +64,21 @@ func checkHalted(reply node.Reply) bool {
 
 // assignAddress gives the host id a new address in the address book of all later processes.
 func (c *cluster) assignAddress(id termraft.HostID) error {
-	address, socket, err := reserveAddress()
+	address, release, err := loopback.ReserveAddress()
 	if err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sockets, c.Peers = append(c.sockets, socket), maps.Clone(c.Peers)
+	c.addressReleases = append(c.addressReleases, release)
+	c.Peers = maps.Clone(c.Peers)
 	c.Peers[id] = address
 	return nil
 }
 
 func (c *cluster) releaseAddresses() {
-	for _, socket := range c.sockets {
-		_ = socket.Close()
+	for _, release := range c.addressReleases {
+		release()
 	}
 }
 

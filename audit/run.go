@@ -180,7 +180,7 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 	c.abort(nil)
 	for _, h := range c.hosts {
 		if p := h.process.Load(); p != nil {
-			p.killAndWait()
+			p.Kill()
 		}
 	}
 	c.sessionClients.Wait()

@@ -5,11 +5,11 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
 type hostProcessState uint8
@@ -112,10 +112,7 @@ func (s *clusterSupervisor) superviseHost(ctx context.Context, host *clusterHost
 		}
 	}
 	for ctx.Err() == nil {
-		exitCause := "exit status 0"
-		if err := s.runProcess(ctx, host, report); err != nil {
-			exitCause = err.Error()
-		}
+		exitCause := s.runProcess(ctx, host, report)
 		report(hostProcessEvent{state: hostProcessExited, exitCause: exitCause})
 		select {
 		case <-time.After(s.flags.restartDelay):
@@ -124,39 +121,39 @@ func (s *clusterSupervisor) superviseHost(ctx context.Context, host *clusterHost
 	}
 }
 
-// runProcess runs the host until it exits, and reports hostProcessStarted once even if it cannot start.
-func (s *clusterSupervisor) runProcess(ctx context.Context, host *clusterHost, report func(hostProcessEvent)) error {
-	process, stdout, err := s.startProcess(ctx, host)
+// runProcess runs the host and returns the cause of its exit. It reports hostProcessStarted even if it cannot start.
+func (s *clusterSupervisor) runProcess(ctx context.Context, host *clusterHost, report func(hostProcessEvent)) string {
+	readResult := make(chan error, 1)
+	process, err := s.startProcess(host, func(output io.Reader) {
+		// The only output of `termraft serve` is the line that reports readiness.
+		_, err := bufio.NewReader(output).ReadString('\n')
+		readResult <- err
+	})
 	if err != nil {
 		report(hostProcessEvent{state: hostProcessStarted})
-		return err
+		return err.Error()
 	}
-	report(hostProcessEvent{state: hostProcessStarted, processID: process.Process.Pid})
-	// The only output of `termraft serve` is the line that reports readiness.
-	if _, err := bufio.NewReader(stdout).ReadString('\n'); err == nil {
+	cancelStop := context.AfterFunc(ctx, func() {
+		process.Stop(context.WithoutCancel(ctx), syscall.SIGTERM, 5*time.Second+5*s.flags.electionTimeout)
+	})
+	defer cancelStop()
+	report(hostProcessEvent{state: hostProcessStarted, processID: process.Command.Process.Pid})
+	if <-readResult == nil {
 		report(hostProcessEvent{state: hostProcessReady})
 	}
-	return process.Wait()
+	<-process.Exited
+	return process.Command.ProcessState.String()
 }
 
-func (s *clusterSupervisor) startProcess(ctx context.Context, host *clusterHost) (*exec.Cmd, io.Reader, error) {
-	executable, err := os.Executable()
+func (s *clusterSupervisor) startProcess(host *clusterHost, readOutput func(io.Reader)) (*subprocess.Process, error) {
+	command, err := subprocess.NewSelfCommand(host.arguments...)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	process := exec.CommandContext(ctx, executable, host.arguments...)
-	process.Stderr = s.logOutput
-	// In its own process group the host does not receive the terminal's Ctrl-C, which would look like a failure.
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
-	process.WaitDelay = 5*time.Second + 5*s.flags.electionTimeout // then SIGKILL
-	// The pipe stays open until Wait returns or this process dies, even by SIGKILL; the host stops when it closes.
-	if _, err := process.StdinPipe(); err != nil {
-		return nil, nil, err
+	command.Stderr = s.logOutput
+	// The pipe stays open until the host exits or this process dies, even by SIGKILL; the host stops when it closes.
+	if _, err := command.StdinPipe(); err != nil {
+		return nil, err
 	}
-	stdout, err := process.StdoutPipe()
-	if err != nil {
-		return nil, nil, err
-	}
-	return process, stdout, process.Start()
+	return subprocess.Start(command, subprocess.Options{OutlivesParent: true, ReadOutput: readOutput})
 }

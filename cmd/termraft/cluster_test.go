@@ -103,7 +103,7 @@ func TestClusterMovesTaskAndKeepsStateAfterKill(t *testing.T) {
 			t.Fatalf("host %d has %s after the restart, expected %s", hostIndex+1, state, expected)
 		}
 	}
-	checkError(t, cluster.command.Process.Signal(os.Interrupt))
+	checkError(t, cluster.Command.Process.Signal(os.Interrupt))
 	cluster.waitForExit(0)
 }
 
@@ -115,7 +115,7 @@ func TestClusterRestartsKilledHostAndLeavesNoOrphan(t *testing.T) {
 	cluster.callHost(0, "PUT", "tasks/task", "the spec", 200)
 	cluster.waitForOutput("host 2 is ready again")
 	cluster.callHost(1, "GET", "tasks/task", "", 200)
-	checkError(t, cluster.command.Process.Kill())
+	checkError(t, cluster.Command.Process.Kill())
 	cluster.waitForExit(-1)
 }
 

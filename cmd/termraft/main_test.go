@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
 // runMainVariable makes the test binary behave as the termraft binary. Child processes inherit it.
@@ -72,10 +74,9 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 
 // backgroundProcess is a running termraft command and its combined output.
 type backgroundProcess struct {
-	t       *testing.T
-	command *exec.Cmd
-	// exited is closed once the process has exited and so has every descendant that inherited its output.
-	exited chan struct{}
+	// Exited is closed once the process has exited and so has every descendant that inherited its output.
+	*subprocess.Process
+	t      *testing.T
 	mutex  sync.Mutex
 	output strings.Builder
 }
@@ -85,15 +86,14 @@ func startBackgroundProcess(t *testing.T, arguments ...string) *backgroundProces
 }
 
 func startProcess(t *testing.T, command *exec.Cmd) *backgroundProcess {
-	p := &backgroundProcess{t: t, command: command, exited: make(chan struct{})}
-	p.command.Stdout, p.command.Stderr = p, p
-	checkError(t, p.command.Start())
-	go func() {
-		defer close(p.exited)
-		_ = p.command.Wait() // waitForExit reports the exit code.
-	}()
+	p := &backgroundProcess{t: t}
+	command.Stdout = p
+	command.Stderr = p
+	var err error
+	p.Process, err = subprocess.Start(command, subprocess.Options{})
+	checkError(t, err)
 	t.Cleanup(func() {
-		if <-p.exited; t.Failed() {
+		if <-p.Exited; t.Failed() {
 			t.Logf("output of %v:\n%s", command.Args, p.getOutput())
 		}
 	})
@@ -121,11 +121,11 @@ func (p *backgroundProcess) waitForOutput(text string) {
 func (p *backgroundProcess) waitForExit(expectedCode int) {
 	p.t.Helper()
 	select {
-	case <-p.exited:
+	case <-p.Exited:
 	case <-time.After(time.Minute):
 		p.t.Fatal("the process or one of its children is still running after a minute")
 	}
-	if code := p.command.ProcessState.ExitCode(); code != expectedCode {
+	if code := p.Command.ProcessState.ExitCode(); code != expectedCode {
 		p.t.Fatalf("exit code is %d, expected %d", code, expectedCode)
 	}
 }

@@ -53,8 +53,8 @@ func (c *runbookCluster) startHost(id int, arguments ...string) {
 }
 
 func (c *runbookCluster) stopHost(id int, signal syscall.Signal) {
-	checkError(c.t, c.processes[id].command.Process.Signal(signal))
-	<-c.processes[id].exited
+	checkError(c.t, c.processes[id].Command.Process.Signal(signal))
+	<-c.processes[id].Exited
 	delete(c.processes, id)
 }
 

@@ -198,7 +198,7 @@ func (s *operatorShell) runScript(script string) {
 	// Every command of a runbook has its own timeout.
 	for !strings.Contains(s.getOutput(), marker) {
 		select {
-		case <-s.exited:
+		case <-s.Exited:
 			s.t.Fatalf("this script failed:\n%s", script)
 		case <-time.After(10 * time.Millisecond):
 		}

@@ -89,7 +89,7 @@ func (c *servedCluster) initializeHosts(ids ...int) {
 
 func (c *servedCluster) killHosts(ids ...int) {
 	for _, id := range ids {
-		checkError(c.t, c.processes[id].command.Process.Signal(syscall.SIGKILL))
+		checkError(c.t, c.processes[id].Command.Process.Signal(syscall.SIGKILL))
 		c.processes[id].waitForExit(-1)
 	}
 }

@@ -63,7 +63,7 @@ func TestServeRefusesRebindingAndStopsOnSIGTERM(t *testing.T) {
 		t.Fatalf("status is %d, expected 403", response.StatusCode)
 	}
 	expectResponse(t, http.DefaultClient, "GET", url, "", 404)
-	checkError(t, process.command.Process.Signal(syscall.SIGTERM))
+	checkError(t, process.Command.Process.Signal(syscall.SIGTERM))
 	process.waitForExit(0)
 }
 
@@ -137,7 +137,7 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 	})
 	url := "http://" + addresses[2] + "/v1/groups/1/tasks/task"
 	expectResponse(t, http.DefaultClient, "GET", url, "", 200)
-	checkError(t, process.command.Process.Signal(syscall.SIGTERM))
+	checkError(t, process.Command.Process.Signal(syscall.SIGTERM))
 	process.waitForExit(0)
 	startBackgroundProcess(t, arguments...).waitForOutput("ready with 1 groups")
 	expectResponse(t, http.DefaultClient, "GET", url, "", 200)

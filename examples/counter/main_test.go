@@ -3,9 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 )
 
 const runMainVariable = "COUNTER_TEST_RUN_MAIN"
@@ -31,17 +30,12 @@ func checkError(t *testing.T, err error) {
 	}
 }
 
-// reserveAddress returns an address on which the example can listen. The kernel could assign a released port to another
-// process at any moment, so an accepted connection keeps the port in use until the test ends.
+// reserveAddress returns an address on which the example can listen.
 func reserveAddress(t *testing.T) string {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	address, release, err := loopback.ReserveAddress()
 	checkError(t, err)
-	dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
-	checkError(t, err)
-	accepted, err := listener.Accept()
-	checkError(t, errors.Join(err, listener.Close()))
-	t.Cleanup(func() { checkError(t, errors.Join(dialed.Close(), accepted.Close())) })
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 // readValues runs the example in directory until it has printed three values, then sends it SIGKILL.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 )
 
 // portLimit keeps a fleet's ports below every system's range of ephemeral ports.
@@ -24,11 +25,12 @@ func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
 	}
 	addresses := make([]string, 2*m.placement.CountHosts())
 	for index := range addresses {
-		port, releasePort, err := reserveLoopbackPort()
+		address, releasePort, err := loopback.ReserveAddress()
 		if err != nil {
 			return release, fmt.Errorf("reserve a loopback port: %w", err)
 		}
-		releases, addresses[index] = append(releases, releasePort), formatAddress("127.0.0.1", port)
+		releases = append(releases, releasePort)
+		addresses[index] = address
 	}
 	m.getAddresses = func(host int) node.Addresses {
 		return node.Addresses{Peer: addresses[2*host], Client: addresses[2*host+1]}

@@ -99,7 +99,7 @@ func TestUnaskedExitFailsTheRun(t *testing.T) {
 	// SIGABRT makes the Go runtime print its stacks and exit.
 	m.Progress = writerFunc(func(line string) {
 		if strings.Contains(line, "1 s  offered") {
-			m.supervisors[1].process.sendSignal(syscall.SIGABRT)
+			m.supervisors[1].process.SendSignal(syscall.SIGABRT)
 		}
 	})
 	summary, err := m.run(t.Context(), time.Time{})

@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
 // The sizing of the client processes: one for each clientRate operations a second, as far as the cores allow.
@@ -22,7 +23,7 @@ func (m *machine) listCorePools() ([][]int, error) {
 	if m.CoresPerHost == 0 {
 		return pools, nil
 	}
-	cores, err := listCores()
+	cores, err := subprocess.ListCores()
 	if err != nil {
 		return nil, err
 	}

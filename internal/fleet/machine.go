@@ -85,7 +85,7 @@ func (m *machine) run(ctx context.Context, startAt time.Time) (_ *report.Summary
 	err = m.runProcesses(ctx, startAt)
 	for _, supervisor := range m.supervisors {
 		if supervisor.process != nil {
-			supervisor.process.kill()
+			supervisor.process.Kill()
 		}
 	}
 	if ctx.Err() != nil {

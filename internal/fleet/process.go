@@ -2,20 +2,17 @@ package fleet
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
 // replyGracePeriod is how long after a command's deadline a process may take to answer.
@@ -31,15 +28,8 @@ const (
 	CleanupSubcommand = "cleanup"
 )
 
-// newSelfCommand runs this executable in its own process group, so that Ctrl-C reaches only the parent.
 func newSelfCommand(arguments ...string) (*exec.Cmd, error) {
-	executable, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	command := exec.Command(executable, append([]string{"fleet"}, arguments...)...)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	return command, nil
+	return subprocess.NewSelfCommand(append([]string{"fleet"}, arguments...)...)
 }
 
 // launch describes how to start a host or a client.
@@ -53,13 +43,9 @@ type launch struct {
 
 // process is one incarnation of a child process.
 type process struct {
+	*subprocess.Worker
 	name    string
-	command *exec.Cmd
-	input   *json.Encoder
 	replies chan node.Message
-	exited  chan struct{}
-	// isStopping is set before the parent ends the process.
-	isStopping atomic.Bool
 }
 
 func (m *machine) startProcess(l launch) (*process, error) {
@@ -79,54 +65,33 @@ func (m *machine) startProcess(l launch) (*process, error) {
 	if m.livenessPipe != nil {
 		command.ExtraFiles = []*os.File{m.livenessPipe}
 	}
-	log, err := os.OpenFile(m.getLogPath(l.name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = log.Close() }()
-	command.Stderr = log
-	input, inputError := command.StdinPipe()
-	output, outputError := command.StdoutPipe()
-	if err := errors.Join(inputError, outputError); err != nil {
-		return nil, err
-	}
-	if err := startCommand(command, l.cores); err != nil {
-		return nil, fmt.Errorf("start %s: %w", l.name, err)
-	}
-	p := &process{
-		name: l.name, command: command, input: json.NewEncoder(input),
-		replies: make(chan node.Message, 16), exited: make(chan struct{}),
-	}
-	go m.watchProcess(p, output)
-	// A write fails only if the process has exited, which watchProcess reports.
-	_ = p.input.Encode(l.config)
-	return p, nil
-}
-
-// watchProcess stores the process's messages until it exits, and reports an exit that the parent did not cause.
-func (m *machine) watchProcess(p *process, output io.Reader) {
-	defer close(p.exited)
-	for decoder := json.NewDecoder(output); ; {
-		var message node.Message
-		if decoder.Decode(&message) != nil {
-			break
-		}
+	p := &process{name: l.name, replies: make(chan node.Message, 16)}
+	handleMessage := func(message node.Message) {
 		if message.CompletedStep != "" {
 			p.replies <- message
 		} else {
 			m.journal.appendRecord(record{Message: message})
 		}
 	}
-	_ = p.command.Wait() // the state below has the result
-	if state := p.command.ProcessState; !p.isStopping.Load() || state.ExitCode() > 0 {
-		m.reportCrash(p.name, state)
+	p.Worker, err = subprocess.StartWorker(command, m.getLogPath(l.name), handleMessage, subprocess.Options{
+		Cores: l.cores,
+		HandleExit: func(state *os.ProcessState, isRequested bool) {
+			if !isRequested || state.ExitCode() > 0 {
+				m.reportCrash(l.name, state)
+			}
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start %s: %w", l.name, err)
 	}
+	_ = p.Input.Encode(l.config) // HandleExit reports a failure
+	return p, nil
 }
 
 // runStep sends a command and waits for its answer.
 func (p *process) runStep(ctx context.Context, command node.Command) error {
 	timeout := time.After(command.Deadline.Sub(history.Now()) + replyGracePeriod)
-	_ = p.input.Encode(command)
+	_ = p.Input.Encode(command)
 	for {
 		select {
 		case reply := <-p.replies:
@@ -137,7 +102,7 @@ func (p *process) runStep(ctx context.Context, command node.Command) error {
 				return errors.New(reply.Error)
 			}
 			return nil
-		case <-p.exited:
+		case <-p.Exited:
 			return errProcessExited
 		case <-timeout:
 			return fmt.Errorf("no answer within %v after the deadline", replyGracePeriod)
@@ -145,29 +110,4 @@ func (p *process) runStep(ctx context.Context, command node.Command) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// sendSignal signals the process, unless it has exited.
-func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
-
-// stopWithSignal sends signal and waits for the exit. After timeout, or when ctx is done, it kills the process; it
-// reports whether the timeout expired.
-func (p *process) stopWithSignal(ctx context.Context, signal syscall.Signal, timeout time.Duration) (isTimedOut bool) {
-	p.isStopping.Store(true)
-	p.sendSignal(signal)
-	p.sendSignal(syscall.SIGCONT)
-	select {
-	case <-p.exited:
-	case <-ctx.Done():
-	case <-time.After(timeout):
-		isTimedOut = true
-	}
-	p.kill()
-	return isTimedOut
-}
-
-func (p *process) kill() {
-	p.isStopping.Store(true)
-	p.sendSignal(syscall.SIGKILL)
-	<-p.exited
 }

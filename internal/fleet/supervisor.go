@@ -59,7 +59,7 @@ func (s *supervisor) startIfDue() (err error) {
 		return nil
 	}
 	if s.process, err = s.machine.startProcess(s.launch); err == nil && s.suspendCount > 0 {
-		s.process.sendSignal(syscall.SIGSTOP)
+		s.process.Suspend()
 	}
 	return err
 }
@@ -112,7 +112,7 @@ func (s *supervisor) suspendProcess() {
 		s.suspendedAt = history.Now()
 	}
 	if s.process != nil {
-		s.process.sendSignal(syscall.SIGSTOP)
+		s.process.Suspend()
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *supervisor) resumeProcess() {
 		return
 	}
 	if s.process != nil {
-		s.process.sendSignal(syscall.SIGCONT)
+		s.process.Resume()
 	}
 	s.recordOutage(history.OutagePause, s.suspendedAt, signalLatency)
 }
@@ -135,10 +135,10 @@ func (s *supervisor) injectCrash(ctx context.Context, window scenario.Window) er
 	if s.process != nil {
 		s.stoppedAt = history.Now()
 		if window.Fault.Kind == scenario.PowerLoss &&
-			s.process.stopWithSignal(ctx, node.PowerLossSignal, powerLossTimeout) {
+			s.process.Stop(ctx, node.PowerLossSignal, powerLossTimeout) {
 			s.machine.printProgress("%s did not react to the power loss; it keeps its unsynced writes", s.launch.name)
 		}
-		s.process.kill()
+		s.process.Kill()
 		s.process = nil
 	}
 	switch window.Fault.Kind {
@@ -171,7 +171,7 @@ func (s *supervisor) stopProcess(ctx context.Context) {
 	}
 	s.stoppedAt = history.Now()
 	timeout := 10*s.machine.Scenario.ElectionTimeout.Duration() + replyGracePeriod
-	if s.process.stopWithSignal(ctx, syscall.SIGTERM, timeout) {
+	if s.process.Stop(ctx, syscall.SIGTERM, timeout) {
 		detail := fmt.Sprintf("%s did not exit within %v of SIGTERM", s.launch.name, timeout)
 		s.machine.reportViolation("shutdown", detail)
 	}

@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,6 +20,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/host"
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
 const (
@@ -32,50 +31,40 @@ const (
 )
 
 type hostProcess struct {
-	command *exec.Cmd
-	client  *rpc.Client
+	*subprocess.Process
+	client *rpc.Client
 }
 
 // cluster is this machine's host processes of one trial, and their working directory.
 type cluster struct {
 	directory string
 	// processes is keyed by host index.
-	processes map[int]hostProcess
+	processes       map[int]hostProcess
+	addressReleases []func()
 }
 
 // selectCores returns the cores of all hosts, or nil if fewer than needed are available from firstCore on.
 func selectCores(firstCore int) ([]int, error) {
-	var available unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &available); err != nil {
-		return nil, fmt.Errorf("sched_getaffinity: %w", err)
+	cores, err := subprocess.ListCores()
+	if err != nil {
+		return nil, fmt.Errorf("list the available cores: %w", err)
 	}
-	var cores []int
-	for core, remainingCount := 0, available.Count(); remainingCount > 0; core++ {
-		if available.IsSet(core) {
-			remainingCount--
-			if core >= firstCore {
-				cores = append(cores, core)
-			}
-		}
-	}
+	cores = slices.DeleteFunc(cores, func(core int) bool { return core < firstCore })
 	if len(cores) < load.HostCount*coresPerHost {
 		return nil, nil
 	}
 	return cores[:load.HostCount*coresPerHost], nil
 }
 
-// allocateAddresses returns a free port for each host on a random loopback address. No other program uses that address,
-// so a port stays free until its host listens, and after its host is killed.
-func allocateAddresses() ([]string, error) {
-	address := fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256))
-	var addresses []string
+// reserveAddresses returns an address for each host, which stays reserved until stopProcesses.
+func (c *cluster) reserveAddresses() (addresses []string, err error) {
 	for range load.HostCount {
-		listener, err := net.Listen("tcp", address)
+		address, release, err := loopback.ReserveAddress()
 		if err != nil {
 			return nil, err
 		}
-		defer func() { _ = listener.Close() }()
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, address)
+		c.addressReleases = append(c.addressReleases, release)
 	}
 	return addresses, nil
 }
@@ -113,32 +102,12 @@ func (c *cluster) startProcess(
 		Path: executable, Dir: c.directory, Env: environment, Stdout: output, Stderr: output,
 		ExtraFiles: []*os.File{hostSocket, counters},
 	}
-	if err := startPinned(command, cores); err != nil {
+	process, err := subprocess.Start(command, subprocess.Options{Cores: cores})
+	if err != nil {
 		return errors.Join(err, client.Close())
 	}
-	c.processes[index] = hostProcess{command, client}
+	c.processes[index] = hostProcess{process, client}
 	return nil
-}
-
-// startPinned starts command from a thread that is pinned to cores. The process inherits the affinity, so its runtime
-// derives GOMAXPROCS from it.
-func startPinned(command *exec.Cmd, cores []int) error {
-	if len(cores) == 0 {
-		return command.Start()
-	}
-	var affinity unix.CPUSet
-	for _, core := range cores {
-		affinity.Set(core)
-	}
-	var task errgroup.Group
-	task.Go(func() error {
-		runtime.LockOSThread() // Never unlocked, so the thread ends with this goroutine.
-		if err := unix.SchedSetaffinity(0, &affinity); err != nil {
-			return fmt.Errorf("pin to cores %v: %w", cores, err)
-		}
-		return command.Start()
-	})
-	return task.Wait()
 }
 
 // callHosts calls a method of host.Service on each of hosts concurrently, and returns the replies in the same order.
@@ -198,15 +167,16 @@ func (c *cluster) measureDiskBytes() int64 {
 	return total
 }
 
-// stopProcesses kills all hosts and waits for them. It ignores errors, which report that a host has ended.
+// stopProcesses kills all hosts, waits for them, and releases their addresses.
 func (c *cluster) stopProcesses() {
 	for _, process := range c.processes {
-		_ = process.command.Process.Kill()
-	}
-	for _, process := range c.processes {
-		_ = process.command.Wait()
+		process.Kill()
 		_ = process.client.Close()
 	}
+	for _, release := range c.addressReleases {
+		release()
+	}
+	c.addressReleases = nil
 }
 
 // removeDirectory deletes the cluster's files, and syncs the deletion so that it does not slow the next trial.

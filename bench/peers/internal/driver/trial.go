@@ -160,7 +160,7 @@ func (t *trial) startLoopbackCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, t.options.StartTimeout,
 		fmt.Errorf("the groups did not have their leaders within the start timeout of %v", t.options.StartTimeout))
 	defer cancel()
-	addresses, err := allocateAddresses()
+	addresses, err := t.cluster.reserveAddresses()
 	if err != nil {
 		return err
 	}
@@ -226,7 +226,7 @@ func (t *trial) runLoad(ctx context.Context, origin time.Time) ([]host.Result, e
 		defer killer.Wait()
 		killer.Go(func() {
 			if sleepUnlessDone(ctx, time.Until(origin)+t.config.Duration/4) == nil {
-				_ = victim.command.Process.Kill() // Fails only if the process has already ended.
+				victim.Kill()
 			}
 		})
 	}
