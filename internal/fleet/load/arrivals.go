@@ -3,10 +3,10 @@ package load
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/arrival"
 )
 
 // Target is a group for which a generator produces the fraction Share of the operations.
@@ -32,8 +32,8 @@ type Generator struct {
 	random   *rand.Rand
 
 	epoch          scenario.Epoch
-	targetWeights  distribution
-	payloadWeights distribution
+	targetWeights  arrival.Distribution
+	payloadWeights arrival.Distribution
 	// meanGap and position are nanoseconds. position is the time of the next arrival before bursts compress it.
 	meanGap, position float64
 }
@@ -48,14 +48,16 @@ func NewGenerator(s *scenario.Scenario, targets []Target, instance uint64, from 
 func (g *Generator) enterEpoch(from time.Duration) {
 	g.epoch = g.scenario.FindEpoch(from)
 	groupWeights := g.scenario.WeighGroups(g.epoch)
-	g.targetWeights, g.payloadWeights = g.targetWeights[:0], g.payloadWeights[:0]
+	var targetWeights, payloadWeights []float64
 	for _, target := range g.targets {
-		g.targetWeights.addWeight(groupWeights[target.Group] * target.Share)
+		targetWeights = append(targetWeights, groupWeights[target.Group]*target.Share)
 	}
 	for _, payload := range g.epoch.Phase.PayloadBytes {
-		g.payloadWeights.addWeight(payload.Weight)
+		payloadWeights = append(payloadWeights, payload.Weight)
 	}
-	rate := g.epoch.Phase.GetOperationRate() * g.targetWeights.getTotal()
+	g.targetWeights = arrival.NewDistribution(targetWeights)
+	g.payloadWeights = arrival.NewDistribution(payloadWeights)
+	rate := g.epoch.Phase.GetOperationRate() * g.targetWeights.TotalWeight
 	if rate == 0 {
 		g.position = float64(g.epoch.End)
 		return
@@ -83,36 +85,23 @@ func (g *Generator) DrawArrival() (Arrival, bool) {
 		g.enterEpoch(g.epoch.End)
 	}
 	phase := g.epoch.Phase
-	arrival := Arrival{At: time.Duration(g.position), Target: g.targetWeights.drawIndex(g.random)}
+	next := Arrival{At: time.Duration(g.position), Target: g.drawIndex(&g.targetWeights, len(g.targets))}
 	g.position += g.drawGap()
 	if phase.Arrival == scenario.ArrivalBurst {
-		offset := (arrival.At - g.epoch.PhaseStart) % phase.BurstPeriod.Duration()
-		arrival.At += offset/10 - offset
+		offset := (next.At - g.epoch.PhaseStart) % phase.BurstPeriod.Duration()
+		next.At += offset/10 - offset
 	}
-	arrival.IsRead = phase.ReadFraction > 0 && g.random.Float64() < phase.ReadFraction
-	if !arrival.IsRead {
-		arrival.PayloadBytes = phase.PayloadBytes[g.payloadWeights.drawIndex(g.random)].Size
+	next.IsRead = phase.ReadFraction > 0 && g.random.Float64() < phase.ReadFraction
+	if !next.IsRead {
+		next.PayloadBytes = phase.PayloadBytes[g.drawIndex(&g.payloadWeights, len(phase.PayloadBytes))].Size
 	}
-	return arrival, true
+	return next, true
 }
 
-// distribution is a discrete distribution, stored as cumulative weights.
-type distribution []float64
-
-func (d *distribution) addWeight(weight float64) { *d = append(*d, d.getTotal()+weight) }
-
-func (d distribution) getTotal() float64 {
-	if len(d) == 0 {
+// drawIndex uses no random number if there is only one choice.
+func (g *Generator) drawIndex(weights *arrival.Distribution, choiceCount int) int {
+	if choiceCount == 1 {
 		return 0
 	}
-	return d[len(d)-1]
-}
-
-func (d distribution) drawIndex(random *rand.Rand) int {
-	if len(d) == 1 {
-		return 0
-	}
-	// The drawn value is positive, so an index with weight 0 is never the first match.
-	index, _ := slices.BinarySearch(d, (1-random.Float64())*d.getTotal())
-	return index
+	return weights.FindIndex(1 - g.random.Float64())
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 func parsePhases(t testing.TB, phases string) (*scenario.Scenario, []Target) {
@@ -101,31 +102,18 @@ func TestRunEndsWithItsContext(t *testing.T) {
 	}
 }
 
-func TestHistogramBoundsPercentiles(t *testing.T) {
-	var histogram Histogram
-	for value := range 100_000 {
-		histogram.RecordDuration(time.Duration(value+1) * time.Microsecond)
-	}
-	for _, percentile := range []float64{0.01, 50, 99, 100} {
-		exact := time.Duration(percentile * float64(time.Millisecond))
-		if bound := histogram.GetPercentile(percentile); bound < exact || bound > exact+exact/16 {
-			t.Errorf("percentile %v is %v, expected at most 6.25%% above %v", percentile, bound, exact)
-		}
-	}
-}
-
 // BenchmarkRun reports the generator's lateness and CPU use in an otherwise idle process.
 func BenchmarkRun(b *testing.B) {
 	for _, rate := range []int{1200, 12_000, 120_000} {
 		b.Run(strconv.Itoa(rate), func(b *testing.B) {
 			s, targets := parsePhases(b, `{"duration_s": 1, "rate": `+strconv.Itoa(rate)+`}`)
-			var lateness Histogram
+			var lateness histogram.Histogram
 			cpuBefore := readCPUTime(b)
 			for b.Loop() {
 				generator := NewGenerator(s, targets, 1, 0)
 				err := Run(b.Context(), generator, time.Now(), func(batch []Arrival, now time.Duration) {
 					for _, arrival := range batch {
-						lateness.RecordDuration(now - arrival.At)
+						lateness.AddRequest(now-arrival.At, true)
 					}
 				})
 				if err != nil {
@@ -133,8 +121,8 @@ func BenchmarkRun(b *testing.B) {
 				}
 			}
 			b.ReportMetric((readCPUTime(b)-cpuBefore).Seconds()/b.Elapsed().Seconds(), "cores")
-			b.ReportMetric(float64(lateness.GetPercentile(50).Microseconds()), "p50-µs")
-			b.ReportMetric(float64(lateness.GetPercentile(99).Microseconds()), "p99-µs")
+			b.ReportMetric(float64(lateness.ComputeQuantile(0.5, 0).Microseconds()), "p50-µs")
+			b.ReportMetric(float64(lateness.ComputeQuantile(0.99, 0).Microseconds()), "p99-µs")
 		})
 	}
 }

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/arrival"
 )
 
 const (
@@ -20,11 +22,11 @@ const (
 func Run(
 	ctx context.Context, generator *Generator, origin time.Time, submit func(arrivals []Arrival, now time.Duration),
 ) error {
-	timer, err := newPreciseTimer()
+	timer, err := arrival.NewTimer()
 	if err != nil {
 		return err
 	}
-	defer timer.close()
+	defer timer.Close()
 	batch := make([]Arrival, 0, maxBatchLength)
 	next, more := generator.DrawArrival()
 	for more && ctx.Err() == nil {
@@ -38,7 +40,7 @@ func Run(
 		}
 		if next.At > now {
 			wakeTime := min(max(next.At, now+minWakeInterval), now+maxSleep)
-			if err := timer.sleepUntil(origin.Add(wakeTime)); err != nil {
+			if err := timer.SleepUntil(origin.Add(wakeTime)); err != nil {
 				return err
 			}
 		}

@@ -6,15 +6,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fleet/load"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 // measurements collects a host's figures for the report's extras.
 type measurements struct {
 	mutex     sync.Mutex
 	extras    map[string]report.Extra
-	jobStarts load.Histogram
+	jobStarts histogram.Histogram
 }
 
 func (m *measurements) updateExtra(name string, rule report.MergeRule, update func(previous float64) float64) {
@@ -39,7 +39,7 @@ func (m *measurements) recordDuration(name string, duration time.Duration) {
 func (m *measurements) recordJobStart(duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.jobStarts.RecordDuration(duration)
+	m.jobStarts.AddRequest(duration, true)
 }
 
 func (m *measurements) listExtras() []report.Extra {
@@ -49,12 +49,12 @@ func (m *measurements) listExtras() []report.Extra {
 }
 
 // appendPercentiles reports a histogram; the merged report has the figures of the worst process.
-func appendPercentiles(extras []report.Extra, name string, histogram *load.Histogram) []report.Extra {
-	if histogram.Count == 0 {
+func appendPercentiles(extras []report.Extra, name string, durations *histogram.Histogram) []report.Extra {
+	if durations.CountSuccesses() == 0 {
 		return extras
 	}
-	for suffix, percentile := range map[string]float64{"_p50_ms": 50, "_p99_ms": 99, "_max_ms": 100} {
-		milliseconds := report.ToMilliseconds(histogram.GetPercentile(percentile))
+	for suffix, quantile := range map[string]float64{"_p50_ms": 0.5, "_p99_ms": 0.99, "_max_ms": 1} {
+		milliseconds := report.ToMilliseconds(durations.ComputeQuantile(quantile, 0))
 		extras = append(extras, report.Extra{Name: name + suffix, Value: milliseconds, Merge: report.MergeMax})
 	}
 	return extras

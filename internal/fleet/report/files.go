@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/input"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *Summary) Write(directory string) error {
 			return fmt.Errorf("report: the summary of %d seconds and %d phases needs %d bytes; the limit is %d",
 				len(s.Series.Offered), len(s.Phases), len(data), maxSummaryBytes)
 		}
-		reduced.Series = reduced.Series.coarsen(windowSeconds, maxPrecisionBits-minPrecisionBits)
+		reduced.Series = reduced.Series.coarsen(windowSeconds, histogram.MaxDroppedBits)
 	}
 }
 

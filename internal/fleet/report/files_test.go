@@ -74,7 +74,7 @@ func TestSummaryOfThirtyMinutesFitsTheLimit(t *testing.T) {
 	for second := range secondCount {
 		window := &summary.Series.Windows[second]
 		for range 200 {
-			window.Latency.addRequest(time.Duration(math.Exp(random.NormFloat64())*float64(time.Millisecond)), true)
+			window.Latency.AddRequest(time.Duration(math.Exp(random.NormFloat64())*float64(time.Millisecond)), true)
 		}
 		window.Usage = Usage{random.Int64N(3000), 100, 200, random.Int64N(1 << 30), random.Int64N(1 << 32)}
 		for _, counts := range [][]int64{summary.Series.Offered, summary.Series.Committed, summary.Series.Completed} {

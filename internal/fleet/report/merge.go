@@ -109,7 +109,7 @@ func (s *Summary) buildReport() *Report {
 	report.Figures = overall.computeFigures(elapsed, &overall)
 	for second := range s.Series.Offered {
 		current := &s.Series.Windows[second/s.Series.WindowSeconds]
-		latency := current.Latency.computeLatency(overall.Writes.Max)
+		latency := computeLatency(&current.Latency, overall.Writes.Max)
 		if len(current.Leaders) > maxLeaderChartSeries {
 			current.Leaders = nil
 		}
@@ -122,13 +122,13 @@ func (s *Summary) buildReport() *Report {
 }
 
 func (t *totals) computeFigures(duration time.Duration, overall *totals) Figures {
-	committed := t.Writes.countSuccesses()
+	committed := t.Writes.CountSuccesses()
 	return Figures{
 		DurationSeconds: duration.Seconds(),
 		Offered:         committed + t.Writes.Failures, Committed: committed, NeverCommitted: t.Writes.Failures,
-		Outcomes: t.Outcomes, Latency: t.Writes.computeLatency(overall.Writes.Max),
-		Reads: t.Reads.countSuccesses() + t.Reads.Failures, FailedReads: t.Reads.Failures,
-		ReadLatency:    t.Reads.computeLatency(overall.Reads.Max),
+		Outcomes: t.Outcomes, Latency: computeLatency(&t.Writes, overall.Writes.Max),
+		Reads: t.Reads.CountSuccesses() + t.Reads.Failures, FailedReads: t.Reads.Failures,
+		ReadLatency:    computeLatency(&t.Reads, overall.Reads.Max),
 		MaxCommitGapMs: ToMilliseconds(t.MaxCommitGap), LeaderChanges: t.LeaderChanges,
 		HostCPUSeconds: ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
 	}

@@ -3,6 +3,8 @@ package report
 import (
 	"maps"
 	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 // series holds the measurements over time. Counts are always per second; the bulkier ones are per window.
@@ -18,9 +20,9 @@ type series struct {
 
 // window holds the latencies of the writes intended in one period, and the hosts' last samples in it.
 type window struct {
-	Latency histogram     `json:"latency,omitzero"`
-	Usage   Usage         `json:"usage,omitzero"`
-	Leaders map[int]int64 `json:"leaders,omitempty"` // by host
+	Latency histogram.Histogram `json:"latency,omitzero"`
+	Usage   Usage               `json:"usage,omitzero"`
+	Leaders map[int]int64       `json:"leaders,omitempty"` // by host
 }
 
 func newSeries(secondCount int) series {
@@ -37,9 +39,9 @@ func (s series) coarsen(windowSeconds, droppedBits int) series {
 	var windows []window
 	for chunk := range slices.Chunk(s.Windows, factor) {
 		last := chunk[len(chunk)-1]
-		combined := window{histogram{DroppedBits: droppedBits}, last.Usage, maps.Clone(last.Leaders)}
+		combined := window{histogram.Histogram{DroppedBits: droppedBits}, last.Usage, maps.Clone(last.Leaders)}
 		for i := range chunk {
-			combined.Latency.merge(&chunk[i].Latency)
+			combined.Latency.Merge(&chunk[i].Latency)
 		}
 		windows = append(windows, combined)
 	}
@@ -60,7 +62,7 @@ func (s *series) merge(other series) {
 	}
 	for i, added := range other.coarsen(s.WindowSeconds, 0).Windows {
 		merged := &s.Windows[i]
-		merged.Latency.merge(&added.Latency)
+		merged.Latency.Merge(&added.Latency)
 		merged.Usage.add(added.Usage)
 		for host, count := range added.Leaders {
 			merged.setLeaders(host, count)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 // Run describes one machine's part of a finished run.
@@ -90,17 +91,17 @@ type Summary struct {
 // totals holds the measurements of one phase. A request belongs to the phase of its intended time, a commit gap to the
 // phase of its start.
 type totals struct {
-	Writes        histogram     `json:"writes"`
-	Reads         histogram     `json:"reads"`
-	Outcomes      Outcomes      `json:"outcomes"`
-	MaxCommitGap  time.Duration `json:"max_commit_gap"`
-	CPU           time.Duration `json:"cpu"`
-	LeaderChanges int64         `json:"leader_changes"`
+	Writes        histogram.Histogram `json:"writes"`
+	Reads         histogram.Histogram `json:"reads"`
+	Outcomes      Outcomes            `json:"outcomes"`
+	MaxCommitGap  time.Duration       `json:"max_commit_gap"`
+	CPU           time.Duration       `json:"cpu"`
+	LeaderChanges int64               `json:"leader_changes"`
 }
 
 func (t *totals) merge(other *totals) {
-	t.Writes.merge(&other.Writes)
-	t.Reads.merge(&other.Reads)
+	t.Writes.Merge(&other.Writes)
+	t.Reads.Merge(&other.Reads)
 	t.Outcomes.add(other.Outcomes)
 	t.MaxCommitGap = max(t.MaxCommitGap, other.MaxCommitGap)
 	t.CPU += other.CPU
@@ -176,17 +177,17 @@ func (s *summarizer) addOperations(operations *history.Operations) {
 		}
 		latency, phase := operation.End.Sub(operation.Intended), s.findTotals(operation.Intended)
 		if operation.Read {
-			phase.Reads.addRequest(latency, operation.Committed)
+			phase.Reads.AddRequest(latency, operation.Committed)
 			continue
 		}
-		phase.Writes.addRequest(latency, operation.Committed)
+		phase.Writes.AddRequest(latency, operation.Committed)
 		counts := &operation.OutcomeCounts
 		phase.Outcomes.add(Outcomes{
 			Committed: int64(counts[history.Committed]), NotLeader: int64(counts[history.NotLeader]),
 			Unknown: int64(counts[history.Unknown]), NoReply: int64(counts[history.NoReply]),
 		})
 		second := s.findSecond(operation.Intended)
-		s.Series.Windows[second].Latency.addRequest(latency, operation.Committed)
+		s.Series.Windows[second].Latency.AddRequest(latency, operation.Committed)
 		s.Series.Offered[second]++
 		if operation.Committed {
 			s.Series.Committed[second]++

@@ -1,8 +1,9 @@
 package scenario
 
 import (
-	"math"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/arrival"
 )
 
 // Epoch is an interval in which the phase and the ranking of the groups are constant.
@@ -40,13 +41,9 @@ func (s *Scenario) RankGroups(epoch Epoch) []int {
 // WeighGroups returns each group's share of the operations in epoch.
 func (s *Scenario) WeighGroups(epoch Epoch) []float64 {
 	weights := make([]float64, s.Groups)
-	var total float64
+	shares := arrival.ComputeZipfShares(s.Groups, epoch.Phase.ZipfExponent)
 	for group, rank := range s.RankGroups(epoch) {
-		weights[group] = math.Pow(float64(rank+1), -epoch.Phase.ZipfExponent)
-		total += weights[group]
-	}
-	for group := range weights {
-		weights[group] /= total
+		weights[group] = shares[rank]
 	}
 	return weights
 }

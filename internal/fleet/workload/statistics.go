@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/load"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
 // Statistics are a driver's cumulative counts.
@@ -18,7 +19,7 @@ type Statistics struct {
 	// LiveWorkersExpired were expired within a lease of a committed renewal, LateWorkersExpired later.
 	LiveWorkersExpired, LateWorkersExpired int64
 	// Lateness is the time from an arrival's intended time until the generator released it.
-	Lateness load.Histogram
+	Lateness histogram.Histogram
 }
 
 type counters struct {
@@ -28,14 +29,14 @@ type counters struct {
 
 	mutex    sync.Mutex
 	offered  int64
-	lateness load.Histogram
+	lateness histogram.Histogram
 }
 
 func (c *counters) recordArrivals(arrivals []load.Arrival, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, arrival := range arrivals {
-		c.lateness.RecordDuration(now - arrival.At)
+		c.lateness.AddRequest(now-arrival.At, true)
 		if !arrival.IsRead {
 			c.offered++
 		}
@@ -51,6 +52,6 @@ func (d *Driver) GetStatistics() Statistics {
 		Offered: c.offered, Committed: c.committed.Load(), FinishedTasks: c.finishedTasks.Load(),
 		DeadWorkers: c.deadWorkers.Load(), DeadWorkersExpired: c.deadWorkersExpired.Load(),
 		LiveWorkersExpired: c.liveWorkersExpired.Load(), LateWorkersExpired: c.lateWorkersExpired.Load(),
-		Lateness: c.lateness,
+		Lateness: c.lateness.Clone(),
 	}
 }

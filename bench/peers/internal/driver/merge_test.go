@@ -26,12 +26,12 @@ func mergeModifiedRecords(t *testing.T, modify func(*machineRecord)) (progress s
 	workload.Config.Duration = time.Second
 	var paths []string
 	for index := range load.HostCount {
-		second := load.NewInterval()
+		second := load.Interval{}
 		second.Acknowledged = 1
 		second.Writes.Latency.RecordDuration(time.Duration(index+1) * time.Millisecond)
 		report := load.Report{
-			Seconds: []load.Interval{second}, Lateness: load.NewHistogram(),
-			Groups: []load.GroupTotals{{Acknowledged: 1, IDSum: 1, Attempts: 1}},
+			Seconds: []load.Interval{second},
+			Groups:  []load.GroupTotals{{Acknowledged: 1, IDSum: 1, Attempts: 1}},
 		}
 		record := machineRecord{Plan: plan{Workloads: []Workload{workload}, RoundCount: 1}, Index: index}
 		record.Trials = []trialRecord{{
@@ -55,7 +55,7 @@ func mergeModifiedRecords(t *testing.T, modify func(*machineRecord)) (progress s
 
 func TestMergeCombinesAllMachines(t *testing.T) {
 	progress, err := mergeModifiedRecords(t, func(*machineRecord) {})
-	for _, expected := range []string{" 5/s", "p50 3.0", "p99 5.0", "others 5.0"} {
+	for _, expected := range []string{" 5/s", "p50 3.0", "p99 5 ms", "others 5.0"} {
 		if err != nil || !strings.Contains(progress, expected) {
 			t.Errorf("output is %q (error %v), expected it to contain %q", progress, err, expected)
 		}

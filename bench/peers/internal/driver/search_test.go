@@ -5,8 +5,6 @@ package driver
 import (
 	"testing"
 	"time"
-
-	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
 )
 
 func TestSearchFindsCapacityFromEitherSide(t *testing.T) {
@@ -16,7 +14,7 @@ func TestSearchFindsCapacityFromEitherSide(t *testing.T) {
 			if rate > capacity {
 				latency = time.Second
 			}
-			result := &measurement{total: load.NewInterval()}
+			result := &measurement{}
 			result.total.Writes.Latency.RecordDuration(latency)
 			return result, nil
 		})
@@ -32,7 +30,7 @@ func TestSearchFindsCapacityFromEitherSide(t *testing.T) {
 func TestConfirmationLowersRateUntilTrialPasses(t *testing.T) {
 	for limit, expected := range map[float64]float64{5000: 1000, 1000: 1000, 999: 900, 850: 810, minRate - 1: 0} {
 		result, err := confirmRate(1000, func(rate float64) (*measurement, error) {
-			result := &measurement{total: load.NewInterval()}
+			result := &measurement{}
 			latency := time.Millisecond
 			if rate > limit {
 				latency = time.Second

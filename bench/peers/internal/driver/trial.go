@@ -268,9 +268,9 @@ func (t *trial) checkResults(ctx context.Context, results []host.Result) error {
 }
 
 func mergeResults(config load.Config, results []host.Result) *measurement {
-	merged := &measurement{config: config, hosts: results, total: load.NewInterval(), lateness: load.NewHistogram()}
+	merged := &measurement{config: config, hosts: results}
 	for second := range results[0].Report.Seconds {
-		interval := load.NewInterval()
+		interval := load.Interval{}
 		for _, result := range results {
 			interval.MergeInterval(result.Report.Seconds[second])
 		}
@@ -278,7 +278,7 @@ func mergeResults(config load.Config, results []host.Result) *measurement {
 		merged.total.MergeInterval(interval)
 	}
 	for _, result := range results {
-		merged.lateness.MergeHistogram(result.Report.Lateness)
+		merged.lateness.Merge(&result.Report.Lateness.Histogram)
 	}
 	return merged
 }

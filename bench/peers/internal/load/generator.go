@@ -5,6 +5,8 @@ package load
 import (
 	"sync"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/arrival"
 )
 
 const (
@@ -51,11 +53,11 @@ func (t *Tracker) Run(system System, origin time.Time) (Report, error) {
 }
 
 func (g *generator) runOpenLoop() error {
-	timer, err := newPreciseTimer()
+	timer, err := arrival.NewTimer()
 	if err != nil {
 		return err
 	}
-	defer func() { _ = timer.file.Close() }()
+	defer timer.Close()
 	t := g.tracker
 	now := t.GetTime()
 	for count := 0; ; count++ {
@@ -68,7 +70,7 @@ func (g *generator) runOpenLoop() error {
 			if now = t.GetTime(); now-intended >= t.config.MinimumSleep {
 				break
 			}
-			if err := timer.sleepFor(max(intended-now, t.config.MinimumSleep)); err != nil {
+			if err := timer.SleepUntil(time.Now().Add(max(intended-now, t.config.MinimumSleep))); err != nil {
 				return err
 			}
 			now = t.GetTime()

@@ -6,52 +6,25 @@ import (
 	"math"
 	"time"
 
-	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 )
 
-// neverMicroseconds is the latency recorded for a request that did not complete.
-const neverMicroseconds = int64(10 * time.Minute / time.Microsecond)
-
-// Histogram counts durations with a resolution of 1 µs or 1%, whichever is larger.
-type Histogram struct{ counts *hdrhistogram.Histogram }
-
-// NewHistogram returns an empty histogram.
-func NewHistogram() Histogram { return Histogram{hdrhistogram.New(1, neverMicroseconds, 2)} }
-
-func (h Histogram) recordMicroseconds(value, count int64) {
-	// The only error is a value out of range, which clamping excludes.
-	_ = h.counts.RecordValues(min(max(value, 0), neverMicroseconds), count)
-}
+// Histogram counts durations, and reports them in the unit of the result tables. The zero value is empty.
+type Histogram struct{ histogram.Histogram }
 
 // RecordDuration adds one sample.
-func (h Histogram) RecordDuration(duration time.Duration) {
-	h.recordMicroseconds(duration.Microseconds(), 1)
-}
-
-// MergeHistogram adds the samples of other.
-func (h Histogram) MergeHistogram(other Histogram) { h.counts.Merge(other.counts) }
+func (h *Histogram) RecordDuration(duration time.Duration) { h.AddRequest(duration, true) }
 
 // GetPercentile returns the percentile in milliseconds: +Inf if that request never completed, NaN without samples.
-func (h Histogram) GetPercentile(percentile float64) float64 {
-	if h.counts.TotalCount() == 0 {
+func (h *Histogram) GetPercentile(percentile float64) float64 {
+	if h.CountSuccesses()+h.Failures == 0 {
 		return math.NaN()
 	}
-	value := h.counts.ValueAtQuantile(percentile)
-	if value >= neverMicroseconds {
+	value := h.ComputeQuantile(percentile/100, math.MaxInt64)
+	if value == math.MaxInt64 {
 		return math.Inf(1)
 	}
-	return float64(value) / 1000
-}
-
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (h Histogram) MarshalBinary() ([]byte, error) {
-	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
-}
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (h *Histogram) UnmarshalBinary(data []byte) (err error) {
-	h.counts, err = hdrhistogram.Decode(data)
-	return err
+	return float64(value.Microseconds()) / 1000
 }
 
 // Series describes the requests of one kind whose intended time is in one interval.
@@ -65,7 +38,7 @@ type Series struct {
 func (s *Series) mergeSeries(other Series) {
 	s.Offered += other.Offered
 	s.Completed += other.Completed
-	s.Latency.MergeHistogram(other.Latency)
+	s.Latency.Merge(&other.Latency.Histogram)
 }
 
 // Interval describes one second of a run, or the union of several.
@@ -79,11 +52,6 @@ type Interval struct {
 	Uncertain int64
 	// LongestGap is the longest commit gap that ended in the interval.
 	LongestGap time.Duration
-}
-
-// NewInterval returns an interval without requests.
-func NewInterval() Interval {
-	return Interval{Writes: Series{Latency: NewHistogram()}, Reads: Series{Latency: NewHistogram()}}
 }
 
 // MergeInterval adds other to the interval.

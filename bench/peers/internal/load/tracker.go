@@ -69,15 +69,19 @@ func NewTracker(config Config, host int, sharedCounters *os.File) (*Tracker, err
 		groups:       make([]groupState, config.GroupCount),
 		windowOpened: make(chan struct{}, 1),
 		retries:      NewQueue[Request](),
-		report:       Report{Groups: make([]GroupTotals, config.GroupCount), Lateness: NewHistogram()},
+		report:       Report{Groups: make([]GroupTotals, config.GroupCount)},
 	}
 	_, _ = rand.Read(tracker.filler) // Documented never to fail.
 	tracker.origin.Store(new(time.Now()))
 	for index := range tracker.groups {
 		tracker.groups[index].machine = StateMachine{tracker: tracker, group: int32(index)}
 	}
-	for range (config.Duration + time.Second - 1) / time.Second {
-		tracker.report.Seconds = append(tracker.report.Seconds, NewInterval())
+	tracker.report.Seconds = make([]Interval, (config.Duration+time.Second-1)/time.Second)
+	maxLatency := config.Duration + drainTimeout
+	tracker.report.Lateness.AllocateBuckets(maxLatency)
+	for second := range tracker.report.Seconds {
+		tracker.report.Seconds[second].Writes.Latency.AllocateBuckets(maxLatency)
+		tracker.report.Seconds[second].Reads.Latency.AllocateBuckets(maxLatency)
 	}
 	var errs [3]error
 	tracker.applied, errs[0] = newIDSet()
@@ -250,9 +254,10 @@ func (t *Tracker) finishReport() Report {
 		t.endGap(&t.groups[index], now)
 		t.report.Groups[index].Attempts = uint64(t.groups[index].attemptCount.Load())
 	}
-	for _, interval := range t.report.Seconds {
-		for _, series := range []Series{interval.Writes, interval.Reads} {
-			series.Latency.recordMicroseconds(neverMicroseconds, series.Offered-series.Completed)
+	for second := range t.report.Seconds {
+		interval := &t.report.Seconds[second]
+		for _, series := range []*Series{&interval.Writes, &interval.Reads} {
+			series.Latency.Failures += series.Offered - series.Completed
 		}
 	}
 	return t.report

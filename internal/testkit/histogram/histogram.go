@@ -1,4 +1,5 @@
-package report
+// Package histogram records the latencies of the load generators.
+package histogram
 
 import (
 	"math"
@@ -11,9 +12,12 @@ const (
 	minPrecisionBits = 4 // 6.3%
 )
 
-// histogram counts latencies in microseconds, in log-linear buckets: each power of two has 1<<(maxPrecisionBits -
+// MaxDroppedBits is the highest useful value of Histogram.DroppedBits.
+const MaxDroppedBits = maxPrecisionBits - minPrecisionBits
+
+// Histogram counts latencies in microseconds, in log-linear buckets: each power of two has 1<<(maxPrecisionBits -
 // DroppedBits) buckets. The zero value is empty.
-type histogram struct {
+type Histogram struct {
 	DroppedBits int     `json:"dropped_bits,omitempty"`
 	FirstBucket int     `json:"first,omitempty"`
 	Counts      []int64 `json:"counts,omitempty"`
@@ -22,20 +26,20 @@ type histogram struct {
 	Max      time.Duration `json:"max,omitempty"`
 }
 
-func (h *histogram) findBucket(microseconds int64) int {
+func (h *Histogram) findBucket(microseconds int64) int {
 	precision := maxPrecisionBits - h.DroppedBits
 	shift := max(0, bits.Len64(uint64(microseconds))-precision-1)
 	return shift<<precision + int(microseconds>>shift)
 }
 
 // getUpperBound returns the highest value in bucket.
-func (h *histogram) getUpperBound(bucket int) (microseconds int64) {
+func (h *Histogram) getUpperBound(bucket int) (microseconds int64) {
 	precision := maxPrecisionBits - h.DroppedBits
 	shift := max(0, bucket>>precision-1)
 	return int64(bucket-shift<<precision+1)<<shift - 1
 }
 
-func (h *histogram) addCount(microseconds, count int64) {
+func (h *Histogram) addCount(microseconds, count int64) {
 	bucket := h.findBucket(microseconds)
 	if len(h.Counts) == 0 {
 		h.FirstBucket = bucket
@@ -49,8 +53,14 @@ func (h *histogram) addCount(microseconds, count int64) {
 	h.Counts[bucket-h.FirstBucket] += count
 }
 
-// addRequest adds the latency of a request, or for one that never succeeded, its lower bound.
-func (h *histogram) addRequest(latency time.Duration, succeeded bool) {
+// AllocateBuckets lets AddRequest add any latency up to maxLatency without allocating.
+func (h *Histogram) AllocateBuckets(maxLatency time.Duration) {
+	h.addCount(0, 0)
+	h.addCount(maxLatency.Microseconds(), 0)
+}
+
+// AddRequest adds the latency of a request, or for one that never succeeded, its lower bound.
+func (h *Histogram) AddRequest(latency time.Duration, succeeded bool) {
 	h.Max = max(h.Max, latency)
 	if succeeded {
 		h.addCount(max(0, latency.Microseconds()), 1)
@@ -59,10 +69,10 @@ func (h *histogram) addRequest(latency time.Duration, succeeded bool) {
 	}
 }
 
-// merge adds other to h. The result has the lower of the two precisions.
-func (h *histogram) merge(other *histogram) {
+// Merge adds other to h. The result has the lower of the two precisions.
+func (h *Histogram) Merge(other *Histogram) {
 	if other.DroppedBits > h.DroppedBits {
-		*h = h.reducePrecision(other.DroppedBits)
+		*h = h.ReducePrecision(other.DroppedBits)
 	}
 	for offset, count := range other.Counts {
 		if count != 0 {
@@ -72,24 +82,29 @@ func (h *histogram) merge(other *histogram) {
 	h.Failures, h.Max = h.Failures+other.Failures, max(h.Max, other.Max)
 }
 
-func (h *histogram) reducePrecision(droppedBits int) histogram {
-	reduced := histogram{DroppedBits: max(h.DroppedBits, droppedBits)}
-	reduced.merge(h)
+// Clone returns a copy that shares no memory with h.
+func (h *Histogram) Clone() Histogram { return h.ReducePrecision(0) }
+
+// ReducePrecision returns a copy that drops at least droppedBits.
+func (h *Histogram) ReducePrecision(droppedBits int) Histogram {
+	reduced := Histogram{DroppedBits: max(h.DroppedBits, droppedBits)}
+	reduced.Merge(h)
 	return reduced
 }
 
-func (h *histogram) countSuccesses() (total int64) {
+// CountSuccesses returns the number of requests that succeeded.
+func (h *Histogram) CountSuccesses() (total int64) {
 	for _, count := range h.Counts {
 		total += count
 	}
 	return total
 }
 
-// computeQuantile returns the nearest-rank quantile, rounded up to its bucket's bound; or slowest, if that rank falls
+// ComputeQuantile returns the nearest-rank quantile, rounded up to its bucket's bound; or slowest, if that rank falls
 // on a request that never succeeded.
-func (h *histogram) computeQuantile(quantile float64, slowest time.Duration) time.Duration {
+func (h *Histogram) ComputeQuantile(quantile float64, slowest time.Duration) time.Duration {
 	const roundingError = 1e-6
-	rank := int64(math.Ceil(quantile*float64(h.countSuccesses()+h.Failures) - roundingError))
+	rank := int64(math.Ceil(quantile*float64(h.CountSuccesses()+h.Failures) - roundingError))
 	for offset, count := range h.Counts {
 		if rank -= count; rank <= 0 {
 			return min(h.Max, time.Duration(h.getUpperBound(h.FirstBucket+offset))*time.Microsecond)
@@ -100,15 +115,3 @@ func (h *histogram) computeQuantile(quantile float64, slowest time.Duration) tim
 	}
 	return slowest
 }
-
-func (h *histogram) computeLatency(slowest time.Duration) Latency {
-	return Latency{
-		P50:  ToMilliseconds(h.computeQuantile(0.5, slowest)),
-		P99:  ToMilliseconds(h.computeQuantile(0.99, slowest)),
-		P999: ToMilliseconds(h.computeQuantile(0.999, slowest)),
-		Max:  ToMilliseconds(h.computeQuantile(1, slowest)),
-	}
-}
-
-// ToMilliseconds converts duration to the unit of a report, truncated to whole microseconds.
-func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
