@@ -193,11 +193,11 @@ func (d *groupDriver) GetServingTerm() uint64 {
 
 // HandleFailure implements job.Replica.
 func (d *groupDriver) HandleFailure(message string, err error) {
-	d.host.engine.Log(loop.Notice{Level: slog.LevelWarn, Message: message, Group: d.handle.ID, Err: err})
+	d.host.engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: message, Group: d.handle.ID, Err: err})
 }
 
-// SetUnfit implements job.Replica.
-func (d *groupDriver) SetUnfit(isUnfit bool) { d.handle.JobsUnfit.Store(isUnfit) }
+// SetJobsFaulty implements job.Replica.
+func (d *groupDriver) SetJobsFaulty(isFaulty bool) { d.handle.JobsFaulty.Store(isFaulty) }
 
 // AvoidLeadership implements job.Replica.
 func (d *groupDriver) AvoidLeadership(duration time.Duration) {

@@ -133,7 +133,7 @@ func (h *Host) start(store *storage.Storage, stored *wire.StoredHost) (err error
 	}
 	h.startAgent(stored)
 	h.startCertificateChecks()
-	h.engine.Log(loop.Notice{Level: slog.LevelInfo, Message: "listening for peers on " + config.Listener.Addr().String()})
+	h.engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "listening for peers on " + config.Listener.Addr().String()})
 	return nil
 }
 

@@ -52,7 +52,7 @@ func (h *Host) startUnknownGroups() {
 		for _, id := range ids {
 			err := guard.Call(func() error { return h.startUnknownGroup(id) })
 			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
-				h.engine.Log(loop.Notice{
+				h.engine.Log(loop.LogRecord{
 					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: wire.GroupID(id), Err: err,
 				})
 			}

@@ -105,7 +105,7 @@ func (e *Engine) runMaintenance() {
 				e.PostEvent(loop.GroupsDamaged{Groups: groups})
 			}
 			if err != nil {
-				e.Log(loop.Notice{Level: slog.LevelWarn, Message: "log maintenance failed", Err: err})
+				e.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "log maintenance failed", Err: err})
 				e.sleep(e.config.Loop.ElectionTimeout / 2)
 				break
 			}
@@ -120,7 +120,7 @@ func (e *Engine) runMaintenance() {
 func (e *Engine) manageSpace() task.SpaceReport {
 	report, err := e.Storage.ManageSpace()
 	if err != nil && !e.maintenance.hasSpaceError {
-		e.Log(loop.Notice{Level: slog.LevelWarn, Message: "cannot measure or reserve disk space", Err: err})
+		e.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "cannot measure or reserve disk space", Err: err})
 	}
 	e.maintenance.hasSpaceError = err != nil
 	return report

@@ -42,7 +42,7 @@ type Engine struct {
 	inbox     inbox
 	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
-	notices   chan loop.Notice
+	notices   chan loop.LogRecord
 	throttle  throttle
 
 	maintenance maintenance
@@ -59,7 +59,7 @@ func Start(config Config) (*Engine, error) {
 	// startedAt lies in the past, so that subtracting a timeout from GetTime gives a positive time too.
 	e := &Engine{
 		Storage: config.Storage, config: config, startedAt: time.Now().Add(-time.Hour),
-		writes: make(chan loop.Write, 1), notices: make(chan loop.Notice, maxQueuedNotices),
+		writes: make(chan loop.Write, 1), notices: make(chan loop.LogRecord, maxQueuedNotices),
 		stopping: make(chan struct{}), loopDone: make(chan struct{}), logDone: make(chan struct{}),
 	}
 	e.inbox.initialize()
@@ -168,7 +168,7 @@ func (e *Engine) dispatch(output *loop.Output) {
 	if !output.Observations.IsEmpty() {
 		e.config.Observe(&output.Observations)
 	}
-	for _, notice := range output.Notices {
+	for _, notice := range output.LogRecords {
 		e.Log(notice)
 	}
 }

@@ -86,11 +86,11 @@ func TestLoggerLimitsEachMessageAndCountsTheRest(t *testing.T) {
 		var output bytes.Buffer
 		e := startEngine(t, vfs.NewMemory(), slog.NewTextHandler(&output, nil), func() {})
 		for range 100 {
-			e.Log(loop.Notice{Message: "storm", Group: 4, Peer: 5, Err: syscall.EIO})
+			e.Log(loop.LogRecord{Message: "storm", Group: 4, Peer: 5, Err: syscall.EIO})
 		}
-		e.Log(loop.Notice{Message: "rare"})
+		e.Log(loop.LogRecord{Message: "rare"})
 		time.Sleep(noticeWindow)
-		e.Log(loop.Notice{Message: "storm"})
+		e.Log(loop.LogRecord{Message: "storm"})
 		closeEngine(t, e)
 		for text, expected := range map[string]int{
 			`msg=storm group=4 peer=5 error="input/output error"`: 5,

@@ -16,7 +16,7 @@ const (
 )
 
 // Log queues notice for the logger, whose handler is user code and may block. It drops the notice if the queue is full.
-func (e *Engine) Log(notice loop.Notice) {
+func (e *Engine) Log(notice loop.LogRecord) {
 	select {
 	case e.notices <- notice:
 	default:
@@ -43,7 +43,7 @@ func (e *Engine) runLogger() {
 	}
 }
 
-func (e *Engine) logNotice(notice *loop.Notice, limit noticeLimit) noticeLimit {
+func (e *Engine) logNotice(notice *loop.LogRecord, limit noticeLimit) noticeLimit {
 	if now := e.GetTime(); now-limit.windowStart >= noticeWindow {
 		limit.windowStart, limit.loggedCount = now, 0
 	}

@@ -53,11 +53,11 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) er
 	case <-time.After(stuckTimeouts * s.config.ElectionTimeout):
 		s.setState(status, Stuck)
 		s.config.Counters.Stuck.Add(1)
-		s.addUnfit(1)
+		s.addFaulty(1)
 		s.config.Replica.HandleFailure("leader job ignores cancellation",
 			fmt.Errorf("job %q of term %d is stuck:\n%s", job.Name, leadership.Term, findStacks(run.label)))
 		<-run.done
-		s.addUnfit(-1)
+		s.addFaulty(-1)
 		s.config.Counters.Stuck.Add(-1)
 	}
 	return run.err

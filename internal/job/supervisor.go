@@ -45,8 +45,8 @@ type Replica interface {
 	GetServingTerm() uint64
 	// HandleFailure reports a run that returned an error, panicked, or is stuck.
 	HandleFailure(message string, err error)
-	// SetUnfit says whether a job is stuck, so that another replica should lead instead.
-	SetUnfit(isUnfit bool)
+	// SetJobsFaulty says whether a job is stuck, so that another replica should lead instead.
+	SetJobsFaulty(isFaulty bool)
 	// AvoidLeadership says that a replica whose jobs work should lead instead for duration. It replaces earlier calls.
 	AvoidLeadership(duration time.Duration)
 }
@@ -74,9 +74,9 @@ type Supervisor struct {
 	mutex   sync.Mutex // never held while user code runs
 	current *Leadership
 	// isActive says, by job, that its goroutine exists.
-	isActive   []bool
-	unfitCount int
-	avoidance  avoidance
+	isActive    []bool
+	faultyCount int
+	avoidance   avoidance
 	// statuses has one element for each configured job.
 	statuses      []Status
 	childStatuses map[*Status]struct{}
@@ -188,9 +188,9 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 	}
 }
 
-func (s *Supervisor) addUnfit(delta int) {
+func (s *Supervisor) addFaulty(delta int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unfitCount += delta
-	s.config.Replica.SetUnfit(s.unfitCount > 0)
+	s.faultyCount += delta
+	s.config.Replica.SetJobsFaulty(s.faultyCount > 0)
 }

@@ -16,13 +16,13 @@ type replica struct {
 	supervisor *Supervisor
 	counters   Counters
 	term       atomic.Uint64
-	isUnfit    atomic.Bool
+	isFaulty   atomic.Bool
 	lastReport atomic.Value
 	avoidance  atomic.Int64
 }
 
-func (r *replica) GetServingTerm() uint64 { return r.term.Load() }
-func (r *replica) SetUnfit(isUnfit bool)  { r.isUnfit.Store(isUnfit) }
+func (r *replica) GetServingTerm() uint64      { return r.term.Load() }
+func (r *replica) SetJobsFaulty(isFaulty bool) { r.isFaulty.Store(isFaulty) }
 
 func (r *replica) AvoidLeadership(duration time.Duration) { r.avoidance.Store(int64(duration)) }
 
@@ -79,8 +79,8 @@ func TestStuckRunIsReportedAfterThreeTimeouts(t *testing.T) {
 		expectStuck := func(count int64) {
 			t.Helper()
 			synctest.Wait()
-			if r.counters.Stuck.Load() != count || r.isUnfit.Load() != (count > 0) {
-				t.Errorf("Stuck is %d and isUnfit is %t, expected %d", r.counters.Stuck.Load(), r.isUnfit.Load(), count)
+			if r.counters.Stuck.Load() != count || r.isFaulty.Load() != (count > 0) {
+				t.Errorf("Stuck is %d and isFaulty is %t, expected %d", r.counters.Stuck.Load(), r.isFaulty.Load(), count)
 			}
 		}
 		time.Sleep(time.Minute)

@@ -35,14 +35,14 @@ type applier struct {
 
 // observeApplied releases what waited for the state machine.
 func (l *Loop) observeApplied(r *replica) {
-	if r.raft.Applied >= r.applier.dispatched {
+	if r.raft.GetApplied() >= r.applier.dispatched {
 		return
 	}
 	applied := r.group.AppliedIndex.Load()
-	if applied == r.raft.Applied {
+	if applied == r.raft.GetApplied() {
 		return
 	}
-	r.raft.Applied = applied
+	r.raft.SetApplied(applied)
 	if r.applier.hasPortion && applied >= r.applier.dispatched {
 		l.setPortionSize(r, 0)
 	}
@@ -55,7 +55,7 @@ func (l *Loop) observeApplied(r *replica) {
 	}
 	l.releaseApplied(r, count)
 	r.reads.waiters.Filter(r.completeUnlessWaiting)
-	if r.raft.IsHoldingMuchMemory() {
+	if r.raft.ExceedsEvictionThreshold() {
 		r.raft.Evict(applied)
 	}
 }
@@ -67,17 +67,17 @@ const maxDeferredEntries = 64
 // reaching a state machine costs far more than applying an entry.
 func (l *Loop) canDeferApply(r *replica) bool {
 	return l.monitor.GetSample().IsSaturated && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
-		r.raft.CanForward() && !r.hasCalls && !r.raft.IsHoldingMuchMemory()
+		r.raft.CanForward() && !r.hasCalls && !r.raft.ExceedsEvictionThreshold()
 }
 
 // watchApply makes the apply worker report back if anything waits for it.
 func (l *Loop) watchApply(r *replica) {
 	a := &r.applier
-	isAwaited := r.raft.Applied < a.dispatched && r.needsApplyProgress()
+	isAwaited := r.raft.GetApplied() < a.dispatched && r.needsApplyProgress()
 	if isAwaited != a.isAwaited {
 		a.isAwaited = isAwaited
 		r.group.IsApplyAwaited.Store(isAwaited)
-		if isAwaited && r.group.AppliedIndex.Load() != r.raft.Applied {
+		if isAwaited && r.group.AppliedIndex.Load() != r.raft.GetApplied() {
 			l.markDirty(r) // the worker finished before it could see the flag
 		}
 	}
@@ -88,7 +88,7 @@ func (l *Loop) watchApply(r *replica) {
 func (r *replica) needsApplyProgress() bool {
 	return r.hasCalls && (r.reads.waiters.GetLength() > 0 || r.proposals.isBlocked) ||
 		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasPortion ||
-		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.IsHoldingMuchMemory() || r.raft.HasApplyBacklog()
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.ExceedsEvictionThreshold() || r.raft.HasApplyBacklog()
 }
 
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
@@ -105,7 +105,7 @@ func (l *Loop) dispatchApply(r *replica) {
 		r.evictEntries()
 		return
 	}
-	if r.stored.hasSnapshot() || r.raft.Applied < a.dispatched {
+	if r.stored.hasSnapshot() || r.raft.GetApplied() < a.dispatched {
 		return
 	}
 	a.isWaiting = true
@@ -143,7 +143,8 @@ func (l *Loop) dispatchItem(r *replica, item task.ApplyItem) {
 func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 	r.applier.isWaiting = false
 	if work.Err == nil {
-		r.applier.err, r.raft.RepairIndex = nil, 0
+		r.applier.err = nil
+		r.raft.SetRepairIndex(0)
 		if r.raft.ObserveEntries(work.Entries) {
 			l.dispatchPortion(r, work.Entries)
 		} else {
@@ -158,9 +159,9 @@ func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 // handleApplyError schedules a retry. If data is damaged, the leader is also asked for a snapshot that covers index.
 func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	r.applier.err, r.applier.retryAt = err, l.environment.Now+l.environment.ElectionTimeout
-	r.raft.ApplyFaulty = true
+	r.raft.SetApplyFaulty(true)
 	if isDamage(err) {
-		r.raft.RepairIndex = index
+		r.raft.SetRepairIndex(index)
 	}
 	l.publishView(r, true)
 }
@@ -176,7 +177,8 @@ func (l *Loop) handleRestored(work *task.Restore) {
 	l.markDirty(r)
 	switch {
 	case work.Err == nil:
-		a.dispatched, a.isRestoreRequired, a.err, r.raft.RepairIndex = index, false, nil, 0
+		a.dispatched, a.isRestoreRequired, a.err = index, false, nil
+		r.raft.SetRepairIndex(0)
 		l.observeApplied(r)
 		l.publishView(r, true)
 	case r.isCurrentSnapshot(&work.Snapshot):
@@ -210,9 +212,9 @@ func newHaltError(cause error) error { return fmt.Errorf("%w: %w", request.ErrHa
 
 // reportHalt logs message and cause, publishes the status, and ends the waiting calls.
 func (l *Loop) reportHalt(r *replica, message string, cause error) {
-	r.raft.Unfit = true
-	r.raft.ApplyFaulty = true
-	l.notify(Notice{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
+	r.raft.SetLeadershipIneligible(true)
+	r.raft.SetApplyFaulty(true)
+	l.addLogRecord(LogRecord{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
 	l.publishView(r, true)
 	l.abortRequests(r, newHaltError(cause))
 }

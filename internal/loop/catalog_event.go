@@ -53,7 +53,7 @@ func (event SetClusterError) handle(l *Loop) {
 	l.cluster.err = event.Err
 	l.endIdleness()
 	if event.Err != nil {
-		l.notify(Notice{Level: slog.LevelWarn, Message: "this host is not part of a cluster", Err: event.Err})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "this host is not part of a cluster", Err: event.Err})
 	}
 }
 

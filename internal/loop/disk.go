@@ -141,14 +141,14 @@ func (event WriteResult) handle(l *Loop) {
 	if d.err != nil {
 		l.recordFailure()
 		l.setDiskError(nil)
-		l.notify(Notice{Level: slog.LevelInfo, Message: "the write-ahead log has recovered"})
+		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "the write-ahead log has recovered"})
 	}
 }
 
 func (l *Loop) handleWritten(r *replica) {
 	s := &r.stored
 	isFlushDue := r.raft.HandleWritten()
-	if !isFlushDue && s.writing == nil && s.writingDeletions == nil && !r.raft.IsHoldingMuchMemory() {
+	if !isFlushDue && s.writing == nil && s.writingDeletions == nil && !r.raft.ExceedsEvictionThreshold() {
 		return
 	}
 	for _, deletion := range s.writingDeletions {
@@ -161,7 +161,7 @@ func (l *Loop) handleWritten(r *replica) {
 		l.handleSnapshotStored(r, s.writing)
 	}
 	s.writing, s.writingDeletions = nil, nil
-	if r.raft.IsHoldingMuchMemory() {
+	if r.raft.ExceedsEvictionThreshold() {
 		r.evictEntries()
 	}
 	l.markDirty(r)
@@ -170,7 +170,7 @@ func (l *Loop) handleWritten(r *replica) {
 func (l *Loop) handleWriteFailure(cause error) {
 	if l.disk.err == nil || errors.Is(l.disk.err, errDiskStalled) {
 		l.setDiskError(fmt.Errorf("write-ahead log: %w", cause))
-		l.notify(Notice{Level: slog.LevelError, Message: "a write failed; giving up all leadership", Err: cause})
+		l.addLogRecord(LogRecord{Level: slog.LevelError, Message: "a write failed; giving up all leadership", Err: cause})
 	}
 	for _, r := range l.running {
 		if r.raft.IsLeader() {
@@ -186,7 +186,7 @@ func (l *Loop) tickDisk() {
 	d, e := &l.disk, &l.environment
 	if d.isWriting && d.err == nil && l.getRunningTime() >= d.stallsAt && e.Now >= e.ResumeAt {
 		l.setDiskError(errDiskStalled)
-		l.notify(Notice{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
 	}
 	l.updateDiskFull()
 	l.standing.IsDiskFull = e.Space.IsFull

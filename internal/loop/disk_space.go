@@ -32,9 +32,9 @@ func (l *Loop) updateDiskFull() {
 	}
 	l.endIdleness()
 	if isFull {
-		l.notify(Notice{Level: slog.LevelError, Message: "refusing proposals", Err: request.ErrDiskFull})
+		l.addLogRecord(LogRecord{Level: slog.LevelError, Message: "refusing proposals", Err: request.ErrDiskFull})
 	} else {
-		l.notify(Notice{Level: slog.LevelInfo, Message: "the disk has space for proposals again"})
+		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "the disk has space for proposals again"})
 	}
 }
 

@@ -11,12 +11,13 @@ var (
 // updateFitness decides whether the replica is fit to lead, and whether its state machine works.
 func (l *Loop) updateFitness(r *replica) {
 	a, e := &r.applier, &l.environment
-	if r.raft.Applied >= a.lagIndex || e.Now < e.ResumeAt {
+	if r.raft.GetApplied() >= a.lagIndex || e.Now < e.ResumeAt {
 		a.lagIndex, a.lagSince = r.raft.GetCommit(), l.getRunningTime()
 	}
-	r.raft.ApplyFaulty = l.getApplyError(r) != nil
-	r.raft.Unfit = r.raft.ApplyFaulty
-	r.raft.JobsUnfit = r.group.JobsUnfit.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load()
+	isFaulty := l.getApplyError(r) != nil
+	r.raft.SetApplyFaulty(isFaulty)
+	r.raft.SetLeadershipIneligible(isFaulty)
+	r.raft.SetJobsFaulty(r.group.JobsFaulty.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load())
 }
 
 // getApplyError returns why the replica cannot apply entries, or nil.
@@ -28,20 +29,20 @@ func (l *Loop) getApplyError(r *replica) error {
 		return a.haltErr
 	case a.err != nil:
 		return a.err
-	case r.raft.Applied < a.lagIndex && l.getRunningTime()-a.lagSince >= l.environment.ElectionTimeout:
+	case r.raft.GetApplied() < a.lagIndex && l.getRunningTime()-a.lagSince >= l.environment.ElectionTimeout:
 		return errApplyStuck
-	case l.environment.Now < r.raft.AbstainUntil:
+	case r.raft.IsAbstaining():
 		return errLogUnreadable
 	}
 	return nil
 }
 
-// getFitnessError returns why the replica is unfit to lead, or nil. A job that fails is no fault of the replica.
+// getFitnessError returns why the replica is ineligible to lead, or nil. A job that fails is no fault of the replica.
 func (l *Loop) getFitnessError(r *replica) error {
 	switch err := l.getApplyError(r); {
 	case err != nil:
 		return err
-	case r.group.JobsUnfit.Load():
+	case r.group.JobsFaulty.Load():
 		return errJobStuck
 	}
 	return nil

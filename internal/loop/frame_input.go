@@ -14,7 +14,7 @@ func (l *Loop) handleFrame(frame *Frame) {
 	info, messages, err := wire.SplitFrame(frame.Data)
 	if err == nil && l.isForeignIncarnation(info.Incarnation) {
 		// The connection was made before one side had its incarnation, so the handshake could not refuse it.
-		l.notify(Notice{Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer})
 		return
 	}
 	if err == nil {
@@ -22,10 +22,10 @@ func (l *Loop) handleFrame(frame *Frame) {
 		err = l.handleMessages(p, messages)
 	}
 	if err != nil {
-		l.notify(Notice{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
 	}
 	if p.link.Down {
-		l.suspectPeer(p) // the frame left before the process ended, and must not make its leaderships look alive
+		l.handlePeerTermination(p) // the frame left before the process ended, and must not make its leaderships look alive
 	}
 }
 
@@ -34,7 +34,7 @@ func (l *Loop) handleFrameInfo(p *peer, frame *Frame, info *wire.FrameInfo) {
 	e, link := &l.environment, p.link
 	if info.Boot != p.boot {
 		if p.boot != 0 {
-			l.suspectPeer(p)
+			l.handlePeerTermination(p)
 		}
 		p.boot, p.sequence, link.HeartbeatSequence, link.Down = info.Boot, 0, 0, false
 		p.health = health.Link{}
@@ -169,7 +169,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 // reportForeignGroup logs that the host of from has another lineage of r's group. One of the two has a leader.
 func (l *Loop) reportForeignGroup(r *replica, from *raft.Link) {
 	r.raft.RecordForeignLeader()
-	l.notify(Notice{
+	l.addLogRecord(LogRecord{
 		Level: slog.LevelWarn, Message: "a peer holds a different group with the same id", Group: r.id, Peer: from.Host,
 	})
 }

@@ -118,7 +118,7 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 	for _, work := range output.Tasks {
 		d.StartTask(work)
 	}
-	return slices.ContainsFunc(output.Notices, func(n loop.Notice) bool {
+	return slices.ContainsFunc(output.LogRecords, func(n loop.LogRecord) bool {
 		return n.Peer != 0 && (n.Err != nil || n.Message == "dropped a frame of another incarnation")
 	})
 }

@@ -98,7 +98,7 @@ func (l *Loop) replaceIDs(adoptable bool, witness wire.HostID, message string) {
 	}
 	l.history.hasNewIDs = !adoptable
 	l.stats.IdentityResets.Add(1)
-	l.notify(Notice{Level: slog.LevelWarn, Message: message, Peer: witness})
+	l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: message, Peer: witness})
 }
 
 // checkEcho compares the watermark that a peer holds for this host with the host's history.

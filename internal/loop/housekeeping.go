@@ -91,10 +91,10 @@ func (l *Loop) maintainReplica(r *replica) {
 // dirty, which ends its idleness.
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	last := r.raft.GetLastIndex()
-	if r.isDirty || r.countRequests() > 0 || r.raft.Applied != last || r.raft.GetFirstInMemory() <= last {
+	if r.isDirty || r.countRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
 		return false
 	}
-	isHealthy := !r.raft.Unfit && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
+	isHealthy := !r.raft.IsLeadershipIneligible() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
 	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
 }
 

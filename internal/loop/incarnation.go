@@ -72,6 +72,6 @@ func (l *Loop) bindIncarnation(incarnation uint64) {
 	if l.getIncarnation() == 0 && incarnation != 0 {
 		l.history.state.Incarnation = incarnation
 		l.history.isDirty = true
-		l.notify(Notice{Level: slog.LevelInfo, Message: "this host has joined its cluster"})
+		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "this host has joined its cluster"})
 	}
 }

@@ -42,13 +42,13 @@ func (l *Loop) updatePriority() {
 		return
 	}
 	e.Priority = priority
-	notice := Notice{Level: slog.LevelInfo, Message: "this host's priority as a leader has changed: " + reason}
+	record := LogRecord{Level: slog.LevelInfo, Message: "this host's priority as a leader has changed: " + reason}
 	if sample := l.monitor.GetSample(); priority == wire.PrioritySlow {
-		notice.Level = slog.LevelWarn
-		notice.Err = fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer",
+		record.Level = slog.LevelWarn
+		record.Err = fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer",
 			sample.Delay, sample.PeerDelay)
 	}
-	l.notify(notice)
+	l.addLogRecord(record)
 	for _, r := range l.running {
 		if r.raft.IsLeader() && priority <= wire.PrioritySlow {
 			r.raft.YieldToBetterHost()

@@ -97,7 +97,7 @@ type Output struct {
 	Tasks   []task.Task
 	// Changed lists the groups that have a new View.
 	Changed      []*task.Group
-	Notices      []Notice
+	LogRecords   []LogRecord
 	Observations Observations
 	Suspicions   []Suspicion
 }
@@ -108,8 +108,8 @@ type Write struct {
 	Batch  *wal.Batch
 }
 
-// Notice is a message for the host's log.
-type Notice struct {
+// LogRecord is a message for the host's log.
+type LogRecord struct {
 	Level   slog.Level
 	Message string
 	Group   wire.GroupID // or zero
@@ -215,7 +215,7 @@ func (l *Loop) beginStep(now time.Duration) {
 	e.Now = now
 	l.stepCount++
 	if l.stepCount > 1 {
-		o.Notices = o.Notices[:0] // the first step also returns the notices of recovery
+		o.LogRecords = o.LogRecords[:0] // the first step also returns the log records of recovery
 	}
 	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
 	o.Changed, o.Write = Reuse(o.Changed), Write{}
@@ -245,7 +245,9 @@ func (l *Loop) shrinkApplyItems() {
 	l.peakApplyItems = 0
 }
 
-func (l *Loop) notify(notice Notice) { l.output.Notices = append(l.output.Notices, notice) }
+func (l *Loop) addLogRecord(record LogRecord) {
+	l.output.LogRecords = append(l.output.LogRecords, record)
+}
 
 func (l *Loop) markDirty(r *replica) {
 	if !r.isDirty {

@@ -75,7 +75,7 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 			return true
 		}
 	case request.KindCheckRedundancy:
-		if passed := r.raft.ConfirmedRedundancy; passed.Boot != l.boot || passed.Sequence <= o.lastSequence {
+		if passed := r.raft.GetConfirmedRedundancy(); passed.Boot != l.boot || passed.Sequence <= o.lastSequence {
 			if leader != 0 && o.requestedTerm != term {
 				o.requestedTerm = term
 				r.raft.RequestRedundancyCheck(l.newAttemptID())

@@ -57,14 +57,15 @@ func (event PeerDown) handle(l *Loop) {
 	l.markVerified(p)
 	if !p.link.Down {
 		p.link.Down = true
-		l.suspectPeer(p)
+		l.handlePeerTermination(p)
 	}
 }
 
-// suspectPeer expires the election timer of every replica that follows p.
-func (l *Loop) suspectPeer(p *peer) {
+// handlePeerTermination expires the election timer of every replica that follows p, which is down or has
+// restarted.
+func (l *Loop) handlePeerTermination(p *peer) {
 	for _, r := range l.running {
-		r.raft.SuspectHost(p.link)
+		r.raft.HandleHostTermination(p.link)
 		l.markDirty(r)
 	}
 }

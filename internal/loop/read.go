@@ -42,11 +42,10 @@ func (l *Loop) dispatchReads(r *replica) {
 
 // confirmReads makes the reads that the latest response serves wait for its index.
 func (l *Loop) confirmReads(r *replica) {
-	response := r.raft.ConfirmedRead
+	response := r.raft.TakeConfirmedRead()
 	if response.ID.Boot != l.boot {
 		return
 	}
-	r.raft.ConfirmedRead = wire.ReadResponse{}
 	items, count := r.reads.unconfirmed.GetItems(), 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
 		r.awaitIndex(items[count].request, response.Index)
@@ -71,7 +70,7 @@ func (r *replica) awaitIndex(call *request.Request, index uint64) {
 
 // completeUnlessWaiting completes the call if its index is applied. It reports whether the call is still waiting.
 func (r *replica) completeUnlessWaiting(waiter *indexWaiter) bool {
-	if waiter.index > r.raft.Applied || r.applier.isRestoreRequired {
+	if waiter.index > r.raft.GetApplied() || r.applier.isRestoreRequired {
 		return true
 	}
 	waiter.request.Complete(wire.Position{Index: waiter.index}, nil, nil)

@@ -85,12 +85,14 @@ func (l *Loop) dispatchPortion(r *replica, entries []wire.Entry) {
 }
 
 // needsPortions reports whether even the entries that are in memory must wait for the replay budget.
-func (r *replica) needsPortions() bool { return r.raft.IsHoldingMuchMemory() && r.raft.IsCatchingUp() }
+func (r *replica) needsPortions() bool {
+	return r.raft.ExceedsEvictionThreshold() && r.raft.IsCatchingUp()
+}
 
 // evictEntries drops the applied entries from memory, and the other committed ones too if they have to wait.
 func (r *replica) evictEntries() {
-	index := r.raft.Applied
-	if r.raft.IsHoldingMuchMemory() && r.canEvictUnapplied() {
+	index := r.raft.GetApplied()
+	if r.raft.ExceedsEvictionThreshold() && r.canEvictUnapplied() {
 		index = r.raft.GetCommit()
 		if r.proposals.attempts.GetLength() > 0 {
 			index = r.proposals.examined // resolveAttempts has yet to see the later entries
@@ -104,7 +106,7 @@ func (r *replica) canEvictUnapplied() bool {
 	first := r.raft.GetFirstInMemory()
 	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsPortions()
 	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts them.
-	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.Applied, r.portion.lastIndex)
+	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.portion.lastIndex)
 	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
 }
 

@@ -170,18 +170,16 @@ func (l *Loop) flushWithCalls(r *replica) {
 
 // collectRequestedWork takes over what the protocol needs from the disk or from a peer.
 func (l *Loop) collectRequestedWork(r *replica) {
-	for _, read := range r.raft.LogReads {
+	for _, read := range r.raft.TakeLogReads() {
 		l.queueRead(&task.ReadEntries{
 			Group: r.group, First: read.First, Last: read.Last, MaxBytes: l.config.Limits.AppendBytes,
 			ForFollower: read,
 		})
 	}
-	r.raft.LogReads = r.raft.LogReads[:0]
-	if r.raft.Offer != nil {
-		l.handleOffer(r, r.raft.Offer, r.raft.OfferSource)
-		r.raft.Offer = nil
+	if offer, source := r.raft.TakeOffer(); offer != nil {
+		l.handleOffer(r, offer, source)
 	}
-	if r.raft.SnapshotRequested {
-		r.raft.SnapshotRequested, r.snapshots.isRequested = false, true
+	if r.raft.TakeSnapshotRequest() {
+		r.snapshots.isRequested = true
 	}
 }

@@ -127,7 +127,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 	switch {
 	case work.Err != nil:
 		if r != nil {
-			l.notify(Notice{Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err})
+			l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
 			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index, work.Err))
 		}
@@ -160,7 +160,8 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	r.raft.SetSnapshot(&stored.snapshot)
 	r.applier.retryAt = 0
 	if stored.repairsDamage {
-		r.snapshots.isDamaged, r.raft.RepairIndex = false, 0
+		r.snapshots.isDamaged = false
+		r.raft.SetRepairIndex(0)
 		l.compact(r, stored.snapshot.Position.Index)
 	}
 }

@@ -120,7 +120,7 @@ func (l *Loop) maintainReceive(r *replica) {
 	source := l.getPeer(transfer.source)
 	isLate := transfer.slots > 0 && e.Now-transfer.requestedAt >= e.ElectionTimeout &&
 		(e.Now-source.chunkAt >= e.ElectionTimeout || source.chunkRequestedAt > transfer.requestedAt)
-	isObsolete := transfer.snapshot.Position.Index <= r.raft.GetCommit() && r.raft.RepairIndex == 0
+	isObsolete := transfer.snapshot.Position.Index <= r.raft.GetCommit() && !r.raft.NeedsRepair()
 	if transfer.source.Down || isObsolete || isLate && transfer.requestCount >= maxChunkRequests {
 		l.abandonReceive(r)
 	} else if isLate {
@@ -183,14 +183,14 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 	switch {
 	case work.Err != nil:
 		r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout/2
-		l.notify(Notice{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err})
 	case !isCurrent || !r.canStoreSnapshot(&work.Snapshot):
 		l.removeSnapshotFile(r.id, work.Snapshot.File)
 	default:
 		l.stats.SnapshotsReceived.Add(1)
 		r.stored.pending = &storedSnapshot{
 			snapshot: work.Snapshot, inline: work.Inline,
-			repairsDamage: r.raft.RepairIndex != 0, discardsLog: r.raft.InstallSnapshot(&work.Snapshot),
+			repairsDamage: r.raft.NeedsRepair(), discardsLog: r.raft.InstallSnapshot(&work.Snapshot),
 		}
 		r.snapshots.appendedBytes = r.raft.GetAppendedBytes()
 		l.markDirty(r)

@@ -122,7 +122,7 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 		if !r.raft.IsServingLeader() {
 			// It has not applied the entries, so it cannot snapshot them: another replica must lead and supply them.
 			r.raft.Resign()
-			r.raft.AbstainUntil = l.environment.Now + l.environment.ElectionTimeout
+			r.raft.Abstain()
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 func (l *Loop) handleDamage(r *replica, err error) {
 	if s := &r.snapshots; !s.isDamaged {
 		s.isDamaged, r.isIdle = true, false
-		l.notify(Notice{
+		l.addLogRecord(LogRecord{
 			Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err,
 		})
 	}
@@ -150,7 +150,7 @@ func (event GroupsDamaged) handle(l *Loop) {
 
 func (l *Loop) handleSnapshotDiscarded(work *task.DiscardSnapshot) {
 	if work.Err != nil {
-		l.notify(Notice{
+		l.addLogRecord(LogRecord{
 			Level: slog.LevelWarn, Message: "snapshot file was not removed", Group: work.Group, Err: work.Err,
 		})
 	}

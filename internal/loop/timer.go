@@ -139,9 +139,6 @@ type tickRecord struct {
 	step uint64
 }
 
-// getPreviousTickTime returns the time of the tick before the latest, or zero.
-func (l *Loop) getPreviousTickTime() time.Duration { return l.timers.ticks[1].time }
-
 // getRoundStart returns the earliest of the recent ticks that together have served every replica.
 func (l *Loop) getRoundStart() tickRecord { return l.timers.ticks[l.environment.TicksPerRound-1] }
 

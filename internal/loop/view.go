@@ -46,10 +46,10 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
 	}
 	if state.Err == nil {
-		state.Err = l.describeObstacle(r)
+		state.Err = l.getLeaderlessError(r)
 	}
 	if state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error()) {
-		l.notify(Notice{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})
+		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})
 	}
 	if state.Err == nil {
 		state.Err = l.getDiskError(r)

@@ -104,7 +104,7 @@ func (l *Loop) releaseApplied(r *replica, count int) {
 		UsedBytes: int(last.usedBytes), CommitLatency: last.committedAt - last.dispatchedAt,
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*l.monitor.GetSyncTime(),
-		IsUpperBound: !r.applier.isAwaited && r.raft.Applied == r.applier.dispatched,
+		IsUpperBound: !r.applier.isAwaited && r.raft.GetApplied() == r.applier.dispatched,
 	})
 	p.committed.Drop(count)
 	r.group.Quota.SetLimit(p.window.GetQuotaLimit(e.ElectionTimeout))

@@ -1,6 +1,8 @@
 package main
 
-import "slices"
+import (
+	"slices"
+)
 
 var defects = slices.Concat(protocolDefects, catalogDefects)
 
@@ -67,12 +69,12 @@ var protocolDefects = []defect{
 	},
 	{"vote for an older log", "raft/voter.go", "if r.log.getLastPosition().IsNewerThan(m.Last) {", "if false {"},
 	{"campaign id is ignored", "raft/candidate.go", "c == nil || m.Campaign != c.request.Campaign", "c == nil"},
-	{"newest log does not campaign", "raft/voter.go", "r.timer.obliged = true", "r.timer.obliged = false"},
+	{"newest log does not campaign", "raft/voter.go", "r.timer.mustCampaign = true", "r.timer.mustCampaign = false"},
 	{"no check-quorum", "raft/leader.go", "&& !r.hasRecentQuorum()", "&& false"},
 	{"no stickiness", "raft/voter.go", "r.isSticky() && !m.Transfer", "r.leadership != nil && !m.Transfer"},
 	{"late vote request deposes the winner", "raft/voter.go", "!m.PreVote && envelope.Term <= r.state.Term", "false"},
 	{"no pre-vote", "raft/candidate.go", "r.campaign.request.PreVote && r.hasWon()", "r.campaign.request.PreVote"},
-	{"refused connection is ignored", "loop/peer.go", "r.raft.SuspectHost(p.link)", "_ = p"},
+	{"refused connection is ignored", "loop/peer.go", "r.raft.HandleHostTermination(p.link)", "_ = p"},
 	{"idle follower counts as late", "raft/transfer.go", "f.contactAt < sentAt && ", "sentAt >= 0 && "},
 	{"transfer trusts an old contact", "raft/transfer.go", "!r.hasRecentContact(target) && !r.isLate(target)", "false"},
 	{"stuck rebuild blocks balancing", "raft/transfer.go", ":= l.rebuildStartedAt", ":= e.Now"},
@@ -97,7 +99,7 @@ var protocolDefects = []defect{
 	{"NotLeader after an append", "request/request.go", " && r.possibleAppends == 0", ""},
 	{"deadline is too late", "loop/deadline.go", "return e.Now - deadline.GetTimeout",
 		"return e.Now - e.ElectionTimeout/2 - deadline.GetTimeout"},
-	{"jobs start before the term is applied", "raft/status.go", " && r.Applied >= r.leadership.firstIndex", ""},
+	{"jobs start before the term is applied", "raft/status.go", " && r.applied >= r.leadership.firstIndex", ""},
 	{"confirm a read with an old round", "raft/read.go", "round: q.round + 1", "round: q.round"},
 	{"read before the term's first commit", "raft/read.go", "if r.commit < l.firstIndex {", "if false {"},
 	{"old response confirms a later read", "loop/read.go", " && items[count].sequence <= response.ID.Sequence", ""},

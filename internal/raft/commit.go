@@ -13,7 +13,7 @@ func (r *Replica) CheckAdmission(term uint64, size int) wire.RejectionReason {
 	case r.leadership == nil || term != r.state.Term || r.leadership.transfer.isHolding || r.leadership.isDestroying:
 		return wire.RejectionRetry
 	case !r.hasMemoryFor(size):
-		r.log.evict(r.Applied)
+		r.log.evict(r.applied)
 		if !r.hasMemoryFor(size) {
 			return wire.RejectionOverloaded
 		}

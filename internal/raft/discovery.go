@@ -119,7 +119,7 @@ func (r *Replica) handleRemoval(removedAt wire.Position) {
 		return
 	}
 	r.setRemoved(true)
-	r.timer.obliged = false
+	r.timer.mustCampaign = false
 	r.campaign = nil
 	r.following.leader = nil
 }

@@ -154,7 +154,7 @@ func (r *Replica) isWellFormed(m *wire.Append) bool {
 // uncommitted, and may stay so until it accepts an entry of the leader's term.
 func (r *Replica) hasMemoryForAppend(size int) bool {
 	return r.hasMemoryFor(size) ||
-		r.Applied >= r.commit && r.log.durable == r.log.last
+		r.applied >= r.commit && r.log.durable == r.log.last
 }
 
 func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
@@ -200,8 +200,8 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 		lane = wire.LaneData
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: m.Round, RepairIndex: r.RepairIndex, Unfit: r.Unfit || r.JobsUnfit, Behind: !r.following.synchronized,
-		CanApply: r.canApply(), Applied: r.Applied,
+		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.leadershipIneligible || r.jobsFaulty, Behind: !r.following.synchronized,
+		CanApply: r.canApply(), Applied: r.applied,
 	})
 }
 
@@ -222,8 +222,8 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 		r.following.verified, r.following.responseDue = max(r.following.verified, position.Index), true
 		r.followCommit(position.Index)
 	}
-	if !isCovered || r.RepairIndex != 0 && position.Index >= r.RepairIndex {
-		r.Offer, r.OfferSource = &m.Snapshot, r.following.leader
+	if !isCovered || r.repairIndex != 0 && position.Index >= r.repairIndex {
+		r.offer, r.offerSource = &m.Snapshot, r.following.leader
 		r.following.offer = &m
 	}
 	return true

@@ -35,8 +35,8 @@ func (r *Replica) halt(err error) {
 	r.following = following{}
 	r.grant = grant{}
 	r.timer = electionTimer{deadline: Never}
-	r.Offer = nil
-	r.ConfirmedRead = wire.ReadResponse{}
+	r.offer = nil
+	r.confirmedRead = wire.ReadResponse{}
 	// The stored commit index lags. After a restart, a leader could truncate the committed entries above it.
 	r.commitDirty = r.commit > r.log.base.Index
 }
@@ -54,10 +54,10 @@ func (r *Replica) assertMonotonic() bool {
 	case r.commit < checked.commit || r.commit > r.log.last:
 		cause = fmt.Errorf("commit index %d is outside the range %d to %d", r.commit, checked.commit, r.log.last)
 		r.commit = min(checked.commit, r.log.last)
-	case r.Applied < checked.applied || r.Applied > r.log.last:
-		cause = fmt.Errorf("applied index %d is outside the range %d to %d", r.Applied, checked.applied, r.log.last)
+	case r.applied < checked.applied || r.applied > r.log.last:
+		cause = fmt.Errorf("applied index %d is outside the range %d to %d", r.applied, checked.applied, r.log.last)
 	default:
-		*checked = checkedState{term: r.state.Term, commit: r.commit, applied: r.Applied, vote: r.state.Vote}
+		*checked = checkedState{term: r.state.Term, commit: r.commit, applied: r.applied, vote: r.state.Vote}
 		return true
 	}
 	r.haltWithCause(cause)

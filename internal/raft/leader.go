@@ -64,7 +64,7 @@ func (r *Replica) endLeadership() {
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
 	}
-	r.leadership, r.LogReads = nil, nil
+	r.leadership, r.logReads = nil, nil
 	r.environment.countLeadership(r, false)
 	r.timer = electionTimer{deadline: r.environment.Now + r.environment.ElectionTimeout}
 }
@@ -149,7 +149,7 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		r.startProbing(f, r.log.last)
 		now := r.environment.Now
 		*f = follower{
-			link: f.link, replica: actual, mode: modeProbe, next: f.next, epoch: f.epoch,
+			link: f.link, replica: actual, mode: modeFindMatch, next: f.next, epoch: f.epoch,
 			contactAt: now, progressAt: now,
 		}
 		if m.Expected != 0 {
@@ -193,8 +193,8 @@ func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
-	f.unfit, f.behind, f.repairIndex = m.Unfit && !m.CanApply, m.Behind, m.RepairIndex
-	f.jobsUnfit = m.Unfit && m.CanApply
+	f.leadershipIneligible, f.behind, f.repairIndex = m.LeadershipIneligible && !m.CanApply, m.Behind, m.RepairIndex
+	f.jobsFaulty = m.LeadershipIneligible && m.CanApply
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
 	r.recordApplied(f, m.Applied)

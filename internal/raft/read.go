@@ -42,7 +42,7 @@ func (r *Replica) handleReadResponse(m wire.ReadResponse) {
 		return
 	}
 	r.followCommit(m.Index)
-	r.ConfirmedRead = m
+	r.confirmedRead = m
 }
 
 // startRound asks every follower to confirm the leadership.
@@ -90,7 +90,7 @@ func (r *Replica) flushReads() {
 			response.Starts = r.listTermStarts(f, r.state.Term)
 			SendTo(r, f.link, f.replica, wire.LaneData, response)
 		} else {
-			r.ConfirmedRead = response
+			r.confirmedRead = response
 		}
 	}
 	q.pending = slices.Delete(q.pending, 0, count)

@@ -58,7 +58,7 @@ func (r *Replica) flushRedundancyChecks() {
 		case f != nil:
 			SendTo(r, f.link, f.replica, wire.LaneControl, wire.RedundancyResponse{ID: check.id})
 		default:
-			r.ConfirmedRedundancy = check.id
+			r.confirmedRedundancy = check.id
 		}
 		return true
 	})
@@ -71,7 +71,7 @@ func (r *Replica) hasCheckPassed(check *redundancyCheck) bool {
 	}
 	return hasQuorum(r.membership, func(voter wire.Member) bool {
 		match, _ := r.GetProgress(voter.Host)
-		hasApplied := voter == r.getSelf() && r.Applied >= check.commit ||
+		hasApplied := voter == r.getSelf() && r.applied >= check.commit ||
 			slices.Contains(check.appliedBy, r.leadership.findVoter(voter))
 		return voter.Host != excluded && r.isHealthyVoter(voter) && r.getAnsweredRound(voter) >= check.round &&
 			match >= check.commit && hasApplied

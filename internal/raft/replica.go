@@ -13,7 +13,8 @@ const Never = time.Duration(math.MaxInt64)
 
 // Replica is the protocol state of one group on one host.
 //
-// It leads if leadership is set, campaigns if campaign is set, and follows otherwise.
+// It leads if leadership is set, campaigns if campaign is set, and follows otherwise. input.go has what the loop
+// reports besides messages, timers and writes, and output.go what it takes besides messages and writes.
 type Replica struct {
 	// The fields that every append touches come first: with thousands of groups, cache misses are the loop's main cost.
 	environment *Environment
@@ -35,37 +36,36 @@ type Replica struct {
 	timer                    electionTimer
 	log                      log
 
-	// Applied is the last index that the state machine has applied. The loop sets it.
-	Applied uint64
+	// applied is the last index that the state machine has applied.
+	applied uint64
 	// applyTarget is the first commit index that a leader of applyTargetLineage has sent since Start.
 	applyTarget, applyTargetLineage uint64
 
 	checked checkedState
 	haltErr error
-	// LogReads lists the entries that the loop should read from disk and pass to HandleLogRead. The loop clears it.
-	LogReads []LogRead
-	// Offer is a snapshot that the loop should fetch from OfferSource. The loop clears it.
-	Offer *wire.Snapshot
-	// SnapshotRequested says that a follower needs a newer snapshot than the stored one. The loop clears it.
-	SnapshotRequested bool
+	// logReads lists the entries that the loop should read from disk and pass to HandleLogRead.
+	logReads []LogRead
+	// offer is a snapshot that the loop should fetch from offerSource.
+	offer *wire.Snapshot
+	// snapshotRequested says that a follower needs a newer snapshot than the stored one.
+	snapshotRequested bool
 
-	// Unfit says that the state machine or the log has a fault, so the replica should not lead.
-	// The loop sets it.
-	Unfit bool
-	// JobsUnfit says that a leader job is stuck or keeps failing, so the replica leads only if no other is fitter.
-	JobsUnfit bool
-	// ApplyFaulty says that the state machine has halted, is stuck or cannot be restored. The loop sets it.
-	ApplyFaulty bool
-	// RepairIndex, if not zero, says that stored data up to this index is unreadable. The loop sets it.
-	RepairIndex uint64
-	// AbstainUntil keeps the replica from campaigning, because it could not replicate its log. The loop sets it.
-	AbstainUntil time.Duration
-	// OfferSource is the host that has offered Offer.
-	OfferSource *Link
-	// ConfirmedRead is the latest confirmation of a RequestRead call. The loop clears it.
-	ConfirmedRead wire.ReadResponse
-	// ConfirmedRedundancy is the id of the latest RequestRedundancyCheck call that has passed.
-	ConfirmedRedundancy wire.AttemptID
+	// leadershipIneligible says that the state machine or the log has a fault, so the replica should not lead.
+	leadershipIneligible bool
+	// jobsFaulty says that a leader job is stuck or keeps failing, so the replica leads only if no other is fitter.
+	jobsFaulty bool
+	// applyFaulty says that the state machine has halted, is stuck or cannot be restored.
+	applyFaulty bool
+	// repairIndex, if not zero, says that stored data up to this index is unreadable.
+	repairIndex uint64
+	// abstainUntil keeps the replica from campaigning, because it could not replicate its log.
+	abstainUntil time.Duration
+	// offerSource is the host that has offered offer.
+	offerSource *Link
+	// confirmedRead is the latest confirmation of a RequestRead call.
+	confirmedRead wire.ReadResponse
+	// confirmedRedundancy is the id of the latest RequestRedundancyCheck call that has passed.
+	confirmedRedundancy wire.AttemptID
 	// termStarts holds the known starts of the latest terms of the log, in ascending order.
 	termStarts []wire.TermStart
 
@@ -104,9 +104,9 @@ func (r *Replica) Stop() {
 	r.Resign()
 	r.becomeFollower()
 	r.following, r.grant, r.timer.deadline = following{}, grant{}, Never
-	r.Applied, r.Unfit, r.RepairIndex, r.Offer, r.LogReads = 0, false, 0, nil, nil
-	r.JobsUnfit = false
-	r.ApplyFaulty = false
+	r.applied, r.leadershipIneligible, r.repairIndex, r.offer, r.logReads = 0, false, 0, nil, nil
+	r.jobsFaulty = false
+	r.applyFaulty = false
 	r.applyTarget = 0
 	r.checked.applied = 0
 	r.haltErr = nil
@@ -153,9 +153,9 @@ func (r *Replica) isSteady() bool {
 	if l == nil {
 		return r.following.leader != nil && !r.following.leader.Suspected || r.IsDormant()
 	}
-	needsProbeOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
-	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.SnapshotRequested &&
-		!slices.ContainsFunc(l.followers, needsProbeOrOffer)
+	needsMatchOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
+	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.snapshotRequested &&
+		!slices.ContainsFunc(l.followers, needsMatchOrOffer)
 }
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.
@@ -196,7 +196,7 @@ func (r *Replica) getSelf() wire.Member {
 
 // canServe reports whether the replica is a good choice of leader.
 func (r *Replica) canServe() bool {
-	return !r.Unfit && r.environment.Priority != wire.PriorityIneligible &&
+	return !r.leadershipIneligible && r.environment.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, r.getSelf())
 }
 

@@ -10,7 +10,7 @@ type replicationMode uint8
 
 const (
 	modeReplicate replicationMode = iota // send entries as far as the windows allow
-	modeProbe                            // send one empty append per Tick until the logs are known to match
+	modeFindMatch                        // send one empty append per Tick until the logs are known to match
 	modeSnapshot                         // offer the snapshot once per Tick until the follower has installed it
 )
 
@@ -37,12 +37,12 @@ type follower struct {
 	mode replicationMode
 	// paused suppresses probes and offers until the next Tick. In modeReplicate it says that the group is in
 	// Link.blocked. reading says that a LogRead is outstanding.
-	paused, reading bool
-	unfit, behind   bool
+	paused, reading              bool
+	leadershipIneligible, behind bool
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
 	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
 	isDamaged, canApply bool
-	jobsUnfit           bool // its Replica.JobsUnfit
+	jobsFaulty          bool // its Replica.jobsFaulty
 }
 
 type inflightAppend struct {
@@ -84,7 +84,7 @@ func (r *Replica) replicate(f *follower) {
 		return
 	}
 	f.paused = true
-	if f.mode == modeProbe {
+	if f.mode == modeFindMatch {
 		r.sendAppend(f, nil)
 	} else {
 		r.sendOffer(f)
@@ -99,7 +99,7 @@ func (r *Replica) sendEntries(f *follower) {
 		}
 		if first := r.log.getFirstInMemory(); f.next < first {
 			f.reading = true
-			r.LogReads = append(r.LogReads, LogRead{
+			r.logReads = append(r.logReads, LogRead{
 				Host: f.link.Host, Term: r.state.Term, Epoch: f.epoch, First: f.next, Last: first - 1,
 			})
 			return
@@ -201,7 +201,7 @@ func (r *Replica) clearInflight(f *follower) { r.releaseInflight(f, f.next) }
 // startProbing abandons the appends in flight, and tests next whether the follower has the entry at index.
 func (r *Replica) startProbing(f *follower, index uint64) {
 	r.clearInflight(f)
-	f.mode, f.next, f.paused, f.reading = modeProbe, index+1, false, false
+	f.mode, f.next, f.paused, f.reading = modeFindMatch, index+1, false, false
 	f.epoch++
 }
 
@@ -224,7 +224,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 		if m.Match >= f.next {
 			f.next, f.reading = m.Match+1, false
 		}
-	case f.mode == modeProbe && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
+	case f.mode == modeFindMatch && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
 		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
 	}
 	return r.recordMatch(m.Match) || f.next <= r.log.last || r.leadership.transfer.deadline != 0
@@ -257,7 +257,7 @@ func (r *Replica) tickReplication(f *follower) {
 		r.sendAppend(f, nil)
 	}
 	if f.repairIndex > r.snapshot.Position.Index {
-		r.SnapshotRequested = true
+		r.snapshotRequested = true
 	} else if f.repairIndex != 0 {
 		r.sendOffer(f)
 	}

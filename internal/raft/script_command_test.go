@@ -52,7 +52,9 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	"tick":    func(_ *script, h *scriptHost) { h.replica.Tick() },
 	"notify":  func(_ *script, h *scriptHost) { h.replica.SendCommitNotices() },
 	// suspect host=N reports that a peer has restarted or refuses connections.
-	"suspect": func(s *script, h *scriptHost) { h.replica.SuspectHost(h.environment.GetLink(s.getHostID("host"))) },
+	"suspect": func(s *script, h *scriptHost) {
+		h.replica.HandleHostTermination(h.environment.GetLink(s.getHostID("host")))
+	},
 
 	// propose data=(TEXT,...) [from=HOST] appends commands, which another host may have forwarded.
 	"propose": func(s *script, h *scriptHost) {
@@ -65,11 +67,11 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	"remove":  func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangeRemove) },
 	"promote": func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangePromote) },
 	"read": func(s *script, h *scriptHost) {
-		h.replica.ConfirmedRead = wire.ReadResponse{}
+		h.replica.confirmedRead = wire.ReadResponse{}
 		h.replica.RequestRead(s.newRequestID())
 	},
 	"check-redundancy": func(s *script, h *scriptHost) {
-		h.replica.ConfirmedRedundancy = wire.AttemptID{}
+		h.replica.confirmedRedundancy = wire.AttemptID{}
 		h.replica.RequestRedundancyCheck(s.newRequestID())
 	},
 	"transfer":  func(s *script, h *scriptHost) { h.replica.RequestTransfer(s.getHostID("host")) },
@@ -85,19 +87,19 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	"write":   func(_ *script, h *scriptHost) { h.startWrite() },
 	"sync":    func(_ *script, h *scriptHost) { h.syncWrite() },
 	"apply":   func(_ *script, h *scriptHost) { h.applyEntries() },
-	"evict":   func(_ *script, h *scriptHost) { h.replica.Evict(h.replica.Applied) },
+	"evict":   func(_ *script, h *scriptHost) { h.replica.Evict(h.replica.applied) },
 	"compact": func(_ *script, h *scriptHost) { h.compactLog() },
 	// read-log [fail] completes the leader's reads of evicted entries.
 	"read-log": func(s *script, h *scriptHost) { h.readLog(s.command.HasArg("fail")) },
 	// install completes the transfer of the offered snapshot.
 	"install": func(s *script, h *scriptHost) {
-		if h.replica.Offer == nil {
+		if h.replica.offer == nil {
 			s.command.Fatalf(s.t, "host %d has no snapshot offer", h.id)
 		}
-		if offer := h.replica.Offer; h.replica.InstallSnapshot(offer) {
+		if offer := h.replica.offer; h.replica.InstallSnapshot(offer) {
 			h.installed = offer
 		}
-		h.replica.Offer = nil
+		h.replica.offer = nil
 	},
 
 	// crash restarts the host from its disk, wipe from an empty one, and rollback from the image of save-disk.
@@ -239,11 +241,11 @@ func (s *script) checkExpectations(h *scriptHost) {
 func (s *script) setFields(h *scriptHost) {
 	r := h.replica
 	flags := map[string]*bool{
-		"unfit": &r.Unfit, "apply-faulty": &r.ApplyFaulty,
+		"ineligible": &r.leadershipIneligible, "apply-faulty": &r.applyFaulty,
 		"disk-faulty": &h.environment.DiskFaulty,
 	}
 	numbers := map[string]*uint64{
-		"repair": &r.RepairIndex, "applied": &r.Applied, "term": &r.state.Term, "commit": &r.commit,
+		"repair": &r.repairIndex, "applied": &r.applied, "term": &r.state.Term, "commit": &r.commit,
 	}
 	for _, argument := range s.command.CmdArgs {
 		switch key := argument.Key; {

@@ -137,6 +137,6 @@ func formatStatus(r *Replica) string {
 func formatDetails(r *Replica) string {
 	return fmt.Sprintf(
 		"applied=%d read=%d redundant=%t promotable=%t serving=%t forwarding=%t lost-majority=%t offer=%t",
-		r.Applied, r.ConfirmedRead.Index, r.ConfirmedRedundancy.Sequence != 0, r.HasPromotable(), r.IsServingLeader(),
-		r.CanForward(), r.GetObstacle() == ObstacleLostMajority, r.Offer != nil)
+		r.applied, r.confirmedRead.Index, r.confirmedRedundancy.Sequence != 0, r.HasPromotable(), r.IsServingLeader(),
+		r.CanForward(), r.GetLeaderlessReason() == LeaderlessLostMajority, r.offer != nil)
 }

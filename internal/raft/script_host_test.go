@@ -112,17 +112,17 @@ func (h *scriptHost) syncWrite() bool {
 // applyEntries applies all committed entries, and replays from the disk those that are not in memory.
 func (h *scriptHost) applyEntries() {
 	r := h.replica
-	first := max(r.Applied, r.GetBase().Index) + 1
+	first := max(r.applied, r.GetBase().Index) + 1
 	last := min(r.GetCommit(), r.GetFirstInMemory()-1)
 	if first > last || r.ObserveEntries(h.disk.getEntries(first, last)) {
-		r.Applied = r.GetCommit()
+		r.applied = r.GetCommit()
 	}
 }
 
 // readLog serves the replica's disk reads, and reports whether there were any.
 func (h *scriptHost) readLog(isFailing bool) bool {
-	reads := h.replica.LogReads
-	h.replica.LogReads = nil
+	reads := h.replica.logReads
+	h.replica.logReads = nil
 	for _, read := range reads {
 		var entries []wire.Entry
 		if !isFailing && h.replica.IsLogReadAwaited(read) {
@@ -136,8 +136,8 @@ func (h *scriptHost) readLog(isFailing bool) bool {
 // compactLog stores a snapshot at the applied index, and drops the entries up to it.
 func (h *scriptHost) compactLog() {
 	r := h.replica
-	h.disk.entries = h.disk.entries[r.Applied-h.disk.snapshot.Position.Index:]
-	h.disk.snapshot = r.DescribeSnapshot(r.Applied)
+	h.disk.entries = h.disk.entries[r.applied-h.disk.snapshot.Position.Index:]
+	h.disk.snapshot = r.DescribeSnapshot(r.applied)
 	r.SetSnapshot(&h.disk.snapshot)
-	r.Compact(r.Applied)
+	r.Compact(r.applied)
 }

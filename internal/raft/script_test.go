@@ -124,10 +124,10 @@ func (s *script) settleHosts(hosts []*scriptHost) {
 			hasProgress = h.syncWrite() || h.readLog(false) || hasProgress
 			h.replica.Flush()
 			h.replica.SendCommitNotices()
-			if !h.replica.ApplyFaulty {
+			if !h.replica.applyFaulty {
 				h.applyEntries()
 			}
-			hasProgress = hasProgress || h.replica.HasWrite() || len(h.replica.LogReads) > 0
+			hasProgress = hasProgress || h.replica.HasWrite() || len(h.replica.logReads) > 0
 		}
 		s.flushHosts()
 		messages := s.takeMessages(func(m *scriptMessage) bool {

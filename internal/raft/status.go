@@ -96,7 +96,7 @@ func (r *Replica) CanForward() bool {
 
 // IsServingLeader reports whether the replica leads and has applied the first entry of its term.
 func (r *Replica) IsServingLeader() bool {
-	return r.leadership != nil && r.Applied >= r.leadership.firstIndex && !r.leadership.isDestroying
+	return r.leadership != nil && r.applied >= r.leadership.firstIndex && !r.leadership.isDestroying
 }
 
 // GetProgress returns the replication state of host and the time of its last message, as far as this replica knows.
@@ -114,40 +114,40 @@ func (r *Replica) GetProgress(host wire.HostID) (match uint64, contactAt time.Du
 	return 0, 0
 }
 
-// Obstacle says why a replica cannot get a leader.
-type Obstacle uint8
+// LeaderlessReason says why a replica cannot get a leader.
+type LeaderlessReason uint8
 
-// The obstacles.
+// The reasons why a replica has no leader.
 const (
-	ObstacleNone          Obstacle = iota
-	ObstacleLostMajority           // too many voters answer with replica ids that the membership does not list
-	ObstacleUnaccepted             // the replica has a new id, and there is no leader to accept it
-	ObstacleEmpty                  // the replica has no entries, others have, and there is no leader to send them
-	ObstacleForeignLeader          // a host leads another lineage, for example after a recovery without this host
-	ObstacleLostGroup              // no member has any entry
+	LeaderlessNone          LeaderlessReason = iota
+	LeaderlessLostMajority                   // too many voters answer with replica ids that the membership does not list
+	LeaderlessUnaccepted                     // the replica has a new id, and there is no leader to accept it
+	LeaderlessEmpty                          // the replica has no entries, others have, and there is no leader to send them
+	LeaderlessForeignLeader                  // a host leads another lineage, for example after a recovery without this host
+	LeaderlessLostGroup                      // no member has any entry
 )
 
-// GetObstacle returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
-func (r *Replica) GetObstacle() Obstacle {
+// GetLeaderlessReason returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
+func (r *Replica) GetLeaderlessReason() LeaderlessReason {
 	isOverdue := r.IsLeaderOverdue()
 	switch {
 	case r.GetLeader() != 0 || r.state.Removed:
-		return ObstacleNone
+		return LeaderlessNone
 	case r.timer.foundForeignLeader:
-		return ObstacleForeignLeader
+		return LeaderlessForeignLeader
 	case r.timer.lostMajority:
-		return ObstacleLostMajority
+		return LeaderlessLostMajority
 	case r.IsLost():
-		return ObstacleLostGroup
+		return LeaderlessLostGroup
 	case isOverdue && r.IsRecovering():
 		if r.log.last == 0 {
-			return ObstacleEmpty
+			return LeaderlessEmpty
 		}
-		return ObstacleUnaccepted
+		return LeaderlessUnaccepted
 	case r.log.last == 0 && isOverdue && r.discovery.foundGroup:
-		return ObstacleEmpty
+		return LeaderlessEmpty
 	}
-	return ObstacleNone
+	return LeaderlessNone
 }
 
 // RecordForeignLeader notes that another lineage has a leader, unless this one has too.

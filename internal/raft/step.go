@@ -62,7 +62,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		})
 	case wire.KindResignation:
 		if envelope.Term == r.state.Term {
-			r.SuspectHost(from)
+			r.HandleHostTermination(from)
 		}
 	case wire.KindAppend, wire.KindHeartbeat, wire.KindCommitNotice, wire.KindSnapshotOffer, wire.KindTimeoutNow,
 		wire.KindReadResponse, wire.KindRedundancyResponse:
@@ -100,7 +100,7 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 		wire.Dispatch(body, wire.DecodeReadResponse, r.handleReadResponse)
 	case wire.KindRedundancyResponse:
 		wire.Dispatch(body, wire.DecodeRedundancyResponse, func(m wire.RedundancyResponse) {
-			r.ConfirmedRedundancy = m.ID
+			r.confirmedRedundancy = m.ID
 		})
 	}
 }

@@ -1,6 +1,8 @@
 package raft
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // Write is what a replica has to store. Entries is valid until the next call on the replica.
 type Write struct {
@@ -75,8 +77,8 @@ func (r *Replica) Evict(index uint64) {
 	r.log.evict(index)
 }
 
-// IsHoldingMuchMemory reports whether entries should be evicted as soon as possible, not at the next housekeeping.
-func (r *Replica) IsHoldingMuchMemory() bool {
+// ExceedsEvictionThreshold reports whether entries should be evicted as soon as possible, not at the next housekeeping.
+func (r *Replica) ExceedsEvictionThreshold() bool {
 	e := r.environment
 	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > e.Limits.MemoryBytes/8
 }

@@ -37,7 +37,7 @@ func (r *Replica) challengeLeader() {
 	canReachQuorum := hasQuorum(r.membership, func(voter wire.Member) bool {
 		return voter.Host == e.Host || e.GetLink(voter.Host).isAnswering()
 	})
-	if canReachQuorum && (r.canServe() || r.timer.obliged) && !e.DiskFaulty && e.Now >= r.AbstainUntil {
+	if canReachQuorum && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
 		r.startPreVote()
 	}
 	r.timer.failedCampaigns++

@@ -16,8 +16,8 @@ type electionTimer struct {
 	failedCampaigns uint
 	// yielded says that the replica has postponed its campaign for another candidate since it last started one.
 	yielded bool
-	// obliged says that the replica refused a vote because its log is newer, so it campaigns whatever its role.
-	obliged bool
+	// mustCampaign says that the replica refused a vote because its log is newer, so it campaigns whatever its role.
+	mustCampaign bool
 	// awaited is the candidate that got this replica's vote.
 	awaited *Link
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
@@ -52,8 +52,8 @@ func (r *Replica) attemptElection() {
 	if !r.state.Removed && (r.campaign != nil || !r.IsVoter()) {
 		r.sendProbes()
 	}
-	isUnable := e.DiskFaulty || e.Now < r.AbstainUntil || r.isRecoveryUnconfirmed()
-	if (r.timer.obliged || r.IsVoter() && !r.state.Removed) && !isUnable {
+	isUnable := e.DiskFaulty || e.Now < r.abstainUntil || r.isRecoveryUnconfirmed()
+	if (r.timer.mustCampaign || r.IsVoter() && !r.state.Removed) && !isUnable {
 		r.startPreVote()
 		return
 	}
@@ -63,12 +63,13 @@ func (r *Replica) attemptElection() {
 	}
 }
 
-// SuspectHost expires the election timer if the replica is waiting for the host of link. Pre-vote makes a wrong
-// suspicion harmless. A leader does not hand over to that host before it has answered a heartbeat again.
-func (r *Replica) SuspectHost(link *Link) {
+// HandleHostTermination expires the election timer if the replica is waiting for the host of link, which is down or has
+// restarted. Pre-vote makes a wrong report harmless. A leader does not hand over to that host before it has answered a
+// heartbeat again.
+func (r *Replica) HandleHostTermination(link *Link) {
 	if r.leadership != nil {
 		if f := r.leadership.findFollower(link.Host); f != nil {
-			f.unfit = true
+			f.leadershipIneligible = true
 			f.canApply = false
 		}
 	}
@@ -82,7 +83,7 @@ func (r *Replica) expireLeader() {
 	e := r.environment
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
-	if r.log.last > 0 && r.IsVoter() && (!r.canServe() || r.JobsUnfit) {
+	if r.log.last > 0 && r.IsVoter() && (!r.canServe() || r.jobsFaulty) {
 		r.timer.deadline += e.ElectionTimeout / 2
 	}
 	if r.following.leader != nil {

@@ -71,7 +71,7 @@ func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) b
 		return false
 	}
 	successor := r.selectSuccessor()
-	if successor == nil || successor.jobsUnfit || successor.link.Priority != wire.PriorityNormal ||
+	if successor == nil || successor.jobsFaulty || successor.link.Priority != wire.PriorityNormal ||
 		!accept(r.weight, successor.link.Load) {
 		return false
 	}
@@ -192,7 +192,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 }
 
 func (r *Replica) isEligible(f *follower) bool {
-	return !f.unfit && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
+	return !f.leadershipIneligible && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
@@ -206,7 +206,7 @@ func (r *Replica) selectSuccessor() (best *follower) {
 		if r.isLate(f) {
 			priority = wire.PriorityIneligible
 		}
-		if f.jobsUnfit {
+		if f.jobsFaulty {
 			priority += wire.PriorityIneligible - 1
 		}
 		if r.isEligible(f) && r.isCaughtUp(f) &&

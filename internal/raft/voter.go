@@ -26,7 +26,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		return false
 	}
 	if r.isSticky() && !m.PreVote && envelope.Term <= r.state.Term {
-		return false // the winner's first entries overtook its request, which must not oblige a campaign against it
+		return false // the winner's first entries overtook its request, which must not force a campaign against it
 	}
 	if envelope.Term > r.state.Term {
 		r.setTerm(envelope.Term)
@@ -34,7 +34,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		r.timer.deadline = min(r.timer.deadline, e.Now+e.GetHeartbeatInterval()+r.computeStagger())
 	}
 	if r.log.getLastPosition().IsNewerThan(m.Last) {
-		r.obligeCampaign()
+		r.requireCampaign()
 		return false
 	}
 	if envelope.Term < r.state.Term || e.DiskFaulty {
@@ -63,9 +63,9 @@ func (r *Replica) isSticky() bool {
 		(e.Now-r.following.contactAt < e.ElectionTimeout*8/10 || e.Now < e.ResumeAt)
 }
 
-// obligeCampaign lets the newest log win: a replica that blocks a candidate must campaign itself, or the group stalls.
-func (r *Replica) obligeCampaign() {
-	r.timer.obliged = true
+// requireCampaign lets the newest log win: a replica that blocks a candidate must campaign itself, or the group stalls.
+func (r *Replica) requireCampaign() {
+	r.timer.mustCampaign = true
 	if r.campaign != nil || r.leadership != nil || r.timer.awaited != nil {
 		return
 	}

@@ -13,9 +13,9 @@ import (
 
 const recoveryBound = 5 * time.Second
 
-// runCalmPhase stops all faults. Every group that kept a majority of its disks must then commit within recoveryBound,
+// runLivenessPhase stops all faults. Every group that kept a majority of its disks must then commit within recoveryBound,
 // all its members must converge, and every queue and counter must return to empty.
-func (w *world) runCalmPhase() {
+func (w *world) runLivenessPhase() {
 	w.faults.isStopped, w.clients.isStopped, w.network.intercept = true, true, nil
 	w.runFor(max(0, w.faults.suspendedUntil-w.now))
 	w.healFaults()

@@ -155,7 +155,7 @@ func (w *world) healFaults() {
 				p.startGroup(g)
 			} else {
 				r.stuckUntil, r.state.failureCount = 0, 0
-				r.handle.JobsUnfit.Store(false)
+				r.handle.JobsFaulty.Store(false)
 			}
 		}
 	}
@@ -244,8 +244,8 @@ func injectGroupRestart(r *replica, duration time.Duration) {
 }
 
 func injectStuckJob(r *replica, duration time.Duration) {
-	r.handle.JobsUnfit.Store(true)
-	r.process.schedule(duration, func() { r.handle.JobsUnfit.Store(false) })
+	r.handle.JobsFaulty.Store(true)
+	r.process.schedule(duration, func() { r.handle.JobsFaulty.Store(false) })
 }
 
 func (h *host) restart(isPowerLoss bool, downtime time.Duration) {

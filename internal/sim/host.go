@@ -278,7 +278,7 @@ func (p *process) step() {
 	if p.host.disk.crashImage != nil {
 		return
 	}
-	for _, notice := range output.Notices {
+	for _, notice := range output.LogRecords {
 		w.log("h%d g%d notice: %s: %v", p.host.id, notice.Group, notice.Message, notice.Err)
 	}
 	for _, g := range p.host.groups {

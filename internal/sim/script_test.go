@@ -64,7 +64,7 @@ func runFromStart(t *testing.T, settings settings, seedCount int, body func(s *s
 		w.network.intercept = s.interceptFrame
 		report := w.execute(func() {
 			body(s)
-			w.runCalmPhase()
+			w.runLivenessPhase()
 		})
 		if report.Err != nil {
 			t.Fatalf("seed %d: %v", seed, report.Err)

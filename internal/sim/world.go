@@ -58,7 +58,7 @@ func Run(seed uint64, trace io.Writer) Report {
 		w.startClients()
 		w.startFaults()
 		w.runFor(w.settings.faultDuration)
-		w.runCalmPhase()
+		w.runLivenessPhase()
 	})
 }
 

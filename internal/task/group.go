@@ -17,9 +17,9 @@ type Group struct {
 	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
 	Quota admission.GroupQuota
 
-	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsUnfit.
+	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsFaulty.
 	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
-	JobsUnfit                                atomic.Bool
+	JobsFaulty                               atomic.Bool
 	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
 	JobsFailingUntil atomic.Int64
 

@@ -141,12 +141,12 @@ func DecodeHeartbeat(d *Decoder) Heartbeat {
 
 // HeartbeatResponse answers a Heartbeat, or any message of a leader with an old term.
 type HeartbeatResponse struct {
-	Round       uint64
-	RepairIndex uint64 // if not zero, the sender has damaged data and needs a snapshot at or after this index
-	Unfit       bool   // the sender cannot serve as leader
-	Behind      bool   // the sender lacks committed entries
-	CanApply    bool   // the sender's state machine works, and has caught up with its log
-	Applied     uint64 // the sender's applied index
+	Round                uint64
+	RepairIndex          uint64 // if not zero, the sender has damaged data and needs a snapshot at or after this index
+	LeadershipIneligible bool   // the sender cannot serve as leader
+	Behind               bool   // the sender lacks committed entries
+	CanApply             bool   // the sender's state machine works, and has caught up with its log
+	Applied              uint64 // the sender's applied index
 }
 
 // Kind implements Body.
@@ -156,7 +156,7 @@ func (HeartbeatResponse) Kind() MessageKind { return KindHeartbeatResponse }
 func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Round)
 	buffer = AppendUvarint(buffer, m.RepairIndex)
-	buffer = AppendBool(buffer, m.Unfit)
+	buffer = AppendBool(buffer, m.LeadershipIneligible)
 	buffer = AppendBool(buffer, m.Behind)
 	buffer = AppendBool(buffer, m.CanApply)
 	return AppendUvarint(buffer, m.Applied)
@@ -165,12 +165,12 @@ func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 // DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
 func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 	return HeartbeatResponse{
-		Round:       d.ReadUvarint(),
-		RepairIndex: d.ReadUvarint(),
-		Unfit:       d.ReadBool(),
-		Behind:      d.ReadBool(),
-		CanApply:    d.ReadBool(),
-		Applied:     d.ReadUvarint(),
+		Round:                d.ReadUvarint(),
+		RepairIndex:          d.ReadUvarint(),
+		LeadershipIneligible: d.ReadBool(),
+		Behind:               d.ReadBool(),
+		CanApply:             d.ReadBool(),
+		Applied:              d.ReadUvarint(),
 	}
 }
 

@@ -7,28 +7,28 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
-var obstacleErrors = [...]error{
-	raft.ObstacleLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
+var leaderlessErrors = [...]error{
+	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
 		"adopt the copied directories, or recover the group from the remaining replicas"),
-	raft.ObstacleUnaccepted: errors.New("this replica has lost or copied its data, " +
+	raft.LeaderlessUnaccepted: errors.New("this replica has lost or copied its data, " +
 		"and the other voters elect no leader; " +
 		"if a majority has, adopt the copied directories or recover the group"),
-	raft.ObstacleEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
+	raft.LeaderlessEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
 		"the status of the replicas that have data says whether the group has lost its majority"),
-	raft.ObstacleForeignLeader: errors.New("another host leads a different group with this id, " +
+	raft.LeaderlessForeignLeader: errors.New("another host leads a different group with this id, " +
 		"which was recovered or created again without this host; this replica may have the only copy of its entries, " +
 		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
-	raft.ObstacleLostGroup: errors.New("the group exists, but none of its members has any of its data; restore a " +
+	raft.LeaderlessLostGroup: errors.New("the group exists, but none of its members has any of its data; restore a " +
 		"backup, or let it start empty with groups destroy --force and groups create (ForceDestroyGroup, CreateGroup)"),
 }
 
-// describeObstacle returns why r cannot get a leader, or nil.
-func (l *Loop) describeObstacle(r *replica) error {
+// getLeaderlessError returns why r cannot get a leader, or nil.
+func (l *Loop) getLeaderlessError(r *replica) error {
 	if r.raft.GetLeader() != 0 {
 		return nil
 	}
 	if r.raft.GetLastIndex() > 0 {
-		return cmp.Or(obstacleErrors[r.raft.GetObstacle()], l.cluster.err)
+		return cmp.Or(leaderlessErrors[r.raft.GetLeaderlessReason()], l.cluster.err)
 	}
-	return cmp.Or(obstacleErrors[r.raft.GetObstacle()], l.cluster.err, r.creationErr)
+	return cmp.Or(leaderlessErrors[r.raft.GetLeaderlessReason()], l.cluster.err, r.creationErr)
 }
