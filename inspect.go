@@ -1,11 +1,6 @@
 package termraft
 
 import (
-	"slices"
-
-	"github.com/lorimer-scheduling/termraft/internal/storage"
-	"github.com/lorimer-scheduling/termraft/internal/wal"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -87,69 +82,4 @@ type MemberReport struct {
 // The error wraps [vfs.ErrLocked] if a host is running on the directory.
 func InspectDataDir(path string) (DataDirReport, error) {
 	return InspectDataDirFS(vfs.OS(), path)
-}
-
-func inspectDataDir(filesystem vfs.FS, path string) (DataDirReport, error) {
-	description, err := wal.Inspect(filesystem, path)
-	if err != nil {
-		return DataDirReport{}, err
-	}
-	stored := &description.Host
-	conditions := map[wire.Loss]Condition{
-		wire.LossNone: ConditionIntact, wire.LossCopied: ConditionCopied, wire.LossDamaged: ConditionDamaged,
-	}
-	report := DataDirReport{
-		FormatVersion: description.FormatVersion, ClusterID: description.ClusterID, HostID: HostID(description.HostID),
-		Condition: conditions[stored.Loss], Findings: description.Findings, LogBytes: description.DiskBytes,
-		Incarnation: stored.State.Incarnation, Sequence: stored.Sequence, QuarantinedFiles: description.QuarantinedFiles,
-		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(stored.Groups)),
-	}
-	for _, peer := range stored.Peers {
-		report.PeerGenerations[HostID(peer.Host)] = peer.Watermark.Generation
-	}
-	snapshotErrors := storage.VerifySnapshotFiles(filesystem, path, stored.Groups)
-	for i := range stored.Groups {
-		report.Replicas[i] = describeReplica(&stored.Groups[i])
-		if err := snapshotErrors[stored.Groups[i].ID]; err != nil {
-			report.Replicas[i].SnapshotError = err.Error()
-		}
-	}
-	return report, nil
-}
-
-func describeReplica(group *wire.StoredGroup) ReplicaReport {
-	membership, state := storage.GetLatestMembership(group), group.HardState
-	report := ReplicaReport{
-		Group: GroupID(group.ID), Lineage: membership.Lineage, ReplicaID: uint64(state.Replica), Term: state.Term,
-		Tombstone: state.Tombstone, CommitIndex: group.CommitIndex, TermStarts: []Position{Position(group.Base)},
-		SnapshotIndex: group.Snapshot.Position.Index, SnapshotBytes: group.Snapshot.Size, Removed: state.Removed,
-		Voters: describeVoters(membership.Voters), OutgoingVoters: describeVoters(membership.Outgoing),
-	}
-	for _, start := range group.TermStarts {
-		report.TermStarts = append(report.TermStarts, Position(start))
-	}
-	report.Last = Position{Index: group.LastIndex, Term: report.getTerm(group.LastIndex)}
-	for _, learner := range membership.Learners {
-		report.Learners = append(report.Learners,
-			MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
-	}
-	return report
-}
-
-func describeVoters(voters []wire.Member) []MemberReport {
-	reports := make([]MemberReport, len(voters))
-	for i, voter := range voters {
-		reports[i] = MemberReport{HostID: HostID(voter.Host), ReplicaID: uint64(voter.Replica)}
-	}
-	return reports
-}
-
-// getTerm returns the term of the entry at index, which must not exceed the last one, or zero if it was compacted.
-func (r *ReplicaReport) getTerm(index uint64) uint64 {
-	for _, start := range slices.Backward(r.TermStarts) {
-		if start.Index <= index {
-			return start.Term
-		}
-	}
-	return 0
 }

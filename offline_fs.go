@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -12,11 +13,11 @@ import (
 
 // InspectDataDirFS is [InspectDataDir] for a host whose [Config].FS is filesystem.
 func InspectDataDirFS(filesystem vfs.FS, path string) (DataDirReport, error) {
-	report, err := inspectDataDir(filesystem, path)
+	inspection, err := offline.InspectDirectory(filesystem, path)
 	if err != nil {
 		return DataDirReport{}, fmt.Errorf("termraft: %w", err)
 	}
-	return report, nil
+	return describeDataDir(inspection), nil
 }
 
 // AdoptDataDirFS is [AdoptDataDir] for a host whose [Config].FS is filesystem.

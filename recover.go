@@ -1,12 +1,7 @@
 package termraft
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-
-	"github.com/lorimer-scheduling/termraft/internal/storage"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -73,8 +68,8 @@ func (p *RecoveryPlan) CountActions(action RecoveryAction) int {
 
 // PlanRecovery returns what [RecoverDataDir] would do. It changes nothing.
 func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
-	plan, _, err := options.buildPlan()
-	return plan, options.wrapError(err)
+	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
+	return describePlan(plan), wrapError(err, "recover %q", options.DataDir)
 }
 
 // RecoverDataDir forces the groups that have lost their majority to continue from the newest surviving log. It can lose
@@ -90,89 +85,11 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // If a peer later proves that this disk was rolled back at block level, and the recovery kept some of its groups, all
 // its replicas take new ids to protect those groups, and the recovery must be repeated.
 func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
-	plan, recovery, err := options.buildPlan()
-	if err == nil && len(recovery.Promotions)+len(recovery.Discards) > 0 {
-		err = storage.Recover(newLogOptions(options.FS, options.DataDir), recovery)
-	}
-	return plan, options.wrapError(err)
-}
-
-func (o *RecoveryOptions) wrapError(err error) error {
+	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
 	if err == nil {
-		return nil
+		err = plan.Execute()
 	}
-	return fmt.Errorf("termraft: recover %q: %w", o.DataDir, err)
-}
-
-func (o *RecoveryOptions) buildPlan() (RecoveryPlan, *storage.Recovery, error) {
-	if o.FS == nil {
-		o.FS = vfs.OS()
-	}
-	own, err := inspectDataDir(o.FS, o.DataDir)
-	if err != nil {
-		return RecoveryPlan{}, nil, err
-	}
-	if len(o.Reports) == 0 {
-		o.Reports = []DataDirReport{own}
-	}
-	if err := o.validate(&own); err != nil {
-		return RecoveryPlan{}, nil, err
-	}
-	planner := newRecoveryPlanner(o, &own)
-	plan := RecoveryPlan{HostID: own.HostID, Condition: own.Condition, Groups: make([]GroupRecovery, len(own.Replicas))}
-	var catalogErr error
-	for i := range own.Replicas {
-		if plan.Groups[i], err = planner.planGroup(&own.Replicas[i]); own.Replicas[i].Group == CatalogGroupID {
-			catalogErr = err
-		} else if err != nil {
-			return RecoveryPlan{}, nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
-		}
-	}
-	// The recovery of a group must not require stopping a host that is only a member of the catalog.
-	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
-		return RecoveryPlan{}, nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
-	}
-	return plan, &planner.recovery, nil
-}
-
-func (o *RecoveryOptions) validate(own *DataDirReport) error {
-	if own.HostID == 0 {
-		return errors.New("the metadata file is damaged; start and stop the host once to rebuild it")
-	}
-	if slices.Contains(o.LostHosts, 0) {
-		return fmt.Errorf("the lost hosts are %v; host ids must be positive", o.LostHosts)
-	}
-	var survivors []HostID
-	for i := range o.Reports {
-		switch report := &o.Reports[i]; {
-		case report.ClusterID != own.ClusterID:
-			return fmt.Errorf("report %d is of cluster %q, expected %q", i+1, report.ClusterID, own.ClusterID)
-		case report.Incarnation != own.Incarnation && report.Incarnation != 0 && own.Incarnation != 0:
-			return fmt.Errorf("report %d is of another cluster with the id %q", i+1, own.ClusterID)
-		case slices.Contains(o.LostHosts, report.HostID):
-			return fmt.Errorf("host %d is both a survivor and one of the lost hosts %v", report.HostID, o.LostHosts)
-		case slices.Contains(survivors, report.HostID):
-			return fmt.Errorf("host %d has two reports", report.HostID)
-		default:
-			survivors = append(survivors, report.HostID)
-		}
-	}
-	if !slices.Contains(survivors, own.HostID) {
-		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)",
-			survivors, own.HostID)
-	}
-	return nil
-}
-
-// listLostGenerations gives the same result on all survivors, so that a lost host replaces its ids only once.
-func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
-	generations := make(map[wire.HostID]uint64)
-	for _, host := range o.LostHosts {
-		for i := range o.Reports {
-			generations[wire.HostID(host)] = max(generations[wire.HostID(host)], o.Reports[i].PeerGenerations[host])
-		}
-	}
-	return generations
+	return describePlan(plan), wrapError(err, "recover %q", options.DataDir)
 }
 
 // AcceptDataLoss lets the next run of the stopped host of the data directory at path create lost groups again, empty and

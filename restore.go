@@ -1,12 +1,11 @@
 package termraft
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
-	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -39,7 +38,10 @@ type RestoreOptions struct {
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
 func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup, error) {
-	restored, err := options.restoreBackups(backups)
+	log := newLogOptions(cmp.Or(options.FS, vfs.OS()), options.DataDir)
+	log.ClusterID = options.ClusterID
+	log.HostID = wire.HostID(options.HostID)
+	restored, err := offline.RestoreBackups(log, convertIDs[wire.HostID](options.Voters), options.UsedTerm, backups)
 	if err != nil {
 		return nil, fmt.Errorf("termraft: restore into %q: %w", options.DataDir, err)
 	}
@@ -48,27 +50,4 @@ func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup
 		groups[i] = describeBackupGroup(&restored[i].BackupGroup)
 	}
 	return groups, nil
-}
-
-func (o *RestoreOptions) restoreBackups(backups []io.Reader) ([]storage.RestoredGroup, error) {
-	switch {
-	case o.DataDir == "" || o.ClusterID == "" || o.HostID == 0:
-		return nil, fmt.Errorf("RestoreOptions.DataDir is %q, ClusterID is %q and HostID is %d; all are required",
-			o.DataDir, o.ClusterID, o.HostID)
-	case len(backups) == 0:
-		return nil, errors.New("backups is empty")
-	}
-	var voters []wire.HostID
-	for _, voter := range o.Voters {
-		if voter == 0 || slices.Contains(voters, wire.HostID(voter)) {
-			return nil, fmt.Errorf("RestoreOptions.Voters is %v; host ids must be positive and distinct", o.Voters)
-		}
-		voters = append(voters, wire.HostID(voter))
-	}
-	if o.FS == nil {
-		o.FS = vfs.OS()
-	}
-	options := newLogOptions(o.FS, o.DataDir)
-	options.ClusterID, options.HostID = o.ClusterID, wire.HostID(o.HostID)
-	return storage.Restore(options, voters, o.UsedTerm, backups)
 }

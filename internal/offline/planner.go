@@ -1,4 +1,4 @@
-package termraft
+package offline
 
 import (
 	"cmp"
@@ -13,27 +13,27 @@ import (
 
 // survivingReplica is one replica in a survivor's report.
 type survivingReplica struct {
-	*ReplicaReport
-	host *DataDirReport
+	*Replica
+	host *Report
 }
 
 // recoveryPlanner decides from the reports and the lost hosts alone, so that all survivors choose the same source.
 type recoveryPlanner struct {
 	options  *RecoveryOptions
-	hostID   HostID
-	replicas map[GroupID][]survivingReplica // those of members, ascending by host
+	hostID   wire.HostID
+	replicas map[wire.GroupID][]survivingReplica // those of members, ascending by host
 	recovery storage.Recovery
 }
 
-func newRecoveryPlanner(options *RecoveryOptions, own *DataDirReport) *recoveryPlanner {
+func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlanner {
 	p := &recoveryPlanner{
-		options: options, hostID: own.HostID, replicas: make(map[GroupID][]survivingReplica),
+		options: options, hostID: own.HostID, replicas: make(map[wire.GroupID][]survivingReplica),
 		recovery: storage.Recovery{
-			Host: wire.HostID(own.HostID), Sequence: own.Sequence, LostGenerations: options.listLostGenerations(),
+			Host: own.HostID, Sequence: own.Log.Host.Sequence, LostGenerations: options.listLostGenerations(),
 			Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]bool),
 		},
 	}
-	reports := slices.SortedFunc(slices.Values(options.Reports), func(a, b DataDirReport) int {
+	reports := slices.SortedFunc(slices.Values(options.Reports), func(a, b Report) int {
 		return cmp.Compare(a.HostID, b.HostID)
 	})
 	for i := range reports {
@@ -49,12 +49,11 @@ func newRecoveryPlanner(options *RecoveryOptions, own *DataDirReport) *recoveryP
 
 // isOfMember reports whether the replica has a log, and host has not been removed from its group. The log of a removed
 // host says nothing about the group, which may have moved on to hosts that it does not name.
-func (r *ReplicaReport) isOfMember(host HostID) bool {
-	isHost := func(member MemberReport) bool { return member.HostID == host }
-	return !r.Removed && slices.ContainsFunc(slices.Concat(r.Voters, r.OutgoingVoters, r.Learners), isHost)
+func (r *Replica) isOfMember(host wire.HostID) bool {
+	return !r.State.Removed && r.HasHost(host)
 }
 
-func findReplica(replicas []survivingReplica, host HostID) *survivingReplica {
+func findReplica(replicas []survivingReplica, host wire.HostID) *survivingReplica {
 	if i := slices.IndexFunc(replicas, func(r survivingReplica) bool { return r.host.HostID == host }); i >= 0 {
 		return &replicas[i]
 	}
@@ -67,11 +66,11 @@ var (
 )
 
 // planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
-func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, error) {
-	plan := GroupRecovery{Action: RecoveryKeep, Replica: *current}
+func (p *recoveryPlanner) planGroup(current *Replica) (Decision, error) {
+	plan := Decision{Action: Keep}
 	replicas := p.replicas[current.Group]
 	reported := findReplica(replicas, p.hostID)
-	if !current.isOfMember(p.hostID) || reported != nil && current.isRecoveryOf(reported.ReplicaReport) {
+	if !current.isOfMember(p.hostID) || reported != nil && current.isRecoveryOf(reported.Replica) {
 		return plan, nil
 	}
 	if reported == nil {
@@ -83,7 +82,7 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 	}
 	source := selectNewest(candidates)
 	hasQuorum := p.hasMajority(candidates, source.Voters) &&
-		(len(source.OutgoingVoters) == 0 || p.hasMajority(candidates, source.OutgoingVoters))
+		(len(source.Outgoing) == 0 || p.hasMajority(candidates, source.Outgoing))
 	if hasQuorum && reported.Lineage == source.Lineage {
 		return plan, nil
 	}
@@ -95,18 +94,19 @@ func (p *recoveryPlanner) planGroup(current *ReplicaReport) (GroupRecovery, erro
 			return plan, err
 		}
 	}
-	plan.Source, plan.SourceLast, plan.SourceCommitIndex = source.host.HostID, source.Last, source.CommitIndex
+	plan = Decision{Source: source.host.HostID, SourceLast: source.Last, SourceCommitIndex: source.CommitIndex}
 	if plan.Source == p.hostID {
-		plan.Action = RecoveryPromote
-		p.recovery.Promotions[wire.GroupID(current.Group)], err = p.buildPromotion(source, candidates)
+		plan.Action = Promote
+		p.recovery.Promotions[current.Group], err = p.buildPromotion(source, candidates)
 	} else {
-		plan.Action, p.recovery.Discards[wire.GroupID(current.Group)] = RecoveryDiscard, true
+		plan.Action = Discard
+		p.recovery.Discards[current.Group] = true
 	}
 	return plan, err
 }
 
 // isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
-func (r *ReplicaReport) isRecoveryOf(earlier *ReplicaReport) bool {
+func (r *Replica) isRecoveryOf(earlier *Replica) bool {
 	return storage.IsLaterLineage(r.Lineage, earlier.Lineage) && storage.HasTermJump(r.Last.Term, earlier.Last.Term)
 }
 
@@ -122,14 +122,14 @@ func selectNewest(replicas []survivingReplica) survivingReplica {
 // selectLatestLineage drops the replicas that an earlier recovery has superseded.
 func selectLatestLineage(replicas []survivingReplica) ([]survivingReplica, error) {
 	newest := selectNewest(replicas)
-	if newest.Group == CatalogGroupID { // catalogs are ordered by lineage
+	if newest.Group == wire.CatalogGroup { // catalogs are ordered by lineage
 		newest = slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.Lineage, b.Lineage) })
 	}
 	var selected []survivingReplica
 	for _, replica := range replicas {
 		if replica.Lineage == newest.Lineage {
 			selected = append(selected, replica)
-		} else if newest.Group != CatalogGroupID && !newest.isRecoveryOf(replica.ReplicaReport) {
+		} else if newest.Group != wire.CatalogGroup && !newest.isRecoveryOf(replica.Replica) {
 			return nil, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
 				newest.host.HostID, replica.host.HostID)
 		}
@@ -137,17 +137,17 @@ func selectLatestLineage(replicas []survivingReplica) ([]survivingReplica, error
 	return selected, nil
 }
 
-func (p *recoveryPlanner) hasReport(host HostID) bool {
-	return slices.ContainsFunc(p.options.Reports, func(report DataDirReport) bool { return report.HostID == host })
+func (p *recoveryPlanner) hasReport(host wire.HostID) bool {
+	return slices.ContainsFunc(p.options.Reports, func(report Report) bool { return report.HostID == host })
 }
 
 // hasMajority counts a voter that is not lost, unless its report shows that it no longer has that replica id.
-func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []MemberReport) bool {
+func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []wire.Member) bool {
 	count := 0
 	for _, voter := range voters {
-		replica := findReplica(replicas, voter.HostID)
-		if replica != nil && replica.ReplicaID == voter.ReplicaID && replica.host.Condition == ConditionIntact ||
-			!p.hasReport(voter.HostID) && !slices.Contains(p.options.LostHosts, voter.HostID) {
+		replica := findReplica(replicas, voter.Host)
+		if replica != nil && replica.State.Replica == voter.Replica && replica.host.IsIntact ||
+			!p.hasReport(voter.Host) && !slices.Contains(p.options.LostHosts, voter.Host) {
 			count++
 		}
 	}
@@ -157,10 +157,10 @@ func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []Memb
 // selectSource returns the newest readable replica that has every entry that any survivor knows to be committed.
 func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingReplica, error) {
 	newest := selectNewest(replicas)
-	for _, member := range slices.Concat(newest.Voters, newest.OutgoingVoters, newest.Learners) {
-		if !p.hasReport(member.HostID) && !slices.Contains(p.options.LostHosts, member.HostID) {
+	for _, host := range newest.ListHosts() {
+		if !p.hasReport(host) && !slices.Contains(p.options.LostHosts, host) {
 			return newest, fmt.Errorf("it has no majority, and host %d may hold a newer log; "+
-				"%w, or declare host %[1]d lost", member.HostID, errMissingReport)
+				"%w, or declare host %[1]d lost", host, errMissingReport)
 		}
 	}
 	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool {
@@ -183,24 +183,27 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 func (p *recoveryPlanner) buildPromotion(
 	source survivingReplica, replicas []survivingReplica,
 ) (promotion storage.Promotion, err error) {
-	lastTerm := slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.Term, b.Term) }).Term
+	lastTerm := slices.MaxFunc(replicas, func(a, b survivingReplica) int {
+		return cmp.Compare(a.State.Term, b.State.Term)
+	}).State.Term
 	if promotion.Term, err = storage.ComputeRecoveryTerm(lastTerm, time.Time{}, p.options.UsedTerm); err != nil {
 		return promotion, err
 	}
-	if source.Group == CatalogGroupID {
+	if source.Group == wire.CatalogGroup {
 		return promotion, nil // as a learner, a lost host would be promoted before its directory is emptied
 	}
 	newest, hostID := selectNewest(replicas), source.host.HostID
-	members := slices.Concat(newest.Voters, newest.Learners)
-	var replaced HostID
-	if i := slices.IndexFunc(members, func(member MemberReport) bool { return member.HostID == hostID }); i >= 0 {
+	var members []wire.Learner
+	for _, voter := range newest.Voters {
+		members = append(members, wire.Learner{Host: voter.Host})
+	}
+	members = append(members, newest.Learners...)
+	var replaced wire.HostID
+	if i := slices.IndexFunc(members, func(member wire.Learner) bool { return member.Host == hostID }); i >= 0 {
 		replaced = members[i].Replaces
 	}
-	for _, member := range members {
-		if member.HostID != hostID && member.HostID != replaced {
-			learner := wire.Learner{Host: wire.HostID(member.HostID), Replaces: wire.HostID(member.Replaces)}
-			promotion.Learners = append(promotion.Learners, learner)
-		}
-	}
+	promotion.Learners = slices.DeleteFunc(members, func(member wire.Learner) bool {
+		return member.Host == hostID || member.Host == replaced
+	})
 	return promotion, nil
 }

@@ -1,0 +1,124 @@
+package offline
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// RecoveryOptions configures PlanRecovery. termraft.RecoveryOptions documents the fields.
+type RecoveryOptions struct {
+	Log       wal.Options
+	LostHosts []wire.HostID
+	Reports   []Report
+	UsedTerm  uint64
+}
+
+// Action is what a recovery does to one replica.
+type Action uint8
+
+// The actions, which termraft.RecoveryAction documents.
+const (
+	Keep Action = iota
+	Promote
+	Discard
+)
+
+// Decision is the part of a Plan for one replica. termraft.GroupRecovery documents the fields.
+type Decision struct {
+	Action            Action
+	Source            wire.HostID
+	SourceLast        wire.Position
+	SourceCommitIndex uint64
+}
+
+// Plan says what a recovery does to one data directory.
+type Plan struct {
+	Directory *Inspection
+	// Decisions has an element for each of Directory.Replicas.
+	Decisions []Decision
+
+	log      wal.Options
+	recovery *storage.Recovery
+}
+
+// PlanRecovery inspects the data directory and decides about each replica. It changes nothing.
+func PlanRecovery(options RecoveryOptions) (*Plan, error) {
+	own, err := InspectDirectory(options.Log.FS, options.Log.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(options.Reports) == 0 {
+		options.Reports = []Report{own.Report}
+	}
+	if err := options.validate(&own.Report); err != nil {
+		return nil, err
+	}
+	planner := newRecoveryPlanner(&options, own)
+	decisions := make([]Decision, len(own.Replicas))
+	var catalogErr error
+	for i := range own.Replicas {
+		if decisions[i], err = planner.planGroup(&own.Replicas[i]); own.Replicas[i].Group == wire.CatalogGroup {
+			catalogErr = err
+		} else if err != nil {
+			return nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
+		}
+	}
+	// The recovery of a group must not require stopping a host that is only a member of the catalog.
+	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
+		return nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
+	}
+	return &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}, nil
+}
+
+// Execute changes the data directory, unless the plan keeps every replica.
+func (p *Plan) Execute() error {
+	if len(p.recovery.Promotions)+len(p.recovery.Discards) == 0 {
+		return nil
+	}
+	return storage.Recover(p.log, p.recovery)
+}
+
+func (o *RecoveryOptions) validate(own *Report) error {
+	if own.HostID == 0 {
+		return errors.New("the metadata file is damaged; start and stop the host once to rebuild it")
+	}
+	if slices.Contains(o.LostHosts, 0) {
+		return fmt.Errorf("the lost hosts are %v; host ids must be positive", o.LostHosts)
+	}
+	var survivors []wire.HostID
+	for i := range o.Reports {
+		switch report := &o.Reports[i]; {
+		case report.ClusterID != own.ClusterID:
+			return fmt.Errorf("report %d is of cluster %q, expected %q", i+1, report.ClusterID, own.ClusterID)
+		case report.Incarnation != own.Incarnation && report.Incarnation != 0 && own.Incarnation != 0:
+			return fmt.Errorf("report %d is of another cluster with the id %q", i+1, own.ClusterID)
+		case slices.Contains(o.LostHosts, report.HostID):
+			return fmt.Errorf("host %d is both a survivor and one of the lost hosts %v", report.HostID, o.LostHosts)
+		case slices.Contains(survivors, report.HostID):
+			return fmt.Errorf("host %d has two reports", report.HostID)
+		default:
+			survivors = append(survivors, report.HostID)
+		}
+	}
+	if !slices.Contains(survivors, own.HostID) {
+		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)",
+			survivors, own.HostID)
+	}
+	return nil
+}
+
+// listLostGenerations gives the same result on all survivors, so that a lost host replaces its ids only once.
+func (o *RecoveryOptions) listLostGenerations() map[wire.HostID]uint64 {
+	generations := make(map[wire.HostID]uint64)
+	for _, host := range o.LostHosts {
+		for i := range o.Reports {
+			generations[host] = max(generations[host], o.Reports[i].PeerGenerations[host])
+		}
+	}
+	return generations
+}

@@ -1,0 +1,135 @@
+package termraft
+
+import (
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/offline"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+var (
+	conditionsByLoss = map[wire.Loss]Condition{
+		wire.LossNone: ConditionIntact, wire.LossCopied: ConditionCopied, wire.LossDamaged: ConditionDamaged,
+	}
+	recoveryActions = map[offline.Action]RecoveryAction{
+		offline.Keep: RecoveryKeep, offline.Promote: RecoveryPromote, offline.Discard: RecoveryDiscard,
+	}
+)
+
+func describeDataDir(source *offline.Inspection) DataDirReport {
+	log := &source.Log
+	report := DataDirReport{
+		FormatVersion: log.FormatVersion, ClusterID: source.ClusterID, HostID: HostID(source.HostID),
+		Condition: conditionsByLoss[log.Host.Loss], Findings: log.Findings, LogBytes: log.DiskBytes,
+		Incarnation: source.Incarnation, Sequence: log.Host.Sequence, QuarantinedFiles: log.QuarantinedFiles,
+		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(source.Replicas)),
+	}
+	for peer, generation := range source.PeerGenerations {
+		report.PeerGenerations[HostID(peer)] = generation
+	}
+	for i := range source.Replicas {
+		report.Replicas[i] = describeReplica(&source.Replicas[i])
+	}
+	return report
+}
+
+func describeReplica(source *offline.Replica) ReplicaReport {
+	state := source.State
+	report := ReplicaReport{
+		Group: GroupID(source.Group), Lineage: source.Lineage, ReplicaID: uint64(state.Replica), Term: state.Term,
+		Removed: state.Removed, Tombstone: state.Tombstone, CommitIndex: source.CommitIndex,
+		Last: Position(source.Last), SnapshotIndex: source.Snapshot.Position.Index,
+		SnapshotBytes: source.Snapshot.Size, SnapshotError: source.SnapshotError,
+		Voters: describeVoters(source.Voters), OutgoingVoters: describeVoters(source.Outgoing),
+	}
+	for _, start := range source.TermStarts {
+		report.TermStarts = append(report.TermStarts, Position(start))
+	}
+	for _, learner := range source.Learners {
+		report.Learners = append(report.Learners,
+			MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
+	}
+	return report
+}
+
+func describeVoters(voters []wire.Member) []MemberReport {
+	reports := make([]MemberReport, len(voters))
+	for i, voter := range voters {
+		reports[i] = MemberReport{HostID: HostID(voter.Host), ReplicaID: uint64(voter.Replica)}
+	}
+	return reports
+}
+
+// describePlan returns the zero value for nil.
+func describePlan(source *offline.Plan) RecoveryPlan {
+	if source == nil {
+		return RecoveryPlan{}
+	}
+	plan := RecoveryPlan{
+		HostID: HostID(source.Directory.HostID), Condition: conditionsByLoss[source.Directory.Log.Host.Loss],
+		Groups: make([]GroupRecovery, len(source.Decisions)),
+	}
+	for i, decision := range source.Decisions {
+		plan.Groups[i] = GroupRecovery{
+			Action: recoveryActions[decision.Action], Replica: describeReplica(&source.Directory.Replicas[i]),
+			Source: HostID(decision.Source), SourceLast: Position(decision.SourceLast),
+			SourceCommitIndex: decision.SourceCommitIndex,
+		}
+	}
+	return plan
+}
+
+func convertRecoveryOptions(source *RecoveryOptions) offline.RecoveryOptions {
+	options := offline.RecoveryOptions{
+		Log: newLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
+		LostHosts: convertIDs[wire.HostID](source.LostHosts),
+	}
+	for i := range source.Reports {
+		options.Reports = append(options.Reports, convertDataDirReport(&source.Reports[i]))
+	}
+	return options
+}
+
+func convertDataDirReport(source *DataDirReport) offline.Report {
+	report := offline.Report{
+		ClusterID: source.ClusterID, HostID: wire.HostID(source.HostID), IsIntact: source.Condition == ConditionIntact,
+		Incarnation: source.Incarnation, PeerGenerations: make(map[wire.HostID]uint64),
+	}
+	for peer, generation := range source.PeerGenerations {
+		report.PeerGenerations[wire.HostID(peer)] = generation
+	}
+	for i := range source.Replicas {
+		report.Replicas = append(report.Replicas, convertReplicaReport(&source.Replicas[i]))
+	}
+	return report
+}
+
+// convertReplicaReport keeps the fields that decide a recovery.
+func convertReplicaReport(source *ReplicaReport) offline.Replica {
+	replica := offline.Replica{
+		Membership: wire.Membership{
+			Lineage: source.Lineage, Voters: convertVoters(source.Voters),
+			Outgoing: convertVoters(source.OutgoingVoters),
+		},
+		State: wire.HardState{Replica: wire.ReplicaID(source.ReplicaID), Term: source.Term, Removed: source.Removed},
+		Group: wire.GroupID(source.Group), CommitIndex: source.CommitIndex, Last: wire.Position(source.Last),
+		SnapshotError: source.SnapshotError,
+	}
+	for _, start := range source.TermStarts {
+		replica.TermStarts = append(replica.TermStarts, wire.Position(start))
+	}
+	for _, learner := range source.Learners {
+		replica.Learners = append(replica.Learners,
+			wire.Learner{Host: wire.HostID(learner.HostID), Replaces: wire.HostID(learner.Replaces)})
+	}
+	return replica
+}
+
+func convertVoters(reports []MemberReport) []wire.Member {
+	voters := make([]wire.Member, len(reports))
+	for i, report := range reports {
+		voters[i] = wire.Member{Host: wire.HostID(report.HostID), Replica: wire.ReplicaID(report.ReplicaID)}
+	}
+	return voters
+}
