@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -71,7 +72,7 @@ func TestOpenNamesTheInvalidFieldAndValue(t *testing.T) {
 }
 
 func TestFailedOpenReleasesTheListenerAndTheDirectory(t *testing.T) {
-	config, listener := newMinimalConfig(), listenOnLoopback(t)
+	config, listener := newMinimalConfig(), testcluster.ListenOnLoopback(t)
 	config.ListenAddr = listener.Addr().String()
 	_ = expectOpenError(t, config, config.ListenAddr, "in use")
 	config.Listener = listener

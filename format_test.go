@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
 
 // Each archive in testdata holds what one release wrote: host 1's data directory in "data", and its backup in "backup".
@@ -81,9 +82,10 @@ func (m *textMachine) Restore(reader io.Reader) error {
 // newArchiveConfig returns the configuration of a host that dials nobody and takes no snapshot by itself.
 func newArchiveConfig(t *testing.T, id hostID, directory string) termraft.Config {
 	return termraft.Config{
-		ClusterID: "archive", HostID: id, DataDir: directory, Listener: listenOnLoopback(t), SnapshotLogBytes: 1 << 30,
-		Dial:   func(context.Context, hostID, string) (net.Conn, error) { return nil, errInjected },
-		Logger: slog.New(slog.DiscardHandler), DisableLeaderBalancing: true,
+		ClusterID: "archive", HostID: id, DataDir: directory, Listener: testcluster.ListenOnLoopback(t),
+		SnapshotLogBytes: 1 << 30,
+		Dial:             func(context.Context, hostID, string) (net.Conn, error) { return nil, errInjected },
+		Logger:           slog.New(slog.DiscardHandler), DisableLeaderBalancing: true,
 	}
 }
 

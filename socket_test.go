@@ -8,21 +8,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
-
-func listenOnLoopback(t *testing.T) net.Listener {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	return listener
-}
 
 func useRealDisk(config *termraft.Config, directory string) {
 	config.FS, config.DataDir = nil, filepath.Join(directory, fmt.Sprint(config.HostID))
@@ -30,66 +23,39 @@ func useRealDisk(config *termraft.Config, directory string) {
 
 // realCluster is three hosts with one group, on loopback sockets and the real filesystem. Each start takes a new port.
 type realCluster struct {
-	t         *testing.T
-	directory string
-	configure func(*termraft.Config)
-	logs      logBuffer
-	hosts     map[hostID]*termraft.Host
-	machines  map[hostID]*machine
-	addresses sync.Map // of the running hosts
+	*testcluster.Cluster
+	t        *testing.T
+	logs     logBuffer
+	machines map[hostID]*machine
 }
 
 func startRealCluster(t *testing.T, configure func(*termraft.Config)) *realCluster {
 	t.Parallel()
-	c := &realCluster{
-		t: t, directory: t.TempDir(), configure: configure,
-		hosts: make(map[hostID]*termraft.Host), machines: make(map[hostID]*machine),
-	}
+	c := &realCluster{t: t, machines: make(map[hostID]*machine)}
+	c.Cluster = testcluster.New(t, func(config *termraft.Config) {
+		config.ElectionTimeout = 300 * time.Millisecond
+		config.Logger = slog.New(slog.NewTextHandler(&c.logs, nil))
+		if configure != nil {
+			configure(config)
+		}
+	})
 	for id := hostID(1); id <= 3; id++ {
 		c.startHost(id)
 	}
-	requireNoError(t, c.hosts[1].InitCluster(newTimeout(t, time.Minute)))
+	requireNoError(t, c.Hosts[1].InitCluster(newTimeout(t, time.Minute)))
 	return c
 }
 
 func (c *realCluster) startHost(id hostID) {
-	config := newMinimalConfig()
-	config.HostID, config.Listener, config.Peers = id, listenOnLoopback(c.t), make(map[hostID]string)
-	config.ElectionTimeout, config.Logger = 300*time.Millisecond, slog.New(slog.NewTextHandler(&c.logs, nil))
-	useRealDisk(&config, c.directory)
-	// Only a running host's current address is dialed, since another process may own a port that was released.
-	config.Dial = func(ctx context.Context, peer hostID, address string) (net.Conn, error) {
-		if current, _ := c.addresses.Load(peer); current != address {
-			return nil, errInjected
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}
-	address := config.Listener.Addr().String()
-	c.addresses.Store(id, address)
-	for peer, peerAddress := range c.addresses.Range {
-		config.Peers[peer.(hostID)] = peerAddress.(string)
-	}
-	if c.configure != nil {
-		c.configure(&config)
-	}
-	c.hosts[id], c.machines[id] = openHost(c.t, config), &machine{}
-	for _, host := range c.hosts {
-		requireNoError(c.t, host.SetPeerAddress(id, address))
-	}
-	_, err := c.hosts[id].StartGroup(termraft.GroupConfig{
+	c.machines[id] = &machine{}
+	_, err := c.OpenHost(id).StartGroup(termraft.GroupConfig{
 		ID: 1, InitialVoters: []hostID{1, 2, 3}, StateMachine: c.machines[id],
 	})
 	requireNoError(c.t, err)
 }
 
-func (c *realCluster) stopHost(id hostID) {
-	c.addresses.Delete(id)
-	requireNoError(c.t, c.hosts[id].Close())
-	delete(c.hosts, id)
-}
-
 func (c *realCluster) getReplica(id hostID) *termraft.Group {
-	group, _ := c.hosts[id].Group(1)
+	group, _ := c.Hosts[id].Group(1)
 	return group
 }
 
@@ -116,7 +82,7 @@ func (c *realCluster) commit(host hostID) (index uint64) {
 // expectCaughtUp checks that all running hosts vote and have applied the entry at index.
 func (c *realCluster) expectCaughtUp(index uint64) {
 	c.t.Helper()
-	for id, host := range c.hosts {
+	for id, host := range c.Hosts {
 		requireNoError(c.t, host.WaitReady(newTimeout(c.t, time.Minute)))
 		expectTrue(c.t, c.machines[id].getState().LastIndex >= index, "host %d lacks entry %d", id, index)
 	}
@@ -124,7 +90,7 @@ func (c *realCluster) expectCaughtUp(index uint64) {
 
 // copyDataDir replaces the directory of a stopped host with a file-by-file copy, and returns its path.
 func (c *realCluster) copyDataDir(id hostID) string {
-	path := filepath.Join(c.directory, fmt.Sprint(id))
+	path := c.GetDataDir(id)
 	requireNoError(c.t, os.Rename(path, path+".original"))
 	requireNoError(c.t, os.CopyFS(path, os.DirFS(path+".original")))
 	return path
@@ -134,11 +100,11 @@ func TestHostsMoveToNewAddresses(t *testing.T) {
 	c := startRealCluster(t, nil)
 	for id := hostID(1); id <= 3; id++ {
 		c.expectCaughtUp(c.commit(id))
-		c.stopHost(id)
+		c.CloseHost(id)
 		index := c.commit(id%3 + 1)
 		c.startHost(id)
 		c.expectCaughtUp(index)
-		expectEqual(t, "identity resets", c.hosts[id].Stats().IdentityResets, 0)
+		expectEqual(t, "identity resets", c.Hosts[id].Stats().IdentityResets, 0)
 	}
 }
 
@@ -162,14 +128,14 @@ func TestTLSBindsEachPeerToItsCertificate(t *testing.T) {
 		}
 	})
 	c.expectCaughtUp(c.commit(1))
-	c.stopHost(3)
+	c.CloseHost(3)
 	index := c.commit(1)
 	delete(certifiedIDs, 3)
 	c.startHost(3)
 	expectTrue(t, c.getReplica(3).ReadBarrier(t.Context()) != nil, "a host without a certificate has read")
 	c.waitUntil("the refusal is logged", func() bool { return containsAll(c.logs.String(), []string{"level=WARN"}) })
 	expectTrue(t, c.machines[3].getState().LastIndex < index, "a host without a certificate has received an entry")
-	c.stopHost(3)
+	c.CloseHost(3)
 	certifiedIDs[3] = 3
 	c.startHost(3)
 	c.expectCaughtUp(index)
@@ -179,13 +145,13 @@ func TestCopiedDataDirRejoinsUnlessItIsAdopted(t *testing.T) {
 	c := startRealCluster(t, nil)
 	for id, isAdopted := range map[hostID]bool{2: false, 3: true} {
 		c.expectCaughtUp(c.commit(1))
-		c.stopHost(id)
+		c.CloseHost(id)
 		if path := c.copyDataDir(id); isAdopted {
 			requireNoError(t, termraft.AdoptDataDir(path))
 		}
 		c.startHost(id)
 		c.expectCaughtUp(c.commit(id))
-		expectEqual(t, "identity is kept", c.hosts[id].Stats().IdentityResets == 0, isAdopted)
+		expectEqual(t, "identity is kept", c.Hosts[id].Stats().IdentityResets == 0, isAdopted)
 	}
 	empty := t.TempDir()
 	expectMessage(t, termraft.AdoptDataDir(empty), empty)
@@ -201,14 +167,14 @@ func TestAdoptDataDirWorksAfterAStartWithoutQuorum(t *testing.T) {
 		}
 	}
 	paths := make(map[hostID]string)
-	forEachHost(c.stopHost)
+	forEachHost(c.CloseHost)
 	forEachHost(func(id hostID) { paths[id] = c.copyDataDir(id) })
 	forEachHost(c.startHost)
 	c.waitUntil("the status asks for adoption", func() bool {
 		status := c.getReplica(1).Status()
 		return status.Recovering && status.Err != nil && containsAll(status.Err.Error(), []string{"adopt"})
 	})
-	forEachHost(c.stopHost)
+	forEachHost(c.CloseHost)
 	forEachHost(func(id hostID) { requireNoError(t, termraft.AdoptDataDir(paths[id])) })
 	forEachHost(c.startHost)
 	c.expectCaughtUp(index)

@@ -11,22 +11,23 @@ import (
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func newTLSConfig(t *testing.T, validity time.Duration) *tls.Config {
 	authority, err := certs.NewAuthority("test", 0)
-	checkError(t, err)
+	require.NoError(t, err)
 	keyPair, err := authority.IssueHost(1, certs.Options{Validity: validity})
-	checkError(t, err)
+	require.NoError(t, err)
 	config, err := authority.NewTLSConfig(keyPair)
-	checkError(t, err)
+	require.NoError(t, err)
 	return config
 }
 
 func TestCertificateMetricsFollowExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, err := memnet.New().Listen("host1.invalid:1")
-		checkError(t, err)
+		require.NoError(t, err)
 		config := termraft.Config{ClusterID: "test", Listener: listener, TLS: newTLSConfig(t, time.Minute)}
 		now := time.Now()
 		host := diagnosistest.StartSingleHost(t, config, 1)

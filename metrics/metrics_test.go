@@ -15,22 +15,16 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // scrapeHost returns the values by name and label value, such as "termraft_proposals_total/unknown".
 func scrapeHost(t testing.TB, host *termraft.Host, options Options) map[string]float64 {
 	registry := prometheus.NewPedanticRegistry()
-	checkError(t, registry.Register(NewCollector(host, options)))
+	require.NoError(t, registry.Register(NewCollector(host, options)))
 	families, err := registry.Gather()
-	checkError(t, err)
+	require.NoError(t, err)
 	values := map[string]float64{}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
@@ -62,7 +56,7 @@ func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 		cluster.FillDisk(3)
 		for range 5 {
 			_, err := group.Propose(t.Context(), []byte("entry"))
-			checkError(t, err)
+			require.NoError(t, err)
 		}
 		time.Sleep(3 * time.Second)
 		expectValues(t, host, map[string]float64{
@@ -124,7 +118,7 @@ func TestCommitLatencyFallsInItsBucket(t *testing.T) {
 func TestStuckAndFailedJobsAreCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, err := memnet.New().Listen("host1.invalid:1")
-		checkError(t, err)
+		require.NoError(t, err)
 		job, release := diagnosistest.NewStuckJob("job", errors.New("failure"))
 		config := termraft.Config{ClusterID: "test", Listener: listener, InsecurePlaintext: true}
 		host := diagnosistest.StartSingleHost(t, config, 2, job)
@@ -149,7 +143,7 @@ func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 	registry := prometheus.NewPedanticRegistry()
 	for label, host := range map[string]*termraft.Host{"small": small, "large": large} {
 		options := Options{PerGroup: true, Labels: prometheus.Labels{"host": label}}
-		checkError(t, registry.Register(NewCollector(host, options)))
+		require.NoError(t, registry.Register(NewCollector(host, options)))
 	}
 	if problems, err := testutil.GatherAndLint(registry); err != nil || len(problems) > 0 {
 		t.Errorf("the linter gave %v and %v", problems, err)
@@ -165,7 +159,7 @@ func TestAlertsAndManualNameExistingMetrics(t *testing.T) {
 	}
 	alerts, alertsErr := os.ReadFile("alerts.yml")
 	manual, manualErr := os.ReadFile("../docs/observability.md")
-	checkError(t, errors.Join(alertsErr, manualErr))
+	require.NoError(t, errors.Join(alertsErr, manualErr))
 	for _, text := range [][]byte{alerts, manual} {
 		names := regexp.MustCompile(`termraft_\w+`).FindAllString(string(text), -1)
 		if len(names) == 0 {

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"sync"
 	"testing"
@@ -12,6 +11,8 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
 
 const (
@@ -33,18 +34,7 @@ func checkError(t testing.TB, err error) {
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %v waiting until %s", testTimeout, description)
-		}
-	}
-}
-
-func listenOnLoopback(t testing.TB) net.Listener {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	checkError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
+	require.WaitUntil(t, testTimeout, description, condition)
 }
 
 // connectionCutter dials connections that can be closed or silenced.
@@ -111,25 +101,16 @@ func startTestCluster(t testing.TB, options Options) *testCluster {
 		t: t, services: map[termraft.HostID]*Service{}, servers: map[termraft.HostID]*Server{},
 		addresses: map[termraft.HostID]string{}, peerLinks: map[termraft.HostID]*connectionCutter{},
 	}
-	peers, listeners := map[termraft.HostID]string{}, map[termraft.HostID]net.Listener{}
-	for _, id := range testHostIDs {
-		listeners[id] = listenOnLoopback(t)
-		peers[id] = listeners[id].Addr().String()
-	}
+	hosts := testcluster.New(t, func(config *termraft.Config) {
+		config.ElectionTimeout = testElectionTimeout
+		config.Dial = cluster.peerLinks[config.HostID].dialHost
+	})
 	for _, id := range testHostIDs {
 		cluster.peerLinks[id] = newConnectionCutter()
-		host, err := termraft.Open(termraft.Config{
-			ClusterID:       "test",
-			HostID:          id,
-			DataDir:         t.TempDir(),
-			Peers:           peers,
-			Listener:        listeners[id],
-			ElectionTimeout: testElectionTimeout,
-			Dial:            cluster.peerLinks[id].dialHost,
-			Logger:          slog.New(slog.DiscardHandler),
-		})
-		checkError(t, err)
-		t.Cleanup(func() { checkError(t, host.Close()) })
+		hosts.OpenHost(id)
+	}
+	for id, host := range hosts.Hosts {
+		var err error
 		cluster.services[id], err = NewService(host, options)
 		checkError(t, err)
 		_, err = cluster.services[id].StartGroup(testGroup, testHostIDs)
@@ -142,7 +123,7 @@ func startTestCluster(t testing.TB, options Options) *testCluster {
 }
 
 func startTestServer(t testing.TB, service *Service, options ServerOptions) (*Server, string) {
-	server, listener, result := service.NewServer(options), listenOnLoopback(t), make(chan error, 1)
+	server, listener, result := service.NewServer(options), testcluster.ListenOnLoopback(t), make(chan error, 1)
 	go func() { result <- server.Serve(listener) }()
 	t.Cleanup(func() {
 		// t.Context is done by now, so Shutdown closes the remaining connections.

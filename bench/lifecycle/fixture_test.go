@@ -12,21 +12,17 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
+// snapshotLogBytes disables the snapshots that the size of the log would trigger.
+const snapshotLogBytes = 1 << 40
 
-// newConfig disables the snapshots that the size of the log would trigger.
 func newConfig(b *testing.B, id termraft.HostID) termraft.Config {
 	return termraft.Config{
-		ClusterID: "benchmark", HostID: id, DataDir: b.TempDir(), SnapshotLogBytes: 1 << 40,
+		ClusterID: "benchmark", HostID: id, DataDir: b.TempDir(), SnapshotLogBytes: snapshotLogBytes,
 		Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -35,16 +31,16 @@ func newConfig(b *testing.B, id termraft.HostID) termraft.Config {
 func openHost(b *testing.B, config termraft.Config) (*termraft.Host, string) {
 	var err error
 	config.Listener, err = new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
-	requireNoError(b, err)
+	require.NoError(b, err)
 	address := config.Listener.Addr().String()
 	config.Peers = map[termraft.HostID]string{config.HostID: address}
 	host, err := termraft.Open(config)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return host, address
 }
 
 func initializeCluster(b *testing.B, host *termraft.Host) {
-	requireNoError(b, host.InitCluster(b.Context()))
+	require.NoError(b, host.InitCluster(b.Context()))
 }
 
 func startGroup(
@@ -52,7 +48,7 @@ func startGroup(
 ) *termraft.Group {
 	group, err := host.StartGroup(
 		termraft.GroupConfig{ID: termraft.GroupID(id), InitialVoters: voters, StateMachine: machine})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return group
 }
 

@@ -35,10 +35,10 @@ func BenchmarkInitCluster(b *testing.B) {
 				b.StopTimer()
 				c := startCluster(b, groupCount, 1, 2, 3, 4, 5)
 				b.StartTimer()
-				initializeCluster(b, c.hosts[1])
-				commitInEachGroup(b, c.hosts[1].Groups())
+				initializeCluster(b, c.Hosts[1])
+				commitInEachGroup(b, c.Hosts[1].Groups())
 				b.StopTimer()
-				c.closeHosts(b)
+				c.CloseHosts()
 				b.StartTimer()
 			}
 		})

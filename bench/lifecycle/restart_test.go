@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // startGroups starts single-voter groups, and returns once each has applied its whole log and serves a read.
@@ -42,10 +43,10 @@ func writeLog(b *testing.B, config termraft.Config, groupCount, entryCount int) 
 		}
 		for _, future := range futures {
 			_, err := future.Wait()
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	}
-	requireNoError(b, host.Close())
+	require.NoError(b, host.Close())
 	return counts
 }
 
@@ -68,7 +69,7 @@ func BenchmarkRestart(b *testing.B) {
 							b.Fatalf("group %d applied %d entries, expected %d", index+1, actual, expected)
 						}
 					}
-					requireNoError(b, host.Close())
+					require.NoError(b, host.Close())
 					b.StartTimer()
 				}
 				b.ReportMetric(openDuration.Seconds()*1000/float64(b.N), "open-ms/op")
@@ -82,18 +83,18 @@ func BenchmarkRejoin(b *testing.B) {
 	for _, groupCount := range []int{1, 300, 3000, 30_000} {
 		b.Run(fmt.Sprint("groups=", groupCount), func(b *testing.B) {
 			c := startCluster(b, groupCount, 1, 2, 3)
-			defer c.closeHosts(b)
-			initializeCluster(b, c.hosts[1])
-			for _, host := range c.hosts {
+			defer c.CloseHosts()
+			initializeCluster(b, c.Hosts[1])
+			for _, host := range c.Hosts {
 				callUntilSuccess(b, host.WaitReady)
 			}
 			for b.Loop() {
 				b.StopTimer()
-				callUntilSuccess(b, c.hosts[1].Drain)
-				requireNoError(b, c.hosts[1].Close())
+				callUntilSuccess(b, c.Hosts[1].Drain)
+				c.CloseHost(1)
 				b.StartTimer()
 				c.startHost(b, 1)
-				callUntilSuccess(b, c.hosts[1].WaitReady)
+				callUntilSuccess(b, c.Hosts[1].WaitReady)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // source is a host whose one group has a snapshot.
@@ -20,9 +21,9 @@ type source struct {
 
 func (s *source) saveSnapshot(b *testing.B) {
 	_, err := s.group.Propose(b.Context(), []byte("entry"))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	_, err = s.group.Snapshot(b.Context())
-	requireNoError(b, err)
+	require.NoError(b, err)
 }
 
 // requireRestored waits until group has applied the source's log, and checks that machine restored its snapshot.
@@ -39,7 +40,7 @@ func runForEachSize(b *testing.B, run func(*testing.B, *source)) {
 		b.Run(fmt.Sprint("MiB=", mebibytes), func(b *testing.B) {
 			s := &source{config: newConfig(b, 1), machine: &stateMachine{snapshotBytes: mebibytes << 20}}
 			s.host, s.address = openHost(b, s.config)
-			defer func() { requireNoError(b, s.host.Close()) }()
+			defer func() { require.NoError(b, s.host.Close()) }()
 			initializeCluster(b, s.host)
 			s.group = startGroup(b, s.host, 1, s.machine, 1)
 			s.saveSnapshot(b)
@@ -60,13 +61,13 @@ func BenchmarkSaveSnapshot(b *testing.B) {
 // BenchmarkRestoreSnapshot runs from Open until the state machine has restored the snapshot.
 func BenchmarkRestoreSnapshot(b *testing.B) {
 	runForEachSize(b, func(b *testing.B, s *source) {
-		requireNoError(b, s.host.Close())
+		require.NoError(b, s.host.Close())
 		for b.Loop() {
 			host, _ := openHost(b, s.config)
 			machine := &stateMachine{snapshotBytes: s.machine.snapshotBytes}
 			s.requireRestored(b, startGroup(b, host, 1, machine), machine)
 			b.StopTimer()
-			requireNoError(b, host.Close())
+			require.NoError(b, host.Close())
 			b.StartTimer()
 		}
 	})
@@ -79,16 +80,16 @@ func BenchmarkTransferSnapshot(b *testing.B) {
 		for id := termraft.HostID(2); b.Loop(); id++ {
 			b.StopTimer()
 			host, address := openHost(b, newConfig(b, id))
-			requireNoError(b, host.SetPeerAddress(1, s.address))
-			requireNoError(b, s.host.SetPeerAddress(id, address))
+			require.NoError(b, host.SetPeerAddress(1, s.address))
+			require.NoError(b, s.host.SetPeerAddress(id, address))
 			machine := &stateMachine{snapshotBytes: s.machine.snapshotBytes}
 			group := startGroup(b, host, 1, machine)
 			b.StartTimer()
-			requireNoError(b, s.group.AddMember(b.Context(), id))
+			require.NoError(b, s.group.AddMember(b.Context(), id))
 			s.requireRestored(b, group, machine)
 			b.StopTimer()
 			callUntilSuccess(b, func(ctx context.Context) error { return s.group.RemoveMember(ctx, id) })
-			requireNoError(b, host.Close())
+			require.NoError(b, host.Close())
 			b.StartTimer()
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // adminCluster serves the admin handlers of four hosts in this process. Hosts 1 to 3 vote in five groups.
@@ -70,7 +71,7 @@ func TestUnknownHostOrGroupIsRefusedBeforeAnyChange(t *testing.T) {
 		c.runCommand(exitFailure, expected, line)
 	}
 	c.expectPostCount(0)
-	checkError(t, c.GetHost(2).SetPeerAddress(99, "host99.invalid:1"))
+	require.NoError(t, c.GetHost(2).SetPeerAddress(99, "host99.invalid:1"))
 	c.runCommand(0, "applies to no further group", "members remove 99 --all-groups")
 }
 
@@ -93,13 +94,13 @@ func TestBackupToStandardOutputIsRestorable(t *testing.T) {
 	command := newTermraftCommand(t, "backup", "-", "--json", "--address="+address)
 	command.Dir = t.TempDir()
 	backup, err := command.Output()
-	checkError(t, err)
+	require.NoError(t, err)
 	if entries, err := os.ReadDir(command.Dir); err != nil || len(entries) > 0 {
 		t.Fatalf("the working directory holds %v (error: %v), expected nothing", entries, err)
 	}
 	_, err = termraft.VerifyBackup(bytes.NewReader(backup))
-	checkError(t, err)
+	require.NoError(t, err)
 	path := filepath.Join(command.Dir, "backup")
-	checkError(t, os.WriteFile(path, backup, 0o600))
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
 	runOfflineCommand(t, 0, "Restored 2 groups", "restore", "--cluster-id=new", "--data-dir="+t.TempDir(), "--id=1", path)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestOnlineCommandsUseTLS(t *testing.T) {
@@ -39,7 +40,7 @@ func TestBackupKeepsNoTruncatedFile(t *testing.T) {
 	var backup bytes.Buffer
 	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 2)
 	_, err := host.Backup(t.Context(), &backup, termraft.BackupOptions{})
-	checkError(t, err)
+	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = writer.Write(backup.Bytes()[:backup.Len()-1])

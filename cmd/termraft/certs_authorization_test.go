@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust/trusttest"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -20,7 +21,7 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 	directory := t.TempDir()
 	runOfflineCommand(t, 0, "", "certs", "create", "--dir="+directory, "--cluster-id=test", "--hosts=1")
 	authority, err := certs.LoadAuthority(directory)
-	checkError(t, err)
+	require.NoError(t, err)
 	files := certs.LocateFiles(directory, "host-1")
 	_, httpAddress, clientAddress := startSingleHost(t,
 		"--tls-ca="+files.CA, "--tls-cert="+files.Certificate, "--tls-key="+files.Key)
@@ -42,7 +43,7 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 			template := x509.Certificate{DNSNames: []string{"wiki.example.com"}}
 			keyPair := trusttest.IssueCertificate(t, authority, template, strings.Fields(uris)...)
 			tlsConfig, err := authority.NewTLSConfig(keyPair)
-			checkError(t, err)
+			require.NoError(t, err)
 			httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 			defer httpClient.CloseIdleConnections()
 			for route, right := range map[string]string{
@@ -62,7 +63,7 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 				TLS: tlsConfig, Addresses: map[termraft.HostID]string{1: clientAddress},
 				RetryTimeout: 200 * time.Millisecond,
 			})
-			checkError(t, err)
+			require.NoError(t, err)
 			expectedErr := access.ErrForbidden
 			if strings.Contains(rights, "schedule") {
 				expectedErr = scheduler.ErrWorkerNotFound
@@ -74,7 +75,7 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 			if !errors.Is(err, expectedErr) {
 				t.Errorf("the pipelined port gave %v, expected %v", err, expectedErr)
 			}
-			checkError(t, client.Close())
+			require.NoError(t, client.Close())
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
@@ -40,9 +41,9 @@ func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
 	files := certs.LocateFiles(directory, "host-1")
 	_, httpAddress, _ := startSingleHost(t, "--tls-ca="+files.CA, "--tls-cert="+files.Certificate, "--tls-key="+files.Key)
 	var before, after []certificateSubject
-	checkError(t, json.Unmarshal(runCerts(exitNeedsAttention, "host-1 expires", "list", "--json"), &before))
+	require.NoError(t, json.Unmarshal(runCerts(exitNeedsAttention, "host-1 expires", "list", "--json"), &before))
 	runCerts(0, "operator.crt", "renew")
-	checkError(t, json.Unmarshal(runCerts(0, "", "list", "--json"), &after))
+	require.NoError(t, json.Unmarshal(runCerts(0, "", "list", "--json"), &after))
 	renewedExpiry := after[1].ExpiresAt
 	for i := 1; i < len(after); i++ { // the authority is first, and must not change
 		after[i].ExpiresAt = before[i].ExpiresAt
@@ -52,13 +53,13 @@ func TestCertsCommandsIssueAndRenewForRunningHost(t *testing.T) {
 	}
 
 	tlsConfig, err := certs.LoadTLSConfig(certs.LocateFiles(directory, "on-call"))
-	checkError(t, err)
+	require.NoError(t, err)
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+httpAddress+"/v1/groups/1", nil)
-	checkError(t, err)
+	require.NoError(t, err)
 	response, err := client.Do(request)
-	checkError(t, err)
-	checkError(t, response.Body.Close())
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	expiry := response.TLS.PeerCertificates[0].NotAfter
 	if response.StatusCode != http.StatusOK || !expiry.Equal(renewedExpiry) {
 		t.Fatalf("the status is %d and the expiry %v, expected 200 and %v", response.StatusCode, expiry, renewedExpiry)
@@ -93,7 +94,7 @@ func TestCertsFlagsAcceptDecimalIDsListsAndDays(t *testing.T) {
 		{"create", "--cluster-id=test", "--hosts=1, 2\n010\n", "--operators=ann\nbob"}, {"add-host", "--id=011"},
 	} {
 		var subjects []certificateSubject
-		checkError(t, json.Unmarshal(runOfflineCommand(t, 0, "", slices.Concat(common, arguments)...), &subjects))
+		require.NoError(t, json.Unmarshal(runOfflineCommand(t, 0, "", slices.Concat(common, arguments)...), &subjects))
 		for _, subject := range subjects {
 			names = append(append(names, subject.Name), subject.DNSNames...)
 			validity := time.Until(subject.ExpiresAt).Round(time.Hour)
@@ -116,7 +117,7 @@ func TestCertsRenewKeepsRoles(t *testing.T) {
 		runOfflineCommand(t, 0, "", "certs", "add-"+role, directoryFlag, role+"-2")
 		var subjects []struct{ Roles []string }
 		output := runOfflineCommand(t, 0, "", "certs", "renew", directoryFlag, "--json", role+"-2")
-		checkError(t, json.Unmarshal(output, &subjects))
+		require.NoError(t, json.Unmarshal(output, &subjects))
 		if !slices.Equal(subjects[0].Roles, []string{role}) {
 			t.Errorf("the roles after the renewal are %v, expected %s", subjects[0].Roles, role)
 		}

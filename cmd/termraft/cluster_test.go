@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 var clusterHostLine = regexp.MustCompile(`host \d  pid (\d+)  (http://\S+)`)
@@ -35,7 +37,7 @@ func startCluster(t *testing.T, arguments ...string) *runningCluster {
 	cluster.waitForOutput("Press Ctrl-C")
 	for _, match := range clusterHostLine.FindAllStringSubmatch(cluster.getOutput(), -1) {
 		processID, err := strconv.Atoi(match[1])
-		checkError(t, err)
+		require.NoError(t, err)
 		cluster.processIDs, cluster.urls = append(cluster.processIDs, processID), append(cluster.urls, match[2])
 	}
 	if len(cluster.urls) != clusterHostCount {
@@ -51,11 +53,11 @@ func expectResponse(t *testing.T, client *http.Client, method, url, body string,
 	var content []byte
 	waitUntil(t, url+" is available", func() bool {
 		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-		checkError(t, err)
+		require.NoError(t, err)
 		response, err := client.Do(request)
-		checkError(t, err)
+		require.NoError(t, err)
 		content, err = io.ReadAll(response.Body)
-		checkError(t, errors.Join(err, response.Body.Close()))
+		require.NoError(t, errors.Join(err, response.Body.Close()))
 		status = response.StatusCode
 		return status != http.StatusServiceUnavailable
 	})
@@ -92,7 +94,7 @@ func TestClusterMovesTaskAndKeepsStateAfterKill(t *testing.T) {
 	}
 	expected := readState(0)
 	for _, processID := range cluster.processIDs {
-		checkError(t, syscall.Kill(processID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
 	}
 	cluster.waitForExit(1)
 	cluster.waitForOutput("no host is running")
@@ -103,26 +105,26 @@ func TestClusterMovesTaskAndKeepsStateAfterKill(t *testing.T) {
 			t.Fatalf("host %d has %s after the restart, expected %s", hostIndex+1, state, expected)
 		}
 	}
-	checkError(t, cluster.Command.Process.Signal(os.Interrupt))
+	require.NoError(t, cluster.Command.Process.Signal(os.Interrupt))
 	cluster.waitForExit(0)
 }
 
 func TestClusterRestartsKilledHostAndLeavesNoOrphan(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, "--data-dir="+t.TempDir(), "--groups=3", "--restart-delay=500ms")
-	checkError(t, syscall.Kill(cluster.processIDs[1], syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(cluster.processIDs[1], syscall.SIGKILL))
 	cluster.waitForOutput(fmt.Sprintf("host 2 (pid %d) exited (signal: killed); 4 of 5", cluster.processIDs[1]))
 	cluster.callHost(0, "PUT", "tasks/task", "the spec", 200)
 	cluster.waitForOutput("host 2 is ready again")
 	cluster.callHost(1, "GET", "tasks/task", "", 200)
-	checkError(t, cluster.Command.Process.Kill())
+	require.NoError(t, cluster.Command.Process.Kill())
 	cluster.waitForExit(-1)
 }
 
 func TestClusterStopsWhenHostFailsToStart(t *testing.T) {
 	t.Parallel()
 	dataDirectory := t.TempDir()
-	checkError(t, os.WriteFile(dataDirectory+"/host-3", nil, 0o600))
+	require.NoError(t, os.WriteFile(dataDirectory+"/host-3", nil, 0o600))
 	process := startBackgroundProcess(t, "cluster", "--base-port=0", "--groups=1", "--data-dir="+dataDirectory)
 	process.waitForExit(1)
 	process.waitForOutput("host 3 exited during startup")

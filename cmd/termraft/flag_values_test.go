@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // parseFlag parses one flag of a new command tree once for each value, and returns its formatted value.
@@ -14,7 +16,7 @@ func parseFlag(t *testing.T, commandLine string, values ...string) (string, erro
 	t.Helper()
 	path, name, _ := strings.Cut(commandLine, " --")
 	command, _, err := newRootCommand().Find(strings.Fields(path))
-	checkError(t, err)
+	require.NoError(t, err)
 	arguments := []string{}
 	for _, value := range values {
 		arguments = append(arguments, "--"+name, value)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestInitWaitsForStartingHostsAndRunsOnce(t *testing.T) {
@@ -40,7 +42,7 @@ func TestHostsWithDisjointPeersAreNotOneCluster(t *testing.T) {
 func TestClusterDoesNotInitializeExistingDirectories(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	checkError(t, os.Mkdir(filepath.Join(directory, "host-2"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "host-2"), 0o700))
 	address := reserveAddresses(t)[0]
 	process := startBackgroundProcess(t, "cluster", formatBasePortFlag(address), "--groups=1", "--data-dir="+directory)
 	process.waitForOutput("termraft init")

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
@@ -27,7 +28,7 @@ func TestMain(m *testing.M) {
 // newTermraftCommand returns a command that runs main with arguments and is killed when the test ends.
 func newTermraftCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	executable, err := os.Executable()
-	checkError(t, err)
+	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), executable, arguments...)
 	command.Env = getChildEnvironment()
 	return command
@@ -56,20 +57,9 @@ func reserveAddresses(t *testing.T) (addresses []string) {
 	return addresses
 }
 
-func checkError(t *testing.T, err error) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	require.WaitUntil(t, time.Minute, description, condition)
 }
 
 // backgroundProcess is a running termraft command and its combined output.
@@ -91,7 +81,7 @@ func startProcess(t *testing.T, command *exec.Cmd) *backgroundProcess {
 	command.Stderr = p
 	var err error
 	p.Process, err = subprocess.Start(command, subprocess.Options{})
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if <-p.Exited; t.Failed() {
 			t.Logf("output of %v:\n%s", command.Args, p.getOutput())

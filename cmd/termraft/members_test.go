@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 const runbookGroupCount = 20
@@ -53,7 +54,7 @@ func (c *runbookCluster) startHost(id int, arguments ...string) {
 }
 
 func (c *runbookCluster) stopHost(id int, signal syscall.Signal) {
-	checkError(c.t, c.processes[id].Command.Process.Signal(signal))
+	require.NoError(c.t, c.processes[id].Command.Process.Signal(signal))
 	<-c.processes[id].Exited
 	delete(c.processes, id)
 }
@@ -98,7 +99,7 @@ func (c *runbookCluster) submitTasks(ctx context.Context, addresses []string) {
 func (c *runbookCluster) expectGroupCount(member, expected int) {
 	c.t.Helper()
 	var list []groupMembers
-	checkError(c.t, json.Unmarshal(c.runCommand(0, "", fmt.Sprint("members list --json --member ", member)), &list))
+	require.NoError(c.t, json.Unmarshal(c.runCommand(0, "", fmt.Sprint("members list --json --member ", member)), &list))
 	if len(list) != expected || slices.ContainsFunc(list, func(g groupMembers) bool { return len(g.Members) != 3 }) {
 		c.t.Fatalf("host %d is a member of %+v, expected %d groups of 3 members", member, list, expected)
 	}
@@ -198,7 +199,7 @@ func TestRunbooksLoseNoAcknowledgedTask(t *testing.T) {
 	c.runCommand(0, "", "status --wait healthy")
 	// Without its directory, host 4 derives another placement from --peers, with groups of which it is no member.
 	c.stopHost(4, syscall.SIGKILL)
-	checkError(t, os.RemoveAll(filepath.Join(c.directory, "4")))
+	require.NoError(t, os.RemoveAll(filepath.Join(c.directory, "4")))
 	c.startHost(4)
 	c.runCommand(0, "", "status --wait healthy")
 	c.runCommand(0, "", "status --wait ready")
@@ -245,7 +246,7 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 	path := filepath.Join(directory, "cluster.backup")
 	runCommand(1, "group 2 is not running", "backup --group 2 "+path, second)
 	var info termraft.BackupInfo
-	checkError(t, json.Unmarshal(runCommand(0, "", "backup --json "+path, second), &info))
+	require.NoError(t, json.Unmarshal(runCommand(0, "", "backup --json "+path, second), &info))
 	runCommand(1, "already exists", "backup "+path, second)
 	runOfflineCommand(t, 0, "", "restore", "--verify", path)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(info.Groups) != 3 {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/markdown"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 var machineNames = []string{"alpha", "beta", "gamma", "delta", "epsilon"}
@@ -74,7 +75,7 @@ const (
 func TestOperationsManualLosesNoAcknowledgedTask(t *testing.T) {
 	t.Parallel()
 	page, err := markdown.ReadPage("../../docs/operations.md")
-	checkError(t, err)
+	require.NoError(t, err)
 	runbooks := map[string]string{}
 	for _, block := range page.Blocks {
 		runbooks[block.Heading] += block.Code
@@ -139,7 +140,7 @@ func runManualScenario(t *testing.T, runbooks map[string]string, steps []string)
 			readers.Go(func() error { return load.callAnyHost(t.Context(), client, http.MethodGet, task) })
 		}
 	}
-	checkError(t, readers.Wait())
+	require.NoError(t, readers.Wait())
 	t.Logf("%d of %d tasks were acknowledged", len(acknowledged), load.lastTask.Load())
 }
 
@@ -153,27 +154,27 @@ type operatorShell struct {
 func startOperatorShell(t *testing.T, directory string, addresses []string) *operatorShell {
 	var addressScript strings.Builder
 	for index, name := range machineNames {
-		checkError(t, os.MkdirAll(filepath.Join(directory, name, "etc/termraft"), 0o700))
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, name, "etc/termraft"), 0o700))
 		for kind, port := range []int{7101, 7201, 7301} {
 			fmt.Fprintf(&addressScript, "s/%s:%d/%s/g;", name, port, addresses[kind*len(machineNames)+index])
 		}
 	}
 	executable, err := os.Executable()
-	checkError(t, err)
+	require.NoError(t, err)
 	definitions, err := os.ReadFile("testdata/machines.sh")
-	checkError(t, err)
+	require.NoError(t, err)
 	hostInput, hostInputWriter, err := os.Pipe()
-	checkError(t, err)
+	require.NoError(t, err)
 	command := exec.CommandContext(t.Context(), "bash", "-e")
 	command.Dir, command.ExtraFiles = directory, []*os.File{hostInput}
 	command.Env = append(getChildEnvironment(),
 		"TERMRAFT_BINARY="+executable, "MACHINE_ROOT="+directory, "ADDRESS_SCRIPT="+addressScript.String())
 	input, err := command.StdinPipe()
-	checkError(t, err)
+	require.NoError(t, err)
 	shell := &operatorShell{backgroundProcess: startProcess(t, command), input: input}
-	checkError(t, hostInput.Close())
+	require.NoError(t, hostInput.Close())
 	t.Cleanup(func() {
-		checkError(t, hostInputWriter.Close())
+		require.NoError(t, hostInputWriter.Close())
 		for _, name := range machineNames {
 			waitUntil(t, name+" has stopped", func() bool {
 				_, startErr := os.Stat(filepath.Join(directory, name, "pid"))
@@ -194,7 +195,7 @@ func (s *operatorShell) runScript(script string) {
 	s.scriptCount++
 	marker := fmt.Sprintf("script %d has ended", s.scriptCount)
 	_, err := fmt.Fprintf(s.input, "{ :\n%s\n} </dev/null\necho %s\n", script, marker)
-	checkError(s.t, err)
+	require.NoError(s.t, err)
 	// Every command of a runbook has its own timeout.
 	for !strings.Contains(s.getOutput(), marker) {
 		select {

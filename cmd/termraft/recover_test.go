@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
@@ -89,7 +90,7 @@ func (c *servedCluster) initializeHosts(ids ...int) {
 
 func (c *servedCluster) killHosts(ids ...int) {
 	for _, id := range ids {
-		checkError(c.t, c.processes[id].Command.Process.Signal(syscall.SIGKILL))
+		require.NoError(c.t, c.processes[id].Command.Process.Signal(syscall.SIGKILL))
 		c.processes[id].waitForExit(-1)
 	}
 }
@@ -121,7 +122,7 @@ func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 	for id := 1; id <= 2; id++ {
 		path := c.getDataDir(id) + ".json"
 		report := runOfflineCommand(t, 0, `"intact"`, "inspect", c.getDataFlag(id), "--json")
-		checkError(t, os.WriteFile(path, report, 0o600))
+		require.NoError(t, os.WriteFile(path, report, 0o600))
 		arguments = append(arguments, "--report="+path)
 	}
 	promoteCount := 0
@@ -129,7 +130,7 @@ func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 		runOfflineCommand(t, exitNeedsAttention, "entries after", append(arguments, c.getDataFlag(id))...)
 		var plan termraft.RecoveryPlan
 		output := runOfflineCommand(t, 0, `"changed": true`, append(arguments, c.getDataFlag(id), "--confirm", "--json")...)
-		checkError(t, json.Unmarshal(output, &plan))
+		require.NoError(t, json.Unmarshal(output, &plan))
 		promoteCount += plan.CountActions(termraft.RecoveryPromote)
 		runOfflineCommand(t, 0, "keep 300; keep the catalog", append(arguments, c.getDataFlag(id))...)
 	}
@@ -137,7 +138,7 @@ func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 		t.Fatalf("the survivors promoted %d replicas, expected 300 and the catalog", promoteCount)
 	}
 	for id := 3; id <= 5; id++ {
-		checkError(t, os.RemoveAll(c.getDataDir(id)))
+		require.NoError(t, os.RemoveAll(c.getDataDir(id)))
 	}
 	c.startHosts(1, 2, 3, 4, 5)
 	c.killHosts(1) // the groups must survive the loss of their source
@@ -156,7 +157,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 
 	original := c.directory
 	c.directory = t.TempDir()
-	checkError(t, os.CopyFS(c.directory, os.DirFS(original)))
+	require.NoError(t, os.CopyFS(c.directory, os.DirFS(original)))
 	runOfflineCommand(t, exitNeedsAttention, "is a copy", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, 0, "with 300 groups", "adopt", c.getDataFlag(1))
 	runOfflineCommand(t, 0, "\ncatalog ", "inspect", c.getDataFlag(1))
@@ -166,8 +167,8 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	c.killHosts(1)
 
 	segments, err := filepath.Glob(filepath.Join(c.getDataDir(1), "segment-*"))
-	checkError(t, err)
-	checkError(t, os.Remove(segments[0]))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(segments[0]))
 	runOfflineCommand(t, exitNeedsAttention, "is missing", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, exitNeedsAttention, "damaged", "adopt", c.getDataFlag(1))
 	runOfflineCommand(t, exitFailure, "first start the host", "accept-loss", c.getDataFlag(1))
@@ -183,16 +184,16 @@ func takeSchedulerBackup(t *testing.T, clusterID, dataDirectory string) []byte {
 		ClusterID: clusterID, HostID: 1, DataDir: dataDirectory, ListenAddr: "127.0.0.1:0",
 		Logger: slog.New(slog.DiscardHandler),
 	})
-	checkError(t, err)
-	defer func() { checkError(t, host.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, host.Close()) }()
 	for _, id := range host.StoredGroups() {
 		_, err = host.StartGroup(termraft.GroupConfig{ID: id, StateMachine: scheduler.NewStateMachine()})
-		checkError(t, err)
+		require.NoError(t, err)
 	}
-	checkError(t, host.WaitReady(t.Context()))
+	require.NoError(t, host.WaitReady(t.Context()))
 	var backup bytes.Buffer
 	_, err = host.Backup(t.Context(), &backup, termraft.BackupOptions{})
-	checkError(t, err)
+	require.NoError(t, err)
 	return backup.Bytes()
 }
 
@@ -204,8 +205,8 @@ func TestRestoreCommand(t *testing.T) {
 	original.killHosts(1)
 	backup := takeSchedulerBackup(t, "original", original.getDataDir(1))
 	path, truncatedPath := filepath.Join(original.directory, "backup"), filepath.Join(original.directory, "truncated")
-	checkError(t, os.WriteFile(path, backup, 0o600))
-	checkError(t, os.WriteFile(truncatedPath, backup[:len(backup)/2], 0o600))
+	require.NoError(t, os.WriteFile(path, backup, 0o600))
+	require.NoError(t, os.WriteFile(truncatedPath, backup[:len(backup)/2], 0o600))
 	runOfflineCommand(t, 0, `300 groups from host 1 of cluster "original"`, "restore", "--verify", path)
 	runOfflineCommand(t, exitFailure, "truncated or damaged", "restore", "--verify", truncatedPath)
 	runOfflineCommand(t, exitFailure, "UsedTerm is 9000000000000000000", "restore", "--data-dir="+t.TempDir(),
@@ -234,12 +235,12 @@ func TestRecoverChecksItsHostsAndReports(t *testing.T) {
 	report := string(runOfflineCommand(t, 0, "", "inspect", c.getDataFlag(1), "--json"))
 	path := filepath.Join(t.TempDir(), "report.json")
 	arguments := []string{"recover", c.getDataFlag(1), "--report=" + path}
-	checkError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(report, "\n", "\r\n")), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(report, "\n", "\r\n")), 0o600))
 	runOfflineCommand(t, 0, "keep 300", arguments...)
-	checkError(t, os.WriteFile(path, []byte(`{"host_id": 2,`+report[1:]), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(`{"host_id": 2,`+report[1:]), 0o600))
 	runOfflineCommand(t, exitFailure, `duplicate key "host_id"`, arguments...)
-	checkError(t, os.WriteFile(path, []byte(strings.Replace(report, `"intact"`, "null", 1)), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(report, `"intact"`, "null", 1)), 0o600))
 	runOfflineCommand(t, exitFailure, `condition is ""`, arguments...)
-	checkError(t, os.Truncate(path, 129<<20))
+	require.NoError(t, os.Truncate(path, 129<<20))
 	runOfflineCommand(t, exitFailure, "limit of 128 MiB", arguments...)
 }

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestOnlyPortsThatAcceptOtherMachinesAreResolved(t *testing.T) {
@@ -11,9 +13,9 @@ func TestOnlyPortsThatAcceptOtherMachinesAreResolved(t *testing.T) {
 		hostID: 1, peers: []string{"1=localhost:7301"}, insecurePlaintext: true,
 		httpAddress: "localhost:7101", clientAddress: "localhost:7201",
 	}
-	checkError(t, flags.resolveListenAddresses(io.Discard))
+	require.NoError(t, flags.resolveListenAddresses(io.Discard))
 	ip, port, err := net.SplitHostPort(flags.listenAddress)
-	checkError(t, err)
+	require.NoError(t, err)
 	if !net.ParseIP(ip).IsLoopback() || port != "7301" || flags.httpAddress != "localhost:7101" {
 		t.Fatalf("the peer address is %s and the HTTP address %s, expected a loopback IP and localhost:7101",
 			flags.listenAddress, flags.httpAddress)

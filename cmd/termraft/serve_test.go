@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
@@ -54,16 +55,16 @@ func TestServeRefusesRebindingAndStopsOnSIGTERM(t *testing.T) {
 	process, httpAddress, _ := startSingleHost(t)
 	url := "http://" + httpAddress + "/v1/groups/2/workers/w"
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, nil)
-	checkError(t, err)
+	require.NoError(t, err)
 	request.Host = "site.example"
 	response, err := http.DefaultClient.Do(request)
-	checkError(t, err)
-	checkError(t, response.Body.Close())
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	if response.StatusCode != http.StatusForbidden {
 		t.Fatalf("status is %d, expected 403", response.StatusCode)
 	}
 	expectResponse(t, http.DefaultClient, "GET", url, "", 404)
-	checkError(t, process.Command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Command.Process.Signal(syscall.SIGTERM))
 	process.waitForExit(0)
 }
 
@@ -71,15 +72,15 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	authority, err := certs.NewAuthority("test", 0)
-	checkError(t, err)
+	require.NoError(t, err)
 	hostKeys, hostErr := authority.IssueHost(1, certs.Options{})
 	clientKeys, clientErr := authority.IssueClient("client", 0)
-	checkError(
+	require.NoError(
 		t,
 		errors.Join(hostErr, clientErr, authority.WriteFiles(directory), hostKeys.WriteFiles(directory, "host")),
 	)
 	tlsConfig, err := authority.NewTLSConfig(clientKeys)
-	checkError(t, err)
+	require.NoError(t, err)
 	files := certs.LocateFiles(directory, "host")
 	_, httpAddress, clientAddress := startSingleHost(t,
 		"--tls-ca="+files.CA, "--tls-cert="+files.Certificate, "--tls-key="+files.Key)
@@ -93,9 +94,9 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 	} {
 		config.Addresses = map[termraft.HostID]string{1: clientAddress}
 		client, err := scheduler.NewClient(config)
-		checkError(t, err)
+		require.NoError(t, err)
 		err = client.RegisterWorker(t.Context(), 1, worker, 1)
-		checkError(t, client.Close())
+		require.NoError(t, client.Close())
 		if (err == nil) != (worker == "verified") {
 			t.Errorf("the %s client got the error %v", worker, err)
 		}
@@ -114,30 +115,30 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 		ClusterID: "test", HostID: 1, DataDir: t.TempDir(),
 		Peers: map[termraft.HostID]string{1: addresses[0]},
 	})
-	checkError(t, err)
-	defer func() { checkError(t, host.Close()) }()
-	checkError(t, host.InitCluster(t.Context()))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, host.Close()) }()
+	require.NoError(t, host.InitCluster(t.Context()))
 	service, err := scheduler.NewService(host, scheduler.Options{})
-	checkError(t, err)
+	require.NoError(t, err)
 	shard, err := service.StartGroup(1, []termraft.HostID{1})
-	checkError(t, err)
+	require.NoError(t, err)
 	_, err = shard.Group.Propose(t.Context(), scheduler.AppendSubmitTask(nil, "task", nil))
-	checkError(t, err)
+	require.NoError(t, err)
 	arguments := []string{
 		"serve", "--id=2", "--join", "--peers=1=" + addresses[0] + ",2=" + addresses[1], "--cluster-id=test",
 		"--data-dir=" + t.TempDir(), "--http-address=" + addresses[2], "--client-address=" + addresses[3],
 	}
 	process := startBackgroundProcess(t, arguments...)
 	process.waitForOutput("ready with 0 groups")
-	checkError(t, host.SetPeerAddress(2, addresses[1]))
-	checkError(t, shard.Group.AddMember(t.Context(), 2))
+	require.NoError(t, host.SetPeerAddress(2, addresses[1]))
+	require.NoError(t, shard.Group.AddMember(t.Context(), 2))
 	waitUntil(t, "host 2 is a voter", func() bool {
 		members := shard.Group.Status().Members
 		return len(members) == 2 && members[0].Voter && members[1].Voter
 	})
 	url := "http://" + addresses[2] + "/v1/groups/1/tasks/task"
 	expectResponse(t, http.DefaultClient, "GET", url, "", 200)
-	checkError(t, process.Command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Command.Process.Signal(syscall.SIGTERM))
 	process.waitForExit(0)
 	startBackgroundProcess(t, arguments...).waitForOutput("ready with 1 groups")
 	expectResponse(t, http.DefaultClient, "GET", url, "", 200)

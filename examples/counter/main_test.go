@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 const runMainVariable = "COUNTER_TEST_RUN_MAIN"
@@ -23,17 +24,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func checkError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // reserveAddress returns an address on which the example can listen.
 func reserveAddress(t *testing.T) string {
 	address, release, err := loopback.ReserveAddress()
-	checkError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(release)
 	return address
 }
@@ -43,17 +37,17 @@ func readValues(t *testing.T, directory string, arguments ...string) (values []i
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	executable, err := os.Executable()
-	checkError(t, err)
+	require.NoError(t, err)
 	arguments = append(arguments, reserveAddress(t), reserveAddress(t), reserveAddress(t))
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), runMainVariable+"=1"), t.Output()
 	stdout, err := command.StdoutPipe()
-	checkError(t, err)
-	checkError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	for lines := bufio.NewScanner(stdout); len(values) < 3 && lines.Scan(); {
 		var value int
 		_, err := fmt.Sscanf(lines.Text(), "counter = %d", &value)
-		checkError(t, err)
+		require.NoError(t, err)
 		values = append(values, value)
 	}
 	cancel()
@@ -76,12 +70,12 @@ func TestCounterContinuesAfterKill(t *testing.T) {
 
 func TestSnapshotRestoresValue(t *testing.T) {
 	view, err := (&counter{value: 41}).Snapshot()
-	checkError(t, err)
+	require.NoError(t, err)
 	var snapshot strings.Builder
 	_, err = view.WriteTo(&snapshot)
-	checkError(t, err)
+	require.NoError(t, err)
 	restored := &counter{}
-	checkError(t, restored.Restore(strings.NewReader(snapshot.String())))
+	require.NoError(t, restored.Restore(strings.NewReader(snapshot.String())))
 	if value := restored.Apply(termraft.Entry{}); value != 42 {
 		t.Fatalf("the value after a restore and an increment is %v, expected 42", value)
 	}

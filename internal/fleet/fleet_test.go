@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // parentProcess is a run in its own process.
@@ -53,13 +54,9 @@ func (p *parentProcess) waitForLine(t *testing.T, text string) {
 	t.Fatalf("the progress output ended without %q", text)
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !isTrue(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout while waiting until %s", description)
-		}
-	}
+	require.WaitUntil(t, 30*time.Second, description, condition)
 }
 
 // The cleanup process deletes the directories only after every child process has ended, so their absence shows both.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -19,18 +20,11 @@ const (
 	testInlineLimit = 100
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestStore(t testing.TB, filesystem vfs.FS, loss wire.Loss, referencedFile uint64) *Store {
 	t.Helper()
 	groups := []wire.StoredGroup{{ID: testGroup, Snapshot: wire.Snapshot{File: referencedFile}}}
 	store, err := OpenStore(filesystem, "/data", groups, loss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -58,7 +52,7 @@ func writePayload(store *Store, file uint64, data []byte) (Payload, error) {
 func writeSnapshot(t testing.TB, store *Store, file uint64, data []byte) wire.Snapshot {
 	t.Helper()
 	payload, err := writePayload(store, file, data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return wire.Snapshot{Size: payload.Size, Checksum: payload.Checksum, File: payload.File}
 }
 
@@ -74,17 +68,17 @@ func readPayload(store *Store, snapshot wire.Snapshot) ([]byte, error) {
 func requireFiles(t *testing.T, store *Store, expected ...string) {
 	t.Helper()
 	names, err := store.fs.ListDirectory(store.directory)
-	if requireNoError(t, err); !slices.Equal(names, expected) {
+	if require.NoError(t, err); !slices.Equal(names, expected) {
 		t.Fatalf("the directory holds %v, expected %v", names, expected)
 	}
 }
 
 func replaceFile(t testing.TB, store *Store, file uint64, content []byte) {
-	requireNoError(t, store.Remove(testGroup, file))
+	require.NoError(t, store.Remove(testGroup, file))
 	handle, err := store.fs.Create(store.formatPath(testGroup, file))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = handle.WriteAt(content, 0)
-	requireNoError(t, errors.Join(err, handle.Close()))
+	require.NoError(t, errors.Join(err, handle.Close()))
 }
 
 func TestSmallPayloadStaysInline(t *testing.T) {
@@ -92,7 +86,7 @@ func TestSmallPayloadStaysInline(t *testing.T) {
 	for _, size := range []int{0, testInlineLimit} {
 		data := generatePayload(size)
 		payload, err := writePayload(store, 1, data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if payload.File != 0 || !bytes.Equal(payload.Inline, data) || payload.Size != uint64(size) ||
 			payload.Checksum != wire.UpdateChecksum(0, data) {
 			t.Fatalf("the payload of %d bytes is %+v", size, payload)
@@ -111,13 +105,13 @@ func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
 		memory.Crash(nil)
 		store := openTestStore(t, memory, wire.LossNone, 1)
 		actual, err := readPayload(store, snapshot)
-		if requireNoError(t, errors.Join(err, store.Verify(testGroup, snapshot))); !bytes.Equal(actual, data) {
+		if require.NoError(t, errors.Join(err, store.Verify(testGroup, snapshot))); !bytes.Equal(actual, data) {
 			t.Fatalf("the payload of %d bytes changed", size)
 		}
 		for _, offset := range []int{0, 1, size / 2, size - 1, size} {
 			for _, maxBytes := range []int{1, blockPayloadBytes, 100_000} {
 				chunk, err := store.ReadChunk(testGroup, snapshot, uint64(offset), maxBytes)
-				if requireNoError(t, err); !bytes.Equal(chunk, data[offset:min(offset+maxBytes, size)]) {
+				if require.NoError(t, err); !bytes.Equal(chunk, data[offset:min(offset+maxBytes, size)]) {
 					t.Fatalf("wrong chunk for size %d, offset %d and maxBytes %d", size, offset, maxBytes)
 				}
 			}
@@ -143,13 +137,13 @@ func TestErrorOrPowerLossAtEveryStepKeepsPreviousSnapshot(t *testing.T) {
 			crashed := memory.Clone()
 			crashed.Crash(rand.New(rand.NewPCG(1, uint64(step))))
 			reopened := openTestStore(t, crashed, wire.LossNone, 1)
-			requireNoError(t, reopened.Verify(testGroup, previous))
+			require.NoError(t, reopened.Verify(testGroup, previous))
 			requireFiles(t, reopened, formatFileName(testGroup, 1))
 			return syscall.ENOSPC
 		})
 		_, err := writePayload(store, 2, data)
 		if succeeded = step < failingStep; succeeded {
-			requireNoError(t, err)
+			require.NoError(t, err)
 		} else if requireFiles(t, store, formatFileName(testGroup, 1)); !errors.Is(err, syscall.ENOSPC) {
 			t.Fatalf("the error after a failure of step %d is %v, expected ENOSPC", failingStep, err)
 		}
@@ -162,7 +156,7 @@ func TestDamagedBytesAreNeverReturned(t *testing.T) {
 	store := openTestStore(t, memory, wire.LossNone, 0)
 	snapshot, path := writeSnapshot(t, store, 1, data), store.formatPath(testGroup, 1)
 	content, err := vfs.ReadFile(memory, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireCorrupt := func(snapshot wire.Snapshot, offset int) {
 		t.Helper()
 		chunk, chunkErr := store.ReadChunk(testGroup, snapshot, uint64(offset), 1)
@@ -174,9 +168,9 @@ func TestDamagedBytesAreNeverReturned(t *testing.T) {
 	}
 	for offset := range content {
 		if inBlock := (offset - headerBytes) % blockBytes; inBlock < 60 || inBlock > blockBytes-10 || offset%997 == 0 {
-			requireNoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
+			require.NoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
 			requireCorrupt(snapshot, max(offset-headerBytes, 0)/blockBytes*blockPayloadBytes)
-			requireNoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
+			require.NoError(t, memory.FlipBit(path, int64(offset*8+offset%8)))
 		}
 	}
 	if err = store.Verify(testGroup, wire.Snapshot{Size: snapshot.Size, File: 1}); !errors.Is(err, ErrCorrupt) {
@@ -189,7 +183,7 @@ func TestDamagedBytesAreNeverReturned(t *testing.T) {
 		replaceFile(t, store, 1, damaged)
 		requireCorrupt(snapshot, 0)
 	}
-	requireNoError(t, errors.Join(store.Remove(testGroup, 1), store.Remove(testGroup, 1)))
+	require.NoError(t, errors.Join(store.Remove(testGroup, 1), store.Remove(testGroup, 1)))
 	requireCorrupt(snapshot, 0)
 
 	replaceFile(t, store, 1, append(appendHeader(nil, 2, testGroup, 1), content[headerBytes:]...))
@@ -220,12 +214,12 @@ func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
 		return nil
 	}), wire.LossNone, 0)
 	reader, err := store.OpenReader(testGroup, writeSnapshot(t, store, 1, data))
-	requireNoError(t, errors.Join(err, store.Remove(testGroup, 1)))
+	require.NoError(t, errors.Join(err, store.Remove(testGroup, 1)))
 	_, err = io.Copy(io.Discard, reader)
-	requireNoError(t, errors.Join(err, reader.Close()))
+	require.NoError(t, errors.Join(err, reader.Close()))
 
-	requireNoError(t, store.Verify(testGroup, writeSnapshot(t, store, 2, data)))
-	requireNoError(t, store.Remove(testGroup, 2))
+	require.NoError(t, store.Verify(testGroup, writeSnapshot(t, store, 2, data)))
+	require.NoError(t, store.Remove(testGroup, 2))
 	if requireFiles(t, store); truncationCount != 1 {
 		t.Fatalf("Remove truncated %d times, expected 1", truncationCount)
 	}
@@ -235,7 +229,7 @@ func FuzzSnapshotFile(f *testing.F) {
 	store := openTestStore(f, vfs.NewMemory(), wire.LossNone, 0)
 	snapshot := writeSnapshot(f, store, 1, generatePayload(200))
 	content, err := vfs.ReadFile(store.fs, store.formatPath(testGroup, 1))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(content, snapshot.Size, snapshot.Checksum, uint64(3), 50)
 	f.Fuzz(func(t *testing.T, content []byte, size uint64, checksum uint32, offset uint64, maxBytes int) {
 		store := openTestStore(t, vfs.NewMemory(), wire.LossNone, 0)
@@ -253,19 +247,19 @@ func FuzzSnapshotFile(f *testing.F) {
 
 func BenchmarkSnapshotFile(b *testing.B) {
 	store, err := OpenStore(vfs.OS(), b.TempDir(), nil, wire.LossNone)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	data := generatePayload(64 << 20)
 	snapshot := writeSnapshot(b, store, 1, data)
 	b.Run("write", func(b *testing.B) {
 		b.SetBytes(int64(len(data)))
 		for b.Loop() {
-			requireNoError(b, store.Remove(testGroup, writeSnapshot(b, store, 2, data).File))
+			require.NoError(b, store.Remove(testGroup, writeSnapshot(b, store, 2, data).File))
 		}
 	})
 	b.Run("verify", func(b *testing.B) {
 		b.SetBytes(int64(len(data)))
 		for b.Loop() {
-			requireNoError(b, store.Verify(testGroup, snapshot))
+			require.NoError(b, store.Verify(testGroup, snapshot))
 		}
 	})
 }

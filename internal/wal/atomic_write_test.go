@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -28,8 +29,8 @@ func TestAtomicWriteStoresAllBatchesOrNone(t *testing.T) {
 			return nil
 		}
 		log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, checkAfterCrash), random))
-		requireNoError(t, log.WriteAtomically(slices.Values(batches)))
+		require.NoError(t, log.WriteAtomically(slices.Values(batches)))
 		allowedStates = allowedStates[1:]
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -35,7 +36,7 @@ type workloadGroup struct {
 func newWorkload(b *testing.B, groupCount, entriesPerSecond int) (*workload, Options) {
 	options := Options{FS: vfs.OS(), Directory: b.TempDir(), ClusterID: "test", HostID: 1, Random: newRandom(1)}
 	log, _ := openTestLog(b, options)
-	b.Cleanup(func() { requireNoError(b, log.Close()) })
+	b.Cleanup(func() { require.NoError(b, log.Close()) })
 	w := &workload{log: log, groups: make([]workloadGroup, groupCount), compactionEntryCount: 2 * entriesPerSecond}
 	w.entry[0] = wire.Entry{Term: 1, Origin: wire.AttemptID{Boot: 1, Sequence: 1 << 20}, Data: make([]byte, 128)}
 	zipf := rand.NewZipf(options.Random, 1.01, 1, uint64(groupCount-1))
@@ -82,7 +83,7 @@ func (w *workload) writeBatches(b *testing.B, batchCount, entriesPerBatch int) [
 	for i := range durations {
 		w.fillBatch(entriesPerBatch)
 		start := time.Now()
-		requireNoError(b, w.log.Write(&w.batch))
+		require.NoError(b, w.log.Write(&w.batch))
 		if durations[i] = time.Since(start); len(requests) == 0 && w.log.NeedsMaintenance() {
 			requests <- struct{}{}
 		}
@@ -92,7 +93,7 @@ func (w *workload) writeBatches(b *testing.B, batchCount, entriesPerBatch int) [
 
 func getProcessorTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -131,17 +132,17 @@ func BenchmarkOpen(b *testing.B) {
 	b.Run("new", func(b *testing.B) {
 		for b.Loop() {
 			log, _ := openTestLog(b, Options{FS: vfs.OS(), Directory: b.TempDir(), HostID: 1, Random: newRandom(1)})
-			requireNoError(b, log.Close())
+			require.NoError(b, log.Close())
 		}
 	})
 	b.Run("entries=1000000", func(b *testing.B) {
 		w, options := newWorkload(b, 3000, 1_000_000)
 		w.writeBatches(b, 1000, 1000)
-		requireNoError(b, w.log.Close())
+		require.NoError(b, w.log.Close())
 		b.SetBytes(w.batchBytes)
 		for b.Loop() {
 			log, _ := openTestLog(b, options)
-			requireNoError(b, log.Close())
+			require.NoError(b, log.Close())
 		}
 	})
 }
@@ -154,7 +155,7 @@ func BenchmarkReadEntries(b *testing.B) {
 			entryCount := 0
 			for b.Loop() {
 				entries, err := w.log.ReadEntries(id, 1, w.groups[id].lastIndex, 1<<20)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				entryCount += len(entries)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
@@ -175,7 +176,7 @@ func BenchmarkApplyFrame(b *testing.B) {
 				}
 				w.fillBatch(1000)
 				start := time.Now()
-				requireNoError(b, w.log.index.applyFrame(w.batch.records, 0))
+				require.NoError(b, w.log.index.applyFrame(w.batch.records, 0))
 				elapsed += time.Since(start)
 			}
 			b.ReportMetric(float64(elapsed.Nanoseconds())/float64(w.entryCount), "ns/record")

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -170,7 +171,7 @@ func (c *crashTest) runSteps(stepCount int) {
 			}
 			c.reopenLog()
 		case choice < 10:
-			c.runWithoutFaults(func() { requireNoError(c.t, c.durable.compareContent(c.log)) })
+			c.runWithoutFaults(func() { require.NoError(c.t, c.durable.compareContent(c.log)) })
 			requireConsistentAccounting(c.t, c.log)
 		}
 	}
@@ -238,9 +239,9 @@ func TestPowerLossWhileSparesGrowKeepsWrittenBatches(t *testing.T) {
 		lastIndex := uint64(i + 1)
 		var batch Batch
 		batch.AppendEntries(1, []wire.Entry{{Index: lastIndex, Term: 1, Data: make([]byte, payloadBytes)}}, 0)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 		for log.NeedsMaintenance() {
-			requireNoError(t, log.Maintain())
+			require.NoError(t, log.Maintain())
 			crashed := memory.Clone()
 			crashed.Crash(nil)
 			if _, host := openWithDefaults(crashed); host.Loss != wire.LossNone || host.Groups[0].LastIndex != lastIndex {

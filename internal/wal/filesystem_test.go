@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -58,7 +59,7 @@ func TestAdoptionLastsOnOverlayFilesystem(t *testing.T) {
 	for _, path := range listPaths(t, memory, testDirectory, "") {
 		filesystem.isInLowerLayer[path] = true
 	}
-	requireNoError(t, Adopt(filesystem, testDirectory))
+	require.NoError(t, Adopt(filesystem, testDirectory))
 	for range 2 {
 		requireLoss(t, newTestOptions(filesystem, newRandom(2)), wire.LossNone)
 	}

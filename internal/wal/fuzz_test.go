@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -16,17 +17,17 @@ func requireReadableOrCorrupt(t *testing.T, memory *vfs.Memory) {
 	if errors.Is(err, ErrCorrupt) {
 		return
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, group := range host.Groups {
 		if index := group.Snapshot.Position.Index; group.Base.Index > index || index > group.LastIndex {
 			t.Fatalf("recovered %+v", group)
 		}
 		for next := group.Base.Index + 1; next <= group.LastIndex; next++ {
 			_, err := log.ReadEntries(group.ID, next, next, 1)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 }
 
 // FuzzRecords gives arbitrary records valid checksums, so that they reach the parser.
@@ -43,7 +44,7 @@ func FuzzRecords(f *testing.F) {
 		memory := newTestMemory()
 		log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
 		if err := log.Write(&Batch{records: records}); !errors.Is(err, ErrCorrupt) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		memory.Crash(nil)
 		requireReadableOrCorrupt(t, memory)
@@ -65,9 +66,9 @@ func FuzzSegmentFile(f *testing.F) {
 			binary.LittleEndian.PutUint32(patch[frameHeaderBytes-4:], checksum)
 		}
 		file, err := memory.Open(paths[position])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt(patch, int64(offset))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireReadableOrCorrupt(t, memory)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -56,7 +57,7 @@ func writeLongLog(t *testing.T, log *Log, entryCount uint64) {
 	for entryIndex := uint64(1); entryIndex <= entryCount; entryIndex++ {
 		var batch Batch
 		batch.AppendEntries(1, []wire.Entry{buildEntry(1, entryIndex)}, 0)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 		runMaintenance(t, log)
 	}
 }
@@ -71,7 +72,7 @@ func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
 		t.Fatalf("the log has %d segments, expected at least 80", segmentCount)
 	}
 	filesystem.requireOpenCount(t, maxOpenFiles)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 
 	log, _ = openTestLog(t, options)
 	var readers sync.WaitGroup
@@ -86,14 +87,14 @@ func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
 		})
 	}
 	for entryIndex := range uint64(100) {
-		requireNoError(t, errors.Join(writeBusyEntry(log, entryIndex+1), log.Maintain()))
+		require.NoError(t, errors.Join(writeBusyEntry(log, entryIndex+1), log.Maintain()))
 	}
 	readers.Wait()
 	filesystem.requireOpenCount(t, maxOpenFiles+readerCount)
 	runMaintenance(t, log)
-	requireNoError(t, log.Maintain())
+	require.NoError(t, log.Maintain())
 	filesystem.requireOpenCount(t, idleOpenFiles)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	filesystem.requireOpenCount(t, 0)
 }
 
@@ -101,12 +102,12 @@ func TestLogIsUsableWhileProcessHasNoSpareDescriptors(t *testing.T) {
 	filesystem := &countingFS{FS: newTestMemory(), limit: 1000}
 	log, _ := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
 	writeLongLog(t, log, 200)
-	requireNoError(t, log.Maintain())
+	require.NoError(t, log.Maintain())
 	filesystem.limit = filesystem.openCount.Load()
 	for entryIndex := uint64(1); entryIndex <= 200; entryIndex++ {
-		requireNoError(t, checkEntry(log, 1, entryIndex))
+		require.NoError(t, checkEntry(log, 1, entryIndex))
 	}
 	for entryIndex := range uint64(15) { // enough to start another segment
-		requireNoError(t, writeBusyEntry(log, entryIndex+1))
+		require.NoError(t, writeBusyEntry(log, entryIndex+1))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -24,15 +25,15 @@ func TestRelocationSkipsEntryOverwrittenAfterItWasRead(t *testing.T) {
 	}), newRandom(1)))
 	var batch Batch
 	batch.AppendEntries(1, []wire.Entry{{Index: 1, Term: 1, Data: []byte("overwritten")}}, 0)
-	requireNoError(t, log.Write(&batch))
+	require.NoError(t, log.Write(&batch))
 	duringRead = func() {
 		batch.AppendEntries(1, []wire.Entry{buildEntry(1, 1)}, 0)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 	}
 	for entryIndex := uint64(1); entryIndex < 200; entryIndex++ {
-		requireNoError(t, errors.Join(writeBusyEntry(log, entryIndex), log.Maintain()))
+		require.NoError(t, errors.Join(writeBusyEntry(log, entryIndex), log.Maintain()))
 	}
-	requireNoError(t, checkEntry(log, 1, 1))
+	require.NoError(t, checkEntry(log, 1, 1))
 }
 
 // A frame whose sync failed may declare a segment unneeded. The next start reads that frame from the page cache, and
@@ -43,9 +44,9 @@ func TestStartKeepsSegmentThatOnlyUnsyncedFrameRetires(t *testing.T) {
 	lastIndex := uint64(0)
 	for len(log.index.segments) < 2 || log.index.segments[0].liveBytes > 0 {
 		lastIndex++
-		requireNoError(t, writeBusyEntry(log, lastIndex))
+		require.NoError(t, writeBusyEntry(log, lastIndex))
 		if log.needsRelocationStep() {
-			requireNoError(t, log.runRelocationStep())
+			require.NoError(t, log.runRelocationStep())
 		}
 	}
 	memory.FailNextSync()
@@ -67,7 +68,7 @@ func TestStartKeepsSegmentThatOnlyUnsyncedFrameRetires(t *testing.T) {
 func TestFramesOfDivergedHistoriesAreNotCombined(t *testing.T) {
 	memory := newTestMemory()
 	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	disks := [2]*vfs.Memory{memory, memory.Clone()}
 	var path string
 	for i, disk := range disks {
@@ -75,11 +76,11 @@ func TestFramesOfDivergedHistoriesAreNotCombined(t *testing.T) {
 		for term := range uint64(20) {
 			var batch Batch
 			batch.PutHardState(1, wire.HardState{Term: term, Vote: wire.ReplicaID(i)})
-			requireNoError(t, log.Write(&batch))
+			require.NoError(t, log.Write(&batch))
 		}
 		newest := log.index.getSegment(log.index.getNewestOrdinal())
 		path = filepath.Join(testDirectory, formatSegmentName(newest.file.number))
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 	}
 	overwriteFile(t, memory, path, readFiles(t, disks[1], testDirectory)[path])
 	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
@@ -97,16 +98,16 @@ func TestNotifiedBatchIsDurableAndReadable(t *testing.T) {
 	}
 	var crashed *vfs.Memory
 	readResult := make(chan error, 1)
-	requireNoError(t, log.WriteAndNotify(&batch, func() {
+	require.NoError(t, log.WriteAndNotify(&batch, func() {
 		batch.Reset()
 		batch.AppendEntries(2, []wire.Entry{buildEntry(2, 1)}, 0)
 		go func() { readResult <- checkEntry(log, 1, 1) }()
 		crashed = memory.Clone()
 	}))
-	requireNoError(t, <-readResult)
+	require.NoError(t, <-readResult)
 	crashed.Crash(newRandom(2))
 	recovered, _ := openTestLog(t, newTestOptions(crashed, newRandom(3)))
-	requireNoError(t, checkEntry(recovered, 1, 1))
+	require.NoError(t, checkEntry(recovered, 1, 1))
 }
 
 func TestMalformedBatchFailsFurtherWrites(t *testing.T) {
@@ -132,6 +133,6 @@ func TestMaintainWaitsDurablyWhileWriteCreatesFile(t *testing.T) {
 		writeResult := make(chan error)
 		go func() { writeResult <- log.Write(&batch) }()
 		synctest.Wait()
-		requireNoError(t, errors.Join(log.Maintain(), <-writeResult))
+		require.NoError(t, errors.Join(log.Maintain(), <-writeResult))
 	})
 }

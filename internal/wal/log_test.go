@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -44,7 +45,7 @@ func writeIdleGroups(t *testing.T, log *Log, groupCount wire.GroupID) {
 		batch.PutHardState(id, wire.HardState{Replica: 5, Term: 1, Vote: 6})
 		batch.AppendEntries(id, []wire.Entry{buildEntry(id, 1), buildEntry(id, 2)}, 1)
 		addSnapshotAndCompact(&batch, id, 1)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 	}
 }
 
@@ -68,7 +69,7 @@ func TestIdleGroupsPinNoSegments(t *testing.T) {
 	var startBytes int64
 	const warmupCount, batchCount, batchFrameBytes = 1000, 5000, 192
 	for entryIndex := uint64(1); entryIndex <= warmupCount+batchCount; entryIndex++ {
-		requireNoError(t, writeBusyEntry(log, entryIndex))
+		require.NoError(t, writeBusyEntry(log, entryIndex))
 		runMaintenance(t, log)
 		if entryIndex == warmupCount {
 			clear(operationCounts)
@@ -88,7 +89,7 @@ func TestIdleGroupsPinNoSegments(t *testing.T) {
 	memory.Crash(nil)
 	log, host := openTestLog(t, options)
 	for id := range wire.GroupID(50) {
-		requireNoError(t, checkEntry(log, id, 2))
+		require.NoError(t, checkEntry(log, id, 2))
 		if group := host.Groups[id]; group.HardState.Vote != 6 || group.Snapshot.Position.Index != 1 {
 			t.Fatalf("recovered %+v", group)
 		}
@@ -102,12 +103,12 @@ func TestSurplusFilesAreDeleted(t *testing.T) {
 	for entryIndex := uint64(3); entryIndex < 1000; entryIndex++ {
 		batch.Reset()
 		batch.AppendEntries(0, []wire.Entry{buildEntry(0, entryIndex)}, entryIndex)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 	}
 	batch.Reset()
 	batch.DeleteGroup(0)
 	for range 200 {
-		requireNoError(t, errors.Join(log.Write(&batch), log.Maintain(), log.Maintain()))
+		require.NoError(t, errors.Join(log.Write(&batch), log.Maintain(), log.Maintain()))
 	}
 	fileCount := len(listPaths(t, log.directory.fs, testDirectory, segmentPrefix))
 	if log.DiskBytes() != int64(fileCount)*log.segmentBytes || fileCount > 12 {
@@ -121,12 +122,12 @@ func TestUnreadableRecordIsReportedUntilCompacted(t *testing.T) {
 	writeIdleGroups(t, log, 3)
 	damaged := log.index.groups[1].extents[0].location
 	path := filepath.Join(testDirectory, formatSegmentName(log.index.getSegment(damaged.ordinal).file.number))
-	requireNoError(t, memory.FlipBit(path, int64(damaged.offset+30)*8))
+	require.NoError(t, memory.FlipBit(path, int64(damaged.offset+30)*8))
 	if err := checkEntry(log, 1, 2); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("ReadEntries returned %v, expected ErrCorrupt", err)
 	}
 	for entryIndex := uint64(1); entryIndex <= 200; entryIndex++ {
-		requireNoError(t, writeBusyEntry(log, entryIndex))
+		require.NoError(t, writeBusyEntry(log, entryIndex))
 		if err := log.Maintain(); err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Fatal(err)
 		}
@@ -136,7 +137,7 @@ func TestUnreadableRecordIsReportedUntilCompacted(t *testing.T) {
 	}
 	var batch Batch
 	addSnapshotAndCompact(&batch, 1, 2)
-	requireNoError(t, errors.Join(log.Write(&batch), writeBusyEntry(log, 201)))
+	require.NoError(t, errors.Join(log.Write(&batch), writeBusyEntry(log, 201)))
 	memory.Crash(nil)
 	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossNone)
 }
@@ -162,7 +163,7 @@ func TestWriteResumesAfterDiskFull(t *testing.T) {
 			t.Fatalf("the retries left %d segment files", len(paths))
 		}
 		memory.SetCapacity(0)
-		requireNoError(t, log.Write(batch))
+		require.NoError(t, log.Write(batch))
 		break
 	}
 	memory.Crash(nil)
@@ -185,9 +186,10 @@ func TestPayloadThatHoldsFramesIsNotMistakenForThem(t *testing.T) {
 	var batch Batch
 	batch.AppendEntries(1, []wire.Entry{{Index: 1, Term: 1, Data: laterFrames}}, 0)
 	offset := log.writeOffset
-	requireNoError(t, log.Write(&batch))
+	require.NoError(t, log.Write(&batch))
 	file := log.index.getSegment(log.index.getNewestOrdinal()).file
-	requireNoError(t, file.handle.writeAndSync(make([]byte, testBlockBytes), offset)) // the header never reached the disk
+	// The header never reached the disk.
+	require.NoError(t, file.handle.writeAndSync(make([]byte, testBlockBytes), offset))
 	earlier.Crash(nil)
 	log, host := openTestLog(t, options)
 	if requireOneOf(t, log, host, newHostModel()); host.Loss != wire.LossNone {
@@ -203,13 +205,13 @@ func TestReadEntriesRespectsLimits(t *testing.T) {
 	}
 	var batch Batch
 	batch.AppendEntries(1, entries, 0)
-	requireNoError(t, log.Write(&batch))
+	require.NoError(t, log.Write(&batch))
 	for _, test := range []struct {
 		first, last, expectedLast uint64
 		maxBytes                  int
 	}{{1, 9999, 2000, 1 << 30}, {5, 1500, 1500, 1 << 30}, {7, 2000, 7, 0}, {398, 2000, 407, 10 * entries[0].Size()}} {
 		actual, err := log.ReadEntries(1, test.first, test.last, test.maxBytes)
-		if requireNoError(t, err); !reflect.DeepEqual(actual, entries[test.first-1:test.expectedLast]) {
+		if require.NoError(t, err); !reflect.DeepEqual(actual, entries[test.first-1:test.expectedLast]) {
 			t.Errorf("ReadEntries returned %d entries for %+v", len(actual), test)
 		}
 	}
@@ -250,7 +252,7 @@ func TestReadsRunConcurrentlyWithWriteAndMaintain(t *testing.T) {
 	}
 	cancel()
 	workers.Wait()
-	requireNoError(t, errors.Join(log.Close(), log.Close()))
+	require.NoError(t, errors.Join(log.Close(), log.Close()))
 	if err := writeBusyEntry(log, 1); !errors.Is(err, errClosed) {
 		t.Fatalf("Write returned %v after Close", err)
 	}
@@ -287,7 +289,7 @@ func TestBatchDoesNotAllocateWhenReused(t *testing.T) {
 func writeAndMaintain(t *testing.T, log *Log, entryIndex uint64, payloadBytes int) {
 	var batch Batch
 	batch.AppendEntries(1, []wire.Entry{{Index: entryIndex, Term: 1, Data: make([]byte, payloadBytes)}}, 0)
-	requireNoError(t, log.Write(&batch))
+	require.NoError(t, log.Write(&batch))
 	runMaintenance(t, log)
 }
 

@@ -11,13 +11,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 func listPaths(t testing.TB, filesystem vfs.FS, directory, prefix string) (paths []string) {
 	names, err := filesystem.ListDirectory(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) {
 			paths = append(paths, filepath.Join(directory, name))
@@ -30,7 +31,7 @@ func readFiles(t testing.TB, filesystem vfs.FS, directory string) map[string][]b
 	contents := map[string][]byte{}
 	for _, path := range listPaths(t, filesystem, directory, "") {
 		content, err := vfs.ReadFile(filesystem, path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		contents[path] = content
 	}
 	return contents
@@ -42,17 +43,17 @@ func overwriteFile(t testing.TB, filesystem vfs.FS, path string, content []byte)
 	if errors.Is(err, os.ErrNotExist) {
 		file, err = filesystem.Create(path)
 	}
-	requireNoError(t, err)
-	requireNoError(t, file.Truncate(0))
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(0))
 	_, err = file.WriteAt(content, 0)
-	requireNoError(t, errors.Join(err, file.Sync(), file.Close(), filesystem.SyncDirectory(filepath.Dir(path))))
+	require.NoError(t, errors.Join(err, file.Sync(), file.Close(), filesystem.SyncDirectory(filepath.Dir(path))))
 }
 
 func createClosedLog(t testing.TB, random *rand.Rand, batchCount int) (*vfs.Memory, []*hostModel) {
 	memory := newTestMemory()
 	log, _ := openTestLog(t, newTestOptions(memory, random))
 	history := writeHistory(t, log, random, nil, batchCount)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	return memory, history
 }
 
@@ -60,7 +61,7 @@ func createClosedLog(t testing.TB, random *rand.Rand, batchCount int) (*vfs.Memo
 func requireLoss(t *testing.T, options Options, expected wire.Loss) {
 	t.Helper()
 	log, host := openTestLog(t, options)
-	if requireNoError(t, log.Close()); host.Loss != expected {
+	if require.NoError(t, log.Close()); host.Loss != expected {
 		t.Fatalf("Loss is %d, expected %d", host.Loss, expected)
 	}
 }
@@ -110,10 +111,10 @@ func TestBitFlipIsHarmlessOrReported(t *testing.T) {
 		damagedCount := 0
 		for _, path := range listPaths(t, memory, testDirectory, "") {
 			info, err := memory.Stat(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for bitIndex := random.Int64N(100); bitIndex < info.Size*8; bitIndex += 1 + random.Int64N(info.Size) {
 				damaged := memory.Clone()
-				requireNoError(t, damaged.FlipBit(path, bitIndex))
+				require.NoError(t, damaged.FlipBit(path, bitIndex))
 				log, host := openTestLog(t, newTestOptions(damaged, random))
 				if host.Loss == wire.LossNone {
 					requireOneOf(t, log, host, history[len(history)-1])
@@ -142,7 +143,7 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 	for model := newHostModel(); len(frames) < 30; {
 		var batch *Batch
 		batch, model = model.generateBatch(random)
-		requireNoError(t, log.Write(batch))
+		require.NoError(t, log.Write(batch))
 		file := log.index.getSegment(log.index.getNewestOrdinal()).file
 		frames = append(frames, framePosition{
 			log.directory.joinPath(formatSegmentName(file.number)), log.writeOffset - log.lastFrame.countFrameBytes(),
@@ -151,7 +152,7 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 	memory.Crash(nil)
 	for i, position := range frames {
 		damages := map[string]func(*vfs.Memory){
-			"removal": func(m *vfs.Memory) { requireNoError(t, m.Remove(position.path)) },
+			"removal": func(m *vfs.Memory) { require.NoError(t, m.Remove(position.path)) },
 			"truncation": func(m *vfs.Memory) {
 				overwriteFile(t, m, position.path, readFiles(t, m, testDirectory)[position.path][:position.offset])
 			},
@@ -159,7 +160,7 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 		if i < len(frames)-1 {
 			for name, offset := range map[string]int64{"header": 25, "body": frameHeaderBytes + 1} {
 				damages[name] = func(m *vfs.Memory) {
-					requireNoError(t, m.FlipBit(position.path, (position.offset+offset)*8))
+					require.NoError(t, m.FlipBit(position.path, (position.offset+offset)*8))
 				}
 			}
 		}
@@ -176,7 +177,7 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 func TestMissingMetadataKeepsAllGroups(t *testing.T) {
 	random := newRandom(2)
 	memory, history := createClosedLog(t, random, 200)
-	requireNoError(t, memory.Remove(filepath.Join(testDirectory, metadataName)))
+	require.NoError(t, memory.Remove(filepath.Join(testDirectory, metadataName)))
 	if err := Adopt(memory, testDirectory); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Adopt returned %v, expected ErrCorrupt", err)
 	}
@@ -184,7 +185,7 @@ func TestMissingMetadataKeepsAllGroups(t *testing.T) {
 	if host.Loss != wire.LossDamaged {
 		t.Fatalf("Loss is %d, expected LossDamaged", host.Loss)
 	}
-	requireNoError(t, history[len(history)-1].compareContent(log))
+	require.NoError(t, history[len(history)-1].compareContent(log))
 }
 
 func TestQuarantineHoldsOnlyLatestDamagedFiles(t *testing.T) {
@@ -193,7 +194,7 @@ func TestQuarantineHoldsOnlyLatestDamagedFiles(t *testing.T) {
 	for range 3 {
 		expected := readFiles(t, memory, testDirectory)
 		segmentPaths := listPaths(t, memory, testDirectory, segmentPrefix)
-		requireNoError(t, memory.FlipBit(filepath.Join(testDirectory, metadataName), 70))
+		require.NoError(t, memory.FlipBit(filepath.Join(testDirectory, metadataName), 70))
 		requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
 		actual, paths := readFiles(t, memory, testDirectory), listPaths(t, memory, testDirectory, quarantinePrefix)
 		if len(paths) != len(segmentPaths) {
@@ -215,13 +216,13 @@ func TestLossIsReportedUntilHostStateIsWritten(t *testing.T) {
 		case 0:
 			memory, expected = memory.CloneWithNewIdentity(), wire.LossCopied
 		case 1:
-			requireNoError(t, memory.Remove(filepath.Join(testDirectory, metadataName)))
+			require.NoError(t, memory.Remove(filepath.Join(testDirectory, metadataName)))
 		case 2:
-			requireNoError(t, memory.Remove(segmentPaths[len(segmentPaths)-1]))
+			require.NoError(t, memory.Remove(segmentPaths[len(segmentPaths)-1]))
 		default:
-			requireNoError(t, memory.Remove(segmentPaths[random.IntN(len(segmentPaths))]))
+			require.NoError(t, memory.Remove(segmentPaths[random.IntN(len(segmentPaths))]))
 		}
-		requireNoError(t, memory.SyncDirectory(testDirectory))
+		require.NoError(t, memory.SyncDirectory(testDirectory))
 		checkAfterCrash := func(vfs.Operation, string) error {
 			crashed := memory.Clone()
 			crashed.Crash(random)
@@ -236,14 +237,14 @@ func TestLossIsReportedUntilHostStateIsWritten(t *testing.T) {
 		var batch Batch
 		batch.PutPeerState(wire.PeerState{Host: 2})
 		for range 20 {
-			requireNoError(t, log.Write(&batch))
+			require.NoError(t, log.Write(&batch))
 			runMaintenance(t, log)
 		}
 		memory.Crash(random)
 
 		log, _ = openTestLog(t, newTestOptions(memory, random))
 		batch.PutHostState(wire.HostState{Generation: 9})
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 		memory.Crash(random)
 		requireLoss(t, newTestOptions(memory, random), wire.LossNone)
 		requireLoss(t, newTestOptions(memory.CloneWithNewIdentity(), random), wire.LossCopied)
@@ -259,14 +260,14 @@ func TestRestoreOverExistingFilesIsReported(t *testing.T) {
 		backup, backupState := readFiles(t, memory, testDirectory), history[len(history)-1]
 		history = writeHistory(t, log, random, history, 1+random.IntN(40))
 		if random.IntN(2) == 0 {
-			requireNoError(t, log.Close())
+			require.NoError(t, log.Close())
 		}
 		memory.Crash(random)
 
 		for path, content := range backup {
 			partial := memory.Clone()
 			overwriteFile(t, partial, path, content)
-			requireNoError(t, partial.SyncDirectory(testDirectory))
+			require.NoError(t, partial.SyncDirectory(testDirectory))
 			if restored, host := openTestLog(t, newTestOptions(partial, newRandom(1))); host.Loss == wire.LossNone {
 				// An unchanged file, or a rollback to no earlier than the progress marker.
 				requireOneOf(t, restored, host, history[max(len(history)-1-2*int(log.getIntervalFrames()), 0):]...)
@@ -289,12 +290,12 @@ func TestAdoptClearsOnlyLossCopied(t *testing.T) {
 		for _, expected := range []wire.Loss{wire.LossNone, wire.LossDamaged} {
 			memory := original.CloneWithNewIdentity()
 			if expected == wire.LossDamaged {
-				requireNoError(t, memory.Remove(listPaths(t, memory, testDirectory, segmentPrefix)[0]))
+				require.NoError(t, memory.Remove(listPaths(t, memory, testDirectory, segmentPrefix)[0]))
 			}
 			if opensFirst {
 				requireLoss(t, newTestOptions(memory, random), max(expected, wire.LossCopied))
 			}
-			requireNoError(t, Adopt(memory, testDirectory))
+			require.NoError(t, Adopt(memory, testDirectory))
 			memory.Crash(nil)
 			requireLoss(t, newTestOptions(memory, random), expected)
 			if log, host := openTestLog(t, newTestOptions(memory, random)); expected == wire.LossNone {
@@ -309,28 +310,28 @@ func TestIdentityOnOperatingSystem(t *testing.T) {
 	options.Directory = filepath.Join(t.TempDir(), "first")
 	log, _ := openTestLog(t, options)
 	writeHistory(t, log, options.Random, nil, 30)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 
 	for _, path := range listPaths(t, options.FS, options.Directory, "") {
-		requireNoError(t, errors.Join(os.Chmod(path, 0o640), os.Chown(path, os.Getuid(), os.Getgid())))
+		require.NoError(t, errors.Join(os.Chmod(path, 0o640), os.Chown(path, os.Getuid(), os.Getgid())))
 	}
-	requireNoError(t, os.Rename(options.Directory, options.Directory+"-renamed"))
+	require.NoError(t, os.Rename(options.Directory, options.Directory+"-renamed"))
 	options.Directory += "-renamed"
 	requireLoss(t, options, wire.LossNone)
 
 	for _, prefix := range []string{metadataName, markerPrefix, segmentPrefix} {
 		path := listPaths(t, options.FS, options.Directory, prefix)[0]
 		content, err := os.ReadFile(path)
-		requireNoError(t, errors.Join(err, os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path)))
+		require.NoError(t, errors.Join(err, os.WriteFile(path+".copy", content, 0o600), os.Rename(path+".copy", path)))
 		requireLoss(t, options, wire.LossCopied)
-		requireNoError(t, Adopt(options.FS, options.Directory))
+		require.NoError(t, Adopt(options.FS, options.Directory))
 		requireLoss(t, options, wire.LossNone)
 	}
 
 	backup := readFiles(t, options.FS, options.Directory)
 	requireLoss(t, options, wire.LossNone)
 	for path, content := range backup {
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	requireLoss(t, options, wire.LossCopied)
 }
@@ -346,7 +347,7 @@ func TestOpenRefusesForeignDirectoryAndChangesNothing(t *testing.T) {
 		"holds no write-ahead log": func(o *Options) { o.ClusterID, o.HostID, o.Directory = "", 0, "/" },
 		"is locked": func(o *Options) {
 			_, err := o.FS.LockDirectory(o.Directory)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		},
 		"format version is 3": func(o *Options) {
 			content := append(binary.LittleEndian.AppendUint32([]byte(metadataMagic), 3), "other fields"...)
@@ -370,15 +371,15 @@ func TestOpenRefusesForeignDirectoryAndChangesNothing(t *testing.T) {
 func TestInspectDescribesDamageAndChangesNothing(t *testing.T) {
 	memory, history := createClosedLog(t, newRandom(7), 50)
 	description, err := Inspect(memory, testDirectory)
-	requireNoError(t, errors.Join(err, history[len(history)-1].compareStoredHost(description.Host)))
+	require.NoError(t, errors.Join(err, history[len(history)-1].compareStoredHost(description.Host)))
 	if description.ClusterID != "test" || description.HostID != 1 || description.FormatVersion != formatVersion {
 		t.Fatalf("description is %+v", description)
 	}
 	missingPath := listPaths(t, memory, testDirectory, segmentPrefix)[0]
-	requireNoError(t, memory.Remove(missingPath))
+	require.NoError(t, memory.Remove(missingPath))
 	expectedFiles := readFiles(t, memory, testDirectory)
 	description, err = Inspect(memory, testDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if description.Host.Loss != wire.LossDamaged ||
 		description.Findings[0] != filepath.Base(missingPath)+" is missing" {
 		t.Fatalf("description is %+v, expected a finding about %s", description, missingPath)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -34,24 +35,17 @@ func newTestOptions(filesystem vfs.FS, random *rand.Rand) Options {
 	}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openTestLog(t testing.TB, options Options) (*Log, wire.StoredHost) {
 	t.Helper()
 	log, host, err := Open(options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return log, host
 }
 
 func runMaintenance(t testing.TB, log *Log) {
 	t.Helper()
 	for stepCount := 0; log.NeedsMaintenance(); stepCount++ {
-		if requireNoError(t, log.Maintain()); stepCount > 1000 {
+		if require.NoError(t, log.Maintain()); stepCount > 1000 {
 			t.Fatal("NeedsMaintenance is still true after 1000 steps")
 		}
 	}
@@ -278,7 +272,7 @@ func writeHistory(t testing.TB, log *Log, random *rand.Rand, history []*hostMode
 	}
 	for range batchCount {
 		batch, next := history[len(history)-1].generateBatch(random)
-		requireNoError(t, log.Write(batch))
+		require.NoError(t, log.Write(batch))
 		runMaintenance(t, log)
 		history = append(history, next)
 	}

@@ -3,6 +3,7 @@ package wal
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -18,11 +19,11 @@ func TestReclamationOnAScarceVolumeEnds(t *testing.T) {
 			entries := []wire.Entry{{Index: entryIndex + 1, Term: 1, Data: make([]byte, payloadBytes)}}
 			batch.AppendEntries(1, entries, 0)
 			batch.AppendEntries(2, entries, 0)
-			requireNoError(t, log.Write(&batch))
+			require.NoError(t, log.Write(&batch))
 		}
 		batch.Reset()
 		batch.DeleteGroup(2)
-		requireNoError(t, log.Write(&batch))
+		require.NoError(t, log.Write(&batch))
 		initialBytes := log.countDeadBytes()
 		volume.IsScarce = true
 		const stepCount = 1000
@@ -35,7 +36,7 @@ func TestReclamationOnAScarceVolumeEnds(t *testing.T) {
 			if step > stepCount/2 {
 				t.Fatalf("with payloads of %d bytes, step %d still needs a write", payloadBytes, step)
 			}
-			requireNoError(t, log.Write(&Batch{}))
+			require.NoError(t, log.Write(&Batch{}))
 		}
 		if deadBytes := log.countDeadBytes(); deadBytes > initialBytes*3/4 {
 			t.Errorf("with payloads of %d bytes, %d of %d dead bytes remain", payloadBytes, deadBytes, initialBytes)

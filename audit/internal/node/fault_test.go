@@ -4,7 +4,6 @@ package node
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,14 +11,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
-
-func requireNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestMachineReportsDefects(t *testing.T) {
 	for name, misuse := range map[string]func(m *machine){
@@ -37,10 +30,10 @@ func TestMachineReportsDefects(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "record")
 		writer, err := record.NewWriter(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		misuse(&machine{node: &node{writer: writer}})
 		events, err := record.ReadFile(path)
-		requireNoError(t, err, writer.Close())
+		require.NoError(t, err, writer.Close())
 		defectCount := 0
 		for _, event := range events {
 			if event.Kind == record.Defect {
@@ -55,12 +48,12 @@ func TestMachineReportsDefects(t *testing.T) {
 
 func TestThreadReportsAddedRunDelay(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "schedstat")
-	requireNoError(t, os.WriteFile(path, []byte("900 5000 7\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("900 5000 7\n"), 0o600))
 	schedstat, err := os.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	measured := thread{schedstat: schedstat, runDelay: 2000}
 	if added := measured.readAddedRunDelay(); added != 3*time.Microsecond {
 		t.Errorf("added run delay is %v, expected 3µs", added)
 	}
-	requireNoError(t, schedstat.Close())
+	require.NoError(t, schedstat.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/audit/internal/record"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestHostReportsForbiddenCallbacks(t *testing.T) {
@@ -21,16 +22,16 @@ func TestHostReportsForbiddenCallbacks(t *testing.T) {
 			r := n.newReplica(1)
 			r.isRetired.Store(isForbidden)
 			_, err := r.Snapshot()
-			requireNoError(t, err)
+			require.NoError(t, err)
 		},
 	} {
 		path := filepath.Join(t.TempDir(), "record.jsonl")
 		writer, err := record.NewWriter(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		run(&node{writer: writer}, false)
 		run(&node{writer: writer}, true)
 		events, err := record.ReadFile(path)
-		requireNoError(t, err, writer.Close())
+		require.NoError(t, err, writer.Close())
 		if len(events) != 1 || events[0].Rule != rule {
 			t.Errorf("the events are %v, expected one violation of the rule %q", events, rule)
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // IssueCertificate signs template with the given URI names. Its validity period defaults to that of authority.
@@ -20,10 +21,10 @@ func IssueCertificate(
 ) certs.KeyPair {
 	t.Helper()
 	issuer, err := tls.X509KeyPair(authority.KeyPair().CertificatePEM, authority.KeyPair().KeyPEM)
-	checkError(t, err)
+	require.NoError(t, err)
 	for _, text := range uris {
 		uri, err := url.Parse(text)
-		checkError(t, err)
+		require.NoError(t, err)
 		template.URIs = append(template.URIs, uri)
 	}
 	if template.NotBefore.IsZero() {
@@ -33,11 +34,11 @@ func IssueCertificate(
 		template.NotAfter = issuer.Leaf.NotAfter
 	}
 	publicKey, key, err := ed25519.GenerateKey(nil)
-	checkError(t, err)
+	require.NoError(t, err)
 	certificateDER, err := x509.CreateCertificate(rand.Reader, &template, issuer.Leaf, publicKey, issuer.PrivateKey)
-	checkError(t, err)
+	require.NoError(t, err)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	checkError(t, err)
+	require.NoError(t, err)
 	return certs.KeyPair{
 		CertificatePEM: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
 		KeyPEM:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
@@ -49,7 +50,7 @@ func IssueUnusableCertificates(t testing.TB, authority *certs.Authority) map[str
 	t.Helper()
 	const uri = "termraft://host/test/1"
 	otherAuthority, err := certs.NewAuthority("test", 0)
-	checkError(t, err)
+	require.NoError(t, err)
 	serverUsage := []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 	now := time.Now()
 	return map[string]certs.KeyPair{
@@ -57,12 +58,5 @@ func IssueUnusableCertificates(t testing.TB, authority *certs.Authority) map[str
 		"before":            IssueCertificate(t, authority, x509.Certificate{NotBefore: now.Add(time.Hour)}, uri),
 		"key usage":         IssueCertificate(t, authority, x509.Certificate{ExtKeyUsage: serverUsage}, uri),
 		"unknown authority": IssueCertificate(t, otherAuthority, x509.Certificate{}, uri),
-	}
-}
-
-func checkError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
