@@ -100,9 +100,6 @@ type Config struct {
 	DisableRelays bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
-
-	// protocolCodecs lets a test speak later versions of the peer protocol.
-	protocolCodecs map[uint64]transport.Codec
 }
 
 func (c *Config) applyDefaults() {

@@ -158,7 +158,8 @@ func (h *Host) newTransportConfig() transport.Config {
 	result := transport.Config{
 		ClusterID: config.ClusterID, HostID: wire.HostID(config.HostID), GetAddresses: h.registry.GetAddresses,
 		GetGreeting: h.registry.GetGreeting, CheckGreeting: h.registry.CheckGreeting,
-		PeerUnreachable: h.agent.ReportUnreachable, GetVersions: h.getProtocolVersions, Codecs: config.protocolCodecs,
+		PeerUnreachable: h.agent.ReportUnreachable, GetVersions: h.getProtocolVersions,
+		Codecs:   transport.GetCodecs(config.Listener),
 		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,
 		Timeout: config.ElectionTimeout, Logger: config.Logger, EnableRelays: !config.DisableRelays,
 		// The frame limit is the same on all hosts, so that MaxEntryBytes can be changed one host at a time. The queue

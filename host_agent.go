@@ -35,7 +35,7 @@ func (h *Host) getProtocolVersions() transport.VersionRange {
 	versions := transport.VersionRange{
 		Min: max(transport.ProtocolVersion, h.registry.GetMinProtocolVersion()), Max: transport.ProtocolVersion,
 	}
-	for version := range h.config.protocolCodecs {
+	for version := range transport.GetCodecs(h.config.Listener) {
 		versions.Max = max(versions.Max, version)
 	}
 	return versions

@@ -18,13 +18,16 @@ import (
 func newNextRelease() (configure func(*termraft.Config), frameCount *atomic.Int64) {
 	frameCount = new(atomic.Int64)
 	return func(config *termraft.Config) {
-		termraft.EnableNextProtocol(config, transport.Codec{
+		codec := transport.Codec{
 			Encode: func(frame []byte) ([]byte, error) { return hex.AppendEncode(nil, frame), nil },
 			Decode: func(frame []byte) ([]byte, error) {
 				frameCount.Add(1)
 				return hex.AppendDecode(nil, frame)
 			},
-		})
+		}
+		config.Listener = transport.CodecListener{
+			Listener: config.Listener, Codecs: map[uint64]transport.Codec{transport.ProtocolVersion + 1: codec},
+		}
 	}, frameCount
 }
 

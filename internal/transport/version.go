@@ -1,6 +1,9 @@
 package transport
 
-import "fmt"
+import (
+	"fmt"
+	"net"
+)
 
 // ProtocolVersion is the version of the wire format that this code writes.
 const ProtocolVersion = 4
@@ -13,6 +16,18 @@ type VersionRange struct{ Min, Max uint64 }
 // Config.MaxFrameBytes also limits the result of Encode.
 type Codec struct {
 	Encode, Decode func(frame []byte) ([]byte, error)
+}
+
+// CodecListener lets a test give a host later versions of the protocol, without a field in the public configuration.
+type CodecListener struct {
+	net.Listener
+	Codecs map[uint64]Codec
+}
+
+// GetCodecs returns the codecs of a CodecListener, and nil for any other listener.
+func GetCodecs(listener net.Listener) map[uint64]Codec {
+	codecListener, _ := listener.(CodecListener)
+	return codecListener.Codecs
 }
 
 func formatVersions(versions VersionRange) string {
