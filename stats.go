@@ -3,7 +3,7 @@ package termraft
 import (
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
@@ -32,7 +32,7 @@ func (h *Host) Info() HostInfo {
 const HistogramBucketCount = 24
 
 // This fails to compile unless the loop has exactly one more bucket, which has no upper bound.
-var _ [loop.HistogramBucketCount - 1]HistogramBucket = Histogram{}.Buckets
+var _ [health.HistogramBucketCount - 1]HistogramBucket = Histogram{}.Buckets
 
 // Histogram is a distribution of durations.
 type Histogram struct {
@@ -48,7 +48,7 @@ type HistogramBucket struct {
 	CumulativeCount uint64
 }
 
-func readHistogram(source *loop.Histogram) Histogram {
+func readHistogram(source *health.Histogram) Histogram {
 	histogram := Histogram{Sum: time.Duration(source.SumNanoseconds.Load())}
 	for i := range source.Buckets {
 		histogram.Count += source.Buckets[i].Load()

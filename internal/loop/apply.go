@@ -46,15 +46,7 @@ func (l *Loop) observeApplied(r *replica) {
 	if r.applier.hasPortion && applied >= r.applier.dispatched {
 		l.setPortionSize(r, 0)
 	}
-	committed, count := r.proposals.committed.GetItems(), 0
-	for ; count < len(committed) && committed[count].index <= applied; count++ {
-		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
-		if call := committed[count].request; !call.IsDone() && committed[count].index <= r.group.RestoredIndex.Load() {
-			call.Abort(request.ErrSkipped)
-		}
-	}
-	l.releaseApplied(r, count)
-	r.reads.waiters.Filter(r.completeUnlessWaiting)
+	r.calls.HandleApplied(r.applier.isRestoreRequired, !r.applier.isAwaited && applied == r.applier.dispatched)
 	if r.raft.ExceedsEvictionThreshold() {
 		r.raft.Evict(applied)
 	}
@@ -86,7 +78,7 @@ func (l *Loop) watchApply(r *replica) {
 // needsApplyProgress reports whether a call, the next disk read, the term's jobs, an eviction or a promotion waits for
 // an apply.
 func (r *replica) needsApplyProgress() bool {
-	return r.hasCalls && (r.reads.waiters.GetLength() > 0 || r.proposals.isBlocked) ||
+	return r.hasCalls && r.calls.NeedsApplyProgress() ||
 		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasPortion ||
 		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.ExceedsEvictionThreshold() || r.raft.HasApplyBacklog()
 }
@@ -114,22 +106,12 @@ func (l *Loop) dispatchApply(r *replica) {
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
 func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
-	var waiters []committedProposal
-	if r.hasCalls {
-		waiters = r.proposals.committed.GetItems()
-	}
-	nextWaiter := len(waiters)
-	for nextWaiter > 0 && waiters[nextWaiter-1].index >= entries[0].Index {
-		nextWaiter--
-	}
 	start := len(l.applyItems)
 	for i := range entries {
-		item := task.ApplyItem{Entry: entries[i]}
-		if nextWaiter < len(waiters) && waiters[nextWaiter].index == item.Entry.Index {
-			item.Request = waiters[nextWaiter].request
-			nextWaiter++
-		}
-		l.applyItems = append(l.applyItems, item)
+		l.applyItems = append(l.applyItems, task.ApplyItem{Entry: entries[i]})
+	}
+	if r.hasCalls {
+		r.calls.AttachRequests(l.applyItems[start:])
 	}
 	r.applier.dispatched += uint64(len(entries))
 	l.output.Applies = append(l.output.Applies, task.ApplyBatch{Group: r.group, Items: l.applyItems[start:]})
@@ -199,7 +181,7 @@ func (l *Loop) handleFailedAssertion(r *replica, cause error) {
 		return
 	}
 	// A snapshot of the conflicting log must not replace this replica's data.
-	l.abandonReceive(r)
+	l.receiver.Abandon(r.id)
 	if pending := r.stored.pending; pending != nil && !pending.discardsLog {
 		l.removeSnapshotFile(r.id, pending.snapshot.File)
 		r.stored.pending = nil
@@ -216,5 +198,5 @@ func (l *Loop) reportHalt(r *replica, message string, cause error) {
 	r.raft.SetApplyFaulty(true)
 	l.addLogRecord(LogRecord{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
 	l.publishView(r, true)
-	l.abortRequests(r, newHaltError(cause))
+	r.calls.AbortRequests(newHaltError(cause))
 }

@@ -16,6 +16,7 @@ import (
 type clusterState struct {
 	summary          HostSummary // the last one in an output
 	stamp            wire.CatalogStamp
+	hasJoined        bool // the host had an incarnation at the end of the previous step
 	nextComparisonAt time.Duration
 	err              error // see SetClusterError
 }
@@ -40,9 +41,7 @@ type StoreRegistry struct {
 }
 
 func (event StoreRegistry) handle(l *Loop) {
-	l.history.state.Registry = event.Data
-	l.history.revision = event.Revision
-	l.history.isRegistryDirty = true
+	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
 }
 

@@ -24,7 +24,7 @@ func (event DeleteGroup) handle(l *Loop) {
 
 // deleteData turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
 func (l *Loop) deleteData(r *replica, call *request.Request) {
-	l.abandonReceive(r)
+	l.receiver.Abandon(r.id)
 	s, files := &r.stored, []uint64{r.raft.GetSnapshot().File}
 	for _, stored := range []*storedSnapshot{s.pending, s.writing} {
 		if stored != nil {
@@ -34,6 +34,7 @@ func (l *Loop) deleteData(r *replica, call *request.Request) {
 	s.pending, s.writing, s.hasNewBase = nil, nil, false
 	s.deletions = append(s.deletions, deletion{request: call, files: files})
 	r.raft.Delete()
-	r.snapshots, r.proposals = snapshots{isQueued: r.snapshots.isQueued}, proposals{}
+	r.snapshots = snapshots{isQueued: r.snapshots.isQueued}
+	r.calls.HandleLogDeleted()
 	l.markDirty(r)
 }

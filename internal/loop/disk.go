@@ -63,23 +63,23 @@ func (l *Loop) queueWrite(r *replica) {
 
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
-	d, h := &l.disk, &l.history
-	isDue := d.waiting.GetLength() > 0 || h.isDirty || h.isRegistryDirty || h.isPeerWriteDue || d.isWriteRequested
+	d := &l.disk
+	isDue := d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested
 	if d.isWriting || !isDue {
 		return
 	}
 	d.isWriteRequested = false
 	d.batch.Reset()
-	// A changed history is stored in one atomic batch with all new replica ids.
+	// A changed identity is stored in one atomic batch with all new replica ids.
 	for _, r := range d.waiting.GetItems() {
-		if d.batch.Len() >= l.config.Limits.BatchBytes && !h.isDirty {
+		if d.batch.Len() >= l.config.Limits.BatchBytes && !l.peers.HasIdentityChange() {
 			break
 		}
 		r.isWriteQueued, d.writing = false, append(d.writing, r)
 		r.encodeWrite(&d.batch)
 	}
 	d.waiting.Drop(len(d.writing))
-	l.encodeHistory(&d.batch)
+	l.peers.EncodeWrite(&d.batch)
 	d.number++
 	d.isWriting, d.startedAt = true, l.environment.Now
 	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
@@ -130,14 +130,14 @@ func (event WriteResult) handle(l *Loop) {
 	}
 	d.isWriting = false
 	l.environment.Space.AvailableBytes -= int64(d.batch.Len() + FrameOverheadBytes) // until the next SpaceReport
-	l.history.handleWritten()
+	l.peers.HandleWritten()
 	for _, r := range d.writing {
 		l.handleWritten(r)
 	}
 	d.writing = d.writing[:0]
 	l.stats.Syncs.Add(1)
 	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-d.startedAt), d.batch.Len())
-	l.stats.SyncLatency.record(l.environment.Now - d.startedAt)
+	l.stats.SyncLatency.Record(l.environment.Now - d.startedAt)
 	if d.err != nil {
 		l.recordFailure()
 		l.setDiskError(nil)

@@ -40,7 +40,7 @@ func (l *Loop) updateDiskFull() {
 
 // getDiskError returns the reason why the disk takes no commands of r, or nil.
 func (l *Loop) getDiskError(r *replica) error {
-	if l.disk.err == nil && l.lacksSpaceFor(r, wire.EntryCommand) {
+	if l.disk.err == nil && r.raft.LacksSpaceFor(wire.EntryCommand) {
 		return request.ErrDiskFull
 	}
 	return l.disk.err
@@ -55,11 +55,6 @@ func (RequestWrite) handle(l *Loop) {
 	if !d.isWriting && !d.isScarce { // the host is quiet, so the buffer of its last burst is not needed
 		d.batch = wal.Batch{}
 	}
-}
-
-// lacksSpaceFor reports whether this host could not store an entry of kind, and so could not see committed.
-func (l *Loop) lacksSpaceFor(r *replica, kind wire.EntryKind) bool {
-	return l.environment.Space.IsFull && r.raft.NeedsAvailableSpace(kind)
 }
 
 // hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot.

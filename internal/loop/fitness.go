@@ -1,6 +1,9 @@
 package loop
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 var (
 	errApplyStuck    = errors.New("the state machine is more than one election timeout behind the commit index")
@@ -47,3 +50,5 @@ func (l *Loop) getFitnessError(r *replica) error {
 	}
 	return nil
 }
+
+func (l *Loop) getRunningTime() time.Duration { return l.monitor.GetRunningTime(l.environment.Now) }

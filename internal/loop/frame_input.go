@@ -3,16 +3,16 @@ package loop
 import (
 	"log/slog"
 
-	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func (l *Loop) handleFrame(frame *Frame) {
-	p := l.getPeer(l.environment.GetLink(frame.Peer))
+	p := l.peers.GetPeer(l.environment.GetLink(frame.Peer))
 	info, messages, err := wire.SplitFrame(frame.Data)
-	if err == nil && l.isForeignIncarnation(info.Incarnation) {
+	if err == nil && l.peers.IsForeignIncarnation(info.Incarnation) {
 		// The connection was made before one side had its incarnation, so the handshake could not refuse it.
 		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer})
 		return
@@ -24,64 +24,45 @@ func (l *Loop) handleFrame(frame *Frame) {
 	if err != nil {
 		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
 	}
-	if p.link.Down {
+	if p.Link.Down {
 		l.handlePeerTermination(p) // the frame left before the process ended, and must not make its leaderships look alive
 	}
 }
 
 // handleFrameInfo updates what the host knows about p from the host-level part of a frame.
-func (l *Loop) handleFrameInfo(p *peer, frame *Frame, info *wire.FrameInfo) {
-	e, link := &l.environment, p.link
-	if info.Boot != p.boot {
-		if p.boot != 0 {
-			l.handlePeerTermination(p)
-		}
-		p.boot, p.sequence, link.HeartbeatSequence, link.Down = info.Boot, 0, 0, false
-		p.health = health.Link{}
+func (l *Loop) handleFrameInfo(p *peer.Peer, frame *Frame, info *wire.FrameInfo) {
+	e, link := &l.environment, p.Link
+	if p.HasRestarted(info.Boot) {
+		l.handlePeerTermination(p)
+	}
+	if p.RecordBoot(info.Boot) {
 		l.publishSuspicion(p)
 	}
-	if e.Now-p.refusedAt >= e.GetHeartbeatInterval()/2 {
-		link.Down = false
-	}
-	if info.Sequence > p.sequence {
-		l.timers.hasWork = l.timers.hasWork || link.Priority != info.Report.Priority
-		p.sequence = info.Sequence
-		p.health.Report = info.Report
-		link.Priority = info.Report.Priority
-		link.Load = info.Report.Load
-		e.SetPeerDiskFull(link, info.DiskFull)
+	if l.peers.RecordTrailer(p, frame.Lane, info) {
+		l.timers.hasWork = true
 	}
 	if info.Heartbeat {
 		l.joinPeerTick()
-		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
-	}
-	if info.Hello {
-		l.requestFrame(p, frame.Lane)
 	}
 	if info.Suspects {
 		l.recordBrokenLink(p)
 		e.Await(link) // only the followers can replace a leader whose entries do not arrive
 	}
-	e.FrameSequence = info.Sequence
 	l.handleTiming(p, frame, info.Timing)
-	p.incarnation = info.Incarnation
-	p.contactAt = e.Now
-	if info.Incarnation == 0 {
-		l.markVerified(p) // it holds no watermarks
-		return
+	if l.peers.DetectRollback(p, info.Echo) {
+		l.replaceIDs(false, link.Host, "a peer has seen data that this disk lacks; replicas rejoin as new members")
 	}
-	l.checkEcho(p, info.Echo)
-	if !l.sharesIncarnation(p) {
+	if !l.peers.SharesIncarnation(p) {
 		return
 	}
 	l.compareStamp(p, info.Catalog)
-	if info.AppVersion != p.state.AppVersion {
+	if info.AppVersion != p.GetAppVersion() {
 		l.endIdleness() // so that housekeeping publishes the new MinAppVersion
 	}
-	l.recordPeerState(p, info)
+	l.peers.RecordPeerState(p, info)
 }
 
-func (l *Loop) handleMessages(p *peer, messages []byte) error {
+func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 	frame := wire.NewDecoder(messages)
 	for frame.Len() > 0 {
 		l.decoder.Reset(wire.DecodeMessage(&frame, &l.envelope))
@@ -90,8 +71,8 @@ func (l *Loop) handleMessages(p *peer, messages []byte) error {
 		}
 		if l.envelope.Kind == wire.KindCatalog {
 			wire.Dispatch(&l.decoder, wire.DecodeCatalogMessage, func(m wire.CatalogMessage) { l.handleCatalogMessage(p, m) })
-		} else if l.sharesIncarnation(p) || l.admitUninitialized(p) {
-			l.handleMessage(p.link)
+		} else if l.peers.SharesIncarnation(p) || l.admitUninitialized(p) {
+			l.handleMessage(p.Link)
 		}
 		if err := l.decoder.Err(); err != nil {
 			return err
@@ -104,23 +85,25 @@ func (l *Loop) handleMessages(p *peer, messages []byte) error {
 func (l *Loop) handleMessage(from *raft.Link) {
 	envelope, body := &l.envelope, &l.decoder
 	r := l.replicas[envelope.Group]
-	if r == nil || r.group == nil || r.raft.IsForeign(envelope) || l.isVerifying() {
+	if r == nil || r.group == nil || r.raft.IsForeign(envelope) || l.peers.IsVerifying() {
 		l.handleUndeliverable(r, from)
 		return
 	}
 	switch envelope.Kind {
 	case wire.KindForward:
-		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) { l.handleForward(r, from, m) })
+		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) {
+			l.calls.HandleForward(&r.raft, from, envelope, m)
+		})
 	case wire.KindForwardRejection:
 		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {
-			l.handleForwardRejection(r, m)
+			r.calls.HandleForwardRejection(m)
 		})
 	case wire.KindChunkRequest:
 		wire.Dispatch(body, wire.DecodeChunkRequest, func(m wire.ChunkRequest) { l.handleChunkRequest(r, from, m) })
 	case wire.KindChunk:
-		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.handleChunk(r, from, m) })
+		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.receiver.HandleChunk(r.id, from, m) })
 	default:
-		l.environment.Space.AwaitsResults = r.hasCalls && r.proposals.attempts.GetLength() > 0
+		l.environment.Space.AwaitsResults = r.hasCalls && r.calls.HasAttempts()
 		if !r.raft.Step(from, envelope, body) {
 			return
 		}
@@ -134,7 +117,9 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	isForeign := r != nil && r.raft.IsForeign(envelope)
 	switch {
 	case envelope.Kind == wire.KindForward:
-		wire.Dispatch(&l.decoder, wire.DecodeForward, func(m wire.Forward) { l.handleForward(nil, from, m) })
+		wire.Dispatch(&l.decoder, wire.DecodeForward, func(m wire.Forward) {
+			l.calls.HandleForward(nil, from, envelope, m)
+		})
 	case envelope.Kind == wire.KindProbe && r == nil:
 		raft.Send(&l.environment, from, wire.LaneControl, &wire.Envelope{Group: envelope.Group}, wire.ProbeResponse{})
 	case envelope.Kind == wire.KindProbe && !isForeign:
@@ -150,11 +135,11 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind == wire.KindVoteRequest && !isForeign && (r == nil || r.group == nil):
 		l.reportUnknownGroup(envelope.Group)
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
-	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.isVerifying():
+	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.peers.IsVerifying():
 		// A creation that never committed has left its first entry here, and the group has since been created again.
 		// A lower term marks the leader of a destroyed predecessor instead, and this log may have acknowledged entries.
 		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 && envelope.Term >= r.raft.GetMembership().Position.Term {
-			l.abortRequests(r, request.ErrSkipped)
+			r.calls.AbortRequests(request.ErrSkipped)
 			r.raft.Stop()
 			l.deleteData(r, &request.Request{})
 			r.raft.Start()

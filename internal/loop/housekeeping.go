@@ -70,17 +70,19 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.observeApplied(r)
 	l.updateFitness(r)
 	l.updateWeight(r)
-	l.resolveAttempts(r)
+	r.calls.ResolveAttempts()
 	l.dispatchApply(r)
-	l.maintainWindow(r)
-	l.expireRequests(r)
-	l.enableRetries(r)
+	r.calls.MaintainWindow()
+	r.calls.ExpireRequests()
+	r.hasCalls = r.calls.CountRequests() > 0
+	r.calls.EnableRetries()
 	r.evictEntries()
 	l.expirePortion(r)
 	l.maintainSnapshots(r)
-	l.maintainReceive(r)
+	l.receiver.Maintain(r.id)
 	l.publishView(r, true)
-	r.shrink()
+	r.raft.Shrink()
+	r.calls.Shrink()
 	r.isIdle = l.hasNothingInProgress(r)
 	if !r.isIdle && !r.raft.IsDormant() {
 		l.markDirty(r)
@@ -91,11 +93,12 @@ func (l *Loop) maintainReplica(r *replica) {
 // dirty, which ends its idleness.
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	last := r.raft.GetLastIndex()
-	if r.isDirty || r.countRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
+	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
 		return false
 	}
 	isHealthy := !r.raft.IsLeadershipIneligible() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
-	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now)
+	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now) &&
+		!l.receiver.IsReceiving(r.id)
 }
 
 // endIdleness makes the next tick run the housekeeping of every replica, which publishes a change of the host's state.
@@ -103,15 +106,4 @@ func (l *Loop) endIdleness() {
 	for _, r := range l.running {
 		r.isIdle = false
 	}
-}
-
-// shrink frees the buffers that the replica has not needed since its previous housekeeping.
-func (r *replica) shrink() {
-	r.raft.Shrink()
-	r.proposals.urgent.Shrink()
-	r.proposals.pending.Shrink()
-	r.proposals.attempts.Shrink()
-	r.proposals.committed.Shrink()
-	r.reads.unconfirmed.Shrink()
-	r.reads.waiters.Shrink()
 }

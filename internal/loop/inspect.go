@@ -13,13 +13,13 @@ func (l *Loop) CountRequests(group *task.Group) int {
 	if l.findRunning(group) == nil {
 		return 0
 	}
-	return l.findRunning(group).countRequests()
+	return l.findRunning(group).calls.CountRequests()
 }
 
 // GetAttemptBytes returns the part of the attempt windows that is in use. It is zero if the loop holds no call.
 func (l *Loop) GetAttemptBytes() (usedBytes int) {
 	for _, r := range l.replicas {
-		usedBytes += r.proposals.window.GetUsedBytes()
+		usedBytes += r.calls.GetWindowBytes()
 	}
 	return usedBytes
 }
@@ -35,5 +35,5 @@ func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 // CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot.
 func (l *Loop) CountBackgroundWork() int {
 	return l.reads.waiting.GetLength() + l.reads.activeCount + l.saves.waiting.GetLength() + len(l.saves.active) +
-		l.receives.waiting.GetLength() + l.receives.usedSlots + l.disk.waiting.GetLength() + len(l.disk.writing)
+		l.receiver.CountWork() + l.disk.waiting.GetLength() + len(l.disk.writing)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,9 +14,9 @@ import (
 func (l *Loop) tickLeadership() {
 	e := &l.environment
 	l.activeLinks = l.activeLinks[:0]
-	for _, p := range l.peers {
+	for _, p := range l.peers.ListPeers() {
 		if l.isActive(p, 3*e.ElectionTimeout) {
-			l.activeLinks = append(l.activeLinks, &p.health)
+			l.activeLinks = append(l.activeLinks, &p.Health)
 		}
 	}
 	var writeAge time.Duration
@@ -29,9 +30,9 @@ func (l *Loop) tickLeadership() {
 }
 
 // isActive reports whether p has shared a group with this host, and has sent a frame, within timeout.
-func (l *Loop) isActive(p *peer, timeout time.Duration) bool {
+func (l *Loop) isActive(p *peer.Peer, timeout time.Duration) bool {
 	now := l.environment.Now
-	return p.link.SharedAt != 0 && p.contactAt != 0 && now-min(p.link.SharedAt, p.contactAt) <= timeout && !p.link.Down
+	return p.Link.SharedAt != 0 && p.GetContactTime() != 0 && now-min(p.Link.SharedAt, p.GetContactTime()) <= timeout && !p.Link.Down
 }
 
 // updatePriority passes a change of the host's priority to its replicas and its peers.
@@ -55,9 +56,9 @@ func (l *Loop) updatePriority() {
 			l.markDirty(r)
 		}
 	}
-	for _, p := range l.peers {
-		if p.link.SharedAt != 0 && !p.link.Down {
-			l.requestFrame(p, wire.LaneControl)
+	for _, p := range l.peers.ListPeers() {
+		if p.Link.SharedAt != 0 && !p.Link.Down {
+			l.peers.RequestFrame(p, wire.LaneControl)
 		}
 	}
 }
@@ -69,9 +70,9 @@ func (l *Loop) rebalance() {
 		return
 	}
 	l.peerLoads = l.peerLoads[:0]
-	for _, p := range l.peers {
-		if l.isActive(p, e.ElectionTimeout/2) && p.link.Priority == wire.PriorityNormal {
-			l.peerLoads = append(l.peerLoads, p.link.Load)
+	for _, p := range l.peers.ListPeers() {
+		if l.isActive(p, e.ElectionTimeout/2) && p.Link.Priority == wire.PriorityNormal {
+			l.peerLoads = append(l.peerLoads, p.Link.Load)
 		}
 	}
 	plan := l.balancer.MakePlan(e.Now, e.ElectionTimeout, e.LeaderCount, e.Load, l.peerLoads)

@@ -3,9 +3,9 @@
 // The package is pure. A driver collects an Input, calls Loop.Step on one goroutine, and carries out the Output. Step
 // does no I/O, runs no user code and never blocks, so the production runtime and the simulator drive the same code.
 //
-// A proposal passes through handleSubmission (submission.go), dispatchProposals and resolveAttempts (proposal.go), and
-// dispatchApply (apply.go). flushReplica (replica.go) calls the last three in that order, the first two through
-// flushWithCalls. window.go limits how many proposals are between dispatchProposals and resolveAttempts.
+// The loop connects packages that are tested without it: raft (one replica's protocol), proposal (its calls), peer
+// (other hosts) and transfer (incoming snapshots). A proposal passes through handleSubmission (submission.go), then
+// proposal.Tracker.Flush and dispatchApply (apply.go), which flushReplica (replica.go) calls in that order.
 //
 // Periodic work has three levels. A tick (timer.go) comes every heartbeat interval, or every third on an idle host
 // (idle.go). A round is the one to three ticks in which every replica sends its heartbeats. Housekeeping
@@ -21,9 +21,12 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/peer"
+	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/transfer"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -64,14 +67,8 @@ func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
 	}
 }
 
-// Frame is an encoded frame from or to Peer.
-type Frame struct {
-	Peer wire.HostID
-	Lane wire.Lane
-	Data []byte
-	// ReceivedAt is the time at which an incoming frame was read. Zero stands for the time of the step.
-	ReceivedAt time.Duration
-}
+// Frame is an encoded frame from or to a peer.
+type Frame = peer.Frame
 
 // Submission is a call on one group.
 type Submission struct {
@@ -121,23 +118,21 @@ type LogRecord struct {
 type Loop struct {
 	config      Config
 	environment raft.Environment
-	boot        wire.BootID
-	// stepCount numbers the steps, and attemptCount the proposal attempts and read requests.
-	stepCount, attemptCount uint64
+	stepCount   uint64
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
 
-	peers        []*peer // by raft.Link.Index
-	history      history
+	peers        *peer.Table
+	calls        proposal.Host
 	cluster      clusterState
 	disk         disk
 	timers       timers
 	reads        readScheduler
 	replays      replayScheduler
 	saves        saveScheduler
-	receives     receiveScheduler
+	receiver     *transfer.Receiver
 	monitor      health.Monitor
 	standing     leadership.Standing
 	balancer     leadership.Balancer
@@ -148,7 +143,6 @@ type Loop struct {
 	applyItems     []task.ApplyItem
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
-	entries     []wire.Entry
 	activeLinks []*health.Link
 	peerLoads   []int
 	envelope    wire.Envelope
@@ -162,14 +156,22 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
 		Random: config.Random, Now: now, TicksPerRound: 1,
 	}
-	l.boot = wire.BootID(l.environment.DrawID())
+	boot := wire.BootID(l.environment.DrawID())
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
 	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
 	l.standing = leadership.Standing{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
 	for i := range stored.Groups {
 		l.addReplica(&stored.Groups[i])
 	}
-	l.recoverHistory(stored)
+	l.recoverIdentity(stored, boot)
+	l.cluster.hasJoined = l.peers.GetIncarnation() != 0
+	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
+	l.calls = proposal.Host{
+		Environment: &l.environment, Boot: boot, Peers: l.peers, Monitor: &l.monitor,
+		CommitLatency:   &l.stats.CommitLatency,
+		PublishView:     func(id wire.GroupID) { l.publishView(l.replicas[id], false) },
+		RequestSnapshot: l.requestSnapshot,
+	}
 	return l
 }
 

@@ -3,7 +3,9 @@ package loop
 import (
 	"bytes"
 	"cmp"
+	"log/slog"
 
+	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -104,8 +106,12 @@ func (l *Loop) summarizeReplica(r *replica) {
 // summarizeHost outputs the summary of the host if it has changed.
 func (l *Loop) summarizeHost() {
 	summary := HostSummary{
-		Incarnation: l.getIncarnation(), IsVerified: !l.isVerifying(),
-		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.history.durableRevision,
+		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
+		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
+	}
+	if summary.Incarnation != 0 && !l.cluster.hasJoined {
+		l.cluster.hasJoined = true
+		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "this host has joined its cluster"})
 	}
 	if summary != l.cluster.summary {
 		l.cluster.summary = summary
@@ -113,19 +119,19 @@ func (l *Loop) summarizeHost() {
 	}
 }
 
-func (l *Loop) handleCatalogMessage(p *peer, m wire.CatalogMessage) {
+func (l *Loop) handleCatalogMessage(p *peer.Peer, m wire.CatalogMessage) {
 	if m.IsConfirmed {
-		l.considerIncarnation(p)
+		l.peers.ConsiderIncarnation(p)
 	}
-	message := CatalogMessage{Peer: p.link.Host, Incarnation: p.incarnation, Data: bytes.Clone(m.Data)}
+	message := CatalogMessage{Peer: p.Link.Host, Incarnation: p.GetIncarnation(), Data: bytes.Clone(m.Data)}
 	l.output.Observations.Messages = append(l.output.Observations.Messages, message)
 }
 
 // compareStamp reports a peer that knows more of the catalog, at most twice in an election timeout.
-func (l *Loop) compareStamp(p *peer, stamp wire.CatalogStamp) {
+func (l *Loop) compareStamp(p *peer.Peer, stamp wire.CatalogStamp) {
 	c, e := &l.cluster, &l.environment
 	if stamp.IsNewerThan(c.stamp) && e.Now >= c.nextComparisonAt {
 		c.nextComparisonAt = e.Now + e.ElectionTimeout/2
-		l.output.Observations.NewerPeer = p.link.Host
+		l.output.Observations.NewerPeer = p.Link.Host
 	}
 }

@@ -94,8 +94,8 @@ func (r *replica) evictEntries() {
 	index := r.raft.GetApplied()
 	if r.raft.ExceedsEvictionThreshold() && r.canEvictUnapplied() {
 		index = r.raft.GetCommit()
-		if r.proposals.attempts.GetLength() > 0 {
-			index = r.proposals.examined // resolveAttempts has yet to see the later entries
+		if r.calls.HasAttempts() {
+			index = r.calls.GetExaminedIndex() // ResolveAttempts has yet to see the later entries
 		}
 	}
 	r.raft.Evict(index)

@@ -1,9 +1,8 @@
 package loop
 
 import (
-	"github.com/lorimer-scheduling/termraft/internal/admission"
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -22,7 +21,7 @@ type replica struct {
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
 	isIdle bool
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
-	// leaves proposals, reads and operations alone, which saves most followers their cache misses.
+	// leaves calls alone, which saves most followers their cache misses.
 	hasCalls bool
 	// published and publishedCommit are the values that were last stored in group.
 	published       urgentState
@@ -31,10 +30,8 @@ type replica struct {
 	applier         applier
 
 	raft        raft.Replica
-	proposals   proposals
+	calls       proposal.Tracker
 	meter       leadership.Meter
-	reads       reads
-	operations  fifo.Queue[operation]
 	snapshots   snapshots
 	portion     replayPortion
 	summary     ReplicaSummary // the last one in an output
@@ -73,7 +70,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.applier = applier{}
 	r.portion = replayPortion{}
 	r.creationErr = nil
-	r.proposals.window = admission.Window{}
+	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
 	l.updateWeight(r)
 	group.RunningIndex, l.running = len(l.running), append(l.running, r)
@@ -88,12 +85,11 @@ func (event StartGroup) handle(l *Loop) {
 // that it has started are ignored.
 func (l *Loop) stopReplica(r *replica) {
 	r.raft.Stop()
-	l.abortRequests(r, request.ErrClosed)
-	l.abandonReceive(r)
+	r.calls.Stop()
+	l.receiver.Abandon(r.id)
 	l.setPortionSize(r, 0)
 	r.snapshots.isSaving, r.snapshots.isRequested = false, false
 	group := r.group
-	group.Quota.SetLimit(0)
 	last := l.running[len(l.running)-1]
 	l.running[group.RunningIndex], last.group.RunningIndex = last, group.RunningIndex
 	l.running = l.running[:len(l.running)-1]
@@ -108,14 +104,6 @@ func (l *Loop) stopReplica(r *replica) {
 	l.markDirty(r)
 }
 
-// getLeaderTerm returns the term that the replica leads, or zero.
-func (r *replica) getLeaderTerm() uint64 {
-	if r.raft.IsLeader() {
-		return r.raft.GetTerm()
-	}
-	return 0
-}
-
 // flushReplica turns everything that the step has done to r into work.
 func (l *Loop) flushReplica(r *replica) {
 	if r.group == nil {
@@ -124,11 +112,11 @@ func (l *Loop) flushReplica(r *replica) {
 		l.summarizeReplica(r)
 		return
 	}
-	if r.applier.isAwaited || r.hasCalls && r.proposals.committed.GetLength() > 0 {
+	if r.applier.isAwaited || r.hasCalls && r.calls.HasCommitted() {
 		l.observeApplied(r)
 	}
 	if r.hasCalls {
-		l.flushWithCalls(r)
+		r.calls.Flush(r.applier.isRestoreRequired)
 	} else {
 		r.raft.Flush()
 	}
@@ -144,28 +132,6 @@ func (l *Loop) flushReplica(r *replica) {
 	l.queueWrite(r)
 	l.watchTimers(r)
 	l.publishView(r, r.raft.GetLastIndex() == 0) // the creation of a group waits for its replicas' ids
-}
-
-// flushWithCalls passes r's waiting calls to the protocol, flushes it, and gives them its results.
-func (l *Loop) flushWithCalls(r *replica) {
-	l.dispatchProposals(r)
-	l.dispatchReads(r)
-	l.advanceOperations(r)
-	r.raft.Flush()
-	l.resolveAttempts(r)
-	hasUnsentReads := r.reads.unconfirmed.GetLength() > 0 && r.reads.term != r.raft.GetTerm()
-	if r.proposals.hasPending() || hasUnsentReads {
-		// The flush may have won an election, or proved that an attempt can be repeated.
-		l.dispatchProposals(r)
-		l.dispatchReads(r)
-		r.raft.Flush()
-		l.resolveAttempts(r)
-	}
-	l.confirmReads(r)
-	l.advanceOperations(r) // the flush may have committed a membership
-	if r.raft.IsRemoved() {
-		l.abortAfterRemoval(r)
-	}
 }
 
 // collectRequestedWork takes over what the protocol needs from the disk or from a peer.

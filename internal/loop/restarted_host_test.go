@@ -62,11 +62,3 @@ func (h *restartedHost) runStep(peer *restartedHost, readErr error) (readCount i
 	}
 	return readCount
 }
-
-// runHosts runs the given number of steps on each of two connected hosts.
-func runHosts(first, second *restartedHost, milliseconds int) {
-	for range milliseconds {
-		first.runStep(second, nil)
-		second.runStep(first, nil)
-	}
-}

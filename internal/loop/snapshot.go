@@ -29,12 +29,11 @@ type snapshots struct {
 	compactAt    time.Duration
 	// servedAt is the last time that a peer fetched a chunk.
 	servedAt time.Duration
-	receive  *receive
 }
 
-// hasWork reports whether a compaction, a transfer, a snapshot or a retry is outstanding at the time now.
+// hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
-	return s.compactIndex != 0 || s.receive != nil || s.isRequested || s.isDamaged || now < s.retryAt
+	return s.compactIndex != 0 || s.isRequested || s.isDamaged || now < s.retryAt
 }
 
 type saveScheduler struct {
@@ -129,7 +128,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 		if r != nil {
 			l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
-			r.failSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index, work.Err))
+			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index, work.Err))
 		}
 	case r == nil || !r.canStoreSnapshot(&work.Snapshot):
 		l.removeSnapshotFile(work.Group.ID, work.Snapshot.File)
@@ -163,5 +162,13 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 		r.snapshots.isDamaged = false
 		r.raft.SetRepairIndex(0)
 		l.compact(r, stored.snapshot.Position.Index)
+	}
+}
+
+// requestSnapshot makes a snapshot of group due, unless one is being saved or stored.
+func (l *Loop) requestSnapshot(group wire.GroupID) {
+	if r := l.replicas[group]; !r.snapshots.isSaving && !r.stored.hasSnapshot() {
+		r.snapshots.isRequested = true
+		l.scheduleSnapshot(r)
 	}
 }

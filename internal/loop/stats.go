@@ -1,9 +1,9 @@
 package loop
 
 import (
-	"math/bits"
 	"sync/atomic"
-	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/health"
 )
 
 // Stats holds the host's counters and gauges. Any goroutine may read them.
@@ -12,7 +12,7 @@ type Stats struct {
 	// BusyNanoseconds is the time spent in steps. The driver adds to it.
 	BusyNanoseconds atomic.Uint64
 	// CommitLatency runs from a call on this host to its commit, and SyncLatency from the start of a write to its end.
-	CommitLatency, SyncLatency Histogram
+	CommitLatency, SyncLatency health.Histogram
 	// MemoryBytes is the size of the entries in memory, and InflightBytes that of the unacknowledged appends.
 	Leaders, MemoryBytes, InflightBytes atomic.Int64
 	// Handovers counts, on a draining host, the leaderships that another replica could take over.
@@ -23,22 +23,6 @@ type Stats struct {
 	// These come from the latest SpaceReport. IsDiskFull says that the host refuses commands.
 	DiskCapacityBytes, DiskAvailableBytes atomic.Int64
 	IsDiskFull                            atomic.Bool
-}
-
-// HistogramBucketCount is the number of buckets in a Histogram.
-const HistogramBucketCount = 25
-
-// Histogram counts durations. Bucket i holds those below 2^i microseconds that no lower bucket holds, and the last
-// bucket also holds all longer ones.
-type Histogram struct {
-	Buckets        [HistogramBucketCount]atomic.Uint64
-	SumNanoseconds atomic.Uint64
-}
-
-func (h *Histogram) record(duration time.Duration) {
-	duration = max(duration, 0)
-	h.Buckets[min(bits.Len64(uint64(duration/time.Microsecond)), HistogramBucketCount-1)].Add(1)
-	h.SumNanoseconds.Add(uint64(duration))
 }
 
 // GetStats returns the host's statistics.

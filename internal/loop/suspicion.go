@@ -3,6 +3,7 @@ package loop
 import (
 	"cmp"
 
+	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -11,31 +12,30 @@ import (
 func (l *Loop) checkLinks() {
 	e := &l.environment
 	l.timers.linkCheckAt = raft.Never
-	for _, p := range l.peers {
-		if p.link.Down || p.link.Suspected && e.Now-p.link.SharedAt > e.ElectionTimeout {
-			p.health.EndProbes()
+	for _, p := range l.peers.ListPeers() {
+		if p.Link.Down || p.Link.Suspected && e.Now-p.Link.SharedAt > e.ElectionTimeout {
+			p.Health.EndProbes()
 			l.publishSuspicion(p)
 			continue
 		}
-		if l.monitor.Check(&p.health, e.Now) {
-			p.isHelloDue[wire.LaneData] = true
-			l.requestFrame(p, wire.LaneData)
+		if l.monitor.Check(&p.Health, e.Now) {
+			l.peers.RequestHello(p, wire.LaneData)
 		}
 		l.publishSuspicion(p)
-		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.health, e.Now))
+		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, e.Now))
 	}
 }
 
 // recordBrokenLink notes that this host suspects p, or p this host. If most of its links have recently been broken, the
 // host itself has been paused or cut off.
-func (l *Loop) recordBrokenLink(p *peer) {
+func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	e := &l.environment
-	p.brokenAt = e.Now
+	p.BrokenAt = e.Now
 	peerCount, brokenCount := 0, 0
-	for _, other := range l.peers {
-		if l.isShared(other.link) {
+	for _, other := range l.peers.ListPeers() {
+		if l.isShared(other.Link) {
 			peerCount++
-			if other.link.Suspected || other.brokenAt != 0 && e.Now-other.brokenAt < e.ElectionTimeout/2 {
+			if other.Link.Suspected || other.BrokenAt != 0 && e.Now-other.BrokenAt < e.ElectionTimeout/2 {
 				brokenCount++
 			}
 		}
@@ -51,19 +51,19 @@ func (l *Loop) recordFailure() {
 }
 
 // handleTiming measures the link to p by one of its frames.
-func (l *Loop) handleTiming(p *peer, frame *Frame, timing wire.Timing) {
+func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 	now := l.environment.Now
-	if p.health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing) && frame.Lane == wire.LaneData {
-		l.monitor.RecordAnswer(&p.health, now)
-		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.health, now))
+	if p.Health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing) && frame.Lane == wire.LaneData {
+		l.monitor.RecordAnswer(&p.Health, now)
+		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, now))
 		l.publishSuspicion(p)
 	}
 }
 
 // publishSuspicion tells the replicas, the peer and the transport if the suspicion of p has begun or ended.
-func (l *Loop) publishSuspicion(p *peer) {
-	link := p.link
-	if link.Suspected == p.health.IsSuspected() {
+func (l *Loop) publishSuspicion(p *peer.Peer) {
+	link := p.Link
+	if link.Suspected == p.Health.IsSuspected() {
 		return
 	}
 	link.Suspected = !link.Suspected
@@ -71,7 +71,7 @@ func (l *Loop) publishSuspicion(p *peer) {
 	l.recordBrokenLink(p)
 	if link.Suspected {
 		l.stats.Suspicions.Add(1)
-		l.requestFrame(p, wire.LaneControl)
+		l.peers.RequestFrame(p, wire.LaneControl)
 	}
 	for _, r := range l.running {
 		if r.raft.HandleSuspicion(link) {

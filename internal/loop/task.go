@@ -54,7 +54,7 @@ func (l *Loop) startTasks() {
 	}
 	l.startReplays()
 	l.startSaves()
-	l.startReceives()
+	l.receiver.StartQueued()
 }
 
 func (l *Loop) admitRead(work task.Task) bool {

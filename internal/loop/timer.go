@@ -39,7 +39,7 @@ func (l *Loop) GetDeadline() time.Duration {
 	if l.housekeeping.waiting.GetLength() > 0 {
 		return l.environment.Now
 	}
-	if l.isVerifying() {
+	if l.peers.IsVerifying() {
 		return t.tickAt
 	}
 	return min(t.tickAt, t.electionAt, t.noticeAt, t.linkCheckAt)
@@ -54,7 +54,7 @@ func (l *Loop) runTimers() {
 	if now >= t.linkCheckAt {
 		l.checkLinks()
 	}
-	if now >= t.electionAt && !l.isVerifying() {
+	if now >= t.electionAt && !l.peers.IsVerifying() {
 		l.runElectionTimers()
 	}
 	if now >= t.noticeAt {
@@ -155,7 +155,7 @@ func (l *Loop) tick() {
 	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
 	l.tickDisk()
 	l.tickLeadership()
-	l.tickHistory()
+	l.peers.Tick()
 	t.intervalCount, t.hasWork = l.selectTickIntervals(), false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.dropStaleReads()

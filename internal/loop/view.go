@@ -79,7 +79,7 @@ func (r *replica) publishProgress() {
 func (l *Loop) computeMinAppVersion(r *replica) uint64 {
 	version := l.config.AppVersion
 	for _, link := range r.raft.GetLinks() {
-		version = min(version, l.getPeer(link).state.AppVersion)
+		version = min(version, l.peers.GetPeer(link).GetAppVersion())
 	}
 	return version
 }

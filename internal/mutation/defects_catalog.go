@@ -21,19 +21,19 @@ var catalogDefects = []defect{
 	{"init ignores a lost majority", "catalog/initialization.go", "!retainsMajority(earlier, members[1:])", "false"},
 
 	// Incarnations.
-	{"incarnation binds before its commit", "loop/incarnation.go", "catalog.GetCommit() > 0", "true"},
+	{"incarnation binds before its commit", "loop/identity.go", "catalog.GetCommit() > 0", "true"},
 	{
-		"incarnation binds from any lineage", "loop/incarnation.go",
-		" && envelope.Lineage == r.raft.GetMembership().Lineage", "",
+		"incarnation binds from any lineage", "peer/incarnation.go",
+		" && envelope.Lineage == lineage", "",
 	},
-	{"incarnation binds from a candidate", "loop/incarnation.go", "envelope.Kind == wire.KindHeartbeat", "true"},
+	{"incarnation binds from a candidate", "peer/incarnation.go", "envelope.Kind == wire.KindHeartbeat", "true"},
 	{"incarnation binds from any agent", "loop/observation.go", "if m.IsConfirmed {", "if true {"},
-	{"incarnation binds despite a dissenting peer", "loop/incarnation.go", "if isRunning &&", "if false && isRunning &&"},
+	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "if isRunning &&", "if false && isRunning &&"},
 	{"handshake ignores the incarnation", "catalog/registry_greeting.go", "g.Incarnation != r.incarnation", "false"},
-	{"frame of another incarnation is read", "loop/frame_input.go", "l.isForeignIncarnation(info.Incarnation)", "false"},
+	{"frame of another incarnation is read", "loop/frame_input.go", "l.peers.IsForeignIncarnation(info.Incarnation)", "false"},
 	{
-		"uninitialized host keeps its ids", "loop/history.go",
-		"h.state.Incarnation == 0 && r.id != wire.CatalogGroup", "false",
+		"uninitialized host keeps its ids", "loop/identity.go",
+		"stored.State.Incarnation == 0 && r.id != wire.CatalogGroup", "false",
 	},
 
 	// Creation and destruction.

@@ -114,3 +114,8 @@ func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 	isNeeded := m.RefusesCommands || e.Space.AwaitsResults
 	return e.requireSpace(size) || isNeeded && e.hasSpaceFor(int64(size)-e.Space.OverdraftBytes)
 }
+
+// LacksSpaceFor reports whether this host could not store an entry of kind, and so could not see it committed.
+func (r *Replica) LacksSpaceFor(kind wire.EntryKind) bool {
+	return r.environment.Space.IsFull && r.NeedsAvailableSpace(kind)
+}

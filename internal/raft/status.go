@@ -152,3 +152,11 @@ func (r *Replica) GetLeaderlessReason() LeaderlessReason {
 
 // RecordForeignLeader notes that another lineage has a leader, unless this one has too.
 func (r *Replica) RecordForeignLeader() { r.timer.foundForeignLeader = r.GetLeader() == 0 }
+
+// GetLeaderTerm returns the term that the replica leads, or zero.
+func (r *Replica) GetLeaderTerm() uint64 {
+	if r.IsLeader() {
+		return r.GetTerm()
+	}
+	return 0
+}

@@ -1,4 +1,4 @@
-package loop
+package proposal
 
 import (
 	"cmp"
@@ -22,45 +22,46 @@ type operation struct {
 	requestedTerm uint64
 }
 
-func (l *Loop) addOperation(r *replica, call *request.Request) {
-	voters := r.raft.GetMembership().Voters
+func (t *Tracker) addOperation(call *request.Request) {
+	voters := t.raft.GetMembership().Voters
 	isTarget := func(voter wire.Member) bool { return voter.Host == wire.HostID(call.Argument) }
-	isOtherVoter := func(voter wire.Member) bool { return voter.Host != l.config.Host }
+	isOtherVoter := func(voter wire.Member) bool { return voter.Host != t.host.Environment.Host }
 	switch {
 	case call.Kind == request.KindStepDown && !slices.ContainsFunc(voters, isOtherVoter):
-		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, r.id))
+		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, t.id))
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
-		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, r.id))
+		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, t.id))
 	case call.Kind == request.KindSnapshot || call.BeginAttempt():
-		r.supersedeTransfers(call)
-		index := min(r.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
-		r.operations.Push(operation{request: call, index: index, lastSequence: l.attemptCount})
+		t.supersedeTransfers(call)
+		index := min(t.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
+		t.operations.Push(operation{request: call, index: index, lastSequence: t.host.attemptCount})
 	}
 }
 
 // supersedeTransfers ends the earlier transfers to another host than that of call, whose retries would undo it.
-func (r *replica) supersedeTransfers(call *request.Request) {
-	for _, earlier := range r.operations.GetItems() {
-		if call.Kind == request.KindTransfer && earlier.request.Kind == call.Kind && earlier.request.Argument != call.Argument {
+func (t *Tracker) supersedeTransfers(call *request.Request) {
+	for _, earlier := range t.operations.GetItems() {
+		if call.Kind == request.KindTransfer && earlier.request.Kind == call.Kind &&
+			earlier.request.Argument != call.Argument {
 			earlier.request.Abort(fmt.Errorf("a later call transfers the leadership to host %d", call.Argument))
 		}
 	}
 }
 
-func (l *Loop) advanceOperations(r *replica) {
-	if r.operations.GetLength() > 0 {
-		r.operations.Filter(func(o *operation) bool { return !o.request.IsDone() && l.advanceOperation(r, o) })
+func (t *Tracker) advanceOperations() {
+	if t.operations.GetLength() > 0 {
+		t.operations.Filter(func(o *operation) bool { return !o.request.IsDone() && t.advanceOperation(o) })
 	}
 }
 
 // advanceOperation reports whether o has yet to finish.
-func (l *Loop) advanceOperation(r *replica, o *operation) bool {
-	call, term, leader := o.request, r.raft.GetTerm(), r.raft.GetLeader()
+func (t *Tracker) advanceOperation(o *operation) bool {
+	call, term, leader := o.request, t.raft.GetTerm(), t.raft.GetLeader()
 	var position wire.Position
 	switch call.Kind {
 	case request.KindStepDown:
-		if r.getLeaderTerm() == call.Fence {
-			r.raft.StepDown()
+		if t.raft.GetLeaderTerm() == call.Fence {
+			t.raft.StepDown()
 		}
 		if term == call.Fence || leader == 0 {
 			return true
@@ -69,46 +70,43 @@ func (l *Loop) advanceOperation(r *replica, o *operation) bool {
 		target := wire.HostID(call.Argument)
 		if leader != 0 && o.requestedTerm != term {
 			o.requestedTerm = term
-			r.raft.RequestTransfer(target)
+			t.raft.RequestTransfer(target)
 		}
 		if leader != target {
 			return true
 		}
 	case request.KindCheckRedundancy:
-		if passed := r.raft.GetConfirmedRedundancy(); passed.Boot != l.boot || passed.Sequence <= o.lastSequence {
+		if passed := t.raft.GetConfirmedRedundancy(); passed.Boot != t.host.Boot || passed.Sequence <= o.lastSequence {
 			if leader != 0 && o.requestedTerm != term {
 				o.requestedTerm = term
-				r.raft.RequestRedundancyCheck(l.newAttemptID())
+				t.raft.RequestRedundancyCheck(t.newAttemptID())
 			}
 			return true
 		}
 	case request.KindWaitChange:
-		if !r.raft.HasFinishedChange(call.Argument) {
+		if !t.raft.HasFinishedChange(call.Argument) {
 			// The call has used part of its time as a proposal, and may have just missed a housekeeping.
-			if call.StartedAt <= l.getExpiryCutoff() {
+			if call.StartedAt <= t.getExpiryCutoff() {
 				call.Abort(request.ErrTimeout)
 			}
 			return !call.IsDone()
 		}
 	default:
-		position = r.raft.GetSnapshot().Position
+		position = t.raft.GetSnapshot().Position
 		if position.Index < o.index {
-			if s := &r.snapshots; !s.isSaving && !r.stored.hasSnapshot() {
-				s.isRequested = true
-				l.scheduleSnapshot(r)
-			}
+			t.host.RequestSnapshot(t.id)
 			return true
 		}
 	}
 	// Publish first, so that the caller finds the new leader or membership in the status.
-	l.publishView(r, false)
+	t.host.PublishView(t.id)
 	call.Complete(position, nil, nil)
 	return false
 }
 
-// failSnapshotOperations ends the explicit snapshot calls with cause.
-func (r *replica) failSnapshotOperations(cause error) {
-	for _, o := range r.operations.GetItems() {
+// FailSnapshotOperations ends the explicit snapshot calls with cause.
+func (t *Tracker) FailSnapshotOperations(cause error) {
+	for _, o := range t.operations.GetItems() {
 		if o.request.Kind == request.KindSnapshot {
 			o.request.Abort(cause)
 		}

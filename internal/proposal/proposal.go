@@ -1,6 +1,7 @@
-package loop
+package proposal
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -60,20 +61,20 @@ type indexWaiter struct {
 
 // dispatchProposals appends or forwards the pending proposals, as far as the window allows. Without a usable leader,
 // those that are not fenced keep waiting.
-func (l *Loop) dispatchProposals(r *replica) {
-	p := &r.proposals
+func (t *Tracker) dispatchProposals() {
+	p := &t.proposals
 	switch {
 	case !p.hasPending():
-	case r.raft.IsLeader():
+	case t.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
-		if r.raft.CheckAdmission(r.raft.GetTerm(), 0) != wire.RejectionRetry {
-			l.filterWithinWindow(r, func(item *pendingProposal) bool { return l.appendProposal(r, item.request) })
+		if t.raft.CheckAdmission(t.raft.GetTerm(), 0) != wire.RejectionRetry {
+			t.filterWithinWindow(func(item *pendingProposal) bool { return t.appendProposal(item.request) })
 		}
-	case r.raft.CanForward():
-		l.forwardProposals(r)
+	case t.raft.CanForward():
+		t.forwardProposals()
 	}
-	if p.urgent.GetLength() > 0 && !r.raft.IsLeader() {
-		p.urgent.Filter(func(item *pendingProposal) bool { return r.enforceFence(item.request) })
+	if p.urgent.GetLength() > 0 && !t.raft.IsLeader() {
+		p.urgent.Filter(func(item *pendingProposal) bool { return t.EnforceFence(item.request) })
 	}
 }
 
@@ -86,10 +87,10 @@ func (p *proposals) filterWaiting(keep func(*request.Request) bool) {
 	p.pending.Filter(keepItem)
 }
 
-// enforceFence ends call if it is fenced to a term that r does not lead now, and reports whether it may proceed. It
+// EnforceFence ends call if it is fenced to a term that the replica does not lead now, and reports whether it may proceed. It
 // precedes every append and every forwarding of a call, so P3 depends on no state but the protocol's.
-func (r *replica) enforceFence(call *request.Request) bool {
-	if call.Fence != 0 && call.Fence != r.getLeaderTerm() {
+func (t *Tracker) EnforceFence(call *request.Request) bool {
+	if call.Fence != 0 && call.Fence != t.raft.GetLeaderTerm() {
 		call.Abort(request.ErrTermEnded)
 		return false
 	}
@@ -97,28 +98,28 @@ func (r *replica) enforceFence(call *request.Request) bool {
 }
 
 // appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
-func (l *Loop) appendProposal(r *replica, call *request.Request) bool {
-	if !r.enforceFence(call) {
+func (t *Tracker) appendProposal(call *request.Request) bool {
+	if !t.EnforceFence(call) {
 		return false
 	}
 	batch, size := call.ListBatch(), 0
 	for _, member := range batch {
 		size += len(member.Data) + wire.EntryOverheadBytes
 	}
-	term := r.raft.GetTerm()
-	reason := r.raft.CheckAdmission(term, size)
+	term := t.raft.GetTerm()
+	reason := t.raft.CheckAdmission(term, size)
 	if reason == wire.RejectionNone {
-		reason = r.raft.CheckSpace(call.EntryKind, size)
+		reason = t.raft.CheckSpace(call.EntryKind, size)
 	}
 	// Every check precedes BeginAttempt, after which a timeout or a cancellation must report Unknown.
 	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
-		reason = r.raft.CheckChange(call.Data) // a membership change is never in a batch
+		reason = t.raft.CheckChange(call.Data) // a membership change is never in a batch
 	}
 	if reason == wire.RejectionNone && call.BeginAttempt() {
 		for _, member := range batch {
-			entry := l.newEntry(member)
-			r.raft.Propose(&entry, nil)
-			l.addAttempt(r, member, entry.Origin.Sequence, term)
+			entry := t.newEntry(member)
+			t.raft.Propose(&entry, nil)
+			t.addAttempt(member, entry.Origin.Sequence, term)
 		}
 	}
 	return handleRejection(call, reason)
@@ -140,34 +141,35 @@ func handleRejection(call *request.Request, reason wire.RejectionReason) bool {
 	return false
 }
 
-func (l *Loop) newAttemptID() wire.AttemptID {
-	l.attemptCount++
-	return wire.AttemptID{Boot: l.boot, Sequence: l.attemptCount}
+func (t *Tracker) newAttemptID() wire.AttemptID {
+	t.host.attemptCount++
+	return wire.AttemptID{Boot: t.host.Boot, Sequence: t.host.attemptCount}
 }
 
-func (l *Loop) newEntry(call *request.Request) wire.Entry {
-	return wire.Entry{Origin: l.newAttemptID(), Kind: call.EntryKind, Data: call.Data}
+func (t *Tracker) newEntry(call *request.Request) wire.Entry {
+	return wire.Entry{Origin: t.newAttemptID(), Kind: call.EntryKind, Data: call.Data}
 }
 
 // forwardProposals sends the pending proposals to the leader. It ends those that are fenced.
-func (l *Loop) forwardProposals(r *replica) {
-	term, size := r.raft.GetTerm(), 0
+func (t *Tracker) forwardProposals() {
+	term, size := t.raft.GetTerm(), 0
 	sendEntries := func() {
-		if len(l.entries) > 0 {
-			raft.SendToLeader(&r.raft, wire.LaneData, wire.Forward{Entries: l.entries})
-			l.entries, size = Reuse(l.entries), 0
+		if len(t.host.entries) > 0 {
+			raft.SendToLeader(t.raft, wire.LaneData, wire.Forward{Entries: t.host.entries})
+			t.host.entries = slices.Delete(t.host.entries, 0, len(t.host.entries))
+			size = 0
 		}
 	}
-	l.filterWithinWindow(r, func(item *pendingProposal) bool {
+	t.filterWithinWindow(func(item *pendingProposal) bool {
 		if item.rejectedTerm == term {
 			return true
 		}
-		if r.enforceFence(item.request) && item.request.BeginAttempt() {
-			entry := l.newEntry(item.request)
-			l.entries = append(l.entries, entry)
-			l.addAttempt(r, item.request, entry.Origin.Sequence, term)
+		if t.EnforceFence(item.request) && item.request.BeginAttempt() {
+			entry := t.newEntry(item.request)
+			t.host.entries = append(t.host.entries, entry)
+			t.addAttempt(item.request, entry.Origin.Sequence, term)
 			size += entry.Size()
-			if size >= l.config.Limits.AppendBytes {
+			if size >= t.host.Environment.Limits.AppendBytes {
 				sendEntries()
 			}
 		}
@@ -176,42 +178,43 @@ func (l *Loop) forwardProposals(r *replica) {
 	sendEntries()
 }
 
-// handleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
-func (l *Loop) handleForward(r *replica, from *raft.Link, m wire.Forward) {
+// HandleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
+func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.Envelope, m wire.Forward) {
 	wire.CloneData(m.Entries)
 	for i := range m.Entries {
 		entry, reason := &m.Entries[i], wire.RejectionRetry
 		if r != nil {
-			reason = r.raft.CheckAdmission(l.envelope.Term, entry.Size())
+			reason = r.CheckAdmission(envelope.Term, entry.Size())
 			if reason == wire.RejectionNone {
-				reason = r.raft.CheckSpace(entry.Kind, entry.Size())
+				reason = r.CheckSpace(entry.Kind, entry.Size())
 			}
 			if reason == wire.RejectionNone {
-				reason = r.raft.Propose(entry, from)
+				reason = r.Propose(entry, from)
 			}
 		}
 		if reason != wire.RejectionNone {
 			rejection := wire.ForwardRejection{Attempt: entry.Origin, Reason: reason}
-			raft.Send(&l.environment, from, wire.LaneData, &wire.Envelope{Group: l.envelope.Group}, rejection)
+			raft.Send(h.Environment, from, wire.LaneData, &wire.Envelope{Group: envelope.Group}, rejection)
 		}
 	}
 }
 
-func (l *Loop) handleForwardRejection(r *replica, m wire.ForwardRejection) {
-	if a := l.findAttempt(r, m.Attempt); a != nil {
-		call := l.releaseAttempt(r, a)
+// HandleForwardRejection ends the call of the rejected attempt, or makes it pending again.
+func (t *Tracker) HandleForwardRejection(m wire.ForwardRejection) {
+	if a := t.findAttempt(m.Attempt); a != nil {
+		call := t.releaseAttempt(a)
 		call.RejectAttempt()
 		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
-			r.proposals.urgent.Push(pendingProposal{request: call, rejectedTerm: a.term})
+			t.proposals.urgent.Push(pendingProposal{request: call, rejectedTerm: a.term})
 		}
 	}
 }
 
 // findAttempt returns the unresolved attempt with id, or nil.
-func (l *Loop) findAttempt(r *replica, id wire.AttemptID) *attempt {
-	attempts := r.proposals.attempts.GetItems()
-	if id.Boot != l.boot || len(attempts) == 0 {
+func (t *Tracker) findAttempt(id wire.AttemptID) *attempt {
+	attempts := t.proposals.attempts.GetItems()
+	if id.Boot != t.host.Boot || len(attempts) == 0 {
 		return nil
 	}
 	i := 0
@@ -224,34 +227,34 @@ func (l *Loop) findAttempt(r *replica, id wire.AttemptID) *attempt {
 	return &attempts[i]
 }
 
-// resolveAttempts gives this host's attempts the results that the newly committed entries prove.
-func (l *Loop) resolveAttempts(r *replica) {
-	p, commit := &r.proposals, r.raft.GetCommit()
+// ResolveAttempts gives this host's attempts the results that the newly committed entries prove.
+func (t *Tracker) ResolveAttempts() {
+	p, commit := &t.proposals, t.raft.GetCommit()
 	first := p.examined + 1
 	p.examined = commit
 	if p.attempts.GetLength() == 0 || first > commit {
 		return
 	}
-	commitTerm := r.raft.GetCommitTerm()
-	if firstInMemory := r.raft.GetFirstInMemory(); first < firstInMemory {
+	commitTerm := t.raft.GetCommitTerm()
+	if firstInMemory := t.raft.GetFirstInMemory(); first < firstInMemory {
 		first = firstInMemory
-		p.markSkipped(r.raft.GetTermAt(min(firstInMemory-1, commit)))
+		p.markSkipped(t.raft.GetTermAt(min(firstInMemory-1, commit)))
 	}
 	var lastSequence uint64
-	entries := r.raft.GetEntries(first)
+	entries := t.raft.GetEntries(first)
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
-		a := l.findAttempt(r, entries[i].Origin)
+		a := t.findAttempt(entries[i].Origin)
 		if a == nil {
 			continue
 		}
 		a.request.MarkCommitted(entries[i].Position())
-		if r.id != wire.CatalogGroup {
-			l.stats.CommitLatency.record(l.environment.Now - a.request.StartedAt)
+		if t.id != wire.CatalogGroup {
+			t.host.CommitLatency.Record(t.host.Environment.Now - a.request.StartedAt)
 		}
 		lastSequence = a.sequence
 		p.committed.Push(committedProposal{
 			indexWaiter: indexWaiter{request: a.request, index: entries[i].Index}, dispatch: a.dispatch,
-			committedAt: l.environment.Now,
+			committedAt: t.host.Environment.Now,
 		})
 		a.request = nil
 		if a == &p.attempts.GetItems()[0] {
@@ -259,7 +262,7 @@ func (l *Loop) resolveAttempts(r *replica) {
 		}
 	}
 	p.releaseOvertaken(lastSequence)
-	l.dropLostAttempts(r, commitTerm)
+	t.dropLostAttempts(commitTerm)
 }
 
 // markSkipped flags the attempts that may be among the committed entries up to lastTerm, which are not in memory.
@@ -272,8 +275,8 @@ func (p *proposals) markSkipped(lastTerm uint64) {
 
 // dropLostAttempts removes the attempts of terms before commitTerm. One that is absent from all entries up to one of a
 // later term can never commit, so its proposal is pending again, unless it is fenced or may have been skipped.
-func (l *Loop) dropLostAttempts(r *replica, commitTerm uint64) {
-	p := &r.proposals
+func (t *Tracker) dropLostAttempts(commitTerm uint64) {
+	p := &t.proposals
 	for p.attempts.GetLength() > 0 {
 		a := p.attempts.GetItems()[0]
 		if a.request != nil && a.term >= commitTerm {
@@ -283,7 +286,7 @@ func (l *Loop) dropLostAttempts(r *replica, commitTerm uint64) {
 		if a.request == nil {
 			continue
 		}
-		switch call := l.releaseAttempt(r, &a); {
+		switch call := t.releaseAttempt(&a); {
 		case call.Fence != 0:
 			call.Abort(request.ErrTermEnded)
 		case a.isSkipped:

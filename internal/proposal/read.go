@@ -1,4 +1,4 @@
-package loop
+package proposal
 
 import (
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
@@ -24,53 +24,53 @@ type unconfirmedRead struct {
 }
 
 // dispatchReads sends one request for all reads that have none, or whose request may have been lost.
-func (l *Loop) dispatchReads(r *replica) {
-	items := r.reads.unconfirmed.GetItems()
-	if len(items) == 0 || r.raft.GetLeader() == 0 {
+func (t *Tracker) dispatchReads() {
+	items := t.reads.unconfirmed.GetItems()
+	if len(items) == 0 || t.raft.GetLeader() == 0 {
 		return
 	}
-	if items[len(items)-1].sequence != 0 && r.reads.term == r.raft.GetTerm() {
+	if items[len(items)-1].sequence != 0 && t.reads.term == t.raft.GetTerm() {
 		return // every read has a request in this term
 	}
-	id := l.newAttemptID()
+	id := t.newAttemptID()
 	for i := len(items) - 1; i >= 0 && items[i].sequence == 0; i-- {
 		items[i].sequence = id.Sequence
 	}
-	r.reads.term = r.raft.GetTerm()
-	r.raft.RequestRead(id)
+	t.reads.term = t.raft.GetTerm()
+	t.raft.RequestRead(id)
 }
 
 // confirmReads makes the reads that the latest response serves wait for its index.
-func (l *Loop) confirmReads(r *replica) {
-	response := r.raft.TakeConfirmedRead()
-	if response.ID.Boot != l.boot {
+func (t *Tracker) confirmReads(isStatePartial bool) {
+	response := t.raft.TakeConfirmedRead()
+	if response.ID.Boot != t.host.Boot {
 		return
 	}
-	items, count := r.reads.unconfirmed.GetItems(), 0
+	items, count := t.reads.unconfirmed.GetItems(), 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
-		r.awaitIndex(items[count].request, response.Index)
+		t.awaitIndex(items[count].request, response.Index, isStatePartial)
 	}
-	r.reads.unconfirmed.Drop(count)
+	t.reads.unconfirmed.Drop(count)
 }
 
-func (l *Loop) detectLostReads(r *replica) {
-	items := r.reads.unconfirmed.GetItems()
-	if len(items) > 0 && items[0].sequence <= r.reads.sequenceAtHousekeeping {
-		r.reads.term = 0
+func (t *Tracker) detectLostReads() {
+	items := t.reads.unconfirmed.GetItems()
+	if len(items) > 0 && items[0].sequence <= t.reads.sequenceAtHousekeeping {
+		t.reads.term = 0
 	}
-	r.reads.sequenceAtHousekeeping = l.attemptCount
+	t.reads.sequenceAtHousekeeping = t.host.attemptCount
 }
 
 // awaitIndex completes call once index is applied.
-func (r *replica) awaitIndex(call *request.Request, index uint64) {
-	if waiter := (indexWaiter{request: call, index: index}); r.completeUnlessWaiting(&waiter) {
-		r.reads.waiters.Push(waiter)
+func (t *Tracker) awaitIndex(call *request.Request, index uint64, isStatePartial bool) {
+	if waiter := (indexWaiter{request: call, index: index}); isStatePartial || t.completeUnlessWaiting(&waiter) {
+		t.reads.waiters.Push(waiter)
 	}
 }
 
 // completeUnlessWaiting completes the call if its index is applied. It reports whether the call is still waiting.
-func (r *replica) completeUnlessWaiting(waiter *indexWaiter) bool {
-	if waiter.index > r.raft.GetApplied() || r.applier.isRestoreRequired {
+func (t *Tracker) completeUnlessWaiting(waiter *indexWaiter) bool {
+	if waiter.index > t.raft.GetApplied() {
 		return true
 	}
 	waiter.request.Complete(wire.Position{Index: waiter.index}, nil, nil)

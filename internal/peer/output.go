@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Frame is an encoded frame from or to Peer.
+type Frame struct {
+	Peer wire.HostID
+	Lane wire.Lane
+	Data []byte
+	// ReceivedAt is the time at which an incoming frame was read. Zero stands for the time of the step.
+	ReceivedAt time.Duration
+}
+
+// RequestFrame makes a frame to p due on lane, even one without messages.
+func (t *Table) RequestFrame(p *Peer, lane wire.Lane) {
+	p.isFrameDue[lane] = true
+	t.environment.Enqueue(p.Link)
+}
+
+// RequestHello makes a frame to p due on lane, which p answers at once.
+func (t *Table) RequestHello(p *Peer, lane wire.Lane) {
+	p.isHelloDue[lane] = true
+	t.RequestFrame(p, lane)
+}
+
+// RequestHeartbeat makes a heartbeat frame to p due.
+func (t *Table) RequestHeartbeat(p *Peer) {
+	p.isHeartbeatDue = true
+	t.RequestFrame(p, wire.LaneControl)
+}
+
+// AppendFrames appends the frames that are due for p. info holds the part of their trailers that is the same for all
+// peers. Their data is valid until the next message to any peer.
+func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo) []Frame {
+	info.Boot = t.boot
+	info.Incarnation = t.GetIncarnation()
+	info.Watermark = t.getWatermark(p)
+	info.Echo = p.state.Watermark
+	for lane := range wire.LaneCount {
+		frames = t.appendLane(frames, p, lane, info)
+	}
+	return frames
+}
+
+func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.FrameInfo) []Frame {
+	e, link := t.environment, p.Link
+	if len(link.Buffers[lane]) == 0 && !p.isFrameDue[lane] {
+		return frames
+	}
+	roundSteps := info.RoundSteps
+	info.RoundSteps = 0
+	info.Timing = p.Health.Stamp(e.Now, lane)
+	if lane == wire.LaneData {
+		info.Catalog = wire.CatalogStamp{}
+	} else {
+		info.Suspects = link.Suspected
+	}
+	for _, messages := range link.Full[lane] {
+		frames = append(frames, p.finishFrame(lane, messages, &info))
+		e.SpareBuffers = append(e.SpareBuffers, frames[len(frames)-1].Data)
+	}
+	link.Full[lane] = nil
+	info.Hello = p.isHelloDue[lane]
+	if lane == wire.LaneControl && p.isHeartbeatDue {
+		p.isHeartbeatDue = false
+		info.Heartbeat = true
+		info.RoundSteps = roundSteps
+	}
+	frame := p.finishFrame(lane, link.Buffers[lane], &info)
+	link.Buffers[lane] = frame.Data[:0]
+	p.isFrameDue[lane] = false
+	p.isHelloDue[lane] = false
+	return append(frames, frame)
+}
+
+func (p *Peer) finishFrame(lane wire.Lane, messages []byte, info *wire.FrameInfo) Frame {
+	data := wire.FinishFrame(messages, info)
+	p.peakFrameBytes[lane] = max(p.peakFrameBytes[lane], len(data))
+	return Frame{Peer: p.Link.Host, Lane: lane, Data: data}
+}
+
+// maxIdleBufferBytes bounds the frame buffer that a lane keeps once its frames have become small.
+const maxIdleBufferBytes = 64 << 10
+
+// ShrinkBuffers frees the buffers that the frames since its previous call have not needed.
+func (t *Table) ShrinkBuffers() {
+	e, hadFullFrame := t.environment, false
+	for _, link := range e.Links {
+		p := t.GetPeer(link)
+		for lane, buffer := range link.Buffers {
+			if len(buffer) == 0 && cap(buffer) > max(maxIdleBufferBytes, 16*p.peakFrameBytes[lane]) {
+				link.Buffers[lane] = nil
+			}
+			hadFullFrame = hadFullFrame || p.peakFrameBytes[lane] >= e.Limits.FrameBytes
+			p.peakFrameBytes[lane] = 0
+		}
+	}
+	if !hadFullFrame {
+		e.SpareBuffers = nil
+	}
+}

@@ -1,0 +1,73 @@
+// Package peer holds what a host knows about other hosts. It writes and reads the trailers of frames, detects by them
+// that the host's disk was rolled back, and keeps clusters apart by their incarnations. It is pure, and knows no replica:
+// its methods return what the event loop must do to them.
+package peer
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Peer is the host-level state of one other host.
+type Peer struct {
+	Link         *raft.Link
+	state        wire.PeerState
+	isStateDirty bool
+
+	boot        wire.BootID
+	sequence    uint64        // of the latest frame
+	incarnation uint64        // of the latest frame
+	contactAt   time.Duration // of the latest frame
+	BrokenAt    time.Duration // when one end of the link last suspected the other
+	refusedAt   time.Duration
+	Health      health.Link
+	// peakFrameBytes is the size of each lane's largest frame since the last tick.
+	peakFrameBytes [wire.LaneCount]int
+	// isChecked says that this boot has compared the peer's echo with its stored boots.
+	isChecked bool
+	// isFrameDue asks for a frame on a lane, even one without messages. The other flags are those of its FrameInfo.
+	isFrameDue, isHelloDue [wire.LaneCount]bool
+	isHeartbeatDue         bool
+}
+
+// Table holds the peers of one host, and the host's own durable identity, of which they are the witnesses.
+type Table struct {
+	environment *raft.Environment
+	boot        wire.BootID
+	peers       []*Peer // by raft.Link.Index
+	identity    identity
+}
+
+// ListPeers returns the peers in the order of their links. The caller must not modify the slice.
+func (t *Table) ListPeers() []*Peer { return t.peers }
+
+// GetAppVersion returns the peer's latest application version, or zero if it has never been heard from.
+func (p *Peer) GetAppVersion() uint64 { return p.state.AppVersion }
+
+// GetIncarnation returns the incarnation of the peer's latest frame.
+func (p *Peer) GetIncarnation() uint64 { return p.incarnation }
+
+// GetContactTime returns the time of the peer's latest frame, or zero.
+func (p *Peer) GetContactTime() time.Duration { return p.contactAt }
+
+// GetPeer returns the peer of link.
+func (t *Table) GetPeer(link *raft.Link) *Peer {
+	for _, added := range t.environment.Links[len(t.peers):] {
+		t.peers = append(t.peers, &Peer{
+			Link: added, state: wire.PeerState{Host: added.Host},
+		})
+	}
+	return t.peers[link.Index]
+}
+
+// RecordRefusal notes that p refuses connections. It reports whether p was taken to be running.
+func (t *Table) RecordRefusal(p *Peer) (wasRunning bool) {
+	p.refusedAt = t.environment.Now
+	t.markVerified(p)
+	wasRunning = !p.Link.Down
+	p.Link.Down = true
+	return wasRunning
+}

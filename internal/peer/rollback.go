@@ -1,0 +1,183 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxStoredBoots bounds the boots that a host remembers.
+const maxStoredBoots = 256
+
+// identity detects that the host's disk has lost data. Each frame carries the sender's durable watermark. Peers store
+// it and echo it, and a host that is echoed a watermark which none of its boots reached was rolled back.
+type identity struct {
+	state              wire.HostState
+	isDirty, isWriting bool
+	// The revisions are those of state.Registry, of the one in the batch in flight, and of the one on disk.
+	revision, submittedRevision, durableRevision uint64
+	isRegistryDirty                              bool
+	// submitted and durable are batch sequences. Batches that hold only peer states do not advance them, or two idle
+	// hosts would keep each other writing.
+	submitted, durable uint64
+	// hasNewIDs says that every replica id was created in this boot, so that no earlier loss can concern it.
+	hasNewIDs bool
+
+	// unverified lists the peers that have neither answered nor refused since the start. While it is not empty, and
+	// until verifyDeadline, the host takes part in no group: any one of them may know of a rollback.
+	unverified     []*Peer
+	verifyDeadline time.Duration
+
+	// contactDeadline ends the wait for the peers that are in no stored membership. isAwaitingContact makes it last
+	// that long in any case.
+	contactDeadline   time.Duration
+	isAwaitingContact bool
+	memberLinkCount   int // the links below this index lead to members of the stored groups
+	dirtyPeers        []*Peer
+	isPeerWriteDue    bool
+}
+
+// NewTable returns the table of a host that has recovered stored, and begins the check for a rollback. environment must
+// have the links to the members of the stored groups. contacts lists further hosts to ask, and isSoleVoter says that
+// the host is the only voter of a group.
+func NewTable(
+	environment *raft.Environment, boot wire.BootID, stored *wire.StoredHost, contacts []wire.HostID, isSoleVoter bool,
+) *Table {
+	t := &Table{environment: environment, boot: boot}
+	own, e := &t.identity, t.environment
+	boots := stored.State.Boots[max(0, len(stored.State.Boots)+1-maxStoredBoots):]
+	*own = identity{
+		state: stored.State, isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
+		hasNewIDs: len(stored.Groups) == 0, isAwaitingContact: isSoleVoter,
+	}
+	own.state.Boots = append(slices.Clone(boots), wire.Boot{ID: t.boot, StartSequence: stored.Sequence})
+	t.beginVerification(contacts)
+	for _, state := range stored.Peers {
+		p := t.GetPeer(e.GetLink(state.Host))
+		p.state = state
+		if own.state.Incarnation == 0 {
+			t.setPeerState(p, wire.PeerState{Host: state.Host}) // it may concern another cluster
+		}
+	}
+	switch stored.Loss {
+	case wire.LossCopied:
+		own.hasNewIDs = false // an adoption would bring the old ones back
+	case wire.LossDamaged:
+		own.state.Generation++
+		own.hasNewIDs = true
+	}
+	return t
+}
+
+// beginVerification selects the peers that are asked about a rollback. A rolled-back membership may lack every witness,
+// so the contacts are asked too, and a sole voter, which needs no answer to lead, gives other hosts time to connect.
+func (t *Table) beginVerification(contacts []wire.HostID) {
+	own, e := &t.identity, t.environment
+	own.verifyDeadline = e.Now + e.ElectionTimeout
+	own.contactDeadline = e.Now + e.ElectionTimeout/2
+	own.memberLinkCount = len(e.Links)
+	for _, host := range contacts {
+		e.GetLink(host)
+	}
+	for _, link := range e.Links {
+		own.unverified = append(own.unverified, t.GetPeer(link))
+	}
+}
+
+// DetectRollback compares echo, the watermark that p holds for this host, with the stored boots. It reports whether the
+// caller must replace every replica id, before the next EncodeWrite.
+func (t *Table) DetectRollback(p *Peer, echo wire.Watermark) (needsNewIDs bool) {
+	if p.incarnation == 0 {
+		t.markVerified(p) // it holds no watermarks
+		return false
+	}
+	own := &t.identity
+	if !own.includes(echo) {
+		if !own.hasNewIDs || echo.Boot == t.boot {
+			needsNewIDs = true
+			own.hasNewIDs = true
+		}
+		// All watermarks of lower generations are void from here on.
+		own.state.Generation, own.isDirty = max(own.state.Generation, echo.Generation)+1, true
+	}
+	if !p.isChecked {
+		p.isChecked = true
+		t.markVerified(p)
+	}
+	return needsNewIDs
+}
+
+// includes reports whether the disk holds everything that watermark vouches for, or whether watermark is void.
+func (own *identity) includes(watermark wire.Watermark) bool {
+	if watermark.Boot == 0 || watermark.Generation != own.state.Generation {
+		return watermark.Boot == 0 || watermark.Generation < own.state.Generation
+	}
+	end := own.durable
+	for _, boot := range slices.Backward(own.state.Boots) {
+		if boot.ID == watermark.Boot {
+			return watermark.Sequence <= end
+		}
+		end = boot.StartSequence
+	}
+	return len(own.state.Boots) == maxStoredBoots && watermark.Sequence <= end
+}
+
+func (t *Table) markVerified(p *Peer) {
+	t.identity.unverified = slices.DeleteFunc(t.identity.unverified, func(other *Peer) bool { return other == p })
+}
+
+// IsVerifying reports whether the host still waits for the peers that may know of a rollback.
+func (t *Table) IsVerifying() bool {
+	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact
+}
+
+// Tick asks the unverified peers again or gives up on them, and makes the peers' changed states due for a write.
+func (t *Table) Tick() {
+	own, e := &t.identity, t.environment
+	own.isPeerWriteDue = len(own.dirtyPeers) > 0
+	if e.Now >= max(own.contactDeadline, e.ResumeAt) {
+		own.isAwaitingContact = false
+		own.unverified = slices.DeleteFunc(own.unverified, func(p *Peer) bool { return p.Link.Index >= own.memberLinkCount })
+	}
+	if e.Now >= max(own.verifyDeadline, e.ResumeAt) {
+		own.unverified = nil
+	}
+	for _, p := range own.unverified {
+		p.isHelloDue[wire.LaneControl] = true
+		t.RequestFrame(p, wire.LaneControl)
+	}
+}
+
+// getWatermark returns what p may store about this host. A peer must keep its old watermark until the host has
+// checked it, and until the consequences are durable.
+func (t *Table) getWatermark(p *Peer) wire.Watermark {
+	own := &t.identity
+	if !p.isChecked || own.isDirty || own.isWriting || !t.SharesIncarnation(p) {
+		return wire.Watermark{}
+	}
+	return wire.Watermark{Generation: own.state.Generation, Boot: t.boot, Sequence: own.durable}
+}
+
+// RecordPeerState keeps the latest watermark and application version of a peer.
+func (t *Table) RecordPeerState(p *Peer, info *wire.FrameInfo) {
+	state := p.state
+	state.AppVersion = info.AppVersion
+	next, last := info.Watermark, state.Watermark
+	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
+	if next.Boot != 0 && !isOlder {
+		state.Watermark = next
+	}
+	t.setPeerState(p, state)
+}
+
+func (t *Table) setPeerState(p *Peer, state wire.PeerState) {
+	if state != p.state {
+		p.state = state
+		if !p.isStateDirty {
+			p.isStateDirty = true
+			t.identity.dirtyPeers = append(t.identity.dirtyPeers, p)
+		}
+	}
+}

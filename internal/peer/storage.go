@@ -1,0 +1,54 @@
+package peer
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+)
+
+// SetRegistry makes the next write store data as wire.HostState.Registry.
+func (t *Table) SetRegistry(data []byte, revision uint64) {
+	t.identity.state.Registry = data
+	t.identity.revision = revision
+	t.identity.isRegistryDirty = true
+}
+
+// GetDurableRevision returns the revision of the last SetRegistry that is on disk.
+func (t *Table) GetDurableRevision() uint64 { return t.identity.durableRevision }
+
+// HasWrite reports whether a batch is due, even if no replica has anything to store.
+func (t *Table) HasWrite() bool {
+	return t.identity.isDirty || t.identity.isRegistryDirty || t.identity.isPeerWriteDue
+}
+
+// HasIdentityChange reports whether the next batch stores a new boot, generation or incarnation.
+func (t *Table) HasIdentityChange() bool { return t.identity.isDirty }
+
+// HasDirtyPeers reports whether a peer's watermark or application version has yet to be stored.
+func (t *Table) HasDirtyPeers() bool { return len(t.identity.dirtyPeers) > 0 }
+
+// EncodeWrite adds the host's and the peers' changed states to batch, which must have all its other records.
+func (t *Table) EncodeWrite(batch *wal.Batch) {
+	own := &t.identity
+	own.isWriting, own.isDirty = own.isDirty, false
+	if own.isWriting || own.isRegistryDirty {
+		own.isRegistryDirty = false
+		own.submittedRevision = own.revision
+		batch.PutHostState(own.state)
+	}
+	if batch.Len() > 0 {
+		own.submitted++
+	}
+	batch.SetSequence(own.submitted)
+	for _, p := range own.dirtyPeers {
+		p.isStateDirty = false
+		batch.PutPeerState(p.state)
+	}
+	own.dirtyPeers, own.isPeerWriteDue = own.dirtyPeers[:0], false
+}
+
+// HandleWritten records that the batch of the last EncodeWrite is durable.
+func (t *Table) HandleWritten() {
+	own := &t.identity
+	own.durable = own.submitted
+	own.durableRevision = own.submittedRevision
+	own.isWriting = false
+}

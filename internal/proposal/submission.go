@@ -1,0 +1,111 @@
+package proposal
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Faults describes what keeps a replica from serving calls.
+type Faults struct {
+	// HaltErr is set once the state machine has halted, AssertionErr once the protocol has, and DiskErr while writes
+	// fail or stall.
+	HaltErr, AssertionErr, DiskErr error
+	// IsStatePartial says that a restore has started and none has succeeded since, so the state must not be read.
+	IsStatePartial bool
+}
+
+// Submit queues call, which has passed EnforceFence, for the next Flush, or ends it if faults rule it out.
+func (t *Tracker) Submit(call *request.Request, faults *Faults) {
+	if call.Kind == request.KindStepDown || call.Kind == request.KindTransfer || call.Kind == request.KindWaitChange ||
+		call.Kind == request.KindCheckRedundancy {
+		t.addOperation(call)
+		return
+	}
+	switch {
+	case faults.HaltErr != nil:
+		call.Abort(faults.HaltErr)
+	case faults.AssertionErr != nil && call.Kind != request.KindSnapshot:
+		call.Abort(faults.AssertionErr)
+	case call.Kind == request.KindWaitApplied:
+		t.awaitIndex(call, call.Argument, faults.IsStatePartial)
+	case call.Kind == request.KindSnapshot:
+		t.addOperation(call)
+	case t.raft.IsRemoved():
+		call.Abort(request.ErrRemoved)
+	case call.Kind == request.KindRead:
+		t.reads.unconfirmed.Push(unconfirmedRead{request: call})
+	case t.raft.LacksSpaceFor(call.EntryKind):
+		call.Abort(request.ErrDiskFull)
+	case faults.DiskErr != nil && !t.raft.CanForward() && !t.raft.IsLeader():
+		call.Abort(faults.DiskErr)
+	case call.Fence != 0 || call.EntryKind == wire.EntryMembership:
+		if t.proposals.pending.GetLength() > 0 {
+			t.dispatchProposals() // it overtakes only those for which the window has no room
+		}
+		t.proposals.urgent.Push(pendingProposal{request: call})
+	default:
+		t.proposals.pending.Push(pendingProposal{request: call})
+	}
+}
+
+// EnableRetries lets the next flush send rejected proposals, transfer requests, redundancy checks and lost read
+// requests again.
+func (t *Tracker) EnableRetries() {
+	for _, pending := range [...][]pendingProposal{t.proposals.urgent.GetItems(), t.proposals.pending.GetItems()} {
+		for i := range pending {
+			pending[i].rejectedTerm = 0
+		}
+	}
+	operations := t.operations.GetItems()
+	for i := range operations {
+		operations[i].requestedTerm = 0
+	}
+	t.detectLostReads()
+	if t.proposals.attempts.GetLength() > 0 || t.proposals.hasPending() {
+		t.raft.AwaitLeader()
+	}
+}
+
+// AbortRequests ends every call with cause.
+func (t *Tracker) AbortRequests(cause error) {
+	abort := func(call *request.Request) bool {
+		call.Abort(cause)
+		return false
+	}
+	t.filterRequests(abort)
+	t.filterAttempts(abort)
+	t.proposals.committed.Filter(func(committed *committedProposal) bool {
+		t.proposals.window.Release(int(committed.size))
+		return abort(committed.request)
+	})
+}
+
+// abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
+func (t *Tracker) abortAfterRemoval() {
+	e, p := t.host.Environment, &t.proposals
+	abort := func(call *request.Request) bool {
+		call.Abort(request.ErrRemoved)
+		return false
+	}
+	p.filterWaiting(abort)
+	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	t.filterAttempts(func(call *request.Request) bool {
+		mayBeRejected := e.Now-call.StartedAt < e.GetHeartbeatInterval()
+		return mayBeRejected || abort(call)
+	})
+}
+
+// filterRequests drops the waiting calls for which keep returns false, except for the dispatched proposals.
+func (t *Tracker) filterRequests(keep func(*request.Request) bool) {
+	t.proposals.filterWaiting(keep)
+	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
+	t.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })
+	t.operations.Filter(func(item *operation) bool { return keep(item.request) })
+}
+
+// CountRequests returns the number of calls that t holds.
+func (t *Tracker) CountRequests() int {
+	p := &t.proposals
+	return p.urgent.GetLength() + p.pending.GetLength() + p.attempts.GetLength() + p.committed.GetLength() +
+		t.reads.unconfirmed.GetLength() + t.reads.waiters.GetLength() + t.operations.GetLength()
+}
