@@ -51,7 +51,8 @@ func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 	size := request.GetSize(call.Data)
 	isLimited := call.Kind == request.KindPropose && !isBatchTail && q.isAtLimit(call.Fence != 0)
 	totalBytes, groupBytes := q.addBytes(call, size)
-	if isLimited || !budget.Fits(q.Host.LimitBytes, int(q.Host.GroupCount.Load()), totalBytes-size, groupBytes-size, size) {
+	if isLimited ||
+		!budget.Fits(q.Host.LimitBytes, int(q.Host.GroupCount.Load()), totalBytes-size, groupBytes-size, size) {
 		q.addBytes(call, -size)
 		q.countRefusal(call.Kind)
 		return false
@@ -64,7 +65,8 @@ func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 func (q *GroupQuota) RefuseEarly(data []byte) bool {
 	host := q.Host
 	if !q.isAtLimit(false) && budget.Fits(
-		host.LimitBytes, int(host.GroupCount.Load()), int(host.Bytes.Load()), int(q.bytes.Load()), request.GetSize(data),
+		host.LimitBytes, int(host.GroupCount.Load()), int(host.Bytes.Load()), int(q.bytes.Load()),
+		request.GetSize(data),
 	) {
 		return false
 	}

@@ -9,7 +9,8 @@ const (
 	maxGain = 64
 	// The queueing delay that a window aims for, and the duration from which a backlog is no longer taken for a burst,
 	// are these fractions of the election timeout.
-	queueingDelayDivisor, burstDurationDivisor = 16, 4
+	queueingDelayDivisor = 16
+	burstDurationDivisor = 4
 	// queuedWindows is the number of windows that may wait behind the one in flight, once a backlog has lasted.
 	queuedWindows = 1
 )
@@ -20,7 +21,8 @@ type Window struct {
 	usedBytes int
 	// extraBytes is the limit minus initialWindowBytes.
 	extraBytes int
-	// latency is the one to expect after the last completion, at completedAt. limitSetAt is when one last set the limit.
+	// latency is the one to expect after the last completion, at completedAt. limitSetAt is when one last set the
+	// limit.
 	latency, completedAt, limitSetAt time.Duration
 	// backlogSince is the first of the consecutive completions that found proposals waiting, or zero.
 	backlogSince time.Duration
@@ -34,8 +36,8 @@ type Completion struct {
 	UsedBytes int
 	// CommitLatency runs from its dispatch to its commit, and ApplyLatency from there to its Apply.
 	CommitLatency, ApplyLatency time.Duration
-	// BaseLatency estimates the CommitLatency that the links and disks allow without a queue. FixedLatency is the part of
-	// it that is known not to grow with the work.
+	// BaseLatency estimates the CommitLatency that the links and disks allow without a queue. FixedLatency is the part
+	// of it that is known not to grow with the work.
 	BaseLatency, FixedLatency time.Duration
 	// IsUpperBound says that the state machine may have finished much earlier, without waking the loop.
 	IsUpperBound bool
@@ -49,8 +51,8 @@ func (w *Window) getLimit() int { return initialWindowBytes + w.extraBytes }
 func (w *Window) HasRoom() bool { return w.usedBytes <= w.getLimit() }
 
 // GetStallLimit returns a second limit on the bytes in flight, for a state machine that has kept a committed proposal
-// waiting for waitTime. usedBytes is the result of that proposal's Take. Without it, a state machine that has become slow
-// would be given everything that arrives before its first completion.
+// waiting for waitTime. usedBytes is the result of that proposal's Take. Without it, a state machine that has become
+// slow would be given everything that arrives before its first completion.
 func GetStallLimit(electionTimeout, waitTime time.Duration, usedBytes int) int {
 	return int(float64(usedBytes) * max(float64(electionTimeout/queueingDelayDivisor)/float64(waitTime+1), 1))
 }
@@ -79,7 +81,8 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	wasDispatchedInBacklog := w.backlogSince != 0 && now-latency >= w.backlogSince
 	w.hasFoundCapacity = c.HasBacklog && (w.hasFoundCapacity || gain < 1 && wasDispatchedInBacklog)
 	if !w.hasFoundCapacity && gain > 1 {
-		// On long links or slow disks that gain is small. A burst then needs the estimate that leaves out the fixed part.
+		// On long links or slow disks that gain is small. A burst then needs the estimate that leaves out the fixed
+		// part.
 		delay := max(c.CommitLatency-c.FixedLatency, 0) + c.ApplyLatency
 		gain = max(gain, float64(allowedDelay)/float64(delay+1))
 	}

@@ -47,13 +47,16 @@ type Plan struct {
 // overshoot. While the most loaded host may still hand over, no transfer takes either side past the mean, because a
 // second one would have to undo it.
 func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load int, peerLoads []int) Plan {
-	lowest, highest, total := load, load, load
+	lowest := load
+	highest := load
+	total := load
 	for _, peerLoad := range peerLoads {
 		lowest = min(lowest, peerLoad)
 		highest = max(highest, peerLoad)
 		total += peerLoad
 	}
-	hostCount, tolerance := 1+len(peerLoads), max(load-groupCount*IdleWeight, 0)/4
+	hostCount := 1 + len(peerLoads)
+	tolerance := max(load-groupCount*IdleWeight, 0) / 4
 	if hostCount != b.hostCount || max(highest-b.highestLoad, b.highestLoad-highest) >= IdleWeight+tolerance {
 		*b = Balancer{hostCount: hostCount, highestLoad: highest, changedAt: now}
 	}

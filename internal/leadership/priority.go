@@ -13,8 +13,9 @@ const (
 	// A host is an outlier if its delay exceeds slowDelayFactor times its median peer's, by a margin.
 	// The margin is a hundredth of the election timeout, and at least minSlowMargin. A round trip and a write each wait
 	// for a core several times, so it grows by slowLatenessFactor times the host's lateness.
-	slowDelayFactor, slowLatenessFactor = 3, 6
-	minSlowMargin                       = 5 * time.Millisecond
+	slowDelayFactor    = 3
+	slowLatenessFactor = 6
+	minSlowMargin      = 5 * time.Millisecond
 	// slowEvidence is the total duration of outlying measurements that makes a host slow.
 	slowEvidence = 200 * time.Millisecond
 )
@@ -69,8 +70,9 @@ func (s *Standing) Update(now time.Duration, sample *health.Sample) {
 // A penalty lasts minPenaltyTimeouts election timeouts, and at least minPenalty. That doubles with each relapse within
 // maxPenalty, up to maxPenalty.
 const (
-	minPenaltyTimeouts     = 3
-	minPenalty, maxPenalty = 3 * time.Second, time.Minute
+	minPenaltyTimeouts = 3
+	minPenalty         = 3 * time.Second
+	maxPenalty         = time.Minute
 )
 
 // penalty is a period that grows for a host that flaps.

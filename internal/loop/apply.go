@@ -85,7 +85,8 @@ func (r *replica) needsApplyProgress() bool {
 
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
 func (l *Loop) dispatchApply(r *replica) {
-	a, commit := &r.applier, r.raft.GetCommit()
+	a := &r.applier
+	commit := r.raft.GetCommit()
 	if a.dispatched >= commit || a.isWaiting || a.isCapturing || a.haltErr != nil || l.environment.Now < a.retryAt {
 		return
 	}
@@ -140,7 +141,8 @@ func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 
 // handleApplyError schedules a retry. If data is damaged, the leader is also asked for a snapshot that covers index.
 func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
-	r.applier.err, r.applier.retryAt = err, l.environment.Now+l.environment.ElectionTimeout
+	r.applier.err = err
+	r.applier.retryAt = l.environment.Now + l.environment.ElectionTimeout
 	r.raft.SetApplyFaulty(true)
 	if isDamage(err) {
 		r.raft.SetRepairIndex(index)
@@ -149,7 +151,8 @@ func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 }
 
 func (l *Loop) handleRestored(work *task.Restore) {
-	r, index := l.findRunning(work.Group), work.Snapshot.Position.Index
+	r := l.findRunning(work.Group)
+	index := work.Snapshot.Position.Index
 	if r == nil {
 		return
 	}
@@ -159,7 +162,9 @@ func (l *Loop) handleRestored(work *task.Restore) {
 	l.markDirty(r)
 	switch {
 	case work.Err == nil:
-		a.dispatched, a.isRestoreRequired, a.err = index, false, nil
+		a.dispatched = index
+		a.isRestoreRequired = false
+		a.err = nil
 		r.raft.SetRepairIndex(0)
 		l.observeApplied(r)
 		l.publishView(r, true)

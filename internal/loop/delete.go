@@ -25,13 +25,16 @@ func (event DeleteGroup) handle(l *Loop) {
 // deleteData turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
 func (l *Loop) deleteData(r *replica, call *request.Request) {
 	l.receiver.Abandon(r.id)
-	s, files := &r.stored, []uint64{r.raft.GetSnapshot().File}
+	s := &r.stored
+	files := []uint64{r.raft.GetSnapshot().File}
 	for _, stored := range []*storedSnapshot{s.pending, s.writing} {
 		if stored != nil {
 			files = append(files, stored.snapshot.File)
 		}
 	}
-	s.pending, s.writing, s.hasNewBase = nil, nil, false
+	s.pending = nil
+	s.writing = nil
+	s.hasNewBase = false
 	s.deletions = append(s.deletions, deletion{request: call, files: files})
 	r.raft.Delete()
 	r.snapshots = snapshots{isQueued: r.snapshots.isQueued}

@@ -75,21 +75,26 @@ func (l *Loop) startWrite() {
 		if d.batch.Len() >= l.config.Limits.BatchBytes && !l.peers.HasIdentityChange() {
 			break
 		}
-		r.isWriteQueued, d.writing = false, append(d.writing, r)
+		r.isWriteQueued = false
+		d.writing = append(d.writing, r)
 		r.encodeWrite(&d.batch)
 	}
 	d.waiting.Drop(len(d.writing))
 	l.peers.EncodeWrite(&d.batch)
 	d.number++
-	d.isWriting, d.startedAt = true, l.environment.Now
+	d.isWriting = true
+	d.startedAt = l.environment.Now
 	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
 	l.output.Write = Write{Number: d.number, Batch: &d.batch}
 }
 
 func (r *replica) encodeWrite(batch *wal.Batch) {
-	s, write := &r.stored, r.raft.TakeWrite()
-	s.writing, s.pending = s.pending, nil
-	s.writingDeletions, s.deletions = s.deletions, nil
+	s := &r.stored
+	write := r.raft.TakeWrite()
+	s.writing = s.pending
+	s.pending = nil
+	s.writingDeletions = s.deletions
+	s.deletions = nil
 	if s.writingDeletions != nil {
 		batch.DeleteGroup(r.id)
 	}
@@ -160,7 +165,8 @@ func (l *Loop) handleWritten(r *replica) {
 	if s.writing != nil {
 		l.handleSnapshotStored(r, s.writing)
 	}
-	s.writing, s.writingDeletions = nil, nil
+	s.writing = nil
+	s.writingDeletions = nil
 	if r.raft.ExceedsEvictionThreshold() {
 		r.evictEntries()
 	}
@@ -170,7 +176,9 @@ func (l *Loop) handleWritten(r *replica) {
 func (l *Loop) handleWriteFailure(cause error) {
 	if l.disk.err == nil || errors.Is(l.disk.err, errDiskStalled) {
 		l.setDiskError(fmt.Errorf("write-ahead log: %w", cause))
-		l.addLogRecord(LogRecord{Level: slog.LevelError, Message: "a write failed; giving up all leadership", Err: cause})
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelError, Message: "a write failed; giving up all leadership", Err: cause,
+		})
 	}
 	for _, r := range l.running {
 		if r.raft.IsLeader() {
@@ -183,17 +191,21 @@ func (l *Loop) handleWriteFailure(cause error) {
 var errDiskStalled = errors.New("a write to the write-ahead log has taken more than one election timeout")
 
 func (l *Loop) tickDisk() {
-	d, e := &l.disk, &l.environment
+	d := &l.disk
+	e := &l.environment
 	if d.isWriting && d.err == nil && l.getRunningTime() >= d.stallsAt && e.Now >= e.ResumeAt {
 		l.setDiskError(errDiskStalled)
-		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err})
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err,
+		})
 	}
 	l.updateDiskFull()
 	l.standing.IsDiskFull = e.Space.IsFull
 }
 
 func (l *Loop) setDiskError(err error) {
-	l.disk.err, l.environment.DiskFaulty = err, err != nil
+	l.disk.err = err
+	l.environment.DiskFaulty = err != nil
 	l.stats.DiskErr.Store(&err)
 	l.standing.HasDiskFault = err != nil
 	l.updatePriority()

@@ -61,7 +61,8 @@ func (RequestWrite) handle(l *Loop) {
 func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 	space := &l.environment.Space
 	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
-	return !space.IsFull || r.id == wire.CatalogGroup || growthBytes <= max(space.AvailableBytes+space.OverdraftBytes, 0)
+	return !space.IsFull || r.id == wire.CatalogGroup ||
+		growthBytes <= max(space.AvailableBytes+space.OverdraftBytes, 0)
 }
 
 // getSnapshotLogBytes returns the growth of the log after which the snapshot current is replaced.

@@ -61,7 +61,8 @@ func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
 // electLeaderWithUnreadableLog runs a group whose leader needs entries from its disk for its only live follower. It
 // returns once the first read has failed with readErr, with a function that runs both hosts for a millisecond.
 func electLeaderWithUnreadableLog(t *testing.T, readErr error) (group *task.Group, advance func()) {
-	leader, follower := newRestartedHost(1, 1, 5), newRestartedHost(2, 1, 1)
+	leader := newRestartedHost(1, 1, 5)
+	follower := newRestartedHost(2, 1, 1)
 	readCount := 0
 	advance = func() {
 		readCount += leader.runStep(follower, readErr)

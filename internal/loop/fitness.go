@@ -13,9 +13,11 @@ var (
 
 // updateFitness decides whether the replica is fit to lead, and whether its state machine works.
 func (l *Loop) updateFitness(r *replica) {
-	a, e := &r.applier, &l.environment
+	a := &r.applier
+	e := &l.environment
 	if r.raft.GetApplied() >= a.lagIndex || e.Now < e.ResumeAt {
-		a.lagIndex, a.lagSince = r.raft.GetCommit(), l.getRunningTime()
+		a.lagIndex = r.raft.GetCommit()
+		a.lagSince = l.getRunningTime()
 	}
 	isFaulty := l.getApplyError(r) != nil
 	r.raft.SetApplyFaulty(isFaulty)

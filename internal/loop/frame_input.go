@@ -14,7 +14,9 @@ func (l *Loop) handleFrame(frame *Frame) {
 	info, messages, err := wire.SplitFrame(frame.Data)
 	if err == nil && l.peers.IsForeignIncarnation(info.Incarnation) {
 		// The connection was made before one side had its incarnation, so the handshake could not refuse it.
-		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer})
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelWarn, Message: "dropped a frame of another incarnation", Peer: frame.Peer,
+		})
 		return
 	}
 	if err == nil {
@@ -22,16 +24,20 @@ func (l *Loop) handleFrame(frame *Frame) {
 		err = l.handleMessages(p, messages)
 	}
 	if err != nil {
-		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err})
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelWarn, Message: "dropped an invalid frame", Peer: frame.Peer, Err: err,
+		})
 	}
 	if p.Link.Down {
-		l.handlePeerTermination(p) // the frame left before the process ended, and must not make its leaderships look alive
+		// the frame left before the process ended, and must not make its leaderships look alive
+		l.handlePeerTermination(p)
 	}
 }
 
 // handleFrameInfo updates what the host knows about p from the host-level part of a frame.
 func (l *Loop) handleFrameInfo(p *peer.Peer, frame *Frame, info *wire.FrameInfo) {
-	e, link := &l.environment, p.Link
+	e := &l.environment
+	link := p.Link
 	if p.HasRestarted(info.Boot) {
 		l.handlePeerTermination(p)
 	}
@@ -70,7 +76,9 @@ func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 			return err
 		}
 		if l.envelope.Kind == wire.KindCatalog {
-			wire.Dispatch(&l.decoder, wire.DecodeCatalogMessage, func(m wire.CatalogMessage) { l.handleCatalogMessage(p, m) })
+			wire.Dispatch(&l.decoder, wire.DecodeCatalogMessage, func(m wire.CatalogMessage) {
+				l.handleCatalogMessage(p, m)
+			})
 		} else if l.peers.SharesIncarnation(p) || l.admitUninitialized(p) {
 			l.handleMessage(p.Link)
 		}
@@ -83,7 +91,8 @@ func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 
 // handleMessage processes the message in l.envelope and l.decoder.
 func (l *Loop) handleMessage(from *raft.Link) {
-	envelope, body := &l.envelope, &l.decoder
+	envelope := &l.envelope
+	body := &l.decoder
 	r := l.replicas[envelope.Group]
 	if r == nil || r.group == nil || r.raft.IsForeign(envelope) || l.peers.IsVerifying() {
 		l.handleUndeliverable(r, from)
@@ -120,17 +129,18 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		wire.Dispatch(&l.decoder, wire.DecodeForward, func(m wire.Forward) {
 			l.calls.HandleForward(nil, from, envelope, m)
 		})
-	case envelope.Kind == wire.KindProbe && r == nil:
-		raft.Send(&l.environment, from, wire.LaneControl, &wire.Envelope{Group: envelope.Group}, wire.ProbeResponse{})
-	case envelope.Kind == wire.KindProbe && !isForeign:
-		r.raft.HandleProbe(from, envelope)
-	case envelope.Kind == wire.KindProbe:
-		// A group without a majority sends no heartbeats, so only its probes reveal it.
+	case envelope.Kind == wire.KindMemberQuery && r == nil:
+		raft.Send(&l.environment, from, wire.LaneControl, &wire.Envelope{Group: envelope.Group},
+			wire.MemberQueryResponse{})
+	case envelope.Kind == wire.KindMemberQuery && !isForeign:
+		r.raft.HandleMemberQuery(from, envelope)
+	case envelope.Kind == wire.KindMemberQuery:
+		// A group without a majority sends no heartbeats, so only its member queries reveal it.
 		if r.raft.GetLeader() != 0 && r.raft.GetCommit() > 0 {
-			raft.SendTo(&r.raft, from, envelope.From, wire.LaneControl, wire.ProbeResponse{HoldsGroup: true})
+			raft.SendTo(&r.raft, from, envelope.From, wire.LaneControl, wire.MemberQueryResponse{HoldsGroup: true})
 			l.reportForeignGroup(r, from)
 		}
-	case envelope.Kind == wire.KindProbeResponse && isForeign && r.raft.GetCommit() > 0:
+	case envelope.Kind == wire.KindMemberQueryResponse && isForeign && r.raft.GetCommit() > 0:
 		l.reportForeignGroup(r, from)
 	case envelope.Kind == wire.KindVoteRequest && !isForeign && (r == nil || r.group == nil):
 		l.reportUnknownGroup(envelope.Group)

@@ -6,8 +6,11 @@ import (
 
 // finishFrames moves the messages of this step into the output.
 func (l *Loop) finishFrames() {
-	e, sample := &l.environment, l.monitor.GetSample()
-	report := wire.HostReport{Priority: e.Priority, Load: e.Load, RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime}
+	e := &l.environment
+	sample := l.monitor.GetSample()
+	report := wire.HostReport{
+		Priority: e.Priority, Load: e.Load, RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime,
+	}
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)
 		if len(link.Buffers[wire.LaneData]) > 0 || link.IsAwaited {

@@ -90,8 +90,11 @@ func getAllocatedBytes() uint64 {
 
 // step returns whether the loop reported an invalid frame.
 func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool) {
-	input, before := d.input, getAllocatedBytes()
-	d.input, d.now, input.Frames = loop.Input{}, d.now+delay, frames
+	input := d.input
+	before := getAllocatedBytes()
+	d.input = loop.Input{}
+	d.now = d.now + delay
+	input.Frames = frames
 	output := d.loop.Step(d.now, &input)
 	maxBytes := 4 << 20 // the runtime reports small allocations late, in batches
 	for _, frame := range frames {

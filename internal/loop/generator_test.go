@@ -60,7 +60,8 @@ func (g *generator) drawBool() bool { return g.random.IntN(2) == 0 }
 func (g *generator) drawHost() wire.HostID { return wire.HostID(g.random.IntN(5)) }
 
 func (g *generator) drawPosition() wire.Position {
-	index, term := g.drawNear(g.replica.GetLastIndex()), g.replica.GetTerm()
+	index := g.drawNear(g.replica.GetLastIndex())
+	term := g.replica.GetTerm()
 	if index >= g.replica.GetBase().Index && index <= g.replica.GetLastIndex() {
 		term = g.replica.DescribeSnapshot(index).Position.Term
 	}
@@ -68,9 +69,10 @@ func (g *generator) drawPosition() wire.Position {
 }
 
 func (g *generator) buildMembership(position wire.Position) *wire.Membership {
-	return &wire.Membership{Position: position, Lineage: max(g.replica.GetMembership().Lineage, 1), Voters: []wire.Member{
-		{Host: 1, Replica: g.replica.GetHardState().Replica}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
-	}}
+	return &wire.Membership{Position: position, Lineage: max(g.replica.GetMembership().Lineage, 1),
+		Voters: []wire.Member{
+			{Host: 1, Replica: g.replica.GetHardState().Replica}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
+		}}
 }
 
 func (g *generator) drawMembership(position wire.Position) *wire.Membership {
@@ -78,7 +80,8 @@ func (g *generator) drawMembership(position wire.Position) *wire.Membership {
 	m.Destroyed = g.random.IntN(100) == 0
 	switch g.random.IntN(12) {
 	case 0:
-		m.Outgoing, m.Voters = m.Voters, m.Voters[g.random.IntN(4):]
+		m.Outgoing = m.Voters
+		m.Voters = m.Voters[g.random.IntN(4):]
 	case 1:
 		m.Voters = m.Voters[:g.random.IntN(3)]
 	case 2:
@@ -94,7 +97,8 @@ func (g *generator) drawAppend(term uint64) wire.Append {
 	for i := range g.random.Uint64N(4) {
 		entry := wire.Entry{Index: m.Previous.Index + 1 + i, Term: g.drawNear(term), Origin: g.attempt}
 		if entry.Index == 1 || g.random.IntN(8) == 0 {
-			entry.Kind, entry.Data = wire.EntryMembership, g.drawMembership(entry.Position()).AppendTo(nil)
+			entry.Kind = wire.EntryMembership
+			entry.Data = g.drawMembership(entry.Position()).AppendTo(nil)
 		}
 		m.Entries = append(m.Entries, entry)
 	}
@@ -116,8 +120,8 @@ func (g *generator) drawBody(term uint64) wire.Body {
 			Size: g.drawNear(uint64(len(snapshotPayload))), Checksum: wire.UpdateChecksum(0, snapshotPayload),
 		}},
 		wire.VoteRequest{PreVote: g.drawBool(), Transfer: g.drawBool(), Last: g.drawPosition()},
-		wire.Resignation{}, wire.Probe{}, wire.CatalogMessage{IsConfirmed: g.drawBool()},
-		wire.ProbeResponse{HoldsGroup: g.drawBool(), RemovedAt: g.drawPosition()},
+		wire.Resignation{}, wire.MemberQuery{}, wire.CatalogMessage{IsConfirmed: g.drawBool()},
+		wire.MemberQueryResponse{HoldsGroup: g.drawBool(), RemovedAt: g.drawPosition()},
 		wire.Identity{Expected: wire.ReplicaID(g.drawHost())},
 		wire.ForwardRejection{Attempt: g.attempt, Reason: wire.RejectionReason(g.random.IntN(5))},
 		wire.Chunk{Index: g.chunkRequest.Index, Offset: g.chunkRequest.Offset, Data: snapshotPayload},
@@ -146,7 +150,8 @@ func (g *generator) generateFrame() loop.Frame {
 			Lineage: g.replica.GetMembership().Lineage,
 		}
 		if g.random.IntN(4) == 0 {
-			envelope.Term, envelope.Lineage = g.drawNear(envelope.Term), g.drawNear(envelope.Lineage)
+			envelope.Term = g.drawNear(envelope.Term)
+			envelope.Lineage = g.drawNear(envelope.Lineage)
 		}
 		messages = wire.AppendMessage(messages, &envelope, g.drawBody(envelope.Term))
 	}

@@ -41,13 +41,15 @@ func (l *Loop) queueHousekeeping(r *replica) {
 func (l *Loop) restartHousekeeping() {
 	h := &l.housekeeping
 	l.serveHousekeeping(h.waiting.GetLength())
-	h.totalCount, h.startedAt = 0, l.environment.Now
+	h.totalCount = 0
+	h.startedAt = l.environment.Now
 	h.tickCount += uint64(l.timers.intervalCount)
 }
 
 // runHousekeeping serves the current step's share of the queue.
 func (l *Loop) runHousekeeping() {
-	h, e := &l.housekeeping, &l.environment
+	h := &l.housekeeping
+	e := &l.environment
 	if waitingCount := h.waiting.GetLength(); waitingCount > 0 {
 		elapsedShare := min(1, 4*float64(e.Now-h.startedAt)/float64(e.GetHeartbeatInterval()))
 		overdueCount := waitingCount - int(float64(h.totalCount)*(1-elapsedShare))
@@ -96,7 +98,8 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
 		return false
 	}
-	isHealthy := !r.raft.IsLeadershipIneligible() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() && l.disk.err == nil
+	isHealthy := !r.raft.IsLeadershipIneligible() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() &&
+		l.disk.err == nil
 	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now) &&
 		!l.receiver.IsReceiving(r.id)
 }

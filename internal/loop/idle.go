@@ -25,9 +25,11 @@ func (l *Loop) selectTickIntervals() int {
 
 // advanceTickForWork restores the normal interval as soon as there is work.
 func (l *Loop) advanceTickForWork() {
-	t, e := &l.timers, &l.environment
+	t := &l.timers
+	e := &l.environment
 	if t.intervalCount > 1 && (t.hasWork || l.hasHostWork()) {
-		t.tickAt, t.intervalCount = min(t.tickAt, max(t.ticks[0].time+e.GetHeartbeatInterval(), e.Now)), 1
+		t.tickAt = min(t.tickAt, max(t.ticks[0].time+e.GetHeartbeatInterval(), e.Now))
+		t.intervalCount = 1
 	}
 }
 
@@ -39,7 +41,8 @@ func (l *Loop) hasHostWork() bool {
 // joinPeerTick makes an idle host tick along with a peer, if its own tick is at most half a period away. Neighbours
 // thereby fall into phase, and each wakes once per period instead of once for every peer.
 func (l *Loop) joinPeerTick() {
-	t, now := &l.timers, l.environment.Now
+	t := &l.timers
+	now := l.environment.Now
 	if t.intervalCount > 1 && t.tickAt > now && t.tickAt-now <= now-t.ticks[0].time {
 		t.tickAt = now
 	}

@@ -32,7 +32,8 @@ func (l *Loop) tickLeadership() {
 // isActive reports whether p has shared a group with this host, and has sent a frame, within timeout.
 func (l *Loop) isActive(p *peer.Peer, timeout time.Duration) bool {
 	now := l.environment.Now
-	return p.Link.SharedAt != 0 && p.GetContactTime() != 0 && now-min(p.Link.SharedAt, p.GetContactTime()) <= timeout && !p.Link.Down
+	return p.Link.SharedAt != 0 && p.GetContactTime() != 0 &&
+		now-min(p.Link.SharedAt, p.GetContactTime()) <= timeout && !p.Link.Down
 }
 
 // updatePriority passes a change of the host's priority to its replicas and its peers.

@@ -10,7 +10,8 @@ import (
 // deliverFromLeader delivers body from host, which leads term 1 of the group whose lineage is its own id.
 func (d *driver) deliverFromLeader(host wire.HostID, body wire.Body) {
 	envelope := wire.Envelope{
-		Group: groupID, Term: 1, From: wire.ReplicaID(host), To: d.replica.GetHardState().Replica, Lineage: uint64(host),
+		Group: groupID, Term: 1, From: wire.ReplicaID(host), To: d.replica.GetHardState().Replica,
+		Lineage: uint64(host),
 	}
 	d.sequence++
 	info := wire.FrameInfo{Boot: wire.BootID(host), Sequence: d.sequence, Incarnation: incarnation}
@@ -44,7 +45,8 @@ func TestCommitIndexOfAnotherLineageCommitsNothing(t *testing.T) {
 // The replica is empty when it fetches the snapshot, and has joined another lineage when the payload is on disk.
 func TestSnapshotOfAnotherLineageIsNotInstalled(t *testing.T) {
 	for leader, expectedLast := range map[wire.HostID]uint64{2: 100, 3: 2} {
-		d, payload := newDriver(t, 1), []byte("state")
+		d := newDriver(t, 1)
+		payload := []byte("state")
 		d.deliverFromLeader(2, wire.SnapshotOffer{Snapshot: wire.Snapshot{
 			Position: wire.Position{Index: 100, Term: 1}, Membership: newFirstMembership(2),
 			Size: uint64(len(payload)), Checksum: wire.UpdateChecksum(0, payload),
@@ -55,9 +57,11 @@ func TestSnapshotOfAnotherLineageIsNotInstalled(t *testing.T) {
 		d.deliverFromLeader(leader, newFirstAppend(leader))
 		d.input.Events = append(completions, d.input.Events...)
 		d.step(0)
-		lineage, last := d.replica.GetMembership().Lineage, d.replica.GetLastIndex()
+		lineage := d.replica.GetMembership().Lineage
+		last := d.replica.GetLastIndex()
 		if lineage != uint64(leader) || last != expectedLast {
-			t.Errorf("the lineage is %d and the last index is %d, expected %d and %d", lineage, last, leader, expectedLast)
+			t.Errorf("the lineage is %d and the last index is %d, expected %d and %d", lineage, last, leader,
+				expectedLast)
 		}
 	}
 }

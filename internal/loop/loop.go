@@ -206,7 +206,8 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 }
 
 func (l *Loop) beginStep(now time.Duration) {
-	e, o := &l.environment, &l.output
+	e := &l.environment
+	o := &l.output
 	if now-e.Now > e.ElectionTimeout/2 {
 		// The process was paused, so the peers' silence means nothing until their frames have been read.
 		e.ResumeAt = now + 2*e.GetHeartbeatInterval()
@@ -219,12 +220,16 @@ func (l *Loop) beginStep(now time.Duration) {
 	if l.stepCount > 1 {
 		o.LogRecords = o.LogRecords[:0] // the first step also returns the log records of recovery
 	}
-	o.Frames, o.Applies, o.Tasks = Reuse(o.Frames), Reuse(o.Applies), Reuse(o.Tasks)
-	o.Changed, o.Write = Reuse(o.Changed), Write{}
+	o.Frames = Reuse(o.Frames)
+	o.Applies = Reuse(o.Applies)
+	o.Tasks = Reuse(o.Tasks)
+	o.Changed = Reuse(o.Changed)
+	o.Write = Write{}
 	o.Observations = Observations{}
 	o.Suspicions = o.Suspicions[:0]
 	clear(l.applyItems)
-	l.peakApplyItems, l.applyItems = max(l.peakApplyItems, len(l.applyItems)), l.applyItems[:0]
+	l.peakApplyItems = max(l.peakApplyItems, len(l.applyItems))
+	l.applyItems = l.applyItems[:0]
 }
 
 // A burst leaves at most this capacity behind in a reused slice. Apply items are large, so they have a lower bound.
@@ -253,7 +258,8 @@ func (l *Loop) addLogRecord(record LogRecord) {
 
 func (l *Loop) markDirty(r *replica) {
 	if !r.isDirty {
-		r.isDirty, r.isIdle = true, false
+		r.isDirty = true
+		r.isIdle = false
 		l.dirty = append(l.dirty, r)
 	}
 }
@@ -272,7 +278,8 @@ func (l *Loop) flushReplicas() {
 			l.flushReplica(r)
 		}
 	}
-	l.timers.hasWork, l.dirty = l.timers.hasWork || len(l.dirty) > 0, l.dirty[:0]
+	l.timers.hasWork = l.timers.hasWork || len(l.dirty) > 0
+	l.dirty = l.dirty[:0]
 }
 
 // listReplicas returns all stored replicas in ascending order of group.

@@ -25,7 +25,8 @@ type Observations struct {
 
 // IsEmpty reports whether o holds nothing.
 func (o *Observations) IsEmpty() bool {
-	return len(o.Replicas) == 0 && o.Host == nil && len(o.Messages) == 0 && o.NewerPeer == 0 && len(o.ContactedGroups) == 0
+	return len(o.Replicas) == 0 && o.Host == nil && len(o.Messages) == 0 && o.NewerPeer == 0 &&
+		len(o.ContactedGroups) == 0
 }
 
 // Merge adds the later observations to o.
@@ -63,8 +64,8 @@ type ReplicaSummary struct {
 	// EmptyID is the replica's id if that is durable and the log is empty, and zero otherwise.
 	EmptyID                                         wire.ReplicaID
 	IsTombstone, IsRemoved, IsLeaderOverdue, IsLost bool
-	// EmptyTerm is the replica's term, which outlasts a deleted log. HasFoundGroup says that it has heard from a replica
-	// that has a log. Both are set only while the log is empty.
+	// EmptyTerm is the replica's term, which outlasts a deleted log. HasFoundGroup says that it has heard from a
+	// replica that has a log. Both are set only while the log is empty.
 	EmptyTerm     uint64
 	HasFoundGroup bool
 	// ServesCatalog wakes the agent of a new leader of the catalog, which maintains its voters.
@@ -129,7 +130,8 @@ func (l *Loop) handleCatalogMessage(p *peer.Peer, m wire.CatalogMessage) {
 
 // compareStamp reports a peer that knows more of the catalog, at most twice in an election timeout.
 func (l *Loop) compareStamp(p *peer.Peer, stamp wire.CatalogStamp) {
-	c, e := &l.cluster, &l.environment
+	c := &l.cluster
+	e := &l.environment
 	if stamp.IsNewerThan(c.stamp) && e.Now >= c.nextComparisonAt {
 		c.nextComparisonAt = e.Now + e.ElectionTimeout/2
 		l.output.Observations.NewerPeer = p.Link.Host

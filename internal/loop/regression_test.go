@@ -18,7 +18,8 @@ func (d *driver) deliverMessage(body wire.Body) bool {
 }
 
 func TestSnapshotAtTheLargestIndexIsRefused(t *testing.T) {
-	d, position := newDriver(t, 1), wire.Position{Index: math.MaxUint64, Term: 5}
+	d := newDriver(t, 1)
+	position := wire.Position{Index: math.MaxUint64, Term: 5}
 	if !d.deliverMessage(wire.SnapshotOffer{Snapshot: wire.Snapshot{Position: position,
 		Membership: &wire.Membership{}}}) {
 		t.Errorf("an offer at %v caused no notice; the index after it overflows", position)

@@ -105,7 +105,8 @@ func (r *replica) canEvictUnapplied() bool {
 	a := &r.applier
 	first := r.raft.GetFirstInMemory()
 	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsPortions()
-	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts them.
+	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts
+	// them.
 	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.portion.lastIndex)
 	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
 }

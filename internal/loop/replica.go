@@ -66,14 +66,16 @@ type StartGroup struct{ Group *task.Group }
 func (event StartGroup) handle(l *Loop) {
 	group := event.Group
 	r := l.ensureReplica(group.ID)
-	r.group, r.publishedCommit = group, 0
+	r.group = group
+	r.publishedCommit = 0
 	r.applier = applier{}
 	r.portion = replayPortion{}
 	r.creationErr = nil
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
 	l.updateWeight(r)
-	group.RunningIndex, l.running = len(l.running), append(l.running, r)
+	group.RunningIndex = len(l.running)
+	l.running = append(l.running, r)
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount++
 	}
@@ -88,10 +90,12 @@ func (l *Loop) stopReplica(r *replica) {
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)
 	l.setPortionSize(r, 0)
-	r.snapshots.isSaving, r.snapshots.isRequested = false, false
+	r.snapshots.isSaving = false
+	r.snapshots.isRequested = false
 	group := r.group
 	last := l.running[len(l.running)-1]
-	l.running[group.RunningIndex], last.group.RunningIndex = last, group.RunningIndex
+	l.running[group.RunningIndex] = last
+	last.group.RunningIndex = group.RunningIndex
 	l.running = l.running[:len(l.running)-1]
 	r.group = nil
 	if r.id != wire.CatalogGroup {

@@ -22,11 +22,13 @@ func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *resta
 	membership := &wire.Membership{Position: first, Lineage: 1, Voters: []wire.Member{
 		{Host: 1, Replica: 1}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
 	}}
-	h, stored := &restartedHost{}, &wire.StoredHost{State: wire.HostState{Incarnation: 1}}
+	h := &restartedHost{}
+	stored := &wire.StoredHost{State: wire.HostState{Incarnation: 1}}
 	h.input.Events = []Event{PeerDown{host%3 + 1}, PeerDown{(host+1)%3 + 1}}
 	for i := range groupCount {
 		group := task.NewGroup(wire.GroupID(i+1), nil)
-		h.groups, h.input.Events = append(h.groups, group), append(h.input.Events, StartGroup{group})
+		h.groups = append(h.groups, group)
+		h.input.Events = append(h.input.Events, StartGroup{group})
 		stored.Groups = append(stored.Groups, wire.StoredGroup{
 			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex,
 			TermStarts: []wire.Position{first}, Memberships: []*wire.Membership{membership},
@@ -50,13 +52,15 @@ func (h *restartedHost) runStep(peer *restartedHost, readErr error) (readCount i
 	}
 	for _, work := range output.Tasks {
 		if read, isRead := work.(*task.ReadEntries); isRead {
-			read.Err, h.input.Events = readErr, append(h.input.Events, Completed{read})
+			read.Err = readErr
+			h.input.Events = append(h.input.Events, Completed{read})
 			readCount++
 		}
 	}
 	for _, frame := range output.Frames {
 		if peer != nil && frame.Peer == peer.config.Host {
-			frame.Peer, frame.Data = h.config.Host, append([]byte(nil), frame.Data...)
+			frame.Peer = h.config.Host
+			frame.Data = append([]byte(nil), frame.Data...)
 			peer.input.Frames = append(peer.input.Frames, frame)
 		}
 	}

@@ -43,7 +43,9 @@ type saveScheduler struct {
 
 // maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
 func (l *Loop) maintainSnapshots(r *replica) {
-	s, e, current := &r.snapshots, &l.environment, r.raft.GetSnapshot()
+	s := &r.snapshots
+	e := &l.environment
+	current := r.raft.GetSnapshot()
 	if r.stored.hasSnapshot() {
 		return
 	}
@@ -51,7 +53,8 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	isOverdue := logBytes > max(uint64(l.config.Limits.RetainedLogBytes), 8*current.Size)
 	if s.compactIndex == 0 && current.Position.Index > r.raft.GetBase().Index {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
-		s.compactIndex, s.compactAt = current.Position.Index, e.Now+2*e.ElectionTimeout
+		s.compactIndex = current.Position.Index
+		s.compactAt = e.Now + 2*e.ElectionTimeout
 	}
 	isCompactionDue := s.compactIndex != 0 && (e.Now >= s.compactAt || l.disk.isScarce)
 	if isCompactionDue && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
@@ -83,14 +86,17 @@ func (l *Loop) scheduleSnapshot(r *replica) {
 }
 
 func (l *Loop) canSnapshot(r *replica) bool {
-	s, a, index := &r.snapshots, &r.applier, r.raft.GetSnapshot().Position.Index
+	s := &r.snapshots
+	a := &r.applier
+	index := r.raft.GetSnapshot().Position.Index
 	hasStateToSave := a.dispatched > index || s.isDamaged && a.dispatched == index && index > 0
 	return r.group != nil && !s.isSaving && !r.stored.hasSnapshot() && l.environment.Now >= s.retryAt &&
 		a.haltErr == nil && !a.isRestoreRequired && hasStateToSave
 }
 
 func (l *Loop) startSaves() {
-	scheduler, e := &l.saves, &l.environment
+	scheduler := &l.saves
+	e := &l.environment
 	if scheduler.waiting.GetLength() == 0 {
 		return
 	}
@@ -109,7 +115,8 @@ func (l *Loop) startSaves() {
 			StartedAt: e.Now, AppendedBytes: r.raft.GetAppendedBytes(), RepairsDamage: r.snapshots.isDamaged,
 		}
 		work.Snapshot.File = e.DrawID()
-		r.snapshots.isSaving, r.snapshots.isRequested = true, false
+		r.snapshots.isSaving = true
+		r.snapshots.isRequested = false
 		scheduler.active = append(scheduler.active, work)
 		r.applier.isCapturing = true
 		l.dispatchItem(r, task.ApplyItem{Capture: work})
@@ -126,9 +133,12 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 	switch {
 	case work.Err != nil:
 		if r != nil {
-			l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err})
+			l.addLogRecord(LogRecord{
+				Level: slog.LevelWarn, Message: "snapshot failed", Group: work.Group.ID, Err: work.Err,
+			})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
-			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index, work.Err))
+			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index,
+				work.Err))
 		}
 	case r == nil || !r.canStoreSnapshot(&work.Snapshot):
 		l.removeSnapshotFile(work.Group.ID, work.Snapshot.File)

@@ -25,7 +25,9 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 	case !hasEnded:
 	case work.Err != nil:
 		r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout/2
-		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err})
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err,
+		})
 	case !isCurrent || !r.canStoreSnapshot(&work.Snapshot):
 		l.removeSnapshotFile(r.id, work.Snapshot.File)
 	default:

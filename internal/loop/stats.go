@@ -29,7 +29,8 @@ type Stats struct {
 func (l *Loop) GetStats() *Stats { return &l.stats }
 
 func (l *Loop) publishStats() {
-	e, s := &l.environment, &l.stats
+	e := &l.environment
+	s := &l.stats
 	s.Steps.Store(l.stepCount)
 	s.ElectionsWon.Store(e.ElectionsWon)
 	s.MemoryBytes.Store(int64(e.MemoryBytes))

@@ -8,7 +8,8 @@ import (
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
 func (l *Loop) handleSubmission(submission Submission) {
-	r, call := l.findRunning(submission.Group), submission.Request
+	r := l.findRunning(submission.Group)
+	call := submission.Request
 	switch {
 	case r == nil:
 		call.Abort(request.ErrClosed)

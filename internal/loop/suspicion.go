@@ -31,7 +31,8 @@ func (l *Loop) checkLinks() {
 func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	e := &l.environment
 	p.BrokenAt = e.Now
-	peerCount, brokenCount := 0, 0
+	peerCount := 0
+	brokenCount := 0
 	for _, other := range l.peers.ListPeers() {
 		if l.isShared(other.Link) {
 			peerCount++

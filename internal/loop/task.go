@@ -130,7 +130,8 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 // handleDamage replaces a replica's unreadable log or snapshot with a new snapshot of its state machine.
 func (l *Loop) handleDamage(r *replica, err error) {
 	if s := &r.snapshots; !s.isDamaged {
-		s.isDamaged, r.isIdle = true, false
+		s.isDamaged = true
+		r.isIdle = false
 		l.addLogRecord(LogRecord{
 			Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err,
 		})

@@ -46,7 +46,8 @@ func (l *Loop) GetDeadline() time.Duration {
 }
 
 func (l *Loop) runTimers() {
-	t, now := &l.timers, l.environment.Now
+	t := &l.timers
+	now := l.environment.Now
 	if now >= t.tickAt {
 		l.tick()
 	}
@@ -70,7 +71,8 @@ func (l *Loop) sendCommitNotices() {
 			r.raft.SendCommitNotices()
 		}
 	}
-	t.notices, t.noticeAt = t.notices[:0], raft.Never
+	t.notices = t.notices[:0]
+	t.noticeAt = raft.Never
 }
 
 // A host runs election timers at a bounded rate, after a burst. Unbounded, the campaigns of tens of thousands of groups
@@ -82,8 +84,10 @@ const (
 
 // runElectionTimers serves the expired timers in turn.
 func (l *Loop) runElectionTimers() {
-	t, now := &l.timers, l.environment.Now
-	t.electionAt, t.electionsChargedUntil = raft.Never, max(t.electionsChargedUntil, now-electionBurst)
+	t := &l.timers
+	now := l.environment.Now
+	t.electionAt = raft.Never
+	t.electionsChargedUntil = max(t.electionsChargedUntil, now-electionBurst)
 	for range t.elections.GetLength() {
 		if t.electionsChargedUntil >= now {
 			t.electionAt = now + 16*electionInterval
@@ -106,7 +110,8 @@ func (l *Loop) runElectionTimers() {
 
 // watchElection adds r to the election timer if its deadline may precede its next Tick.
 func (l *Loop) watchElection(r *replica) {
-	t, e := &l.timers, &l.environment
+	t := &l.timers
+	e := &l.environment
 	lastTickOfRound := t.tickAt + e.GetRoundInterval() - e.GetHeartbeatInterval()
 	if deadline := r.raft.GetDeadline(); deadline < lastTickOfRound {
 		t.electionAt = min(t.electionAt, deadline)
@@ -119,10 +124,12 @@ func (l *Loop) watchElection(r *replica) {
 
 // watchTimers adds r to the timers that it needs before the next tick.
 func (l *Loop) watchTimers(r *replica) {
-	t, e := &l.timers, &l.environment
+	t := &l.timers
+	e := &l.environment
 	l.watchElection(r)
 	if !r.isNoticeQueued && r.raft.HasCommitNotices() {
-		r.isNoticeQueued, t.notices = true, append(t.notices, r)
+		r.isNoticeQueued = true
+		t.notices = append(t.notices, r)
 		t.noticeAt = min(t.noticeAt, e.Now+e.ElectionTimeout/200)
 	}
 }
@@ -149,14 +156,16 @@ func (l *Loop) isShared(link *raft.Link) bool {
 
 // tick does the host's periodic work, runs Tick on this tick's share of the replicas, and queues their housekeeping.
 func (l *Loop) tick() {
-	t, e := &l.timers, &l.environment
+	t := &l.timers
+	e := &l.environment
 	copy(t.ticks[1:], t.ticks[:])
 	t.ticks[0] = tickRecord{time: e.Now, step: l.stepCount}
 	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
 	l.tickDisk()
 	l.tickLeadership()
 	l.peers.Tick()
-	t.intervalCount, t.hasWork = l.selectTickIntervals(), false
+	t.intervalCount = l.selectTickIntervals()
+	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.dropStaleReads()
 	l.restartHousekeeping()

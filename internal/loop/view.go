@@ -25,7 +25,8 @@ func (r *replica) publishCommit() {
 // publishView replaces the group's view if its state has changed. Unless isThorough is set, it looks only at what must
 // be seen at once.
 func (l *Loop) publishView(r *replica, isThorough bool) {
-	group, p := r.group, &r.raft
+	group := r.group
+	p := &r.raft
 	urgent := urgentState{
 		term: p.GetTerm(), leader: p.GetLeader(), membership: p.GetMembership(),
 		isServing: p.IsServingLeader(), isCampaigning: p.IsCampaigning(), isRemoved: p.IsRemoved(),

@@ -17,15 +17,15 @@ var protocolDefects = []defect{
 	{"lead before the own vote is synced", "raft/candidate.go", "r.isStateDurable() && r.hasWon()", "r.hasWon()"},
 	{
 		"truncation keeps the durable index", "raft/log.go",
-		"min(l.submitted, last), min(l.durable, last)", "min(l.submitted, last), min(l.durable, last+1)",
+		"min(l.durable, last)", "min(l.durable, last+1)",
 	},
 	{
 		"stale completion covers later entries", "raft/storage.go",
-		"r.log.durable = false, r.log.submitted", "r.log.durable = false, r.log.last",
+		"r.log.durable = r.log.submitted", "r.log.durable = r.log.last",
 	},
 	{
 		"truncation keeps the submitted index", "raft/log.go",
-		"min(l.submitted, last), min(l.durable, last)", "min(l.submitted, last+1), min(l.durable, last)",
+		"min(l.submitted, last)", "min(l.submitted, last+1)",
 	},
 	{
 		"failed write counts as synced", "loop/disk.go",
@@ -56,8 +56,8 @@ var protocolDefects = []defect{
 		"r.leadership.followers {\n\t\tr.clearInflight(f)", "r.leadership.followers {\n\t\t_ = f",
 	},
 	{
-		"probing leaks the windows", "raft/replication.go",
-		"r.clearInflight(f)\n\tf.mode,", "f.inflight = nil\n\tf.mode,",
+		"match search leaks the windows", "raft/replication.go",
+		"r.clearInflight(f)\n\tf.mode = modeMatchSearch", "f.inflight = nil\n\tf.mode = modeMatchSearch",
 	},
 	{"lost append is never detected", "raft/replication.go", "(isWaiting || f.behind) &&", "isWaiting && false &&"},
 
@@ -154,7 +154,7 @@ var protocolDefects = []defect{
 	},
 	{
 		"install counts as durable at once", "raft/log.go",
-		"min(l.submitted, commit), min(l.durable, commit)", "min(l.submitted, commit), snapshot.Position.Index",
+		"min(l.durable, commit)", "snapshot.Position.Index",
 	},
 	{"transfer leaks its slots", "transfer/receiver.go", "r.usedSlots -= transfer.slots", ""},
 	{"stuck transfer blocks compaction", "loop/snapshot.go", "isOverdue := logBytes >", "isOverdue := 0 >"},

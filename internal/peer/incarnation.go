@@ -40,8 +40,8 @@ func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uin
 	return p.incarnation == t.GetIncarnation() && envelope.Group == wire.CatalogGroup // an initialization
 }
 
-// ConsiderIncarnation takes the incarnation of p, which a quorum has confirmed, unless another peer may have a different
-// one. Otherwise a retired host of an earlier cluster could capture this one.
+// ConsiderIncarnation takes the incarnation of p, which a quorum has confirmed, unless another peer may have a
+// different one. Otherwise a retired host of an earlier cluster could capture this one.
 func (t *Table) ConsiderIncarnation(p *Peer) {
 	e := t.environment
 	if t.GetIncarnation() != 0 || t.IsVerifying() {

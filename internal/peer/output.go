@@ -47,7 +47,8 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo) []Fra
 }
 
 func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.FrameInfo) []Frame {
-	e, link := t.environment, p.Link
+	e := t.environment
+	link := p.Link
 	if len(link.Buffers[lane]) == 0 && !p.isFrameDue[lane] {
 		return frames
 	}
@@ -88,7 +89,8 @@ const maxIdleBufferBytes = 64 << 10
 
 // ShrinkBuffers frees the buffers that the frames since its previous call have not needed.
 func (t *Table) ShrinkBuffers() {
-	e, hadFullFrame := t.environment, false
+	e := t.environment
+	hadFullFrame := false
 	for _, link := range e.Links {
 		p := t.GetPeer(link)
 		for lane, buffer := range link.Buffers {

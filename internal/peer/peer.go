@@ -1,6 +1,6 @@
 // Package peer holds what a host knows about other hosts. It writes and reads the trailers of frames, detects by them
-// that the host's disk was rolled back, and keeps clusters apart by their incarnations. It is pure, and knows no replica:
-// its methods return what the event loop must do to them.
+// that the host's disk was rolled back, and keeps clusters apart by their incarnations. It is pure, and knows no
+// replica: its methods return what the event loop must do to them.
 package peer
 
 import (

@@ -46,7 +46,8 @@ func NewTable(
 	environment *raft.Environment, boot wire.BootID, stored *wire.StoredHost, contacts []wire.HostID, isSoleVoter bool,
 ) *Table {
 	t := &Table{environment: environment, boot: boot}
-	own, e := &t.identity, t.environment
+	own := &t.identity
+	e := t.environment
 	boots := stored.State.Boots[max(0, len(stored.State.Boots)+1-maxStoredBoots):]
 	*own = identity{
 		state: stored.State, isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
@@ -74,7 +75,8 @@ func NewTable(
 // beginVerification selects the peers that are asked about a rollback. A rolled-back membership may lack every witness,
 // so the contacts are asked too, and a sole voter, which needs no answer to lead, gives other hosts time to connect.
 func (t *Table) beginVerification(contacts []wire.HostID) {
-	own, e := &t.identity, t.environment
+	own := &t.identity
+	e := t.environment
 	own.verifyDeadline = e.Now + e.ElectionTimeout
 	own.contactDeadline = e.Now + e.ElectionTimeout/2
 	own.memberLinkCount = len(e.Links)
@@ -100,7 +102,8 @@ func (t *Table) DetectRollback(p *Peer, echo wire.Watermark) (needsNewIDs bool) 
 			own.hasNewIDs = true
 		}
 		// All watermarks of lower generations are void from here on.
-		own.state.Generation, own.isDirty = max(own.state.Generation, echo.Generation)+1, true
+		own.state.Generation = max(own.state.Generation, echo.Generation) + 1
+		own.isDirty = true
 	}
 	if !p.isChecked {
 		p.isChecked = true
@@ -135,11 +138,14 @@ func (t *Table) IsVerifying() bool {
 
 // Tick asks the unverified peers again or gives up on them, and makes the peers' changed states due for a write.
 func (t *Table) Tick() {
-	own, e := &t.identity, t.environment
+	own := &t.identity
+	e := t.environment
 	own.isPeerWriteDue = len(own.dirtyPeers) > 0
 	if e.Now >= max(own.contactDeadline, e.ResumeAt) {
 		own.isAwaitingContact = false
-		own.unverified = slices.DeleteFunc(own.unverified, func(p *Peer) bool { return p.Link.Index >= own.memberLinkCount })
+		own.unverified = slices.DeleteFunc(own.unverified, func(p *Peer) bool {
+			return p.Link.Index >= own.memberLinkCount
+		})
 	}
 	if e.Now >= max(own.verifyDeadline, e.ResumeAt) {
 		own.unverified = nil
@@ -164,7 +170,8 @@ func (t *Table) getWatermark(p *Peer) wire.Watermark {
 func (t *Table) RecordPeerState(p *Peer, info *wire.FrameInfo) {
 	state := p.state
 	state.AppVersion = info.AppVersion
-	next, last := info.Watermark, state.Watermark
+	next := info.Watermark
+	last := state.Watermark
 	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
 	if next.Boot != 0 && !isOlder {
 		state.Watermark = next

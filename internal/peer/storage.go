@@ -28,7 +28,8 @@ func (t *Table) HasDirtyPeers() bool { return len(t.identity.dirtyPeers) > 0 }
 // EncodeWrite adds the host's and the peers' changed states to batch, which must have all its other records.
 func (t *Table) EncodeWrite(batch *wal.Batch) {
 	own := &t.identity
-	own.isWriting, own.isDirty = own.isDirty, false
+	own.isWriting = own.isDirty
+	own.isDirty = false
 	if own.isWriting || own.isRegistryDirty {
 		own.isRegistryDirty = false
 		own.submittedRevision = own.revision
@@ -42,7 +43,8 @@ func (t *Table) EncodeWrite(batch *wal.Batch) {
 		p.isStateDirty = false
 		batch.PutPeerState(p.state)
 	}
-	own.dirtyPeers, own.isPeerWriteDue = own.dirtyPeers[:0], false
+	own.dirtyPeers = own.dirtyPeers[:0]
+	own.isPeerWriteDue = false
 }
 
 // HandleWritten records that the batch of the last EncodeWrite is durable.

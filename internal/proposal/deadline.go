@@ -19,7 +19,8 @@ func (t *Tracker) getExpiryCutoff() time.Duration {
 // ExpireRequests enforces the deadline, and drops the calls that have ended. The engine's watchdog enforces it too, for
 // the calls that a late loop does not reach.
 func (t *Tracker) ExpireRequests() {
-	e, expiredBefore := t.host.Environment, t.getExpiryCutoff()
+	e := t.host.Environment
+	expiredBefore := t.getExpiryCutoff()
 	enforceDeadline := func(call *request.Request) bool {
 		if call.HasDeadline() && call.StartedAt <= expiredBefore {
 			call.Abort(request.ErrTimeout)

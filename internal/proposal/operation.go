@@ -56,7 +56,9 @@ func (t *Tracker) advanceOperations() {
 
 // advanceOperation reports whether o has yet to finish.
 func (t *Tracker) advanceOperation(o *operation) bool {
-	call, term, leader := o.request, t.raft.GetTerm(), t.raft.GetLeader()
+	call := o.request
+	term := t.raft.GetTerm()
+	leader := t.raft.GetLeader()
 	var position wire.Position
 	switch call.Kind {
 	case request.KindStepDown:

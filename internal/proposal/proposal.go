@@ -87,8 +87,8 @@ func (p *proposals) filterWaiting(keep func(*request.Request) bool) {
 	p.pending.Filter(keepItem)
 }
 
-// EnforceFence ends call if it is fenced to a term that the replica does not lead now, and reports whether it may proceed. It
-// precedes every append and every forwarding of a call, so P3 depends on no state but the protocol's.
+// EnforceFence ends call if it is fenced to a term that the replica does not lead now, and reports whether it may
+// proceed. It precedes every append and every forwarding of a call, so P3 depends on no state but the protocol's.
 func (t *Tracker) EnforceFence(call *request.Request) bool {
 	if call.Fence != 0 && call.Fence != t.raft.GetLeaderTerm() {
 		call.Abort(request.ErrTermEnded)
@@ -102,7 +102,8 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if !t.EnforceFence(call) {
 		return false
 	}
-	batch, size := call.ListBatch(), 0
+	batch := call.ListBatch()
+	size := 0
 	for _, member := range batch {
 		size += len(member.Data) + wire.EntryOverheadBytes
 	}
@@ -152,7 +153,8 @@ func (t *Tracker) newEntry(call *request.Request) wire.Entry {
 
 // forwardProposals sends the pending proposals to the leader. It ends those that are fenced.
 func (t *Tracker) forwardProposals() {
-	term, size := t.raft.GetTerm(), 0
+	term := t.raft.GetTerm()
+	size := 0
 	sendEntries := func() {
 		if len(t.host.entries) > 0 {
 			raft.SendToLeader(t.raft, wire.LaneData, wire.Forward{Entries: t.host.entries})
@@ -182,7 +184,8 @@ func (t *Tracker) forwardProposals() {
 func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.Envelope, m wire.Forward) {
 	wire.CloneData(m.Entries)
 	for i := range m.Entries {
-		entry, reason := &m.Entries[i], wire.RejectionRetry
+		entry := &m.Entries[i]
+		reason := wire.RejectionRetry
 		if r != nil {
 			reason = r.CheckAdmission(envelope.Term, entry.Size())
 			if reason == wire.RejectionNone {
@@ -229,7 +232,8 @@ func (t *Tracker) findAttempt(id wire.AttemptID) *attempt {
 
 // ResolveAttempts gives this host's attempts the results that the newly committed entries prove.
 func (t *Tracker) ResolveAttempts() {
-	p, commit := &t.proposals, t.raft.GetCommit()
+	p := &t.proposals
+	commit := t.raft.GetCommit()
 	first := p.examined + 1
 	p.examined = commit
 	if p.attempts.GetLength() == 0 || first > commit {

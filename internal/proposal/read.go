@@ -46,7 +46,8 @@ func (t *Tracker) confirmReads(isStatePartial bool) {
 	if response.ID.Boot != t.host.Boot {
 		return
 	}
-	items, count := t.reads.unconfirmed.GetItems(), 0
+	items := t.reads.unconfirmed.GetItems()
+	count := 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
 		t.awaitIndex(items[count].request, response.Index, isStatePartial)
 	}

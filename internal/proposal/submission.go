@@ -82,7 +82,8 @@ func (t *Tracker) AbortRequests(cause error) {
 
 // abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
 func (t *Tracker) abortAfterRemoval() {
-	e, p := t.host.Environment, &t.proposals
+	e := t.host.Environment
+	p := &t.proposals
 	abort := func(call *request.Request) bool {
 		call.Abort(request.ErrRemoved)
 		return false

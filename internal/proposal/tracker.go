@@ -24,8 +24,8 @@ type Host struct {
 	Peers         *peer.Table
 	Monitor       *health.Monitor
 	CommitLatency *health.Histogram
-	// PublishView is called before an operation completes, and RequestSnapshot while one waits for a snapshot. Proposals
-	// and reads use neither.
+	// PublishView is called before an operation completes, and RequestSnapshot while one waits for a snapshot.
+	// Proposals and reads use neither.
 	PublishView, RequestSnapshot func(wire.GroupID)
 
 	attemptCount uint64       // numbers the proposal attempts, read requests and redundancy checks
@@ -103,7 +103,8 @@ func (t *Tracker) AttachRequests(items []task.ApplyItem) {
 // isUpperBound that of admission.Completion.
 func (t *Tracker) HandleApplied(isStatePartial, isUpperBound bool) {
 	applied := t.raft.GetApplied()
-	committed, count := t.proposals.committed.GetItems(), 0
+	committed := t.proposals.committed.GetItems()
+	count := 0
 	for ; count < len(committed) && committed[count].index <= applied; count++ {
 		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
 		if call := committed[count].request; !call.IsDone() && committed[count].index <= t.group.RestoredIndex.Load() {

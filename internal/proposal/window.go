@@ -14,7 +14,8 @@ func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPendi
 	t.refuseLateProposals()
 	stallLimit := math.MaxInt
 	if committed := p.committed.GetItems(); len(committed) > 0 {
-		e, oldest := t.host.Environment, &committed[0]
+		e := t.host.Environment
+		oldest := &committed[0]
 		stallLimit = admission.GetStallLimit(e.ElectionTimeout, e.Now-oldest.committedAt, int(oldest.usedBytes))
 	}
 	hasRoom := func() bool {
@@ -32,7 +33,8 @@ func (t *Tracker) refuseLateProposals() {
 	if latency == 0 {
 		return
 	}
-	cutoff := t.getExpiryCutoff() + min(latency, t.host.Environment.ElectionTimeout/2) + t.host.Environment.ElectionTimeout/4
+	e := t.host.Environment
+	cutoff := t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4
 	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
 		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
 		p.pending.Drop(1)
@@ -42,7 +44,8 @@ func (t *Tracker) refuseLateProposals() {
 // mayHaveLostAttempts reports whether the window of a follower holds only attempts that are a quarter of an election
 // timeout old. A connection reset loses attempts silently, and only the commit of a later one shows that.
 func (t *Tracker) mayHaveLostAttempts() bool {
-	e, attempts := t.host.Environment, t.proposals.attempts.GetItems()
+	e := t.host.Environment
+	attempts := t.proposals.attempts.GetItems()
 	return len(attempts) > 0 && e.Now-attempts[len(attempts)-1].dispatchedAt >= e.ElectionTimeout/4 &&
 		t.proposals.committed.GetLength() == 0 && !t.raft.IsLeader()
 }
@@ -89,12 +92,14 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	if count == 0 {
 		return
 	}
-	e, p := t.host.Environment, &t.proposals
+	e := t.host.Environment
+	p := &t.proposals
 	applied := p.committed.GetItems()[:count]
 	for i := range applied {
 		p.window.Release(int(applied[i].size))
 	}
-	last, sample := &applied[count-1], t.host.Monitor.GetSample()
+	last := &applied[count-1]
+	sample := t.host.Monitor.GetSample()
 	networkTime := sample.BaseRoundTrip
 	if leader := t.raft.GetLeaderLink(); leader != nil {
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetRoundTrip()
@@ -112,7 +117,8 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 
 // MaintainWindow lets the window forget an ended backlog, and refuses the proposals that have waited too long.
 func (t *Tracker) MaintainWindow() {
-	e, p := t.host.Environment, &t.proposals
+	e := t.host.Environment
+	p := &t.proposals
 	p.isBlocked = p.isBlocked && p.hasPending()
 	p.window.Maintain(e.Now, e.ElectionTimeout, p.isBlocked)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit(e.ElectionTimeout))

@@ -31,7 +31,8 @@ func (r *Replica) startVote(transfer bool) {
 
 func (r *Replica) startCampaign(request wire.VoteRequest) {
 	e := r.environment
-	request.Campaign, request.Last = e.DrawID(), r.log.getLastPosition()
+	request.Campaign = e.DrawID()
+	request.Last = r.log.getLastPosition()
 	r.timer.awaited = nil
 	r.campaign = &campaign{
 		request: request, expiresAt: e.Now + e.ElectionTimeout + r.computeStagger(),
@@ -42,7 +43,8 @@ func (r *Replica) startCampaign(request wire.VoteRequest) {
 
 // sendVoteRequests asks the voters that have not granted their vote, and sets the timer to ask again.
 func (r *Replica) sendVoteRequests() {
-	e, c := r.environment, r.campaign
+	e := r.environment
+	c := r.campaign
 	for _, voter := range r.listElectorate() {
 		if voter.Host != e.Host && findHost(c.granted, voter.Host) < 0 {
 			SendTo(r, e.GetLink(voter.Host), voter.Replica, wire.LaneControl, c.request)
@@ -80,7 +82,8 @@ func (r *Replica) handleVoteResponse(from *Link, envelope *wire.Envelope, m wire
 
 // recordRefusal ends a vote early once it has probably split. The backoff grows, so that slow voters can answer.
 func (r *Replica) recordRefusal(voter wire.Member) {
-	e, c := r.environment, r.campaign
+	e := r.environment
+	c := r.campaign
 	if !slices.Contains(c.refused, voter) {
 		c.refused = append(c.refused, voter)
 	}

@@ -53,7 +53,8 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 }
 
 func (r *Replica) appendAsLeader(entry *wire.Entry) {
-	entry.Index, entry.Term = r.log.last+1, r.state.Term
+	entry.Index = r.log.last + 1
+	entry.Term = r.state.Term
 	r.log.append(entry)
 }
 

@@ -29,8 +29,8 @@ func (r *Replica) StoreFirstEntry(membership *wire.Membership, isRunning bool) {
 	}
 }
 
-// IsDormant reports whether the replica has no log, no leader and no host to ask for one. Its timers then have nothing to
-// do, until it gets a first entry, a hint or a message.
+// IsDormant reports whether the replica has no log, no leader and no host to ask for one. Its timers then have nothing
+// to do, until it gets a first entry, a hint or a message.
 func (r *Replica) IsDormant() bool {
 	return r.log.last == 0 && r.following.leader == nil && len(r.discovery.hint.Hosts) == 0
 }
@@ -39,6 +39,7 @@ func (r *Replica) IsDormant() bool {
 // are long, because the voters get the first entry at different times.
 func (r *Replica) computeFirstCampaignDelay() time.Duration {
 	voters := r.membership.Voters
-	rank := (findHost(voters, r.environment.Host) + len(voters) - int(uint64(r.group)%uint64(len(voters)))) % len(voters)
+	rank := (findHost(voters, r.environment.Host) + len(voters) - int(uint64(r.group)%uint64(len(voters)))) %
+		len(voters)
 	return time.Duration(rank) * r.environment.ElectionTimeout
 }

@@ -41,7 +41,7 @@ func (r *Replica) SetHint(hint Hint) {
 		r.markEmptyAsRemoved()
 	}
 	if r.GetLeader() == 0 {
-		r.probeHintedHosts()
+		r.queryHintedHosts()
 	}
 }
 
@@ -69,25 +69,25 @@ func (r *Replica) IsLost() bool {
 // HasFoundGroup reports whether a message has come from a replica that has a log.
 func (r *Replica) HasFoundGroup() bool { return r.discovery.foundGroup }
 
-// sendProbes asks the members, and the hosts of the hint, whether this host was removed.
-func (r *Replica) sendProbes() {
+// sendMemberQueries asks the members, and the hosts of the hint, whether this host was removed.
+func (r *Replica) sendMemberQueries() {
 	for _, link := range r.links {
-		SendTo(r, link, 0, wire.LaneControl, wire.Probe{})
+		SendTo(r, link, 0, wire.LaneControl, wire.MemberQuery{})
 	}
-	r.probeHintedHosts()
+	r.queryHintedHosts()
 }
 
-func (r *Replica) probeHintedHosts() {
+func (r *Replica) queryHintedHosts() {
 	for _, host := range r.discovery.hint.Hosts {
 		if host != r.environment.Host && !r.membership.HasHost(host) {
-			SendTo(r, r.environment.GetLink(host), 0, wire.LaneControl, wire.Probe{})
+			SendTo(r, r.environment.GetLink(host), 0, wire.LaneControl, wire.MemberQuery{})
 		}
 	}
 }
 
-// HandleProbe answers a Probe. A stopped replica answers too.
-func (r *Replica) HandleProbe(from *Link, envelope *wire.Envelope) {
-	response := wire.ProbeResponse{HoldsGroup: r.log.last > 0}
+// HandleMemberQuery answers a MemberQuery. A stopped replica answers too.
+func (r *Replica) HandleMemberQuery(from *Link, envelope *wire.Envelope) {
+	response := wire.MemberQueryResponse{HoldsGroup: r.log.last > 0}
 	committed := r.GetCommittedMembership()
 	// An empty replica has no membership to compare the answer with, so it gets none that may be outdated.
 	isComparable := envelope.Lineage != 0 || r.leadership != nil || r.CanForward()
@@ -97,7 +97,7 @@ func (r *Replica) HandleProbe(from *Link, envelope *wire.Envelope) {
 	SendTo(r, from, envelope.From, wire.LaneControl, response)
 }
 
-func (r *Replica) handleProbeResponse(from *Link, m wire.ProbeResponse) {
+func (r *Replica) handleMemberQueryResponse(from *Link, m wire.MemberQueryResponse) {
 	if r.log.last > 0 {
 		r.handleRemoval(m.RemovedAt)
 		return

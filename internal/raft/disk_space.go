@@ -100,7 +100,7 @@ func (r *Replica) canStoreMembership(voter wire.Member) bool {
 }
 
 // hasSpaceForAppend reports whether the follower can store size bytes, which are the new entries of m or, if m is a
-// probe, the entries that it has refused.
+// match search, the entries that it has refused.
 func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 	e := r.environment
 	if e.hasSpaceFor(int64(size)) || r.group == wire.CatalogGroup {

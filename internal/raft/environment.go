@@ -113,7 +113,8 @@ type Link struct {
 	Down, Suspected bool
 	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
 	IsAwaited bool
-	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun since.
+	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun
+	// since.
 	Priority wire.Priority
 	Load     int
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.

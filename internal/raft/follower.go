@@ -43,7 +43,8 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 	if envelope.Term > r.state.Term {
 		r.setTerm(envelope.Term)
 	}
-	f, e := &r.following, r.environment
+	f := &r.following
+	e := r.environment
 	if f.leader != from || f.leaderID != envelope.From {
 		if !r.assertSoleLeader(from, envelope) {
 			return false
@@ -52,14 +53,18 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 			*f = following{} // an empty replica accepts any lineage, and each has its own leader of this term
 		}
 		f.lineage = envelope.Lineage
-		f.leader, f.frameSequence = from, 0
-		r.campaign, r.timer = nil, electionTimer{}
+		f.leader = from
+		f.frameSequence = 0
+		r.campaign = nil
+		r.timer = electionTimer{}
 		r.setRemoved(false)
 		if from.Suspected {
 			r.scheduleChallenge()
 		}
 	}
-	f.leaderID, f.contactAt, f.frameSequence = envelope.From, e.Now, max(f.frameSequence, e.FrameSequence)
+	f.leaderID = envelope.From
+	f.contactAt = e.Now
+	f.frameSequence = max(f.frameSequence, e.FrameSequence)
 	if !from.Suspected {
 		r.timer.deadline = e.Now + e.ElectionTimeout
 	}
@@ -94,7 +99,8 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	if len(entries) > 0 && entries[0].Index <= f.verified {
 		return false
 	}
-	// A probe is refused as long as the append before it would be, or the leader would send its whole window again.
+	// An empty append is refused as long as the append before it would be, or the leader would send its whole window
+	// again.
 	if len(entries) > 0 {
 		f.refusedBytes = wire.SumSizes(entries)
 	}
@@ -162,7 +168,8 @@ func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
 	if !busy {
 		hint = r.log.findPossibleMatch(m.Previous)
 	}
-	r.following.synchronized, r.following.isKeepingUp = false, false
+	r.following.synchronized = false
+	r.following.isKeepingUp = false
 	SendToLeader(r, wire.LaneData, wire.AppendRejection{Epoch: m.Epoch, Hint: hint, Busy: busy})
 }
 
@@ -177,7 +184,8 @@ func (r *Replica) followCommit(leaderCommit uint64) {
 	if f.verified < r.log.last && r.log.getTerm(r.log.last) == r.state.Term {
 		f.verified = r.log.last
 	}
-	f.verified, f.leaderCommit = max(f.verified, r.commit), max(f.leaderCommit, leaderCommit)
+	f.verified = max(f.verified, r.commit)
+	f.leaderCommit = max(f.leaderCommit, leaderCommit)
 	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
 	if f.verified >= f.leaderCommit {
 		f.synchronized = true
@@ -200,7 +208,8 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 		lane = wire.LaneData
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.leadershipIneligible || r.jobsFaulty, Behind: !r.following.synchronized,
+		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.leadershipIneligible || r.jobsFaulty,
+		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied,
 	})
 }
@@ -219,11 +228,13 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	}
 	isCovered := position.Index <= r.commit || r.log.contains(position)
 	if isCovered {
-		r.following.verified, r.following.responseDue = max(r.following.verified, position.Index), true
+		r.following.verified = max(r.following.verified, position.Index)
+		r.following.responseDue = true
 		r.followCommit(position.Index)
 	}
 	if !isCovered || r.repairIndex != 0 && position.Index >= r.repairIndex {
-		r.offer, r.offerSource = &m.Snapshot, r.following.leader
+		r.offer = &m.Snapshot
+		r.offerSource = r.following.leader
 		r.following.offer = &m
 	}
 	return true
@@ -239,7 +250,8 @@ func (r *Replica) tickFollower() {
 	isOverdue := now-f.lagSince > r.environment.ElectionTimeout/2
 	if f.verified >= f.lagIndex {
 		f.isKeepingUp = !isOverdue && f.lagIndex != 0 && f.refusedBytes == 0
-		f.lagIndex, f.lagSince = f.leaderCommit, now
+		f.lagIndex = f.leaderCommit
+		f.lagSince = now
 	} else if isOverdue {
 		f.isKeepingUp = false
 	}
@@ -259,7 +271,8 @@ func (r *Replica) flushFollower() {
 	match := min(max(f.verified, r.commit), r.log.durable)
 	isComplete := f.responseDue && match >= f.verified
 	if f.leader != nil && (match > f.acknowledged || isComplete) {
-		f.acknowledged, f.responseDue = match, f.responseDue && !isComplete
+		f.acknowledged = match
+		f.responseDue = f.responseDue && !isComplete
 		response := wire.AppendResponse{Match: match, CanApply: r.canApply()}
 		if match >= r.log.base.Index {
 			response.Term = r.log.getTerm(match)

@@ -49,9 +49,12 @@ func (l *leadership) findVoter(voter wire.Member) *follower {
 }
 
 func (r *Replica) becomeLeader() {
-	e, c := r.environment, r.campaign
+	e := r.environment
+	c := r.campaign
 	r.leadership = &leadership{startedAt: e.Now, firstIndex: r.log.last + 1, commitAtTick: r.commit, pinned: c.pinned}
-	r.campaign, r.following, r.timer = nil, following{}, electionTimer{deadline: Never}
+	r.campaign = nil
+	r.following = following{}
+	r.timer = electionTimer{deadline: Never}
 	r.setRemoved(false)
 	e.countLeadership(r, true)
 	r.refreshFollowers()
@@ -64,7 +67,8 @@ func (r *Replica) endLeadership() {
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
 	}
-	r.leadership, r.logReads = nil, nil
+	r.leadership = nil
+	r.logReads = nil
 	r.environment.countLeadership(r, false)
 	r.timer = electionTimer{deadline: r.environment.Now + r.environment.ElectionTimeout}
 }
@@ -90,8 +94,10 @@ func (r *Replica) Resign() {
 // refreshFollowers keeps one follower for each other host of the latest and of the committed membership, so that a
 // removed host learns that its removal has committed.
 func (r *Replica) refreshFollowers() {
-	e, l := r.environment, r.leadership
-	l.committedMembership, l.matchChanged = r.log.getMembershipAt(r.commit), true
+	e := r.environment
+	l := r.leadership
+	l.committedMembership = r.log.getMembershipAt(r.commit)
+	l.matchChanged = true
 	l.voterCount = len(r.membership.Voters)
 	l.isDestroying = r.membership.Destroyed
 	hosts := append(r.membership.ListHosts(), l.committedMembership.ListHosts()...)
@@ -101,14 +107,14 @@ func (r *Replica) refreshFollowers() {
 		}
 		r.clearInflight(f)
 		r.sendCommitNotice(f)
-		SendTo(r, f.link, f.replica, wire.LaneData, wire.ProbeResponse{
+		SendTo(r, f.link, f.replica, wire.LaneData, wire.MemberQueryResponse{
 			HoldsGroup: true, RemovedAt: r.membership.Position,
 		})
 		return true
 	})
 	for _, host := range hosts {
 		if host != e.Host && l.findFollower(host) == nil {
-			// Sending the first entry without a probe saves a round trip after every election.
+			// Sending the first entry without a match search saves a round trip after every election.
 			l.followers = append(l.followers, &follower{
 				link: e.GetLink(host), replica: findVoterID(r.membership, host), next: max(r.log.last, l.firstIndex),
 				progressAt: e.Now, awaitedCommit: l.firstIndex,
@@ -146,10 +152,10 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		return
 	}
 	if f := r.leadership.findVoter(expected); f != nil {
-		r.startProbing(f, r.log.last)
+		r.startMatchSearch(f, r.log.last)
 		now := r.environment.Now
 		*f = follower{
-			link: f.link, replica: actual, mode: modeFindMatch, next: f.next, epoch: f.epoch,
+			link: f.link, replica: actual, mode: modeMatchSearch, next: f.next, epoch: f.epoch,
 			contactAt: now, progressAt: now,
 		}
 		if m.Expected != 0 {
@@ -160,7 +166,8 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 
 // tickLeader applies check-quorum, sends the heartbeats, and steps down if another replica should lead.
 func (r *Replica) tickLeader() {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	if e.Now-l.startedAt >= e.ElectionTimeout && e.Now >= e.ResumeAt && !r.hasRecentQuorum() {
 		r.Resign()
 		return
@@ -172,7 +179,9 @@ func (r *Replica) tickLeader() {
 		r.tickReplication(f)
 	}
 	r.YieldToBetterHost()
-	l.commitAtTick, l.heartbeatAt, l.previousHeartbeatAt = r.commit, e.Now, l.heartbeatAt
+	l.commitAtTick = r.commit
+	l.previousHeartbeatAt = l.heartbeatAt
+	l.heartbeatAt = e.Now
 }
 
 func (r *Replica) hasRecentQuorum() bool {
@@ -193,7 +202,9 @@ func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
-	f.leadershipIneligible, f.behind, f.repairIndex = m.LeadershipIneligible && !m.CanApply, m.Behind, m.RepairIndex
+	f.leadershipIneligible = m.LeadershipIneligible && !m.CanApply
+	f.behind = m.Behind
+	f.repairIndex = m.RepairIndex
 	f.jobsFaulty = m.LeadershipIneligible && m.CanApply
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply

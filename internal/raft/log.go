@@ -44,7 +44,8 @@ func newLog(environment *Environment, stored *wire.StoredGroup) log {
 		history:    append([]*wire.Membership{membership}, stored.Memberships...),
 		submitted:  stored.LastIndex, durable: stored.LastIndex, appendedBytes: stored.LogBytes,
 	}
-	l.lastTerm, l.lastTermIndex = l.findTerm(l.last), l.last
+	l.lastTerm = l.findTerm(l.last)
+	l.lastTermIndex = l.last
 	return l
 }
 
@@ -112,7 +113,9 @@ func (l *log) getMembershipAt(index uint64) *wire.Membership {
 // append adds entry, whose index must be last+1 and whose Data must be immutable.
 func (l *log) append(entry *wire.Entry) {
 	if entry.Term != l.lastTerm {
-		l.termStarts, l.lastTerm, l.lastTermIndex = append(l.termStarts, entry.Position()), entry.Term, entry.Index
+		l.termStarts = append(l.termStarts, entry.Position())
+		l.lastTerm = entry.Term
+		l.lastTermIndex = entry.Index
 	}
 	l.tail.Push(*entry)
 	l.last++
@@ -131,9 +134,12 @@ func (l *log) truncate(last uint64) {
 	dropped := l.getTail(max(last+1, l.getFirstInMemory()))
 	l.release(dropped)
 	l.tail.Truncate(l.tail.GetLength() - len(dropped))
-	l.last, l.submitted, l.durable = last, min(l.submitted, last), min(l.durable, last)
+	l.last = last
+	l.submitted = min(l.submitted, last)
+	l.durable = min(l.durable, last)
 	l.termStarts = l.termStarts[:l.countTermsUpTo(last)]
-	l.lastTerm, l.lastTermIndex = l.findTerm(last), last
+	l.lastTerm = l.findTerm(last)
+	l.lastTermIndex = last
 	for len(l.history) > 1 && l.getMembership().Position.Index > last {
 		l.history = l.history[:len(l.history)-1]
 	}
@@ -141,7 +147,8 @@ func (l *log) truncate(last uint64) {
 
 // evict drops the durable entries up to index from memory.
 func (l *log) evict(index uint64) {
-	first, index := l.getFirstInMemory(), min(index, l.durable)
+	first := l.getFirstInMemory()
+	index = min(index, l.durable)
 	if index < first {
 		return
 	}
@@ -167,9 +174,14 @@ func (l *log) compact(index uint64) {
 // replace drops every entry and restarts the log after snapshot. Only committed entries still count as durable.
 func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
 	l.truncate(l.getFirstInMemory() - 1)
-	l.submitted, l.durable = min(l.submitted, commit), min(l.durable, commit)
-	l.base, l.last, l.lastTerm = snapshot.Position, snapshot.Position.Index, snapshot.Position.Term
-	l.lastTermIndex, l.termStarts, l.history = l.last, nil, []*wire.Membership{snapshot.Membership}
+	l.submitted = min(l.submitted, commit)
+	l.durable = min(l.durable, commit)
+	l.base = snapshot.Position
+	l.last = snapshot.Position.Index
+	l.lastTerm = snapshot.Position.Term
+	l.lastTermIndex = l.last
+	l.termStarts = nil
+	l.history = []*wire.Membership{snapshot.Membership}
 }
 
 // limitEntries returns the longest prefix of entries within maxBytes, but at least one entry, and its size.

@@ -24,12 +24,16 @@ func (m *logModel) append(entry wire.Entry) {
 	if entry.Kind == wire.EntryMembership {
 		membership = entry.Index
 	}
-	m.entries, m.memberships = append(m.entries, entry), append(m.memberships, membership)
+	m.entries = append(m.entries, entry)
+	m.memberships = append(m.memberships, membership)
 }
 
 func (m *logModel) truncate(last uint64) {
-	m.entries, m.memberships = m.entries[:last+1], m.memberships[:last+1]
-	m.firstInMemory, m.submitted, m.durable = min(m.firstInMemory, last+1), min(m.submitted, last), min(m.durable, last)
+	m.entries = m.entries[:last+1]
+	m.memberships = m.memberships[:last+1]
+	m.firstInMemory = min(m.firstInMemory, last+1)
+	m.submitted = min(m.submitted, last)
+	m.durable = min(m.durable, last)
 }
 
 func drawBetween(random *rand.Rand, low, high uint64) uint64 { return low + random.Uint64N(high-low+1) }
@@ -42,7 +46,8 @@ func changeLog(random *rand.Rand, l *log, m *logModel) {
 	case choice < 25:
 		entry := wire.Entry{Index: last + 1, Term: term, Data: make([]byte, random.IntN(20))}
 		if choice < 4 {
-			entry.Kind, entry.Data = wire.EntryMembership, (&wire.Membership{Position: entry.Position()}).AppendTo(nil)
+			entry.Kind = wire.EntryMembership
+			entry.Data = (&wire.Membership{Position: entry.Position()}).AppendTo(nil)
 		}
 		l.append(&entry)
 		m.append(entry)
@@ -51,8 +56,10 @@ func changeLog(random *rand.Rand, l *log, m *logModel) {
 		l.truncate(index)
 		m.truncate(index)
 	case choice < 33:
-		m.durable, m.submitted = m.submitted, last
-		l.durable, l.submitted = l.submitted, last
+		m.durable = m.submitted
+		m.submitted = last
+		l.durable = l.submitted
+		l.submitted = last
 	case choice < 37:
 		index := drawBetween(random, 0, last+2)
 		l.evict(index)
@@ -64,19 +71,22 @@ func changeLog(random *rand.Rand, l *log, m *logModel) {
 		l.compact(m.base)
 	case choice == 39:
 		commit := drawBetween(random, m.base, last)
-		m.submitted, m.durable = min(m.submitted, m.firstInMemory-1), min(m.durable, m.firstInMemory-1)
+		m.submitted = min(m.submitted, m.firstInMemory-1)
+		m.durable = min(m.durable, m.firstInMemory-1)
 		m.truncate(commit)
 		for range 1 + random.IntN(10) {
 			m.append(wire.Entry{Index: m.getLast() + 1, Term: term, Kind: wire.EntryMembership})
 		}
-		m.base, m.firstInMemory = m.getLast(), m.getLast()+1
+		m.base = m.getLast()
+		m.firstInMemory = m.getLast() + 1
 		position := wire.Position{Index: m.base, Term: term}
 		l.replace(&wire.Snapshot{Position: position, Membership: &wire.Membership{Position: position}}, commit)
 	}
 }
 
 func compareLog(t *testing.T, l *log, m *logModel) {
-	last, tail := m.getLast(), m.entries[m.firstInMemory:]
+	last := m.getLast()
+	tail := m.entries[m.firstInMemory:]
 	size := uint64(0)
 	for _, entry := range tail {
 		size += uint64(len(entry.Data) + wire.EntryOverheadBytes)

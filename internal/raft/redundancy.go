@@ -50,7 +50,8 @@ func (r *Replica) recordApplied(f *follower, applied uint64) {
 
 // flushRedundancyChecks answers the checks that have passed, and drops those that are an election timeout old.
 func (r *Replica) flushRedundancyChecks() {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	l.checks = slices.DeleteFunc(l.checks, func(check redundancyCheck) bool {
 		switch f := check.requester; {
 		case !r.hasCheckPassed(&check):

@@ -103,8 +103,14 @@ func (r *Replica) MarkStateDirty() { r.stateDirty = true }
 func (r *Replica) Stop() {
 	r.Resign()
 	r.becomeFollower()
-	r.following, r.grant, r.timer.deadline = following{}, grant{}, Never
-	r.applied, r.leadershipIneligible, r.repairIndex, r.offer, r.logReads = 0, false, 0, nil, nil
+	r.following = following{}
+	r.grant = grant{}
+	r.timer.deadline = Never
+	r.applied = 0
+	r.leadershipIneligible = false
+	r.repairIndex = 0
+	r.offer = nil
+	r.logReads = nil
 	r.jobsFaulty = false
 	r.applyFaulty = false
 	r.applyTarget = 0
@@ -124,14 +130,16 @@ func (r *Replica) Delete() {
 // of some leader's log, so it is kept. If adoptable is set, the old id is recorded for adoption.
 func (r *Replica) ReplaceID(adoptable bool) {
 	r.Resign()
-	r.campaign, r.grant = nil, grant{}
+	r.campaign = nil
+	r.grant = grant{}
 	switch {
 	case !adoptable:
 		r.state.PreviousReplica = 0
 	case r.state.PreviousReplica == 0 || r.IsVoter():
 		r.state.PreviousReplica = r.state.Replica
 	}
-	r.state.Replica, r.stateDirty = wire.ReplicaID(r.environment.DrawID()), true
+	r.state.Replica = wire.ReplicaID(r.environment.DrawID())
+	r.stateDirty = true
 }
 
 // Tick runs once per round of heartbeats. It reports whether a Flush is due.
@@ -176,8 +184,11 @@ func (r *Replica) Flush() {
 // setTerm moves to a higher term, as a follower with no vote and no leader.
 func (r *Replica) setTerm(term uint64) {
 	r.becomeFollower()
-	r.state.Term, r.state.Vote, r.stateDirty = term, 0, true
-	r.following, r.grant = following{}, grant{}
+	r.state.Term = term
+	r.state.Vote = 0
+	r.stateDirty = true
+	r.following = following{}
+	r.grant = grant{}
 }
 
 // becomeFollower ends any campaign or leadership. The vote stays, so a leadership never resumes in its term.
@@ -205,7 +216,8 @@ func (r *Replica) refreshMembership() {
 	if r.membership == r.log.getMembership() {
 		return
 	}
-	r.membership, r.links = r.log.getMembership(), r.links[:0]
+	r.membership = r.log.getMembership()
+	r.links = r.links[:0]
 	r.lineage = r.membership.Lineage
 	r.destroyedAt = 0
 	if r.membership.Destroyed {

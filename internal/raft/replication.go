@@ -9,9 +9,9 @@ import (
 type replicationMode uint8
 
 const (
-	modeReplicate replicationMode = iota // send entries as far as the windows allow
-	modeFindMatch                        // send one empty append per Tick until the logs are known to match
-	modeSnapshot                         // offer the snapshot once per Tick until the follower has installed it
+	modeReplicate   replicationMode = iota // send entries as far as the windows allow
+	modeMatchSearch                        // send one empty append per Tick until the logs are known to match
+	modeSnapshot                           // offer the snapshot once per Tick until the follower has installed it
 )
 
 // follower is the leader's record of one other host. It takes exactly two cache lines.
@@ -35,7 +35,7 @@ type follower struct {
 	repairIndex           uint64
 
 	mode replicationMode
-	// paused suppresses probes and offers until the next Tick. In modeReplicate it says that the group is in
+	// paused suppresses match searches and offers until the next Tick. In modeReplicate it says that the group is in
 	// Link.blocked. reading says that a LogRead is outstanding.
 	paused, reading              bool
 	leadershipIneligible, behind bool
@@ -73,7 +73,7 @@ func (r *Replica) replicate(f *follower) {
 		return
 	}
 	if f.next <= r.log.base.Index && f.mode != modeSnapshot {
-		r.startProbing(f, f.next-1)
+		r.startMatchSearch(f, f.next-1)
 		f.mode = modeSnapshot
 	}
 	if f.mode == modeReplicate {
@@ -84,7 +84,7 @@ func (r *Replica) replicate(f *follower) {
 		return
 	}
 	f.paused = true
-	if f.mode == modeFindMatch {
+	if f.mode == modeMatchSearch {
 		r.sendAppend(f, nil)
 	} else {
 		r.sendOffer(f)
@@ -152,7 +152,7 @@ func (r *Replica) HandleLogRead(read LogRead, entries []wire.Entry) {
 	}
 	f.reading = false
 	if len(entries) == 0 || read.First <= r.log.base.Index || !r.log.contains(entries[len(entries)-1].Position()) {
-		r.startProbing(f, f.next-1)
+		r.startMatchSearch(f, f.next-1)
 		f.paused = true
 		return
 	}
@@ -175,7 +175,8 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	}
 	f.next += uint64(len(entries))
 	f.inflight = append(f.inflight, inflightAppend{last: f.next - 1, size: size})
-	f.inflightBytes, f.paused = f.inflightBytes+int32(size), false
+	f.inflightBytes = f.inflightBytes + int32(size)
+	f.paused = false
 	f.link.InflightBytes += size
 }
 
@@ -187,7 +188,8 @@ func (r *Replica) sendOffer(f *follower) {
 
 // releaseInflight frees the window that the appends up to index hold.
 func (r *Replica) releaseInflight(f *follower, index uint64) {
-	count, size := 0, 0
+	count := 0
+	size := 0
 	for ; count < len(f.inflight) && f.inflight[count].last <= index; count++ {
 		size += f.inflight[count].size
 	}
@@ -198,10 +200,13 @@ func (r *Replica) releaseInflight(f *follower, index uint64) {
 
 func (r *Replica) clearInflight(f *follower) { r.releaseInflight(f, f.next) }
 
-// startProbing abandons the appends in flight, and tests next whether the follower has the entry at index.
-func (r *Replica) startProbing(f *follower, index uint64) {
+// startMatchSearch abandons the appends in flight, and tests next whether the follower has the entry at index.
+func (r *Replica) startMatchSearch(f *follower, index uint64) {
 	r.clearInflight(f)
-	f.mode, f.next, f.paused, f.reading = modeFindMatch, index+1, false, false
+	f.mode = modeMatchSearch
+	f.next = index + 1
+	f.paused = false
+	f.reading = false
 	f.epoch++
 }
 
@@ -214,7 +219,8 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 	}
 	f.canApply = m.CanApply
 	if m.Match > f.match {
-		f.match, f.progressAt = m.Match, r.environment.Now
+		f.match = m.Match
+		f.progressAt = r.environment.Now
 	}
 	inflightBytes := f.inflightBytes
 	r.releaseInflight(f, m.Match)
@@ -222,10 +228,13 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 	switch {
 	case f.mode == modeReplicate:
 		if m.Match >= f.next {
-			f.next, f.reading = m.Match+1, false
+			f.next = m.Match + 1
+			f.reading = false
 		}
-	case f.mode == modeFindMatch && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
-		f.mode, f.next, f.paused = modeReplicate, m.Match+1, false
+	case f.mode == modeMatchSearch && m.Match+1 >= f.next, f.mode == modeSnapshot && m.Match >= r.log.base.Index:
+		f.mode = modeReplicate
+		f.next = m.Match + 1
+		f.paused = false
 	}
 	return r.recordMatch(m.Match) || f.next <= r.log.last || r.leadership.transfer.deadline != 0
 }
@@ -235,9 +244,10 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 		return
 	}
 	index := r.log.findPossibleMatch(m.Hint).Index
-	r.startProbing(f, index)
+	r.startMatchSearch(f, index)
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
-	f.match, f.paused = min(f.match, index), m.Busy
+	f.match = min(f.match, index)
+	f.paused = m.Busy
 	if m.Busy {
 		f.withheldBytes = int32(r.environment.Limits.GroupWindowBytes - 1)
 	}
@@ -251,7 +261,7 @@ func (r *Replica) tickReplication(f *follower) {
 	case f.mode != modeReplicate:
 		f.paused = false
 	case f.link.Down || e.Now-max(f.contactAt, r.leadership.startedAt) >= e.ElectionTimeout:
-		r.startProbing(f, r.log.last)
+		r.startMatchSearch(f, r.log.last)
 	case (isWaiting || f.behind) && f.next > r.log.base.Index:
 		// The lane is FIFO, so the follower rejects this append if an earlier one was lost.
 		r.sendAppend(f, nil)
@@ -261,5 +271,6 @@ func (r *Replica) tickReplication(f *follower) {
 	} else if f.repairIndex != 0 {
 		r.sendOffer(f)
 	}
-	f.behind, f.repairIndex = false, 0
+	f.behind = false
+	f.repairIndex = 0
 }

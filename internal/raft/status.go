@@ -119,12 +119,15 @@ type LeaderlessReason uint8
 
 // The reasons why a replica has no leader.
 const (
-	LeaderlessNone          LeaderlessReason = iota
-	LeaderlessLostMajority                   // too many voters answer with replica ids that the membership does not list
-	LeaderlessUnaccepted                     // the replica has a new id, and there is no leader to accept it
-	LeaderlessEmpty                          // the replica has no entries, others have, and there is no leader to send them
-	LeaderlessForeignLeader                  // a host leads another lineage, for example after a recovery without this host
-	LeaderlessLostGroup                      // no member has any entry
+	LeaderlessNone LeaderlessReason = iota
+	// too many voters answer with replica ids that the membership does not list
+	LeaderlessLostMajority
+	LeaderlessUnaccepted // the replica has a new id, and there is no leader to accept it
+	// the replica has no entries, others have, and there is no leader to send them
+	LeaderlessEmpty
+	// a host leads another lineage, for example after a recovery without this host
+	LeaderlessForeignLeader
+	LeaderlessLostGroup // no member has any entry
 )
 
 // GetLeaderlessReason returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.

@@ -20,7 +20,9 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		r.step(from, envelope, body)
 		return true
 	}
-	term, commit, before := r.state.Term, r.commit, r.following
+	term := r.state.Term
+	commit := r.commit
+	before := r.following
 	r.step(from, envelope, body)
 	after := &r.following
 	return term != r.state.Term || commit != r.commit || !r.isSteady() || before.leader != after.leader ||
@@ -33,11 +35,13 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		r.discovery.wasMember = r.discovery.wasMember || envelope.To != 0 && envelope.To != r.state.Replica
 	}
 	switch envelope.Kind {
-	case wire.KindProbe:
-		r.HandleProbe(from, envelope)
+	case wire.KindMemberQuery:
+		r.HandleMemberQuery(from, envelope)
 		return
-	case wire.KindProbeResponse:
-		wire.Dispatch(body, wire.DecodeProbeResponse, func(m wire.ProbeResponse) { r.handleProbeResponse(from, m) })
+	case wire.KindMemberQueryResponse:
+		wire.Dispatch(body, wire.DecodeMemberQueryResponse, func(m wire.MemberQueryResponse) {
+			r.handleMemberQueryResponse(from, m)
+		})
 		return
 	case wire.KindIdentity:
 		wire.Dispatch(body, wire.DecodeIdentity, func(m wire.Identity) { r.handleIdentity(from, envelope.From, m) })

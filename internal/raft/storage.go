@@ -26,14 +26,17 @@ func (r *Replica) TakeWrite() Write {
 		State: r.state, HasState: r.stateDirty, Commit: r.commit, HasCommit: r.commitDirty,
 		Entries: r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1),
 	}
-	r.stateDirty, r.stateWriting, r.log.submitted = false, r.stateDirty, r.log.last
+	r.stateWriting = r.stateDirty
+	r.stateDirty = false
+	r.log.submitted = r.log.last
 	r.commitDirty = false
 	return write
 }
 
 // HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
 func (r *Replica) HandleWritten() bool {
-	r.stateWriting, r.log.durable = false, r.log.submitted
+	r.stateWriting = false
+	r.log.durable = r.log.submitted
 	if r.leadership != nil {
 		return r.recordMatch(r.log.durable)
 	}

@@ -50,14 +50,15 @@ func (r *Replica) attemptElection() {
 		r.timer.failedCampaigns++
 	}
 	if !r.state.Removed && (r.campaign != nil || !r.IsVoter()) {
-		r.sendProbes()
+		r.sendMemberQueries()
 	}
 	isUnable := e.DiskFaulty || e.Now < r.abstainUntil || r.isRecoveryUnconfirmed()
 	if (r.timer.mustCampaign || r.IsVoter() && !r.state.Removed) && !isUnable {
 		r.startPreVote()
 		return
 	}
-	r.campaign, r.timer.deadline = nil, e.Now+e.ElectionTimeout
+	r.campaign = nil
+	r.timer.deadline = e.Now + e.ElectionTimeout
 	if isUnable {
 		r.timer.deadline = e.Now + e.GetHeartbeatInterval()
 	}
@@ -90,7 +91,8 @@ func (r *Replica) expireLeader() {
 		r.campaign = nil // a challenge, whose backoff must not carry over
 		r.timer.failedCampaigns = 0
 	}
-	r.following.leader, r.timer.awaited = nil, nil
+	r.following.leader = nil
+	r.timer.awaited = nil
 }
 
 // computeStagger returns how long this replica lets others campaign first. The order differs by group and term, so

@@ -30,7 +30,8 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 			r.leadership.pinned = true
 		}
 	case r.leadership != nil:
-		t, f := &r.leadership.transfer, r.leadership.findFollower(target)
+		t := &r.leadership.transfer
+		f := r.leadership.findFollower(target)
 		if t.target != target && !t.timeoutSent && f != nil && r.isEligible(f) {
 			*t = transfer{} // the later request wins
 		}
@@ -48,8 +49,8 @@ func (r *Replica) SetWeight(weight int) {
 	r.weight = weight
 }
 
-// YieldToBetterHost starts a transfer if the replica leads although it cannot serve, or on a slow host while a follower's
-// is better. A slow host keeps a leadership that a caller chose.
+// YieldToBetterHost starts a transfer if the replica leads although it cannot serve, or on a slow host while a
+// follower's is better. A slow host keeps a leadership that a caller chose.
 func (r *Replica) YieldToBetterHost() {
 	switch l := r.leadership; {
 	case l == nil || l.transfer.deadline != 0:
@@ -63,9 +64,11 @@ func (r *Replica) YieldToBetterHost() {
 }
 
 // OfferLeadership starts a transfer to the best follower if accept returns true for the group's weight and that host's
-// load, and reports whether it did. It offers no leadership that a caller chose, that is recent, or that awaits a member.
+// load, and reports whether it did. It offers no leadership that a caller chose, that is recent, or that awaits a
+// member.
 func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) bool {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	if l == nil || l.pinned || l.transfer.deadline != 0 || e.Now-l.startedAt < 3*e.ElectionTimeout || r.weight == 0 ||
 		slices.ContainsFunc(l.followers, r.isReturnAwaited) {
 		return false
@@ -87,7 +90,8 @@ func (r *Replica) transferTo(successor *follower) {
 // isReturnAwaited reports whether f has failed, or has begun its rebuild, within the last ten election timeouts. Its
 // host will probably take leaderships back, so a transfer to another host would have to be followed by a second one.
 func (r *Replica) isReturnAwaited(f *follower) bool {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	awaitedSince := l.rebuildStartedAt
 	if !r.isResponsive(f) {
 		awaitedSince = max(f.contactAt, l.startedAt)
@@ -162,7 +166,8 @@ func (r *Replica) advanceTransfer() {
 // hasWorkBeforeTransfer reports whether a term that is only a few round trips old has reads or a promotion in progress.
 // A successor starts both from the beginning, so terms that always ended sooner would never finish them.
 func (r *Replica) hasWorkBeforeTransfer() bool {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	age := e.Now - l.startedAt
 	if !r.canServe() || age >= min(4*e.RetryInterval+e.GetHeartbeatInterval(), e.ElectionTimeout) {
 		return false
@@ -180,11 +185,14 @@ func (r *Replica) hasWorkBeforeTransfer() bool {
 // sendTimeoutNow follows the last append on the same lane without waiting for its acknowledgement. The target's
 // campaign stores those entries together with its term.
 func (r *Replica) sendTimeoutNow(target *follower) {
-	e, t := r.environment, &r.leadership.transfer
+	e := r.environment
+	t := &r.leadership.transfer
 	if t.target == 0 {
 		target.link.Load += r.weight
 	}
-	t.target, t.timeoutSent, t.deadline = target.link.Host, true, e.Now+e.ElectionTimeout/2
+	t.target = target.link.Host
+	t.timeoutSent = true
+	t.deadline = e.Now + e.ElectionTimeout/2
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
 		Last: r.log.getLastPosition(), Pinned: t.pinned,
 	})
@@ -221,7 +229,8 @@ func (r *Replica) selectSuccessor() (best *follower) {
 // isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a
 // fifth of a round of heartbeats.
 func (r *Replica) isLate(f *follower) bool {
-	now, interval := r.environment.Now, r.environment.GetRoundInterval()
+	now := r.environment.Now
+	interval := r.environment.GetRoundInterval()
 	return f.behind || r.hasMissedHeartbeat(f) || len(f.inflight) > 0 && now-f.progressAt >= interval/5
 }
 
@@ -233,7 +242,8 @@ func (r *Replica) hasRecentContact(f *follower) bool {
 // hasMissedHeartbeat reports whether f has been silent since a heartbeat that is at least half a round old. Silence
 // alone proves nothing, because an idle host omits rounds.
 func (r *Replica) hasMissedHeartbeat(f *follower) bool {
-	e, l := r.environment, r.leadership
+	e := r.environment
+	l := r.leadership
 	sentAt := l.heartbeatAt
 	if e.Now-sentAt < e.GetRoundInterval()/2 {
 		sentAt = l.previousHeartbeatAt

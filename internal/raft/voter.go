@@ -49,8 +49,11 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		return false
 	}
 	if r.state.Vote == 0 {
-		r.state.Vote, r.stateDirty = envelope.From, true
-		r.campaign, r.timer.awaited, r.timer.deadline = nil, from, e.Now+e.ElectionTimeout
+		r.state.Vote = envelope.From
+		r.stateDirty = true
+		r.campaign = nil
+		r.timer.awaited = from
+		r.timer.deadline = e.Now + e.ElectionTimeout
 	}
 	return true
 }
@@ -82,12 +85,14 @@ func (r *Replica) requireCampaign() {
 // yieldTo postpones the replica's own campaign after it has granted a pre-vote. It yields once per campaign, so that
 // a candidate that cannot win does not hold it back for ever.
 func (r *Replica) yieldTo(candidate *Link, m *wire.VoteRequest) {
-	e, c := r.environment, r.campaign
+	e := r.environment
+	c := r.campaign
 	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate)
 	if r.timer.yielded || c != nil && (!c.request.PreVote || !isBetter) {
 		return
 	}
-	r.campaign, r.timer.yielded = nil, true
+	r.campaign = nil
+	r.timer.yielded = true
 	r.timer.deadline = max(r.timer.deadline, e.Now+2*r.getStaggerStep()+r.computeStagger())
 }
 

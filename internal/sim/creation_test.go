@@ -119,7 +119,7 @@ func TestVacatedHostThatMissedItsRemovalDeletesTheCatalog(t *testing.T) {
 	runScript(t, getCatalogSettings(5, 1), 2, func(s *script) {
 		s.getHost(5).process.stopGroup(s.getReplica(5)) // its lookups would bring the catalog's members too
 		s.runFor(electionTimeout)
-		responses := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Kind == wire.KindProbeResponse })
+		responses := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Kind == wire.KindMemberQueryResponse })
 		lost := s.holdFrames(func(m message) bool { return m.receiver == 5 })
 		s.requireAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.VacateHost(5) })
 		s.runFor(10 * electionTimeout)
@@ -127,8 +127,8 @@ func TestVacatedHostThatMissedItsRemovalDeletesTheCatalog(t *testing.T) {
 		frame := responses.frames[len(responses.frames)-1].frame
 		var messages []byte
 		info := s.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
-			if envelope.Kind == wire.KindProbeResponse {
-				messages = wire.AppendMessage(messages, envelope, wire.DecodeProbeResponse(body))
+			if envelope.Kind == wire.KindMemberQueryResponse {
+				messages = wire.AppendMessage(messages, envelope, wire.DecodeMemberQueryResponse(body))
 			}
 		})
 		info.Catalog = wire.CatalogStamp{}

@@ -1,5 +1,6 @@
 // Package task defines the work that the event loop gives to the disk and to the state machines, the completions that
-// come back, and the handle of a running group. It lets the workers and the loop cooperate without importing each other.
+// come back, and the handle of a running group. It lets the workers and the loop cooperate without importing each
+// other.
 package task
 
 // Completion is a result that a worker passes to the loop.

@@ -22,7 +22,8 @@ const (
 	// maxChunkRequests is how often one chunk is requested, an election timeout apart, before the transfer is dropped.
 	maxChunkRequests = 4
 	// A chunk has Limits.ChunkBytes divided by a power of two, which starts at initialChunkShift for each peer.
-	initialChunkShift, maxChunkShift = 5, 7
+	initialChunkShift = 5
+	maxChunkShift     = 7
 )
 
 // Receiver runs the incoming transfers of one host, at most one for each group.
@@ -111,7 +112,8 @@ func (r *Receiver) StartQueued() {
 	}
 	r.hasChange = false
 	r.waiting.Filter(func(item **receive) bool {
-		transfer, slots := *item, 1
+		transfer := *item
+		slots := 1
 		if r.transfers[transfer.group] != transfer {
 			return false
 		}
@@ -122,7 +124,8 @@ func (r *Receiver) StartQueued() {
 			return true
 		}
 		r.usedSlots += slots
-		transfer.slots, transfer.snapshot.File = slots, r.environment.DrawID()
+		transfer.slots = slots
+		transfer.snapshot.File = r.environment.DrawID()
 		r.requestChunk(transfer)
 		return false
 	})
@@ -140,7 +143,8 @@ func (r *Receiver) requestChunk(transfer *receive) {
 
 // adaptChunkSize keeps a chunk's round trip below the election timeout, whatever the link's bandwidth is.
 func (r *Receiver) adaptChunkSize(transfer *receive) {
-	e, p := r.environment, r.getSource(transfer.source)
+	e := r.environment
+	p := r.getSource(transfer.source)
 	switch elapsed := e.Now - transfer.requestedAt; {
 	case elapsed < e.ElectionTimeout*45/100 && transfer.requestCount == 1 && transfer.offset < transfer.snapshot.Size:
 		p.chunkShift = max(transfer.chunkShift-1, 0)
@@ -151,7 +155,8 @@ func (r *Receiver) adaptChunkSize(transfer *receive) {
 
 // Maintain repeats an overdue request of group, or abandons a transfer that is obsolete or gets no answer.
 func (r *Receiver) Maintain(group wire.GroupID) {
-	transfer, e := r.transfers[group], r.environment
+	transfer := r.transfers[group]
+	e := r.environment
 	if transfer == nil || transfer.write != nil {
 		return
 	}
@@ -194,7 +199,8 @@ func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk
 		return
 	}
 	source := r.getSource(from)
-	source.chunkAt, source.chunkRequestedAt = r.environment.Now, transfer.requestedAt
+	source.chunkAt = r.environment.Now
+	source.chunkRequestedAt = transfer.requestedAt
 	transfer.offset += uint64(len(m.Data))
 	r.adaptChunkSize(transfer)
 	transfer.requestCount = 0

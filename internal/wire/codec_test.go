@@ -28,7 +28,7 @@ var codecs = []codec{
 	newCodec(DecodeAttemptID), newCodec(DecodePosition), newCodec(DecodeMembership), newCodec(DecodeMembershipChange),
 	newCodec(DecodeHardState), newCodec(DecodeSnapshot), newCodec(DecodeWatermark), newCodec(DecodeCatalogMessage),
 	newCodec(DecodePeerState), newCodec(DecodeVoteRequest), newCodec(DecodeVoteResponse), newCodec(DecodeTimeoutNow),
-	newCodec(DecodeTransferRequest), newCodec(DecodeIdentity), newCodec(DecodeProbeResponse), newCodec(DecodeAppend),
+	newCodec(DecodeTransferRequest), newCodec(DecodeIdentity), newCodec(DecodeMemberQueryResponse), newCodec(DecodeAppend),
 	newCodec(DecodeAppendResponse), newCodec(DecodeAppendRejection), newCodec(DecodeHeartbeat),
 	newCodec(DecodeHeartbeatResponse), newCodec(DecodeCommitNotice), newCodec(DecodeSnapshotOffer),
 	newCodec(DecodeChunkRequest), newCodec(DecodeChunk), newCodec(DecodeForward), newCodec(DecodeForwardRejection),

@@ -118,8 +118,8 @@ const (
 	KindTransferRequest
 	KindResignation
 	KindIdentity
-	KindProbe
-	KindProbeResponse
+	KindMemberQuery
+	KindMemberQueryResponse
 	KindAppend
 	KindAppendResponse
 	KindAppendRejection

@@ -110,31 +110,31 @@ func DecodeIdentity(d *Decoder) Identity {
 	return Identity{Expected: ReplicaID(d.ReadFixed64())}
 }
 
-// Probe asks a host whether it holds the group, and whether the sender was removed from it.
-type Probe struct{}
+// MemberQuery asks a host whether it holds the group, and whether the sender was removed from it.
+type MemberQuery struct{}
 
 // Kind implements Body.
-func (Probe) Kind() MessageKind { return KindProbe }
+func (MemberQuery) Kind() MessageKind { return KindMemberQuery }
 
 // AppendTo implements Body.
-func (Probe) AppendTo(buffer []byte) []byte { return buffer }
+func (MemberQuery) AppendTo(buffer []byte) []byte { return buffer }
 
-// ProbeResponse answers a Probe. A leader also sends it to a host whose removal has committed.
-type ProbeResponse struct {
+// MemberQueryResponse answers a MemberQuery. A leader also sends it to a host whose removal has committed.
+type MemberQueryResponse struct {
 	HoldsGroup bool     // the sender has entries
 	RemovedAt  Position // a committed membership that lacks the recipient, or zero
 }
 
 // Kind implements Body.
-func (ProbeResponse) Kind() MessageKind { return KindProbeResponse }
+func (MemberQueryResponse) Kind() MessageKind { return KindMemberQueryResponse }
 
 // AppendTo implements Body.
-func (m ProbeResponse) AppendTo(buffer []byte) []byte {
+func (m MemberQueryResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.HoldsGroup)
 	return m.RemovedAt.AppendTo(buffer)
 }
 
-// DecodeProbeResponse reads the body of a KindProbeResponse message.
-func DecodeProbeResponse(d *Decoder) ProbeResponse {
-	return ProbeResponse{HoldsGroup: d.ReadBool(), RemovedAt: DecodePosition(d)}
+// DecodeMemberQueryResponse reads the body of a KindMemberQueryResponse message.
+func DecodeMemberQueryResponse(d *Decoder) MemberQueryResponse {
+	return MemberQueryResponse{HoldsGroup: d.ReadBool(), RemovedAt: DecodePosition(d)}
 }

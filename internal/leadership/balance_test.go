@@ -1,0 +1,32 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPlansConvergeWithoutOvershoot(t *testing.T) {
+	var b Balancer
+	groupCount := 101
+	peerLoad := 0
+	for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond {
+		plan := b.MakePlan(now, time.Second, groupCount, groupCount*IdleWeight, []int{peerLoad})
+		for plan.HasBudget() && plan.Take(IdleWeight, peerLoad) {
+			groupCount--
+			peerLoad += IdleWeight
+		}
+	}
+	if groupCount != 51 {
+		t.Errorf("the host keeps %d of 101 groups, expected 51", groupCount)
+	}
+}
+
+func TestOnlyBusyGroupDoesNotMove(t *testing.T) {
+	const weight = 100 * IdleWeight
+	var b Balancer
+	for _, now := range []time.Duration{time.Hour, 2 * time.Hour} {
+		if plan := b.MakePlan(now, time.Second, 1, weight, []int{0}); plan.Take(weight, 0) {
+			t.Errorf("at %v the group moves, although it would then have to move back", now)
+		}
+	}
+}
