@@ -21,7 +21,8 @@ type applier struct {
 	isRestoreRequired bool
 	// isCapturing says that StateMachine.Snapshot has yet to return. Entries wait in the log, which can evict them.
 	isCapturing bool
-	hasPortion  bool // replica.portion counts against the replay budget
+	hasPortion  bool   // replica.portion counts against the replay budget
+	portionEnd  uint64 // the last index of the latest portion of entries
 
 	// lagIndex was the commit index at lagSince, a value of Loop.getRunningTime, and has not been applied yet.
 	lagIndex uint64
@@ -102,7 +103,7 @@ func (l *Loop) dispatchApply(r *replica) {
 		return
 	}
 	a.isWaiting = true
-	l.replays.waiting.Push(r.group)
+	l.replays.RequestPortion(r.group)
 }
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.

@@ -4,8 +4,8 @@
 // does no I/O, runs no user code and never blocks, so the production runtime and the simulator drive the same code.
 //
 // The loop connects packages that are tested without it: raft (one replica's protocol), proposal (its calls), peer
-// (other hosts) and transfer (incoming snapshots). A proposal passes through handleSubmission (submission.go), then
-// proposal.Tracker.Flush and dispatchApply (apply.go), which flushReplica (replica.go) calls in that order.
+// (other hosts), transfer (incoming snapshots) and replay. A proposal passes through handleSubmission (submission.go),
+// then proposal.Tracker.Flush and dispatchApply (apply.go), which flushReplica (replica.go) calls in that order.
 //
 // Periodic work has three levels. A tick (timer.go) comes every heartbeat interval, or every third on an idle host
 // (idle.go). A round is the one to three ticks in which every replica sends its heartbeats. Housekeeping
@@ -24,6 +24,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/replay"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transfer"
@@ -130,7 +131,7 @@ type Loop struct {
 	disk         disk
 	timers       timers
 	reads        readScheduler
-	replays      replayScheduler
+	replays      replay.Scheduler
 	saves        saveScheduler
 	receiver     *transfer.Receiver
 	monitor      health.Monitor
@@ -165,6 +166,9 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	}
 	l.recoverIdentity(stored, boot)
 	l.cluster.hasJoined = l.peers.GetIncarnation() != 0
+	l.replays = replay.Scheduler{
+		BudgetBytes: config.Limits.GroupWindowBytes + config.Limits.MemoryBytes/16, MaxReadCount: maxActiveReads,
+	}
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
 	l.calls = proposal.Host{
 		Environment: &l.environment, Boot: boot, Peers: l.peers, Monitor: &l.monitor,

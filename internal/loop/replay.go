@@ -1,52 +1,24 @@
 package loop
 
 import (
-	"time"
-
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// A state machine that is behind its log gets its work in portions: a restore, or up to Limits.AppendBytes of entries.
-// The rest waits on disk, and the portions of all groups share one budget. So memory depends neither on the length of
-// the logs nor on the number of groups, and a replica keeps storing entries however long its state machine takes.
-
-// replayScheduler gives out portions in the order of the requests.
-type replayScheduler struct {
-	waiting              fifo.Queue[*task.Group]
-	usedBytes, readCount int
-}
-
-// replayPortion is a replica's latest portion.
-type replayPortion struct {
-	size      int // its part of replayScheduler.usedBytes
-	startedAt time.Duration
-	lastIndex uint64
-}
-
 func (l *Loop) setPortionSize(r *replica, size int) {
-	l.replays.usedBytes += size - r.portion.size
-	r.portion.size = size
-	r.portion.startedAt = l.environment.Now
+	l.replays.SetSize(&r.portion, size, l.environment.Now)
 	r.applier.hasPortion = size > 0
 }
 
-// expirePortion stops counting a portion after half an election timeout, so that blocked state machines do not stop
-// the other groups.
 func (l *Loop) expirePortion(r *replica) {
-	if e := &l.environment; r.applier.hasPortion && e.Now-r.portion.startedAt >= e.ElectionTimeout/2 {
+	if e := &l.environment; r.applier.hasPortion && r.portion.IsOverdue(e.Now, e.ElectionTimeout) {
 		l.setPortionSize(r, 0)
 	}
 }
 
 func (l *Loop) startReplays() {
-	s := &l.replays
-	budget := l.config.Limits.GroupWindowBytes + l.config.Limits.MemoryBytes/16
-	for s.waiting.GetLength() > 0 && s.usedBytes < budget && s.readCount < maxActiveReads {
-		r := l.findRunning(s.waiting.GetItems()[0])
-		s.waiting.Drop(1)
-		if r != nil {
+	for group := l.replays.TakeNext(); group != nil; group = l.replays.TakeNext() {
+		if r := l.findRunning(group); r != nil {
 			l.startPortion(r)
 		}
 	}
@@ -70,7 +42,7 @@ func (l *Loop) startPortion(r *replica) {
 		l.setPortionSize(r, int(min(snapshot.Size, uint64(maxBytes)))) // about the buffer of its reader
 		l.dispatchItem(r, task.ApplyItem{Restore: &task.Restore{Group: r.group, Snapshot: *snapshot}})
 	default:
-		l.replays.readCount++
+		l.replays.BeginRead()
 		l.startTask(&task.ReadEntries{
 			Group: r.group, First: next, Last: min(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1), MaxBytes: maxBytes,
 		})
@@ -81,7 +53,7 @@ func (l *Loop) dispatchPortion(r *replica, entries []wire.Entry) {
 	r.publishCommit() // before the applied index can pass it
 	l.dispatchEntries(r, entries)
 	l.setPortionSize(r, wire.SumSizes(entries))
-	r.portion.lastIndex = r.applier.dispatched
+	r.applier.portionEnd = r.applier.dispatched
 }
 
 // needsPortions reports whether even the entries that are in memory must wait for the replay budget.
@@ -107,7 +79,7 @@ func (r *replica) canEvictUnapplied() bool {
 	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsPortions()
 	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts
 	// them.
-	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.portion.lastIndex)
+	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.applier.portionEnd)
 	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/replay"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -33,7 +34,7 @@ type replica struct {
 	calls       proposal.Tracker
 	meter       leadership.Meter
 	snapshots   snapshots
-	portion     replayPortion
+	portion     replay.Portion
 	summary     ReplicaSummary // the last one in an output
 	creationErr error          // see SetHint
 }
@@ -69,7 +70,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.group = group
 	r.publishedCommit = 0
 	r.applier = applier{}
-	r.portion = replayPortion{}
+	r.portion = replay.Portion{}
 	r.creationErr = nil
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()

@@ -102,7 +102,7 @@ func (l *Loop) dropStaleReads() {
 
 func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 	if work.ForFollower.Host == 0 {
-		l.replays.readCount--
+		l.replays.EndRead()
 	} else {
 		l.reads.activeCount--
 	}
