@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"strconv"
 	"sync/atomic"
 
@@ -59,7 +60,10 @@ func Example() {
 
 // startExampleGroup runs a group of one voter, as in the package's example.
 func startExampleGroup(machine termraft.StateMachine, jobs ...termraft.Job) (group *termraft.Group, closeHost func()) {
-	host, err := termraft.Open(newMinimalConfig())
+	host, err := termraft.Open(termraft.Config{
+		ClusterID: "example", HostID: 1, Peers: map[termraft.HostID]string{1: "127.0.0.1:0"},
+		DataDir: "/data", FS: vfs.NewMemory(), Logger: slog.New(slog.DiscardHandler),
+	})
 	if err == nil {
 		err = host.InitCluster(context.Background())
 	}
