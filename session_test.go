@@ -116,7 +116,10 @@ func runSessionFaults(t *testing.T, seed uint64) {
 	const window, roundCount = 8, 40
 	cluster := termrafttest.NewCluster(t, termrafttest.Config[*commandList]{
 		NewStateMachine: newCommandList, Seed: seed,
-		ConfigureHost: func(config *termraft.Config) { config.SnapshotLogBytes = 1 },
+		ConfigureHost: func(config *termraft.Config) {
+			config.SnapshotLogBytes = 1
+			config.DisableRelays = true // a relay would bypass the cut that causes the unknown outcomes
+		},
 	})
 	client, err := cluster.GetGroup(cluster.WaitForLeader(1), 1).RegisterClient(t.Context(), window)
 	if err != nil {

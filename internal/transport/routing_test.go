@@ -10,12 +10,14 @@ import (
 )
 
 // startRelayHosts starts hosts 1, 2 and 3, of which the last can relay from the first to the second.
-func startRelayHosts(t *testing.T, network *memnet.Network) (source, target, relay *testHost) {
+func startRelayHosts(
+	t *testing.T, network *memnet.Network, options ...func(*Config),
+) (source, target, relay *testHost) {
 	t.Helper()
-	enableRelays := func(config *Config) { config.EnableRelays = true }
-	source = startHost(t, network, 1, enableRelays)
-	target = startHost(t, network, 2, enableRelays)
-	relay = startHost(t, network, 3, enableRelays)
+	options = append([]func(*Config){func(config *Config) { config.EnableRelays = true }}, options...)
+	source = startHost(t, network, 1, options...)
+	target = startHost(t, network, 2, options...)
+	relay = startHost(t, network, 3, options...)
 	source.sendText(2, "first")
 	source.sendText(3, "first")
 	relay.sendText(2, "first")

@@ -61,6 +61,9 @@ type Transport struct {
 	receivers map[*receiver]struct{}
 	// latestReceivers holds, for each route, the newest receiver that has read a frame.
 	latestReceivers map[route]*receiver
+
+	// tunnelRequestCount counts the tunnels, including those whose target has not answered.
+	tunnelRequestCount atomic.Int32
 }
 
 // New validates config and starts accepting connections. It dials nothing.

@@ -22,22 +22,18 @@ const maxTunnelCount = 256
 // Tunnel names the two ends of a connection that this host relays.
 type Tunnel struct{ From, To wire.HostID }
 
-// ListTunnels returns one element for each connection that this host relays.
+// ListTunnels returns one element for each connection that this host relays. It omits a tunnel whose target has not
+// answered, because no host depends on that one.
 func (t *Transport) ListTunnels() []Tunnel {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return slices.Clone(t.tunnels)
 }
 
-// addTunnel records tunnel, or returns false at maxTunnelCount.
-func (t *Transport) addTunnel(tunnel Tunnel) bool {
+func (t *Transport) addTunnel(tunnel Tunnel) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.tunnels) == maxTunnelCount {
-		return false
-	}
 	t.tunnels = append(t.tunnels, tunnel)
-	return true
 }
 
 func (t *Transport) removeTunnel(tunnel Tunnel) {
@@ -94,10 +90,10 @@ func (t *Transport) serveTunnel(
 	if !t.config.EnableRelays {
 		return errors.New("the acceptor does not relay")
 	}
-	if !t.addTunnel(tunnel) {
+	defer t.tunnelRequestCount.Add(-1)
+	if t.tunnelRequestCount.Add(1) > maxTunnelCount {
 		return fmt.Errorf("the relay has reached its limit of %d tunnels", maxTunnelCount)
 	}
-	defer t.removeTunnel(tunnel)
 	ctx, cancel := t.connections.registerConnection(ctx, tunnel.To)
 	defer cancel(nil)
 	targetConn, err := t.dialTarget(ctx, tunnel.To)
@@ -110,8 +106,12 @@ func (t *Transport) serveTunnel(
 	})
 	if sendReply() {
 		t.otherWait.Go(func() {
-			_, _ = io.Copy(stream, targetConn)
-			cancel(nil)
+			defer cancel(nil)
+			if _, err := io.CopyN(stream, targetConn, 1); err == nil {
+				t.addTunnel(tunnel)
+				defer t.removeTunnel(tunnel)
+				_, _ = io.Copy(stream, targetConn)
+			}
 		})
 		_, _ = io.Copy(targetConn, stream)
 	}
