@@ -65,7 +65,7 @@ type Response struct {
 	AttemptCount int
 }
 
-// Attempt is one transmission of a request. Attempts overlap when a host stalls, so one may end, and may commit, after
+// Attempt is one transmission of a request. Attempts overlap when a host is slow, so one may end, and may commit, after
 // its request is done.
 type Attempt struct {
 	Reply
@@ -98,6 +98,7 @@ type Client struct {
 	expired       []*call     // past their RetryTimeout, and not yet failed
 	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
 	blockedRoutes []*route    // those with blocked calls
+	secondCopies  secondCopies
 	inFlightCount int
 	lastAttemptID uint64
 	callbacks     []callback // run by unlockAndRunCallbacks
@@ -133,6 +134,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	client := &Client{
 		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
 		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
+		secondCopies: secondCopies{timer: time.NewTimer(0)},
 	}
 	for host, address := range config.Addresses {
 		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}

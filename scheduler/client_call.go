@@ -17,6 +17,7 @@ type call struct {
 	// attemptCount is also the number of the latest attempt. Only that attempt's failure starts another.
 	attemptCount     int
 	outstandingCount int
+	firstTarget      *endpoint
 	// isActive says that the call has been given a slot in its route's window.
 	isActive, isDone bool
 	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
@@ -102,6 +103,9 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 		target.connection = c.openConnection(target)
 	}
 	connection := target.connection
+	if call.attemptCount == 0 {
+		call.firstTarget = target
+	}
 	call.attemptCount++
 	call.outstandingCount++
 	c.lastAttemptID++
@@ -116,6 +120,7 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wireReply, replied bool, now time.Time) {
 	call := attempt.call
 	call.outstandingCount--
+	c.recordLatency(source, attempt, reply.Err == nil, now)
 	if call.request.Operation == operationProbe {
 		source.isProbing, source.nextContactAt = false, now.Add(c.getMonitorInterval())
 		return
@@ -131,7 +136,7 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 			SentAt: attempt.sentAt, EndedAt: now, Replied: replied, CallDuration: reply.callDuration,
 		}})
 	}
-	c.updateRoute(call.route, source, reply)
+	c.updateRoute(call.route, source, reply, attempt.sentAt)
 	if reply.Err == nil {
 		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
 			call.route.window.duplicateSucceededAt = now

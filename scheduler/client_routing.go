@@ -32,6 +32,9 @@ type endpoint struct {
 	nextContactAt time.Time // earliest time of the next dial or probe
 	// dialErr is the error of the latest dial or handshake. While it is set, the host receives only probes.
 	dialErr error
+	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.
+	remainingProbeCount int
+	slowAt              time.Time
 }
 
 // route is the client's view of one group.
@@ -39,6 +42,8 @@ type route struct {
 	replicas []*endpoint
 	leader   *endpoint // nil if not known
 	cursor   int       // index in replicas of the next round-robin choice
+	// confirmedAt is the start of the latest attempt whose reply named leader.
+	confirmedAt time.Time
 	// blocked holds the calls that found no replica that accepts connections, in order of arrival.
 	blocked []*call
 	window  window
@@ -69,11 +74,15 @@ func (c *Client) getRoute(group termraft.GroupID) (*route, error) {
 }
 
 // updateRoute takes leader hints from successful replies only: a host that fails requests may be cut off from the
-// current leader.
-func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply) {
+// current leader. A late reply does not replace the hint of a later attempt.
+func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt time.Time) {
 	switch {
 	case reply.Err == nil:
-		if reply.leader != 0 && (route.leader == nil || route.leader.host != reply.leader) {
+		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
+			return
+		}
+		route.confirmedAt = sentAt
+		if route.leader == nil || route.leader.host != reply.leader {
 			route.leader = c.endpoints[reply.leader]
 		}
 	case route.leader == source && !errors.Is(reply.Err, termraft.ErrOverloaded) && !isPermanent(reply.Err):
@@ -96,32 +105,37 @@ func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
 }
 
 // findHealthyEndpoint returns the leader, or else the next replica, that is healthy and not excluded, or nil. Any
-// replica can serve a request, because the library forwards it.
-func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
+// replica can serve a request, because the library forwards it. A slow host comes last, unless it is known to have kept
+// the leadership.
+func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) (slowReplica *endpoint) {
 	route, request := call.route, &call.request
 	prefersLeader := request.Operation == OperationPropose || !c.config.ReadFromAnyReplica
-	if prefersLeader && route.leader != nil && route.leader != excluded && c.checkHealth(route.leader, request.Group) {
-		return route.leader
+	if leader := route.leader; prefersLeader && leader != nil && leader != excluded &&
+		c.checkHealth(leader, request.Group) && (!leader.isSlow() || route.confirmedAt.After(leader.slowAt)) {
+		return leader
 	}
 	for range route.replicas {
 		if replica := route.getNextReplica(); replica != excluded && c.checkHealth(replica, request.Group) {
-			return replica
+			if !replica.isSlow() {
+				return replica
+			}
+			slowReplica = replica
 		}
 	}
-	return nil
+	return slowReplica
 }
 
-// checkHealth returns target.isHealthy. For an unhealthy host it starts a probe, so only hosts that requests would
-// use are probed.
+// checkHealth returns target.isHealthy. For an unhealthy or slow host it starts a probe, so only hosts that requests
+// would use are probed.
 func (c *Client) checkHealth(target *endpoint, group termraft.GroupID) bool {
-	if target.isHealthy || target.isProbing {
+	if target.isHealthy && !target.isSlow() || target.isProbing {
 		return target.isHealthy
 	}
 	if now := time.Now(); now.After(target.nextContactAt) {
 		target.isProbing = true
 		c.sendAttempt(&call{request: Request{Group: group, Operation: operationProbe}}, target, now)
 	}
-	return false
+	return target.isHealthy
 }
 
 func (c *Client) getMonitorInterval() time.Duration {
@@ -168,6 +182,8 @@ func (c *Client) runTimers() {
 			}
 		case <-c.retryTimer.C:
 			c.handleRetryTimer()
+		case <-c.secondCopies.timer.C:
+			c.sendSecondCopies()
 		}
 	}
 }

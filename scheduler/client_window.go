@@ -43,6 +43,7 @@ func (c *Client) activateCall(call *call, now time.Time) {
 	call.isActive = true
 	call.route.window.activeCount++
 	c.dispatchCall(call, nil, now)
+	c.scheduleSecondCopy(call, now)
 }
 
 // releaseSlot gives the slot of a call that is done to the oldest queued call that may still start.

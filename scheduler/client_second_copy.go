@@ -1,0 +1,115 @@
+package scheduler
+
+import "time"
+
+// A request that takes much longer than usual is also sent to another replica. A host that loses to such a second copy
+// is slow, and is avoided until it answers probes promptly. See journal/suspicion.md.
+const (
+	// A request is overdue after overdueFactor times the median latency, and at least minOverdueDelay.
+	overdueFactor   = 4
+	minOverdueDelay = 10 * time.Millisecond
+	// The budget grows by one copy for every repliesPerCopy successful replies, up to maxCopyBurst copies.
+	repliesPerCopy, maxCopyBurst = 20, 4096
+	// maxCopyBytes excludes the commands that are slow because of their size.
+	maxCopyBytes = 4 << 10
+	// requiredProbeCount is the number of consecutive prompt probes after which a host is no longer slow.
+	requiredProbeCount = 8
+)
+
+// secondCopies holds the state of a client's second copies.
+type secondCopies struct {
+	// candidates holds first attempts in the order in which they were sent. timer runs while there are any.
+	candidates    []pendingAttempt
+	timer         *time.Timer
+	medianLatency time.Duration
+	credit        int // in replies
+}
+
+func (s *secondCopies) getOverdueDelay() time.Duration {
+	return max(minOverdueDelay, overdueFactor*s.medianLatency)
+}
+
+// recordSuccess adds to the budget, and moves the estimate of the median one step towards latency.
+func (s *secondCopies) recordSuccess(latency time.Duration) {
+	s.credit = min(s.credit+1, repliesPerCopy*maxCopyBurst)
+	if s.medianLatency == 0 {
+		s.medianLatency = latency
+	}
+	step := s.medianLatency/256 + time.Microsecond
+	s.medianLatency = max(min(latency, s.medianLatency+step), s.medianLatency-step, 1)
+}
+
+// allowsSecondCopy reports whether a duplicate of r is harmless after r is done. A late renewal only postpones an expiry.
+// The other commands could revive an expired worker, or take effect after the caller has seen their refusal.
+func (r *Request) allowsSecondCopy() bool {
+	return r.Operation != OperationPropose ||
+		len(r.Command) > 0 && len(r.Command) <= maxCopyBytes && CommandKind(r.Command[0]) == RenewLease
+}
+
+// scheduleSecondCopy follows the dispatch of a new call.
+func (c *Client) scheduleSecondCopy(call *call, now time.Time) {
+	if call.attemptCount != 1 || !call.request.allowsSecondCopy() {
+		return
+	}
+	s := &c.secondCopies
+	s.candidates = append(s.candidates, pendingAttempt{call: call, number: 1, sentAt: now})
+	if len(s.candidates) == 1 {
+		s.timer.Reset(s.getOverdueDelay())
+	}
+}
+
+// sendSecondCopies sends the copies that are due, as far as the budget allows.
+func (c *Client) sendSecondCopies() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	s, now := &c.secondCopies, time.Now()
+	for count := 0; len(s.candidates) > 0; count++ {
+		call := s.candidates[0].call
+		remaining := s.getOverdueDelay() - now.Sub(s.candidates[0].sentAt)
+		isWaiting := !call.isDone && call.attemptCount == 1 && call.outstandingCount == 1
+		if count == maxCallsPerLock {
+			s.timer.Reset(0)
+			return
+		}
+		if isWaiting && remaining > 0 {
+			s.timer.Reset(remaining)
+			return
+		}
+		s.candidates[0] = pendingAttempt{}
+		s.candidates = s.candidates[1:]
+		if !isWaiting || s.credit < repliesPerCopy || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+			continue
+		}
+		if target := c.findHealthyEndpoint(call, call.firstTarget); target != nil {
+			s.credit -= repliesPerCopy
+			c.sendAttempt(call, target, now)
+		}
+	}
+}
+
+// recordLatency judges the hosts by an attempt on source that has just ended. It precedes the end of the call.
+func (c *Client) recordLatency(source *endpoint, attempt pendingAttempt, isSuccess bool, now time.Time) {
+	call, latency := attempt.call, now.Sub(attempt.sentAt)
+	isPrompt := isSuccess && latency < c.secondCopies.getOverdueDelay()
+	switch {
+	case call.request.Operation != operationProbe:
+		if isSuccess {
+			c.secondCopies.recordSuccess(latency)
+		}
+		// A copy that is itself overdue shows that the group was slow, whichever host answers first.
+		if isPrompt && !call.isDone && attempt.number == 2 && call.outstandingCount == 1 {
+			call.firstTarget.markSlow(now)
+		}
+	case isPrompt:
+		source.remainingProbeCount = max(source.remainingProbeCount-1, 0)
+	case source.isSlow():
+		source.markSlow(now)
+	}
+}
+
+func (e *endpoint) isSlow() bool { return e.remainingProbeCount > 0 }
+
+func (e *endpoint) markSlow(now time.Time) {
+	e.remainingProbeCount = requiredProbeCount
+	e.slowAt = now
+}
