@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -28,6 +29,7 @@ func newFleetCommand() *cobra.Command {
 		Use:   "fleet",
 		Short: "Run host processes under load and faults, and check the promises",
 	}
+	command.AddCommand(newFleetGenerateCommand())
 	command.AddCommand(newFleetRunCommand(), newFleetMachineCommand(), newFleetReportCommand(), &cobra.Command{
 		Use: fleet.NodeSubcommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -37,6 +39,29 @@ func newFleetCommand() *cobra.Command {
 		Use: fleet.CleanupSubcommand, Hidden: true,
 		RunE: func(_ *cobra.Command, directories []string) error { return fleet.RunCleanup(os.Stdin, directories) },
 	})
+	return command
+}
+
+func newFleetGenerateCommand() *cobra.Command {
+	var seed, rate, seconds int
+	command := &cobra.Command{
+		Use:   "generate --seed N",
+		Short: "Print a random degraded-network scenario",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			generated, err := scenario.Generate(int64(seed), float64(rate), scenario.Seconds(seconds))
+			if err != nil {
+				return err
+			}
+			encoder := json.NewEncoder(command.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(generated)
+		},
+	}
+	flags := command.Flags()
+	flags.Var(newDecimalValue(&seed, 1), "seed", "the same seed gives the same scenario")
+	flags.Var(newDecimalValue(&rate, 10_000), "rate", "reads and writes a second")
+	flags.Var(newDecimalValue(&seconds, 8), "duration", "duration of the load, in seconds")
 	return command
 }
 

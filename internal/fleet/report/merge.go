@@ -130,7 +130,9 @@ func (t *totals) computeFigures(duration time.Duration, overall *totals) Figures
 		Reads: t.Reads.CountSuccesses() + t.Reads.Failures, FailedReads: t.Reads.Failures,
 		ReadLatency:    computeLatency(&t.Reads, overall.Reads.Max),
 		MaxCommitGapMs: ToMilliseconds(t.MaxCommitGap), LeaderChanges: t.LeaderChanges,
-		HostCPUSeconds: ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
+		HealthyHostLatency: computeLatency(&t.HealthyHosts, overall.HealthyHosts.Max),
+		FaultyHostLatency:  computeLatency(&t.FaultyHosts, overall.FaultyHosts.Max),
+		HostCPUSeconds:     ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
 	}
 }
 

@@ -92,6 +92,10 @@ func (r *Report) listRows() []row {
 			row{"reads", fmt.Sprintf("%s, %s failed; %v", formatCount(r.Reads), formatCount(r.FailedReads),
 				r.ReadLatency)})
 	}
+	if r.FaultyHostLatency.Max > 0 && r.HealthyHostLatency.Max > 0 {
+		rows = append(rows, row{"healthy hosts", r.HealthyHostLatency.String()},
+			row{"faulty hosts", r.FaultyHostLatency.String()})
+	}
 	gaps := "longest " + formatMilliseconds(r.MaxCommitGapMs)
 	if len(r.Faults) > 0 || r.RecoveryMs > 0 {
 		gaps += "; recovery after the last fault " + formatMilliseconds(r.RecoveryMs)

@@ -51,6 +51,9 @@ type Figures struct {
 	MaxCommitGapMs  float64  `json:"max_commit_gap_ms"`
 	LeaderChanges   int64    `json:"leader_changes"`
 	HostCPUSeconds  float64  `json:"host_cpu_seconds"`
+	// These cover the successful reads and writes, by whether a fault names the host that answered.
+	HealthyHostLatency Latency `json:"healthy_host_latency_ms"`
+	FaultyHostLatency  Latency `json:"faulty_host_latency_ms"`
 }
 
 // PhaseFigures holds the measurements of the requests whose intended time is in one phase.

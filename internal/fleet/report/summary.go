@@ -97,11 +97,16 @@ type totals struct {
 	MaxCommitGap  time.Duration       `json:"max_commit_gap"`
 	CPU           time.Duration       `json:"cpu"`
 	LeaderChanges int64               `json:"leader_changes"`
+	// These hold the successful reads and writes, by whether a fault names the host that answered.
+	HealthyHosts histogram.Histogram `json:"healthy_hosts"`
+	FaultyHosts  histogram.Histogram `json:"faulty_hosts"`
 }
 
 func (t *totals) merge(other *totals) {
 	t.Writes.Merge(&other.Writes)
 	t.Reads.Merge(&other.Reads)
+	t.HealthyHosts.Merge(&other.HealthyHosts)
+	t.FaultyHosts.Merge(&other.FaultyHosts)
 	t.Outcomes.add(other.Outcomes)
 	t.MaxCommitGap = max(t.MaxCommitGap, other.MaxCommitGap)
 	t.CPU += other.CPU
@@ -111,8 +116,9 @@ func (t *totals) merge(other *totals) {
 // summarizer accumulates a Summary.
 type summarizer struct {
 	*Summary
-	run    *Run
-	phases []history.Interval
+	run          *Run
+	phases       []history.Interval
+	isFaultyHost map[int]bool
 }
 
 // Summarize checks the history of run and computes its figures. Every recording process must have ended.
@@ -129,6 +135,12 @@ func Summarize(ctx context.Context, run Run) (*Summary, error) {
 		Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
 		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)),
 	}}
+	s.isFaultyHost = map[int]bool{}
+	for _, fault := range run.Faults {
+		for _, host := range fault.Hosts {
+			s.isFaultyHost[host] = true
+		}
+	}
 	start := run.Start
 	for _, phase := range run.Phases {
 		s.phases = append(s.phases, history.Interval{Start: start, End: start.Add(phase.Duration)})
@@ -194,6 +206,13 @@ func (s *summarizer) addOperations(operations *history.Operations) {
 			if operation.End < timelineEnd {
 				s.Series.Completed[s.findSecond(operation.End)]++
 			}
+		}
+	}
+	for host, wait := range operations.IterateSuccesses() {
+		if phase := s.findTotals(wait.Start); s.isFaultyHost[host] {
+			phase.FaultyHosts.AddRequest(wait.Duration(), true)
+		} else {
+			phase.HealthyHosts.AddRequest(wait.Duration(), true)
 		}
 	}
 	for gap := range operations.IterateCommitGaps() {

@@ -53,16 +53,16 @@ type Fault struct {
 	Kind        Kind         `json:"kind"`
 	Hosts       []int        `json:"hosts"`
 	Duration    Seconds      `json:"duration_s"`
-	RepeatEvery Seconds      `json:"repeat_every_s"`
-	Until       Seconds      `json:"until_s"`
-	Delay       Milliseconds `json:"delay_ms"`
-	Loss        float64      `json:"loss"`
-	PerSecond   float64      `json:"per_second"`
-	Groups      int          `json:"groups"`
-	Restore     RestoreMode  `json:"restore"`
-	BackupAge   Seconds      `json:"backup_age_s"`
+	RepeatEvery Seconds      `json:"repeat_every_s,omitzero"`
+	Until       Seconds      `json:"until_s,omitzero"`
+	Delay       Milliseconds `json:"delay_ms,omitzero"`
+	Loss        float64      `json:"loss,omitzero"`
+	PerSecond   float64      `json:"per_second,omitzero"`
+	Groups      int          `json:"groups,omitzero"`
+	Restore     RestoreMode  `json:"restore,omitzero"`
+	BackupAge   Seconds      `json:"backup_age_s,omitzero"`
 	// IsExternal marks a fault that another tool injects. It is reported and checked, but not injected.
-	IsExternal bool `json:"external"`
+	IsExternal bool `json:"external,omitzero"`
 }
 
 // Window is one occurrence of a fault: the half-open interval from Start to End, relative to time 0.

@@ -18,6 +18,7 @@ const (
 	StreamWorkers
 	// StreamLoss seeds the packet loss of a connection.
 	StreamLoss
+	streamGeneration
 )
 
 // NewRandom returns the deterministic generator of one instance of a stream.

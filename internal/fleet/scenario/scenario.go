@@ -58,13 +58,13 @@ type Scenario struct {
 	Workers            int          `json:"workers"`
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
-	ScatterWidth       int          `json:"scatter_width"`
-	TLS                bool         `json:"tls"`
-	MeasureStalls      bool         `json:"measure_stalls"`
-	BallastBytes       int64        `json:"ballast_bytes"`
-	ClientMachines     int          `json:"client_machines"`
-	LoadMachines       []int        `json:"load_machines"`
-	Lease              Seconds      `json:"lease_s"`
+	ScatterWidth       int          `json:"scatter_width,omitzero"`
+	TLS                bool         `json:"tls,omitzero"`
+	MeasureStalls      bool         `json:"measure_stalls,omitzero"`
+	BallastBytes       int64        `json:"ballast_bytes,omitzero"`
+	ClientMachines     int          `json:"client_machines,omitzero"`
+	LoadMachines       []int        `json:"load_machines,omitzero"`
+	Lease              Seconds      `json:"lease_s,omitzero"`
 	DeadWorkerFraction float64      `json:"dead_worker_fraction"`
 	TaskFraction       float64      `json:"task_fraction"`
 	Phases             []Phase      `json:"phases"`
@@ -76,9 +76,9 @@ type Phase struct {
 	Duration     Seconds       `json:"duration_s"`
 	Rate         float64       `json:"rate"`
 	Arrival      Arrival       `json:"arrival"`
-	BurstPeriod  Milliseconds  `json:"burst_period_ms"`
+	BurstPeriod  Milliseconds  `json:"burst_period_ms,omitzero"`
 	ZipfExponent float64       `json:"zipf_s"`
-	HotShift     Seconds       `json:"hot_shift_s"`
+	HotShift     Seconds       `json:"hot_shift_s,omitzero"`
 	PayloadBytes []PayloadSize `json:"payload_bytes"`
 	ReadFraction float64       `json:"read_fraction"`
 }
