@@ -73,6 +73,7 @@ func listHostValues(s *hostSample) []value {
 			"Times that the host found its data lost, damaged, rolled back or copied."),
 
 		newGauge("connected_peers", s.ConnectedPeers, "Peers to which this host has a connection."),
+		newCounter("peer_suspicions_total", s.Suspicions, "Times that a peer has stopped answering this host."),
 		newCounter("network_sent_bytes_total", s.BytesSent, "Bytes sent to peers, without TLS overhead."),
 		newCounter("network_received_bytes_total", s.BytesReceived, "Bytes received from peers, without TLS overhead."),
 		newCounter("network_dropped_frames_total", s.FramesDropped, "Frames that could not be sent to a peer."),
