@@ -44,9 +44,6 @@ type Monitor struct {
 	totalLateness, lateness time.Duration
 	writes                  durations
 	syncTime                time.Duration
-	// totalWait is the integral, in square seconds, of the time that an input would have waited for a late step.
-	totalWait    float64
-	previousWait time.Duration
 	// scratch is reused by computeMedian.
 	scratch []time.Duration
 }
@@ -67,7 +64,6 @@ func (m *Monitor) RecordStep(now, dueAt time.Duration) {
 	lateness := max(now-dueAt, 0)
 	m.totalLateness += lateness
 	m.lateness = max(m.lateness, lateness)
-	m.totalWait += lateness.Seconds() * lateness.Seconds() / 2
 }
 
 // GetRunningTime converts now to a clock that stops while the loop is late. Peers, the disk and the state machines are
@@ -103,12 +99,8 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	}
 	s.WriteTime = max(writes.mean, previous.WriteTime*3/4)
 	s.RoundTrip = m.computeMedian(links, func(l *Link) time.Duration { return l.period.mean })
-	meanWait := time.Duration(m.totalWait / (s.Elapsed + 1).Seconds() * float64(time.Second))
-	s.RoundTrip = max(s.RoundTrip+meanWait, previous.RoundTrip*3/4)
-	// One pause raises meanWait in one period only, and a shortage of CPU time in every period.
-	s.Delay = min(meanWait, m.previousWait)
-	m.previousWait = meanWait
-	s.Delay += m.computeMedian(links, func(l *Link) time.Duration { return l.period.least })
+	s.RoundTrip = max(s.RoundTrip, previous.RoundTrip*3/4)
+	s.Delay = m.computeMedian(links, func(l *Link) time.Duration { return l.period.least })
 	if writes.count > 0 {
 		s.Delay += writes.mean
 	}
@@ -129,7 +121,6 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	m.sampledAt = now
 	m.busyTime = busyTime
 	m.lateness = 0
-	m.totalWait = 0
 	return &m.sample
 }
 

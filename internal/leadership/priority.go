@@ -17,7 +17,10 @@ const (
 	slowLatenessFactor = 6
 	minSlowMargin      = 5 * time.Millisecond
 	// slowEvidence is the total duration of outlying measurements that makes a host slow.
-	slowEvidence = 200 * time.Millisecond
+	// Where every host is slow, that would be a few unlucky ones. So it grows to evidenceFactor times the peers' delay,
+	// within an election timeout.
+	slowEvidence   = 200 * time.Millisecond
+	evidenceFactor = 50
 )
 
 // Standing derives the priority of one host.
@@ -30,6 +33,12 @@ type Standing struct {
 
 	slow, failure penalty
 	evidence      time.Duration
+	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
+	unstableUntil time.Duration
+}
+
+func (s *Standing) getPenaltyEnd() time.Duration {
+	return max(s.slow.until, s.failure.until, s.unstableUntil)
 }
 
 // GetPriority returns the host's priority at now, and its reason.
@@ -43,8 +52,8 @@ func (s *Standing) GetPriority(now time.Duration) (priority wire.Priority, reaso
 		return wire.PriorityIneligible, "it is draining"
 	case now < s.slow.until:
 		return wire.PrioritySlow, "it is much slower than its peers"
-	case now < s.failure.until:
-		return wire.PriorityRecovering, "it was paused, cut off or without a disk recently"
+	case now < s.getPenaltyEnd():
+		return wire.PriorityRecovering, "it was slow, paused, cut off or without a disk recently"
 	}
 	return wire.PriorityNormal, "it is healthy"
 }
@@ -55,14 +64,25 @@ func (s *Standing) RecordFailure(now time.Duration) { s.failure.extend(now, s.El
 // Update compares the host with its peers. The comparison does not depend on leadership, so a host that has handed over
 // its groups knows when it has recovered. Where all hosts are equally slow, none is an outlier.
 func (s *Standing) Update(now time.Duration, sample *health.Sample) {
-	margin := max(minSlowMargin, s.ElectionTimeout/100) + slowLatenessFactor*sample.Lateness
-	isOutlier := sample.Delay > slowDelayFactor*sample.PeerDelay+margin
+	limit := slowDelayFactor*sample.PeerDelay + max(minSlowMargin, s.ElectionTimeout/100)
+	// A penalty begins on a delay that no stall explains, but ends only when the stalls have ended too. Otherwise a host
+	// that loses packets or waits for a core would be given groups, and lose them again.
+	if sample.PeerCount > 0 && sample.RoundTrip+sample.WriteTime > limit && now < s.getPenaltyEnd() {
+		s.unstableUntil = now + minPenalty
+	}
+	isOutlier := sample.Delay > limit+slowLatenessFactor*sample.Lateness
 	if s.IgnoresSlowness || sample.PeerCount == 0 || !isOutlier {
 		s.evidence = max(s.evidence-sample.Elapsed/2, 0)
 		return
 	}
-	s.evidence = min(s.evidence+min(sample.Elapsed, sample.Delay*time.Duration(sample.MeasurementCount)), slowEvidence)
-	if s.evidence == slowEvidence {
+	// The peers' reports are up to a period old, so the first outlying period does not show that they are faster.
+	increase := min(sample.Elapsed, sample.Delay*time.Duration(sample.MeasurementCount))
+	if s.evidence == 0 {
+		increase = 1
+	}
+	required := max(slowEvidence, min(evidenceFactor*sample.PeerDelay, s.ElectionTimeout))
+	s.evidence = min(s.evidence+increase, required)
+	if s.evidence == required {
 		s.slow.extend(now, s.ElectionTimeout)
 	}
 }

@@ -48,7 +48,7 @@ func TestSlowHostHandsOverUntilItRecovers(t *testing.T) {
 }
 
 func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
-	runVariants(t, getBalancedSettings(15), 3, delayFaults, func(s *script, inject delayFault) {
+	runVariants(t, getBalancedSettings(15), 40, delayFaults, func(s *script, inject delayFault) {
 		s.startClients()
 		s.runFor(5 * electionTimeout)
 		electionCount := s.getElectionCount()
@@ -237,7 +237,7 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 // suspicion timeout rises instead.
 func TestShortageOfCPUCausesNoElectionStorm(t *testing.T) {
 	variants := map[string][]wire.HostID{"one host": {2}, "all hosts": {1, 2, 3, 4, 5}}
-	runVariants(t, getBalancedSettings(15), 3, variants, func(s *script, hosts []wire.HostID) {
+	runVariants(t, getBalancedSettings(15), 8, variants, func(s *script, hosts []wire.HostID) {
 		s.startProposals(new([]*call), func(*host) bool { return true })
 		s.runFor(5 * electionTimeout)
 		endAt, maxElectionCount := s.now+20*electionTimeout, s.getElectionCount()
