@@ -156,3 +156,10 @@ func (l *Link) EndProbes() {
 	l.probedAt = 0
 	l.silentSince = 0
 }
+
+// ForceSuspicion begins a suspicion at now without evidence. The next Check sends a probe.
+func (l *Link) ForceSuspicion(now time.Duration) {
+	l.isSuspected = true
+	l.probedAt = cmp.Or(l.probedAt, now)
+	l.nextProbeAt = now
+}

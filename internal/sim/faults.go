@@ -68,6 +68,8 @@ var faultKinds = []faultKind{
 	{name: "one-way cut", inject: injectOneWayCut},
 	{name: "partial cut", inject: injectPartialCut},
 	{name: "flaky links", inject: injectFlakyLinks},
+	{name: "stalled data lane", inject: injectDataLaneStall},
+	{name: "false suspicions", inject: injectFalseSuspicions},
 	{name: "connection reset", inject: func(h *host, _ time.Duration) { h.resetConnections() }},
 	{name: "late duplicates", inject: func(h *host, duration time.Duration) {
 		until := h.world.now + duration

@@ -1,0 +1,15 @@
+package loop
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// FalseSuspicion makes the host suspect Peer without evidence, until Peer next answers. It is for the simulator.
+type FalseSuspicion struct{ Peer wire.HostID }
+
+func (event FalseSuspicion) handle(l *Loop) {
+	for _, p := range l.peers.ListPeers() {
+		if p.Link.Host == event.Peer {
+			p.Health.ForceSuspicion(l.environment.Now)
+			l.timers.linkCheckAt = l.environment.Now
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSilentLeaderIsReplacedWithinRoundTrips(t *testing.T) {
+	variants := map[string]func(*host, time.Duration){
+		"pause": onProcess((*process).pause),
+		"cut":   (*host).isolate,
+		"outbound data lane": func(h *host, duration time.Duration) {
+			h.forEachRoute(func(out, _ *route) { out.stallDataLane(h.world.now + duration) })
+		},
+		"inbound data lane": func(h *host, duration time.Duration) {
+			h.forEachRoute(func(_, in *route) { in.stallDataLane(h.world.now + duration) })
+		},
+	}
+	runVariants(t, getScriptSettings(5), 10, variants, func(s *script, inject func(*host, time.Duration)) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id != 1 })
+		s.runFor(electionTimeout + s.drawDuration(electionTimeout/10))
+		inject(s.getHost(1), electionTimeout)
+		c := s.getReplica(2).propose(0)
+		s.waitForSuccess(c)
+		s.require(c.endedAt-c.startedAt < 150*time.Millisecond, "call %d took %v", c.id, c.endedAt-c.startedAt)
+	})
+}
+
+func TestSuspicionOfAMinorityCausesNoElection(t *testing.T) {
+	runScript(t, getScriptSettings(5), 10, func(s *script) {
+		s.startClients()
+		electionCount := s.getElectionCount()
+		for range 10 {
+			for _, h := range s.hosts[1:3] {
+				h.process.suspectHost(s.getHost(1), electionTimeout/10)
+			}
+			s.runFor(electionTimeout / 4)
+		}
+		s.require(s.getStats(2).Suspicions.Load() >= 10, "%d suspicions", s.getStats(2).Suspicions.Load())
+		s.require(s.getElectionCount() == electionCount, "%d elections", s.getElectionCount()-electionCount)
+	})
+}
+
+func TestHostThatPausesRepeatedlyLosesItsGroupsOnce(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 3, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id != 2 })
+		s.runFor(5 * electionTimeout)
+		s.getHost(2).process.pause(electionTimeout * 7 / 10)
+		s.runFor(2 * electionTimeout)
+		for range 4 {
+			s.getHost(2).process.pause(electionTimeout * 7 / 10)
+			s.requireAlways(2*electionTimeout, "host 2 leads no group", func() bool {
+				return s.getStats(2).Leaders.Load() == 0
+			})
+		}
+	})
+}
