@@ -61,7 +61,7 @@ func (l *Link) Observe(receivedAt time.Duration, laneIndex wire.Lane, timing wir
 		return false
 	}
 	ln.echo = timing.Echo
-	ln.roundTrips.add(max(time.Duration(arrival-timing.Echo)-time.Duration(timing.Held), 0) * time.Microsecond)
+	ln.roundTrips.add(time.Duration(arrival-min(timing.Echo+timing.Held, arrival)) * time.Microsecond)
 	return true
 }
 

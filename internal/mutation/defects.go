@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-var defects = slices.Concat(protocolDefects, catalogDefects)
+var defects = slices.Concat(protocolDefects, catalogDefects, suspicionDefects)
 
 var protocolDefects = []defect{
 	// Durability.
