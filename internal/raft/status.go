@@ -90,8 +90,9 @@ func (r *Replica) GetLeader() wire.HostID {
 func (r *Replica) GetLeaderLink() *Link { return r.following.leader }
 
 // CanForward reports whether the replica follows a leader closely enough to see the result of a forwarded proposal.
+// An empty replica does not, because it may yet join another lineage than that leader's.
 func (r *Replica) CanForward() bool {
-	return r.following.leader != nil && (r.following.synchronized || r.following.isKeepingUp)
+	return r.following.leader != nil && r.log.last > 0 && (r.following.synchronized || r.following.isKeepingUp)
 }
 
 // IsServingLeader reports whether the replica leads and has applied the first entry of its term.
