@@ -35,6 +35,8 @@ type planner struct {
 	nextAt  time.Duration
 	// silentAt holds when each host was last found to be silent.
 	silentAt map[wire.HostID]time.Duration
+	// hasReported says that the catalog has known all of this host's memberships at some time in this term.
+	hasReported bool
 }
 
 // maintainCatalogVoters is the work of the catalog's leader. Its changes are fenced by its term.
@@ -59,6 +61,10 @@ func (a *Agent) maintainCatalogVoters() {
 	if isChanging || stamp.Lineage != view.Membership.Lineage || !isPeriodic && view == p.view && version == p.version {
 		return
 	}
+	// A recovered catalog lists lost hosts as voters of groups, until this host has reported the recovered memberships.
+	if p.hasReported = p.hasReported || a.hasReportedReplicas(); !p.hasReported {
+		return
+	}
 	p.view = view
 	p.version = version
 	candidates := s.state.listVoterCandidates()
@@ -68,6 +74,11 @@ func (a *Agent) maintainCatalogVoters() {
 		p.change = &request.Request{EntryKind: wire.EntryMembership, Data: change.AppendTo(nil), Fence: view.Term}
 		a.environment.Submit(s.group, p.change)
 	}
+}
+
+func (a *Agent) hasReportedReplicas() bool {
+	isUnreported := func(r *replica) bool { return a.findUnreported(r) != nil }
+	return a.client.version != 0 && !slices.ContainsFunc(a.replicas.list, isUnreported)
 }
 
 func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
