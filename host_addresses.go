@@ -59,13 +59,13 @@ func (h *Host) findAddress(ctx context.Context, id HostID) bool {
 	if id == h.ID() || h.registry.HasAddress(wire.HostID(id)) {
 		return true
 	}
-	h.synchronizeCatalog(ctx)
+	h.synchronizeCatalog(ctx, wire.HostID(id))
 	return h.registry.HasAddress(wire.HostID(id))
 }
 
-// synchronizeCatalog fetches the catalog's news, or gives up after one election timeout.
-func (h *Host) synchronizeCatalog(ctx context.Context) {
+// synchronizeCatalog fetches the catalog's news and the records of hosts, or gives up after one election timeout.
+func (h *Host) synchronizeCatalog(ctx context.Context, hosts ...wire.HostID) {
 	ctx, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
 	defer cancel()
-	_, _ = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(false) })
+	_, _ = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.FetchHosts(hosts...) })
 }

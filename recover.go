@@ -92,9 +92,12 @@ func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
 	return describePlan(plan), wrapError(err, "recover %q", options.DataDir)
 }
 
-// AcceptDataLoss lets the next run of the stopped host of the data directory at path create lost groups again, empty and
+// AcceptDataLoss lets the stopped host of the data directory at path create lost groups again once it runs, empty and
 // with higher terms. It concerns each group that the host starts as an initial voter, and of which every member says
 // that it has no data. [Host.ForceDestroyGroup] and [Host.CreateGroup] do the same for one group, without a restart.
+//
+// The acceptance outlasts restarts. It ends for a group once the host sees any data of it, and altogether once that
+// holds for each group that the host stores or is a member of, so it covers no later loss.
 //
 // A group of which this host has a tombstone is created again only if groups lists it. A listed group that has entries
 // is an error, and so is one that is not stored ([ErrGroupNotFound]). Nothing changes then.

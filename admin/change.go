@@ -32,6 +32,7 @@ const (
 	ActionDestroyGroup      Action = "destroy-group"
 	ActionDeclareHostLost   Action = "declare-host-lost"
 	ActionDecommissionHost  Action = "decommission-host"
+	ActionVacateHost        Action = "vacate-host"
 	ActionRemovePeerAddress Action = "remove-peer-address"
 	ActionRebuildCatalog    Action = "rebuild-catalog"
 	ActionFinalizeUpgrade   Action = "finalize-upgrade"
@@ -55,6 +56,7 @@ var parametersByAction = map[Action][]string{
 	ActionDestroyGroup:      {"group", "force"},
 	ActionDeclareHostLost:   {"host"},
 	ActionDecommissionHost:  {"host"},
+	ActionVacateHost:        {"host"},
 	ActionRemovePeerAddress: {"host"},
 	ActionRebuildCatalog:    {},
 	ActionFinalizeUpgrade:   {},

@@ -29,6 +29,9 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 	ActionDecommissionHost: func(ctx context.Context, host *termraft.Host, c *change) error {
 		return host.DecommissionHost(ctx, c.host)
 	},
+	ActionVacateHost: func(ctx context.Context, host *termraft.Host, c *change) error {
+		return host.VacateHost(ctx, c.host)
+	},
 	ActionRemovePeerAddress: func(_ context.Context, host *termraft.Host, c *change) error {
 		return host.RemovePeerAddress(c.host)
 	},

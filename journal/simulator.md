@@ -100,6 +100,6 @@ Stopping a majority of the catalog's hosts shows little in a cluster of five, be
 too. Removing the catalog's messages from every frame leaves all groups intact, and found the first bug of that kind
 within ten seeds. One script stops the hosts as well.
 
-Every host stores a record of every other, so one process that simulates 1,000 hosts holds a million. That test took 9 s
-before the catalog and over 70 s with it, of which 31 s encoded registries. It now runs 400 hosts by default. A seed costs
+Every host stored a record of every other, so one process that simulated 1,000 hosts held a million. That test took 9 s
+before the catalog and over 70 s with it, of which 31 s encoded registries. [catalog.md](catalog.md) has the fix. A seed costs
 about 48 ms of CPU time, so the default number of seeds for each core went from 600 to 300.

@@ -15,7 +15,7 @@ func newAcceptLossCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-loss --data-dir DIR",
 		Short: "Let a host that has lost data form groups again, empty",
-		Long: `Let the next run of a stopped host create lost groups again, EMPTY.
+		Long: `Let a stopped host create lost groups again, EMPTY, once it runs.
 
 This concerns each group that the host starts as an initial voter, and of which every member reports
 that it has no data. To keep a group's data, use "termraft restore". "termraft groups destroy --force"

@@ -55,3 +55,15 @@ func TestHostCommandsRefuseUnknownRunningAndMemberHosts(t *testing.T) {
 	c.startHost(3)
 	c.processes[3].waitForOutput("host 3 is decommissioned")
 }
+
+func TestCatalogLeavesARemovedHostThatNeverHadAReplica(t *testing.T) {
+	t.Parallel()
+	c := newRunbookCluster(t, 2)
+	c.startHost(1, "--join")
+	c.startHost(2, "--join")
+	c.runCommand(0, "is initialized", "init")
+	c.runCommand(0, "is created", "groups create 1 --voters 1")
+	c.runCommand(0, "", "members remove 2 --all-groups")
+	c.stopHost(2, syscall.SIGKILL)
+	c.runCommand(0, "is created", "groups create 2 --voters 1")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,9 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 )
+
+// vacateTimeout bounds one attempt, after which the next host is asked.
+const vacateTimeout = 2 * time.Second
 
 var errHostHasGroups = errors.New("it is a member of groups that no host of --address runs")
 
@@ -54,6 +58,12 @@ func checkCatalogMoved(ctx context.Context, clients []*adminClient, id termraft.
 	for _, group := range cluster.Groups {
 		if isLocatedOn(group, id) {
 			recordedGroups = append(recordedGroups, group.ID)
+		}
+	}
+	if len(recordedGroups) == 0 { // no removal has told the catalog of a host that never had a replica
+		parameters := url.Values{"host": {fmt.Sprint(id)}}
+		if _, err := clients[0].runChange(ctx, admin.ActionVacateHost, parameters, vacateTimeout); err != nil {
+			return err
 		}
 	}
 	// The change has covered every group that one of clients runs, so the record of such a group is only outdated.
