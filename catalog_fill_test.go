@@ -141,3 +141,23 @@ func TestUpgradedClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		}
 	})
 }
+
+func TestLostHostsThatReturnTogetherServeNothing(t *testing.T) {
+	lostHosts := listHosts(3, 5)
+	runDeployment(t, 5, placement{1: listHosts(1, 3), 2: lostHosts}, func(c *directoryCluster) {
+		c.stopHosts(lostHosts...)
+		c.checkError(c.hosts[1].RebuildCatalog(c.Context()))
+		for _, host := range lostHosts {
+			c.checkError(c.hosts[1].DeclareHostLost(c.Context(), host))
+		}
+		c.startHosts(lostHosts...)
+		c.expectNoAnswers(2, lostHosts...)
+		for _, host := range lostHosts {
+			c.expectErrorText(c.requestGroup(host, 5, lostHosts...), "declared lost")
+			c.expectErrorText(c.hosts[host].GetCatalogStatus().Err, "declared lost")
+			c.expectErrorText(c.getGroup(host, 2).Status().Err, "declared lost")
+		}
+		c.expectStaleFlags(c.takeBackup(4, termraft.BackupOptions{AllowStale: true}), true)
+		c.commitCommand(1, 1, "second")
+	})
+}

@@ -178,6 +178,37 @@ func TestRecoveredReplicaOfAGroupThatRunsElsewhereNeverServes(t *testing.T) {
 	})
 }
 
+func TestRecoveredCatalogKeepsAGroupThatRunsElsewhere(t *testing.T) {
+	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
+	runDeployment(t, 3, placement{1: oldHosts, 2: oldHosts}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.hostIDs = listHosts(1, 6)
+		c.startHosts(newHosts...)
+		time.Sleep(10 * electionTimeout)
+		c.moveGroup(2, oldHosts, newHosts)
+		c.commitCommand(4, 2, "second")
+		c.wipeHosts(2, 3)
+		c.expectRecovery(1, nil, []hostID{2, 3}, 2, 0)
+		c.startHosts(1)
+		c.expectNoAnswers(2, 1)
+		c.expectCommandsOn(newHosts, 2, "first", "second")
+		c.expectCommands(1, 1, "first")
+	})
+}
+
+func TestRecoveryDoesNotReviveADestroyedGroup(t *testing.T) {
+	oldHosts := listHosts(1, 3)
+	runDeployment(t, 6, placement{1: oldHosts, 2: oldHosts}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.checkError(c.hosts[4].DestroyGroup(c.Context(), 2))
+		c.wipeHosts(2, 3)
+		c.expectRecovery(1, nil, []hostID{2, 3}, 2, 0)
+		c.startHosts(1)
+		c.expectNoAnswers(2, 1)
+		c.expectCommands(1, 1, "first")
+	})
+}
+
 func TestVolumeRolledBackToASoleVoterIsDetected(t *testing.T) {
 	runVariants(t, map[string][]hostID{
 		"Peers lists the others": listHosts(1, 5), "Peers lists no other": {1},

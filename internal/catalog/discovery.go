@@ -87,6 +87,9 @@ func (a *Agent) describeRefusal() error {
 
 // describeIsolation returns why the host is not part of a cluster, or nil.
 func (a *Agent) describeIsolation() error {
+	if a.isDeclaredLost {
+		return describeDeclaredLoss(a.self)
+	}
 	if a.isInitialized() {
 		if a.client.failureCount > 0 {
 			return a.describeRefusal()

@@ -127,7 +127,7 @@ var errGroupDestroyed = errors.New("the group was destroyed; " +
 // updateHint tells a running replica whom to ask about its group, and why the group does not exist.
 func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 	summary := &r.summary
-	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed}
+	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed, IsHostLost: a.isDeclaredLost}
 	// A host that is waiting to be added must not be told that it is no member.
 	isJoining := summary.Latest == nil && !summary.IsTombstone && !record.hasHost(a.self) &&
 		!slices.Contains(summary.Group.InitialVoters, a.self)
@@ -137,10 +137,12 @@ func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 	}
 	// The catalog has been told of this lineage, and has kept another one. That proves nothing for a replica that is still
 	// catching up: a recovery gives its lineage also to the earlier memberships, whose terms the catalog rejects.
-	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported && record.Lineage != 0 &&
-		record.Lineage != summary.Committed.Lineage
+	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
+		record.Lineage != summary.Committed.Lineage &&
+		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
+	// Until the fill ends, a host that runs the group may not have reported.
 	hint.IsLineageRecorded = summary.IsCommittedVoter && len(summary.Committed.Voters) == 1 &&
-		record.Lineage == summary.Committed.Lineage
+		record.Lineage == summary.Committed.Lineage && !a.client.isFilling
 	var err error
 	if hint.IsDestroyed {
 		err = errGroupDestroyed

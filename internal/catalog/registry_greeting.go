@@ -49,9 +49,14 @@ func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
 	case peer.IsDecommissioned:
 		return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
 	case !g.IsNew && peer.LostAt.IsNewerThan(g.JoinedAt):
-		return fmt.Errorf("host %d was declared lost; empty its data directory to let it rejoin", host)
+		return describeDeclaredLoss(host)
 	}
 	return nil
+}
+
+// describeDeclaredLoss returns the refusal of a lost host. The text is part of the protocol: that host recognizes it.
+func describeDeclaredLoss(host wire.HostID) error {
+	return fmt.Errorf("host %d was declared lost; empty its data directory to let it rejoin", host)
 }
 
 func (r *Registry) setIncarnation(incarnation uint64) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -19,6 +20,8 @@ type server struct {
 	served  []*servedRequest
 	// lookupAt is the earliest time at which a replica without a leader asks for the catalog's members again.
 	lookupAt time.Duration
+	// haltedGroup is the last run that was halted because the host is declared lost.
+	haltedGroup *task.Group
 }
 
 // servedRequest waits for the commit of a request's command, or for a read barrier.
@@ -69,6 +72,11 @@ func (a *Agent) maintainCatalogReplica() {
 		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage})
 	case isMember || s.summary.Latest != nil:
 		a.startCatalogReplica()
+	}
+	// Otherwise lost hosts that reach each other would create groups that the cluster has too.
+	if a.isDeclaredLost && s.group != nil && s.group != s.haltedGroup {
+		s.haltedGroup = s.group
+		a.environment.PostEvent(loop.SetHint{Group: s.group, Hint: raft.Hint{IsHostLost: true}})
 	}
 	// A removed host may share no group with any other, so that no frame tells it of the new members.
 	if s.group != nil && (s.summary.IsRemoved || s.summary.IsLeaderOverdue) && a.isDue(s.lookupAt) {

@@ -149,7 +149,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		}
 		return
 	}
-	if !record.acceptsReport(reported) {
+	if !s.acceptsReport(&record, reported) {
 		return
 	}
 	if record.State == GroupPending {
@@ -166,9 +166,9 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	}
 }
 
-func (r *GroupRecord) acceptsReport(reported *report) bool {
+func (s *State) acceptsReport(r *GroupRecord, reported *report) bool {
 	switch {
-	case slices.Contains(r.DestroyedLineages, reported.Lineage):
+	case slices.Contains(r.DestroyedLineages, reported.Lineage) || r.isRecoveryOfPredecessor(reported.Lineage):
 		return false
 	case r.Lineage == 0: // a lower term marks a predecessor of the destroyed group
 		return len(r.DestroyedLineages) == 0 || reported.Term >= r.Term
@@ -176,18 +176,33 @@ func (r *GroupRecord) acceptsReport(reported *report) bool {
 		return reported.Index > r.Index
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed
 		return reported.Index > 0
-	case r.isRecoveryOfPredecessor(reported.Lineage):
-		return false
+	case s.IsFilling && s.disprovesRecovery(&reported.Members, &r.Members):
+		return true
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
 	return storage.HasTermJump(reported.Term, r.Term) &&
 		(!areRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
 }
 
+// disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
+// catalog that is being filled may have recorded the recovery only because its report came first.
+func (s *State) disprovesRecovery(running, recovered *Members) bool {
+	if !storage.IsLaterLineage(recovered.Lineage, running.Lineage) || !storage.HasTermJump(recovered.Term, running.Term) {
+		return false
+	}
+	withLostHosts := *recovered
+	for _, host := range running.Voters {
+		if s.Hosts[host].State == HostLost {
+			withLostHosts.Others = append(slices.Clip(withLostHosts.Others), host)
+		}
+	}
+	return !running.mayBeRecoveredAs(&withLostHosts)
+}
+
 // isRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
-// recovery takes its term from the clock, so it would otherwise replace the recorded group.
+// recovery takes its term from the clock, so it would otherwise replace the recorded group, or revive a destroyed one.
 func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
-	return !areRelatedByRecovery(r.Lineage, lineage) &&
+	return (r.Lineage == 0 || !areRelatedByRecovery(r.Lineage, lineage)) &&
 		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
 			return storage.IsLaterLineage(lineage, destroyed)
 		})
@@ -209,14 +224,14 @@ func (r *GroupRecord) drawLineage(random *rand.Rand) uint64 {
 	}
 }
 
-// mayBeRecoveredAs reports whether recovered can be the successor of the recorded group. It cannot if it continues an
-// older membership, of which the recorded group has since replaced a majority.
-func (r *GroupRecord) mayBeRecoveredAs(recovered *Members) bool {
+// mayBeRecoveredAs reports whether recovered can be the successor of the group with m. It cannot if it continues an
+// older membership, of which that group has since replaced a majority.
+func (m *Members) mayBeRecoveredAs(recovered *Members) bool {
 	otherCount := 0
-	for _, host := range r.Voters {
+	for _, host := range m.Voters {
 		if !recovered.hasHost(host) {
 			otherCount++
 		}
 	}
-	return recovered.Index > r.Index || otherCount <= len(r.Voters)/2
+	return recovered.Index > m.Index || otherCount <= len(m.Voters)/2
 }

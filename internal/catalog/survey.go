@@ -95,6 +95,10 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal s
 	if refusal != "" {
 		a.environment.PostEvent(loop.PeerDown{Peer: host})
 	}
+	if !a.isDeclaredLost && refusal == describeDeclaredLoss(a.self).Error() {
+		a.isDeclaredLost = true
+		a.replicas.reviewedPhase = clientPhase{}
+	}
 	// The members of a group must find each other even while the catalog has no majority.
 	if len(a.registry.GetAddresses(host)) == 0 && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
 		c.addressRequestedAt = now

@@ -16,6 +16,8 @@ type Hint struct {
 	IsSuperseded bool
 	// IsLineageRecorded says that the catalog has this replica's lineage. It is set only for a sole voter.
 	IsLineageRecorded bool
+	// IsHostLost says that this host was declared lost, so that the cluster may have created the group again.
+	IsHostLost bool
 }
 
 // discovery is what a replica without a leader has found out about its group.
@@ -30,11 +32,16 @@ var errSuperseded = errors.New("the catalog lists a different group with this id
 	"again without this host; this replica may have the only copy of its entries, so save it with " +
 	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
 
+var errHostLost = errors.New("this host was declared lost; it may have the only copy of its entries, so save them " +
+	"with backup --allow-stale (BackupOptions.AllowStale) before you empty its data directory to let it rejoin")
+
 // SetHint replaces the hint of a running replica.
 func (r *Replica) SetHint(hint Hint) {
 	r.discovery.hint = hint
 	r.discovery.emptyHosts = nil
-	if hint.IsSuperseded {
+	if hint.IsHostLost {
+		r.halt(errHostLost)
+	} else if hint.IsSuperseded {
 		r.halt(errSuperseded)
 	}
 	if hint.IsDestroyed && r.log.last == 0 {
