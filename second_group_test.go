@@ -180,19 +180,40 @@ func TestRecoveredReplicaOfAGroupThatRunsElsewhereNeverServes(t *testing.T) {
 
 func TestRecoveredCatalogKeepsAGroupThatRunsElsewhere(t *testing.T) {
 	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
-	runDeployment(t, 3, placement{1: oldHosts, 2: oldHosts}, func(c *directoryCluster) {
-		c.stopHosts(1)
-		c.hostIDs = listHosts(1, 6)
+	runVariants(t, map[string]time.Duration{
+		"host 1 is in the catalog": 0, "the catalog has replaced host 1": 90 * electionTimeout,
+	}, func(t *testing.T, downtime time.Duration) {
+		runDeployment(t, 3, placement{1: oldHosts, 2: oldHosts}, func(c *directoryCluster) {
+			c.stopHosts(1)
+			c.hostIDs = listHosts(1, 6)
+			c.startHosts(newHosts...)
+			time.Sleep(10 * electionTimeout)
+			c.moveGroup(2, oldHosts, newHosts)
+			c.commitCommand(4, 2, "second")
+			time.Sleep(downtime)
+			c.wipeHosts(2, 3)
+			c.expectRecovery(1, nil, []hostID{2, 3}, 2, 0)
+			c.hostIDs = oldHosts
+			c.startHosts(1)
+			c.expectNoAnswers(2, 1)
+			c.expectCommandsOn(newHosts, 2, "first", "second")
+			c.expectCommands(1, 1, "first")
+		})
+	})
+}
+
+func TestReimagedFormerCatalogVotersRefuseInit(t *testing.T) {
+	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
+	runDeployment(t, 3, placement{1: oldHosts}, func(c *directoryCluster) {
 		c.startHosts(newHosts...)
-		time.Sleep(10 * electionTimeout)
-		c.moveGroup(2, oldHosts, newHosts)
-		c.commitCommand(4, 2, "second")
-		c.wipeHosts(2, 3)
-		c.expectRecovery(1, nil, []hostID{2, 3}, 2, 0)
-		c.startHosts(1)
-		c.expectNoAnswers(2, 1)
-		c.expectCommandsOn(newHosts, 2, "first", "second")
-		c.expectCommands(1, 1, "first")
+		c.setPeerAddresses(listHosts(1, 6)...)
+		c.moveGroup(1, oldHosts, newHosts)
+		c.waitForLocation(4, termraft.CatalogGroupID, newHosts...)
+		time.Sleep(time.Minute)
+		c.wipeHosts(oldHosts...)
+		c.startHosts(oldHosts...)
+		time.Sleep(2 * electionTimeout)
+		expectError(c.T, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
 	})
 }
 

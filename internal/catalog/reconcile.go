@@ -59,6 +59,12 @@ func (a *Agent) reconcileReplica(r *replica) {
 // isProgramStarting reports whether the program still gets time to start its groups itself.
 func (a *Agent) isProgramStarting() bool { return a.now < a.startedAt+a.config.ElectionTimeout/2 }
 
+// isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
+// its predecessor, whose leader makes contact twice in each election timeout.
+func (a *Agent) isCatalogComplete() bool {
+	return !needsFill(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isFilling
+}
+
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.
 var absentRecord = GroupRecord{State: GroupPending}
 
@@ -140,9 +146,8 @@ func (a *Agent) updateHint(r *replica, record *GroupRecord) {
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
 		record.Lineage != summary.Committed.Lineage &&
 		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
-	// Until the fill ends, a host that runs the group may not have reported.
 	hint.IsLineageRecorded = summary.IsCommittedVoter && len(summary.Committed.Voters) == 1 &&
-		record.Lineage == summary.Committed.Lineage && !a.client.isFilling
+		record.Lineage == summary.Committed.Lineage && a.isCatalogComplete()
 	var err error
 	if hint.IsDestroyed {
 		err = errGroupDestroyed

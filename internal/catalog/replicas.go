@@ -53,7 +53,7 @@ type replicas struct {
 	memberHosts []wire.HostID
 }
 
-type clientPhase struct{ isVerified, hasAnswer, canEnroll bool }
+type clientPhase struct{ isVerified, hasAnswer, canEnroll, isCatalogComplete bool }
 
 func (a *Agent) ensureReplica(id wire.GroupID) *replica {
 	r := a.replicas.byID[id]
@@ -142,7 +142,9 @@ func (a *Agent) reviewReplicas() {
 		s.syncAt = a.scheduleStep(removedSyncTimeouts * a.config.ElectionTimeout)
 		a.client.isSyncDue = true
 	}
-	phase := clientPhase{isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll()}
+	phase := clientPhase{
+		isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll(), isCatalogComplete: a.isCatalogComplete(),
+	}
 	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups) && a.isDue(s.reviewAt)
 	if !isPeriodic && phase == s.reviewedPhase {
 		return

@@ -44,6 +44,8 @@ type stateContent struct {
 	MinProtocolVersion uint64                        `json:"min_protocol"`
 	Hosts              map[wire.HostID]HostRecord    `json:"hosts"`
 	Groups             map[wire.GroupID]*GroupRecord `json:"groups"`
+	// PastMembers lists every host that has been a member of the catalog.
+	PastMembers []wire.HostID `json:"past_members,omitempty"`
 }
 
 func newState(onChange func()) *State {
@@ -62,6 +64,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Version++
+	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
 	if c.CatalogLineage > s.Lineage {
 		s.beginLineage(&c)
 	}

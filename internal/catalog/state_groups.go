@@ -149,7 +149,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		}
 		return
 	}
-	if !s.acceptsReport(&record, reported) {
+	if !s.acceptsReport(host, &record, reported) {
 		return
 	}
 	if record.State == GroupPending {
@@ -166,7 +166,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	}
 }
 
-func (s *State) acceptsReport(r *GroupRecord, reported *report) bool {
+func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report) bool {
 	switch {
 	case slices.Contains(r.DestroyedLineages, reported.Lineage) || r.isRecoveryOfPredecessor(reported.Lineage):
 		return false
@@ -176,7 +176,7 @@ func (s *State) acceptsReport(r *GroupRecord, reported *report) bool {
 		return reported.Index > r.Index
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed
 		return reported.Index > 0
-	case s.IsFilling && s.disprovesRecovery(&reported.Members, &r.Members):
+	case s.Hosts[host].SeenByLineage != s.Lineage && s.disprovesRecovery(&reported.Members, &r.Members):
 		return true
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
@@ -185,7 +185,7 @@ func (s *State) acceptsReport(r *GroupRecord, reported *report) bool {
 }
 
 // disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
-// catalog that is being filled may have recorded the recovery only because its report came first.
+// new catalog may have recorded the recovery only because its report came first.
 func (s *State) disprovesRecovery(running, recovered *Members) bool {
 	if !storage.IsLaterLineage(recovered.Lineage, running.Lineage) || !storage.HasTermJump(recovered.Term, running.Term) {
 		return false

@@ -152,3 +152,10 @@ func (s *State) filterNewReports(reports []report) []report {
 		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index
 	})
 }
+
+// listPastMembers leaves out the decommissioned hosts.
+func (s *State) listPastMembers() []wire.HostID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.PastMembers), func(id wire.HostID) bool { return s.Hosts[id].IsDecommissioned })
+}

@@ -52,10 +52,11 @@ func (a *Agent) maintainCatalogVoters() {
 	stamp, version := s.state.getProgress()
 	isPeriodic := a.isDue(p.nextAt)
 	if isPeriodic {
-		p.nextAt = a.scheduleStep(a.config.ElectionTimeout)
+		p.nextAt = a.scheduleStep(a.config.ElectionTimeout / 2)
 		for _, host := range listAwaitedHosts(a.client.hosts) {
 			a.send(host, &message{IsNotice: true})
 		}
+		a.contactPastMembers(view.Membership)
 	}
 	isChanging := p.change != nil && !p.change.IsDone() || view.Membership.IsJoint()
 	if isChanging || stamp.Lineage != view.Membership.Lineage || !isPeriodic && view == p.view && version == p.version {
@@ -79,6 +80,16 @@ func (a *Agent) maintainCatalogVoters() {
 func (a *Agent) hasReportedReplicas() bool {
 	isUnreported := func(r *replica) bool { return a.findUnreported(r) != nil }
 	return a.client.version != 0 && !slices.ContainsFunc(a.replicas.list, isUnreported)
+}
+
+// contactPastMembers tells former members where the catalog is. One that is recovered, or emptied and initialized, may
+// know no current host, and would begin a second catalog.
+func (a *Agent) contactPastMembers(current *wire.Membership) {
+	for _, host := range a.server.state.listPastMembers() {
+		if !current.HasHost(host) && len(a.registry.GetAddresses(host)) > 0 {
+			a.sendSurvey(host, surveyRequest{})
+		}
+	}
 }
 
 func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
