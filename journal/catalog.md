@@ -47,7 +47,10 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 | A learner of a recovered group halted as superseded | It reported a membership from before the recovery. Only a voter halts now |
 | A survivor that had missed its removal acknowledged writes after `recover`, until the catalog halted it | A promoted replica now awaits the catalog's answer before it leads, until a leader is overdue. The first version made the promoted catalog wait for itself |
 | The recovery of a destroyed group replaced its successor in the catalog, and both committed | Its term came from a later clock reading. A recovery of a destroyed lineage no longer replaces a recorded group |
-| Open: a survivor that missed a group's move also recovers an outdated catalog, which halts the running group | Discarding that catalog when a peer knows a later membership with a majority did not help: the later one had lost its majority too. A fill must compare the reports before a promoted replica leads |
+| A survivor that missed a group's move also recovered an outdated catalog, which halted the running group | The recovered replica reported first. Discarding that catalog for a later one did not help, because that one had lost its majority too. A host's first report can now disprove a recovery, and the promoted replica awaits the fill |
+| The same, after the catalog had replaced the survivor; and an init of reimaged former voters | Neither side contacted the other. The catalog's leader now surveys its former members twice in each election timeout, until they are decommissioned. A wait of 1.5 election timeouts for that contact failed the first call after a restore; one suffices |
+| `recover` revived a destroyed group | The report had a higher term than the record. A recovery of a destroyed lineage is now rejected, and halts |
+| Lost hosts returned together, and created a group that the rebuilt catalog had too | They only logged the refusal. They now halt their replicas, including the catalog's |
 | 30,000 waiting replicas starved the catalog | Each had housekeeping at every tick, and used up the rate of elections |
 | After a rebuild, a live group halted as superseded (about 1 seed in 10,000) | A leftover of its destroyed predecessor reported first, and a check meant for recoveries rejected the other voters. Unrelated lineages are now ordered by term alone |
 | Fencing tokens fell when a rebuilt catalog had forgotten a group | It began again in term 1, or, in 1 of 50,000 seeds, at a clock that was behind the old terms. A filled catalog now takes the highest of the voters' clocks and stored terms |

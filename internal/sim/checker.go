@@ -74,9 +74,9 @@ func (r *replica) HandleView() {
 	if view.Stopped && r.process.replicas[g.id] == r {
 		r.process.replicas[g.id] = nil
 	}
-	// The simulator injects only rollbacks that a peer can detect, so only a superseded lineage may halt.
+	// The simulator injects only rollbacks that a peer can detect, so only a superseded lineage or a lost host may halt.
 	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !view.Stopped &&
-		!r.isHaltExpected && !w.mayBeSuperseded(r.lineage) {
+		!r.isHaltExpected && !w.hosts[id-1].wasDeclaredLost() && !w.mayBeSuperseded(r.lineage) {
 		w.fail("assertion", "group %d: host %d halts: %v", g.id, id, protocol.GetHaltError())
 	}
 	if !view.IsLeader {

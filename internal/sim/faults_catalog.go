@@ -156,3 +156,8 @@ func (h *host) removeCatalog(encodeState func(*wal.Batch, *wire.StoredHost)) err
 	batch.SetSequence(stored.Sequence)
 	return errors.Join(log.Write(&batch), log.Close())
 }
+
+// wasDeclaredLost includes a host that has been emptied since, because wipeRefusedHosts may have to empty it again.
+func (h *host) wasDeclaredLost() bool {
+	return h.isLost || slices.Contains(h.world.operator.declaredHosts, h)
+}
