@@ -27,7 +27,7 @@ func TestStatusDescribesTheGroup(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		c.setLeader(2)
 		written := c.Propose(1, nil)
-		time.Sleep(electionTimeout / 4) // the hosts are not idle yet
+		time.Sleep(electionTimeout / 5) // later, the hosts are idle and refresh LastContact less often
 		for _, host := range c.GetHostIDs() {
 			s := c.getStatus(host)
 			expectEqual(t, "is leader", s.Role == termraft.Leader, host == 2)

@@ -39,6 +39,7 @@ func (s *script) requireRebuild(id wire.HostID) {
 
 func (s *script) requireDeclaration(id, lost wire.HostID) {
 	s.requireAgentCall(id, func(a *catalog.Agent) *catalog.Call { return a.DeclareHostLost(lost) })
+	s.operator.declaredHosts = append(s.operator.declaredHosts, s.getHost(lost))
 }
 
 func (s *script) getIncarnation(id wire.HostID) uint64 { return s.getHost(id).process.incarnation }
