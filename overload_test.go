@@ -92,8 +92,6 @@ func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
 		const syncLatency = electionTimeout / 10
 		c.setLeader(1)
 		c.SetLeader(2, 2)
-		_, err := c.GetGroup(2, 2).Propose(context.Background(), newPayload(32<<10)) // opens the group's own window
-		requireNoError(c.t, err)
 		for _, host := range c.GetHostIDs() {
 			c.SetDiskHook(host, func(operation vfs.Operation, _ string) error {
 				if operation == vfs.OperationSync {

@@ -25,6 +25,16 @@ func (l *Log) computeTargetFileBytes() int64 {
 	return roundUp(min(size, l.segmentBytes), l.blockBytes)
 }
 
+// getMaxFileBytes returns the size up to which Write extends a file instead of creating the next.
+func (l *Log) getMaxFileBytes() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if capacityBytes := l.reclamation.volume.CapacityBytes; capacityBytes > 0 {
+		return min(l.segmentBytes, capacityBytes/minFilesPerVolume)
+	}
+	return l.segmentBytes
+}
+
 // countUsedBytes returns the total size of the files that hold needed segments.
 func (l *Log) countUsedBytes() (usedBytes int64) {
 	for _, used := range l.index.segments {
@@ -53,6 +63,10 @@ func (l *Log) reserveSpace(frameBytes int64) (file *segmentFile, offset int64, e
 	spare, targetBytes := l.takeSpare(frameBytes)
 	if spare != nil {
 		return spare, 0, nil
+	}
+	// Creating a file costs four syncs. Extending the current one costs none, and leaves that work to Maintain.
+	if current != nil && l.writeOffset+frameBytes <= l.getMaxFileBytes() {
+		return current, l.writeOffset, nil
 	}
 	if l.metadataMutex.TryLock() {
 		defer l.metadataMutex.Unlock()
