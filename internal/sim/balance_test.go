@@ -181,6 +181,9 @@ func TestIdleLeaderAvoidsAHostThatHasGoneSilent(t *testing.T) {
 		s.cutRoutes(2, s.addressBook...)
 		s.runFor(electionTimeout * 16 / 100) // as long as a busy leader needs to notice
 		term := s.getRaft(1).GetTerm()
+		s.observeMessages(func(m message) {
+			s.require(m.Kind != wire.KindTimeoutNow || m.receiver != 2, "the leader hands over to the silent host")
+		})
 		injectStepDown(s.getReplica(1), 0)
 		s.waitForLeader(electionTimeout/8, term)
 	})

@@ -351,3 +351,19 @@ func TestFencedProposalThatATransferHoldsEndsWithItsTerm(t *testing.T) {
 			"the call ended with %+v; in the last step of its term: %t", *fenced.getResult(), isDoneAtTermEnd)
 	})
 }
+
+// The forward arrives after its retry has committed, when its recipient leads again. The checker fails on a second apply.
+func TestLateForwardIsNotAppendedInALaterTerm(t *testing.T) {
+	runScript(t, getScriptSettings(3), 3, func(s *script) {
+		delayed := s.holdFrames(func(m message) bool { return m.sender == 3 && m.receiver == 1 })
+		proposal := s.getReplica(3).propose(0)
+		s.runFor(time.Millisecond)
+		s.transferLeadership(2)
+		s.waitForSuccess(proposal)
+		s.transferLeadership(1)
+		lastIndex := s.getLastIndex(1)
+		s.deliverFrames(delayed.stop().frames...)
+		s.runFor(electionTimeout / 10)
+		s.require(s.getLastIndex(1) == lastIndex, "the last index is %d, expected %d", s.getLastIndex(1), lastIndex)
+	})
+}
