@@ -36,6 +36,8 @@ func Generate(seed int64, operationRate float64, duration Seconds) (*Scenario, e
 		Duration: duration, Rate: math.Round(operationRate * (1 - readFraction)), ZipfExponent: 0.99,
 		ReadFraction: readFraction,
 	}}
+	// The leak check follows an idle phase, because relays and stalled connections outlast a fault.
+	g.Phases = append(g.Phases, Phase{Duration: 4 + 4*Seconds(g.ElectionTimeout/1000)})
 	shape := "minority"
 	switch g.random.IntN(10) {
 	case 0:
