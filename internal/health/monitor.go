@@ -23,6 +23,8 @@ type Sample struct {
 	// behind it. PeerDelay is the sum of the median peer's RoundTrip and WriteTime.
 	Delay, PeerDelay time.Duration
 	MeasurementCount int
+	// LeastRoundTrip is the network's part of Delay.
+	LeastRoundTrip time.Duration
 	// PeerCount is the number of peers that share a group with this host and have been heard from recently.
 	PeerCount int
 	// BaseRoundTrip, to a majority, and BaseWriteTime, on this host or the median peer, are those without a queue.
@@ -100,7 +102,8 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	s.WriteTime = max(writes.mean, previous.WriteTime*3/4)
 	s.RoundTrip = m.computeMedian(links, func(l *Link) time.Duration { return l.period.mean })
 	s.RoundTrip = max(s.RoundTrip, previous.RoundTrip*3/4)
-	s.Delay = m.computeMedian(links, func(l *Link) time.Duration { return l.period.least })
+	s.LeastRoundTrip = m.computeMedian(links, func(l *Link) time.Duration { return l.period.least })
+	s.Delay = s.LeastRoundTrip
 	if writes.count > 0 {
 		s.Delay += writes.mean
 	}

@@ -11,8 +11,8 @@ import (
 
 const (
 	// A host is an outlier if its delay exceeds slowDelayFactor times its median peer's, by a margin.
-	// The margin is a hundredth of the election timeout, and at least minSlowMargin. A round trip and a write each wait
-	// for a core several times, so it grows by slowLatenessFactor times the host's lateness.
+	// The margin is a hundredth of the election timeout, and at least minSlowMargin. A write waits for a core several
+	// times, so its margin grows by slowLatenessFactor times the host's lateness.
 	slowDelayFactor    = 3
 	slowLatenessFactor = 6
 	minSlowMargin      = 5 * time.Millisecond
@@ -70,7 +70,7 @@ func (s *Standing) Update(now time.Duration, sample *health.Sample) {
 	if sample.PeerCount > 0 && sample.RoundTrip+sample.WriteTime > limit && now < s.getPenaltyEnd() {
 		s.unstableUntil = now + minPenalty
 	}
-	isOutlier := sample.Delay > limit+slowLatenessFactor*sample.Lateness
+	isOutlier := sample.LeastRoundTrip > limit || sample.Delay > limit+slowLatenessFactor*sample.Lateness
 	if s.IgnoresSlowness || sample.PeerCount == 0 || !isOutlier {
 		s.evidence = max(s.evidence-sample.Elapsed/2, 0)
 		return
