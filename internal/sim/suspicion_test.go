@@ -55,3 +55,20 @@ func TestHostThatPausesRepeatedlyLosesItsGroupsOnce(t *testing.T) {
 		}
 	})
 }
+
+// The host runs long enough between its stalls for its least round trip to be normal.
+func TestPenaltyLastsWhileAHostStalls(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 3, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id != 2 })
+		s.runFor(electionTimeout)
+		p := s.getHost(2).process
+		p.pause(electionTimeout / 2)
+		s.runFor(electionTimeout)
+		for range 200 {
+			p.pause(45 * time.Millisecond)
+			s.requireAlways(48*time.Millisecond, "host 2 leads no group", func() bool {
+				return s.getStats(2).Leaders.Load() == 0
+			})
+		}
+	})
+}
