@@ -33,6 +33,8 @@ type Standing struct {
 
 	slow, failure penalty
 	evidence      time.Duration
+	// wasNormal says that the previous period was no outlier and left no evidence.
+	wasNormal bool
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
 	unstableUntil time.Duration
 }
@@ -73,13 +75,15 @@ func (s *Standing) Update(now time.Duration, sample *health.Sample) {
 	isOutlier := sample.LeastRoundTrip > limit || sample.Delay > limit+slowLatenessFactor*sample.Lateness
 	if s.IgnoresSlowness || sample.PeerCount == 0 || !isOutlier {
 		s.evidence = max(s.evidence-sample.Elapsed/2, 0)
+		s.wasNormal = s.evidence == 0
 		return
 	}
-	// The peers' reports are up to a period old, so the first outlying period does not show that they are faster.
-	increase := min(sample.Elapsed, sample.Delay*time.Duration(sample.MeasurementCount))
-	if s.evidence == 0 {
-		increase = 1
+	// The peers' reports are up to a period old, so they cannot yet show a slowdown that has just hit every host.
+	if s.wasNormal {
+		s.wasNormal = false
+		return
 	}
+	increase := min(sample.Elapsed, sample.Delay*time.Duration(sample.MeasurementCount))
 	required := max(slowEvidence, min(evidenceFactor*sample.PeerDelay, s.ElectionTimeout))
 	s.evidence = min(s.evidence+increase, required)
 	if s.evidence == required {
