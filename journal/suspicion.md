@@ -1,0 +1,95 @@
+# Suspicion, priorities and second copies
+
+## Problem
+
+With three of five hosts healthy, p99 at 7812fe8 went from 4 ms to between 0.5 and 8.7 s in `scenarios/networks/`. A host
+that froze for 0.7 s at a time kept its groups, and a leader whose heartbeats passed but whose entries did not was never
+replaced. The scheduler's client kept using a lossy host, because it completed enough requests to count as healthy.
+
+## Decision
+
+An election fails no call, so leadership moves on little evidence. Hosts suspect a silent data lane within round trips.
+A host that has failed is Recovering, and an outlier is Slow. The client sends second copies and avoids the hosts that lose
+to them. [faults.md](../docs/faults.md#degraded-networks) has the current figures.
+
+All figures here are from one 32-core VM that other work held at a load average of 60 to 115. The data was in memory, to
+keep the shared disk out of them. Differences under a factor of three in p99 are noise; the counts are reliable.
+
+## What each mechanism gains
+
+Scratch builds, each without one mechanism. The scenarios were cut to 8 s at 15,000 proposals a second, with ET 1 s unless
+stated, at a load average over 100. Each cell has three runs: p99 in ms; longest gap in ms; leader changes.
+
+| Build | `two-lossy-hosts` | `lossy-and-flapping` | `short-pauses` |
+|---|---|---|---|
+| Everything | 1532, 113, 211; 832, 334, 411; 157, 153, 130 | 89, 43, 138; 876, 207, 435; 179, 130, 152 | 66, 32, 19; 252, 164, 162; 73, 80, 73 |
+| No suspicion | 4948, 1704, 428; 1655, 1420, 835; 110, 198, 172 | 680, 786, 618; 965, 1237, 929; 124, 138, 130 | 717, 713, 700; 793, 818, 792; 8, 6, 7 |
+| No suspicion, ET 150 ms | 3768, 2007, 3801; 6176, 2232, 4125; 597, 188, 232 | 259, 70, 565; 493, 423, 485; 152, 284, 139 | 204, 80, 59; 263, 202, 173; 467, 439, 419 |
+| No Recovering | 1843, 61, 193; 856, 316, 359; 316, 151, 141 | 43, 48, 170; 256, 316, 624; 142, 138, 145 | 61, 46, 18; 171, 191, 139; 353, 352, 332 |
+| No Slow | 5636, 76, 1188; 1210, 293, 674; 90, 139, 138 | 64, 68, 33; 235, 320, 202; 130, 136, 130 | 28, 20, 16; 143, 176, 99; 75, 75, 73 |
+| No second copies | 614, 385, 522; 730, 616, 687; 164, 122, 161 | 124, 142, 203; 540, 526, 800; 123, 129, 127 | 131, 101, 33; 313, 308, 299; 80, 61, 74 |
+
+- Suspicion gains the most. A short ET is no substitute: beside lossy hosts its gaps are longer than those of ET 1 s, and
+  one run left 39 writes uncommitted.
+- Recovering saves four of five leader changes beside a host that keeps pausing. It gains no measurable latency.
+- Slow matters only where a lossy host escapes suspicion.
+- Second copies cut the gap by about half in seven of nine runs, and were worse in two.
+
+## The price
+
+Five hosts, 300 groups, 20 s, embedded load. A calm run has 5 leader changes.
+
+| Condition | Leader changes, by run |
+|---|---|
+| All round trips jump to 80 ms | 1, 1 |
+| Every host pauses for 30 to 50 ms about once a second | 5, 5 |
+| Every host pauses for 100 ms every 1.4 to 2.3 s | 5, 190 |
+| ETs of 0.5, 0.75, 1, 1 and 1.5 s | 8, 9 |
+| One shared core a host, 300,000/s offered | 98, 32; without balancing 0 |
+| The same at 600,000/s | 261 |
+
+A pause of 100 ms exceeds the least suspicion timeout, so it can cost the host its groups. At 300,000/s the changes come
+from the balancer, not from suspicion. A group's weight is its commit rate, which under saturation measures its leader's
+capacity rather than its demand. In the run at 600,000/s, five calls also ended up to 88 ms after 2 ET; it did not measure
+the hosts' stalls.
+
+Giving a host with `Sample.IsSaturated` the priority Recovering cut the changes from 32 to 0. But on this machine hosts
+are in that state at 60,000/s too, where it stopped all balancing, and p99 in `step-down-all` was 132, 23 and 20 ms against
+28, 15 and 14 ms. It was dropped. A signal of real overload in the host's report might do better.
+
+## Wrong guesses
+
+- **A host can tell from its own lateness that it was paused.** That lateness also raised its threshold. `short-pauses`
+  had 522 leader changes and a p99 of 144 ms, against 135 and 24 ms when its peers tell it.
+- **The least write time of a tick shows a slow disk.** It missed a disk with random delays. The mean is used.
+- **A penalty may double at every failure.** It doubled within one episode, and reached 20 s. Only a relapse doubles it.
+- **A penalty can end after a fixed time.** A host that waited for a core was given groups, and lost them again. Adding the
+  mean wait for the loop to its delay did not help. The penalty now lasts while the host's mean delay is an outlier.
+- **200 ms as an outlier proves that a host is slow.** When all simulated hosts slowed down together, one compared itself
+  with reports from before that, and another drew four long writes in a row. The first period no longer counts, and the
+  evidence must last 50 times the peers' delay. Using the upper median of the peers changed nothing.
+- **Lateness explains any delay.** On the busy machine its margin hid round trips of 30 ms for almost 3 s (generated seed 1008,
+  p99 1,278 ms). It no longer applies to the least round trip.
+
+## Second copies
+
+Only reads and small renewals are copied. A late registration can revive an expired worker, and a late submission or
+completion can take effect after its caller has seen a refusal. The delay follows the median latency, because a faulty
+minority moves every higher percentile. A host counts as slow only if the copy that beat it was prompt: while a group has
+no leader, the order of the replies says nothing about the hosts.
+
+## Generated scenarios
+
+Seeds below 100, and 1001 to 1100, were used for tuning. Eleven of the latter failed the leak check, 1 s after their faults
+had ended, because relays were still open. With a longer run the descriptors were released (170 before, 174 after), so
+the generator now appends an idle phase. Two results remain bad:
+
+- **A star can stall for about one ET.** A search for a route that began while the centre was still suspected seems to run
+  until its timeout. Restarting it when a suspicion ends gave gaps of 2097, 987, 750, 3178 and 376 ms, against 2590, 2165,
+  2387, 2891 and 415 ms. So there is a second cause, and the change was not kept.
+- **In a chain, embedded calls can wait for the whole fault.** A route has one relay at most, and nothing moves leaders to the
+  middle.
+
+The simulator's new faults changed its seeds, and one of them found an unrelated bug. An empty replica took a restarted
+leader's commit index of 0 as proof that it was up to date, and forwarded a proposal. The group was destroyed and created
+again, the replica missed the entry in the new log, and proposed it a second time. An empty replica no longer forwards.
