@@ -155,6 +155,7 @@ func (e *Engine) dispatch(output *loop.Output) {
 	if output.Write.Batch != nil {
 		e.writes <- output.Write // the loop has one write in flight
 	}
+	e.Transport.SetSendInterval(output.SendInterval)
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
 	}

@@ -15,6 +15,9 @@ type Link struct {
 	period summary // of the round trips in the last period
 	// roundTrip is the base of the control lane, on which nothing queues.
 	roundTrip time.Duration
+	// packetDelay is how far the control lane's round trips exceeded the data lane's shortest in the last period.
+	// The control lane has no queue of its own and is not paced, so this is the time that its packets wait behind the others.
+	packetDelay time.Duration
 	suspicion
 }
 
@@ -70,7 +73,10 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 	control, data := &l.lanes[wire.LaneControl].roundTrips, &l.lanes[wire.LaneData].roundTrips
 	l.period = control.summarize(0)
 	l.roundTrip = control.base
+	l.packetDelay = 0
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
+		// The bound excludes loopback, where the delay is that of the scheduler, and fewer packets do not shorten it.
+		l.packetDelay = min(max(l.period.mean-period.least, 0), period.least)
 		l.period = period
 	}
 	l.peakSilence -= time.Duration(float64(l.peakSilence) * min(1, float64(elapsed)/float64(silenceMemory)))

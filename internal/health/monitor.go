@@ -29,6 +29,9 @@ type Sample struct {
 	PeerCount int
 	// BaseRoundTrip, to a majority, and BaseWriteTime, on this host or the median peer, are those without a queue.
 	BaseRoundTrip, BaseWriteTime time.Duration
+	// SendInterval is the least time between two writes to a peer's data lane. It follows the time that packets wait
+	// behind each other: where they do not, they are cheap, and holding frames back would only add latency.
+	SendInterval time.Duration
 	// SuspicionTimeout is the silence, beyond its round trip, that makes a link suspect.
 	SuspicionTimeout time.Duration
 }
@@ -86,6 +89,9 @@ func (m *Monitor) RecordWrite(duration time.Duration, size int) {
 // GetSyncTime returns the part of a log write's duration that does not depend on its size.
 func (m *Monitor) GetSyncTime() time.Duration { return m.syncTime }
 
+// maxSendInterval bounds what pacing costs where the delay has another cause than this host's packets.
+const maxSendInterval = 4 * time.Millisecond
+
 // TakeSample ends the measurement period. busyTime is the loop's total working time, writeAge the age of the write in
 // flight, and links holds the peers that count towards Sample.PeerCount.
 func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Link) *Sample {
@@ -119,6 +125,8 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	usualSilence := m.computeMedian(links, func(l *Link) time.Duration { return l.peakSilence })
 	jitter := max(s.Lateness, s.RoundTrip-s.BaseRoundTrip)
 	s.SuspicionTimeout = min(max(minSuspicionTimeout, usualSilence*3/2)+4*jitter, m.electionTimeout)
+	packetDelay := m.computeMedian(links, func(l *Link) time.Duration { return l.packetDelay })
+	s.SendInterval = previous.SendInterval + (min(2*packetDelay, maxSendInterval)-previous.SendInterval)/8
 
 	m.sample = s
 	m.sampledAt = now

@@ -27,6 +27,7 @@ func (l *Loop) finishFrames() {
 		link.IsAwaited = false
 	}
 	e.Outgoing = e.Outgoing[:0]
+	l.output.SendInterval = sample.SendInterval
 }
 
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'

@@ -98,6 +98,8 @@ type Output struct {
 	LogRecords   []LogRecord
 	Observations Observations
 	Suspicions   []Suspicion
+	// SendInterval is that of health.Sample.
+	SendInterval time.Duration
 }
 
 // Write is one batch for the write-ahead log.
