@@ -64,6 +64,7 @@ type Agent struct {
 	server         server
 	planner        planner
 	initialization initialization
+	offer          offer
 	founding       survey
 	calls          []*Call
 	clusterErrText string

@@ -92,7 +92,7 @@ func (a *Agent) advanceInitialization() {
 	}
 	voters, earlier := a.registry.listInitialVoters(), a.server.summary.Latest
 	isComplete := a.advanceSurvey(&i.contactSurvey, a.registry.ListContacts(), surveyRequest{})
-	a.advanceSurvey(&i.voterSurvey, voters, surveyRequest{IsForInit: true})
+	a.advanceSurvey(&i.voterSurvey, voters, surveyRequest{IsForInit: true, CoordinatorID: a.server.summary.EmptyID})
 	initialized := a.listInitializedAnswers(&i.contactSurvey)
 	members, err := a.collectEmptyVoters(voters)
 	switch {
@@ -145,6 +145,8 @@ func (a *Agent) collectEmptyVoters(voters []wire.HostID) (members []wire.Member,
 		case !slices.Equal(c.answer.InitialVoters, voters):
 			return nil, fmt.Errorf("the hosts have different Peers: the lowest hosts are %v on host %d, and %v on host %d",
 				voters, a.self, c.answer.InitialVoters, host)
+		case a.server.summary.Latest == nil && c.answer.CoordinatorID != a.server.summary.EmptyID:
+			missingHosts = append(missingHosts, host)
 		default:
 			members = append(members, wire.Member{Host: host, Replica: c.answer.EmptyID})
 		}

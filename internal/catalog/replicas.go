@@ -89,14 +89,15 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.record.Lineage == r.summary.Latest.Lineage {
 		r.record = nil // the deleted log knew better
 	}
-	a.replicas.removedCount += countRemovedLog(summary) - countRemovedLog(&r.summary)
+	a.replicas.removedCount += a.countRemovedLog(summary) - a.countRemovedLog(&r.summary)
 	r.summary = *summary
 	r.isStored = true
 	a.reconcileReplica(r)
 }
 
-func countRemovedLog(summary *loop.ReplicaSummary) int {
-	if summary.IsRemoved && summary.Latest != nil {
+// countRemovedLog includes the log of a leader that crashed while it removed itself, which is not marked as removed.
+func (a *Agent) countRemovedLog(summary *loop.ReplicaSummary) int {
+	if summary.Latest != nil && (summary.IsRemoved || !summary.Latest.HasHost(a.self)) {
 		return 1
 	}
 	return 0

@@ -14,6 +14,8 @@ type surveyRequest struct {
 	ID uint64 `json:"id"`
 	// IsForInit asks an uninitialized host to prepare a replica of the catalog.
 	IsForInit bool `json:"for_init,omitempty"`
+	// CoordinatorID is the id of the asker's replica of the catalog, while that is empty.
+	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	// AddressOf asks for the address of a host.
 	AddressOf wire.HostID `json:"address_of,omitempty"`
 }
@@ -23,6 +25,8 @@ type surveyAnswer struct {
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
+	// CoordinatorID is that of the only replica that may name EmptyID in a first entry.
+	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 }
 
 // contact is the latest that the agent has heard from, or about, one host.
@@ -119,12 +123,13 @@ func (a *Agent) sendSurvey(host wire.HostID, request surveyRequest) {
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID}}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
-		a.startCatalogReplica()
+		a.offerCatalogReplica(from, request.CoordinatorID)
 	}
 	// The asker keeps only the latest answer, which may belong to another of its surveys.
 	if a.server.group != nil && !a.isInitialized() && a.host.IsVerified {
 		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
+		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()
 	}
 	a.addAddresses(m, []wire.HostID{request.AddressOf})
 	a.send(from, m)

@@ -201,7 +201,8 @@ func (h *host) findUnsettledAgent() string {
 		if r := h.getReplica(g); r != nil && r.handle.GetView().Leader == 0 && !r.handle.GetView().Removed {
 			needsTimer = true
 		}
-		if protocol := h.getRaft(g); protocol != nil && protocol.IsRemoved() && protocol.GetLastIndex() > 0 {
+		if protocol := h.getRaft(g); protocol != nil && protocol.GetLastIndex() > 0 &&
+			(protocol.IsRemoved() || !protocol.GetMembership().HasHost(h.id)) {
 			needsTimer = true
 		}
 	}

@@ -96,3 +96,20 @@ func TestStartWithoutVolumesLeavesNoTrace(t *testing.T) {
 		s.require(s.group.membership.Position == membership, "the membership has changed to %+v", *s.group.membership)
 	})
 }
+
+// Host 1 begins a log on each of two volumes. The second commits without host 3, which then meets only the first.
+func TestFirstEntryOfAnEarlierInitCannotCommit(t *testing.T) {
+	runFromStart(t, getScriptSettings(3), 3, func(s *script) {
+		appends := s.holdFrames(func(m message) bool { return m.receiver == 3 && m.Kind == wire.KindAppend })
+		s.isolateFirstEntry()
+		returnAt := s.now + 5*electionTimeout
+		injectMissingVolume(s.getHost(1), returnAt-s.now)
+		s.waitUntil(4*electionTimeout, "the second init", func() bool { return s.incarnation != 0 })
+		s.partition(hostIDs{1}, hostIDs{2}, hostIDs{3})
+		s.runFor(returnAt + 1 - s.now)
+		appends.stop()
+		s.partition(hostIDs{1, 3}, hostIDs{2})
+		s.requireAlways(10*electionTimeout, "host 1 has no incarnation", func() bool { return s.getIncarnation(1) == 0 })
+		s.partition(hostIDs{1, 2, 3})
+	})
+}
