@@ -94,6 +94,7 @@ func (r *Replica) queryHintedHosts() {
 
 // HandleMemberQuery answers a MemberQuery. A stopped replica answers too.
 func (r *Replica) HandleMemberQuery(from *Link, envelope *wire.Envelope) {
+	r.AwaitLeader() // the sender cannot reach a leader
 	response := wire.MemberQueryResponse{HoldsGroup: r.log.last > 0}
 	committed := r.GetCommittedMembership()
 	// An empty replica has no membership to compare the answer with, so it gets none that may be outdated.

@@ -27,7 +27,15 @@ func (r *Replica) HandleSuspicion(link *Link) bool {
 	return true
 }
 
-func (r *Replica) scheduleChallenge() { r.timer.deadline = r.environment.Now + r.computeStagger() }
+// scheduleChallenge queries the members while it waits for its turn. That makes them probe the leader, whose silence
+// they cannot notice unless something waits for it.
+func (r *Replica) scheduleChallenge() {
+	stagger := r.computeStagger()
+	r.timer.deadline = r.environment.Now + stagger
+	if stagger > 0 {
+		r.sendMemberQueries()
+	}
+}
 
 // challengeLeader asks for pre-votes against a suspected leader. Each attempt is a new campaign, so that the grants
 // which elect a leader were all given at about the same time.

@@ -60,7 +60,7 @@ func TestF08_TruncationDoesNotRepeatAProposal(t *testing.T) {
 	runScript(t, getScriptSettings(5), 10, func(s *script) {
 		term := s.getRaft(1).GetTerm()
 		s.partition(hostIDs{1, 2}, hostIDs{3, 4, 5})
-		s.runFor(electionTimeout * 7 / 10)
+		s.submitRead(3) // makes the majority notice the partition
 		proposal := s.getReplica(1).propose(0)
 		s.runFor(10 * time.Millisecond)
 		// The second leader's first entry replaces the proposal on host 1 only.

@@ -127,7 +127,9 @@ func (t *Transport) receiveHello(
 // refuseConnection logs cause and sends it to the dialer. It then waits for the dialer to close: closing first could
 // reset the connection, and the dialer would take that for a dead host.
 func (t *Transport) refuseConnection(conn *socket, stream io.Writer, request hello, cause error) {
-	t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
+	if !errors.Is(cause, errNoDirectConnection) { // every stop of a host causes that
+		t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
+	}
 	response := reply{refusal: cause.Error(), isWrongPeer: errors.Is(cause, errWrongPeer)}
 	_, _ = stream.Write(response.encode()) // fails if TLS failed, which has sent its own alert
 	_, _ = io.CopyN(io.Discard, conn, maxDrainBytes)

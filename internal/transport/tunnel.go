@@ -73,11 +73,13 @@ func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
 	return tunnelConn{result.connection.socket, result.connection}, nil
 }
 
+var errNoDirectConnection = errors.New("the relay has no direct connection")
+
 // dialTarget connects a relay to target, at the address at which it already has a direct connection to that host.
 func (t *Transport) dialTarget(ctx context.Context, target wire.HostID) (net.Conn, error) {
 	address, isConnected := t.getDirectAddresses()[target]
 	if !isConnected {
-		return nil, fmt.Errorf("the relay has no direct connection to host %d", target)
+		return nil, fmt.Errorf("%w to host %d", errNoDirectConnection, target)
 	}
 	return guard.CallForValue(func() (net.Conn, error) { return t.config.Dial(ctx, target, address) })
 }

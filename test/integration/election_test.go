@@ -238,6 +238,8 @@ func TestF17LongerLogAndHigherTermElectALeader(t *testing.T) {
 	runCluster(t, options{disablesRelays: true}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)
 		time.Sleep(electionTimeout / 2)
+		c.Propose(1, nil) // an idle leader would wait for a heartbeat's answer before it hands over
+		time.Sleep(time.Millisecond)
 		c.CutLink(1, 2)
 		c.CutOneWay(3, 1)
 		c.CutOneWay(3, 2)
