@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/budget"
@@ -29,6 +30,7 @@ type GroupQuota struct {
 	Host *HostQuota
 	// bytes includes fencedBytes. limitBytes, unless it is zero, limits each of the two.
 	bytes, fencedBytes, limitBytes atomic.Int64
+	hasFailedProposal              atomic.Bool
 }
 
 // SetLimit limits the bytes of the group's calls, or lifts the limit if limitBytes is zero. Only the loop calls it.
@@ -102,6 +104,14 @@ func (q *GroupQuota) countRefusal(kind request.Kind) {
 func (q *GroupQuota) Release(call *request.Request) {
 	q.addBytes(call, -request.GetSize(call.Data))
 	if call.Kind == request.KindPropose {
-		q.Host.Outcomes[call.GetResult().Outcome].Add(1)
+		result := call.GetResult()
+		q.Host.Outcomes[result.Outcome].Add(1)
+		if result.Err != nil && !errors.Is(result.Err, request.ErrOverloaded) {
+			q.hasFailedProposal.Store(true)
+		}
 	}
 }
+
+// TakeFailure reports whether a proposal has failed since the previous call, other than by a refusal. Such a proposal
+// may have been cancelled in a queue, where its data is no longer charged.
+func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false) }

@@ -27,7 +27,13 @@ func (t *Tracker) ExpireRequests() {
 		}
 		return !call.IsDone()
 	}
-	t.filterRequests(enforceDeadline)
+	// A pass over a backlog costs a cache miss for each proposal. While the backlog drains, refuseLateProposals ends its
+	// proposals before their deadline, so only a cancellation requires the pass.
+	if t.proposals.window.GetExpectedLatency() == 0 || t.group.Quota.TakeFailure() {
+		filterPending(&t.proposals.pending, enforceDeadline)
+	}
+	filterPending(&t.proposals.urgent, enforceDeadline)
+	t.filterReadsAndOperations(enforceDeadline)
 	for _, committed := range t.proposals.committed.GetItems() {
 		enforceDeadline(committed.request)
 	}

@@ -82,9 +82,12 @@ func (p *proposals) hasPending() bool { return p.urgent.GetLength()+p.pending.Ge
 
 // filterWaiting drops the pending proposals for whose call keep returns false.
 func (p *proposals) filterWaiting(keep func(*request.Request) bool) {
-	keepItem := func(item *pendingProposal) bool { return keep(item.request) }
-	p.urgent.Filter(keepItem)
-	p.pending.Filter(keepItem)
+	filterPending(&p.urgent, keep)
+	filterPending(&p.pending, keep)
+}
+
+func filterPending(queue *fifo.Queue[pendingProposal], keep func(*request.Request) bool) {
+	queue.Filter(func(item *pendingProposal) bool { return keep(item.request) })
 }
 
 // EnforceFence ends call if it is fenced to a term that the replica does not lead now, and reports whether it may

@@ -72,7 +72,8 @@ func (t *Tracker) AbortRequests(cause error) {
 		call.Abort(cause)
 		return false
 	}
-	t.filterRequests(abort)
+	t.proposals.filterWaiting(abort)
+	t.filterReadsAndOperations(abort)
 	t.filterAttempts(abort)
 	t.proposals.committed.Filter(func(committed *committedProposal) bool {
 		t.proposals.window.Release(int(committed.size))
@@ -96,9 +97,8 @@ func (t *Tracker) abortAfterRemoval() {
 	})
 }
 
-// filterRequests drops the waiting calls for which keep returns false, except for the dispatched proposals.
-func (t *Tracker) filterRequests(keep func(*request.Request) bool) {
-	t.proposals.filterWaiting(keep)
+// filterReadsAndOperations drops the calls, other than proposals, for which keep returns false.
+func (t *Tracker) filterReadsAndOperations(keep func(*request.Request) bool) {
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
 	t.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })
 	t.operations.Filter(func(item *operation) bool { return keep(item.request) })

@@ -1,9 +1,11 @@
 package proposal
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -68,6 +70,36 @@ func TestTimeoutIsUnknownOnlyInsideTheWindow(t *testing.T) {
 	if expected := request.GetSize(dispatched.Data); leader.GetWindowBytes() != expected {
 		t.Errorf("the window holds %d bytes, expected the %d of the attempt", leader.GetWindowBytes(), expected)
 	}
+}
+
+func TestBacklogDropsCancelledAndLateProposals(t *testing.T) {
+	leader, _ := electLeader(t)
+	e := leader.host.Environment
+	quota := &leader.group.Quota
+	quota.Host = &admission.HostQuota{LimitBytes: 1 << 20}
+	quota.Host.GroupCount.Store(1)
+	leader.submitCall(&request.Request{Data: make([]byte, 64<<10)})
+	late := leader.submitCall(&request.Request{})
+	cancelled := &request.Request{}
+	if !quota.Charge(cancelled, false) {
+		t.Fatal("the empty quota has refused a proposal")
+	}
+	leader.submitCall(cancelled)
+	leader.Flush(false)
+	runHousekeeping := func(delay time.Duration) {
+		e.Now += delay
+		completion := admission.Completion{CommitLatency: time.Millisecond, HasBacklog: true}
+		leader.proposals.window.Complete(e.Now, e.ElectionTimeout, completion)
+		leader.MaintainWindow()
+		leader.ExpireRequests()
+	}
+	cancelled.Abort(context.Canceled)
+	runHousekeeping(time.Millisecond)
+	if count := leader.proposals.pending.GetLength(); count != 1 {
+		t.Errorf("%d proposals are pending after the cancellation, expected 1", count)
+	}
+	runHousekeeping(2 * time.Second)
+	checkResult(t, late, request.NotLeader, request.ErrOverloaded)
 }
 
 func TestConfirmedReadWaitsWhileTheStateIsPartial(t *testing.T) {
