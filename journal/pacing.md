@@ -37,6 +37,30 @@ The hold saves 15% of the CPU on loopback for 0.1-0.5 ms at the median. On the r
 1-5 ms at the median. It stays because CPU is the scarcer resource for a library that shares two cores with its service,
 but the evidence is mixed. Setting `maxHoldTime` to zero gives option 1.
 
+## An interval between writes to a peer
+
+On five 2-core VMs, packets cost more CPU time in the network than the hosts use. Each data lane now waits between two writes
+for twice the time by which the control lane's round trips exceed the link's shortest. That is the median over the peers,
+smoothed, and at most twice the shortest round trip, or 4 ms. Below 1 ms it is off. Four alternating runs of 8 s at 60,000/s:
+
+| Interval | p50, ms | p99, ms | Cores outside the hosts |
+|---|---|---|---|
+| None | 11.1-12.6 | 36, 34, 35, 48 | 3.5 |
+| Once the delay | 8.1-8.8 | 20, 25, 25, 26 | 2.7 |
+| Twice the delay (chosen) | 8.3-9.3 | 17, 20, 24, 33 | 2.4 |
+| Always 3 ms | 8.5-9.3 | 20, 20, 23, 19 | 2.5 |
+| etcd/raft | 11.4-11.8 | 43, 39, 35, 37 | 3.0 |
+
+Three more runs of 15 s gave 17, 18 and 17 ms, against 34, 35 and 32 ms without an interval. At 240,000/s two runs gave 67 and
+115 ms; without an interval, one had 401 ms and the other overloaded a host. A fixed interval is as good on these
+machines, but it would be most of the latency on a fast network.
+
+- **Pacing the loop's steps** by 1 or 2 ms gave 30 ms against 40 ms, in one run each, and hardly moved the median.
+- **The control lane's own least round trip is no reference.** That lane has about one measurement in a period, so the delay
+  was mostly zero, and p99 did not improve.
+- **Without the bound by the round trip, loopback was paced too** when five hosts shared eight cores: p50 rose from 2.5 to
+  3.9 ms, and p99 from 8.3 to 9.0 ms.
+
 ## Wrong guess
 
 The log renames a marker file every 256 batches, and each rename commits the filesystem's journal. We expected that to be
