@@ -75,7 +75,8 @@ var catalogDefects = []defect{
 	},
 	{"removed replica never asks", "catalog/replicas.go", "s.removedCount > 0", "false"},
 	{"destroyed record is never refreshed", "catalog/replicas.go", "else if a.now >= r.lookupAt", "else if false"},
-	{"stored group waits for the catalog", "catalog/replicas.go", "isVerified: true, ", ""},
+	{"stored group waits for the catalog", "catalog/replicas.go", "if !isPeriodic && ",
+		"if !phase.hasAnswer || !isPeriodic && "},
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},
 
 	// The fill.

@@ -59,6 +59,22 @@ func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
 	})
 }
 
+func TestFewLongWritesAmongSlowDisksMoveNoLeader(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 20, func(s *script) {
+		s.startClients()
+		s.runFor(5 * electionTimeout)
+		for _, h := range s.hosts {
+			s.delayDisk(h, 5*electionTimeout)
+		}
+		s.runFor(2 * electionTimeout)
+		electionCount := s.getElectionCount()
+		s.getHost(2).disk.slowDelay = electionTimeout / 5
+		s.runFor(electionTimeout * 7 / 10)
+		s.delayDisk(s.getHost(2), 2*electionTimeout)
+		s.requireAlways(electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
+	})
+}
+
 // The last leader count of a silent host must not make the others exchange leaders for ever.
 func TestBalancingEndsWhileAHostIsSilent(t *testing.T) {
 	runScript(t, getBalancedSettings(300), 1, func(s *script) {

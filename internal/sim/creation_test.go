@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 	"time"
@@ -121,6 +122,11 @@ func TestVacatedHostThatMissedItsRemovalDeletesTheCatalog(t *testing.T) {
 		s.runFor(electionTimeout)
 		responses := s.holdFrames(func(m message) bool { return m.receiver == 5 && m.Kind == wire.KindMemberQueryResponse })
 		lost := s.holdFrames(func(m message) bool { return m.receiver == 5 })
+		// The leader surveys no host that is decommissioned, or whose address it lacks.
+		s.holdFrames(func(m message) bool {
+			return m.receiver == 5 && m.Kind == wire.KindCatalog &&
+				bytes.Contains(wire.DecodeCatalogMessage(m.body).Data, []byte(`"survey":`))
+		})
 		s.requireAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.VacateHost(5) })
 		s.runFor(10 * electionTimeout)
 		// The sender's agent has not seen the removal yet, so the frame has no newer stamp.
