@@ -49,6 +49,8 @@ func TestSlowHostHandsOverUntilItRecovers(t *testing.T) {
 
 func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
 	runVariants(t, getBalancedSettings(15), 40, delayFaults, func(s *script, inject delayFault) {
+		// The transfer in runScript leaves a gap of two groups, which balancing under load may close at any time.
+		s.waitUntil(10*electionTimeout, "3 leaders on host 1", func() bool { return s.getStats(1).Leaders.Load() == 3 })
 		s.startClients()
 		s.runFor(5 * electionTimeout)
 		electionCount := s.getElectionCount()
