@@ -52,6 +52,7 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 | `recover` revived a destroyed group | The report had a higher term than the record. A recovery of a destroyed lineage is now rejected, and halts |
 | Lost hosts returned together, and created a group that the rebuilt catalog had too | They only logged the refusal. They now halt their replicas, including the catalog's |
 | Two inits committed (1 of 100,000 seeds) | The lowest host began a log, restarted without its volume, began another, and got its volume back. Both logs named the same ids of the other voters. A voter now offers each id to one replica of the coordinator. The models lack this fault and this rule |
+| With that rule, init stalled after one wipe of the coordinator | Its next request made an empty voter replace the id that a first entry on another voter needed. It now requests offers only after all voters have answered that they are empty |
 | A leader that crashed while it removed itself kept a destroyed group | Its log was not marked as removed, so nothing asked the catalog. Any log without the host now causes that |
 | Open: `CreateGroup` waits for a host that stores an uncommitted first entry of a group which a rebuilt catalog has forgotten (1 of 100,000 seeds) | Absence from the catalog deletes nothing, so that host needs `DeleteGroup`. The error names the host, but not the reason |
 | Open, in the checker: it takes a working catalog for lost (seed 129749 at 2a98739) | Probably because it does not count a voter with a damaged log, although that one had covered the damage with a snapshot |

@@ -30,6 +30,9 @@ type initialization struct {
 	status                     initStatus
 	// isDiscarding says that the host has asked the loop to delete an earlier first entry.
 	isDiscarding bool
+	// isRequestingOffers says that all voters have answered that they are empty. An offer replaces a voter's id, so an
+	// earlier request could take the majority from a first entry that another voter stores.
+	isRequestingOffers bool
 	// receivedStatus is the caller's copy of status.
 	receivedStatus *initStatus
 }
@@ -92,7 +95,11 @@ func (a *Agent) advanceInitialization() {
 	}
 	voters, earlier := a.registry.listInitialVoters(), a.server.summary.Latest
 	isComplete := a.advanceSurvey(&i.contactSurvey, a.registry.ListContacts(), surveyRequest{})
-	a.advanceSurvey(&i.voterSurvey, voters, surveyRequest{IsForInit: true, CoordinatorID: a.server.summary.EmptyID})
+	request := surveyRequest{IsForInit: true}
+	if i.isRequestingOffers {
+		request.CoordinatorID = a.server.summary.EmptyID
+	}
+	a.advanceSurvey(&i.voterSurvey, voters, request)
 	initialized := a.listInitializedAnswers(&i.contactSurvey)
 	members, err := a.collectEmptyVoters(voters)
 	switch {
@@ -110,13 +117,21 @@ func (a *Agent) advanceInitialization() {
 		}
 	case i.isDiscarding:
 		i.isDiscarding = false
-		i.voterSurvey = survey{}
-		a.scheduleStep(0)
+		a.restartVoterSurvey(false)
 	case err != nil:
 		i.status.Reason = err.Error()
-	case isComplete && members[0].Replica != 0:
+	case members[0].Replica == 0:
+	case !i.isRequestingOffers:
+		a.restartVoterSurvey(true)
+	case isComplete:
 		a.beginCatalogLog(0, members)
 	}
+}
+
+func (a *Agent) restartVoterSurvey(isRequestingOffers bool) {
+	a.initialization.isRequestingOffers = isRequestingOffers
+	a.initialization.voterSurvey = survey{}
+	a.scheduleStep(0)
 }
 
 // retainsMajority reports whether this host, and those of others that first names, are a majority of its voters.
@@ -145,7 +160,8 @@ func (a *Agent) collectEmptyVoters(voters []wire.HostID) (members []wire.Member,
 		case !slices.Equal(c.answer.InitialVoters, voters):
 			return nil, fmt.Errorf("the hosts have different Peers: the lowest hosts are %v on host %d, and %v on host %d",
 				voters, a.self, c.answer.InitialVoters, host)
-		case a.server.summary.Latest == nil && c.answer.CoordinatorID != a.server.summary.EmptyID:
+		case a.initialization.isRequestingOffers && a.server.summary.Latest == nil &&
+			c.answer.CoordinatorID != a.server.summary.EmptyID:
 			missingHosts = append(missingHosts, host)
 		default:
 			members = append(members, wire.Member{Host: host, Replica: c.answer.EmptyID})

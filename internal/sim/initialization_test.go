@@ -113,3 +113,20 @@ func TestFirstEntryOfAnEarlierInitCannotCommit(t *testing.T) {
 		s.partition(hostIDs{1, 2, 3})
 	})
 }
+
+// Host 2 has entry 1, and needs the vote of the replica of host 3 that this entry names.
+func TestRepeatedInitKeepsTheMajorityOfAFirstEntry(t *testing.T) {
+	runFromStart(t, getScriptSettings(3), 3, func(s *script) {
+		held := s.holdFrames(func(m message) bool {
+			return m.receiver == 3 && m.Kind == wire.KindAppend ||
+				m.Kind == wire.KindAppendResponse && len(s.catalog.durableHosts) == 2
+		})
+		s.waitUntil(5*electionTimeout, "entry 1 on host 2", func() bool { return len(s.catalog.durableHosts) == 2 })
+		s.partition(hostIDs{1, 3}, hostIDs{2})
+		s.wipeHosts(0, 1)
+		s.runFor(10 * electionTimeout)
+		held.stop()
+		s.partition(hostIDs{1, 2, 3})
+		s.waitUntil(30*electionTimeout, "the end of init", func() bool { return s.incarnation != 0 })
+	})
+}
