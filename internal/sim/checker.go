@@ -76,7 +76,7 @@ func (r *replica) HandleView() {
 	}
 	// The simulator injects only rollbacks that a peer can detect, so only a superseded lineage or a lost host may halt.
 	if protocol := r.getRaft(); protocol != nil && protocol.GetHaltError() != nil && !view.Stopped &&
-		!r.isHaltExpected && !w.hosts[id-1].wasDeclaredLost() && !w.mayBeSuperseded(r.lineage) {
+		!r.isHaltExpected && !w.hosts[id-1].isHaltedAsLost(protocol.GetHaltError()) && !w.mayBeSuperseded(r.lineage) {
 		w.fail("assertion", "group %d: host %d halts: %v", g.id, id, protocol.GetHaltError())
 	}
 	if !view.IsLeader {

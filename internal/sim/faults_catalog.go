@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -157,7 +158,8 @@ func (h *host) removeCatalog(encodeState func(*wal.Batch, *wire.StoredHost)) err
 	return errors.Join(log.Write(&batch), log.Close())
 }
 
-// wasDeclaredLost includes a host that has been emptied since, because wipeRefusedHosts may have to empty it again.
-func (h *host) wasDeclaredLost() bool {
-	return h.isLost || slices.Contains(h.world.operator.declaredHosts, h)
+// isHaltedAsLost includes a host that has been emptied since, because wipeRefusedHosts may have to empty it again.
+func (h *host) isHaltedAsLost(haltErr error) bool {
+	wasDeclaredLost := h.isLost || slices.Contains(h.world.operator.declaredHosts, h)
+	return wasDeclaredLost && strings.Contains(haltErr.Error(), "declared lost")
 }

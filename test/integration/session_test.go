@@ -107,18 +107,20 @@ func TestProposeOnceIsUnknownUntilApplied(t *testing.T) {
 func TestProposeOnceAppliesOnceUnderFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		synctest.Test(t, func(t *testing.T) { runSessionFaults(t, seed+1) })
+		for _, disablesRelays := range []bool{true, false} {
+			synctest.Test(t, func(t *testing.T) { runSessionFaults(t, seed+1, disablesRelays) })
+		}
 	}
 }
 
 // runSessionFaults pipelines one client's commands through random hosts, and retries each until it has committed.
-func runSessionFaults(t *testing.T, seed uint64) {
+func runSessionFaults(t *testing.T, seed uint64, disablesRelays bool) {
 	const window, roundCount = 8, 40
 	cluster := termrafttest.NewCluster(t, termrafttest.Config[*commandList]{
 		NewStateMachine: newCommandList, Seed: seed,
 		ConfigureHost: func(config *termraft.Config) {
 			config.SnapshotLogBytes = 1
-			config.DisableRelays = true // a relay would bypass the cut that causes the unknown outcomes
+			config.DisableRelays = disablesRelays // a relay bypasses the cut that causes the unknown outcomes
 		},
 	})
 	client, err := cluster.GetGroup(cluster.WaitForLeader(1), 1).RegisterClient(t.Context(), window)
@@ -171,7 +173,7 @@ func runSessionFaults(t *testing.T, seed uint64) {
 		expected[slices.Index(sortedIndexes, index)] = fmt.Sprint(sequence + 1)
 	}
 	commands := cluster.GetStateMachine(1, 1).getCommands()
-	if !slices.Equal(commands, expected) || unknownCount.Load() == 0 {
+	if !slices.Equal(commands, expected) || disablesRelays && unknownCount.Load() == 0 {
 		t.Fatalf("the commands are %v after %d unknown outcomes, expected %v", commands, unknownCount.Load(), expected)
 	}
 	t.Logf("seed %d: %d unknown outcomes", seed, unknownCount.Load())
