@@ -20,6 +20,9 @@ var leaderlessErrors = [...]error{
 		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
 	raft.LeaderlessLostGroup: errors.New("the group exists, but none of its members has any of its data; restore a " +
 		"backup, or let it start empty with groups destroy --force and groups create (ForceDestroyGroup, CreateGroup)"),
+	raft.LeaderlessHaltedVoters: errors.New("the group has no majority without its halted voters, " +
+		"whose status gives the cause; save their data, " +
+		"and recover the group from the hosts whose data you choose to keep"),
 }
 
 // getLeaderlessError returns why r cannot get a leader, or nil.

@@ -16,6 +16,7 @@ type campaign struct {
 	pinned    bool
 	// granted and refused list the voters that have answered, and replaced those that answered with another id.
 	granted, refused, replaced []wire.Member
+	halted                     []wire.Member // see wire.VoteResponse.IsHalted
 }
 
 func (r *Replica) startPreVote() {
@@ -70,6 +71,8 @@ func (r *Replica) handleVoteResponse(from *Link, envelope *wire.Envelope, m wire
 	}
 	voter := wire.Member{Host: from.Host, Replica: envelope.From}
 	switch {
+	case m.IsHalted:
+		r.recordHaltedVoter(voter)
 	case envelope.Term > r.state.Term:
 		r.setTerm(envelope.Term)
 		r.timer.deadline = r.environment.Now + r.environment.GetHeartbeatInterval() + r.computeStagger()
@@ -109,10 +112,27 @@ func (r *Replica) recordReplacedVoter(voter wire.Member) {
 	}
 	c.replaced = append(c.replaced, voter)
 	r.recordRefusal(voter)
-	if !hasQuorum(r.membership, func(m wire.Member) bool {
+	r.checkRemainingVoters()
+}
+
+func (r *Replica) recordHaltedVoter(voter wire.Member) {
+	if c := r.campaign; !slices.Contains(c.halted, voter) {
+		c.halted = append(c.halted, voter)
+		r.checkRemainingVoters()
+	}
+}
+
+// checkRemainingVoters records why no campaign can win, if the answers to this one show that.
+func (r *Replica) checkRemainingVoters() {
+	c := r.campaign
+	isIntact := func(m wire.Member) bool {
 		return !slices.Contains(c.replaced, m) && (m.Host != r.environment.Host || m == r.getSelf())
-	}) {
+	}
+	canVote := func(m wire.Member) bool { return isIntact(m) && !slices.Contains(c.halted, m) }
+	if !hasQuorum(r.membership, isIntact) {
 		r.timer.lostMajority = true
+	} else if !hasQuorum(r.membership, canVote) {
+		r.timer.needsHaltedVoters = true
 	}
 }
 

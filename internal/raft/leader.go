@@ -70,7 +70,8 @@ func (r *Replica) endLeadership() {
 	r.leadership = nil
 	r.logReads = nil
 	r.environment.countLeadership(r, false)
-	r.timer = electionTimer{deadline: r.environment.Now + r.environment.ElectionTimeout}
+	now := r.environment.Now
+	r.timer = electionTimer{leaderlessSince: now, deadline: now + r.environment.ElectionTimeout}
 }
 
 // Resign ends the leadership, if there is one, without a write. It names a successor if a follower is ready, and

@@ -128,7 +128,8 @@ const (
 	LeaderlessEmpty
 	// a host leads another lineage, for example after a recovery without this host
 	LeaderlessForeignLeader
-	LeaderlessLostGroup // no member has any entry
+	LeaderlessLostGroup    // no member has any entry
+	LeaderlessHaltedVoters // the voters that have neither halted nor lost their data are no quorum
 )
 
 // GetLeaderlessReason returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
@@ -141,6 +142,8 @@ func (r *Replica) GetLeaderlessReason() LeaderlessReason {
 		return LeaderlessForeignLeader
 	case r.timer.lostMajority:
 		return LeaderlessLostMajority
+	case r.timer.needsHaltedVoters:
+		return LeaderlessHaltedVoters
 	case r.IsLost():
 		return LeaderlessLostGroup
 	case isOverdue && r.IsRecovering():

@@ -54,7 +54,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	if envelope.Kind == wire.KindHeartbeat && envelope.Term < r.state.Term {
 		wire.Dispatch(body, wire.DecodeHeartbeat, r.checkOutdatedHeartbeat)
 	}
-	if r.haltErr != nil {
+	if r.haltErr != nil && envelope.Kind != wire.KindVoteRequest {
 		return
 	}
 	switch envelope.Kind {

@@ -22,6 +22,8 @@ type electionTimer struct {
 	awaited *Link
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool
+	// needsHaltedVoters says that a campaign found no quorum without the voters that have halted.
+	needsHaltedVoters bool
 	// foundForeignLeader says that a host leads a group with this id and another lineage.
 	foundForeignLeader bool
 }

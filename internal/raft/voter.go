@@ -9,6 +9,10 @@ type grant struct {
 }
 
 func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.VoteRequest) {
+	if r.haltErr != nil {
+		SendTo(r, from, envelope.From, wire.LaneControl, wire.VoteResponse{Campaign: m.Campaign, IsHalted: true})
+		return
+	}
 	granted := r.decideVote(from, envelope, &m)
 	if granted && !m.PreVote {
 		r.grant = grant{candidate: from, campaign: m.Campaign}

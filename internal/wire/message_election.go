@@ -33,6 +33,8 @@ func DecodeVoteRequest(d *Decoder) VoteRequest {
 type VoteResponse struct {
 	Campaign uint64
 	Granted  bool
+	// IsHalted says that the voter has halted, and refuses every candidate.
+	IsHalted bool
 }
 
 // Kind implements Body.
@@ -41,12 +43,13 @@ func (VoteResponse) Kind() MessageKind { return KindVoteResponse }
 // AppendTo implements Body.
 func (m VoteResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendFixed64(buffer, m.Campaign)
-	return AppendBool(buffer, m.Granted)
+	buffer = AppendBool(buffer, m.Granted)
+	return AppendBool(buffer, m.IsHalted)
 }
 
 // DecodeVoteResponse reads the body of a KindVoteResponse message.
 func DecodeVoteResponse(d *Decoder) VoteResponse {
-	return VoteResponse{Campaign: d.ReadFixed64(), Granted: d.ReadBool()}
+	return VoteResponse{Campaign: d.ReadFixed64(), Granted: d.ReadBool(), IsHalted: d.ReadBool()}
 }
 
 // TimeoutNow tells a follower whose log ends at Last to campaign at once.

@@ -132,3 +132,22 @@ func checkForkIsHalted(t *testing.T, c *fixture, f fork) {
 	c.waitForVoters(1, 2, 3, 4, 5)
 	c.expectSameState(1, 2)
 }
+
+// Hosts 1 and 2 halt, and then tell host 3 that it was rolled back, which leaves two of five voters.
+func TestEveryReplicaSaysWhyAForkedGroupHasNoLeader(t *testing.T) {
+	runVariants(t, map[string]hostID{"host 3 leads": 3, "host 4 leads": 4}, func(t *testing.T, leader hostID) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newForkedFixture(t, fork{firstCount: 5, secondCount: 5})
+			c.HealNetwork()
+			c.cutLinks([]hostID{1, 2}, 3)
+			time.Sleep(3 * electionTimeout)
+			c.SetLeader(1, leader)
+			c.HealNetwork()
+			time.Sleep(10 * electionTimeout)
+			for _, host := range c.GetHostIDs() {
+				expectMessage(t, c.getStatus(host).Err, "recover the group")
+			}
+			expectMessage(t, c.getStatus(5).Err, "halted")
+		})
+	})
+}
