@@ -192,7 +192,8 @@ func (s *State) disprovesRecovery(running, recovered *Members) bool {
 	}
 	withLostHosts := *recovered
 	for _, host := range running.Voters {
-		if s.Hosts[host].State == HostLost {
+		// A lost host may have rejoined with an empty directory before the report arrived.
+		if record := s.Hosts[host]; record.State == HostLost || record.JoinedAt.Lineage == s.Lineage {
 			withLostHosts.Others = append(slices.Clip(withLostHosts.Others), host)
 		}
 	}

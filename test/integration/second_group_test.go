@@ -202,6 +202,27 @@ func TestRecoveredCatalogKeepsAGroupThatRunsElsewhere(t *testing.T) {
 	})
 }
 
+// Host 6 reports a membership that host 1 never had, and whose other voters were lost and have rejoined empty.
+func TestLateReportOfAMinorityLeavesARecoveredGroupServing(t *testing.T) {
+	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
+	lostHosts := listHosts(2, 5)
+	runDeployment(t, 6, placement{1: oldHosts}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.moveGroup(1, oldHosts, newHosts)
+		c.stopHosts(6)
+		c.wipeHosts(lostHosts...)
+		c.expectRecovery(1, nil, lostHosts, 1, 0)
+		c.startHosts(1)
+		time.Sleep(5 * electionTimeout)
+		c.commitCommand(1, 1, "second")
+		c.startHosts(lostHosts...)
+		time.Sleep(10 * electionTimeout)
+		c.startHosts(6)
+		time.Sleep(10 * electionTimeout)
+		c.expectCommandsOn(oldHosts, 1, "first", "second")
+	})
+}
+
 func TestReimagedFormerCatalogVotersRefuseInit(t *testing.T) {
 	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
 	runDeployment(t, 3, placement{1: oldHosts}, func(c *directoryCluster) {
