@@ -88,7 +88,7 @@ func (event SetHint) handle(l *Loop) {
 	}
 }
 
-// DiscardGroup stops and deletes a replica, if its log has Lineage.
+// DiscardGroup stops and deletes a replica, if it exists and its log has Lineage.
 type DiscardGroup struct {
 	ID      wire.GroupID
 	Lineage uint64
@@ -100,7 +100,7 @@ type DiscardGroup struct {
 
 func (event DiscardGroup) handle(l *Loop) {
 	r := l.replicas[event.ID]
-	if r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
+	if r == nil || r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
 		return
 	}
 	if r.group != nil {

@@ -36,3 +36,12 @@ func TestAppendThatContradictsItsOwnTermIsRefused(t *testing.T) {
 		t.Error("the second append caused no notice")
 	}
 }
+
+// A host that is closing starts no replica of the catalog, but its agent still answers a request of InitCluster.
+func TestDiscardOfAnAbsentReplicaIsIgnored(t *testing.T) {
+	d := newDriver(t, 1)
+	d.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup})
+	if d.deliverMessage(wire.Append{Entries: []wire.Entry{{Index: 1, Term: 1}}}) {
+		t.Error("an append after the discard was refused")
+	}
+}
