@@ -53,4 +53,7 @@ average of 64 on 32 cores, gave 44,000 to 47,000 commits a second before and 41,
 - "Every refusal is `NotLeader`." In about 3% of the runs of one test, a full leader handed over, and calls that it had not
   answered were refused by its successor. They stay `Unknown`, as with `ErrOverloaded`. The first suspect was a follower
   that refuses its own forwarded entry. That is possible too, and was closed, but it was not the cause.
+- "The reserve holds whatever is unwritten when another program takes the rest." In about 1 of 170 runs of one test it did not,
+  and that batch blocked `DeleteGroup`. Doubling the reserve of a small volume caused early refusals. On a nearly full volume,
+  commands now wait for earlier writes. Elsewhere they do not, because that would limit every burst.
 - The heap stayed at 28 MiB after a deletion. Dropping the batch and frame buffers during the pass left 7 to 11 MiB.

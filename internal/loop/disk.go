@@ -134,7 +134,7 @@ func (event WriteResult) handle(l *Loop) {
 		return
 	}
 	d.isWriting = false
-	l.environment.Space.AvailableBytes -= int64(d.batch.Len() + FrameOverheadBytes) // until the next SpaceReport
+	l.chargeWrittenBatch()
 	l.peers.HandleWritten()
 	for _, r := range d.writing {
 		l.handleWritten(r)

@@ -23,6 +23,16 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	l.updateDiskFull()
 }
 
+func (l *Loop) chargeWrittenBatch() {
+	space := &l.environment.Space
+	batchBytes := int64(l.disk.batch.Len())
+	space.AvailableBytes -= batchBytes + FrameOverheadBytes // until the next SpaceReport
+	space.UnwrittenBytes = max(space.UnwrittenBytes-batchBytes, 0)
+	if l.disk.waiting.GetLength() == 0 { // truncated entries are never written
+		space.UnwrittenBytes = 0
+	}
+}
+
 // updateDiskFull renews or ends the refusal of commands, and reports a change.
 func (l *Loop) updateDiskFull() {
 	l.environment.UpdateDiskFull()
