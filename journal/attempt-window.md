@@ -1,5 +1,7 @@
 # The start of an overload
 
+The per-group window of [admission.md](admission.md) has replaced the attempt window described here.
+
 ## Problem
 
 `bench/peers -workload overload` sometimes collapsed when other work shared the hosts' cores, and so did 30,000 groups on one

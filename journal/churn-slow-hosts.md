@@ -1,5 +1,7 @@
 # Hosts that are slow but not failed
 
+The per-group window of [admission.md](admission.md) has replaced the admission rules described here, but not the handover.
+
 ## Problem
 
 `faults/flaky.json` gives one host 20 ms of delay and 1% loss. It passes every timeout, so there was no election, and a

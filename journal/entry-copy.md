@@ -18,4 +18,4 @@
 | 128 bytes | 27-30 | 140-251 |
 | 4 KiB | 20-29 | 3,597-4,765 |
 
-That includes garbage collection in a nearly empty heap. The effect on a whole host was not measured.
+That includes garbage collection in a nearly empty heap. [admission.md](admission.md) has the effect on a whole host.

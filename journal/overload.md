@@ -1,5 +1,7 @@
 # Admission under overload
 
+The per-group window of [admission.md](admission.md) has replaced the congestion limit described here.
+
 ## The problem
 
 With only the byte limit, 2,000,000 proposals a second offered gave 292,000 committed, 2.2 million `Unknown` and 1.2 GiB
