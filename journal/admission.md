@@ -2,8 +2,8 @@
 
 ## Problem
 
-Three mechanisms decided what entered a host: see [overload.md](overload.md), [attempt-window.md](attempt-window.md) and
-[churn-slow-hosts.md](churn-slow-hosts.md). Each failed on a case that it was not tuned on. Of a burst of 20,000 calls on
+Three mechanisms decided what entered a host: see [overload.md](overload.md) and [attempt-window.md](attempt-window.md).
+Each failed on a case that it was not tuned on. Of a burst of 20,000 calls on
 disks with syncs of 200 ms, only 29% committed.
 
 ## Decision
@@ -85,6 +85,9 @@ All these differences are within the noise. The first change stays because it on
 | p99 there in the last second, ms | 108, 109, 109 | 111, 110, 112 |
 
 The VM's neighbours disturbed the first run of 7812fe8. The two commits also differ in balancing, pacing and suspicion.
+
+On one more VM, 775,000/s for 15 s got 1,631, 153 and 143 thousand refusals at 7812fe8, and 1,335, 2,337 and 1,266 thousand
+at 2de8bb5. The generator abandoned 941, 84 and 64 thousand requests, against 194, 442 and 134 thousand.
 
 Still open: a load that starts at once, near the capacity or on long links, gets refusals that the release avoided. The
 suspect is the growth from 4 KiB, whose gain is small while other work delays a group. It was not isolated.

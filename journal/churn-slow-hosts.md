@@ -1,6 +1,6 @@
 # Hosts that are slow but not failed
 
-The per-group window of [admission.md](admission.md) has replaced the admission rules described here, but not the handover.
+The rules of [suspicion.md](suspicion.md) have replaced this test for a slow host; [admission.md](admission.md) decides refusals.
 
 ## Problem
 
