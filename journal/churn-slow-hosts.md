@@ -1,6 +1,6 @@
 # Hosts that are slow but not failed
 
-The rules of [suspicion.md](suspicion.md) have replaced this test for a slow host; [admission.md](admission.md) decides refusals.
+[suspicion.md](suspicion.md) has the current rules for slow hosts, and [admission.md](admission.md) those for refusals.
 
 ## Problem
 
