@@ -25,7 +25,9 @@ func (t *Table) SharesIncarnation(p *Peer) bool {
 // has no incarnation. It takes the incarnation of p if the message is evidence for it. lineage is that of this host's
 // replica of the group, or zero.
 func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uint64) bool {
-	if envelope.Lineage != 0 && envelope.Lineage == lineage {
+	// An incarnation is the lineage of a first entry that has committed, even if p lacks that entry.
+	hasFirstEntry := envelope.Group == wire.CatalogGroup && lineage == p.incarnation
+	if hasFirstEntry || envelope.Lineage != 0 && envelope.Lineage == lineage {
 		t.BindIncarnation(p.incarnation)
 	} else if envelope.Kind == wire.KindHeartbeat {
 		t.ConsiderIncarnation(p)

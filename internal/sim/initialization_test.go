@@ -130,3 +130,19 @@ func TestRepeatedInitKeepsTheMajorityOfAFirstEntry(t *testing.T) {
 		s.waitUntil(30*electionTimeout, "the end of init", func() bool { return s.incarnation != 0 })
 	})
 }
+
+func TestInitFinishesWhenOneSurvivorHasTheLogAndAnotherTheIncarnation(t *testing.T) {
+	runFromStart(t, getScriptSettings(3), 3, func(s *script) {
+		lost := s.holdFrames(func(m message) bool {
+			return m.receiver == 2 && m.Kind == wire.KindAppend || m.receiver == 3 && s.getIncarnation(1) != 0
+		})
+		s.waitUntil(electionTimeout, "entry 1 on two hosts", func() bool { return len(s.catalog.durableHosts) == 2 })
+		s.getHost(3).process.pause(time.Hour)
+		s.waitUntil(electionTimeout, "the incarnation on host 2", func() bool { return s.getIncarnation(2) != 0 })
+		s.getHost(1).crash(false)
+		s.getHost(3).crash(false)
+		s.getHost(3).start()
+		lost.stop()
+		s.waitUntil(5*electionTimeout, "the incarnation on host 3", func() bool { return s.getIncarnation(3) != 0 })
+	})
+}
