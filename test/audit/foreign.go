@@ -71,12 +71,24 @@ func (c *cluster) runForeignHost(kind string, h *host, settings node.Settings) {
 	if c.abortOnError(err); err != nil {
 		return
 	}
+	startedAt := time.Now()
 	// Hosts that are down or paused cannot refuse it, so the time begins at its first connection.
 	c.retryUntilSuccess("foreign host", func() error {
-		if foreign.dialCount.Load() == 0 {
-			return errors.New("the foreign host has opened no connection")
+		time.Sleep(c.ElectionTimeout / 10)
+		if foreign.dialCount.Load() > 0 {
+			return nil
 		}
-		return nil
+		// An initialized host that shares no group with its peers dials them only at its start.
+		if kind == otherIncarnation && time.Since(startedAt) > 3*c.ElectionTimeout {
+			c.abortOnError(foreign.Close())
+			restarted, err := startForeignHost(config)
+			if err != nil {
+				return err
+			}
+			foreign = restarted
+			startedAt = time.Now()
+		}
+		return errors.New("the foreign host has opened no connection")
 	})
 	for end := time.Now().Add(c.ElectionTimeout); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
 		c.reportFailure("foreign host", foreign.checkIsolation())
