@@ -91,3 +91,6 @@ at 2de8bb5. The generator abandoned 941, 84 and 64 thousand requests, against 19
 
 Still open: a load that starts at once, near the capacity or on long links, gets refusals that the release avoided. The
 suspect is the growth from 4 KiB, whose gain is small while other work delays a group. It was not isolated.
+At 2a98739, simulator seeds 117220 and 145035 refuse a call under planned handovers alone. In the first, two slow commits
+of a window that is still small span a quarter of the election timeout, which counts as a lasting backlog. A floor of 4 KiB
+for the queue fixed only the second.

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `bd9f27c`, tagged `baseline`, is the first at which five processes carried Lorimer's load through the scheduler and
+Commit `bd9f27c` is the first at which five processes carried Lorimer's load through the scheduler and
 passed the checker, calm and with faults. Later versions are measured against it.
 
 `termraft fleet run SCENARIO --cores-per-host 2`, three runs on an otherwise idle 32-core AMD EPYC VM with one disk.
