@@ -23,6 +23,9 @@ type CertificateStatus struct {
 // startCertificateChecks makes package access check clients against the cluster, and monitors the own certificate.
 func (h *Host) startCertificateChecks() {
 	trust.RegisterCluster(h.config.ClusterID)
+	h.unregisterDecommissionCheck = trust.RegisterDecommissionCheck(h.config.ClusterID, func(hostID uint64) bool {
+		return h.registry.IsDecommissioned(wire.HostID(hostID))
+	})
 	if h.config.TLS == nil {
 		return
 	}

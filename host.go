@@ -52,6 +52,8 @@ type Host struct {
 	// stored holds the groups that have data here. The value says that Group.Stop was the last call on the group.
 	stored       map[GroupID]bool
 	usedMachines map[GroupID]usedMachine
+
+	unregisterDecommissionCheck func()
 }
 
 // Open recovers or creates the data directory, and starts listening. No group runs until [Host.StartGroup].

@@ -208,6 +208,7 @@ func (h *Host) shutDown() error {
 		}
 	})
 	h.agent.Wait()
+	h.unregisterDecommissionCheck()
 	close(h.closed)
 	h.pool.Close()
 	deadline := time.After(grace)

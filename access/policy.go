@@ -63,7 +63,7 @@ func (p Policy) CheckCertificate(request *http.Request) error {
 func (p Policy) checkRole(leaf *x509.Certificate) error {
 	roles := certs.ListRoles(leaf, p.ClusterID)
 	if slices.Contains(roles, p.Role) || slices.Contains(roles, certs.RoleOperator) {
-		return nil
+		return refuseDecommissioned(leaf)
 	}
 	return fmt.Errorf("%w: certificate %q has URI names %v, expected role %s in cluster %q",
 		ErrForbidden, leaf.Subject, leaf.URIs, p.Role, p.ClusterID)
@@ -89,10 +89,17 @@ func checkLeaf(ctx context.Context, leaf *x509.Certificate) error {
 
 func checkAnyRole(leaf *x509.Certificate, clusterIDs []string) error {
 	if slices.ContainsFunc(clusterIDs, func(id string) bool { return len(certs.ListRoles(leaf, id)) > 0 }) {
-		return nil
+		return refuseDecommissioned(leaf)
 	}
 	return fmt.Errorf("%w: certificate %q has URI names %v, expected a role in a cluster of %q",
 		ErrForbidden, leaf.Subject, leaf.URIs, clusterIDs)
+}
+
+func refuseDecommissioned(leaf *x509.Certificate) error {
+	if err := trust.RefuseDecommissioned(leaf); err != nil {
+		return fmt.Errorf("%w: %w", ErrForbidden, err)
+	}
+	return nil
 }
 
 // completeHandshake returns the verified client certificate of conn, or nil if it has none.

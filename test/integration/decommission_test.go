@@ -1,12 +1,30 @@
 package termraft_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 )
+
+// requestBackupAs calls the admin handler of host 1 with a certificate of caller, and returns the HTTP status.
+func (c *directoryCluster) requestBackupAs(caller hostID, authority *certs.Authority) int {
+	keyPair, err := authority.IssueHost(uint64(caller), certs.Options{})
+	c.checkError(err)
+	certificate, err := tls.X509KeyPair(keyPair.CertificatePEM, keyPair.KeyPEM)
+	c.checkError(err)
+	request := httptest.NewRequestWithContext(c.Context(), http.MethodPost, "https://localhost/api/backup", nil)
+	request.TLS.VerifiedChains = [][]*x509.Certificate{{certificate.Leaf}}
+	response := httptest.NewRecorder()
+	admin.NewHandler(c.hosts[1], admin.Options{}).ServeHTTP(response, request)
+	return response.Code
+}
 
 func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
 	runEmptyDeployment(t, 4, func(c *directoryCluster) {
@@ -21,6 +39,7 @@ func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
 		}
 		c.deployGroups(placement{1: c.hostIDs})
 		c.checkError(c.getGroup(1, 1).RemoveMember(c.Context(), 4))
+		expectEqual(c.T, "status for the removed host", c.requestBackupAs(4, authority), http.StatusOK)
 		c.stopHosts(3) // which misses the call
 		for range 2 {
 			c.checkError(c.hosts[1].DecommissionHost(c.newContext(), 4))
@@ -41,6 +60,8 @@ func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
 			expectEqual(c.T, "connected peers of host 4", stats.ConnectedPeers, 0)
 			expectEqual(c.T, "bytes received by host 4", stats.BytesReceived, before)
 			c.expectCommandsOn(listHosts(1, 3), 1, "first")
+			expectEqual(c.T, "status for host 4", c.requestBackupAs(4, authority), http.StatusForbidden)
+			expectEqual(c.T, "status for host 2", c.requestBackupAs(2, authority), http.StatusOK)
 		}
 		expectMessage(c.T, c.hosts[4].WaitReady(c.newContext()), "host 4 is decommissioned")
 		expectError(c.T, c.getGroup(1, 1).AddMember(c.Context(), 4), termraft.ErrInvalidChange)
