@@ -47,10 +47,15 @@ func TestSlowHostHandsOverUntilItRecovers(t *testing.T) {
 	})
 }
 
+// waitForInitialBalance closes the gap of two groups that the transfer in runScript leaves. Under load, balancing may
+// do that at any time.
+func (s *script) waitForInitialBalance() {
+	s.waitUntil(10*electionTimeout, "3 leaders on host 1", func() bool { return s.getStats(1).Leaders.Load() == 3 })
+}
+
 func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
 	runVariants(t, getBalancedSettings(15), 40, delayFaults, func(s *script, inject delayFault) {
-		// The transfer in runScript leaves a gap of two groups, which balancing under load may close at any time.
-		s.waitUntil(10*electionTimeout, "3 leaders on host 1", func() bool { return s.getStats(1).Leaders.Load() == 3 })
+		s.waitForInitialBalance()
 		s.startClients()
 		s.runFor(5 * electionTimeout)
 		electionCount := s.getElectionCount()
@@ -63,16 +68,17 @@ func TestEquallySlowHostsKeepTheirLeaders(t *testing.T) {
 
 func TestFewLongWritesAmongSlowDisksMoveNoLeader(t *testing.T) {
 	runScript(t, getBalancedSettings(15), 20, func(s *script) {
+		s.waitForInitialBalance()
 		s.startClients()
 		s.runFor(5 * electionTimeout)
 		for _, h := range s.hosts {
-			s.delayDisk(h, 5*electionTimeout)
+			h.disk.extraDelay = 25 * time.Millisecond
 		}
 		s.runFor(2 * electionTimeout)
 		electionCount := s.getElectionCount()
-		s.getHost(2).disk.slowDelay = electionTimeout / 5
+		s.getHost(2).disk.extraDelay = 130 * time.Millisecond
 		s.runFor(electionTimeout * 7 / 10)
-		s.delayDisk(s.getHost(2), 2*electionTimeout)
+		s.getHost(2).disk.extraDelay = 25 * time.Millisecond
 		s.requireAlways(electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
 	})
 }

@@ -30,6 +30,8 @@ type disk struct {
 	errorUntil, stalledUntil, fullUntil time.Duration
 	// Until slowUntil, an operation takes up to slowDelay.
 	slowUntil, slowDelay time.Duration
+	// extraDelay is added to every operation.
+	extraDelay time.Duration
 	writeCount           int
 }
 
@@ -90,7 +92,7 @@ func (p *process) scheduleIO(action func()) {
 	if w.now < d.slowUntil {
 		delay = d.slowDelay
 	}
-	p.schedule(w.drawDuration(delay), func() {
+	p.schedule(w.drawDuration(delay)+d.extraDelay, func() {
 		if w.now < d.stalledUntil {
 			p.schedule(min(d.stalledUntil-w.now, w.settings.electionTimeout/4), func() { p.scheduleIO(action) })
 		} else {
