@@ -89,3 +89,10 @@ that joins such a catalog later fetches them once.
 - **Refusing a reused state machine is enough** after `Stop` and `StartGroup`. A new wrapper around the same state defeats the
   comparison, and a program that resets its state in place would be refused. `Stop` now stores a snapshot if there is none,
   so the next run begins with `Restore`. The comparison remains for when that is impossible.
+
+## Open: restarts with many groups
+
+With 30,000 groups, one of three hosts is ready after 1.85 s, against 1.07 s at 7812fe8. A profile showed the replay of the
+catalog's log, so we suspected that the benchmark restarts before the first snapshot. That is not the whole cause: after a
+wait of 6 s, six alternating runs took 2.0 to 2.6 s and once 9.0 s, against 1.3 to 1.9 s. The long run was not traced.
+Not tried: a binary encoding instead of JSON, and fetching only the group records that have changed since the last run.
