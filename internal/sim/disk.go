@@ -32,7 +32,7 @@ type disk struct {
 	slowUntil, slowDelay time.Duration
 	// extraDelay is added to every operation.
 	extraDelay time.Duration
-	writeCount           int
+	writeCount int
 }
 
 // replace installs memory, or an empty disk if that is nil.
