@@ -72,3 +72,17 @@ func TestPenaltyLastsWhileAHostStalls(t *testing.T) {
 		}
 	})
 }
+
+// The seed selects the phase of the stall between two heartbeats.
+func TestHeartbeatsDoNotDelayASuspicion(t *testing.T) {
+	runScript(t, getScriptSettings(5), 10, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id != 1 })
+		s.runFor(electionTimeout + time.Duration(s.seed)*electionTimeout/100)
+		s.getHost(1).forEachRoute(func(out, _ *route) { out.stallDataLane(s.now + electionTimeout) })
+		s.getReplica(2).propose(0)
+		suspicionCount := s.getStats(2).Suspicions.Load()
+		s.waitUntil(75*time.Millisecond, "the suspicion", func() bool {
+			return s.getStats(2).Suspicions.Load() > suspicionCount
+		})
+	})
+}
