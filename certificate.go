@@ -4,9 +4,7 @@ import (
 	"crypto/x509"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // CertificateStatus describes the certificate that a host presents to its peers. It is updated every 10 seconds, and
@@ -20,27 +18,11 @@ type CertificateStatus struct {
 	Err error
 }
 
-// startCertificateChecks makes package access check clients against the cluster, and monitors the own certificate.
-func (h *Host) startCertificateChecks() {
-	trust.RegisterCluster(h.config.ClusterID)
-	h.unregisterDecommissionCheck = trust.RegisterDecommissionCheck(h.config.ClusterID, func(hostID uint64) bool {
-		return h.registry.IsDecommissioned(wire.HostID(hostID))
-	})
-	if h.config.TLS == nil {
-		return
-	}
-	h.certificate = &transport.CertificateMonitor{
-		TLS: h.config.TLS.Clone(), ClusterID: h.config.ClusterID, HostID: wire.HostID(h.config.HostID),
-		Logger: h.config.Logger,
-	}
-	h.certificate.Start(h.closed)
-}
-
 func (h *Host) getCertificateStatus() CertificateStatus {
-	if h.certificate == nil {
+	if h.core.Certificate == nil {
 		return CertificateStatus{}
 	}
-	status := h.certificate.GetStatus()
+	status := h.core.Certificate.GetStatus()
 	if status.Authority == nil {
 		return CertificateStatus{Err: status.Err}
 	}

@@ -61,7 +61,7 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 	h.agent.Use(func(agent *catalog.Agent) { known = agent.Describe() })
 	status := ClusterStatus{
 		Incarnation: known.Incarnation, Catalog: describeLocation(CatalogGroupID, &known.Catalog),
-		MinProtocolVersion: h.getProtocolVersions().Min,
+		MinProtocolVersion: h.core.GetProtocolVersions().Min,
 	}
 	if err != nil {
 		status.PartialReason = err.Error()
@@ -101,7 +101,7 @@ func (h *Host) GetCatalogStatus() CatalogStatus {
 		status.Incarnation = agent.GetIncarnation()
 	})
 	for _, group := range h.listCatalogRuns() {
-		if isMember(group) {
+		if group.replica.IsMember() {
 			status.Replica = new(group.Status())
 		}
 	}

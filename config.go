@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -152,7 +153,7 @@ func (c *Config) validate() error {
 		if err := transport.CheckAddress(c.AdvertiseAddr, mustBeLoopback); err != nil {
 			return fmt.Errorf("Config.AdvertiseAddr: %w", err)
 		}
-		if !isDialable(c.AdvertiseAddr) {
+		if !host.IsDialable(c.AdvertiseAddr) {
 			return fmt.Errorf("Config.AdvertiseAddr is %q; it must name one host and one port", c.AdvertiseAddr)
 		}
 	}
@@ -189,24 +190,6 @@ func (c *Config) validateMetadata() error {
 }
 
 func (c *Config) isLoopbackOnly() bool { return c.TLS == nil && !c.InsecurePlaintext }
-
-// getGracePeriod returns the time that a real disk or state machine gets, however short the election timeout is.
-func (c *Config) getGracePeriod() time.Duration { return max(c.ElectionTimeout, time.Second) }
-
-// getAdvertisedAddress returns the address at which other hosts can reach this one, or "". Listener must be set.
-func (c *Config) getAdvertisedAddress() string {
-	for _, address := range []string{c.AdvertiseAddr, c.Peers[c.HostID], c.Listener.Addr().String()} {
-		if isDialable(address) {
-			return address
-		}
-	}
-	return ""
-}
-
-func isDialable(address string) bool {
-	host, port, _ := net.SplitHostPort(address)
-	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified()
-}
 
 // GroupConfig configures one replica. A program passes the same value on every start.
 type GroupConfig struct {

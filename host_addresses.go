@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -23,7 +22,7 @@ func (h *Host) SetPeerAddress(id HostID, address string) error {
 	}
 	err := transport.CheckAddress(address, h.config.isLoopbackOnly())
 	if err == nil {
-		err = h.storeAddress(id, address)
+		err = h.core.StoreAddress(wire.HostID(id), address)
 	}
 	return wrapError(err, "set the address of host %d", id)
 }
@@ -39,33 +38,10 @@ func (h *Host) RemovePeerAddress(id HostID) error {
 			return fmt.Errorf("termraft: remove the address of host %d: it is a member of group %d", id, group.ID())
 		}
 	}
-	return wrapError(h.storeAddress(id, ""), "remove the address of host %d", id)
-}
-
-func (h *Host) storeAddress(id HostID, address string) error {
-	revision := h.registry.SetAddress(wire.HostID(id), address)
-	h.engine.Transport.Redial(wire.HostID(id))
-	ctx, cancel := context.WithTimeout(context.Background(), 2*h.config.getGracePeriod())
-	defer cancel()
-	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.WaitUntilStored(revision) })
-	if err != nil {
-		return fmt.Errorf("the change is in effect, but not stored yet: %w", errors.Join(err, h.Stats().DiskErr))
-	}
-	return nil
+	return wrapError(h.core.StoreAddress(wire.HostID(id), ""), "remove the address of host %d", id)
 }
 
 // findAddress reports whether host id has an address. It asks the catalog only if this host knows none.
 func (h *Host) findAddress(ctx context.Context, id HostID) bool {
-	if id == h.ID() || h.registry.HasAddress(wire.HostID(id)) {
-		return true
-	}
-	h.synchronizeCatalog(ctx, wire.HostID(id))
-	return h.registry.HasAddress(wire.HostID(id))
-}
-
-// synchronizeCatalog fetches the catalog's news and the records of hosts, or gives up after one election timeout.
-func (h *Host) synchronizeCatalog(ctx context.Context, hosts ...wire.HostID) {
-	ctx, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
-	defer cancel()
-	_, _ = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.FetchHosts(hosts...) })
+	return h.core.FindAddress(ctx, wire.HostID(id))
 }

@@ -3,20 +3,15 @@ package termraft
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"reflect"
-	"slices"
-	"weak"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // ErrGroupRunning says that [Host.StartGroup] was called for a group that runs here, or has not finished stopping.
-var ErrGroupRunning = errors.New("that group is running or has not finished stopping")
+var ErrGroupRunning = host.ErrGroupRunning
 
 // StartGroup starts this host's replica of a group, from its stored data if there is any. It does not wait for a
 // leader. A program makes the same call on every start, also on an empty or restored disk.
@@ -27,105 +22,46 @@ func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("termraft: %w", err)
 	}
-	group := newGroup(h, &config)
-	for {
-		running, err := h.registerGroup(group)
-		switch {
-		case err == nil:
-			return group, nil
-		case running == nil || !running.isFromCallback.Swap(false):
-			return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but %w", config.ID, err)
-		case running.machine.isSameAs(group.machine):
-			return running, nil
-		}
-		running.stopForTakeover()
+	replica, err := h.core.StartReplica(newGroup(h, &config).replica)
+	if err != nil {
+		return nil, fmt.Errorf("termraft: GroupConfig.ID is %d, but %w", config.ID, err)
 	}
+	return getGroup(replica), nil
 }
 
-var errMachineUsed = errors.New("GroupConfig.StateMachine has state from the group's previous run; pass a new one")
-
-// registerGroup starts group. If another replica with its id runs, it returns that with ErrGroupRunning.
-func (h *Host) registerGroup(group *Group) (running *Group, err error) {
-	id := group.ID()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	_, isStored := h.stored[id]
-	used := h.usedMachines[id]
-	willRestore := used.hasSnapshot && isStored
-	switch {
-	case h.isClosed.Load():
-		return nil, ErrClosed
-	case h.groups[id] != nil:
-		return h.groups[id], ErrGroupRunning
-	case used.machine.isSameAs(group.machine) && !willRestore:
-		return nil, errMachineUsed
+// newUnknownReplica returns the replica that Config.OnUnknownGroup configures for group id, or nil.
+func (h *Host) newUnknownReplica(id wire.GroupID) (*host.Replica, error) {
+	config, shouldStart := h.config.OnUnknownGroup(GroupID(id))
+	if !shouldStart {
+		return nil, nil
 	}
-	delete(h.usedMachines, id)
-	h.groups[id] = group
-	h.stored[id] = false
-	h.quota.GroupCount.Add(1)
-	h.engine.PostEvent(loop.StartGroup{Group: group.handle})
-	return nil, nil
-}
-
-func (h *Host) unregisterGroup(group *Group) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if group.ID() == CatalogGroupID {
-		h.catalogRuns = slices.DeleteFunc(h.catalogRuns, func(run *Group) bool { return run == group })
-		return
+	config.ID = cmp.Or(config.ID, GroupID(id))
+	if config.ID != GroupID(id) {
+		return nil, fmt.Errorf("GroupConfig.ID is %d, but the call was for group %d", config.ID, id)
 	}
-	delete(h.groups, group.ID())
-	h.quota.GroupCount.Add(-1)
-	if _, isStored := h.stored[group.ID()]; isStored && group.isStopRequested.Load() {
-		h.stored[group.ID()] = true
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
-	if group.handle.AppliedIndex.Load() > 0 {
-		h.usedMachines[group.ID()] = usedMachine{machine: group.machine, hasSnapshot: group.hasSnapshot.Load()}
-	}
-}
-
-// usedMachine is the state machine of a stopped group. Only the restore of a snapshot makes it fit for another run.
-type usedMachine struct {
-	machine     machineIdentity
-	hasSnapshot bool
-}
-
-// machineIdentity identifies a state machine without keeping it in memory. It is zero unless that is a pointer to state.
-type machineIdentity weak.Pointer[byte]
-
-func identifyMachine(machine StateMachine) machineIdentity {
-	value := reflect.ValueOf(machine)
-	if value.Kind() != reflect.Pointer || value.Type().Elem().Size() == 0 {
-		return machineIdentity{}
-	}
-	return machineIdentity(weak.Make((*byte)(value.UnsafePointer())))
-}
-
-func (m machineIdentity) isSameAs(other machineIdentity) bool {
-	return m == other && m != machineIdentity{}
+	return newGroup(h, &config).replica, nil
 }
 
 // Group returns the running replica of a group.
 func (h *Host) Group(id GroupID) (*Group, bool) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	group, isRunning := h.groups[id]
-	return group, isRunning
+	replica := h.core.GetReplica(wire.GroupID(id))
+	if replica == nil {
+		return nil, false
+	}
+	return getGroup(replica), true
 }
 
 // Groups returns the running replicas in ascending order of id.
 func (h *Host) Groups() []*Group {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return slices.SortedFunc(maps.Values(h.groups), func(a, b *Group) int { return cmp.Compare(a.ID(), b.ID()) })
+	return listGroups(h.core.ListReplicas())
 }
 
 // StoredGroups returns, in ascending order, the groups that have data on this host, whether they are running or not.
 func (h *Host) StoredGroups() []GroupID {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return slices.Sorted(maps.Keys(h.stored))
+	return convertIDs[GroupID](h.core.ListStoredGroups())
 }
 
 // DeleteGroup stops this host's replica of a group and deletes its data. Remove the host from the group first, or the
@@ -138,30 +74,13 @@ func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 		return wrapError(err, "delete group %d", id)
 	}
 	if group, isRunning := h.Group(id); isRunning {
-		if err := group.stopAndWait(ctx); err != nil {
+		if err := group.replica.StopAndWait(ctx); err != nil {
 			return fmt.Errorf("termraft: stop group %d: %w", id, err)
 		}
 	}
-	call := &request.Request{}
-	h.mutex.Lock()
-	switch {
-	case h.groups[id] != nil:
-		call.Abort(fmt.Errorf("group %d was started again", id))
-	case h.isClosed.Load() || !h.engine.PostCommand(loop.DeleteGroup{ID: wire.GroupID(id), Request: call}):
-		call.Abort(ErrClosed)
-	default:
-		delete(h.stored, id)
+	isOutcomeUnknown, err := h.core.DeleteGroup(ctx, wire.GroupID(id))
+	if isOutcomeUnknown {
+		err = joinOutcomeAndCause(request.Unknown, err)
 	}
-	h.mutex.Unlock()
-	select {
-	case <-call.GetDoneChannel():
-	case <-ctx.Done():
-		call.Abort(joinOutcomeAndCause(request.Unknown, ctx.Err()))
-	case <-h.closed:
-		call.Abort(joinOutcomeAndCause(request.Unknown, ErrClosed))
-	}
-	if err := call.GetResult().Err; err != nil {
-		return fmt.Errorf("termraft: delete group %d: %w", id, err)
-	}
-	return nil
+	return wrapError(err, "delete group %d", id)
 }

@@ -90,7 +90,7 @@ func (g *Group) changeMembership(ctx context.Context, future *Future) error {
 	}
 	wait := g.newFuture(request.KindWaitChange)
 	wait.request.StartedAt, wait.request.Argument = future.request.StartedAt, result.Index
-	g.post(&wait.request) // without admission, because a closing host lets the calls in progress finish
+	g.replica.Post(&wait.request) // without admission, because a closing host lets the calls in progress finish
 	if _, err := wait.waitContext(ctx); err != nil {
 		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, wait.request.GetResult().Err)
 	}

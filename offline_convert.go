@@ -3,6 +3,7 @@ package termraft
 import (
 	"cmp"
 
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -82,7 +83,7 @@ func describePlan(source *offline.Plan) RecoveryPlan {
 
 func convertRecoveryOptions(source *RecoveryOptions) offline.RecoveryOptions {
 	options := offline.RecoveryOptions{
-		Log: newLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
+		Log: host.NewLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
 		LostHosts: convertIDs[wire.HostID](source.LostHosts),
 	}
 	for i := range source.Reports {

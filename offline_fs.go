@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,7 +23,7 @@ func InspectDataDirFS(filesystem vfs.FS, path string) (DataDirReport, error) {
 
 // AdoptDataDirFS is [AdoptDataDir] for a host whose [Config].FS is filesystem.
 func AdoptDataDirFS(filesystem vfs.FS, path string) error {
-	if err := storage.Adopt(newLogOptions(filesystem, path)); err != nil {
+	if err := storage.Adopt(host.NewLogOptions(filesystem, path)); err != nil {
 		return fmt.Errorf("termraft: adopt %q: %w", path, err)
 	}
 	return nil
@@ -30,7 +31,7 @@ func AdoptDataDirFS(filesystem vfs.FS, path string) error {
 
 // AcceptDataLossFS is [AcceptDataLoss] for a host whose [Config].FS is filesystem.
 func AcceptDataLossFS(filesystem vfs.FS, path string, groups ...GroupID) error {
-	err := storage.UpdateHostState(newLogOptions(filesystem, path), func(stored *wire.StoredHost) error {
+	err := storage.UpdateHostState(host.NewLogOptions(filesystem, path), func(stored *wire.StoredHost) error {
 		for i := range stored.Groups {
 			if group := &stored.Groups[i]; group.LastIndex > 0 && slices.Contains(groups, GroupID(group.ID)) {
 				return fmt.Errorf("group %d has entries up to index %d; recover it instead", group.ID, group.LastIndex)

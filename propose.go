@@ -1,12 +1,10 @@
 package termraft
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -62,34 +60,9 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *Fut
 	return future
 }
 
-// admit charges a call to the group's share of memory and copies its data, or returns the cause of its refusal.
-func (g *Group) admit(call *request.Request, isBatchTail bool) error {
-	isCharged := call.Kind == request.KindPropose || call.Kind == request.KindRead
-	switch {
-	case call.IsDone():
-		return call.GetResult().Err
-	case g.host.isClosed.Load():
-		return ErrClosed
-	case isCharged && !g.handle.Quota.Charge(call, isBatchTail):
-		return ErrOverloaded
-	}
-	call.Data = bytes.Clone(call.Data)
-	return nil
-}
-
 func (g *Group) submit(future *Future) *Future {
-	if err := g.admit(&future.request, false); err != nil {
-		future.request.Abort(err)
-	} else {
-		g.post(&future.request)
-	}
+	g.replica.Submit(&future.request)
 	return future
-}
-
-func (g *Group) post(call *request.Request) {
-	if !g.host.engine.Submit(loop.Submission{Group: g.handle, Request: call}) {
-		call.Abort(ErrClosed)
-	}
 }
 
 // call submits future and waits for it or for ctx.

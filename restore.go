@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -38,7 +39,7 @@ type RestoreOptions struct {
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
 func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup, error) {
-	log := newLogOptions(cmp.Or(options.FS, vfs.OS()), options.DataDir)
+	log := host.NewLogOptions(cmp.Or(options.FS, vfs.OS()), options.DataDir)
 	log.ClusterID = options.ClusterID
 	log.HostID = wire.HostID(options.HostID)
 	restored, err := offline.RestoreBackups(log, convertIDs[wire.HostID](options.Voters), options.UsedTerm, backups)

@@ -110,12 +110,12 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 		calls[i] = &futures[i].request
 		calls[i].StartedAt = calls[0].StartedAt
 		if refusal == nil {
-			refusal = g.admit(calls[i], i > 0)
+			refusal = g.replica.Admit(calls[i], i > 0)
 		}
 	}
 	if refusal == nil {
 		calls[0].Batch = &calls
-		g.post(calls[0])
+		g.replica.Post(calls[0])
 	}
 	results := make([]Result, len(batch))
 	var firstErr error

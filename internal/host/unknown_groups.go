@@ -1,9 +1,7 @@
-package termraft
+package host
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -14,29 +12,29 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// unknownGroups holds the groups that wait for Config.OnUnknownGroup.
+// unknownGroups holds the groups that wait for Config.NewUnknownReplica.
 type unknownGroups struct {
 	mutex sync.Mutex
 	// waiting is nil unless a goroutine is calling the callback.
-	waiting map[GroupID]bool
+	waiting map[wire.GroupID]bool
 }
 
-func (h *Host) queueUnknownGroup(id GroupID) {
-	if h.config.OnUnknownGroup == nil || h.isStartedOrStopped(id) {
+func (h *Host) queueUnknownGroup(id wire.GroupID) {
+	if h.config.NewUnknownReplica == nil || h.isStartedOrStopped(id) {
 		return
 	}
 	u := &h.unknownGroups
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.waiting == nil {
-		u.waiting = make(map[GroupID]bool)
+		u.waiting = make(map[wire.GroupID]bool)
 		go h.startUnknownGroups()
 	}
 	u.waiting[id] = true
 }
 
 // takeWaiting returns the waiting groups. If there are none, the calling goroutine must end.
-func (u *unknownGroups) takeWaiting() []GroupID {
+func (u *unknownGroups) takeWaiting() []wire.GroupID {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	ids := slices.Sorted(maps.Keys(u.waiting))
@@ -52,8 +50,8 @@ func (h *Host) startUnknownGroups() {
 		for _, id := range ids {
 			err := guard.Call(func() error { return h.startUnknownGroup(id) })
 			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
-				h.engine.Log(loop.LogRecord{
-					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: wire.GroupID(id), Err: err,
+				h.Engine.Log(loop.LogRecord{
+					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: id, Err: err,
 				})
 			}
 		}
@@ -61,29 +59,21 @@ func (h *Host) startUnknownGroups() {
 }
 
 // isStartedOrStopped reports whether a group runs, or the program has stopped it.
-func (h *Host) isStartedOrStopped(id GroupID) bool {
+func (h *Host) isStartedOrStopped(id wire.GroupID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.groups[id] != nil || h.stored[id]
+	return h.replicas[id] != nil || h.stored[id]
 }
 
-func (h *Host) startUnknownGroup(id GroupID) error {
+func (h *Host) startUnknownGroup(id wire.GroupID) error {
 	if h.isStartedOrStopped(id) || h.isClosed.Load() {
 		return nil
 	}
-	config, shouldStart := h.config.OnUnknownGroup(id)
-	if !shouldStart {
-		return nil
-	}
-	config.ID = cmp.Or(config.ID, id)
-	if config.ID != id {
-		return fmt.Errorf("GroupConfig.ID is %d, but the call was for group %d", config.ID, id)
-	}
-	if err := config.validate(); err != nil {
+	replica, err := h.config.NewUnknownReplica(id)
+	if replica == nil {
 		return err
 	}
-	group := newGroup(h, &config)
-	group.isFromCallback.Store(true)
-	_, err := h.registerGroup(group)
+	replica.isFromCallback.Store(true)
+	_, err = h.registerReplica(replica)
 	return err
 }

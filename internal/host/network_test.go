@@ -1,4 +1,4 @@
-package termraft
+package host
 
 import (
 	"net"

@@ -1,0 +1,154 @@
+// Package host wires the parts of one host together, starts and stops its replicas, and shuts it down.
+// The root package is the public API over it.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/admission"
+	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/engine"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/job"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// Host connects the storage, engine, apply pool and catalog agent of one host. Its exported fields are set by Open.
+type Host struct {
+	Engine      *engine.Engine
+	Registry    *catalog.Registry
+	Agent       *engine.AgentRunner
+	Quota       admission.HostQuota
+	JobCounters job.Counters
+	Certificate *transport.CertificateMonitor // nil without TLS
+
+	config Config
+	pool   *apply.Pool
+	// recovered is the content of the data directory, from Open until Start.
+	recovered *wire.StoredHost
+
+	isClosed      atomic.Bool
+	close         func() error
+	closed        chan struct{}
+	unknownGroups unknownGroups
+
+	mutex    sync.RWMutex
+	replicas map[wire.GroupID]*Replica
+	// catalogRuns holds the runs of the catalog's replica that have not finished stopping. The last may be running.
+	catalogRuns []*Replica
+	// stored holds the groups that have data here. The value says that Replica.Stop was the last call on the group.
+	stored       map[wire.GroupID]bool
+	usedMachines map[wire.GroupID]usedMachine
+
+	unregisterDecommissionCheck func()
+}
+
+// Open recovers or creates the data directory, and starts the engine. The caller must then call Start.
+func Open(config Config) (*Host, error) {
+	if config.FS == vfs.OS() { // files are opened by name at run time, after any os.Chdir
+		var err error
+		if config.DataDir, err = filepath.Abs(config.DataDir); err != nil {
+			return nil, fmt.Errorf("Config.DataDir: %w", err)
+		}
+	}
+	options := NewLogOptions(guard.WrapFS(config.FS), config.DataDir)
+	options.ClusterID = config.ClusterID
+	options.HostID = config.HostID
+	options.Logger = config.Logger
+	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open Config.DataDir %q: %w", config.DataDir, err)
+	}
+	stored.Migrate()
+	h := newHost(&config, &stored)
+	if err := h.startEngine(store, &stored); err != nil {
+		return nil, errors.Join(err, store.Log.Close())
+	}
+	return h, nil
+}
+
+func newHost(config *Config, stored *wire.StoredHost) *Host {
+	h := &Host{
+		Agent: engine.NewAgentRunner(), Quota: admission.HostQuota{LimitBytes: config.MaxPendingBytes},
+		config: *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
+		replicas: make(map[wire.GroupID]*Replica), stored: make(map[wire.GroupID]bool),
+		usedMachines: make(map[wire.GroupID]usedMachine),
+	}
+	h.close = sync.OnceValue(h.shutDown)
+	for i := range stored.Groups {
+		group := &stored.Groups[i]
+		if group.ID != wire.CatalogGroup && (group.LastIndex > 0 || !group.HardState.Tombstone) {
+			h.stored[group.ID] = false
+		}
+	}
+	return h
+}
+
+func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err error) {
+	config := &h.config
+	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
+	if config.Listener == nil {
+		if config.Listener, err = listenForPeers(config); err != nil {
+			return err
+		}
+	}
+	if err = h.loadRegistry(&stored.State); err != nil {
+		return errors.Join(err, config.Listener.Close())
+	}
+	h.Engine, err = engine.Start(engine.Config{
+		Loop: loop.Config{
+			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
+			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
+			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
+		},
+		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger,
+		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.Agent.Observe,
+	})
+	return err
+}
+
+// Start starts the catalog agent and the certificate checks. Only from then on does the host call the functions in its
+// Config that create replicas.
+func (h *Host) Start() {
+	h.startAgent(h.recovered)
+	h.recovered = nil
+	h.startCertificateChecks()
+	address := h.config.Listener.Addr().String()
+	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "listening for peers on " + address})
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// NewLogOptions returns the default options of a log in directory.
+func NewLogOptions(fs vfs.FS, directory string) wal.Options {
+	return wal.Options{FS: fs, Directory: directory, Random: newRandom()}
+}
+
+// WaitUntil polls isDone until it returns true, ctx is done, or the host has closed.
+func (h *Host) WaitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
+	for !isDone() {
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.closed:
+			return request.ErrClosed
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+
+	"github.com/lorimer-scheduling/termraft/internal/listen"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func listenForPeers(config *Config) (listener net.Listener, err error) {
+	address := cmp.Or(config.ListenAddr, config.Peers[config.HostID])
+	if !config.IsLoopbackOnly {
+		if address, err = listen.ResolveAddress(address); err != nil {
+			return nil, fmt.Errorf("resolve the listen address: %w", err)
+		}
+	}
+	return net.Listen("tcp", address)
+}
+
+func (h *Host) newTransportConfig() transport.Config {
+	config := &h.config
+	return transport.Config{
+		ClusterID: config.ClusterID, HostID: config.HostID, GetAddresses: h.Registry.GetAddresses,
+		GetGreeting: h.Registry.GetGreeting, CheckGreeting: h.Registry.CheckGreeting,
+		PeerUnreachable: h.Agent.ReportUnreachable, GetVersions: h.GetProtocolVersions,
+		Dial: config.Dial, Codecs: transport.GetCodecs(config.Listener),
+		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,
+		Timeout: config.ElectionTimeout, Logger: config.Logger, EnableRelays: !config.DisableRelays,
+		MaxFrameBytes: config.MaxFrameBytes,
+		// The queue has room for everything that admission and the replication windows allow.
+		MaxQueueBytes: config.MaxPendingBytes + 32<<20,
+	}
+}
+
+// getAdvertisedAddress returns the address at which other hosts can reach this one, or "". Listener must be set.
+func (c *Config) getAdvertisedAddress() string {
+	for _, address := range []string{c.AdvertiseAddr, c.Peers[c.HostID], c.Listener.Addr().String()} {
+		if IsDialable(address) {
+			return address
+		}
+	}
+	return ""
+}
+
+// IsDialable reports whether address names one host and one port.
+func IsDialable(address string) bool {
+	host, port, _ := net.SplitHostPort(address)
+	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified()
+}
+
+// startCertificateChecks makes package access check clients against the cluster, and monitors the own certificate.
+func (h *Host) startCertificateChecks() {
+	trust.RegisterCluster(h.config.ClusterID)
+	h.unregisterDecommissionCheck = trust.RegisterDecommissionCheck(h.config.ClusterID, func(hostID uint64) bool {
+		return h.Registry.IsDecommissioned(wire.HostID(hostID))
+	})
+	if h.config.TLS == nil {
+		return
+	}
+	h.Certificate = &transport.CertificateMonitor{
+		TLS: h.config.TLS.Clone(), ClusterID: h.config.ClusterID, HostID: h.config.HostID,
+		Logger: h.config.Logger,
+	}
+	h.Certificate.Start(h.closed)
+}

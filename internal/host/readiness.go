@@ -1,0 +1,154 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// WaitReady implements termraft.Host.WaitReady.
+func (h *Host) WaitReady(ctx context.Context) error {
+	var synchronization sync.WaitGroup
+	synchronization.Go(func() { h.synchronizeCatalog(ctx) })
+	defer synchronization.Wait()
+	var reason error
+	ready := make(map[*Replica]bool)
+	err := h.WaitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
+		if reason = h.checkGroupsReady(ctx, ready); reason == nil {
+			synchronization.Wait()
+		}
+		if reason = cmp.Or(h.checkGroupsRunning(), reason); reason == nil {
+			reason = h.checkGroupsReady(ctx, ready) // groups may have started meanwhile
+		}
+		return reason == nil
+	})
+	if err == nil && h.isClosed.Load() {
+		return request.ErrClosed
+	}
+	if err != nil {
+		return fmt.Errorf("termraft: %w: %w", reason, err)
+	}
+	return nil
+}
+
+// checkGroupsRunning returns an error if a group that lists this host has not been started.
+func (h *Host) checkGroupsRunning() (err error) {
+	var missing []wire.GroupID
+	h.Agent.Use(func(agent *catalog.Agent) { missing, err = agent.ListMissingGroups() })
+	missing = slices.DeleteFunc(missing, func(id wire.GroupID) bool { return h.isStartedOrStopped(id) })
+	if len(missing) > 0 {
+		return fmt.Errorf("%d groups are not ready, because they list host %d and do not run on it, such as group %d",
+			len(missing), h.config.HostID, missing[0])
+	}
+	return err
+}
+
+// checkGroupsReady returns an error if a running group is not ready. It adds the others to ready, and skips those.
+func (h *Host) checkGroupsReady(ctx context.Context, ready map[*Replica]bool) error {
+	replicas := slices.DeleteFunc(h.listCheckedGroups(), func(replica *Replica) bool { return ready[replica] })
+	unready := filterUnready(ctx, replicas)
+	for _, replica := range replicas {
+		ready[replica] = true
+	}
+	for _, replica := range unready {
+		ready[replica] = false
+	}
+	if len(unready) == 0 {
+		return nil
+	}
+	err := fmt.Errorf("%d groups are not ready, such as group %d", len(unready), unready[0].Handle.ID)
+	if cause := unready[0].Handle.GetView().Err; cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
+}
+
+// listCheckedGroups returns the running groups, and the replica of the catalog if that has a leader.
+func (h *Host) listCheckedGroups() []*Replica {
+	isLeaderless := func(replica *Replica) bool { return replica.Handle.GetView().Leader == 0 }
+	return append(h.ListReplicas(), slices.DeleteFunc(h.ListCatalogRuns(), isLeaderless)...)
+}
+
+// filterUnready returns the groups that are not caught-up voters.
+func filterUnready(ctx context.Context, replicas []*Replica) []*Replica {
+	var unready []*Replica
+	var barriers []pendingCall
+	for _, replica := range replicas {
+		switch view := replica.Handle.GetView(); {
+		case view.Stopped || view.Removed:
+		case view.IsVoter && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
+			barriers = append(barriers, replica.beginCall(request.KindRead, 0))
+		default:
+			unready = append(unready, replica)
+		}
+	}
+	for _, barrier := range barriers {
+		err := barrier.waitForResult(ctx).Err
+		if view := barrier.replica.Handle.GetView(); err != nil || !view.IsVoter {
+			unready = append(unready, barrier.replica)
+		}
+	}
+	return unready
+}
+
+// CheckSafeToStop implements termraft.Host.CheckSafeToStop.
+func (h *Host) CheckSafeToStop(ctx context.Context) error {
+	var checks []pendingCall
+	for _, replica := range h.listCheckedGroups() {
+		if replica.IsMember() {
+			checks = append(checks, replica.beginCall(request.KindCheckRedundancy, 0))
+		}
+	}
+	checkContext, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
+	defer cancel()
+	var unsafeIDs []wire.GroupID
+	for _, check := range checks {
+		err := check.waitForResult(checkContext).Err
+		if err == nil { // the tunnel of a probe closes within the wait
+			err = h.WaitUntil(checkContext, time.Millisecond, func() bool { return !h.isRelayForVoters(check.replica) })
+		}
+		if err != nil && check.replica.IsMember() {
+			unsafeIDs = append(unsafeIDs, check.replica.Handle.ID)
+		}
+	}
+	switch {
+	case h.isClosed.Load():
+		return request.ErrClosed
+	case len(unsafeIDs) == 0:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case unsafeIDs[0] == wire.CatalogGroup: // it is checked last
+		return fmt.Errorf("termraft: the catalog (group 0) has no healthy majority without host %d", h.config.HostID)
+	}
+	unsafeIDs = slices.DeleteFunc(unsafeIDs, func(id wire.GroupID) bool { return id == wire.CatalogGroup })
+	return fmt.Errorf("termraft: %d groups have no healthy majority without host %d, such as %v",
+		len(unsafeIDs), h.config.HostID, unsafeIDs[:min(len(unsafeIDs), 10)])
+}
+
+// IsMember reports whether the replica is running, and is not known to have been removed.
+func (r *Replica) IsMember() bool {
+	view := r.Handle.GetView()
+	return !view.Stopped && !view.Removed
+}
+
+// isRelayForVoters reports whether this host tunnels a connection between two voters of replica's group. A leader does
+// not say which voters it has counted for a redundancy check, so any such tunnel may be part of the majority.
+func (h *Host) isRelayForVoters(replica *Replica) bool {
+	membership := replica.Handle.GetView().Membership
+	voters := slices.Concat(membership.Voters, membership.Outgoing)
+	isVoter := func(host wire.HostID) bool {
+		return slices.ContainsFunc(voters, func(voter wire.Member) bool { return voter.Host == host })
+	}
+	return slices.ContainsFunc(h.Engine.Transport.ListTunnels(), func(tunnel transport.Tunnel) bool {
+		return isVoter(tunnel.From) && isVoter(tunnel.To)
+	})
+}
