@@ -111,6 +111,14 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 	return hosts, nil
 }
 
+// listClusterPortOffsets returns the offsets of the HTTP, pipelined and peer ports from the base port, in that order.
+func listClusterPortOffsets() (offsets []int) {
+	for index := range 3 * clusterHostCount {
+		offsets = append(offsets, index/clusterHostCount*clusterPortStride+index%clusterHostCount+1)
+	}
+	return offsets
+}
+
 // findClusterAddresses returns the HTTP, pipelined and peer addresses, in that order, after checking that all are free.
 func findClusterAddresses(ctx context.Context, basePort int) (addresses []string, err error) {
 	// A released port in the kernel's ephemeral range can be reassigned at any moment, so basePort 0 selects lower ones.
@@ -128,9 +136,8 @@ func findClusterAddresses(ctx context.Context, basePort int) (addresses []string
 			err = errors.Join(err, listener.Close())
 		}
 	}()
-	for index := range 3 * clusterHostCount {
-		port := basePort + index/clusterHostCount*clusterPortStride + index%clusterHostCount + 1
-		listener, err := listenForClients(ctx, fmt.Sprint("127.0.0.1:", port), nil)
+	for _, offset := range listClusterPortOffsets() {
+		listener, err := listenForClients(ctx, fmt.Sprint("127.0.0.1:", basePort+offset), nil)
 		if err != nil {
 			return nil, err
 		}

@@ -1,15 +1,14 @@
 package main
 
 import (
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
@@ -39,21 +38,15 @@ func getChildEnvironment() []string {
 	return append(os.Environ(), runMainVariable+"=1", "GORACE=atexit_sleep_ms=0")
 }
 
-var (
-	// firstReservedPort lies above the fleet tests' range and below that of --base-port=0.
-	firstReservedPort = 16_400 + 6*clusterPortStride*rand.IntN(6)
-	reservationCount  atomic.Int64
-)
-
-// reserveAddresses returns 15 free addresses that no other test of this process gets, however long they stay unbound.
+// reserveAddresses returns 15 addresses in the layout of `termraft cluster`, which no other test gets until t ends.
 func reserveAddresses(t *testing.T) (addresses []string) {
-	waitUntil(t, "a range of ports is free", func() bool {
-		position := int(reservationCount.Add(1)) * clusterHostCount
-		offset := position%clusterPortStride + position/clusterPortStride%2*3*clusterPortStride
-		var err error
-		addresses, err = findClusterAddresses(t.Context(), firstReservedPort+offset)
-		return err == nil
-	})
+	offsets := listClusterPortOffsets()
+	basePort, release, err := loopback.ReservePorts(offsets)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	for _, offset := range offsets {
+		addresses = append(addresses, loopback.FormatAddress(basePort+offset))
+	}
 	return addresses
 }
 

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
@@ -120,20 +120,16 @@ func (f writerFunc) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// findFreePorts returns the first of count consecutive loopback ports, below the ephemeral range, that are free now.
-func findFreePorts(t *testing.T, count int) int {
-	t.Helper()
-	for port, freeCount := 10000+os.Getpid()%500*10, 0; port < portLimit; port++ {
-		listener, err := net.Listen("tcp", formatAddress("127.0.0.1", port))
-		if freeCount++; err != nil || listener.Close() != nil {
-			freeCount = 0
-		}
-		if freeCount == count {
-			return port - count + 1
-		}
+// reservePorts returns the first of count consecutive loopback ports, which no other test gets until t ends.
+func reservePorts(t *testing.T, count int) int {
+	offsets := make([]int, count)
+	for index := range offsets {
+		offsets[index] = index
 	}
-	t.Fatalf("no %d consecutive ports are free", count)
-	return 0
+	basePort, release, err := loopback.ReservePorts(offsets)
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return basePort
 }
 
 func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
@@ -143,7 +139,7 @@ func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
 		{"at_s": 1, "kind": "kill", "hosts": [1, 4], "duration_s": 2, "external": true},
 		{"at_s": 3.5, "kind": "wipe", "hosts": [2]}]`)
 	directory := t.TempDir()
-	basePort, startAt := findFreePorts(t, 4*machineCount), time.Now().Add(8*time.Second).Unix()
+	basePort, startAt := reservePorts(t, 4*machineCount), time.Now().Add(8*time.Second).Unix()
 	getOutput := func(index int) string { return filepath.Join(directory, strconv.Itoa(index)) }
 	startMachine := func(index int) *parentProcess {
 		return startParent(t, machineSubcommand, text, getOutput(index), strconv.Itoa(machineCount),

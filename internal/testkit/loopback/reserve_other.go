@@ -4,11 +4,12 @@ package loopback
 
 import "net"
 
-// ReserveAddress returns a port that is free now. The kernel reuses it only after all its other ephemeral ports.
-func ReserveAddress() (address string, release func(), err error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+// reservePort only checks that port is free now. Port zero selects one that the kernel reuses only after all its other
+// ephemeral ports.
+func reservePort(port int) (boundPort int, release func(), err error) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
 	if err != nil {
-		return "", nil, err
+		return 0, nil, err
 	}
-	return listener.Addr().String(), func() {}, listener.Close()
+	return listener.Addr().(*net.TCPAddr).Port, func() {}, listener.Close()
 }
