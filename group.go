@@ -38,6 +38,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.GroupID(config.ID), InitialVoters: convertIDs[wire.HostID](config.InitialVoters), Jobs: jobs,
 		StateMachine: stateMachineAdapter{config.StateMachine},
+		Extensions:   findExtensions(config.StateMachine),
 		Machine:      host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
 	})
 	return g
@@ -119,11 +120,4 @@ func listGroups(replicas []*host.Replica) []*Group {
 		groups = append(groups, getGroup(replica))
 	}
 	return groups
-}
-
-type stateMachineAdapter struct{ StateMachine }
-
-// Apply implements apply.StateMachine.
-func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
-	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data})
 }

@@ -171,7 +171,8 @@ func (c *Cluster[M]) GetStateMachine(host termraft.HostID, group termraft.GroupI
 // [termraft.Host.StartGroup] itself or sets [termraft.Config].OnUnknownGroup.
 func (c *Cluster[M]) NewGroupConfig(host termraft.HostID, group termraft.GroupID) termraft.GroupConfig {
 	machine := c.config.NewStateMachine()
-	config := termraft.GroupConfig{ID: group, StateMachine: c.getHistory(group).addReplica(host, machine)}
+	checked := c.getHistory(group).addReplica(host, machine)
+	config := termraft.GroupConfig{ID: group, StateMachine: checked.addOptionalInterfaces()}
 	if voters := c.GetHostIDs()[:c.config.VoterCount]; host <= voters[len(voters)-1] {
 		config.InitialVoters = voters
 	}

@@ -53,7 +53,6 @@ func (h *history[M]) recordEntry(count int, entry termraft.Entry) termraft.Entry
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if count == len(h.entries) {
-		entry.Data = bytes.Clone(entry.Data)
 		h.entries = append(h.entries, entry)
 	}
 	return h.entries[count]
@@ -76,9 +75,38 @@ type replica[M termraft.StateMachine] struct {
 func (r *replica[M]) releaseLock() { <-r.lock }
 
 // Apply implements termraft.StateMachine.
-func (r *replica[M]) Apply(entry termraft.Entry) any {
+func (r *replica[M]) Apply(entry termraft.Entry) (value any) {
+	_ = r.applyChecked([]termraft.Entry{entry}, func() error {
+		value = r.machine.Apply(entry)
+		return nil
+	})
+	return value
+}
+
+// applyChecked compares entries with those of the other replicas, and calls apply, which must not modify them.
+func (r *replica[M]) applyChecked(entries []termraft.Entry, apply func() error) error {
 	r.lock <- struct{}{}
 	defer r.releaseLock()
+	originals := cloneEntries(entries)
+	for _, entry := range originals {
+		r.checkEntry(entry)
+		r.entryCount++
+	}
+	r.isValid = false
+	err := apply()
+	r.isValid = err == nil
+	for i, entry := range entries {
+		if !r.hasModifiedData && !bytes.Equal(entry.Data, originals[i].Data) {
+			r.hasModifiedData = true
+			r.history.cluster.reportViolation(
+				"Apply modifies Entry.Data: group %d on host %d changed index %d from %.64q to %.64q",
+				r.history.group, r.host, entry.Index, originals[i].Data, entry.Data)
+		}
+	}
+	return err
+}
+
+func (r *replica[M]) checkEntry(entry termraft.Entry) {
 	expected := r.history.recordEntry(r.entryCount, entry)
 	isSame := entry.Index == expected.Index && entry.Term == expected.Term && bytes.Equal(entry.Data, expected.Data)
 	if !isSame && !r.hasDiverged {
@@ -87,17 +115,14 @@ func (r *replica[M]) Apply(entry termraft.Entry) any {
 			"replicas of group %d diverge: host %d applies index %d, term %d, data %.64q; expected %d, %d, %.64q",
 			r.history.group, r.host, entry.Index, entry.Term, entry.Data, expected.Index, expected.Term, expected.Data)
 	}
-	r.isValid = false
-	r.entryCount++
-	value := r.machine.Apply(entry)
-	r.isValid = true
-	if isSame && !r.hasModifiedData && !bytes.Equal(entry.Data, expected.Data) {
-		r.hasModifiedData = true
-		r.history.cluster.reportViolation(
-			"Apply modifies Entry.Data: group %d on host %d changed index %d from %.64q to %.64q",
-			r.history.group, r.host, entry.Index, expected.Data, entry.Data)
+}
+
+func cloneEntries(entries []termraft.Entry) []termraft.Entry {
+	clones := slices.Clone(entries)
+	for i := range clones {
+		clones[i].Data = bytes.Clone(clones[i].Data)
 	}
-	return value
+	return clones
 }
 
 // Snapshot implements termraft.StateMachine.

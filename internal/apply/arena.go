@@ -1,9 +1,6 @@
 package apply
 
-import (
-	"bytes"
-	"sync"
-)
+import "bytes"
 
 // arenaChunkBytes bounds the memory that a retained entry keeps alive besides its own.
 const arenaChunkBytes = 4 << 10
@@ -11,9 +8,6 @@ const arenaChunkBytes = 4 << 10
 // arena copies the data that a state machine is given, since the log and the peers' queues may still hold the original.
 // It never reuses memory, so the copies stay valid.
 type arena struct{ unused []byte }
-
-// arenas is shared, because most runs of a machine apply one entry, and a chunk for each group would add up.
-var arenas = sync.Pool{New: func() any { return new(arena) }}
 
 func (a *arena) cloneBytes(data []byte) []byte {
 	if len(data) == 0 || len(data) > arenaChunkBytes/8 {

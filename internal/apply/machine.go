@@ -21,6 +21,12 @@ type StateMachine interface {
 	Restore(reader io.Reader) error
 }
 
+// Extensions holds the optional interfaces of a StateMachine. Each may be nil.
+type Extensions struct {
+	// BatchApplier is called instead of StateMachine.Apply.
+	BatchApplier BatchApplier
+}
+
 // Sink takes what a Machine produces. Its methods must not block.
 type Sink interface {
 	// PostCompletion passes completion to the loop.
@@ -33,19 +39,33 @@ type Sink interface {
 
 // Machine carries out the loop's apply items for one group. It does nothing in the background.
 type Machine struct {
-	Group        *task.Group
-	StateMachine StateMachine
-	Storage      *storage.Storage
-	Sink         Sink
+	// The fields before Storage are those that every run uses.
+	Group *task.Group
+	Extensions
+	haltErr error
+	// firstInProgress and lastInProgress are the indexes that a halt reports.
+	firstInProgress, lastInProgress uint64
+	StateMachine                    StateMachine
+
+	Storage *storage.Storage
+	Sink    Sink
 
 	sessions  session.Table
-	haltErr   error
 	openViews sync.WaitGroup
 }
+
+// maxUnreportedCalls bounds the Apply calls for which the loop waits before it learns of their progress.
+const maxUnreportedCalls = 16
 
 // Run carries out items in order. Calls must not overlap. Entries are skipped once the group has stopped. If Apply
 // calls runtime.Goexit, the goroutine ends after the last item.
 func (m *Machine) Run(items []task.ApplyItem) {
+	memory := scratches.Get().(*scratch)
+	defer scratches.Put(memory)
+	m.run(items, memory)
+}
+
+func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 	for len(items) > 0 {
 		count := 1
 		switch item := &items[0]; {
@@ -54,42 +74,36 @@ func (m *Machine) Run(items []task.ApplyItem) {
 		case item.Capture != nil:
 			m.capture(item.Capture)
 		case m.haltErr == nil:
-			count = m.applyEntries(items)
+			count = m.applyEntries(items, memory)
 		}
 		items = items[count:]
-	}
-	if m.Group.IsApplyAwaited.Load() {
-		m.Sink.PostApplied(m.Group)
+		if m.Group.IsApplyAwaited.Load() {
+			m.Sink.PostApplied(m.Group)
+		}
 	}
 }
 
-// applyEntries applies the entries at the start of items, and returns how many it has consumed.
-func (m *Machine) applyEntries(items []task.ApplyItem) (count int) {
-	copies := arenas.Get().(*arena)
-	defer arenas.Put(copies)
+// applyEntries applies entries at the start of items, and returns how many it has consumed.
+func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count int) {
+	maxCount := len(items)
+	if m.BatchApplier == nil {
+		maxCount = min(maxCount, maxUnreportedCalls)
+	}
+	for count < maxCount && items[count].Restore == nil && items[count].Capture == nil {
+		count++
+	}
 	guard.Run(func() error {
-		for count < len(items) && items[count].Restore == nil && items[count].Capture == nil {
-			item := &items[count]
-			count++
-			if m.Group.IsStopped.Load() {
-				m.haltErr = errStopped
-				break
-			}
-			if data := copies.cloneBytes(item.Entry.Data); item.Entry.Kind != wire.EntrySession {
-				m.applyEntry(item, data)
-			} else if err := m.applySessionEntry(item, data); err != nil {
-				return err
-			}
+		if m.BatchApplier != nil {
+			return m.applyBatch(items[:count], memory)
 		}
-		return nil
+		return m.applyEach(items[:count], &memory.copies)
 	}, func(err error) {
 		if err == nil {
 			return
 		}
-		m.haltErr = fmt.Errorf("apply entry %d: %w", items[count-1].Entry.Index, err)
-		m.Sink.PostCompletion(task.Halted{Group: m.Group, Err: m.haltErr})
+		m.haltAtEntries(err)
 		if errors.Is(err, guard.ErrGoexit) {
-			m.Run(items[count:]) // the caller does not continue, and the loop waits for the tasks among these
+			m.run(items[count:], memory) // the caller does not continue, and the loop waits for the tasks among these
 		}
 	})
 	return count
@@ -97,34 +111,79 @@ func (m *Machine) applyEntries(items []task.ApplyItem) (count int) {
 
 var errStopped = errors.New("the group has stopped")
 
-func (m *Machine) applyEntry(item *task.ApplyItem, data []byte) {
-	var value any
-	position := item.Entry.Position()
-	if item.Entry.Kind == wire.EntryCommand {
-		value = m.StateMachine.Apply(position, data)
-	}
-	m.Group.AppliedIndex.Store(position.Index)
-	if item.Request != nil {
-		item.Request.Complete(position, value, nil)
+func (m *Machine) haltAtEntries(cause error) {
+	switch {
+	case errors.Is(cause, errStopped):
+		m.haltErr = cause
+	case m.firstInProgress == m.lastInProgress:
+		m.halt(fmt.Errorf("apply entry %d: %w", m.lastInProgress, cause))
+	default:
+		m.halt(fmt.Errorf("apply entries %d to %d: %w", m.firstInProgress, m.lastInProgress, cause))
 	}
 }
 
+func (m *Machine) halt(cause error) {
+	m.haltErr = cause
+	m.Sink.PostCompletion(task.Halted{Group: m.Group, Err: cause})
+}
+
+// applyEach calls Apply for each command among items, with a copy of its data.
+func (m *Machine) applyEach(items []task.ApplyItem, copies *arena) error {
+	for i := range items {
+		item := &items[i]
+		if m.Group.IsStopped.Load() {
+			return errStopped
+		}
+		m.firstInProgress = item.Entry.Index
+		m.lastInProgress = item.Entry.Index
+		if item.Entry.Kind != wire.EntrySession {
+			m.applyEntry(item, copies)
+		} else if err := m.applySessionEntry(item, copies); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Machine) applyEntry(item *task.ApplyItem, copies *arena) {
+	var value any
+	if item.Entry.Kind == wire.EntryCommand {
+		value = m.StateMachine.Apply(item.Entry.Position(), copies.cloneBytes(item.Entry.Data))
+	}
+	m.Group.AppliedIndex.Store(item.Entry.Index)
+	completeRequest(item, value)
+}
+
 // applySessionEntry returns an error for an operation that this build does not know. Skipping it would diverge.
-func (m *Machine) applySessionEntry(item *task.ApplyItem, data []byte) error {
-	operation, err := session.DecodeOperation(data)
+func (m *Machine) applySessionEntry(item *task.ApplyItem, copies *arena) error {
+	operation, err := session.DecodeOperation(item.Entry.Data)
 	if err != nil {
 		return err
 	}
-	result := m.sessions.Apply(item.Entry.Position(), operation, m.StateMachine)
+	effect := m.sessions.Record(item.Entry.Position(), operation)
+	if effect.IsNewCommand {
+		effect.SetValue(m.StateMachine.Apply(item.Entry.Position(), copies.cloneBytes(operation.Data)))
+	}
 	m.Group.AppliedIndex.Store(item.Entry.Index)
-	switch {
-	case item.Request == nil:
-	case result.Position.Index == 0:
+	completeSessionRequest(item, &effect)
+	return nil
+}
+
+func completeRequest(item *task.ApplyItem, value any) {
+	if item.Request != nil {
+		item.Request.Complete(item.Entry.Position(), value, nil)
+	}
+}
+
+func completeSessionRequest(item *task.ApplyItem, effect *session.Effect) {
+	if item.Request == nil {
+		return
+	}
+	if result := effect.GetResult(); result.Position.Index == 0 {
 		item.Request.Abort(result.Err)
-	default:
+	} else {
 		item.Request.Complete(result.Position, result.Value, result.Err)
 	}
-	return nil
 }
 
 // countedView lets a group's stop wait until user code has finished with a snapshot.

@@ -12,6 +12,8 @@ const (
 	maxIdleWorkers = 4
 	// Items are queued in blocks of one size, so that any block can serve any group. maxIdleBlocks are kept for reuse.
 	blockItems, maxIdleBlocks = 16, 2048
+	// maxRunItems bounds one run of a machine, and so one batch.
+	maxRunItems = 256 * blockItems
 )
 
 // Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
@@ -121,7 +123,9 @@ func (p *Pool) ensureSeeker() {
 
 // runWorker starts as the seeker.
 func (p *Pool) runWorker() {
-	for p.runWaiting() {
+	memory := scratches.Get().(*scratch)
+	defer scratches.Put(memory)
+	for p.runWaiting(memory) {
 		if _, isOpen := <-p.wake; !isOpen {
 			return
 		}
@@ -129,13 +133,13 @@ func (p *Pool) runWorker() {
 }
 
 // runWaiting empties the queue, and reports whether the worker stays as an idle one.
-func (p *Pool) runWaiting() bool {
+func (p *Pool) runWaiting(memory *scratch) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer p.ensureSeeker() // replaces a worker that a state machine ends with runtime.Goexit
 	p.hasSeeker = false
 	for p.waiting.GetLength() > 0 {
-		p.runFirst()
+		p.runFirst(memory)
 	}
 	if p.isClosed || p.idleCount >= maxIdleWorkers {
 		return false
@@ -145,40 +149,39 @@ func (p *Pool) runWaiting() bool {
 }
 
 // runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
-func (p *Pool) runFirst() {
+func (p *Pool) runFirst(memory *scratch) {
 	m := p.waiting.GetItems()[0]
 	p.waiting.Drop(1)
-	blocks := m.first
-	m.first, m.last = nil, nil
+	memory.items = p.takeItems(m, memory.items[:0])
 	p.ensureSeeker()
 	p.mutex.Unlock()
 	defer func() {
+		clear(memory.items)
 		p.mutex.Lock()
-		p.finishRun(m, blocks)
+		p.finishRun(m)
 	}()
-	m.runBlocks(blocks)
+	m.Machine.run(memory.items, memory)
 }
 
-// runBlocks runs b and its successors, even if the state machine calls runtime.Goexit.
-func (m *Mailbox) runBlocks(b *block) {
-	defer func() {
-		if b != nil {
-			clear(b.items[:b.count])
-			m.runBlocks(b.next)
-		}
-	}()
-	for ; b != nil; b = b.next {
-		m.Machine.Run(b.items[:b.count])
+// takeItems moves the items of m's next run to the end of items, and recycles their blocks.
+func (p *Pool) takeItems(m *Mailbox, items []task.ApplyItem) []task.ApplyItem {
+	for b := m.first; b != nil && len(items) < maxRunItems; b = m.first {
+		items = append(items, b.items[:b.count]...)
 		clear(b.items[:b.count])
+		m.first = b.next
+		b.next = nil
+		if len(p.idleBlocks) < maxIdleBlocks {
+			p.idleBlocks = append(p.idleBlocks, b)
+		}
 	}
+	if m.first == nil {
+		m.last = nil
+	}
+	return items
 }
 
-// finishRun recycles blocks, and queues m again if it has got further items.
-func (p *Pool) finishRun(m *Mailbox, blocks *block) {
-	for blocks != nil && len(p.idleBlocks) < maxIdleBlocks {
-		b := blocks
-		blocks, b.next, p.idleBlocks = b.next, nil, append(p.idleBlocks, b)
-	}
+// finishRun queues m again if it has further items.
+func (p *Pool) finishRun(m *Mailbox) {
 	m.isScheduled = m.first != nil
 	if m.isScheduled {
 		p.waiting.Push(m)

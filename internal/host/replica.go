@@ -28,6 +28,7 @@ type ReplicaConfig struct {
 	ID            wire.GroupID
 	InitialVoters []wire.HostID
 	StateMachine  apply.StateMachine
+	Extensions    apply.Extensions
 	// Machine identifies the program's state machine, which StateMachine adapts.
 	Machine MachineIdentity
 	Jobs    []job.Job
@@ -62,7 +63,8 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
 	r.mailbox.Machine = apply.Machine{
-		Group: r.Handle, StateMachine: config.StateMachine, Storage: h.Engine.Storage, Sink: h.Engine,
+		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions,
+		Storage: h.Engine.Storage, Sink: h.Engine,
 	}
 	r.Supervisor = job.NewSupervisor(job.Config{
 		Jobs: config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),

@@ -32,9 +32,9 @@ type record struct {
 	sequence uint64 // zero if the record is unused
 	position wire.Position
 	checksum uint32 // of the command
-	// hasValue and value are local to one replica, and are not part of a snapshot.
-	hasValue bool
-	value    any
+	// value is that of the entry at valueIndex. Both are local to one replica, and are not part of a snapshot.
+	valueIndex uint64
+	value      any
 }
 
 // client keeps, at records[s%len(records)], the highest applied sequence number s of each residue class. Commands may
@@ -63,13 +63,38 @@ type Result struct {
 	Err      error
 }
 
-// StateMachine applies commands.
-type StateMachine interface {
-	Apply(position wire.Position, data []byte) any
+// Effect is what an operation has done to a Table. The table does not depend on the state machine, so several
+// operations can be recorded before their commands are applied. Their effects must then be used in the same order.
+type Effect struct {
+	// IsNewCommand says that the operation's Data is to be applied, and the value passed to SetValue.
+	IsNewCommand bool
+
+	result Result
+	record *record // of a new or duplicate command
 }
 
-// Apply carries out a valid operation that has committed at position.
-func (t *Table) Apply(position wire.Position, operation Operation, machine StateMachine) Result {
+// SetValue stores the state machine's value for a new command.
+func (e *Effect) SetValue(value any) {
+	e.record.value = value
+	e.record.valueIndex = e.result.Position.Index
+}
+
+// GetResult returns the result of the operation.
+func (e *Effect) GetResult() Result {
+	switch position := e.result.Position; {
+	case e.record == nil:
+		return e.result
+	case e.record.valueIndex != position.Index:
+		return Result{Position: position, Err: ErrValueUnavailable}
+	default:
+		return Result{Position: position, Value: e.record.value}
+	}
+}
+
+func newRefusal(err error) Effect { return Effect{result: Result{Err: err}} }
+
+// Record carries out a valid operation that has committed at position.
+func (t *Table) Record(position wire.Position, operation Operation) Effect {
 	element := t.clients[operation.Client]
 	switch {
 	case operation.Kind == KindUnregister:
@@ -77,37 +102,38 @@ func (t *Table) Apply(position wire.Position, operation Operation, machine State
 			t.removeClient(element)
 		}
 	case operation.Kind == KindRegister && element != nil:
-		return Result{Err: errClientExists}
+		return newRefusal(errClientExists)
 	case operation.Kind == KindRegister:
 		for !t.hasCapacityFor(operation.Argument) {
 			t.removeClient(t.byLastUse.Front())
 		}
 		t.addClient(operation.Client, operation.Argument)
 	case element == nil:
-		return Result{Err: fmt.Errorf("%w: client %d", ErrClientEvicted, operation.Client)}
+		return newRefusal(fmt.Errorf("%w: client %d", ErrClientEvicted, operation.Client))
 	default:
 		t.byLastUse.MoveToBack(element)
-		return element.Value.(*client).applyCommand(position, operation, machine)
+		return element.Value.(*client).recordCommand(position, operation)
 	}
-	return Result{Position: position}
+	return Effect{result: Result{Position: position}}
 }
 
-func (c *client) applyCommand(position wire.Position, operation Operation, machine StateMachine) Result {
-	sequence, checksum := operation.Argument, wire.UpdateChecksum(0, operation.Data)
+func (c *client) recordCommand(position wire.Position, operation Operation) Effect {
+	sequence := operation.Argument
+	checksum := wire.UpdateChecksum(0, operation.Data)
 	r := c.getRecord(sequence)
+	isNew := r.sequence < sequence
 	switch {
-	case r.sequence < sequence:
-		value := machine.Apply(position, operation.Data)
-		*r = record{sequence: sequence, position: position, checksum: checksum, hasValue: true, value: value}
+	case isNew:
+		r.sequence = sequence
+		r.position = position
+		r.checksum = checksum
 	case r.sequence > sequence:
-		return Result{Err: fmt.Errorf("%w: sequence is %d, but %d has been applied and window is %d",
-			ErrSequenceExpired, sequence, r.sequence, len(c.records))}
+		return newRefusal(fmt.Errorf("%w: sequence is %d, but %d has been applied and window is %d",
+			ErrSequenceExpired, sequence, r.sequence, len(c.records)))
 	case r.checksum != checksum:
-		return Result{Err: fmt.Errorf("%w: sequence %d, at index %d", ErrSequenceReused, sequence, r.position.Index)}
-	case !r.hasValue:
-		return Result{Position: r.position, Err: ErrValueUnavailable}
+		return newRefusal(fmt.Errorf("%w: sequence %d, at index %d", ErrSequenceReused, sequence, r.position.Index))
 	}
-	return Result{Position: r.position, Value: r.value}
+	return Effect{IsNewCommand: isNew, result: Result{Position: r.position}, record: r}
 }
 
 func (t *Table) hasCapacityFor(window uint64) bool { return t.cost+window+ClientOverhead <= Capacity }

@@ -46,7 +46,8 @@ func TestTableAppliesAtMostOnceAndRestoresExactly(t *testing.T) {
 			t.Fatal(err)
 		}
 		position, command := wire.Position{Index: index, Term: 1}, string(operation.Data)
-		result, other := table.Apply(position, operation, counts), restored.Apply(position, operation, applyCounter{})
+		result := table.applyOperation(position, operation, counts)
+		other := restored.applyOperation(position, operation, applyCounter{})
 		if result.Position != other.Position || counts[command] > 1 || table.cost > Capacity {
 			t.Fatalf("index %d gave %+v and %+v, with %d applies and cost %d",
 				index, result, other, counts[command], table.cost)
@@ -103,7 +104,7 @@ func FuzzTableInput(f *testing.F) {
 		if err != nil || table.ReadHeader(bytes.NewReader(header)) != nil {
 			return
 		}
-		table.Apply(wire.Position{Index: 1}, operation, applyCounter{})
+		table.applyOperation(wire.Position{Index: 1}, operation, applyCounter{})
 		if err := new(Table).ReadHeader(bytes.NewReader(table.EncodeHeader())); err != nil {
 			t.Fatal(err)
 		}
@@ -121,4 +122,12 @@ func BenchmarkEncodeFullTable(b *testing.B) {
 	for b.Loop() {
 		b.SetBytes(int64(len(table.EncodeHeader())))
 	}
+}
+
+func (t *Table) applyOperation(position wire.Position, operation Operation, counter applyCounter) Result {
+	effect := t.Record(position, operation)
+	if effect.IsNewCommand {
+		effect.SetValue(counter.Apply(position, operation.Data))
+	}
+	return effect.GetResult()
 }
