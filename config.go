@@ -83,6 +83,13 @@ type Config struct {
 	// host, or when the catalog or the stored log lists this host as a member. If it returns true, the host starts the
 	// group. Calls do not overlap, and repeat while the cause lasts. After [Group.Stop] there are none for that group.
 	OnUnknownGroup func(id GroupID) (GroupConfig, bool)
+	// OnSlowProposal, if set, is called after each proposal of this host that took at least SlowProposalThreshold,
+	// whatever its outcome. ctx is the caller's, and may be done; it is [context.Background] for an asynchronous call.
+	// Calls do not overlap, delay nothing, and may outlast [Host.Close]. A panic is recovered. While 256 reports wait,
+	// further ones are dropped and counted.
+	OnSlowProposal func(ctx context.Context, proposal SlowProposal)
+	// SlowProposalThreshold defaults to a tenth of ElectionTimeout.
+	SlowProposalThreshold time.Duration
 
 	// MaxEntryBytes limits one proposal. A larger one fails with [ErrTooLarge].
 	MaxEntryBytes int
@@ -110,6 +117,10 @@ func (c *Config) applyDefaults() {
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
 	c.Logger = guard.WrapLogger(cmp.Or(c.Logger, slog.Default())).With("host", uint64(c.HostID))
+	c.SlowProposalThreshold = cmp.Or(c.SlowProposalThreshold, c.ElectionTimeout/10)
+	if c.OnSlowProposal != nil {
+		c.OnSlowProposal = wrapSlowProposalCallback(c.OnSlowProposal, c.Logger)
+	}
 	if c.FS == nil {
 		c.FS = vfs.OS()
 	}
@@ -139,6 +150,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("Config.SnapshotLogBytes is %d; it must not be negative", c.SnapshotLogBytes)
 	case c.SnapshotBytesPerSecond < 0:
 		return fmt.Errorf("Config.SnapshotBytesPerSecond is %d; it must not be negative", c.SnapshotBytesPerSecond)
+	case c.SlowProposalThreshold < 0:
+		return fmt.Errorf("Config.SlowProposalThreshold is %v; it must not be negative", c.SlowProposalThreshold)
 	case c.Listener != nil && c.ListenAddr != "":
 		return fmt.Errorf("Config.ListenAddr is %q, but Config.Listener is set too", c.ListenAddr)
 	case c.Listener == nil && c.ListenAddr == "" && c.Peers[c.HostID] == "":

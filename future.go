@@ -71,5 +71,7 @@ func (f *Future) waitContext(ctx context.Context) (Result, error) {
 			f.request.Abort(getContextError(ctx))
 		}
 	}
-	return f.Wait()
+	result, err := f.Wait()
+	f.group.reportIfSlow(ctx, &f.request)
+	return result, err
 }

@@ -60,8 +60,13 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *Fut
 	return future
 }
 
+// submit starts an asynchronous call.
 func (g *Group) submit(future *Future) *Future {
-	g.replica.Submit(&future.request)
+	if g.host.config.OnSlowProposal != nil && future.request.Kind == request.KindPropose {
+		g.submitWithReport(&future.request)
+	} else {
+		g.replica.Submit(&future.request)
+	}
 	return future
 }
 
@@ -70,7 +75,8 @@ func (g *Group) call(ctx context.Context, future *Future) (Result, error) {
 	if ctx.Err() != nil {
 		future.request.Abort(getContextError(ctx))
 	}
-	return g.submit(future).waitContext(ctx)
+	g.replica.Submit(&future.request)
+	return future.waitContext(ctx)
 }
 
 // callUnclassified is call for requests that append nothing: its error is the cause alone.

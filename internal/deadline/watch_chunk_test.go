@@ -37,7 +37,7 @@ func TestConcurrentBatchesEndCompletelyAndInOrder(t *testing.T) {
 					batch[i].SetListener(&orderListener{t: t, first: batch[0], remaining: &remaining})
 				}
 				batch[0].Batch = &batch
-				batch[0].BeginAttempt()
+				batch[0].BeginAttempt(0)
 				w.WatchCall(batch[0])
 			}
 		})

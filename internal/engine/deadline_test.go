@@ -44,7 +44,7 @@ func TestCallsEndWhileTheLoopIsBlocked(t *testing.T) {
 		for _, call := range []*request.Request{queued, read, unbounded, batch[0]} {
 			e.Submit(loop.Submission{Group: group, Request: call})
 		}
-		batch[0].BeginAttempt()
+		batch[0].BeginAttempt(0)
 		batch[0].Abort(request.ErrTimeout)
 
 		time.Sleep(1599 * time.Millisecond)

@@ -31,7 +31,7 @@ func (t *Tracker) addOperation(call *request.Request) {
 		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, t.id))
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, t.id))
-	case call.Kind == request.KindSnapshot || call.BeginAttempt():
+	case call.Kind == request.KindSnapshot || call.BeginAttempt(t.host.Environment.Now):
 		t.supersedeTransfers(call)
 		index := min(t.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
 		t.operations.Push(operation{request: call, index: index, lastSequence: t.host.attemptCount})

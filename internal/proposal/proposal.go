@@ -119,7 +119,7 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
 		reason = t.raft.CheckChange(call.Data) // a membership change is never in a batch
 	}
-	if reason == wire.RejectionNone && call.BeginAttempt() {
+	if reason == wire.RejectionNone && call.BeginAttempt(t.host.Environment.Now) {
 		for _, member := range batch {
 			entry := t.newEntry(member)
 			t.raft.Propose(&entry, nil)
@@ -169,7 +169,7 @@ func (t *Tracker) forwardProposals() {
 		if item.rejectedTerm == term {
 			return true
 		}
-		if t.EnforceFence(item.request) && item.request.BeginAttempt() {
+		if t.EnforceFence(item.request) && item.request.BeginAttempt(t.host.Environment.Now) {
 			entry := t.newEntry(item.request)
 			t.host.entries = append(t.host.entries, entry)
 			t.addAttempt(item.request, entry.Origin.Sequence, term)
@@ -254,7 +254,7 @@ func (t *Tracker) ResolveAttempts() {
 		if a == nil {
 			continue
 		}
-		a.request.MarkCommitted(entries[i].Position())
+		a.request.MarkCommitted(entries[i].Position(), t.host.Environment.Now)
 		if t.id != wire.CatalogGroup {
 			t.host.CommitLatency.Record(t.host.Environment.Now - a.request.StartedAt)
 		}

@@ -71,10 +71,12 @@ type Request struct {
 	Kind      Kind
 	EntryKind wire.EntryKind
 
-	done  atomic.Bool
-	mutex sync.Mutex
-	// possibleAppends counts the attempts that were made and not explicitly rejected.
-	possibleAppends int32
+	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
+	possibleAppends int16
+	done            atomic.Bool
+	mutex           sync.Mutex // guards the other unexported fields
+	attemptedAfter  timeOffset
+	committedAfter  timeOffset
 	result          Result
 	doneChannel     chan struct{}
 	listener        Listener
@@ -100,15 +102,16 @@ func (r *Request) GetResult() *Result { return &r.result }
 
 // BeginAttempt records that the request, and the rest of its batch, may be appended from now on. It reports false,
 // and the request must not be appended, if the request has already ended.
-func (r *Request) BeginAttempt() bool {
+func (r *Request) BeginAttempt(now time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.done.Load() {
 		return false
 	}
 	r.possibleAppends++
+	r.attemptedAfter = r.getOffset(now)
 	for _, member := range r.getRestOfBatch() {
-		member.BeginAttempt()
+		member.BeginAttempt(now)
 	}
 	return true
 }
@@ -132,13 +135,19 @@ func (r *Request) getRestOfBatch() []*Request {
 func (r *Request) RejectAttempt() {
 	r.mutex.Lock()
 	r.possibleAppends--
+	if !r.done.Load() {
+		r.attemptedAfter = 0
+	}
 	r.mutex.Unlock()
 }
 
 // MarkCommitted records the position at which the request has committed. A session entry stays Unknown until it is
 // applied, because it may be a duplicate or be refused.
-func (r *Request) MarkCommitted(position wire.Position) {
+func (r *Request) MarkCommitted(position wire.Position, now time.Duration) {
 	r.mutex.Lock()
+	if !r.done.Load() {
+		r.committedAfter = r.getOffset(now)
+	}
 	if !r.done.Load() && r.EntryKind != wire.EntrySession {
 		r.result.Outcome, r.result.Index, r.result.Term = Committed, position.Index, position.Term
 	}

@@ -11,8 +11,8 @@ import (
 var position = wire.Position{Index: 7, Term: 3}
 
 func TestAbortReportsWhatIsCertain(t *testing.T) {
-	begin, reject := func(r *Request) { r.BeginAttempt() }, (*Request).RejectAttempt
-	commit := func(r *Request) { r.MarkCommitted(position) }
+	begin, reject := func(r *Request) { r.BeginAttempt(0) }, (*Request).RejectAttempt
+	commit := func(r *Request) { r.MarkCommitted(position, 0) }
 	for name, test := range map[string]struct {
 		steps    []func(*Request)
 		expected Result
@@ -33,7 +33,7 @@ func TestAbortReportsWhatIsCertain(t *testing.T) {
 		r.Complete(position, "late", nil)
 		r.Abort(ErrClosed)
 		test.expected.Err = ErrTimeout
-		if actual := *r.GetResult(); actual != test.expected || !r.IsDone() || r.BeginAttempt() {
+		if actual := *r.GetResult(); actual != test.expected || !r.IsDone() || r.BeginAttempt(0) {
 			t.Errorf("%s: result is %+v, expected %+v and no further attempt", name, actual, test.expected)
 		}
 	}
@@ -52,8 +52,8 @@ func TestRacingEndsGiveOneTrueResult(t *testing.T) {
 		r.Quota = quota
 		var racers sync.WaitGroup
 		racers.Go(func() {
-			if isAppended = r.BeginAttempt(); isAppended {
-				r.MarkCommitted(position)
+			if isAppended = r.BeginAttempt(0); isAppended {
+				r.MarkCommitted(position, 0)
 				r.Complete(position, nil, nil)
 			}
 		})
@@ -74,7 +74,7 @@ func TestBatchIsAttemptedOrAbortedAsAWhole(t *testing.T) {
 		batch[0].Batch = &batch
 		isAppended := false
 		var racers sync.WaitGroup
-		racers.Go(func() { isAppended = batch[0].BeginAttempt() })
+		racers.Go(func() { isAppended = batch[0].BeginAttempt(0) })
 		racers.Go(func() {
 			for _, member := range batch {
 				member.Abort(ErrTimeout)
