@@ -68,6 +68,8 @@ type ReplicaReport struct {
 	Voters         []MemberReport `json:"voters"`
 	OutgoingVoters []MemberReport `json:"outgoing_voters,omitempty"`
 	Learners       []MemberReport `json:"learners,omitempty"`
+	// NonVoters lists its permanent non-voters.
+	NonVoters []MemberReport `json:"non_voters,omitempty"`
 }
 
 // MemberReport is one member of a stored membership.

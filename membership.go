@@ -11,12 +11,19 @@ import (
 )
 
 // AddMember adds the replica on host id as a learner, and returns when that is committed. The leader promotes it to
-// voter once it has caught up. That host must start the group.
+// voter once it has caught up. That host must start the group. A non-voter becomes a learner.
 //
 // Membership calls are idempotent, work on any replica, and have the time bound and the errors of [Group.Propose].
 // They take effect one at a time.
 func (g *Group) AddMember(ctx context.Context, id HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, id))
+}
+
+// AddNonVoter makes the replica on host id a permanent non-voter: it receives and applies the log, serves reads and
+// forwards proposals, and counts for no majority. A voter is demoted, under the conditions of [Group.RemoveMember]. A
+// learner's promotion is canceled, with any replacement that it was due to make.
+func (g *Group) AddNonVoter(ctx context.Context, id HostID) error {
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAddNonVoter, 0, id))
 }
 
 // RemoveMember removes the replica on host id. The removal waits, and times out, while the remaining voters lack a
@@ -28,7 +35,7 @@ func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
 // later leader promotes it and removes old in one change. It fails with [ErrInvalidChange] if replacement is already
-// due to replace another voter.
+// due to replace another voter. If old is a non-voter, it is removed at once, and a new member becomes a non-voter.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
 }
@@ -36,6 +43,11 @@ func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) erro
 // AddMember is [Group.AddMember], fenced by the term.
 func (t *Term) AddMember(ctx context.Context, id HostID) error {
 	return t.changeMembership(ctx, wire.ChangeAdd, id)
+}
+
+// AddNonVoter is [Group.AddNonVoter], fenced by the term.
+func (t *Term) AddNonVoter(ctx context.Context, id HostID) error {
+	return t.changeMembership(ctx, wire.ChangeAddNonVoter, id)
 }
 
 // RemoveMember is [Group.RemoveMember], fenced by the term.
@@ -65,7 +77,8 @@ func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint6
 	}
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1]}
 	future := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
-	if err == nil && kind == wire.ChangeAdd && !g.host.findAddress(ctx, hosts[0]) {
+	needsAddress := kind == wire.ChangeAdd || kind == wire.ChangeAddNonVoter
+	if err == nil && needsAddress && !g.host.findAddress(ctx, hosts[0]) {
 		err = g.host.newNoAddressError(hosts[0])
 	}
 	if err != nil {

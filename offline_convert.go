@@ -51,6 +51,9 @@ func describeReplica(source *offline.Replica) ReplicaReport {
 		report.Learners = append(report.Learners,
 			MemberReport{HostID: HostID(learner.Host), Replaces: HostID(learner.Replaces)})
 	}
+	for _, id := range source.NonVoters {
+		report.NonVoters = append(report.NonVoters, MemberReport{HostID: HostID(id)})
+	}
 	return report
 }
 
@@ -123,6 +126,9 @@ func convertReplicaReport(source *ReplicaReport) offline.Replica {
 	for _, learner := range source.Learners {
 		replica.Learners = append(replica.Learners,
 			wire.Learner{Host: wire.HostID(learner.HostID), Replaces: wire.HostID(learner.Replaces)})
+	}
+	for _, nonVoter := range source.NonVoters {
+		replica.NonVoters = append(replica.NonVoters, wire.HostID(nonVoter.HostID))
 	}
 	return replica
 }

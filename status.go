@@ -14,12 +14,13 @@ import (
 // Role is a replica's part in its group.
 type Role uint8
 
-// The roles. A Learner receives the log and does not vote.
+// The roles. A Learner receives the log and does not vote yet. A NonVoter is never promoted.
 const (
 	Follower Role = iota
 	Candidate
 	Leader
 	Learner
+	NonVoter
 )
 
 // String returns the role's name in lower case.
@@ -31,6 +32,8 @@ func (r Role) String() string {
 		return "leader"
 	case Learner:
 		return "learner"
+	case NonVoter:
+		return "non-voter"
 	}
 	return "follower"
 }
@@ -39,6 +42,8 @@ func (r Role) String() string {
 type Member struct {
 	HostID HostID
 	Voter  bool
+	// NonVoter says that [Group.AddNonVoter] keeps the member from being promoted. A learner is neither.
+	NonVoter bool
 	// Replaces is the voter that this learner's promotion will remove, or zero.
 	Replaces HostID
 	// MatchIndex is the last entry known to be on the member's disk, and LastContact the time of its last message.
@@ -79,6 +84,8 @@ func (g *Group) buildStatus(view *task.View) Status {
 		status.Role = Leader
 	case view.IsCampaigning:
 		status.Role = Candidate
+	case slices.Contains(view.Membership.NonVoters, wire.HostID(g.host.ID())):
+		status.Role = NonVoter
 	case !view.IsVoter && len(view.Progress) > 0:
 		status.Role = Learner
 	}
@@ -88,6 +95,7 @@ func (g *Group) buildStatus(view *task.View) Status {
 		member.HostID, member.MatchIndex = HostID(progress.Host), progress.MatchIndex.Load()
 		member.Voter = slices.ContainsFunc(view.Membership.Voters, isHost) ||
 			slices.ContainsFunc(view.Membership.Outgoing, isHost)
+		member.NonVoter = slices.Contains(view.Membership.NonVoters, progress.Host)
 		for _, learner := range view.Membership.Learners {
 			if learner.Host == progress.Host {
 				member.Replaces = HostID(learner.Replaces)

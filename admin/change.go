@@ -19,6 +19,7 @@ const (
 	ActionTransfer       Action = "transfer"
 	ActionStepDown       Action = "step-down"
 	ActionAddMember      Action = "add-member"
+	ActionAddNonVoter    Action = "add-non-voter"
 	ActionRemoveMember   Action = "remove-member"
 	ActionReplaceMember  Action = "replace-member"
 	ActionSnapshot       Action = "snapshot"
@@ -43,6 +44,7 @@ var parametersByAction = map[Action][]string{
 	ActionTransfer:       {"groups", "host"},
 	ActionStepDown:       {"groups"},
 	ActionAddMember:      {"groups", "host", "wait"},
+	ActionAddNonVoter:    {"groups", "host", "wait"},
 	ActionRemoveMember:   {"groups", "host", "wait"},
 	ActionReplaceMember:  {"groups", "host", "replacement", "wait"},
 	ActionSnapshot:       {"groups"},

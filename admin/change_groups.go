@@ -156,7 +156,7 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 		return member.Voter && status.Leader != c.host
 	case ActionStepDown:
 		return status.Leader == self
-	case ActionAddMember:
+	case ActionAddMember, ActionAddNonVoter:
 		return !c.isComplete(status, self)
 	case ActionRemoveMember, ActionReplaceMember:
 		// An earlier request may have left a change that no longer lists c.host and is not yet committed.
@@ -169,14 +169,18 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 // isComplete reports whether a committed change of members has finished, including the promotion of a new member.
 func (c *change) isComplete(status *termraft.Status, self termraft.HostID) bool {
 	if status.Removed {
-		return c.action != ActionAddMember && c.host == self
+		return c.action != ActionAddMember && c.action != ActionAddNonVoter && c.host == self
 	}
 	member, isMember := diagnosis.FindMember(status, c.host)
-	if c.action == ActionAddMember {
+	switch c.action {
+	case ActionAddMember:
 		return member.Voter && !status.ChangingMembers
+	case ActionAddNonVoter:
+		return member.NonVoter && !status.ChangingMembers
 	}
 	replacement, _ := diagnosis.FindMember(status, c.replacement)
-	return !isMember && (c.action == ActionRemoveMember || replacement.Voter) && !status.ChangingMembers
+	isReplaced := replacement.Voter || replacement.NonVoter
+	return !isMember && (c.action == ActionRemoveMember || isReplaced) && !status.ChangingMembers
 }
 
 func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err error) {
@@ -190,6 +194,8 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 		return t.group.StepDown(ctx)
 	case ActionAddMember:
 		return t.group.AddMember(ctx, c.host)
+	case ActionAddNonVoter:
+		return t.group.AddNonVoter(ctx, c.host)
 	case ActionRemoveMember:
 		err = t.group.RemoveMember(ctx, c.host)
 	case ActionReplaceMember:

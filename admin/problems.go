@@ -137,7 +137,7 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 		}
 		isAddressMissing := member.HostID != b.status.HostID && b.getHost(member.HostID).Address == ""
 		addMemberFinding(isAddressMissing, ProblemMissingAddress, "is a member and has no address on this host")
-		addMemberFinding(!member.Voter, ProblemLearner, "is a learner")
+		addMemberFinding(!member.Voter && !member.NonVoter, ProblemLearner, "is a learner")
 	}
 	for _, job := range row.jobs {
 		if job.State == termraft.JobStuck {

@@ -204,7 +204,7 @@ func (b *statusBuilder) countMembers(replica *diagnosis.Replica) {
 		host := b.getHost(member.HostID)
 		if member.Voter {
 			host.VoterCount++
-		} else {
+		} else if !member.NonVoter {
 			host.LearnerCount++
 		}
 		if member.HostID == replica.Leader {
@@ -236,7 +236,9 @@ func convertGroup(row *groupRow) Group {
 		group.Role = "removed"
 	}
 	for i, member := range replica.Members {
-		group.Members[i] = Member{HostID: member.HostID, Voter: member.Voter, Replaces: member.Replaces}
+		group.Members[i] = Member{
+			HostID: member.HostID, Voter: member.Voter, NonVoter: member.NonVoter, Replaces: member.Replaces,
+		}
 	}
 	for i, peer := range replica.Peers {
 		group.Members[i].Lag, group.Members[i].Unreachable = peer.Lag, peer.IsUnreachable

@@ -119,6 +119,7 @@ type Group struct {
 type Member struct {
 	HostID      termraft.HostID `json:"host_id"`
 	Voter       bool            `json:"voter"`
+	NonVoter    bool            `json:"non_voter,omitempty"`
 	Replaces    termraft.HostID `json:"replaces,omitempty"`
 	Lag         uint64          `json:"lag,omitempty"`
 	Unreachable bool            `json:"unreachable,omitempty"`
@@ -130,6 +131,8 @@ func (m Member) String() string {
 	switch {
 	case m.Replaces != 0:
 		notes = append(notes, fmt.Sprint("replacing ", m.Replaces))
+	case m.NonVoter:
+		notes = append(notes, "non-voter")
 	case !m.Voter:
 		notes = append(notes, "learner")
 	}

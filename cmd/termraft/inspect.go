@@ -91,6 +91,8 @@ func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) 
 		return "changing from voters " + formatStoredMembers(replica.OutgoingVoters)
 	case slices.Contains(replica.Voters, termraft.MemberReport{HostID: host, ReplicaID: replica.ReplicaID}):
 		return "voter"
+	case slices.Contains(replica.NonVoters, termraft.MemberReport{HostID: host}):
+		return "non-voter"
 	}
 	return "not a voter"
 }

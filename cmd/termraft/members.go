@@ -31,6 +31,14 @@ A host acts on the groups that it runs. If no host runs every group, list all ru
 The host must be running.`,
 			Example: "  termraft members add 6 --group 1,2",
 		}),
+		newMemberChangeCommand(&flags, admin.ActionAddNonVoter, 1, &cobra.Command{
+			Use:   "add-non-voter HOST_ID",
+			Short: "Add a host to groups without a vote, or demote a voter",
+			Long: `Make a host a permanent non-voter: it receives the log and serves reads, and counts for no majority.
+A voter is demoted, unless the remaining voters lack a healthy majority. "termraft members add"
+makes a non-voter a voter.`,
+			Example: "  termraft members add-non-voter 6 --all-groups",
+		}),
 		newMemberChangeCommand(&flags, admin.ActionRemoveMember, 1, &cobra.Command{
 			Use:   "remove HOST_ID",
 			Short: "Remove a host from groups",
@@ -82,7 +90,7 @@ func newMemberChangeCommand(
 			flags: flags, selection: &selection, action: action, shouldWait: !*noWait,
 			parameters: url.Values{"host": {fmt.Sprint(first)}, "wait": {fmt.Sprint(!*noWait)}},
 		}
-		if action != admin.ActionAddMember {
+		if action == admin.ActionRemoveMember || action == admin.ActionReplaceMember {
 			change.leaving = first
 		}
 		if action != admin.ActionRemoveMember {

@@ -130,7 +130,8 @@ func checkLostHostsKnown(options *termraft.RecoveryOptions) error {
 		}
 		for i := range report.Replicas {
 			replica := &report.Replicas[i]
-			for _, member := range slices.Concat(replica.Voters, replica.OutgoingVoters, replica.Learners) {
+			members := slices.Concat(replica.Voters, replica.OutgoingVoters, replica.Learners, replica.NonVoters)
+			for _, member := range members {
 				isKnown[member.HostID] = true
 			}
 		}

@@ -205,5 +205,8 @@ func (p *recoveryPlanner) buildPromotion(
 	promotion.Learners = slices.DeleteFunc(members, func(member wire.Learner) bool {
 		return member.Host == hostID || member.Host == replaced
 	})
+	promotion.NonVoters = slices.DeleteFunc(slices.Clone(newest.NonVoters), func(host wire.HostID) bool {
+		return host == hostID
+	})
 	return promotion, nil
 }

@@ -45,7 +45,7 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	switch {
 	case reason != wire.RejectionNone:
 	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners) &&
-		!next.Destroyed:
+		slices.Equal(next.NonVoters, r.membership.NonVoters) && !next.Destroyed:
 		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
 	default:
 		r.appendMembership(next, entry.Origin)
@@ -57,6 +57,7 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 	next = wire.Membership{
 		Lineage: r.membership.Lineage,
 		Voters:  slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
+		NonVoters: slices.Clone(r.membership.NonVoters),
 	}
 	switch change.Kind {
 	case wire.ChangeAdd:
@@ -64,6 +65,9 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 	case wire.ChangeRemove:
 		removeHost(&next, change.Host)
 		isValid = true
+	case wire.ChangeAddNonVoter:
+		addNonVoter(&next, change.Host)
+		isValid = change.Host != 0
 	case wire.ChangeDestroy:
 		next.Destroyed = true
 		isValid = true
@@ -89,7 +93,14 @@ func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid b
 	case findHost(membership.Voters, host) >= 0:
 		removeHost(membership, replaces)
 		return true
+	case slices.Contains(membership.NonVoters, replaces):
+		removeHost(membership, replaces)
+		if !membership.HasHost(host) {
+			addNonVoter(membership, host)
+		}
+		return true
 	}
+	removeNonVoter(membership, host)
 	if i := findLearner(membership, replaces); i >= 0 {
 		// A learner is dropped at once, and passes on the replacement that it was to make.
 		replaces = membership.Learners[i].Replaces
@@ -106,7 +117,19 @@ func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid b
 	return true
 }
 
+func addNonVoter(membership *wire.Membership, host wire.HostID) {
+	if !slices.Contains(membership.NonVoters, host) {
+		removeHost(membership, host)
+		membership.NonVoters = append(membership.NonVoters, host)
+	}
+}
+
+func removeNonVoter(membership *wire.Membership, host wire.HostID) {
+	membership.NonVoters = slices.DeleteFunc(membership.NonVoters, func(h wire.HostID) bool { return h == host })
+}
+
 func removeHost(membership *wire.Membership, host wire.HostID) {
+	removeNonVoter(membership, host)
 	membership.Voters = slices.DeleteFunc(membership.Voters, func(m wire.Member) bool { return m.Host == host })
 	membership.Learners = slices.DeleteFunc(membership.Learners, func(l wire.Learner) bool { return l.Host == host })
 	for i := range membership.Learners {
@@ -127,11 +150,17 @@ func promote(membership *wire.Membership, member wire.Member) {
 	}
 }
 
-// listPromotable returns the caught-up replicas whose host is in the membership but whose id is not.
+// isAwaitingPromotion reports whether member is a learner, or the new replica on the host of a voter.
+func (r *Replica) isAwaitingPromotion(member wire.Member) bool {
+	m := r.membership
+	return !m.HasVoter(member) && (findVoterID(m, member.Host) != 0 || findLearner(m, member.Host) >= 0)
+}
+
+// listPromotable returns the caught-up replicas that await their promotion.
 func (r *Replica) listPromotable() []wire.Member {
 	var members []wire.Member
 	consider := func(member wire.Member, isReady bool) {
-		if isReady && !r.membership.HasVoter(member) && r.membership.HasHost(member.Host) {
+		if isReady && r.isAwaitingPromotion(member) {
 			members = append(members, member)
 		}
 	}
@@ -182,6 +211,6 @@ func (r *Replica) appendMembership(membership wire.Membership, origin wire.Attem
 // HasUnpromotedMember reports whether the replica leads a group in which some host does not vote yet.
 func (r *Replica) HasUnpromotedMember() bool {
 	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
-		return !r.membership.HasVoter(wire.Member{Host: f.link.Host, Replica: f.replica})
+		return r.isAwaitingPromotion(wire.Member{Host: f.link.Host, Replica: f.replica})
 	})
 }

@@ -66,6 +66,8 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	"add":     func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangeAdd) },
 	"remove":  func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangeRemove) },
 	"promote": func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangePromote) },
+	// add-non-voter host=N proposes to add or demote a host.
+	"add-non-voter": func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangeAddNonVoter) },
 	"read": func(s *script, h *scriptHost) {
 		h.replica.confirmedRead = wire.ReadResponse{}
 		h.replica.RequestRead(s.newRequestID())

@@ -89,7 +89,7 @@ func formatEntry(entry wire.Entry) string {
 }
 
 // formatMembership returns the voters' hosts, then "&" and the outgoing ones, then "+" and each learner, with ">" and
-// the host that it replaces. Host ids have one digit.
+// the host that it replaces, then "~" and each non-voter. Host ids have one digit.
 func formatMembership(membership *wire.Membership) string {
 	var text []byte
 	for _, voter := range membership.Voters {
@@ -106,6 +106,9 @@ func formatMembership(membership *wire.Membership) string {
 		if learner.Replaces != 0 {
 			text = fmt.Appendf(text, ">%d", learner.Replaces)
 		}
+	}
+	for _, host := range membership.NonVoters {
+		text = fmt.Appendf(text, "~%d", host)
 	}
 	return string(text)
 }

@@ -177,8 +177,8 @@ func (r *Replica) hasWorkBeforeTransfer() bool {
 		return true
 	}
 	return slices.ContainsFunc(l.followers, func(f *follower) bool {
-		isVoter := r.membership.HasVoter(wire.Member{Host: f.link.Host, Replica: f.replica})
-		return !isVoter && f.mode != modeSnapshot && r.isResponsive(f)
+		isAwaiting := r.isAwaitingPromotion(wire.Member{Host: f.link.Host, Replica: f.replica})
+		return isAwaiting && f.mode != modeSnapshot && r.isResponsive(f)
 	})
 }
 

@@ -223,6 +223,11 @@ func (w *world) findUnsettledMember(g *groupRecord) string {
 				voter.Host, r.handle.AppliedIndex.Load(), g.getCommit(), view.State)
 		}
 	}
+	for _, id := range g.membership.NonVoters {
+		if r := w.hosts[id-1].getReplica(g); r == nil || r == leader || r.handle.AppliedIndex.Load() != g.getCommit() {
+			return fmt.Sprintf("the non-voter on host %d does not run, leads or has not applied %d", id, g.getCommit())
+		}
+	}
 	return ""
 }
 

@@ -178,7 +178,10 @@ func (w *world) findUnsettledCatalog() string {
 			continue
 		}
 		record, hosts := content.Groups[g.id], g.membership.ListHosts()
-		if record.Lineage != g.lineage || !slices.Equal(record.Voters, hosts) || record.Replicas != nil {
+		nonVoters := slices.Sorted(slices.Values(g.membership.NonVoters))
+		hosts = slices.DeleteFunc(hosts, func(id wire.HostID) bool { return slices.Contains(nonVoters, id) })
+		if record.Lineage != g.lineage || !slices.Equal(record.Voters, hosts) || !slices.Equal(record.Others, nonVoters) ||
+			record.Replicas != nil {
 			return fmt.Sprintf("group %d has lineage %d on hosts %v, but the record %+v", g.id, g.lineage, hosts, record)
 		}
 		lacksHost := slices.ContainsFunc(hosts, func(id wire.HostID) bool { return !slices.Contains(voters, id) })

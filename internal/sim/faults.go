@@ -231,7 +231,8 @@ func injectDrain(p *process, duration time.Duration) {
 func injectMembershipChange(r *replica, _ time.Duration) {
 	w := r.process.host.world
 	change := wire.MembershipChange{
-		Kind: pick(w.random, wire.ChangeAdd, wire.ChangeAdd, wire.ChangeRemove), Host: pick(w.random, w.hosts...).id,
+		Kind: pick(w.random, wire.ChangeAdd, wire.ChangeAdd, wire.ChangeAdd, wire.ChangeRemove, wire.ChangeAddNonVoter),
+		Host: pick(w.random, w.hosts...).id,
 	}
 	if change.Kind == wire.ChangeAdd && w.drawChance(0.5) {
 		change.Replaces = pick(w.random, w.hosts...).id

@@ -26,8 +26,9 @@ const maxRecoveryBatchBytes = 64 << 20
 
 // Promotion makes the stored replica the only voter of its group, under a new lineage.
 type Promotion struct {
-	Term     uint64
-	Learners []wire.Learner
+	Term      uint64
+	Learners  []wire.Learner
+	NonVoters []wire.HostID
 }
 
 // Recovery lists the changes to one data directory after a lost majority.
@@ -160,6 +161,7 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 	membership := wire.Membership{
 		Position: wire.Position{Index: next, Term: promotion.Term}, Lineage: lineage,
 		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
+		NonVoters: promotion.NonVoters,
 	}
 	w.batch.PutHardState(group.ID, wire.HardState{Replica: replica, Term: promotion.Term, Vote: replica})
 	w.batch.AppendEntries(group.ID, []wire.Entry{

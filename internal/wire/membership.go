@@ -21,6 +21,8 @@ type Membership struct {
 	Voters   []Member
 	Outgoing []Member // the previous voters, during joint consensus only
 	Learners []Learner
+	// NonVoters receive the log, and are never promoted.
+	NonVoters []HostID
 	// Destroyed marks the group's last membership, after which it accepts no proposal and serves no read.
 	Destroyed bool
 }
@@ -33,12 +35,13 @@ func (m *Membership) HasVoter(member Member) bool {
 	return slices.Contains(m.Voters, member) || slices.Contains(m.Outgoing, member)
 }
 
-// HasHost reports whether host is a voter or a learner.
+// HasHost reports whether host is a voter, a learner or a non-voter.
 func (m *Membership) HasHost(host HostID) bool { return slices.Contains(m.ListHosts(), host) }
 
-// ListHosts returns the hosts of all voters and learners, sorted and without duplicates.
+// ListHosts returns the hosts of all members, sorted and without duplicates.
 func (m *Membership) ListHosts() []HostID {
-	hosts := make([]HostID, 0, len(m.Voters)+len(m.Outgoing)+len(m.Learners))
+	hosts := make([]HostID, 0, len(m.Voters)+len(m.Outgoing)+len(m.Learners)+len(m.NonVoters))
+	hosts = append(hosts, m.NonVoters...)
 	for _, member := range m.Voters {
 		hosts = append(hosts, member.Host)
 	}
@@ -52,8 +55,11 @@ func (m *Membership) ListHosts() []HostID {
 	return slices.Compact(hosts)
 }
 
-// destroyedMarker encodes Membership.Destroyed. No host has the id zero, so format 1 memberships decode unchanged.
-var destroyedMarker = Learner{Replaces: 1}
+// Markers extend the list of learners. No host has the id zero, so format 1 memberships decode unchanged.
+var (
+	destroyedMarker = Learner{Replaces: 1} // encodes Membership.Destroyed
+	nonVotersMarker = Learner{Replaces: 2} // precedes Membership.NonVoters
+)
 
 // AppendTo appends the encoding of m to buffer.
 func (m *Membership) AppendTo(buffer []byte) []byte {
@@ -67,6 +73,12 @@ func (m *Membership) AppendTo(buffer []byte) []byte {
 	learners := m.Learners
 	if m.Destroyed {
 		learners = append(slices.Clip(learners), destroyedMarker)
+	}
+	if len(m.NonVoters) > 0 {
+		learners = append(slices.Clip(learners), nonVotersMarker)
+	}
+	for _, host := range m.NonVoters {
+		learners = append(learners, Learner{Host: host})
 	}
 	buffer = AppendUvarint(buffer, uint64(len(learners)))
 	for _, learner := range learners {
@@ -83,11 +95,17 @@ func DecodeMembership(d *Decoder) *Membership {
 			*members = append(*members, Member{Host: HostID(d.ReadUvarint()), Replica: ReplicaID(d.ReadFixed64())})
 		}
 	}
+	isNonVoter := false
 	for range d.ReadCount(2) {
 		learner := Learner{Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint())}
-		if learner == destroyedMarker {
+		switch {
+		case learner == destroyedMarker:
 			m.Destroyed = true
-		} else {
+		case learner == nonVotersMarker:
+			isNonVoter = true
+		case isNonVoter:
+			m.NonVoters = append(m.NonVoters, learner.Host)
+		default:
 			m.Learners = append(m.Learners, learner)
 		}
 	}
@@ -99,10 +117,11 @@ type ChangeKind uint8
 
 // The membership operations.
 const (
-	ChangeAdd     ChangeKind = iota + 1 // add Host as a learner that replaces Replaces, if that is not zero
-	ChangeRemove                        // remove Host
-	ChangePromote                       // make every caught-up learner and every caught-up new replica id a voter
-	ChangeDestroy                       // set Membership.Destroyed
+	ChangeAdd         ChangeKind = iota + 1 // add Host as a learner that replaces Replaces, if that is not zero
+	ChangeRemove                            // remove Host
+	ChangePromote                           // make every caught-up learner and every caught-up new replica id a voter
+	ChangeDestroy                           // set Membership.Destroyed
+	ChangeAddNonVoter                       // make Host a non-voter, whatever it was before
 )
 
 // MembershipChange is a request from which the leader computes the next Membership.

@@ -1,0 +1,51 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func (c *fixture) waitForNonVoter(host hostID) {
+	c.waitWithin(5*electionTimeout, "the role of a non-voter", func() bool {
+		status := c.getStatus(host)
+		return status.Role == termraft.NonVoter && status.Leader != 0 && !status.ChangingMembers
+	})
+}
+
+func TestNonVoterServesAndIsNeverPromoted(t *testing.T) {
+	runCluster(t, options{hostCount: 4, voterCount: 3}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		requireNoError(t, c.getTerm(1).AddNonVoter(t.Context(), 4))
+		c.commit(10, 0)
+		_, err := leader.Snapshot(t.Context())
+		requireNoError(t, err)
+		for host := hostID(1); host <= 4; host++ {
+			c.RestartHost(host)
+		}
+		time.Sleep(10 * electionTimeout)
+		c.waitForNonVoter(4)
+		member := c.getStatus(1).Members[3]
+		expectTrue(t, member.NonVoter && !member.Voter, "host 4 is listed as %+v", member)
+		requireNoError(t, c.GetHost(4).CheckSafeToStop(t.Context()))
+		c.expectSameState(1, 4)
+
+		requireNoError(t, c.getReplica(4).AddMember(t.Context(), 4))
+		c.waitForVoters(1, 2, 3, 4)
+	})
+}
+
+func TestDemotedVotersCountForNoMajority(t *testing.T) {
+	runCluster(t, options{hostCount: 3, voterCount: 3}, func(t *testing.T, c *fixture) {
+		group := c.setLeader(1)
+		requireNoError(t, group.AddNonVoter(t.Context(), 2))
+		requireNoError(t, group.AddNonVoter(t.Context(), 1))
+		c.waitForNonVoter(1)
+		expectError(t, group.AddNonVoter(t.Context(), 3), termraft.ErrInvalidChange)
+		expectError(t, group.AddNonVoter(t.Context(), 9), termraft.ErrInvalidChange)
+		c.StopHost(1)
+		c.StopHost(2)
+		c.commit(5, 0)
+	})
+}
