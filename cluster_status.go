@@ -3,7 +3,6 @@ package termraft
 import (
 	"context"
 	"errors"
-	"maps"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 )
@@ -68,10 +67,7 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 		records = known.LocalGroups
 	}
 	for _, record := range known.Hosts {
-		status.Hosts = append(status.Hosts, ClusterHost{
-			ID: HostID(record.ID), State: HostState(record.State), Address: record.Address, Zone: record.Zone,
-			Metadata: maps.Clone(record.Metadata), MaxProtocolVersion: record.MaxProtocolVersion,
-		})
+		status.Hosts = append(status.Hosts, describeHostRecord(&record))
 	}
 	for _, record := range records {
 		if record.State == catalog.GroupCreated {

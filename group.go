@@ -20,6 +20,7 @@ type Group struct {
 	handle     *task.Group
 	replica    *host.Replica
 	supervisor *job.Supervisor
+	machine    StateMachine
 	// refusal is the result of every ProposeAsync that congestion refuses, so that overload costs no allocation.
 	refusal Future
 
@@ -28,7 +29,7 @@ type Group struct {
 }
 
 func newGroup(h *Host, config *GroupConfig) *Group {
-	g := &Group{host: h}
+	g := &Group{host: h, machine: config.StateMachine}
 	var jobs []job.Job
 	for _, spec := range config.Jobs {
 		jobs = append(jobs, job.Job{Name: spec.Name, Run: func(run *job.Run) error {
@@ -60,6 +61,9 @@ func (g *Group) createReplica(config *host.ReplicaConfig) {
 
 // ID returns the group's id.
 func (g *Group) ID() GroupID { return GroupID(g.handle.ID) }
+
+// GetStateMachine returns the [GroupConfig].StateMachine with which this replica was started.
+func (g *Group) GetStateMachine() StateMachine { return g.machine }
 
 // StepDown hands leadership to the best follower, and returns once another term has a leader. It fails with
 // [ErrNotLeader] if this replica does not lead. Proposals made meanwhile wait and commit.

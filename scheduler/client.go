@@ -1,29 +1,29 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 // ErrClientClosed is the cause of the failure of requests that Client.Close ended or that followed it.
-var ErrClientClosed = errors.New("the scheduler client is closed")
+var ErrClientClosed = remote.ErrClientClosed
 
-// ClientConfig configures a Client. Only Addresses is required.
+// ClientConfig configures a Client. Only one of Addresses and Seeds is required.
 type ClientConfig struct {
-	// Addresses holds the pipelined port of each host. A host is dialled when the first request is routed to it.
+	// Addresses holds the pipelined ports of hosts. A host is dialled when the first request is routed to it. The client
+	// learns the other hosts from these, if they publish their addresses under [remote.AddressKey].
 	Addresses map[termraft.HostID]string
-	// Placement returns the hosts of a group. It is called once for each group and must not call the Client. The
-	// default returns every host. A leader outside the result is used if Addresses lists it.
+	// Seeds holds pipelined ports whose host IDs are not known. Dial gets the ID 0 for them.
+	Seeds []string
+	// Placement returns the hosts on which to try a group first; the client follows its moves from there. It is called
+	// once for each group and must not call the Client. The default returns the hosts of Addresses.
 	Placement func(termraft.GroupID) []termraft.HostID
 	// TLS enables TLS. If its ServerName is empty, the host part of the address is verified.
 	TLS *tls.Config
@@ -83,101 +83,65 @@ type Attempt struct {
 
 // Client sends requests over the pipelined protocol. It routes each request to its group's leader, fails over to other
 // replicas and retries. It is safe for concurrent use.
-type Client struct {
-	config     ClientConfig
-	ctx        context.Context // done once Close is called
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-
-	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
-	mutex         sync.Mutex
-	endpoints     map[termraft.HostID]*endpoint
-	routes        map[termraft.GroupID]*route
-	connections   map[*clientConnection]struct{}
-	retries       retryQueue
-	expired       []*call     // past their RetryTimeout, and not yet failed
-	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
-	blockedRoutes []*route    // those with blocked calls
-	secondCopies  secondCopies
-	inFlightCount int
-	lastAttemptID uint64
-	callbacks     []callback // run by unlockAndRunCallbacks
-}
+type Client struct{ remote *remote.Client }
 
 // NewClient validates config and returns a Client. It does not connect.
 func NewClient(config ClientConfig) (*Client, error) {
-	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, time.Second)
-	config.RetryTimeout = cmp.Or(config.RetryTimeout, 10*time.Second)
-	config.MaxInFlight = cmp.Or(config.MaxInFlight, 1<<18)
-	config.MaxInFlightPerGroup = cmp.Or(config.MaxInFlightPerGroup, 4096)
-	switch {
-	case len(config.Addresses) == 0:
-		return nil, errors.New("scheduler: Addresses is empty")
-	case config.ElectionTimeout < time.Millisecond:
-		return nil, fmt.Errorf("scheduler: ElectionTimeout is %v, expected at least 1ms", config.ElectionTimeout)
-	case config.RetryTimeout < 0:
-		return nil, fmt.Errorf("scheduler: RetryTimeout is %v, expected a positive value", config.RetryTimeout)
-	case config.MaxInFlight < 0:
-		return nil, fmt.Errorf("scheduler: MaxInFlight is %d, expected a positive value", config.MaxInFlight)
-	case config.MaxInFlightPerGroup < 0:
-		return nil, fmt.Errorf("scheduler: MaxInFlightPerGroup is %d, expected a positive value",
-			config.MaxInFlightPerGroup)
+	remoteConfig := remote.ClientConfig{
+		Seeds: config.Seeds, Addresses: config.Addresses, Placement: config.Placement, TLS: config.TLS, Dial: config.Dial,
+		ElectionTimeout: config.ElectionTimeout, RetryTimeout: config.RetryTimeout, MaxInFlight: config.MaxInFlight,
+		MaxInFlightPerGroup: config.MaxInFlightPerGroup, ReadFromAnyReplica: config.ReadFromAnyReplica,
 	}
-	if config.Placement == nil {
-		config.Placement = NewRingPlacement(slices.Sorted(maps.Keys(config.Addresses)), len(config.Addresses))
-	}
-	if config.Dial == nil {
-		config.Dial = func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+	if config.ObserveAttempt != nil {
+		remoteConfig.ObserveAttempt = func(attempt remote.Attempt) {
+			request := decodeRequest(&attempt.Request)
+			config.ObserveAttempt(Attempt{
+				Reply: decodeReply(&attempt.Reply, &request), Request: request, Number: attempt.Number, Host: attempt.Host,
+				SentAt: attempt.SentAt, EndedAt: attempt.EndedAt, Replied: attempt.Replied,
+				CallDuration: attempt.CallDuration,
+			})
 		}
 	}
-	client := &Client{
-		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
-		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
-		secondCopies: secondCopies{timer: time.NewTimer(0)},
+	client, err := remote.NewClient(remoteConfig)
+	if err != nil {
+		return nil, err
 	}
-	for host, address := range config.Addresses {
-		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}
-	}
-	client.ctx, client.cancel = context.WithCancel(context.Background())
-	client.goroutines.Go(client.runTimers)
-	return client, nil
+	return &Client{remote: client}, nil
 }
 
 // Close fails every unfinished request with ErrClientClosed and waits for the callbacks. It must not be called from a
 // callback. The error is always nil.
-func (c *Client) Close() error {
-	c.mutex.Lock()
-	c.cancel()
-	for connection := range c.connections {
-		c.failConnection(connection, ErrClientClosed)
-	}
-	c.failWaitingCalls()
-	c.unlockAndRunCallbacks()
-	c.goroutines.Wait()
-	return nil
-}
+func (c *Client) Close() error { return c.remote.Close() }
 
 // Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
 // for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
-func (c *Client) Send(request Request, done func(Response)) { c.startCall(request, done) }
+func (c *Client) Send(request Request, done func(Response)) {
+	encoded, err := encodeRequest(&request)
+	if err != nil {
+		done(newRefusal(&request, err))
+		return
+	}
+	c.remote.Send(encoded, func(response remote.Response) { done(decodeResponse(&response)) })
+}
 
 // Do sends request and waits for its final result, or until ctx is done.
 func (c *Client) Do(ctx context.Context, request Request) Response {
-	if err := ctx.Err(); err != nil {
-		return Response{Reply: newFailure(termraft.NotLeader, err), Request: request}
+	encoded, err := encodeRequest(&request)
+	if err != nil {
+		return newRefusal(&request, err)
 	}
-	responses := make(chan Response, 1)
-	call := c.startCall(request, func(response Response) { responses <- response })
-	select {
-	case response := <-responses:
-		return response
-	case <-ctx.Done():
-		c.mutex.Lock()
-		c.failCall(call, ctx.Err())
-		c.unlockAndRunCallbacks()
-		return <-responses
-	}
+	response := c.remote.Do(ctx, encoded)
+	return decodeResponse(&response)
+}
+
+func newRefusal(request *Request, cause error) Response {
+	err := fmt.Errorf("%w: %w", termraft.ErrNotLeader, cause)
+	return Response{Reply: Reply{Outcome: termraft.NotLeader, Err: err}, Request: *request}
+}
+
+func decodeResponse(encoded *remote.Response) Response {
+	request := decodeRequest(&encoded.Request)
+	return Response{Reply: decodeReply(&encoded.Reply, &request), Request: request, AttemptCount: encoded.AttemptCount}
 }
 
 // getError returns Err, or else the error of Code.

@@ -72,9 +72,8 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 	}
 }
 
-func TestLargestSpecRoundTrips(t *testing.T) {
-	t.Parallel()
-	// The race detector needs seconds to copy the command, which requires a long election timeout.
+func startSingleHost(t *testing.T) (*Server, string) {
+	// The race detector needs seconds to copy the largest command, which requires a long election timeout.
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: "test", HostID: 1, DataDir: t.TempDir(), ListenAddr: "127.0.0.1:0", ElectionTimeout: testTimeout,
 	})
@@ -85,7 +84,12 @@ func TestLargestSpecRoundTrips(t *testing.T) {
 	checkError(t, err)
 	_, err = service.StartGroup(testGroup, testHostIDs[:1])
 	checkError(t, err)
-	_, address := startTestServer(t, service, ServerOptions{})
+	return startTestServer(t, service, ServerOptions{})
+}
+
+func TestLargestSpecRoundTrips(t *testing.T) {
+	t.Parallel()
+	_, address := startSingleHost(t)
 	client := newTestClient(
 		t,
 		ClientConfig{Addresses: map[termraft.HostID]string{1: address}, ElectionTimeout: testTimeout},
@@ -142,7 +146,7 @@ func TestServerRefusals(t *testing.T) {
 		}
 	}
 	// Neither an HTTP request nor an oversize frame keeps a connection open.
-	for _, input := range []string{"POST / HTTP/1.1\r\n\r\n", string(appendHandshake(nil, 1)) + "\xff\xff\xff\xff"} {
+	for _, input := range []string{"POST / HTTP/1.1\r\n\r\n", firstHostHandshake + "\xff\xff\xff\xff"} {
 		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.addresses[1])
 		checkError(t, err)
 		checkError(t, conn.SetDeadline(time.Now().Add(testTimeout)))

@@ -1,21 +1,20 @@
 package scheduler
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 const (
 	// MaxIDBytes is the length limit of worker and task IDs.
 	MaxIDBytes = 128
 	// MaxCommandBytes is the size limit of an encoded command. It equals termraft's default MaxEntryBytes.
-	MaxCommandBytes = 8 << 20
+	MaxCommandBytes = remote.MaxRequestBytes
 )
 
 // ErrInvalidRequest reports a malformed command, an invalid ID, or a job command from a client.
-var ErrInvalidRequest = errors.New("invalid request")
+var ErrInvalidRequest = remote.ErrInvalidRequest
 
 // CommandKind is the first byte of an encoded command.
 type CommandKind uint8
@@ -150,14 +149,6 @@ func validateClientCommand(data []byte) error {
 		return fmt.Errorf("%w: the registration of worker %q has no renewal index", ErrInvalidRequest, command.Worker)
 	}
 	return err
-}
-
-func validateCommandSize(command []byte) error {
-	if len(command) > MaxCommandBytes {
-		return fmt.Errorf("%w: the command has %d bytes, expected at most %d",
-			termraft.ErrTooLarge, len(command), MaxCommandBytes)
-	}
-	return nil
 }
 
 // validateID accepts the IDs that are one URL path segment without escaping.

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 const (
 	frameHeaderBytes = 4
-	// maxFrameBytes fits the largest command, and the task list of a worker with the largest capacity.
+	// maxFrameBytes fits the snapshot record of a task with the largest spec.
 	maxFrameBytes = 9 << 20
-	// ioBufferBytes is the size of read buffers. It is small because a host may have thousands of connections.
+	// ioBufferBytes is the size of the buffers through which snapshots are read and written.
 	ioBufferBytes = 16 << 10
 )
 
@@ -88,46 +89,27 @@ func endFrame(buffer []byte, start int) []byte {
 	return buffer
 }
 
-// frameReader splits a stream into length-prefixed frames.
-type frameReader struct{ input *bufio.Reader }
+// frameReader splits a snapshot into length-prefixed frames.
+type frameReader struct {
+	input  *bufio.Reader
+	header [frameHeaderBytes]byte
+	body   []byte
+}
 
-func newFrameReader(input io.Reader) frameReader {
-	return frameReader{bufio.NewReaderSize(input, ioBufferBytes)}
+func newFrameReader(input io.Reader) *frameReader {
+	return &frameReader{input: bufio.NewReaderSize(input, ioBufferBytes)}
 }
 
 // readFrame returns the body of the next frame, which is valid until the next call.
-func (r frameReader) readFrame() ([]byte, error) {
-	header, err := r.readBytes(frameHeaderBytes)
-	if err != nil {
+func (r *frameReader) readFrame() ([]byte, error) {
+	if _, err := io.ReadFull(r.input, r.header[:]); err != nil {
 		return nil, err
 	}
-	size := binary.LittleEndian.Uint32(header)
+	size := binary.LittleEndian.Uint32(r.header[:])
 	if size > maxFrameBytes {
 		return nil, fmt.Errorf("%w: length %d exceeds the limit of %d bytes", errMalformedFrame, size, maxFrameBytes)
 	}
-	return r.readBytes(int(size))
-}
-
-func (r frameReader) readBytes(size int) ([]byte, error) {
-	if size > r.input.Size() {
-		data := make([]byte, size)
-		_, err := io.ReadFull(r.input, data)
-		return data, err
-	}
-	data, err := r.input.Peek(size)
-	if err != nil {
-		return nil, err
-	}
-	_, err = r.input.Discard(size)
-	return data, err
-}
-
-// hasBufferedFrame reports whether readFrame would return without reading from the stream.
-func (r frameReader) hasBufferedFrame() bool {
-	bodyBytes := r.input.Buffered() - frameHeaderBytes
-	if bodyBytes < 0 {
-		return false
-	}
-	header, err := r.input.Peek(frameHeaderBytes)
-	return err == nil && binary.LittleEndian.Uint32(header) <= uint32(bodyBytes)
+	r.body = slices.Grow(r.body[:0], int(size))[:size]
+	_, err := io.ReadFull(r.input, r.body)
+	return r.body, err
 }

@@ -8,14 +8,14 @@ import (
 	"github.com/lorimer-scheduling/termraft/access"
 )
 
-// errorKind is how one cause of failure appears in both protocols.
+// errorKind is how one cause of failure appears in the HTTP API.
 type errorKind struct {
 	cause      error
 	name       string
 	httpStatus int
 }
 
-// errorKinds is searched in order. The pipelined protocol sends the index, so add new kinds at the end.
+// errorKinds is searched in order.
 var errorKinds = []errorKind{
 	{nil, "unavailable", http.StatusServiceUnavailable},
 	{ErrInvalidRequest, "invalid_request", http.StatusBadRequest},
@@ -48,31 +48,4 @@ func findErrorKind(err error) int {
 		}
 	}
 	return 0
-}
-
-// requestError follows termraft's convention: it matches ErrNotLeader or ErrOutcomeUnknown according to the outcome,
-// and otherwise it matches what its cause matches. It has no Unwrap method, which would expose the outcome of a cause
-// that is the error of a single attempt.
-type requestError struct {
-	outcome termraft.Outcome
-	cause   error
-	message string
-}
-
-func (e *requestError) Error() string { return e.message }
-
-func (e *requestError) Is(target error) bool {
-	switch target {
-	case termraft.ErrNotLeader:
-		return e.outcome == termraft.NotLeader
-	case termraft.ErrOutcomeUnknown:
-		return e.outcome == termraft.Unknown
-	default:
-		return errors.Is(e.cause, target)
-	}
-}
-
-// newFailure returns the Reply of a request or an attempt that failed in the client or in the server's own checks.
-func newFailure(outcome termraft.Outcome, cause error) Reply {
-	return Reply{Outcome: outcome, Err: &requestError{outcome: outcome, cause: cause, message: cause.Error()}}
 }

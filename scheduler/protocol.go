@@ -1,24 +1,10 @@
 package scheduler
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-)
-
-// The pipelined protocol is described in docs/scheduler.md.
-const (
-	// protocolMagic starts a connection and names the protocol version. No HTTP request starts with it.
-	protocolMagic      = "\x00TRSCHD1"
-	handshakeHostBytes = 8
-	handshakeTimeout   = 5 * time.Second
-	// controlID is the ID of the replies that concern the connection: first the answer to the handshake, and later the
-	// shutdown notice.
-	controlID = 0
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 // Operation selects what a Request does.
@@ -29,8 +15,6 @@ const (
 	OperationPropose Operation = iota
 	OperationGetWorker
 	OperationGetTask
-	// operationProbe is a read barrier with no result. It tests whether a host can serve the group.
-	operationProbe
 )
 
 // Reply is the result of an attempt or of a request.
@@ -47,97 +31,118 @@ type Reply struct {
 	Err error
 }
 
-// wireReply is a Reply with the fields that only the client's routing and its observer use.
-type wireReply struct {
-	Reply
-	id           uint64
-	operation    Operation
-	leader       termraft.HostID
-	callDuration time.Duration
-}
-
-func appendHandshake(buffer []byte, host termraft.HostID) []byte {
-	return binary.LittleEndian.AppendUint64(append(buffer, protocolMagic...), uint64(host))
-}
-
-func checkHandshake(handshake []byte, localHost termraft.HostID) error {
-	if magic := string(handshake[:len(protocolMagic)]); magic != protocolMagic {
-		return fmt.Errorf("the connection starts with %q, expected %q: this port serves the pipelined protocol",
-			magic, protocolMagic)
+// encodeRequest returns request in the form of package remote. A query is the operation as one byte, then the ID.
+func encodeRequest(request *Request) (remote.Request, error) {
+	encoded := remote.Request{Group: request.Group, Tag: request.Tag}
+	if request.Operation != OperationPropose {
+		encoded.Operation = remote.OperationRead
+		encoded.Data = append(append(make([]byte, 0, 1+len(request.ID)), byte(request.Operation)), request.ID...)
+		return encoded, validateQuery(encoded.Data)
 	}
-	if host := termraft.HostID(binary.LittleEndian.Uint64(handshake[len(protocolMagic):])); host != localHost {
-		return fmt.Errorf("the client expects host %d, but this is host %d", host, localHost)
-	}
-	return nil
+	encoded.Operation = remote.OperationProposeIdempotent
+	encoded.Data = request.Command
+	// A late renewal only postpones an expiry. The other commands could revive an expired worker, or take effect after
+	// the caller has seen their refusal.
+	encoded.AllowSecondCopy = len(request.Command) > 0 && CommandKind(request.Command[0]) == RenewLease
+	return encoded, nil
 }
 
-func appendRequest(buffer []byte, id uint64, request *Request) []byte {
-	buffer, start := beginFrame(buffer)
-	buffer = appendNumbers(buffer, id, uint64(request.Group), uint64(request.Operation))
-	if request.Operation == OperationPropose {
-		return endFrame(append(buffer, request.Command...), start)
+// decodeRequest reverses encodeRequest.
+func decodeRequest(encoded *remote.Request) Request {
+	if encoded.Operation != remote.OperationRead {
+		return Request{Group: encoded.Group, Command: encoded.Data, Tag: encoded.Tag}
 	}
-	return endFrame(append(buffer, request.ID...), start)
+	return Request{
+		Group: encoded.Group, Operation: Operation(encoded.Data[0]), ID: string(encoded.Data[1:]), Tag: encoded.Tag,
+	}
 }
 
-func appendReply(buffer []byte, reply *wireReply) []byte {
-	buffer, start := beginFrame(buffer)
-	buffer = appendNumbers(buffer, reply.id, uint64(reply.operation), uint64(reply.Outcome), uint64(reply.Code),
-		reply.Index, reply.Term, uint64(reply.leader), uint64(reply.callDuration))
+func validateRequest(operation remote.Operation, data []byte) error {
+	if operation == remote.OperationRead {
+		return validateQuery(data)
+	}
+	return validateClientCommand(data)
+}
+
+func validateQuery(query []byte) error {
 	switch {
-	case reply.Err != nil:
-		buffer = append(appendNumbers(buffer, uint64(findErrorKind(reply.Err))), reply.Err.Error()...)
-	case reply.Code == CodeOK && reply.operation == OperationGetWorker:
-		buffer = appendNumbers(buffer, reply.Worker.RenewalIndex, uint64(reply.Worker.Capacity))
-		for _, task := range reply.Worker.Tasks {
-			buffer = appendField(buffer, task)
-		}
-	case reply.Code == CodeOK && reply.operation == OperationGetTask:
-		buffer = appendField(appendNumbers(buffer, uint64(reply.Task.State)), reply.Task.Worker)
-		buffer = append(buffer, reply.Task.Spec...)
+	case len(query) == 0:
+		return fmt.Errorf("%w: the query is empty", ErrInvalidRequest)
+	case Operation(query[0]) == OperationGetWorker:
+		return validateID("worker", query[1:])
+	case Operation(query[0]) == OperationGetTask:
+		return validateID("task", query[1:])
 	}
-	return endFrame(buffer, start)
+	return fmt.Errorf("%w: unknown operation %d", ErrInvalidRequest, query[0])
 }
 
-// decodeReply returns a reply that does not alias frame. Worker.ID and Task.ID are not transmitted.
-func decodeReply(frame []byte) (wireReply, error) {
-	reader := fieldReader{rest: frame}
-	reply := wireReply{id: reader.readNumber(), operation: readBounded[Operation](&reader)}
-	reply.Outcome, reply.Code = readBounded[termraft.Outcome](&reader), readBounded[Code](&reader)
-	reply.Index, reply.Term = reader.readNumber(), reader.readNumber()
-	reply.leader, reply.callDuration = termraft.HostID(reader.readNumber()), time.Duration(reader.readNumber())
-	switch {
-	case reply.Code == CodeNone:
-		failure := &requestError{outcome: reply.Outcome}
-		if kind := reader.readNumber(); kind < uint64(len(errorKinds)) {
-			failure.cause = errorKinds[kind].cause
+// encodeValue sends CodeOK as the code 0 of package remote.
+func encodeValue(code Code, data []byte) remote.Value {
+	return remote.Value{Code: uint8(code - CodeOK), Data: data}
+}
+
+func encodeResult(result termraft.Result) (remote.Value, error) {
+	code, err := getCode(&result)
+	return encodeValue(code, nil), err
+}
+
+// getCode fails if a wrapper of the state machine did not return the value of StateMachine.Apply.
+func getCode(result *termraft.Result) (Code, error) {
+	if code, ok := result.Value.(Code); ok {
+		return code, nil
+	}
+	return CodeNone, fmt.Errorf("entry %d has a result of type %T, expected Code", result.Index, result.Value)
+}
+
+// querier answers the queries that validateQuery accepts.
+type querier struct{ state *StateMachine }
+
+// Query implements remote.Querier. Worker.ID and Task.ID are not transmitted.
+func (q querier) Query(query []byte) (remote.Value, error) {
+	if Operation(query[0]) == OperationGetTask {
+		task, exists := q.state.GetTask(string(query[1:]))
+		if !exists {
+			return encodeValue(CodeTaskNotFound, nil), nil
 		}
-		failure.message = string(reader.readRest())
-		reply.Err = failure
-	case reply.Code == CodeOK && reply.operation == OperationGetWorker:
-		reply.Worker.RenewalIndex, reply.Worker.Capacity = reader.readNumber(), readBounded[uint16](&reader)
+		data := appendField(appendNumbers(nil, uint64(task.State)), task.Worker)
+		return encodeValue(CodeOK, append(data, task.Spec...)), nil
+	}
+	worker, exists := q.state.GetWorker(string(query[1:]))
+	if !exists {
+		return encodeValue(CodeWorkerNotFound, nil), nil
+	}
+	data := appendNumbers(nil, worker.RenewalIndex, uint64(worker.Capacity))
+	for _, task := range worker.Tasks {
+		data = appendField(data, task)
+	}
+	return encodeValue(CodeOK, data), nil
+}
+
+// decodeReply returns the typed form of the reply to request.
+func decodeReply(encoded *remote.Reply, request *Request) Reply {
+	reply := Reply{Outcome: encoded.Outcome, Index: encoded.Index, Term: encoded.Term, Err: encoded.Err}
+	if reply.Err != nil {
+		return reply
+	}
+	reply.Code = Code(encoded.Value.Code) + CodeOK
+	if reply.Code != CodeOK || request.Operation == OperationPropose {
+		return reply
+	}
+	reader := fieldReader{rest: encoded.Value.Data}
+	if request.Operation == OperationGetTask {
+		reply.Task = Task{
+			ID: request.ID, State: readBounded[TaskState](&reader), Worker: string(reader.readField()),
+			Spec: reader.readRest(),
+		}
+	} else {
+		reply.Worker = Worker{ID: request.ID, RenewalIndex: reader.readNumber(), Capacity: readBounded[uint16](&reader)}
 		for len(reader.rest) > 0 {
 			reply.Worker.Tasks = append(reply.Worker.Tasks, string(reader.readField()))
 		}
-	case reply.Code == CodeOK && reply.operation == OperationGetTask:
-		reply.Task.State, reply.Task.Worker = readBounded[TaskState](&reader), string(reader.readField())
-		reply.Task.Spec = slices.Clone(reader.readRest())
 	}
 	if reader.failed {
-		return wireReply{}, fmt.Errorf("%w: reply of %d bytes", errMalformedFrame, len(frame))
+		err := fmt.Errorf("scheduler: the reply has a malformed value of %d bytes", len(encoded.Value.Data))
+		return Reply{Outcome: reply.Outcome, Err: err}
 	}
-	return reply, nil
-}
-
-func (r frameReader) readReply() (wireReply, error) {
-	frame, err := r.readFrame()
-	if err != nil {
-		return wireReply{}, err
-	}
-	return decodeReply(frame)
-}
-
-// isPermanent reports whether a request that failed with err would fail on every replica and on every retry.
-func isPermanent(err error) bool {
-	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, termraft.ErrTooLarge)
+	return reply
 }

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 // ErrGroupNotFound reports a request for a group of which the host runs no replica.
-var ErrGroupNotFound = errors.New("group not found")
+var ErrGroupNotFound = remote.ErrGroupNotFound
 
 // Options configures a Service.
 type Options struct {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 // testReplica applies commands directly, at consecutive indexes.
@@ -294,8 +295,11 @@ func FuzzDecoders(f *testing.F) {
 		if _, err := DecodeCommand(data); (err != nil) != (r.applyCommand(data) == CodeMalformed) {
 			t.Fatalf("Apply and DecodeCommand (%v) disagree on %q", err, data)
 		}
-		if reply, err := decodeReply(data); err == nil && (reply.Err == nil) == (reply.Code == CodeNone) {
-			t.Fatalf("reply %+v has both or neither of Err and Code", reply)
+		for _, operation := range []Operation{OperationGetWorker, OperationGetTask} {
+			reply := decodeReply(&remote.Reply{Value: remote.Value{Data: data}}, &Request{Operation: operation})
+			if (reply.Err == nil) == (reply.Code == CodeNone) {
+				t.Fatalf("reply %+v has both or neither of Err and Code", reply)
+			}
 		}
 		if r.Restore(bytes.NewReader(data)) == nil {
 			checkAssignments(t, r)

@@ -59,7 +59,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 	served.host, err = termraft.Open(termraft.Config{
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,
 		Peers: peers, ListenAddr: flags.listenAddress, ElectionTimeout: flags.electionTimeout,
-		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone,
+		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone, Metadata: flags.buildMetadata(),
 		TLS: tlsConfig, InsecurePlaintext: flags.insecurePlaintext, Logger: logger, OnUnknownGroup: served.joinGroup,
 	})
 	if err != nil {

@@ -1,6 +1,7 @@
-package scheduler
+package remote
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -16,8 +17,9 @@ import (
 // requests in one write, and its reader handles all buffered replies under one acquisition of the client's mutex.
 type clientConnection struct {
 	endpoint   *endpoint
+	address    string // the endpoint's may change
 	cancel     context.CancelFunc
-	wakeWriter signal
+	wakeWriter chan struct{}
 
 	sendBuffer    []byte
 	attempts      map[uint64]pendingAttempt
@@ -35,16 +37,25 @@ func (n *clientConnection) setHealth(isHealthy bool) {
 	}
 }
 
+// connectEndpoint returns the connection of target, which it opens if there is none.
+func (c *Client) connectEndpoint(target *endpoint) *clientConnection {
+	if target.connection == nil {
+		target.connection = c.openConnection(target)
+	}
+	return target.connection
+}
+
 func (c *Client) openConnection(target *endpoint) *clientConnection {
 	ctx, cancel := context.WithCancel(c.ctx)
 	connection := &clientConnection{
-		endpoint: target, cancel: cancel, wakeWriter: newSignal(), attempts: map[uint64]pendingAttempt{},
+		endpoint: target, address: target.address, cancel: cancel, wakeWriter: make(chan struct{}, 1),
+		attempts: map[uint64]pendingAttempt{},
 	}
 	c.connections[connection] = struct{}{}
 	dialDelay := time.Until(target.nextContactAt)
 	c.goroutines.Go(func() {
 		if dialDelay > 0 {
-			waitForWork(ctx, nil, dialDelay)
+			sleepFor(ctx, dialDelay)
 		}
 		c.reportFailure(connection, c.runConnection(ctx, connection))
 	})
@@ -52,30 +63,39 @@ func (c *Client) openConnection(target *endpoint) *clientConnection {
 }
 
 func (c *Client) runConnection(ctx context.Context, connection *clientConnection) error {
-	host, address := connection.endpoint.host, connection.endpoint.address
-	rawConn, err := c.config.Dial(ctx, host, address)
+	rawConn, err := c.config.Dial(ctx, connection.endpoint.host, connection.address)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
-	conn, err := wrapTLS(rawConn, c.config.TLS, address)
+	conn, err := wrapTLS(rawConn, c.config.TLS, connection.address)
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Write(appendHandshake(nil, host)); err != nil {
+	if _, err := conn.Write(appendHandshake(nil, connection.endpoint.host)); err != nil {
 		return err
 	}
 	frames := newFrameReader(conn)
-	if reply, err := frames.readReply(); err != nil {
+	if err := c.completeHandshake(connection, frames); err != nil {
 		return fmt.Errorf("handshake: %w", err)
-	} else if reply.Err != nil {
-		return fmt.Errorf("handshake: %w", reply.Err)
 	}
-	c.mutex.Lock()
-	connection.isEstablished, connection.endpoint.dialErr = true, nil
-	c.mutex.Unlock()
 	c.goroutines.Go(func() { c.reportFailure(connection, c.writeRequests(ctx, connection, conn)) })
 	return c.readReplies(connection, frames)
+}
+
+func (c *Client) completeHandshake(connection *clientConnection, frames frameReader) error {
+	reply, err := frames.readReply()
+	if err := cmp.Or(err, reply.Err); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	if err := c.identifyHost(connection.endpoint, &reply); err != nil {
+		return err
+	}
+	connection.isEstablished = true
+	connection.endpoint.dialErr = nil
+	return nil
 }
 
 func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error) {
@@ -138,10 +158,11 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			continue
 		}
 		delete(connection.attempts, reply.id)
-		if reply.Err == nil {
+		isServing := reply.Err == nil && !attempt.call.opcode.isLookup()
+		if isServing {
 			connection.setHealth(true)
 		}
-		if reply.Err == nil || len(connection.attempts) == 0 {
+		if isServing || len(connection.attempts) == 0 {
 			connection.stalledCheckCount = 0
 		}
 		c.endAttempt(connection.endpoint, attempt, reply, true, now)
@@ -169,7 +190,11 @@ func (c *Client) reportFailure(connection *clientConnection, cause error) {
 func (c *Client) failConnection(connection *clientConnection, cause error) {
 	now := time.Now()
 	target, attempts := connection.endpoint, connection.attempts
-	cause = fmt.Errorf("host %d at %s: %w", target.host, target.address, cause)
+	if target.host == anyHost {
+		cause = fmt.Errorf("seed %s: %w", connection.address, cause)
+	} else {
+		cause = fmt.Errorf("host %d at %s: %w", target.host, connection.address, cause)
+	}
 	outcome := termraft.NotLeader
 	if connection.isEstablished {
 		outcome = termraft.Unknown

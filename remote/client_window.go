@@ -1,4 +1,4 @@
-package scheduler
+package remote
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 // its recent duplicates has succeeded before the original attempt.
 const trialDuplicatesPerCheck = 4
 
-var errWindowTimeout = fmt.Errorf("%w: the request waited for RetryTimeout behind MaxInFlightPerGroup others",
+var errWindowTimeout = fmt.Errorf("%w: the request waited for RetryTimeout behind others of its group",
 	termraft.ErrOverloaded)
 
 // window limits the load that the client puts on one group.
@@ -42,6 +42,10 @@ func (c *Client) enqueueCall(call *call) {
 func (c *Client) activateCall(call *call, now time.Time) {
 	call.isActive = true
 	call.route.window.activeCount++
+	if call.opcode == opcodeProposeOnce {
+		c.sequenceCall(call, now)
+		return
+	}
 	c.dispatchCall(call, nil, now)
 	c.scheduleSecondCopy(call, now)
 }

@@ -1,4 +1,4 @@
-package scheduler
+package remote
 
 import "time"
 
@@ -39,11 +39,9 @@ func (s *secondCopies) recordSuccess(latency time.Duration) {
 	s.medianLatency = max(min(latency, s.medianLatency+step), s.medianLatency-step, 1)
 }
 
-// allowsSecondCopy reports whether a duplicate of r is harmless after r is done. A late renewal only postpones an expiry.
-// The other commands could revive an expired worker, or take effect after the caller has seen their refusal.
+// allowsSecondCopy reports whether a duplicate of r is cheap, and harmless after r is done.
 func (r *Request) allowsSecondCopy() bool {
-	return r.Operation != OperationPropose ||
-		len(r.Command) > 0 && len(r.Command) <= maxCopyBytes && CommandKind(r.Command[0]) == RenewLease
+	return len(r.Data) <= maxCopyBytes && (r.Operation != OperationProposeIdempotent || r.AllowSecondCopy)
 }
 
 // scheduleSecondCopy follows the dispatch of a new call.
@@ -87,23 +85,22 @@ func (c *Client) sendSecondCopies() {
 	}
 }
 
-// recordLatency judges the hosts by an attempt on source that has just ended. It precedes the end of the call.
-func (c *Client) recordLatency(source *endpoint, attempt pendingAttempt, isSuccess bool, now time.Time) {
-	call, latency := attempt.call, now.Sub(attempt.sentAt)
-	isPrompt := isSuccess && latency < c.secondCopies.getOverdueDelay()
-	switch {
-	case call.request.Operation != operationProbe:
-		if isSuccess {
-			c.secondCopies.recordSuccess(latency)
-		}
-		// A copy that is itself overdue shows that the group was slow, whichever host answers first.
-		if isPrompt && !call.isDone && attempt.number == 2 && call.outstandingCount == 1 {
-			call.firstTarget.markSlow(now)
-		}
-	case isPrompt:
-		source.remainingProbeCount = max(source.remainingProbeCount-1, 0)
-	case source.isSlow():
-		source.markSlow(now)
+// recordLatency judges the hosts by an attempt that has just succeeded. It precedes the end of the call.
+func (c *Client) recordLatency(attempt pendingAttempt, now time.Time) {
+	call := attempt.call
+	latency := now.Sub(attempt.sentAt)
+	// A copy that is itself overdue shows that the group was slow, whichever host answers first.
+	if latency < c.secondCopies.getOverdueDelay() && !call.isDone && attempt.number == 2 && call.outstandingCount == 1 {
+		call.firstTarget.markSlow(now)
+	}
+	c.secondCopies.recordSuccess(latency)
+}
+
+func (e *endpoint) recordProbe(isPrompt bool, now time.Time) {
+	if isPrompt {
+		e.remainingProbeCount = max(e.remainingProbeCount-1, 0)
+	} else if e.isSlow() {
+		e.markSlow(now)
 	}
 }
 

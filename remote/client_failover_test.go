@@ -1,4 +1,4 @@
-package scheduler
+package remote
 
 import (
 	"context"
@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // mockHost handles one request. It may write reply, close conn or do nothing.
 type mockHost func(conn net.Conn, reply wireReply)
 
 func commitRequest(conn net.Conn, reply wireReply) {
-	reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7, Code: CodeOK}, 1
+	reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7}, 1
 	_, _ = conn.Write(appendReply(nil, &reply))
 }
 
@@ -36,17 +37,17 @@ func failRequest(outcome termraft.Outcome, cause error) mockHost {
 func serveMockHost(conn net.Conn, handle mockHost) {
 	defer closeConnection(conn, wireReply{})
 	frames := newFrameReader(conn)
-	if _, err := frames.readBytes(len(protocolMagic) + handshakeHostBytes); err != nil {
+	if _, err := frames.readBytes(handshakeBytes); err != nil {
 		return
 	}
 	commitRequest(conn, wireReply{id: controlID})
-	for frame, err := frames.readFrame(); err == nil; frame, err = frames.readFrame() {
-		handle(conn, wireReply{id: (&fieldReader{rest: frame}).readNumber()})
+	for request, err := frames.readRequest(); err == nil; request, err = frames.readRequest() {
+		handle(conn, wireReply{id: request.id, opcode: request.opcode})
 	}
 }
 
 // newMockClient connects through in-memory pipes to hosts 1, 2, ..., of which a nil one refuses connections. It has
-// 3,000 addresses, and an election timeout of 1 s.
+// 3,000 addresses, and an election timeout of 1 s. The counter covers the dials of the group's hosts.
 func newMockClient(t *testing.T, config ClientConfig, hosts ...mockHost) (*Client, *attemptLog, *atomic.Int64) {
 	log, dialCount := &attemptLog{}, &atomic.Int64{}
 	config.ElectionTimeout, config.ObserveAttempt = time.Second, log.addAttempt
@@ -56,6 +57,9 @@ func newMockClient(t *testing.T, config ClientConfig, hosts ...mockHost) (*Clien
 	}
 	config.Placement = func(termraft.GroupID) []termraft.HostID { return testHostIDs[:len(hosts)] }
 	config.Dial = func(_ context.Context, host termraft.HostID, _ string) (net.Conn, error) {
+		if int(host) > len(hosts) {
+			return nil, errors.New("connection refused")
+		}
 		if dialCount.Add(1); hosts[host-1] == nil {
 			return nil, errors.New("connection refused")
 		}
@@ -66,7 +70,9 @@ func newMockClient(t *testing.T, config ClientConfig, hosts ...mockHost) (*Clien
 	return newTestClient(t, config), log, dialCount
 }
 
-var mockRequest = Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil)}
+var mockRequest = Request{Group: testGroup, Operation: OperationProposeIdempotent, AllowSecondCopy: true}
+
+var otherGroupRequest = Request{Group: testGroup + 1, Operation: OperationProposeIdempotent, AllowSecondCopy: true}
 
 // These tests run on synctest's virtual clock, so their durations are exact.
 func TestFailoverDelay(t *testing.T) {
@@ -93,7 +99,7 @@ func TestFailoverDelay(t *testing.T) {
 				// Hints still name host 1, which receives probes but no requests.
 				for range 1000 {
 					time.Sleep(5 * time.Millisecond)
-					checkError(t, client.Do(t.Context(), mockRequest).Err)
+					require.NoError(t, client.Do(t.Context(), mockRequest).Err)
 				}
 				failedCount := log.countAttempts(func(a Attempt) bool {
 					return a.Host == 1 && a.Number == 1 && !a.Replied && a.Outcome == test.expectedOutcome
@@ -131,7 +137,7 @@ func TestFinalOutcomeCoversEveryAttempt(t *testing.T) {
 					errors.Is(response.Err, termraft.ErrOutcomeUnknown) != (test.expected == termraft.Unknown) {
 					t.Fatalf("outcome %v with error %v, expected %v", response.Outcome, response.Err, test.expected)
 				}
-				checkError(t, client.Close())
+				require.NoError(t, client.Close())
 				observedCount := log.countAttempts(func(Attempt) bool { return true })
 				if observedCount != response.AttemptCount || observedCount < 3 || observedCount > 14 {
 					t.Fatalf(
@@ -167,7 +173,7 @@ func TestMaxInFlightCancellationAndClose(t *testing.T) {
 		var responses []Response
 		client.Send(mockRequest, func(response Response) { responses = append(responses, response) })
 		expectFailure(client.Do(t.Context(), mockRequest), termraft.NotLeader, termraft.ErrOverloaded)
-		checkError(t, client.Close())
+		require.NoError(t, client.Close())
 		if len(responses) != 1 {
 			t.Fatalf("the callback ran %d times before Close returned, expected once", len(responses))
 		}
@@ -199,7 +205,7 @@ func TestOutageOfAllHostsCostsNoAttempts(t *testing.T) {
 			client.Send(mockRequest, func(response Response) { responses <- response })
 		}
 		for range requestCount {
-			checkError(t, (<-responses).Err)
+			require.NoError(t, (<-responses).Err)
 		}
 		attemptCount, delay := log.countAttempts(func(Attempt) bool { return true }), time.Since(restartAt)
 		if attemptCount != requestCount+2 || dialCount.Load() > 210 || delay > 200*time.Millisecond {
@@ -217,7 +223,7 @@ func TestCloseEndsWaitingCalls(t *testing.T) {
 			client.Send(mockRequest, func(response Response) { responses <- response })
 			time.Sleep(time.Second)
 			synctest.Wait()
-			checkError(t, client.Close())
+			require.NoError(t, client.Close())
 			if response := <-responses; response.Outcome != termraft.NotLeader || !errors.Is(response.Err, ErrClientClosed) {
 				t.Fatalf("outcome %v with error %v, expected NotLeader with ErrClientClosed", response.Outcome, response.Err)
 			}
@@ -251,7 +257,7 @@ func TestProposalOnASlowFormerLeaderMovesToTheLeader(t *testing.T) {
 		// Host 1 never answers its first request. It answers the others, and names host 2 as the leader of testGroup.
 		slowHost := func(conn net.Conn, reply wireReply) {
 			if requestCount++; requestCount > 1 {
-				reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7, Code: CodeOK}, 1
+				reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 7}, 1
 				if requestCount == 2 {
 					reply.leader = 2
 				}
@@ -259,7 +265,7 @@ func TestProposalOnASlowFormerLeaderMovesToTheLeader(t *testing.T) {
 			}
 		}
 		client, _, _ := newMockClient(t, ClientConfig{}, slowHost, func(conn net.Conn, reply wireReply) {
-			reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 8, Code: CodeOK}, 2
+			reply.Reply, reply.leader = Reply{Outcome: termraft.Committed, Index: 8}, 2
 			_, _ = conn.Write(appendReply(nil, &reply))
 		})
 		responses := make(chan Response, 1)
@@ -267,10 +273,10 @@ func TestProposalOnASlowFormerLeaderMovesToTheLeader(t *testing.T) {
 		client.mutex.Lock()
 		client.routes[testGroup].leader = client.endpoints[1]
 		client.mutex.Unlock()
-		checkError(t, client.Do(t.Context(), mockRequest).Err)
+		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
 		for range 50 {
 			time.Sleep(10 * time.Millisecond)
-			checkError(t, client.Do(t.Context(), Request{Group: testGroup + 1, Command: mockRequest.Command}).Err)
+			require.NoError(t, client.Do(t.Context(), otherGroupRequest).Err)
 		}
 		select {
 		case response := <-responses:

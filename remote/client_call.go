@@ -1,6 +1,7 @@
-package scheduler
+package remote
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,10 +11,16 @@ import (
 
 // call is a request across its attempts.
 type call struct {
-	request   Request
-	done      func(Response) // nil for a probe
-	route     *route
-	startedAt time.Time
+	request Request
+	opcode  opcode
+	// A probe or a lookup has one attempt, and handleReply in place of done and route. That runs under the mutex.
+	handleReply func(*Reply)
+	done        func(Response)
+	route       *route
+	startedAt   time.Time
+	// session is set while an OperationPropose has a sequence number.
+	session  *session
+	sequence uint64
 	// attemptCount is also the number of the latest attempt. Only that attempt's failure starts another.
 	attemptCount     int
 	outstandingCount int
@@ -27,6 +34,28 @@ type call struct {
 	outcome     termraft.Outcome
 	index, term uint64
 	lastErr     error
+	// missingValueCount counts the attempts that ended with ErrValueUnavailable.
+	missingValueCount int
+}
+
+// isFromCaller is false for the client's own probes, lookups and registrations.
+func (call *call) isFromCaller() bool {
+	return call.handleReply == nil && call.opcode != opcodeRegisterSession
+}
+
+// recordFailure merges the reply of a failed attempt into what is certain about call.
+func (call *call) recordFailure(reply *Reply) {
+	call.lastErr = reply.Err
+	// The outcome of an eviction is Unknown only because of earlier attempts, which call.outcome covers.
+	hasNoEffect := reply.Outcome == termraft.NotLeader || errors.Is(reply.Err, termraft.ErrClientEvicted)
+	if call.outcome != termraft.Committed && !hasNoEffect {
+		call.outcome = reply.Outcome
+		call.index = reply.Index
+		call.term = reply.Term
+	}
+	if errors.Is(reply.Err, termraft.ErrValueUnavailable) {
+		call.missingValueCount++
+	}
 }
 
 // pendingAttempt is an attempt that waits for its reply.
@@ -78,31 +107,20 @@ func (c *Client) startCall(request Request, done func(Response)) *call {
 }
 
 func (c *Client) admitCall(call *call) (err error) {
-	switch request := &call.request; {
+	switch {
 	case c.ctx.Err() != nil:
 		return ErrClientClosed
 	case c.inFlightCount > c.config.MaxInFlight:
 		return fmt.Errorf("%w: the client has MaxInFlight = %d requests", termraft.ErrOverloaded, c.config.MaxInFlight)
-	case request.Operation == OperationPropose:
-		err = validateCommandSize(request.Command)
-	case request.Operation == OperationGetWorker:
-		err = validateID("worker", request.ID)
-	case request.Operation == OperationGetTask:
-		err = validateID("task", request.ID)
-	default:
-		err = fmt.Errorf("%w: unknown operation %d", ErrInvalidRequest, request.Operation)
 	}
-	if err == nil {
-		call.route, err = c.getRoute(call.request.Group)
+	if call.opcode, err = selectOpcode(&call.request); err == nil {
+		call.route = c.getRoute(call.request.Group, call.startedAt)
 	}
 	return err
 }
 
 func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
-	if target.connection == nil {
-		target.connection = c.openConnection(target)
-	}
-	connection := target.connection
+	connection := c.connectEndpoint(target)
 	if call.attemptCount == 0 {
 		call.firstTarget = target
 	}
@@ -111,32 +129,37 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 	c.lastAttemptID++
 	connection.attempts[c.lastAttemptID] = pendingAttempt{call: call, number: call.attemptCount, sentAt: now}
 	if len(connection.sendBuffer) == 0 {
-		connection.wakeWriter.notify()
+		select {
+		case connection.wakeWriter <- struct{}{}:
+		default:
+		}
 	}
-	connection.sendBuffer = appendRequest(connection.sendBuffer, c.lastAttemptID, &call.request)
+	request := wireRequest{id: c.lastAttemptID, group: call.request.Group, opcode: call.opcode, data: call.request.Data}
+	if call.session != nil {
+		request.client = call.session.client
+		request.sequence = call.sequence
+	}
+	connection.sendBuffer = appendRequest(connection.sendBuffer, &request)
 }
 
 // endAttempt handles the reply to an attempt, or the failure that stands in for it if replied is false.
 func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wireReply, replied bool, now time.Time) {
 	call := attempt.call
 	call.outstandingCount--
-	c.recordLatency(source, attempt, reply.Err == nil, now)
-	if call.request.Operation == operationProbe {
-		source.isProbing, source.nextContactAt = false, now.Add(c.getMonitorInterval())
+	if call.handleReply != nil {
+		call.handleReply(&reply.Reply)
 		return
 	}
-	if reply.Code == CodeOK && reply.operation == OperationGetWorker {
-		reply.Worker.ID = call.request.ID
-	} else if reply.Code == CodeOK && reply.operation == OperationGetTask {
-		reply.Task.ID = call.request.ID
+	if reply.Err == nil {
+		c.recordLatency(attempt, now)
 	}
-	if c.config.ObserveAttempt != nil {
+	if c.config.ObserveAttempt != nil && call.isFromCaller() {
 		c.callbacks = append(c.callbacks, callback{attempt: Attempt{
 			Reply: reply.Reply, Request: call.request, Number: attempt.number, Host: source.host,
 			SentAt: attempt.sentAt, EndedAt: now, Replied: replied, CallDuration: reply.callDuration,
 		}})
 	}
-	c.updateRoute(call.route, source, reply, attempt.sentAt)
+	c.updateRoute(call.route, source, reply, attempt.sentAt, now)
 	if reply.Err == nil {
 		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
 			call.route.window.duplicateSucceededAt = now
@@ -144,10 +167,7 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		c.finishCall(call, &reply.Reply)
 		return
 	}
-	if call.outcome != termraft.Committed && reply.Outcome != termraft.NotLeader {
-		call.outcome, call.index, call.term = reply.Outcome, reply.Index, reply.Term
-	}
-	call.lastErr = reply.Err
+	call.recordFailure(&reply.Reply)
 	if !call.isDone && attempt.number == call.attemptCount {
 		c.retryCall(call, source, now)
 	}
@@ -161,8 +181,11 @@ func (c *Client) failCall(call *call, cause error) {
 	if call.outstandingCount > 0 && call.outcome == termraft.NotLeader {
 		call.outcome = termraft.Unknown
 	}
-	message := fmt.Sprintf("scheduler: group %d: outcome %s after %d attempts",
+	message := fmt.Sprintf("remote: group %d: outcome %s after %d attempts",
 		call.request.Group, call.outcome, call.attemptCount)
+	if !call.isFromCaller() {
+		message = "register a session"
+	}
 	if cause != nil {
 		message += ": " + cause.Error()
 	}
@@ -183,9 +206,15 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 		return
 	}
 	call.isDone = true
-	c.inFlightCount--
+	if call.isFromCaller() {
+		c.inFlightCount--
+	}
 	c.callbacks = append(c.callbacks,
 		callback{done: call.done, attempt: Attempt{Reply: *reply, Request: call.request, Number: call.attemptCount}})
+	if call.session != nil {
+		call.session.releaseSequence(call.sequence)
+		c.dispatchWaitingCalls(call.route)
+	}
 	if call.isActive {
 		c.releaseSlot(&call.route.window)
 	}

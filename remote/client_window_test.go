@@ -1,4 +1,4 @@
-package scheduler
+package remote
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // sendRequests sends count requests, whose tags count from 0, and returns the channel of their responses.
@@ -39,7 +40,7 @@ func TestWindowLimitsOneGroupAndKeepsItsOrder(t *testing.T) {
 		host := commitAt(time.Now().Add(100*time.Millisecond), &receivedCount)
 		client, _, _ := newMockClient(t, ClientConfig{MaxInFlightPerGroup: 1}, host)
 		responses := sendRequests(client, 5)
-		client.Send(Request{Group: testGroup + 1, Command: mockRequest.Command}, func(Response) {})
+		client.Send(otherGroupRequest, func(Response) {})
 		synctest.Wait()
 		if count := receivedCount.Load(); count != 2 {
 			t.Fatalf("the host has %d requests, expected one of each of the 2 groups", count)
@@ -47,7 +48,7 @@ func TestWindowLimitsOneGroupAndKeepsItsOrder(t *testing.T) {
 		var tags []uint64
 		for range 5 {
 			response := <-responses
-			checkError(t, response.Err)
+			require.NoError(t, response.Err)
 			tags = append(tags, response.Request.Tag)
 		}
 		if !slices.IsSorted(tags) {
@@ -103,7 +104,7 @@ func TestGroupThatCommitsNowhereGetsFewDuplicates(t *testing.T) {
 			t.Errorf("the hosts got %d duplicates in 30 checks, expected from 1 to %d", duplicateCount, limit)
 		}
 		for range requestCount {
-			checkError(t, (<-responses).Err)
+			require.NoError(t, (<-responses).Err)
 		}
 	})
 }
@@ -114,7 +115,7 @@ func TestAllRequestsLeaveASilentHostOnceADuplicateHasSucceeded(t *testing.T) {
 		client, _, _ := newMockClient(t, ClientConfig{}, ignoreRequest, commitRequest)
 		start, responses := time.Now(), sendRequests(client, requestCount)
 		for range requestCount {
-			checkError(t, (<-responses).Err)
+			require.NoError(t, (<-responses).Err)
 		}
 		if delay := time.Since(start); delay > 350*time.Millisecond {
 			t.Errorf("the last request ended after %v, expected one check after the failover at 300ms", delay)
@@ -138,9 +139,9 @@ func TestExpiryOfABacklogDoesNotDelayOtherReplies(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			})
 		}
-		checkError(t, (<-firstResponse).Err)
+		require.NoError(t, (<-firstResponse).Err)
 		startedAt := time.Now()
-		checkError(t, client.Do(t.Context(), mockRequest).Err)
+		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
 		if delay := time.Since(startedAt); delay > 0 {
 			t.Errorf("a request during the expiry of the backlog took %v, expected no delay", delay)
 		}

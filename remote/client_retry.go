@@ -1,6 +1,7 @@
-package scheduler
+package remote
 
 import (
+	"cmp"
 	"container/heap"
 	"errors"
 	"math/rand/v2"
@@ -46,10 +47,9 @@ func (c *Client) dispatchCall(call *call, excluded *endpoint, now time.Time) {
 		return
 	}
 	route := call.route
-	if call.lastErr == nil {
-		call.lastErr = route.replicas[0].dialErr
-	}
-	if len(route.blocked) == 0 {
+	c.locateGroup(route, nil, now)
+	if !route.isListedAsBlocked {
+		route.isListedAsBlocked = true
 		c.blockedRoutes = append(c.blockedRoutes, route)
 	}
 	route.blocked = append(route.blocked, call)
@@ -62,8 +62,11 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		return
 	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
-	if remaining <= 0 || isPermanent(call.lastErr) {
+	if remaining <= 0 || isPermanent(call.lastErr) || call.missingValueCount >= len(call.route.replicas) {
 		c.failCall(call, nil)
+		return
+	}
+	if c.handleEviction(call, now) {
 		return
 	}
 	delay := c.config.ElectionTimeout / 200
@@ -75,6 +78,9 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 			c.sendAttempt(call, target, now)
 			return
 		}
+	}
+	if failed != nil {
+		c.locateGroup(call.route, nil, now)
 	}
 	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
 	delay = min(delay/2+rand.N(delay/2), remaining)
@@ -99,7 +105,7 @@ func (c *Client) handleRetryTimer() {
 	for range min(len(c.expired), maxCallsPerLock) {
 		expired := c.expired[0]
 		c.expired[0], c.expired = nil, c.expired[1:]
-		if expired.isActive {
+		if expired.lastErr != nil {
 			c.failCall(expired, nil)
 		} else {
 			c.failCall(expired, errWindowTimeout)
@@ -128,15 +134,26 @@ func (c *Client) sendDueRetries() {
 }
 
 // checkBlockedRoutes probes the replicas of the routes with blocked calls, and releases calls as fast as the hosts
-// answer. It takes the routes in turn, so that each group has a commit before the backlog of another is sent.
+// answer.
 func (c *Client) checkBlockedRoutes() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
+	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 	now := time.Now()
-	for routes := slices.Clone(c.blockedRoutes); len(routes) > 0; {
+	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool {
+		if route.isListedAsBlocked = route.blocked != nil; route.isListedAsBlocked {
+			c.locateGroup(route, nil, now)
+		}
+		return !route.isListedAsBlocked
+	})
+}
+
+// releaseBlockedCalls takes routes in turn, so that each group has a commit before the backlog of another is sent. It
+// overwrites the slice.
+func (c *Client) releaseBlockedCalls(routes ...*route) {
+	for now := time.Now(); len(routes) > 0; {
 		routes = slices.DeleteFunc(routes, func(route *route) bool { return !c.releaseBlockedCall(route, now) })
 	}
-	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool { return route.blocked == nil })
 }
 
 // releaseBlockedCall sends the first blocked call of route, or expires it if its RetryTimeout has elapsed. It reports
@@ -148,6 +165,7 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 	}
 	first := route.blocked[0]
 	if first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout {
+		first.lastErr = cmp.Or(first.lastErr, route.getBlockingError())
 		c.expireCall(first)
 	} else {
 		target := c.chooseEndpoint(first, nil)
@@ -160,10 +178,12 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 	return true
 }
 
-// failWaitingCalls ends the calls that wait for a retry, for a connection or for their expiry.
+// failWaitingCalls ends the calls that wait for a retry, for a session, for a connection or for their expiry.
 func (c *Client) failWaitingCalls() {
-	for _, route := range c.blockedRoutes {
-		c.retries, route.blocked = append(c.retries, route.blocked...), nil
+	for _, route := range c.routes {
+		c.retries = append(append(c.retries, route.blocked...), route.sequencer.waiting...)
+		route.blocked = nil
+		route.sequencer.waiting = nil
 	}
 	for _, waiting := range append(c.retries, c.expired...) {
 		c.failCall(waiting, ErrClientClosed)

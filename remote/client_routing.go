@@ -1,8 +1,11 @@
-package scheduler
+package remote
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -35,18 +38,39 @@ type endpoint struct {
 	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.
 	remainingProbeCount int
 	slowAt              time.Time
+	// isDiscovered says that the address comes from other hosts, and is empty until one has given it. The handshake must
+	// then name clusterID, which is that host's.
+	isDiscovered bool
+	clusterID    string
+	lookup       lookup
 }
 
 // route is the client's view of one group.
 type route struct {
-	replicas []*endpoint
-	leader   *endpoint // nil if not known
-	cursor   int       // index in replicas of the next round-robin choice
+	group    termraft.GroupID
+	replicas []*endpoint // empty until the first lookup, unless Placement names hosts
+	leader   *endpoint   // nil if not known
+	cursor   int         // index in replicas of the next round-robin choice
 	// confirmedAt is the start of the latest attempt whose reply named leader.
 	confirmedAt time.Time
 	// blocked holds the calls that found no replica that accepts connections, in order of arrival.
-	blocked []*call
-	window  window
+	blocked           []*call
+	isListedAsBlocked bool // in Client.blockedRoutes
+	window            window
+	sequencer         sequencer
+	lookup            lookup
+	lookupErr         error
+	refreshAt         time.Time
+}
+
+var errNoHostAnswered = fmt.Errorf("%w: no host has answered", termraft.ErrTimeout)
+
+// getBlockingError returns why a call has had no attempt.
+func (r *route) getBlockingError() error {
+	if len(r.replicas) > 0 {
+		return r.replicas[0].dialErr
+	}
+	return cmp.Or(r.lookupErr, errNoHostAnswered)
 }
 
 func (r *route) getNextReplica() *endpoint {
@@ -55,27 +79,23 @@ func (r *route) getNextReplica() *endpoint {
 	return replica
 }
 
-func (c *Client) getRoute(group termraft.GroupID) (*route, error) {
+func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 	if existing := c.routes[group]; existing != nil {
-		return existing, nil
+		return existing
 	}
-	created := &route{}
+	// The jitter keeps the refreshes of routes that were created together apart.
+	refreshInterval := refreshElectionTimeouts * c.config.ElectionTimeout
+	created := &route{group: group, refreshAt: now.Add(refreshInterval/2 + rand.N(refreshInterval/2))}
 	for _, host := range c.config.Placement(group) {
-		if c.endpoints[host] == nil {
-			return nil, fmt.Errorf("%w: Addresses lacks host %d of group %d", ErrInvalidRequest, host, group)
-		}
-		created.replicas = append(created.replicas, c.endpoints[host])
-	}
-	if len(created.replicas) == 0 {
-		return nil, fmt.Errorf("%w: Placement returned no host for group %d", ErrGroupNotFound, group)
+		created.replicas = append(created.replicas, c.getEndpoint(host))
 	}
 	c.routes[group] = created
-	return created, nil
+	return created
 }
 
 // updateRoute takes leader hints from successful replies only: a host that fails requests may be cut off from the
 // current leader. A late reply does not replace the hint of a later attempt.
-func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt time.Time) {
+func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
 	switch {
 	case reply.Err == nil:
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
@@ -83,10 +103,17 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, s
 		}
 		route.confirmedAt = sentAt
 		if route.leader == nil || route.leader.host != reply.leader {
-			route.leader = c.endpoints[reply.leader]
+			route.leader = c.getEndpoint(reply.leader)
 		}
+		if now.After(route.refreshAt) || !slices.Contains(route.replicas, route.leader) {
+			c.locateGroup(route, source, now)
+		}
+		return
 	case route.leader == source && !errors.Is(reply.Err, termraft.ErrOverloaded) && !isPermanent(reply.Err):
 		route.leader = nil
+	}
+	if isMisrouted(reply.Err) {
+		c.locateGroup(route, source, now)
 	}
 }
 
@@ -109,7 +136,7 @@ func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
 // the leadership.
 func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) (slowReplica *endpoint) {
 	route, request := call.route, &call.request
-	prefersLeader := request.Operation == OperationPropose || !c.config.ReadFromAnyReplica
+	prefersLeader := !call.opcode.isRead() || !c.config.ReadFromAnyReplica
 	if leader := route.leader; prefersLeader && leader != nil && leader != excluded &&
 		c.checkHealth(leader, request.Group) && (!leader.isSlow() || route.confirmedAt.After(leader.slowAt)) {
 		return leader
@@ -131,11 +158,24 @@ func (c *Client) checkHealth(target *endpoint, group termraft.GroupID) bool {
 	if target.isHealthy && !target.isSlow() || target.isProbing {
 		return target.isHealthy
 	}
-	if now := time.Now(); now.After(target.nextContactAt) {
-		target.isProbing = true
-		c.sendAttempt(&call{request: Request{Group: group, Operation: operationProbe}}, target, now)
+	now := time.Now()
+	if target.isDiscovered && target.dialErr != nil {
+		c.resolveHost(target, now)
+	}
+	if target.address != "" && now.After(target.nextContactAt) {
+		c.sendProbe(target, group, now)
 	}
 	return target.isHealthy
+}
+
+func (c *Client) sendProbe(target *endpoint, group termraft.GroupID, sentAt time.Time) {
+	target.isProbing = true
+	c.sendAttempt(&call{request: Request{Group: group}, opcode: opcodeProbe, handleReply: func(reply *Reply) {
+		now := time.Now()
+		target.isProbing = false
+		target.nextContactAt = now.Add(c.getMonitorInterval())
+		target.recordProbe(reply.Err == nil && now.Sub(sentAt) < c.secondCopies.getOverdueDelay(), now)
+	}}, target, sentAt)
 }
 
 func (c *Client) getMonitorInterval() time.Duration {
@@ -220,10 +260,12 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 	for _, attempt := range connection.attempts {
 		call := attempt.call
 		if call.done == nil || call.isDone || attempt.number != call.attemptCount ||
-			call.outstandingCount >= len(call.route.replicas) || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+			now.Sub(call.startedAt) >= c.config.RetryTimeout {
 			continue
 		}
-		if target := c.findHealthyEndpoint(call, connection.endpoint); target != nil {
+		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
+			c.locateGroup(call.route, nil, now)
+		} else if call.outstandingCount < max(len(call.route.replicas), 2) {
 			c.sendDuplicate(call, target, now)
 		}
 	}
@@ -239,7 +281,7 @@ func (c *Client) followLeaderChanges() {
 	for connection := range c.connections {
 		for _, attempt := range connection.attempts {
 			call := attempt.call
-			if attempt.sentAt.After(sentBefore) || call.request.Operation != OperationPropose || call.isDone ||
+			if attempt.sentAt.After(sentBefore) || !call.opcode.isProposal() || call.isDone ||
 				call.attemptCount > 1 || now.Sub(call.startedAt) >= c.config.RetryTimeout {
 				continue
 			}

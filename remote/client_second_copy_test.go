@@ -1,4 +1,4 @@
-package scheduler
+package remote
 
 import (
 	"net"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // delayedCluster is two mock hosts, whose delays and leader hints can change.
@@ -24,7 +25,10 @@ func newDelayedCluster(t *testing.T, copyCount int) *delayedCluster {
 	for index := range c.delays {
 		c.leaders[index].Store(1)
 		hosts = append(hosts, func(conn net.Conn, reply wireReply) {
-			reply.Reply = Reply{Outcome: termraft.Committed, Index: 7, Code: CodeOK}
+			reply.Reply = Reply{Outcome: termraft.Committed, Index: 7}
+			if reply.opcode == opcodeRegisterSession {
+				reply.Value.Data = []byte{1}
+			}
 			reply.leader = termraft.HostID(c.leaders[index].Load())
 			time.AfterFunc(time.Duration(c.delays[index].Load())+time.Duration(reply.id), func() {
 				_, _ = conn.Write(appendReply(nil, &reply))
@@ -41,32 +45,34 @@ func (c *delayedCluster) repeatRequest(t *testing.T, request Request, count int)
 	isOnFirstHost := func(attempt Attempt) bool { return attempt.Host == 1 }
 	previousCount := c.log.countAttempts(isOnFirstHost)
 	for range count {
-		checkError(t, c.client.Do(t.Context(), request).Err)
+		require.NoError(t, c.client.Do(t.Context(), request).Err)
 		time.Sleep(10 * time.Millisecond)
 	}
 	return c.log.countAttempts(isOnFirstHost) - previousCount
 }
 
-var mockRead = Request{Group: testGroup, Operation: OperationGetWorker, ID: "w"}
+var mockRead = Request{Group: testGroup, Operation: OperationRead}
 
 const slowHostDelay = 100 * time.Millisecond
 
 func TestOnlyHarmlessRequestsGetASecondCopy(t *testing.T) {
+	largeRequest := mockRequest
+	largeRequest.Data = make([]byte, maxCopyBytes+1)
 	for name, test := range map[string]struct {
-		command  []byte
+		request  Request
 		expected time.Duration
 	}{
-		"renewal":       {mockRequest.Command, minOverdueDelay},
-		"large renewal": {AppendRenewLease(nil, "w", make([]byte, maxCopyBytes)), slowHostDelay},
-		"registration":  {AppendRegisterWorker(nil, "w", 1), slowHostDelay},
-		"submission":    {AppendSubmitTask(nil, "t", nil), slowHostDelay},
-		"completion":    {AppendFinishTask(nil, "t", "w"), slowHostDelay},
+		"harmless command":       {mockRequest, minOverdueDelay},
+		"large harmless command": {largeRequest, slowHostDelay},
+		"exactly-once command":   {Request{Group: testGroup}, minOverdueDelay},
+		"idempotent command":     {Request{Group: testGroup, Operation: OperationProposeIdempotent}, slowHostDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newDelayedCluster(t, 1)
+			c.repeatRequest(t, test.request, 1)
 			c.delays[0].Store(int64(slowHostDelay))
 			start := time.Now()
-			checkError(t, c.client.Do(t.Context(), Request{Group: testGroup, Command: test.command}).Err)
+			require.NoError(t, c.client.Do(t.Context(), test.request).Err)
 			if elapsed := time.Since(start).Round(time.Millisecond); elapsed != test.expected {
 				t.Errorf("%s took %v, expected %v", name, elapsed, test.expected)
 			}

@@ -1,0 +1,177 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// DefaultMaxSessionWindow is the default of [ClientConfig].MaxSessionWindow.
+const DefaultMaxSessionWindow = 256
+
+// ClientConfig configures a Client. Only one of Seeds and Addresses is required.
+type ClientConfig struct {
+	// Seeds holds the addresses of the Servers of a few hosts. The client learns the other hosts from them; see
+	// [AddressKey].
+	Seeds []string
+	// Addresses holds the addresses of hosts by id. They take precedence over those that the hosts publish.
+	Addresses map[termraft.HostID]string
+	// Placement returns the hosts on which to try a group first, which saves a lookup. It is called once for each group
+	// and must not call the Client. The default returns the hosts of Addresses.
+	Placement func(termraft.GroupID) []termraft.HostID
+	// TLS enables TLS. If its ServerName is empty, the host part of the address is verified.
+	TLS *tls.Config
+	// Dial replaces the TCP dialer. host is 0 for a seed.
+	Dial func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error)
+	// ElectionTimeout is the hosts' setting, from which the failover and backoff delays derive. The default is 1 s.
+	ElectionTimeout time.Duration
+	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
+	RetryTimeout time.Duration
+	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
+	// is 262144.
+	MaxInFlight int
+	// MaxInFlightPerGroup is the number of a group's requests that are sent or retried at a time. The others wait in the
+	// Client, in order. The default is 4096.
+	MaxInFlightPerGroup int
+	// MaxSessionWindow further limits a group's OperationPropose requests in flight. A busy client takes that many of
+	// the group's session slots; see [termraft.Group.RegisterClient]. The default is DefaultMaxSessionWindow.
+	MaxSessionWindow int
+	// ReadFromAnyReplica spreads reads over all replicas instead of sending them to the leader.
+	ReadFromAnyReplica bool
+	// ObserveAttempt, if set, is called once for every attempt, under the rules for the callback of Send.
+	ObserveAttempt func(Attempt)
+}
+
+// Client sends requests to Servers. It routes each request to its group's leader, fails over to other
+// replicas and retries. It is safe for concurrent use.
+type Client struct {
+	config     ClientConfig
+	ctx        context.Context // done once Close is called
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
+	mutex         sync.Mutex
+	endpoints     map[termraft.HostID]*endpoint
+	seeds         []*endpoint // they receive only lookups
+	contacts      []*endpoint // the seeds, and the endpoints that have an address
+	routes        map[termraft.GroupID]*route
+	connections   map[*clientConnection]struct{}
+	retries       retryQueue
+	expired       []*call     // past their RetryTimeout, and not yet failed
+	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
+	blockedRoutes []*route    // those with blocked calls
+	secondCopies  secondCopies
+	inFlightCount int
+	lastAttemptID uint64
+	callbacks     []callback // run by unlockAndRunCallbacks
+}
+
+// NewClient validates config and returns a Client. It does not connect.
+func NewClient(config ClientConfig) (*Client, error) {
+	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, time.Second)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, 10*time.Second)
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, 1<<18)
+	config.MaxInFlightPerGroup = cmp.Or(config.MaxInFlightPerGroup, 4096)
+	config.MaxSessionWindow = cmp.Or(config.MaxSessionWindow, DefaultMaxSessionWindow)
+	switch {
+	case len(config.Seeds)+len(config.Addresses) == 0:
+		return nil, errors.New("remote: Seeds and Addresses are empty")
+	case config.MaxSessionWindow < 0 || config.MaxSessionWindow > termraft.MaxClientWindow:
+		return nil, fmt.Errorf("remote: MaxSessionWindow is %d, expected 1 to %d",
+			config.MaxSessionWindow, termraft.MaxClientWindow)
+	case config.ElectionTimeout < time.Millisecond:
+		return nil, fmt.Errorf("remote: ElectionTimeout is %v, expected at least 1ms", config.ElectionTimeout)
+	case config.RetryTimeout < 0:
+		return nil, fmt.Errorf("remote: RetryTimeout is %v, expected a positive value", config.RetryTimeout)
+	case config.MaxInFlight < 0:
+		return nil, fmt.Errorf("remote: MaxInFlight is %d, expected a positive value", config.MaxInFlight)
+	case config.MaxInFlightPerGroup < 0:
+		return nil, fmt.Errorf("remote: MaxInFlightPerGroup is %d, expected a positive value",
+			config.MaxInFlightPerGroup)
+	}
+	if config.Placement == nil {
+		hosts := slices.Sorted(maps.Keys(config.Addresses))
+		config.Placement = func(group termraft.GroupID) []termraft.HostID {
+			first := uint64(group) % uint64(max(len(hosts), 1))
+			return slices.Concat(hosts[first:], hosts[:first])
+		}
+	}
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	client := &Client{
+		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
+		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
+		secondCopies: secondCopies{timer: time.NewTimer(0)},
+	}
+	for host, address := range config.Addresses {
+		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}
+	}
+	for _, address := range config.Seeds {
+		client.seeds = append(client.seeds, &endpoint{host: anyHost, address: address})
+	}
+	client.contacts = slices.AppendSeq(slices.Clone(client.seeds), maps.Values(client.endpoints))
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.goroutines.Go(client.runTimers)
+	return client, nil
+}
+
+// Close fails every unfinished request with ErrClientClosed and waits for the callbacks. It must not be called from a
+// callback. The error is always nil.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	c.cancel()
+	for connection := range c.connections {
+		c.failConnection(connection, ErrClientClosed)
+	}
+	c.failWaitingCalls()
+	c.unlockAndRunCallbacks()
+	c.goroutines.Wait()
+	return nil
+}
+
+// Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
+// for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
+func (c *Client) Send(request Request, done func(Response)) { c.startCall(request, done) }
+
+// Do sends request and waits for its final result, or until ctx is done.
+func (c *Client) Do(ctx context.Context, request Request) Response {
+	if err := ctx.Err(); err != nil {
+		return Response{Reply: newFailure(termraft.NotLeader, err), Request: request}
+	}
+	responses := make(chan Response, 1)
+	call := c.startCall(request, func(response Response) { responses <- response })
+	select {
+	case response := <-responses:
+		return response
+	case <-ctx.Done():
+		c.mutex.Lock()
+		c.failCall(call, ctx.Err())
+		c.unlockAndRunCallbacks()
+		return <-responses
+	}
+}
+
+// Propose applies command once. The error is the reply's Err, and the reply's Outcome says what is certain.
+func (c *Client) Propose(ctx context.Context, group termraft.GroupID, command []byte) (Reply, error) {
+	response := c.Do(ctx, Request{Group: group, Data: command})
+	return response.Reply, response.Err
+}
+
+// Read is a linearizable read. The error is the reply's Err.
+func (c *Client) Read(ctx context.Context, group termraft.GroupID, query []byte) (Reply, error) {
+	response := c.Do(ctx, Request{Group: group, Operation: OperationRead, Data: query})
+	return response.Reply, response.Err
+}

@@ -1,0 +1,166 @@
+package remote
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// The client asks hosts for a group's voters, and for a host's address. The answers only choose whom to ask, so a stale
+// one costs time. Calls continue on the known replicas during a lookup. See journal/remote.md.
+const (
+	// The delay between repeated lookups starts at one check of the monitor, and doubles after every lookupsPerDoubling
+	// of them, maxLookupDoublings times.
+	lookupsPerDoubling, maxLookupDoublings = 4, 5
+	// refreshElectionTimeouts is the age at which the voters of a group in use are looked up without a failure. The
+	// client would otherwise miss the replacement of every follower, and know no host once the leader fails.
+	refreshElectionTimeouts = 10
+)
+
+// lookup paces the repetitions of one question, and spreads them over the hosts.
+type lookup struct {
+	// repeatCount is the number of attempts since an answer last changed anything.
+	repeatCount int
+	nextAt      time.Time
+	cursor      int // index in Client.contacts of the next host to ask
+}
+
+// getEndpoint returns the endpoint of host. A new one has no address yet, and is not healthy until it answers a probe,
+// because the client may have no route to the address that the host publishes.
+func (c *Client) getEndpoint(host termraft.HostID) *endpoint {
+	if c.endpoints[host] == nil {
+		c.endpoints[host] = &endpoint{
+			host: host, isDiscovered: true, dialErr: fmt.Errorf("the address of host %d is not known", host),
+		}
+	}
+	return c.endpoints[host]
+}
+
+// locateGroup asks for the voters of route, unless it has done so recently. source, if set, has just replied.
+func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
+	if now.Before(route.lookup.nextAt) {
+		return
+	}
+	route.refreshAt = now.Add(refreshElectionTimeouts * c.config.ElectionTimeout)
+	question := &call{request: Request{Group: route.group}, opcode: opcodeLocateGroup}
+	c.sendLookup(&route.lookup, question, source, now, func(_ *endpoint, reply *Reply) bool {
+		route.lookupErr = reply.Err
+		var replicas []*endpoint
+		for data := reply.Value.Data; len(data) > 0; {
+			var host uint64
+			if data, route.lookupErr = decodeNumbers(data, &host); route.lookupErr != nil {
+				return false
+			}
+			replica := c.getEndpoint(termraft.HostID(host))
+			replicas = append(replicas, replica)
+			// When a request first needs the address, no host that knows it may be left.
+			if replica.address == "" {
+				c.resolveHost(replica, time.Now())
+			}
+		}
+		if len(replicas) == 0 || slices.Equal(replicas, route.replicas) {
+			return false
+		}
+		route.replicas = replicas
+		route.cursor = 0
+		c.releaseBlockedCalls(route)
+		return true
+	})
+}
+
+// resolveHost asks for the address of target, unless it has done so recently.
+func (c *Client) resolveHost(target *endpoint, now time.Time) {
+	if now.Before(target.lookup.nextAt) {
+		return
+	}
+	question := &call{request: Request{Data: binary.AppendUvarint(nil, uint64(target.host))}, opcode: opcodeResolveHost}
+	c.sendLookup(&target.lookup, question, nil, now, func(source *endpoint, reply *Reply) bool {
+		if reply.Err != nil && target.address == "" {
+			target.dialErr = fmt.Errorf("find the address of host %d: %w", target.host, reply.Err)
+		}
+		address := string(reply.Value.Data)
+		if address == "" || address == target.address {
+			return false
+		}
+		c.setAddress(target, address, source.clusterID)
+		return true
+	})
+}
+
+// setAddress stores an address that a host of cluster clusterID has given for target.
+func (c *Client) setAddress(target *endpoint, address, clusterID string) {
+	if target.address == "" {
+		c.contacts = append(c.contacts, target)
+	}
+	target.address = address
+	target.clusterID = clusterID
+	target.dialErr = nil
+	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
+}
+
+// identifyHost handles the reply of target to the handshake.
+func (c *Client) identifyHost(target *endpoint, reply *wireReply) error {
+	clusterID := string(reply.Value.Data)
+	if target.isDiscovered && clusterID != target.clusterID {
+		return fmt.Errorf("the host belongs to cluster %q, expected %q", clusterID, target.clusterID)
+	}
+	target.clusterID = clusterID
+	// A seed is usable without the catalog, and even if it publishes no address.
+	if target.host == anyHost {
+		if identified := c.getEndpoint(reply.leader); identified.address == "" {
+			c.setAddress(identified, target.address, clusterID)
+		}
+	}
+	return nil
+}
+
+// sendLookup sends question to one host. applyAnswer reports whether the reply has changed anything. Whatever needs the
+// answer repeats the lookup.
+func (c *Client) sendLookup(
+	l *lookup, question *call, source *endpoint, now time.Time, applyAnswer func(*endpoint, *Reply) bool,
+) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	if now.Sub(l.nextAt) > silentCheckLimit*c.getMonitorInterval() {
+		l.repeatCount = 0
+	}
+	target := c.chooseContact(l, source)
+	delay := c.getMonitorInterval() << min(l.repeatCount/lookupsPerDoubling, maxLookupDoublings)
+	l.repeatCount++
+	l.nextAt = now.Add(max(delay, stalledCheckLimit*c.getMonitorInterval()))
+	overdueAt := l.nextAt
+	question.handleReply = func(reply *Reply) {
+		if l.nextAt.Equal(overdueAt) {
+			l.nextAt = now.Add(delay)
+		}
+		if applyAnswer(target, reply) {
+			l.repeatCount = 0
+		}
+	}
+	c.sendAttempt(question, target, now)
+}
+
+// chooseContact starts with source, and then alternates between the connected hosts and all known addresses. The
+// connected ones answer soonest, but all of them may have left the cluster.
+func (c *Client) chooseContact(l *lookup, source *endpoint) *endpoint {
+	if l.repeatCount == 0 && source != nil && source.connection != nil {
+		return source
+	}
+	if l.repeatCount%2 == 0 {
+		for connection := range c.connections {
+			if connection.isEstablished && connection.isCurrent() && connection.silentCheckCount <= 1 {
+				return connection.endpoint
+			}
+		}
+		for _, seed := range c.seeds {
+			c.connectEndpoint(seed)
+		}
+	}
+	contact := c.contacts[l.cursor]
+	l.cursor = (l.cursor + 1) % len(c.contacts)
+	return contact
+}

@@ -1,0 +1,157 @@
+package remote
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// Every attempt of an OperationPropose is a ProposeOnce with one client id and sequence number. A group's sessions
+// share a fixed number of slots, so a session's window follows the demand. See journal/remote.md.
+
+// windowGrowthFactor is the ratio of a new session's window to the previous window, or to the waiting calls.
+const windowGrowthFactor = 4
+
+// session is a registration of the client with one group.
+type session struct {
+	client termraft.ClientID
+	// Sequence numbers below oldestSequence are never sent again, and those from nextSequence are unused.
+	oldestSequence, nextSequence uint64
+	// isReleased marks, at sequence%window, the numbers between the two whose calls are done.
+	isReleased []bool
+}
+
+func (s *session) getWindow() uint64 { return uint64(len(s.isReleased)) }
+
+func (s *session) hasFreeSequence() bool {
+	return s != nil && s.nextSequence < s.oldestSequence+s.getWindow()
+}
+
+func (s *session) releaseSequence(sequence uint64) {
+	s.isReleased[sequence%s.getWindow()] = true
+	for s.isReleased[s.oldestSequence%s.getWindow()] {
+		s.isReleased[s.oldestSequence%s.getWindow()] = false
+		s.oldestSequence++
+	}
+}
+
+// sequencer gives sequence numbers to the calls of one group.
+type sequencer struct {
+	// current is nil until a registration succeeds, and after an eviction. A call keeps the session that it started in.
+	current       *session
+	isRegistering bool
+	// waiting holds the active calls that have no sequence number, in order of arrival.
+	waiting []*call
+}
+
+// popWaiting removes the first waiting call.
+func (s *sequencer) popWaiting() {
+	s.waiting[0] = nil
+	if s.waiting = s.waiting[1:]; len(s.waiting) == 0 {
+		s.waiting = nil
+	}
+}
+
+// sequenceCall dispatches call as soon as it has a sequence number.
+func (c *Client) sequenceCall(call *call, now time.Time) {
+	s := &call.route.sequencer
+	if len(s.waiting) == 0 && s.current.hasFreeSequence() {
+		c.dispatchInSession(call, s.current, now)
+		return
+	}
+	s.waiting = append(s.waiting, call)
+	c.registerSession(call.route, now)
+}
+
+func (c *Client) dispatchInSession(call *call, current *session, now time.Time) {
+	call.session = current
+	call.sequence = current.nextSequence
+	current.nextSequence++
+	c.dispatchCall(call, nil, now)
+	c.scheduleSecondCopy(call, now)
+}
+
+// dispatchWaitingCalls uses the free sequence numbers of route.
+func (c *Client) dispatchWaitingCalls(route *route) {
+	for s := &route.sequencer; len(s.waiting) > 0 && c.ctx.Err() == nil; s.popWaiting() {
+		first := s.waiting[0]
+		now := time.Now()
+		switch {
+		case first.isDone:
+		case now.Sub(first.startedAt) >= c.config.RetryTimeout:
+			c.expireCall(first)
+		case s.current.hasFreeSequence():
+			c.dispatchInSession(first, s.current, now)
+		default:
+			c.registerSession(route, now)
+			return
+		}
+	}
+}
+
+// registerSession starts a registration for the waiting calls of route, unless its session has the largest window.
+func (c *Client) registerSession(route *route, now time.Time) {
+	s := &route.sequencer
+	previousWindow := 0
+	if s.current != nil {
+		previousWindow = len(s.current.isReleased)
+	}
+	if s.isRegistering || previousWindow == c.config.MaxSessionWindow {
+		return
+	}
+	s.isRegistering = true
+	window := min(windowGrowthFactor*max(previousWindow, len(s.waiting)), c.config.MaxSessionWindow)
+	c.dispatchCall(&call{
+		request: Request{Group: route.group, Data: binary.AppendUvarint(nil, uint64(window))},
+		opcode:  opcodeRegisterSession, route: route, startedAt: s.waiting[0].startedAt, outcome: termraft.NotLeader,
+		done: func(response Response) { c.handleRegistration(route, window, &response.Reply) },
+	}, nil, now)
+}
+
+func (c *Client) handleRegistration(route *route, window int, reply *Reply) {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	s := &route.sequencer
+	registered := &session{oldestSequence: 1, nextSequence: 1, isReleased: make([]bool, window)}
+	err := reply.Err
+	if err == nil {
+		_, err = decodeNumbers(reply.Value.Data, (*uint64)(&registered.client))
+	}
+	if err == nil {
+		s.current = registered
+	} else {
+		for _, waiting := range s.waiting {
+			if waiting.lastErr = err; isPermanent(err) {
+				c.failCall(waiting, nil)
+			}
+		}
+	}
+	s.isRegistering = false
+	c.dispatchWaitingCalls(route)
+}
+
+// handleEviction follows the failure of the latest attempt of call, and reports whether it has replaced the retry.
+//
+// An attempt that is refused for an eviction applies nothing. If no other attempt can have applied the command either,
+// the call starts again in a new session. Otherwise nothing can tell any more whether it was applied.
+func (c *Client) handleEviction(call *call, now time.Time) bool {
+	if call.session == nil || !errors.Is(call.lastErr, termraft.ErrClientEvicted) {
+		return false
+	}
+	if s := &call.route.sequencer; s.current == call.session {
+		s.current = nil
+		c.dispatchWaitingCalls(call.route)
+	}
+	switch {
+	case call.outstandingCount > 0:
+		return false
+	case call.outcome == termraft.NotLeader:
+		call.session = nil
+		c.sequenceCall(call, now)
+	default:
+		c.failCall(call, nil)
+	}
+	return true
+}

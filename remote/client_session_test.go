@@ -1,0 +1,141 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+// evictSessions registers clients until they have taken every slot of testGroup.
+func (c *testCluster) evictSessions() {
+	for range 8 {
+		_, err := c.GetGroup(1, testGroup).RegisterClient(c.t.Context(), termraft.MaxClientWindow)
+		require.NoError(c.t, err)
+	}
+}
+
+// proposeWithLostReply lets "first" and "second" commit, and calls interfere before the client retries "second".
+func proposeWithLostReply(t *testing.T, interfere func(*testCluster)) Response {
+	c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
+	client := c.newClient(ClientConfig{}, 1)
+	proposeCommand(t, client, "first")
+	c.network.Stall(getServerAddress(1), clientAddress)
+	responses := make(chan Response, 1)
+	client.Send(Request{Group: testGroup, Data: []byte("second")}, func(response Response) { responses <- response })
+	c.WaitUntil("the command is applied", func() bool { return len(c.getCommands()) == 2 })
+	interfere(c)
+	response := <-responses
+	proposeCommand(t, client, "third")
+	if commands := c.getCommands(); !slices.Equal(commands, []string{"first", "second", "third"}) {
+		t.Errorf("the group has applied %q, expected each command once", commands)
+	}
+	return response
+}
+
+func TestRetryReturnsTheOriginalValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response := proposeWithLostReply(t, func(*testCluster) {})
+		if string(response.Value.Data) != "2" || response.AttemptCount < 2 {
+			t.Fatalf("%+v, expected the value 2 after a retry", response)
+		}
+	})
+}
+
+func TestRetryAfterAnEvictionIsUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response := proposeWithLostReply(t, (*testCluster).evictSessions)
+		if response.Outcome != termraft.Unknown || !errors.Is(response.Err, termraft.ErrClientEvicted) {
+			t.Fatalf("%+v, expected Unknown with ErrClientEvicted", response)
+		}
+	})
+}
+
+func TestRetryAfterARestoreIsCommittedWithoutAValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		response := proposeWithLostReply(t, func(c *testCluster) {
+			_, err := c.GetGroup(1, testGroup).Snapshot(t.Context())
+			require.NoError(t, err)
+			c.StopHost(1)
+			c.serverStoppers[1]()
+			c.startProcess(1)
+		})
+		if response.Outcome != termraft.Committed || response.Index == 0 || response.AttemptCount > 3 ||
+			!errors.Is(response.Err, termraft.ErrValueUnavailable) {
+			t.Fatalf("%+v, expected Committed with an index and ErrValueUnavailable, within 3 attempts", response)
+		}
+	})
+}
+
+func TestEvictionOfAnIdleClientFailsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		client := c.newClient(ClientConfig{}, 1)
+		proposeCommand(t, client, "first")
+		c.evictSessions()
+		proposeConcurrently(t, client, 100)
+		if count := len(c.getCommands()); count != 101 {
+			t.Fatalf("the group has applied %d commands, expected 101", count)
+		}
+	})
+}
+
+func proposeConcurrently(t *testing.T, client *Client, count int) {
+	errs := make(chan error, count)
+	for index := range count {
+		client.Send(Request{Group: testGroup, Data: fmt.Append(nil, index)}, func(r Response) { errs <- r.Err })
+	}
+	for range count {
+		require.NoError(t, <-errs)
+	}
+}
+
+func TestSessionWindowFollowsTheDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		c.delayDisks()
+		client := c.newClient(ClientConfig{}, 1)
+		for _, step := range []struct{ concurrency, expectedWindow int }{
+			{1, windowGrowthFactor}, {windowGrowthFactor, windowGrowthFactor}, {1000, DefaultMaxSessionWindow},
+		} {
+			proposeConcurrently(t, client, step.concurrency)
+			client.mutex.Lock()
+			window := int(client.routes[testGroup].sequencer.current.getWindow())
+			client.mutex.Unlock()
+			if window != step.expectedWindow {
+				t.Errorf("%d concurrent requests gave the window %d, expected %d", step.concurrency, window, step.expectedWindow)
+			}
+		}
+	})
+}
+
+func TestRequestWithoutASessionEndsAsNotLeader(t *testing.T) {
+	for _, cause := range []error{termraft.ErrTimeout, ErrClientClosed, context.DeadlineExceeded} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t, termrafttest.Config[*commandList]{})
+			c.SetLeader(testGroup, 1)
+			c.IsolateHost(1)
+			client := c.newClient(ClientConfig{}, 1)
+			timeout := time.Hour
+			if errors.Is(cause, ErrClientClosed) {
+				time.AfterFunc(time.Second, func() { _ = client.Close() })
+			} else if errors.Is(cause, context.DeadlineExceeded) {
+				timeout = time.Second
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			c.serverStoppers[2]()
+			c.serverStoppers[3]()
+			if reply, err := client.Propose(ctx, testGroup, nil); reply.Outcome != termraft.NotLeader || !errors.Is(err, cause) {
+				t.Errorf("%+v, expected NotLeader with %v", reply, cause)
+			}
+		})
+	}
+}

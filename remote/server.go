@@ -1,0 +1,173 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/certs"
+)
+
+// acceptRetryDelay is the delay after an accept error, such as a lack of file descriptors.
+const acceptRetryDelay = 100 * time.Millisecond
+
+// Querier answers reads. It is usually the state machine.
+type Querier interface {
+	// Query runs after a read barrier, concurrently with Apply and with other queries. It delays the replies on its
+	// connection, so it must not block. The value's Data must not be modified afterwards. An error reaches the client
+	// as [ErrApplication].
+	Query(query []byte) (Value, error)
+}
+
+// Replica is a host's replica of one group.
+type Replica struct {
+	Group *termraft.Group
+	// Querier reads the state machine with which Group was started. If it is nil, reads are refused.
+	Querier Querier
+}
+
+// ServerOptions configures a Server. Its functions are called concurrently.
+type ServerOptions struct {
+	// Authorize is called for each connection before any request is read. The default is access.CheckConnection,
+	// which here requires certs.RoleWorker in the host's cluster. Certificates of other clusters are always refused.
+	Authorize func(ctx context.Context, conn net.Conn) error
+	// FindReplica selects the groups that clients may call. The default is every running group of the host, with its
+	// state machine as the Querier. A wrapper of that needs the method Unwrap() termraft.StateMachine.
+	FindReplica func(termraft.GroupID) (Replica, bool)
+	// Validate, if set, sees each command and query first, and must not retain data. Its error reaches the client as
+	// [ErrInvalidRequest].
+	Validate func(operation Operation, data []byte) error
+	// EncodeResult converts the value of Apply. The default accepts nil, a [Value], a []byte, a string and an error,
+	// none of which may be modified afterwards. An error reaches the client as [ErrApplication].
+	EncodeResult func(termraft.Result) (Value, error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Server serves the groups of one host, with two goroutines for each connection and none for each command or read.
+type Server struct {
+	host         *termraft.Host
+	clusterID    string
+	options      ServerOptions
+	controlSlots *semaphore.Weighted
+
+	// draining is done once Shutdown is called, and closed once its grace period has ended.
+	draining, closed         context.Context
+	startDraining, forceStop context.CancelFunc
+	mutex                    sync.Mutex // orders connections.Go before connections.Wait
+	connections              sync.WaitGroup
+}
+
+// NewServer returns a Server for the groups of host.
+func NewServer(host *termraft.Host, options ServerOptions) *Server {
+	clusterID := host.Info().ClusterID
+	if options.Authorize == nil {
+		options.Authorize = access.CheckConnection
+	}
+	options.Authorize = access.Policy{ClusterID: clusterID, Role: certs.RoleWorker}.WrapConnectionCheck(options.Authorize)
+	if options.FindReplica == nil {
+		options.FindReplica = func(id termraft.GroupID) (Replica, bool) { return findRunningReplica(host, id) }
+	}
+	if options.EncodeResult == nil {
+		options.EncodeResult = encodeResult
+	}
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	server := &Server{
+		host: host, clusterID: clusterID, options: options, controlSlots: semaphore.NewWeighted(maxControlRequests),
+	}
+	server.draining, server.startDraining = context.WithCancel(context.Background())
+	server.closed, server.forceStop = context.WithCancel(context.Background())
+	return server
+}
+
+func findRunningReplica(host *termraft.Host, id termraft.GroupID) (Replica, bool) {
+	group, isRunning := host.Group(id)
+	if !isRunning {
+		return Replica{}, false
+	}
+	return Replica{Group: group, Querier: findQuerier(group.GetStateMachine())}, true
+}
+
+func findQuerier(machine termraft.StateMachine) Querier {
+	switch machine := machine.(type) {
+	case Querier:
+		return machine
+	case interface{ Unwrap() termraft.StateMachine }:
+		return findQuerier(machine.Unwrap())
+	}
+	return nil
+}
+
+func (s *Server) findReplica(id termraft.GroupID) (Replica, error) {
+	if replica, exists := s.options.FindReplica(id); exists {
+		return replica, nil
+	}
+	return Replica{}, fmt.Errorf("%w: host %d has no replica of group %d", ErrGroupNotFound, s.host.ID(), id)
+}
+
+// Serve accepts connections until Shutdown, which closes listener and makes Serve return nil. For TLS, pass the result
+// of tls.NewListener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(conn)
+		case s.draining.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("remote: accept on %s: %w", listener.Addr(), err)
+		default:
+			s.options.Logger.Warn("accepting a client connection failed", "error", err)
+			sleepFor(s.draining, acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) startConnection(conn net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.draining.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	s.connections.Go(func() {
+		if err := s.serveConnection(conn); err != nil {
+			s.options.Logger.Debug("client connection ended", "remote", conn.RemoteAddr(), "error", err)
+		}
+	})
+}
+
+// Shutdown stops accepting connections and notifies the clients, which send new requests to other hosts and disconnect
+// once they have their replies. If ctx ends first, Shutdown closes the remaining connections and returns ctx's error.
+// Call it before closing the host.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.startDraining()
+	s.mutex.Unlock()
+	defer s.forceStop()
+	cancelForceStop := context.AfterFunc(ctx, s.forceStop)
+	s.connections.Wait()
+	if !cancelForceStop() {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// sleepFor returns after delay, or when ctx is done.
+func sleepFor(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}

@@ -1,0 +1,115 @@
+package remote
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// AddressKey is the key in [termraft.Config].Metadata under which a host publishes the address of its Server, so that
+// clients find it. If the host part is empty or unspecified, as in ":7201", that of the peer address is used.
+const AddressKey = "remote_address"
+
+// maxControlRequests bounds the goroutines of one Server's registrations and lookups.
+const maxControlRequests = 4096
+
+var errControlOverloaded = fmt.Errorf("%w: the host has %d registrations and lookups in flight",
+	termraft.ErrOverloaded, maxControlRequests)
+
+// startControlRequest runs a registration or a lookup on a goroutine, because their library calls block.
+func (c *serverConnection) startControlRequest(ctx context.Context, request *wireRequest) error {
+	run, err := c.server.parseControlRequest(request)
+	if err != nil {
+		return err
+	}
+	if !c.server.controlSlots.TryAcquire(1) {
+		return errControlOverloaded
+	}
+	reply := wireReply{id: request.id, opcode: request.opcode}
+	c.goroutines.Go(func() {
+		defer c.server.controlSlots.Release(1)
+		if data, err := run(ctx); err != nil {
+			reply.Reply = newFailure(termraft.NotLeader, err)
+		} else {
+			reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: data}}
+		}
+		c.writeControlReply(&reply)
+	})
+	return nil
+}
+
+// parseControlRequest returns the function that computes the reply's data. It does not retain request.
+func (s *Server) parseControlRequest(request *wireRequest) (func(context.Context) ([]byte, error), error) {
+	group := request.group
+	if request.opcode == opcodeLocateGroup {
+		return func(ctx context.Context) ([]byte, error) { return s.locateGroup(ctx, group) }, nil
+	}
+	argument, size := binary.Uvarint(request.data)
+	if size <= 0 {
+		return nil, fmt.Errorf("%w: operation %d has no argument", ErrInvalidRequest, request.opcode)
+	}
+	if request.opcode == opcodeResolveHost {
+		return func(ctx context.Context) ([]byte, error) { return s.resolveHost(ctx, termraft.HostID(argument)) }, nil
+	}
+	replica, err := s.findReplica(group)
+	return func(ctx context.Context) ([]byte, error) {
+		client, err := replica.Group.RegisterClient(ctx, int(min(argument, termraft.MaxClientWindow+1)))
+		return binary.AppendUvarint(nil, uint64(client)), err
+	}, err
+}
+
+// locateGroup returns the ids of the group's voters. A local replica that has a leader knows them without the catalog.
+// Any other may have missed its own removal, and is used only if the catalog does not answer.
+func (s *Server) locateGroup(ctx context.Context, id termraft.GroupID) (encoded []byte, err error) {
+	var status termraft.Status
+	if group, isRunning := s.host.Group(id); isRunning {
+		status = group.Status()
+	}
+	var voters []termraft.HostID
+	for _, member := range status.Members {
+		if member.Voter {
+			voters = append(voters, member.HostID)
+		}
+	}
+	if len(voters) == 0 || status.Leader == 0 || status.Removed {
+		switch location, err := s.host.LocateGroup(ctx, id); {
+		case err == nil:
+			voters = location.Voters
+		case errors.Is(err, termraft.ErrGroupNotFound):
+			return nil, fmt.Errorf("%w: %w", ErrGroupNotFound, err)
+		case len(voters) == 0:
+			return nil, err
+		}
+	}
+	for _, voter := range voters {
+		encoded = binary.AppendUvarint(encoded, uint64(voter))
+	}
+	return encoded, nil
+}
+
+// resolveHost returns the address that host id has published.
+func (s *Server) resolveHost(ctx context.Context, id termraft.HostID) ([]byte, error) {
+	record, err := s.host.DescribeHost(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	address, err := getPublishedAddress(&record)
+	return []byte(address), err
+}
+
+func getPublishedAddress(record *termraft.ClusterHost) (string, error) {
+	address := record.Metadata[AddressKey]
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || port == "0" {
+		return "", fmt.Errorf("host %d has Config.Metadata[remote.AddressKey] = %q, expected HOST:PORT", record.ID, address)
+	}
+	if ip, _ := netip.ParseAddr(name); name == "" || ip.IsUnspecified() {
+		name, _, err = net.SplitHostPort(record.Address)
+	}
+	return net.JoinHostPort(name, port), err
+}

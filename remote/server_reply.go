@@ -1,0 +1,68 @@
+package remote
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func (s *Server) buildReply(completion *termraft.Completion[serverCall]) wireReply {
+	call := &completion.Tag
+	result := &completion.Result
+	reply := wireReply{
+		id: call.id, opcode: call.opcode, leader: result.Leader, callDuration: completion.Duration,
+		Reply: Reply{Outcome: result.Outcome, Index: result.Index, Term: result.Term, Err: completion.Err},
+	}
+	if reply.Err != nil {
+		return reply
+	}
+	reply.Outcome = termraft.Committed
+	switch value, err := s.computeValue(call, result); {
+	case err != nil:
+		reply.Err = fmt.Errorf("%w: %w", ErrApplication, err)
+	case len(value.Data) > MaxValueBytes:
+		reply.Err = fmt.Errorf("%w: the value has %d bytes, expected at most %d",
+			ErrApplication, len(value.Data), MaxValueBytes)
+	default:
+		reply.Value = value
+	}
+	return reply
+}
+
+func (s *Server) computeValue(call *serverCall, result *termraft.Result) (value Value, err error) {
+	defer s.recoverPanic(&err)
+	switch {
+	case call.opcode.isProposal():
+		return s.options.EncodeResult(*result)
+	case call.opcode.isRead():
+		return call.querier.Query(call.query)
+	}
+	return Value{}, nil
+}
+
+// recoverPanic keeps one request from ending the process through a panic in the service's code.
+func (s *Server) recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		s.options.Logger.Error("a client's request caused a panic", "panic", value, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("the request caused a panic, which host %d has logged", s.host.ID())
+	}
+}
+
+// encodeResult is the default of ServerOptions.EncodeResult.
+func encodeResult(result termraft.Result) (Value, error) {
+	switch value := result.Value.(type) {
+	case nil:
+		return Value{}, nil
+	case Value:
+		return value, nil
+	case []byte:
+		return Value{Data: value}, nil
+	case string:
+		return Value{Data: []byte(value)}, nil
+	case error:
+		return Value{}, value
+	}
+	return Value{}, fmt.Errorf("entry %d has a result of type %T, which needs ServerOptions.EncodeResult",
+		result.Index, result.Value)
+}

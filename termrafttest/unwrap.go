@@ -1,0 +1,6 @@
+package termrafttest
+
+import "github.com/lorimer-scheduling/termraft"
+
+// Unwrap returns the test's own state machine, in which package remote looks for a Querier.
+func (r *replica[M]) Unwrap() termraft.StateMachine { return r.machine }
