@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-var defects = slices.Concat(protocolDefects, catalogDefects, suspicionDefects)
+var defects = slices.Concat(protocolDefects, catalogDefects, suspicionDefects, transferDefects)
 
 var protocolDefects = []defect{
 	// Durability.

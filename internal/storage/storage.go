@@ -179,7 +179,13 @@ func (s *Storage) writeChunk(work *task.WriteChunk) error {
 		work.Writer = s.snapshots.NewWriter(work.Group, work.Snapshot.File, s.inlineBytes)
 	}
 	expected := work.Snapshot
-	_, err := (&throttledWriter{storage: s, writer: work.Writer}).Write(work.Data)
+	var err error
+	for _, part := range work.Parts {
+		if expected.Size > DefaultInlineBytes && s.Throttle != nil {
+			s.Throttle(len(part))
+		}
+		_, err = work.Writer.Write(part) // all calls fail after an error
+	}
 	if err == nil && work.IsLast {
 		work.Inline, err = finishSnapshot(work.Writer, &work.Snapshot)
 	}

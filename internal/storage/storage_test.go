@@ -77,8 +77,9 @@ func (s *testStorage) receiveSnapshot(
 		source.Run(read)
 		s.requireNoError(read.Err)
 		offset += uint64(len(read.Data))
-		write.Data, write.IsLast = slices.Clone(read.Data), offset >= sent.Size
-		alter(write.Data)
+		write.Parts = [][]byte{slices.Clone(read.Data)}
+		write.IsLast = offset >= sent.Size
+		alter(write.Parts[0])
 		s.Run(write)
 	}
 	return write

@@ -32,12 +32,12 @@ type ReadChunk struct {
 	Receiver wire.HostID
 }
 
-// WriteChunk appends Data to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
+// WriteChunk appends Parts to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
 // verifies the payload and completes Snapshot and Inline. On an error it removes what was written.
 type WriteChunk struct {
 	Group    wire.GroupID
 	Snapshot wire.Snapshot
-	Data     []byte
+	Parts    [][]byte
 	IsLast   bool
 	Writer   *snapshot.Writer
 	Inline   []byte

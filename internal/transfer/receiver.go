@@ -1,108 +1,116 @@
 // Package transfer fetches snapshots from other hosts. It is pure: it sends messages and starts tasks.
 //
-// The receiver pulls a snapshot chunk by chunk. That lets it cap its own load, makes the sender stateless, and lets a
-// long transfer continue across leader changes, since a snapshot is committed state whoever supplies it.
+// The receiver pulls a snapshot with a window of chunk requests. That lets it cap its own load, makes the sender
+// stateless, and lets a long transfer continue across reconnects and leader changes, since a snapshot is committed
+// state whoever supplies it.
 package transfer
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
-	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const (
-	// receiveSlots bounds the transfers into one host. A snapshot of more than one chunk takes largeReceiveSlots.
+	// receiveSlots bounds the transfers into one host. A snapshot above Receiver.chunkBytes takes largeReceiveSlots.
 	receiveSlots      = 16
 	largeReceiveSlots = 6
-	// maxChunkRequests is how often one chunk is requested, an election timeout apart, before the transfer is dropped.
-	maxChunkRequests = 4
-	// A chunk has Limits.ChunkBytes divided by a power of two, which starts at initialChunkShift for each peer.
-	initialChunkShift = 5
-	maxChunkShift     = 7
+	// A transfer without answers gives up its slots after suspensionTimeouts election timeouts, and its partial file
+	// after expiryTimeouts.
+	suspensionTimeouts = 4
+	expiryTimeouts     = 300
 )
 
 // Receiver runs the incoming transfers of one host, at most one for each group.
 type Receiver struct {
 	environment *raft.Environment
 	chunkBytes  int
+	// bufferBytes bounds the chunks of the large snapshots between their request and their write.
+	bufferBytes int
 	startTask   func(task.Task)
 
-	transfers map[wire.GroupID]*receive
-	sources   map[*raft.Link]*sourceState
-	waiting   fifo.Queue[*receive]
+	transfers map[wire.GroupID]*stream
+	sources   map[*raft.Link]*source
+	waiting   fifo.Queue[*stream]
+	running   []*stream
 	usedSlots int
-	hasChange bool // a transfer was queued or has ended
+	hasChange bool // a transfer was queued or has released its slots
 }
 
-// sourceState is shared by the transfers from one peer.
-type sourceState struct {
-	// chunkShift scales the chunks. The latest one was requested at chunkRequestedAt, and arrived at chunkAt.
-	chunkShift                int
-	chunkRequestedAt, chunkAt time.Duration
-}
-
-// receive is one incoming snapshot.
-type receive struct {
-	group    wire.GroupID
-	replica  *raft.Replica
-	snapshot wire.Snapshot
-	source   *raft.Link
-	slots    int // zero until the transfer has started
-
-	offset       uint64
-	requestedAt  time.Duration
-	requestCount int
-	chunkShift   int              // of the last request
-	write        *task.WriteChunk // in flight, or nil
-	writer       *snapshot.Writer
-}
-
-// NewReceiver returns a receiver that requests at most chunkBytes at once, and passes its disk work to startTask.
+// NewReceiver returns a receiver that requests or writes about chunkBytes at most at once, and passes its disk work to
+// startTask.
 func NewReceiver(environment *raft.Environment, chunkBytes int, startTask func(task.Task)) *Receiver {
 	return &Receiver{
 		environment: environment, chunkBytes: chunkBytes, startTask: startTask,
-		transfers: map[wire.GroupID]*receive{}, sources: map[*raft.Link]*sourceState{},
+		bufferBytes: max(environment.Limits.MemoryBytes/8, 2*chunkBytes),
+		transfers:   map[wire.GroupID]*stream{}, sources: map[*raft.Link]*source{},
 	}
 }
 
-// IsReceiving reports whether group has a transfer that is queued or running.
+// IsReceiving reports whether group has a transfer that is queued, running or suspended.
 func (r *Receiver) IsReceiving(group wire.GroupID) bool { return r.transfers[group] != nil }
 
-// CountWork returns the number of queued transfers plus that of the slots in use.
-func (r *Receiver) CountWork() int { return r.waiting.GetLength() + r.usedSlots }
+// CountWork returns a number that is zero if and only if no transfer, slot or part of a window is in use.
+func (r *Receiver) CountWork() int {
+	count := len(r.transfers) + r.waiting.GetLength() + r.usedSlots
+	for _, p := range r.sources {
+		count += p.inflightBytes
+	}
+	return count
+}
 
-func (r *Receiver) getSource(link *raft.Link) *sourceState {
+func (r *Receiver) getSource(link *raft.Link) *source {
 	if r.sources[link] == nil {
-		r.sources[link] = &sourceState{chunkShift: initialChunkShift}
+		r.sources[link] = &source{link: link, window: newWindow(r.bufferBytes, r.environment.ElectionTimeout)}
 	}
 	return r.sources[link]
 }
 
-// MergeOffer applies an offer to the transfer that group has: a queued one takes it over, and one that is stalled on
-// another source is abandoned. It reports whether group still has a transfer.
-func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, source *raft.Link) bool {
+// MergeOffer applies an offer to the transfer that group has, and reports whether group still has one. A transfer that
+// has begun stays with its source while that answers, whoever leads, because the payloads of two hosts can differ.
+func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *raft.Link) bool {
 	e := r.environment
-	switch current := r.transfers[group]; {
-	case current == nil:
-	case current.slots == 0:
-		current.snapshot = *offered
-		current.source = source
-	case source != current.source && current.write == nil && e.Now-current.requestedAt >= e.ElectionTimeout/2:
-		r.Abandon(group)
+	s := r.transfers[group]
+	if s == nil {
+		return false
 	}
-	return r.IsReceiving(group)
+	timeout := e.ElectionTimeout/2 + 2*s.source.window.latestRoundTrip
+	hasFailed := s.source.link.Down || s.otherOfferAt != 0 && e.Now-s.otherOfferAt >= timeout
+	switch {
+	case s.write != nil:
+	case s.slots == 0 && s.writer == nil:
+		s.snapshot = *offered
+		s.source = r.getSource(from)
+	case from == s.source.link && s.hasPayloadOf(offered):
+	case hasFailed && s.hasPayloadOf(offered):
+		r.suspendStream(s)
+		s.source = r.getSource(from)
+	case hasFailed:
+		r.Abandon(group)
+		return false
+	case s.missingCount > 0:
+		s.otherOfferAt = cmp.Or(s.otherOfferAt, e.Now)
+	}
+	r.queueStream(s)
+	return true
 }
 
-// Enqueue adds a transfer of offered from source to replica. Its group must have none.
-func (r *Receiver) Enqueue(group wire.GroupID, replica *raft.Replica, offered *wire.Snapshot, source *raft.Link) {
-	r.transfers[group] = &receive{group: group, replica: replica, snapshot: *offered, source: source}
-	r.waiting.Push(r.transfers[group])
-	r.hasChange = true
+// Enqueue adds a transfer of offered from the host of from to replica. Its group must have none.
+func (r *Receiver) Enqueue(group wire.GroupID, replica *raft.Replica, offered *wire.Snapshot, from *raft.Link) {
+	r.transfers[group] = &stream{group: group, replica: replica, snapshot: *offered, source: r.getSource(from)}
+	r.queueStream(r.transfers[group])
+}
+
+func (r *Receiver) queueStream(s *stream) {
+	if s.slots == 0 && !s.isQueued {
+		s.isQueued = true
+		r.waiting.Push(s)
+		r.hasChange = true
+	}
 }
 
 // StartQueued starts the queued transfers for which there are slots.
@@ -111,119 +119,153 @@ func (r *Receiver) StartQueued() {
 		return
 	}
 	r.hasChange = false
-	r.waiting.Filter(func(item **receive) bool {
-		transfer := *item
-		slots := 1
-		if r.transfers[transfer.group] != transfer {
-			return false
-		}
-		if transfer.snapshot.Size > uint64(r.chunkBytes) {
-			slots = largeReceiveSlots
-		}
-		if r.usedSlots+slots > receiveSlots {
-			return true
-		}
-		r.usedSlots += slots
-		transfer.slots = slots
-		transfer.snapshot.File = r.environment.DrawID()
-		r.requestChunk(transfer)
-		return false
-	})
+	r.waiting.Filter(func(s **stream) bool { return r.transfers[(*s).group] == *s && !r.startStream(*s) })
+	r.requestChunks()
 }
 
-func (r *Receiver) requestChunk(transfer *receive) {
-	transfer.requestedAt = r.environment.Now
-	transfer.requestCount++
-	transfer.chunkShift = r.getSource(transfer.source).chunkShift
-	raft.SendTo(transfer.replica, transfer.source, 0, wire.LaneControl, wire.ChunkRequest{
-		Index: transfer.snapshot.Position.Index, Offset: transfer.offset,
-		MaxBytes: uint64(r.chunkBytes >> transfer.chunkShift),
-	})
-}
-
-// adaptChunkSize keeps a chunk's round trip below the election timeout, whatever the link's bandwidth is.
-func (r *Receiver) adaptChunkSize(transfer *receive) {
+// startStream reports false if too few slots are free.
+func (r *Receiver) startStream(s *stream) bool {
 	e := r.environment
-	p := r.getSource(transfer.source)
-	switch elapsed := e.Now - transfer.requestedAt; {
-	case elapsed < e.ElectionTimeout*45/100 && transfer.requestCount == 1 && transfer.offset < transfer.snapshot.Size:
-		p.chunkShift = max(transfer.chunkShift-1, 0)
-	case elapsed > e.ElectionTimeout*9/10:
-		p.chunkShift = min(transfer.chunkShift+1, maxChunkShift)
+	slots := 1
+	if s.snapshot.Size > uint64(r.chunkBytes) {
+		slots = largeReceiveSlots
+	}
+	if r.usedSlots+slots > receiveSlots {
+		return false
+	}
+	r.usedSlots += slots
+	r.running = append(r.running, s)
+	s.slots = slots
+	s.isQueued = false
+	if s.writer == nil {
+		s.snapshot.File = e.DrawID()
+	}
+	if p := s.source; p.inflightBytes == 0 && e.Now-p.answeredAt >= e.ElectionTimeout {
+		p.window = newWindow(r.bufferBytes, r.environment.ElectionTimeout) // the link may have changed
+	}
+	return true
+}
+
+// requestChunks fills the windows. The stream with the fewest missing chunks goes first.
+func (r *Receiver) requestChunks() {
+	for {
+		var next *stream
+		for _, s := range r.running {
+			if s.canRequest() && (next == nil || s.missingCount < next.missingCount) && r.hasBufferFor(s) {
+				next = s
+			}
+		}
+		if next == nil {
+			return
+		}
+		next.requestNextChunk(r.environment.Now, min(next.source.window.getChunkBytes(), r.chunkBytes))
 	}
 }
 
-// Maintain repeats an overdue request of group, or abandons a transfer that is obsolete or gets no answer.
+// hasBufferFor shares bufferBytes equally among the large snapshots. The slots bound the memory of the small ones.
+func (r *Receiver) hasBufferFor(s *stream) bool {
+	if s.slots != largeReceiveSlots || len(s.chunks) == 0 {
+		return true
+	}
+	largeCount := 0
+	usedBytes := 0
+	for _, other := range r.running {
+		if other.slots == largeReceiveSlots {
+			largeCount++
+			usedBytes += other.getBufferedBytes()
+		}
+	}
+	// Beyond this, chunks would only wait for a disk that is slower than the link.
+	isUseful := s.getBufferedBytes() < s.source.window.sizeBytes+8*r.chunkBytes
+	return isUseful && max(usedBytes, largeCount*s.getBufferedBytes()) < r.bufferBytes
+}
+
+// Maintain repeats the lost requests of group, suspends its transfer if that gets no answer, and abandons it once it is
+// obsolete. Calls should be a heartbeat interval apart.
 func (r *Receiver) Maintain(group wire.GroupID) {
-	transfer := r.transfers[group]
 	e := r.environment
-	if transfer == nil || transfer.write != nil {
+	s := r.transfers[group]
+	if s == nil || s.write != nil && s.write.IsLast {
 		return
 	}
-	// The lane is shared, so a chunk is overdue only once those that were requested before it have stopped arriving.
-	source := r.getSource(transfer.source)
-	isLate := transfer.slots > 0 && e.Now-transfer.requestedAt >= e.ElectionTimeout &&
-		(e.Now-source.chunkAt >= e.ElectionTimeout || source.chunkRequestedAt > transfer.requestedAt)
-	isObsolete := transfer.snapshot.Position.Index <= transfer.replica.GetCommit() && !transfer.replica.NeedsRepair()
-	if transfer.source.Down || isObsolete || isLate && transfer.requestCount >= maxChunkRequests {
+	silence := e.Now - s.waitingSince
+	allowance := 2 * cmp.Or(s.source.window.latestRoundTrip, e.ElectionTimeout/4)
+	isObsolete := s.snapshot.Position.Index <= s.replica.GetCommit() && !s.replica.NeedsRepair()
+	isSuspended := s.slots == 0 && !s.isQueued
+	isResumable := s.writer != nil && !s.replica.IsRemoved() && silence < expiryTimeouts*e.ElectionTimeout
+	switch {
+	case isObsolete || isSuspended && !isResumable:
 		r.Abandon(group)
-	} else if isLate {
-		r.adaptChunkSize(transfer)
-		r.requestChunk(transfer)
+	case s.missingCount == 0:
+	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeouts*e.ElectionTimeout+allowance):
+		r.suspendStream(s)
+	default:
+		s.repeatLostRequests()
+		if e.Now-max(s.waitingSince, s.probedAt, s.source.answeredAt) >= 2*e.GetHeartbeatInterval()+allowance {
+			s.sendProbe(e.Now)
+		}
 	}
+}
+
+// suspendStream releases the slots and the memory of transfer, and keeps what it has written.
+func (r *Receiver) suspendStream(transfer *stream) {
+	transfer.dropChunks()
+	r.running = slices.DeleteFunc(r.running, func(other *stream) bool { return other == transfer })
+	r.usedSlots -= transfer.slots
+	r.hasChange = true
+	transfer.slots = 0
+	transfer.otherOfferAt = 0
 }
 
 // Abandon ends the transfer of group, if it has one. A write in flight cleans up when it completes.
 func (r *Receiver) Abandon(group wire.GroupID) {
-	transfer := r.transfers[group]
-	if transfer == nil {
+	s := r.transfers[group]
+	if s == nil {
 		return
 	}
 	delete(r.transfers, group)
-	r.hasChange = true
-	r.usedSlots -= transfer.slots
-	if transfer.write == nil && transfer.writer != nil {
-		r.startTask(&task.DiscardSnapshot{Group: group, Writer: transfer.writer})
+	r.suspendStream(s)
+	if s.write == nil && s.writer != nil {
+		r.startTask(&task.DiscardSnapshot{Group: group, Writer: s.writer})
 	}
 }
 
-// HandleChunk starts the write of m, if it is the chunk that the transfer of group waits for.
+// HandleChunk takes m, if it is a chunk that the transfer of group waits for.
 func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk) {
-	transfer := r.transfers[group]
-	if transfer == nil || transfer.slots == 0 || transfer.write != nil || from != transfer.source ||
-		m.Index != transfer.snapshot.Position.Index || m.Offset != transfer.offset {
+	s := r.transfers[group]
+	if s == nil || from != s.source.link || m.Index != s.snapshot.Position.Index {
 		return
 	}
-	if m.Missing || len(m.Data) == 0 && transfer.offset < transfer.snapshot.Size {
+	switch c := s.findMissingChunk(m.Offset); {
+	case c == nil:
+	case m.Missing:
 		r.Abandon(group)
-		return
+	case len(m.Data) == c.sizeBytes: // a request from before a suspension can have had another size
+		s.storeChunk(r.environment.Now, c, m.Data)
+		r.advanceStream(s)
 	}
-	source := r.getSource(from)
-	source.chunkAt = r.environment.Now
-	source.chunkRequestedAt = transfer.requestedAt
-	transfer.offset += uint64(len(m.Data))
-	r.adaptChunkSize(transfer)
-	transfer.requestCount = 0
-	transfer.write = &task.WriteChunk{
-		Group: group, Snapshot: transfer.snapshot, Data: slices.Clone(m.Data),
-		IsLast: transfer.offset >= transfer.snapshot.Size, Writer: transfer.writer,
-	}
-	r.startTask(transfer.write)
 }
 
-// HandleWritten requests the chunk after that of work. hasEnded says that work was the last chunk or has failed, and
-// isCurrent that its transfer had not been abandoned.
+func (r *Receiver) advanceStream(s *stream) {
+	if work := s.takeWrite(r.chunkBytes); work != nil {
+		r.startTask(work)
+	}
+	r.requestChunks()
+}
+
+// HandleWritten continues the transfer of work. hasEnded says that work was the last write or has failed, and isCurrent
+// that its transfer had not been abandoned.
 func (r *Receiver) HandleWritten(work *task.WriteChunk) (hasEnded, isCurrent bool) {
-	transfer := r.transfers[work.Group]
-	isCurrent = transfer != nil && transfer.write == work
+	s := r.transfers[work.Group]
+	isCurrent = s != nil && s.write == work
 	hasEnded = work.Err != nil || work.IsLast
 	switch {
 	case isCurrent && hasEnded:
 		r.Abandon(work.Group)
 	case isCurrent:
-		transfer.write = nil
-		transfer.writer = work.Writer
-		r.requestChunk(transfer)
+		s.write = nil
+		s.writer = work.Writer
+		r.advanceStream(s)
 	case !hasEnded:
 		r.startTask(&task.DiscardSnapshot{Group: work.Group, Writer: work.Writer})
 	}

@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -31,41 +33,115 @@ func startTransfers(groupCount wire.GroupID, size uint64) *testReceiver {
 	return r
 }
 
-func TestChunksAreWrittenOnceAndInOrder(t *testing.T) {
-	r := startTransfers(1, 2)
-	for offset := range 2 {
-		for _, sent := range []byte{1, 0, 0, 1} {
-			r.HandleChunk(1, r.source, wire.Chunk{Index: testIndex, Offset: uint64(sent), Data: []byte{sent}})
-		}
-		work := r.tasks[offset].(*task.WriteChunk)
-		hasEnded, isCurrent := r.HandleWritten(work)
-		if len(r.tasks) != offset+1 || int(work.Data[0]) != offset || hasEnded != (offset == 1) || !isCurrent {
-			t.Fatalf("offset %d: %d tasks, %+v, ended %t, current %t", offset, len(r.tasks), work, hasEnded, isCurrent)
-		}
+// deliverChunks delivers the chunks of group 1 with the given indexes. Each is filled with its index.
+func (r *testReceiver) deliverChunks(from *raft.Link, indexes ...byte) {
+	for _, index := range indexes {
+		r.HandleChunk(1, from, wire.Chunk{
+			Index: testIndex, Offset: uint64(index) * testChunkBytes, Data: bytes.Repeat([]byte{index}, testChunkBytes),
+		})
 	}
-	if r.CountWork() != 0 {
-		t.Errorf("%d slots are in use after the last chunk", r.CountWork())
+}
+
+// completeWrites completes all tasks, which must be writes, and returns the indexes of their chunks.
+func (r *testReceiver) completeWrites() (indexes []byte) {
+	for ; len(r.tasks) > 0; r.tasks = r.tasks[1:] {
+		work := r.tasks[0].(*task.WriteChunk)
+		for _, part := range work.Parts {
+			indexes = append(indexes, part[0])
+		}
+		work.Writer = new(snapshot.Writer)
+		r.HandleWritten(work)
+	}
+	return indexes
+}
+
+// maintainFor maintains group 1 for duration.
+func (r *testReceiver) maintainFor(duration time.Duration) {
+	e := r.environment
+	for range duration / e.GetHeartbeatInterval() {
+		e.Now += e.GetHeartbeatInterval()
+		r.Maintain(1)
+		r.StartQueued()
+	}
+}
+
+func TestChunksAreWrittenOnceAndInOrder(t *testing.T) {
+	r := startTransfers(1, 4*testChunkBytes)
+	r.deliverChunks(r.source, 1, 1, 0, 0, 1)
+	written := r.completeWrites()
+	r.deliverChunks(r.source, 3, 0, 2, 3)
+	written = append(written, r.completeWrites()...)
+	if !bytes.Equal(written, []byte{0, 1, 2, 3}) || r.CountWork() != 0 {
+		t.Errorf("chunks %v were written and CountWork is %d, expected [0 1 2 3] and 0", written, r.CountWork())
 	}
 }
 
 func TestUnansweredTransferFreesItsSlots(t *testing.T) {
 	r := startTransfers(3, 2*testChunkBytes)
-	for range maxChunkRequests {
-		if r.transfers[3].slots != 0 {
-			t.Fatal("three large transfers run at once")
-		}
-		r.environment.Now += time.Second
-		r.Maintain(1)
-		r.StartQueued()
+	r.maintainFor(suspensionTimeouts * time.Second)
+	if r.transfers[3].slots != 0 {
+		t.Fatal("three large transfers run at once")
 	}
+	r.maintainFor(time.Second)
 	if r.IsReceiving(1) || r.transfers[3].slots == 0 {
 		t.Error("the transfer of group 3 has not replaced that of group 1")
 	}
 }
 
+// startSuspendedTransfer returns a transfer of three chunks that was suspended after the first.
+func startSuspendedTransfer() *testReceiver {
+	r := startTransfers(1, 3*testChunkBytes)
+	r.deliverChunks(r.source, 0)
+	r.completeWrites()
+	r.maintainFor(time.Minute)
+	return r
+}
+
+func TestSuspendedTransferResumesAtItsOffset(t *testing.T) {
+	for name, v := range map[string]struct {
+		leader, expectedSource wire.HostID
+		checksum               uint32
+		isSourceDown           bool
+	}{
+		"same leader":                       {leader: 2, expectedSource: 2},
+		"new leader with another payload":   {leader: 3, expectedSource: 2, checksum: 1},
+		"source down, and an equal payload": {leader: 3, expectedSource: 3, isSourceDown: true},
+	} {
+		r := startSuspendedTransfer()
+		r.source.Down = v.isSourceDown
+		offered := r.transfers[1].snapshot
+		offered.Checksum = v.checksum
+		r.MergeOffer(1, &offered, r.environment.GetLink(v.leader))
+		r.StartQueued()
+		r.deliverChunks(r.environment.GetLink(v.expectedSource), 0, 1, 2)
+		if written := r.completeWrites(); !bytes.Equal(written, []byte{1, 2}) || r.CountWork() != 0 {
+			t.Errorf("%s: chunks %v were written and CountWork is %d, expected [1 2] and 0", name, written, r.CountWork())
+		}
+	}
+}
+
+func TestUnusablePartialFileIsDiscarded(t *testing.T) {
+	other := &wire.Snapshot{Position: wire.Position{Index: testIndex}, Size: 3 * testChunkBytes, Checksum: 1}
+	for name, run := range map[string]func(*testReceiver){
+		"no offer": func(r *testReceiver) { r.maintainFor(expiryTimeouts * time.Second) },
+		"silent source, and another payload": func(r *testReceiver) {
+			for range 8 {
+				r.MergeOffer(1, other, r.environment.GetLink(3))
+				r.maintainFor(r.environment.GetHeartbeatInterval())
+			}
+		},
+	} {
+		r := startSuspendedTransfer()
+		run(r)
+		if len(r.tasks) != 1 || r.tasks[0].(*task.DiscardSnapshot).Writer == nil || r.CountWork() != 0 {
+			t.Errorf("%s: the tasks are %v and CountWork is %d, expected one removal and 0", name, r.tasks, r.CountWork())
+		}
+	}
+}
+
 func TestWriteOfAnAbandonedTransferIsDiscarded(t *testing.T) {
-	r := startTransfers(1, 2)
-	r.HandleChunk(1, r.source, wire.Chunk{Index: testIndex, Data: []byte{0}})
+	r := startTransfers(1, 2*testChunkBytes)
+	r.deliverChunks(r.source, 0)
 	abandoned := r.transfers[1]
 	r.Abandon(1)
 	r.Enqueue(1, abandoned.replica, &abandoned.snapshot, r.source)

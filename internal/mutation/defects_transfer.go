@@ -1,0 +1,8 @@
+package main
+
+var transferDefects = []defect{
+	{"lost chunks are not requested again", "transfer/receiver.go", "s.repeatLostRequests()", ""},
+	{"silent source is not probed", "transfer/receiver.go", "s.sendProbe(e.Now)", ""},
+	{"suspension leaks the window", "transfer/stream.go", "s.source.inflightBytes -= c.sizeBytes", ""},
+	{"resumption skips the dropped chunks", "transfer/stream.go", "s.requestOffset = s.writeOffset", ""},
+}

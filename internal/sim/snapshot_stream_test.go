@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const streamBytes, streamBytesPerSecond = 8 << 20, 2 << 20
+
+func getStreamSettings() settings {
+	s := getScriptSettings(3)
+	s.snapshotPaddingBytes = streamBytes
+	s.networkDelay = 40 * time.Millisecond
+	s.limits.ChunkBytes = 16 << 10
+	s.auditRate = 0
+	return s
+}
+
+// startStream returns once host 3 fetches the snapshot of host 1. Host 2 has another one.
+func (s *script) startStream() (sentBytes *int) {
+	s.getHost(3).isolate(time.Hour)
+	s.compactLog(2)
+	s.compactLog(1)
+	sentBytes = new(int)
+	s.network.intercept = func(_ wire.HostID, frame loop.Frame) bool {
+		if hasMessage(frame.Data, wire.KindChunk) {
+			*sentBytes += len(frame.Data)
+		}
+		return true
+	}
+	s.getHost(3).inboundBytesPerSecond = streamBytesPerSecond
+	s.healNetwork()
+	s.waitUntil(2*electionTimeout, "the first chunk", func() bool { return *sentBytes > 0 })
+	return sentBytes
+}
+
+func (s *script) hasReceivedStream() bool { return s.getStats(3).SnapshotsReceived.Load() > 0 }
+
+func TestSnapshotStreamFillsTheLink(t *testing.T) {
+	runScript(t, getStreamSettings(), 2, func(s *script) {
+		s.startStream()
+		s.waitUntil(streamBytes*time.Second/streamBytesPerSecond*10/8, "the snapshot", s.hasReceivedStream)
+	})
+}
+
+// A fault follows every quarter of the payload. It may cost the chunks in flight, but not those that have arrived.
+func TestSnapshotStreamResumes(t *testing.T) {
+	changeLeader := func(s *script) { s.transferLeadership(3 - s.findLeader(s.group).getHostID()) }
+	cutFor := func(s *script, duration time.Duration) {
+		s.partition([]wire.HostID{1, 2}, []wire.HostID{3})
+		s.runFor(duration)
+	}
+	runVariants(t, getStreamSettings(), 2, map[string]func(*script){
+		"reconnect":     func(s *script) { cutFor(s, 0) },
+		"partition":     func(s *script) { cutFor(s, 8*electionTimeout) },
+		"leader change": changeLeader,
+		"leader change in a partition": func(s *script) {
+			cutFor(s, 2*electionTimeout)
+			changeLeader(s)
+		},
+	}, func(s *script, injectFault func(*script)) {
+		sentBytes := s.startStream()
+		for quarter := 1; quarter <= 3; quarter++ {
+			s.waitUntil(3*electionTimeout, "a quarter", func() bool { return *sentBytes > streamBytes*quarter/4 })
+			injectFault(s)
+			s.healNetwork()
+		}
+		s.waitUntil(3*electionTimeout, "the snapshot", s.hasReceivedStream)
+		s.require(*sentBytes < streamBytes*5/4, "%d bytes were sent for a payload of %d", *sentBytes, streamBytes)
+	})
+}
