@@ -53,15 +53,28 @@ func (h *Host) DeclareHostLost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DeclareHostLost), "declare host %d lost", id)
 }
 
-// DecommissionHost retires host id for good: the other hosts refuse that id, even with a valid certificate. It fails
-// with [ErrInvalidChange] if the host is a member of a group. It is idempotent, and only ctx bounds it.
+// DecommissionHost retires host id, running or not, for good. The cluster replaces each of its voters, also in groups
+// with explicit voters, and removes its learners and non-voters. The other hosts then refuse that id, even with a valid
+// certificate. The call fails with [ErrInvalidChange], and changes nothing, if one of its groups has no majority or no
+// other host to move to.
+//
+// It is idempotent, and only ctx bounds it. The cluster continues after the call has ended, until
+// [Host.RecommissionHost]; [Host.DescribePlacement] shows the progress.
 // The catalog need not know the host, which may have been retired before the catalog existed.
 func (h *Host) DecommissionHost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DecommissionHost), "decommission host %d", id)
 }
 
+// RecommissionHost cancels an unfinished [Host.DecommissionHost] or a [Host.VacateHost], so that host id gets replicas
+// of managed groups again. Groups with explicit voters that have left it do not return.
+func (h *Host) RecommissionHost(ctx context.Context, id HostID) error {
+	_, err := h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call { return a.RecommissionHost(wire.HostID(id)) })
+	return wrapError(err, "recommission host %d", id)
+}
+
 // VacateHost tells the catalog to move off host id, and returns before it has done so. It has no effect if the host is
 // a member of a group. The catalog leaves a host that is removed from its last group without this call.
+// Either way the host may be switched off, so it gets no replicas of managed groups until [Host.RecommissionHost].
 func (h *Host) VacateHost(ctx context.Context, id HostID) error {
 	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.VacateHost(wire.HostID(id)) })
 	return wrapError(err, "vacate host %d", id)

@@ -3,28 +3,24 @@ package termraft
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Placement says where the replicas of a group are.
-type Placement struct {
-	// Voters lists the hosts of the initial voters.
-	Voters []HostID
-}
-
 // GroupLocation is the catalog's knowledge of a group's members. It follows a membership change shortly afterwards.
 type GroupLocation struct {
 	ID     GroupID  `json:"id"`
 	Voters []HostID `json:"voters"`
-	// Others lists the learners, and the voters that a change in progress removes.
+	// Others lists the learners, the non-voters, and the voters that a change in progress removes.
 	Others []HostID `json:"others,omitempty"`
+	// VoterCount is that of a managed group's [Placement], and zero for any other group.
+	VoterCount int `json:"voter_count,omitempty"`
 }
 
 // CreateGroup creates a group, from any host. It waits, for as long as ctx allows, until the hosts of all its voters
-// have stored a replica. They start it through [Config].OnUnknownGroup, or by [Host.StartGroup].
+// have stored a replica. They start it through [Config].OnUnknownGroup, or by [Host.StartGroup]. With
+// [Placement].VoterCount, it first waits until the cluster has that many hosts that can take a replica.
 //
 // It fails with [ErrGroupExists] if the id is in use. The id of a destroyed group can be used again; the new group has
 // higher terms.
@@ -33,18 +29,14 @@ type GroupLocation struct {
 // until it is fulfilled, replaced or destroyed, so a retry may fail with [ErrGroupExists]. [Host.LocateGroup] then says
 // where the group is.
 func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement) error {
-	err := errors.Join(checkGroupID(id), checkVoters("Placement.Voters", placement.Voters))
-	if len(placement.Voters) == 0 {
-		err = errors.New("Placement.Voters is empty")
-	}
-	for _, voter := range placement.Voters {
-		if err == nil && !h.findAddress(ctx, voter) {
-			err = h.newNoAddressError(voter)
-		}
-	}
+	voters, err := h.checkPlacement(ctx, id, placement)
 	if err == nil {
-		voters := slices.Sorted(slices.Values(convertIDs[wire.HostID](placement.Voters)))
-		_, err = h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call { return a.CreateGroup(wire.GroupID(id), voters) })
+		_, err = h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call {
+			if placement.VoterCount > 0 {
+				return a.CreateManagedGroup(wire.GroupID(id), placement.VoterCount)
+			}
+			return a.CreateGroup(wire.GroupID(id), voters)
+		})
 	}
 	return wrapError(err, "create group %d", id)
 }
@@ -80,7 +72,13 @@ func (h *Host) LocateGroup(ctx context.Context, id GroupID) (GroupLocation, erro
 	if err != nil {
 		return GroupLocation{}, wrapError(err, "locate group %d", id)
 	}
-	return describeLocation(id, &records[0].Members), nil
+	return describeRecord(records[0]), nil
+}
+
+func describeRecord(record *catalog.GroupRecord) GroupLocation {
+	location := describeLocation(GroupID(record.ID), &record.Members)
+	location.VoterCount = record.VoterCount
+	return location
 }
 
 func describeLocation(id GroupID, members *catalog.Members) GroupLocation {

@@ -71,7 +71,7 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 	}
 	for _, record := range records {
 		if record.State == catalog.GroupCreated {
-			status.Groups = append(status.Groups, describeLocation(GroupID(record.ID), &record.Members))
+			status.Groups = append(status.Groups, describeRecord(record))
 		}
 	}
 	return status, nil

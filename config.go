@@ -28,6 +28,7 @@ type GroupID uint64
 // The defaults of [Config].
 const (
 	DefaultElectionTimeout        = time.Second
+	DefaultDeadHostTimeout        = 5 * time.Minute
 	DefaultMaxEntryBytes          = 8 << 20
 	DefaultMaxPendingBytes        = 256 << 20
 	DefaultSnapshotLogBytes       = 64 << 10
@@ -56,7 +57,7 @@ type Config struct {
 	// AdvertiseAddr is the address that this host announces to the others. The default is its entry in Peers, or else
 	// the address on which it listens, unless that is unspecified.
 	AdvertiseAddr string
-	// Zone names the host's failure domain. The catalog spreads its voters over zones.
+	// Zone names the host's failure domain. The catalog and the managed groups spread their voters over zones.
 	Zone string
 	// Metadata appears in [Host.DescribeCluster], for example to publish a service's own ports. With Zone, it may
 	// have at most 4 KiB of UTF-8.
@@ -75,6 +76,9 @@ type Config struct {
 	// sent every tenth of it (each group's every two tenths from 2,500 groups a host, and three from 5,000 or
 	// on an idle host). The minimum is 50 ms. Use the same value on all hosts.
 	ElectionTimeout time.Duration
+	// DeadHostTimeout is how long a host must be silent before its replicas of managed groups are replaced; see
+	// [Placement]. It must be at least ElectionTimeout, and should exceed a reboot. Use the same value on all hosts.
+	DeadHostTimeout time.Duration
 	// Logger defaults to [slog.Default].
 	Logger *slog.Logger
 	// AppVersion is the embedding program's version; see [Term.MinAppVersion].
@@ -82,6 +86,7 @@ type Config struct {
 	// OnUnknownGroup, if set, is called for a group that does not run here, when its leader or a candidate contacts this
 	// host, or when the catalog or the stored log lists this host as a member. If it returns true, the host starts the
 	// group. Calls do not overlap, and repeat while the cause lasts. After [Group.Stop] there are none for that group.
+	// The cluster places replicas only on hosts that set it, and expects them to accept every group that it moves.
 	OnUnknownGroup func(id GroupID) (GroupConfig, bool)
 	// OnSlowProposal, if set, is called after each proposal of this host that took at least SlowProposalThreshold,
 	// whatever its outcome. ctx is the caller's, and may be done; it is [context.Background] for an asynchronous call.
@@ -112,6 +117,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.DeadHostTimeout = cmp.Or(c.DeadHostTimeout, max(DefaultDeadHostTimeout, c.ElectionTimeout))
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, max(DefaultMaxPendingBytes, 2*c.MaxEntryBytes))
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
@@ -139,6 +145,9 @@ func (c *Config) validate() error {
 		return errors.New(`Config.DataDir is ""; it must name a directory`)
 	case c.ElectionTimeout < minElectionTimeout:
 		return fmt.Errorf("Config.ElectionTimeout is %v; it must be at least %v", c.ElectionTimeout, minElectionTimeout)
+	case c.DeadHostTimeout < c.ElectionTimeout:
+		return fmt.Errorf("Config.DeadHostTimeout is %v; it must be at least ElectionTimeout (%v)",
+			c.DeadHostTimeout, c.ElectionTimeout)
 	case c.MaxPendingBytes < max(minMaxPendingBytes, 2*c.MaxEntryBytes):
 		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at least %d and at least twice MaxEntryBytes (%d)",
 			c.MaxPendingBytes, minMaxPendingBytes, c.MaxEntryBytes)
@@ -211,6 +220,9 @@ type GroupConfig struct {
 	// [Host.InitCluster]), and all of them running with the same list; until then [Status].Err says what is missing.
 	// It is empty on a host that joins later through [Group.AddMember].
 	InitialVoters []HostID
+	// VoterCount, if positive, makes a group that InitialVoters creates a managed one; see [Placement]. It has no
+	// effect on a group that exists.
+	VoterCount int
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
 	StateMachine StateMachine
 	Jobs         []Job
@@ -220,6 +232,8 @@ func (c *GroupConfig) validate() error {
 	switch {
 	case c.ID == 0:
 		return errors.New("GroupConfig.ID is 0; it must be positive")
+	case c.VoterCount < 0:
+		return fmt.Errorf("GroupConfig.VoterCount is %d; it must not be negative", c.VoterCount)
 	case c.StateMachine == nil:
 		return fmt.Errorf("GroupConfig.StateMachine of group %d is nil", c.ID)
 	}

@@ -62,6 +62,6 @@ func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
 	isLost := r.summary.IsLost && record.State == GroupCreated
 	if isLost && !r.isRecreating && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
 		r.isRecreating = true
-		a.startAction(a.buildCreateAction(record, voters))
+		a.startAction(a.buildCreateAction(record, voters, record.VoterCount))
 	}
 }

@@ -34,6 +34,7 @@ type Environment interface {
 type Config struct {
 	Settings        HostSettings
 	ElectionTimeout time.Duration
+	DeadHostTimeout time.Duration
 	Random          *rand.Rand
 	Registry        *Registry
 	Environment     Environment
@@ -63,6 +64,9 @@ type Agent struct {
 	client         client
 	server         server
 	planner        planner
+	placementJob   placementJob
+	sightings      map[wire.HostID]sighting
+	removals       removals
 	initialization initialization
 	offer          offer
 	founding       survey
@@ -76,7 +80,8 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
-		client: client{hosts: map[wire.HostID]HostRecord{}},
+		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
+		removals: removals{dueAt: map[wire.GroupID]time.Duration{}},
 	}
 	for _, peer := range stored.Peers {
 		if peer.Watermark.IsRevocation() {
@@ -96,6 +101,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	for i := range observations.Replicas {
 		a.observeReplica(&observations.Replicas[i])
+		a.observeRemoval(&observations.Replicas[i])
 	}
 	for _, id := range observations.ContactedGroups {
 		a.handleContactedGroup(id)
@@ -115,8 +121,10 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.discoverCatalog()
 		a.advanceInitialization()
 		a.reviewReplicas()
+		a.lookUpRemovedReplicas()
 		a.advanceExchange()
 		a.maintainCatalogVoters()
+		a.maintainPlacement()
 	}
 	a.publishClusterError()
 	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {

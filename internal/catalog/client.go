@@ -46,6 +46,8 @@ type client struct {
 	// version is that of the last answer, or zero.
 	version   uint64
 	isFilling bool
+	// destinationCount is that of the last answer.
+	destinationCount int
 	// hosts holds the records that this run has received. During a fill, those include all awaited hosts.
 	hosts map[wire.HostID]HostRecord
 	// unresolvedHosts lists the hosts without an address, for the next query.
@@ -156,6 +158,7 @@ func (a *Agent) addCalls(e *exchange) {
 		q.GroupsOf = append(q.GroupsOf, call.query.GroupsOf...)
 		q.Hosts = append(q.Hosts, call.query.Hosts...)
 		q.AllHosts = q.AllHosts || call.query.AllHosts
+		q.CountsDestinations = q.CountsDestinations || call.query.CountsDestinations
 		q.AllGroups = q.AllGroups || call.query.AllGroups
 		if call.action != nil {
 			e.request.Command.Actions = append(e.request.Command.Actions, *call.action)
@@ -177,8 +180,10 @@ func (a *Agent) handleResponse(from wire.HostID, lineage uint64, response *excha
 	c.failureCount = 0
 	c.version = received.Version
 	c.isFilling = received.IsFilling
+	c.destinationCount = received.DestinationCount
 	a.storeHosts(received, e.request.Command.Registration != nil)
 	a.storeRecords(received, e)
+	a.deleteMovedReplicas(received.Groups)
 	for _, call := range e.calls {
 		if !call.isDone {
 			call.handleAnswer(call, received)

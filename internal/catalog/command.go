@@ -3,6 +3,8 @@ package catalog
 import (
 	"encoding/json"
 
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -22,6 +24,20 @@ type command struct {
 
 func (c *command) isEmpty() bool {
 	return c.Registration == nil && len(c.Reports)+len(c.Actions)+len(c.Enrollments) == 0
+}
+
+// prepareProposal makes call propose c on this host's replica of the catalog.
+func (a *Agent) prepareProposal(call *request.Request, c command) {
+	c.CatalogLineage = a.stored.Catalog.Lineage
+	c.CatalogHosts = a.listCatalogHosts()
+	c.Random = a.config.Random.Uint64()
+	call.Kind = request.KindPropose
+	call.Data = encodeJSON(&c)
+}
+
+// listCatalogHosts returns the hosts of the known and of the latest membership of this host's replica of the catalog.
+func (a *Agent) listCatalogHosts() []wire.HostID {
+	return sortHosts(append(a.stored.Catalog.ListHosts(), a.server.group.GetView().Membership.ListHosts()...))
 }
 
 // report describes a stored replica. A tombstone has no Members.
@@ -49,9 +65,17 @@ const (
 	actionDecommission    actionKind = "decommission"
 	actionVacate          actionKind = "vacate"
 	actionFinalizeUpgrade actionKind = "finalize_upgrade"
+	actionPlace           actionKind = "place"
+	actionConfirmRepair   actionKind = "confirm_repair"
+	actionRecommission    actionKind = "recommission"
+
+	// These are the decisions of the placement job.
+	actionSetAvailability actionKind = "set_availability"
+	actionAssign          actionKind = "assign"
+	actionMove            actionKind = "move"
 )
 
-// action is an operator's request.
+// action is an operator's request, or a decision of the placement job.
 type action struct {
 	Kind  actionKind   `json:"kind"`
 	Host  wire.HostID  `json:"host,omitempty"`
@@ -66,6 +90,12 @@ type action struct {
 	RequestID uint64        `json:"request,omitempty"`
 	// MinTerm is the least first term of a group whose id has been used before.
 	MinTerm uint64 `json:"min_term,omitempty"`
+
+	// Since is the version of the state from which the action was derived. A later change of its subject voids it.
+	Since        uint64                 `json:"since,omitempty"`
+	VoterCount   int                    `json:"voter_count,omitempty"`
+	Availability placement.Availability `json:"availability,omitempty"`
+	Move         placement.Move         `json:"move,omitzero"`
 }
 
 // encodeJSON encodes one of this package's types. They hold only integers, strings and collections, so it cannot fail.

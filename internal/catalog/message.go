@@ -25,6 +25,7 @@ type message struct {
 	IsInitRequest bool            `json:"init,omitempty"`
 	InitStatus    *initStatus     `json:"init_status,omitempty"`
 	Destroy       *destroyRequest `json:"destroy,omitempty"`
+	Moves         []RecordedMove  `json:"moves,omitempty"`
 }
 
 func (a *Agent) send(host wire.HostID, m *message) {
@@ -98,5 +99,7 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 		a.initialization.receivedStatus = m.InitStatus
 	case m.Destroy != nil:
 		a.handleDestroyRequest(m.Destroy)
+	case m.Moves != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:
+		a.handleMoveRequests(m.Moves)
 	}
 }

@@ -29,7 +29,7 @@ func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, re
 		query: query{Groups: []wire.GroupID{id}},
 		handleAnswer: func(call *Call, received *answer) {
 			call.action = nil
-			handleRecord(call, cmp.Or(received.findGroup(id), &GroupRecord{ID: id, State: GroupPending}))
+			handleRecord(call, cmp.Or(findGroup(received.Groups, id), &GroupRecord{ID: id, State: GroupPending}))
 			if call.action == nil {
 				call.nextAt = a.now + pollInterval
 				pollInterval = min(2*pollInterval, a.config.ElectionTimeout/2)
@@ -40,6 +40,17 @@ func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, re
 
 // CreateGroup begins the creation of a group with voters, in ascending order. It replaces an unfinished request.
 func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID) *Call {
+	return a.createGroup(id, voters, 0)
+}
+
+// CreateManagedGroup is CreateGroup on voterCount hosts that the planner chooses.
+func (a *Agent) CreateManagedGroup(id wire.GroupID, voterCount int) *Call {
+	call := a.createGroup(id, nil, voterCount)
+	call.query.CountsDestinations = true
+	return call
+}
+
+func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
 	var sent *action
 	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
 		isOwn := sent != nil && record.RequestID == sent.RequestID
@@ -48,11 +59,16 @@ func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID) *Call {
 			call.finish(nil)
 		case record.State == GroupCreated:
 			call.finish(ErrGroupExists)
+		case a.client.destinationCount < voterCount:
+			call.Err = cmp.Or(a.describeFill(), fmt.Errorf("the group needs %d hosts that run and have "+
+				"Config.OnUnknownGroup, but there are %d", voterCount, a.client.destinationCount))
 		case sent == nil || record.Generation == sent.Generation:
-			sent = a.buildCreateAction(record, voters)
+			sent = a.buildCreateAction(record, voters, voterCount)
 			call.action = sent
 		case record.State == GroupDestroyed:
 			call.finish(errGroupDestroyed)
+		case record.RequestedVoters == nil:
+			call.Err = cmp.Or(a.describeFill(), errors.New("the catalog has not chosen the group's hosts"))
 		default:
 			call.Err = cmp.Or(a.describeFill(), record.describeWait(record.RequestedVoters))
 			for _, host := range record.RequestedVoters {
@@ -64,9 +80,10 @@ func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID) *Call {
 	})
 }
 
-func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID) *action {
+func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID, voterCount int) *action {
 	create := record.buildAction(actionCreate)
 	create.Voters = voters
+	create.VoterCount = voterCount
 	create.RequestID = a.config.Random.Uint64() | 1
 	create.MinTerm = a.environment.GetUnixMicroseconds()
 	return create

@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -43,30 +41,6 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
 		}
 	}})
-}
-
-// DecommissionHost begins the permanent exclusion of host, which must be a member of no group.
-func (a *Agent) DecommissionHost(host wire.HostID) *Call {
-	var failAt time.Duration
-	return a.startCall(&Call{
-		query:  query{Hosts: []wire.HostID{host}, GroupsOf: []wire.HostID{host}},
-		action: &action{Kind: actionDecommission, Host: host},
-		handleAnswer: func(call *Call, received *answer) {
-			// The report of a removal may be on its way.
-			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
-			call.nextAt = a.now + a.config.ElectionTimeout/8
-			i := slices.IndexFunc(received.Groups, func(record *GroupRecord) bool { return record.hasHost(host) })
-			switch {
-			case a.client.hosts[host].IsDecommissioned:
-				call.finish(nil)
-			case i < 0:
-				call.Err = fmt.Errorf("the catalog has not moved off host %d", host)
-			case a.now >= failAt:
-				call.finish(fmt.Errorf("%w: host %d is a member of group %d; replace or remove it first",
-					request.ErrInvalidChange, host, received.Groups[i].ID))
-			}
-		},
-	})
 }
 
 // FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum.

@@ -121,6 +121,9 @@ func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
 		Group: r.id, Host: a.self, Replica: r.summary.EmptyID, Voters: voters, Generation: record.Generation,
 		JoinedAt: a.stored.JoinedAt,
 	}
+	if r.summary.Group != nil {
+		enrollment.VoterCount = r.summary.Group.VoterCount
+	}
 	if needsFill(a.stored.Catalog.Lineage) {
 		enrollment.MinTerm = max(a.environment.GetUnixMicroseconds(), r.summary.EmptyTerm+storage.RecoveryIncrement)
 	}

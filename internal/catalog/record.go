@@ -31,11 +31,13 @@ type HostSettings struct {
 	Zone               string            `json:"zone,omitempty"`
 	Metadata           map[string]string `json:"metadata,omitempty"`
 	MaxProtocolVersion uint64            `json:"max_protocol,omitempty"`
+	// StartsGroups says that the program starts the groups that are added to the host.
+	StartsGroups bool `json:"starts_groups,omitempty"`
 }
 
 func (s *HostSettings) isEqualTo(other *HostSettings) bool {
 	return s.Address == other.Address && s.Zone == other.Zone && maps.Equal(s.Metadata, other.Metadata) &&
-		s.MaxProtocolVersion == other.MaxProtocolVersion
+		s.MaxProtocolVersion == other.MaxProtocolVersion && s.StartsGroups == other.StartsGroups
 }
 
 // Exclusion says under which condition the other hosts refuse a host.
@@ -58,6 +60,7 @@ type HostRecord struct {
 	State HostState   `json:"state"`
 	HostSettings
 	Exclusion
+	HostPlacement
 	// JoinedAt changes when the host's directory is emptied.
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 	// SeenByLineage is the lineage of the last catalog that has had a registration from the host.
@@ -90,6 +93,8 @@ type Enrollment struct {
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 	// MinTerm is the least first term of the group. It is set if the catalog may have forgotten an earlier one.
 	MinTerm uint64 `json:"min_term,omitempty"`
+	// VoterCount becomes that of the group, unless a request has created it.
+	VoterCount int `json:"voter_count,omitempty"`
 }
 
 // GroupRecord is the catalog's record of one group id. A record is immutable: a change replaces it.
@@ -102,13 +107,14 @@ type GroupRecord struct {
 	Version    uint64 `json:"version"` // of the state, at the record's last change
 	// Members is a hint, except while Replicas is set.
 	Members
+	GroupPlacement
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
 	// RequestedVoters and RequestID are those of the last request to create the group.
 	RequestedVoters []wire.HostID `json:"requested,omitempty"`
 	RequestID       uint64        `json:"request,omitempty"`
 	Enrollments     []Enrollment  `json:"enrollments,omitempty"`
-	// DestroyedLineages tells hosts that return later what to delete. Nothing else in the catalog deletes data.
+	// DestroyedLineages tells hosts that return later what to delete. Only it and Departed delete data.
 	DestroyedLineages []uint64 `json:"destroyed,omitempty"`
 }
 
@@ -119,12 +125,17 @@ type Members struct {
 	Index  uint64        `json:"index,omitempty"`
 	Term   uint64        `json:"term,omitempty"`
 	Voters []wire.HostID `json:"voters,omitempty"`
-	// Others holds the learners and the outgoing voters.
-	Others []wire.HostID `json:"others,omitempty"`
+	// Others holds the hosts of Learners and NonVoters, and the outgoing voters.
+	Others    []wire.HostID  `json:"others,omitempty"`
+	Learners  []wire.Learner `json:"learners,omitempty"`
+	NonVoters []wire.HostID  `json:"non_voters,omitempty"`
 }
 
 func describeMembership(membership *wire.Membership, isCommitted bool) Members {
-	members := Members{Lineage: membership.Lineage, Term: membership.Position.Term}
+	members := Members{
+		Lineage: membership.Lineage, Term: membership.Position.Term, Learners: membership.Learners,
+		NonVoters: membership.NonVoters,
+	}
 	if isCommitted {
 		members.Index = membership.Position.Index
 	}

@@ -108,11 +108,7 @@ func (a *Agent) serveRequest(from wire.HostID, lineage uint64, received *exchang
 	c.Reports = s.state.filterNewReports(c.Reports)
 	// The first command of a lineage starts its fill, so nothing is answered before one has committed.
 	if !c.isEmpty() || stamp.Lineage != known.Lineage {
-		c.CatalogLineage = known.Lineage
-		c.CatalogHosts = sortHosts(append(known.ListHosts(), s.group.GetView().Membership.ListHosts()...))
-		c.Random = a.config.Random.Uint64()
-		served.call.Kind = request.KindPropose
-		served.call.Data = encodeJSON(&c)
+		a.prepareProposal(&served.call, c)
 	}
 	s.served = append(s.served, served)
 	served.call.SetListener(served)

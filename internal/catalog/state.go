@@ -101,9 +101,26 @@ func (s *State) applyAction(c *command, a *action) {
 			s.declareHostLost(a.Host)
 		}
 	case actionDecommission:
-		s.decommissionHost(a.Host, slices.Contains(c.CatalogHosts, a.Host))
+		if s.Hosts[a.Host].LeavingVersion <= a.Since {
+			s.decommissionHost(a.Host, slices.Contains(c.CatalogHosts, a.Host))
+		}
 	case actionVacate:
-		s.setVacated(a.Host, s.replicaCounts[a.Host] == 0)
+		if s.replicaCounts[a.Host] == 0 {
+			s.setVacated(a.Host, true)
+			s.setCordoned(a.Host, true)
+		}
+	case actionPlace:
+		s.placeGroup(a)
+	case actionConfirmRepair:
+		s.confirmRepair(a.Since)
+	case actionRecommission:
+		s.recommissionHost(a)
+	case actionSetAvailability:
+		s.setAvailability(a.Host, a.Availability, a.Since)
+	case actionAssign:
+		s.assignVoters(a)
+	case actionMove:
+		s.recordMove(a)
 	case actionFinalizeUpgrade:
 		s.raiseMinProtocolVersion()
 	default:

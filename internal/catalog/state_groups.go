@@ -28,10 +28,12 @@ func (s *State) putGroup(record GroupRecord) {
 		s.replicaCounts[host]--
 		if s.replicaCounts[host] == 0 && record.State == GroupCreated {
 			s.setVacated(host, true)
+			s.setCordoned(host, previous.Move == nil && previous.VoterCount == 0)
 		}
 	}
 	for _, host := range record.ListHosts() {
 		s.setVacated(host, false)
+		s.setCordoned(host, false)
 	}
 }
 
@@ -43,7 +45,10 @@ func (s *State) indexGroup(record *GroupRecord) {
 	for _, host := range hosts {
 		s.replicaCounts[host]++
 	}
-	hosts = append(hosts, record.RequestedVoters...)
+	hosts = slices.Concat(hosts, record.RequestedVoters, record.Departed)
+	if record.Move != nil && record.Move.Add != 0 {
+		hosts = append(hosts, record.Move.Add)
+	}
 	for _, enrollment := range record.Enrollments {
 		hosts = append(hosts, enrollment.Host)
 	}
@@ -80,6 +85,9 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 		record.State = GroupCreated
 		record.Members = Members{Lineage: record.drawLineage(random), Term: term, Voters: enrollment.Voters}
 		record.Replicas = replicas
+		if record.RequestID == 0 {
+			record.VoterCount = enrollment.VoterCount
+		}
 		record.Enrollments = nil
 	}
 	s.putGroup(record)
@@ -112,6 +120,7 @@ func (s *State) requestGroup(a *action) {
 	record := previous.beginGeneration(GroupPending)
 	record.RequestedVoters = a.Voters
 	record.RequestID = a.RequestID
+	record.VoterCount = a.VoterCount
 	if previous.State != GroupPending {
 		// Terms are fencing tokens, so they must exceed those of the earlier group, which the catalog does not follow.
 		record.Term = max(previous.Term+storage.RecoveryIncrement, a.MinTerm)
@@ -144,7 +153,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		isLate := needsFill(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
 		if isLate || s.IsFilling && record.isUnused() {
 			record.State = GroupCreated
-			record.RequestID = 0
+			record.dropRequest()
 			s.putGroup(record)
 		}
 		return
@@ -153,10 +162,12 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		return
 	}
 	if record.State == GroupPending {
-		record.RequestID = 0 // the request has not created this group
+		record.dropRequest()
 	}
+	previous := record.Members
 	record.State = GroupCreated
 	record.Members = reported.Members
+	record.followMembership(&previous)
 	record.Replicas = nil
 	record.Enrollments = nil
 	if reported.IsDestroyed {
@@ -164,6 +175,12 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	} else {
 		s.putGroup(record)
 	}
+}
+
+// dropRequest forgets a request that has not created the group.
+func (r *GroupRecord) dropRequest() {
+	r.RequestID = 0
+	r.VoterCount = 0
 }
 
 func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report) bool {

@@ -91,6 +91,7 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	}
 	if r.JoinedAt.IsNewerThan(record.JoinedAt) {
 		s.dropEnrollments(id)
+		record.IsCordoned = false
 	}
 	record.JoinedAt = r.JoinedAt
 	record.SeenByLineage = s.Lineage
@@ -144,15 +145,21 @@ func (s *State) declareHostLost(id wire.HostID) {
 	s.beginRound()
 }
 
-// decommissionHost excludes a host that is in no group. A member of the catalog is first made to leave it.
+// decommissionHost excludes a host, after making it leave its groups and then the catalog.
 func (s *State) decommissionHost(id wire.HostID, isCatalogMember bool) {
 	switch record := s.Hosts[id]; {
-	case s.replicaCounts[id] > 0 || record.IsDecommissioned:
+	case record.IsDecommissioned:
+	case s.isHostNeeded(id):
+		s.beginLeaving(id)
 	case isCatalogMember:
+		s.beginLeaving(id)
 		s.setVacated(id, true)
 	default:
 		record.IsDecommissioned = true
+		record.HostPlacement = HostPlacement{}
 		s.putHost(id, record)
+		s.dropEnrollments(id)
+		s.dropTargetsWith(id)
 	}
 }
 

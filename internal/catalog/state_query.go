@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -22,6 +23,8 @@ type query struct {
 	// Hosts asks for these records, changed or not.
 	Hosts    []wire.HostID `json:"hosts,omitempty"`
 	AllHosts bool          `json:"all_hosts,omitempty"`
+	// CountsDestinations asks for the number of hosts on which the planner may create a group.
+	CountsDestinations bool `json:"count_destinations,omitempty"`
 }
 
 // answer holds the requested records, and those that concern the asking host and have changed.
@@ -33,17 +36,18 @@ type answer struct {
 	KnownHosts         hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
 	Hosts              []HostRecord   `json:"hosts,omitempty"`
 	Groups             []*GroupRecord `json:"groups,omitempty"` // ascending
+	DestinationCount   int            `json:"destinations,omitempty"`
 }
 
-// findGroup returns the record of id, or nil.
-func (a *answer) findGroup(id wire.GroupID) *GroupRecord {
-	i, exists := slices.BinarySearchFunc(a.Groups, id, func(r *GroupRecord, id wire.GroupID) int {
+// findGroup returns the record of id among records, which ascend, or nil.
+func findGroup(records []*GroupRecord, id wire.GroupID) *GroupRecord {
+	i, exists := slices.BinarySearchFunc(records, id, func(r *GroupRecord, id wire.GroupID) int {
 		return cmp.Compare(r.ID, id)
 	})
 	if !exists {
 		return nil
 	}
-	return a.Groups[i]
+	return records[i]
 }
 
 func (s *State) answerQuery(host wire.HostID, q *query) *answer {
@@ -69,6 +73,9 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 		addGroups(maps.Keys(s.Groups), 0)
 	}
 	s.addHosts(a, host, q)
+	if q.CountsDestinations {
+		a.DestinationCount = s.countDestinations()
+	}
 	slices.SortFunc(a.Groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
 	a.Groups = slices.Compact(a.Groups)
 	return a
@@ -130,7 +137,8 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 	for _, id := range s.hostIDs {
 		record := s.Hosts[id]
 		candidates = append(candidates, voterCandidate{
-			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0, isActive: record.State == HostActive,
+			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0,
+			isActive:  record.State == HostActive && record.Availability == placement.Live && !record.IsLeaving,
 			mustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
 		})
 	}

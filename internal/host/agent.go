@@ -43,10 +43,10 @@ func (h *Host) startAgent(stored *wire.StoredHost) {
 	h.Agent.Start(h.Engine, catalog.NewAgent(catalog.Config{
 		Settings: catalog.HostSettings{
 			Address: h.config.getAdvertisedAddress(), Zone: h.config.Zone, Metadata: maps.Clone(h.config.Metadata),
-			MaxProtocolVersion: h.GetProtocolVersions().Max,
+			MaxProtocolVersion: h.GetProtocolVersions().Max, StartsGroups: h.config.NewUnknownReplica != nil,
 		},
 		ElectionTimeout: h.config.ElectionTimeout, Random: newRandom(), Registry: h.Registry,
-		Environment: (*agentEnvironment)(h),
+		Environment: (*agentEnvironment)(h), DeadHostTimeout: h.config.DeadHostTimeout,
 	}, stored, h.Engine.GetTime()))
 }
 
@@ -83,7 +83,9 @@ func (e *agentEnvironment) PostEvent(event loop.Event) {
 	}
 	if discard, isDiscard := event.(loop.DiscardGroup); isDiscard {
 		e.mutex.Lock()
-		if !discard.IsUnused || e.replicas[discard.ID] == nil {
+		if replica := e.replicas[discard.ID]; replica != nil && discard.RemovalIndex != 0 {
+			replica.isDeletionRequested = true
+		} else if !discard.IsUnused || replica == nil {
 			delete(e.stored, discard.ID)
 		}
 		e.mutex.Unlock()

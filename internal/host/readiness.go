@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -77,14 +78,19 @@ func (h *Host) listCheckedGroups() []*Replica {
 	return append(h.ListReplicas(), slices.DeleteFunc(h.ListCatalogRuns(), isLeaderless)...)
 }
 
-// filterUnready returns the groups that are not caught-up voters.
+// hasFinalRole reports whether the replica awaits no promotion in view.
+func (r *Replica) hasFinalRole(view *task.View) bool {
+	return view.IsVoter || slices.Contains(view.Membership.NonVoters, r.host.config.HostID)
+}
+
+// filterUnready returns the groups that are not caught-up voters or non-voters.
 func filterUnready(ctx context.Context, replicas []*Replica) []*Replica {
 	var unready []*Replica
 	var barriers []pendingCall
 	for _, replica := range replicas {
 		switch view := replica.Handle.GetView(); {
 		case view.Stopped || view.Removed:
-		case view.IsVoter && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
+		case replica.hasFinalRole(view) && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
 			barriers = append(barriers, replica.beginCall(request.KindRead, 0))
 		default:
 			unready = append(unready, replica)
@@ -92,7 +98,7 @@ func filterUnready(ctx context.Context, replicas []*Replica) []*Replica {
 	}
 	for _, barrier := range barriers {
 		err := barrier.waitForResult(ctx).Err
-		if view := barrier.replica.Handle.GetView(); err != nil || !view.IsVoter {
+		if view := barrier.replica.Handle.GetView(); err != nil || !barrier.replica.hasFinalRole(view) {
 			unready = append(unready, barrier.replica)
 		}
 	}

@@ -27,6 +27,7 @@ type Owner interface {
 type ReplicaConfig struct {
 	ID            wire.GroupID
 	InitialVoters []wire.HostID
+	VoterCount    int
 	StateMachine  apply.StateMachine
 	Extensions    apply.Extensions
 	// Machine identifies the program's state machine, which StateMachine adapts.
@@ -48,6 +49,8 @@ type Replica struct {
 	isFromCallback atomic.Bool
 	// isStopRequested says that the program has stopped the replica, and hasSnapshot that it had a snapshot then.
 	isStopRequested, hasSnapshot atomic.Bool
+	// isDeletionRequested, which Host.mutex guards, says that the loop may stop the replica to delete it.
+	isDeletionRequested bool
 
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
@@ -60,6 +63,7 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		Handle: task.NewGroup(config.ID, slices.Sorted(slices.Values(config.InitialVoters))), Owner: owner,
 		host: h, machine: config.Machine, machineDone: make(chan struct{}), done: make(chan struct{}),
 	}
+	r.Handle.VoterCount = config.VoterCount
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
 	r.mailbox.Machine = apply.Machine{

@@ -68,6 +68,9 @@ func (h *Host) unregisterReplica(replica *Replica) {
 	}
 	delete(h.replicas, replica.Handle.ID)
 	h.Quota.GroupCount.Add(-1)
+	if replica.isDeletionRequested && !replica.isStopRequested.Load() {
+		delete(h.stored, replica.Handle.ID)
+	}
 	if _, isStored := h.stored[replica.Handle.ID]; isStored && replica.isStopRequested.Load() {
 		h.stored[replica.Handle.ID] = true
 	}

@@ -56,6 +56,8 @@ func (event SetClusterError) handle(l *Loop) {
 	}
 }
 
+func (record LogRecord) handle(l *Loop) { l.addLogRecord(record) }
+
 // CreateReplica stores an empty replica of a group, unless the host has one.
 type CreateReplica struct{ ID wire.GroupID }
 
@@ -96,11 +98,16 @@ type DiscardGroup struct {
 	IsAbandoned bool
 	// IsUnused restricts it to a replica that is not running.
 	IsUnused bool
+	// RemovalIndex, if set, restricts it to a log that has no membership after that index, and to a non-leader.
+	RemovalIndex uint64
 }
 
 func (event DiscardGroup) handle(l *Loop) {
 	r := l.replicas[event.ID]
 	if r == nil || r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
+		return
+	}
+	if event.RemovalIndex != 0 && (r.raft.GetMembership().Position.Index > event.RemovalIndex || r.raft.IsLeader()) {
 		return
 	}
 	if r.group != nil {

@@ -77,7 +77,8 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 		}
 		isValid = true
 	}
-	return next, isValid && len(next.Voters) > 0
+	isCurrent := change.BaseIndex == 0 || change.BaseIndex == r.membership.Position.Index
+	return next, isValid && isCurrent && len(next.Voters) > 0
 }
 
 func findLearner(membership *wire.Membership, host wire.HostID) int {

@@ -12,6 +12,7 @@ import (
 type Group struct {
 	ID            wire.GroupID
 	InitialVoters []wire.HostID // ascending
+	VoterCount    int           // with which InitialVoters creates the group
 	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
 	Driver Driver
 	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.

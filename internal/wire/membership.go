@@ -128,16 +128,20 @@ const (
 type MembershipChange struct {
 	Kind           ChangeKind
 	Host, Replaces HostID
+	// BaseIndex, if set, makes the change invalid unless the latest membership has that index.
+	BaseIndex uint64
 }
 
 // AppendTo appends the encoding of c to buffer.
 func (c MembershipChange) AppendTo(buffer []byte) []byte {
-	return AppendUvarint(AppendUvarint(append(buffer, byte(c.Kind)), c.Host), c.Replaces)
+	buffer = AppendUvarint(append(buffer, byte(c.Kind)), c.Host)
+	return AppendUvarint(AppendUvarint(buffer, c.Replaces), c.BaseIndex)
 }
 
 // DecodeMembershipChange reads a MembershipChange.
 func DecodeMembershipChange(d *Decoder) MembershipChange {
 	return MembershipChange{
 		Kind: ChangeKind(d.ReadUint8()), Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint()),
+		BaseIndex: d.ReadUvarint(),
 	}
 }

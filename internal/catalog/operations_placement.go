@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// PlaceGroup begins a call that records voterCount, or the ascending voters, as a group's placement. With neither, the
+// group keeps the voters that it has after the move in progress.
+func (a *Agent) PlaceGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
+	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		isReached := record.Target == nil && record.Move == nil && slices.Equal(record.Voters, voters)
+		i := slices.IndexFunc(voters, func(id wire.HostID) bool {
+			host, exists := a.client.hosts[id]
+			return !exists || host.DescribeForPlanner().IsLeaving
+		})
+		switch {
+		case a.client.isFilling && record.State == GroupPending:
+			call.Err = a.describeFill()
+		case record.State != GroupCreated:
+			call.finish(ErrGroupNotFound)
+		case i >= 0:
+			call.finish(fmt.Errorf("%w: host %d has not joined the cluster, or is being decommissioned",
+				request.ErrInvalidChange, voters[i]))
+		case record.VoterCount == voterCount && (isReached || slices.Equal(record.Target, voters)):
+			call.finish(nil)
+		default:
+			call.action = record.buildAction(actionPlace)
+			call.action.Voters = voters
+			call.action.VoterCount = voterCount
+			call.action.Since = a.client.version
+		}
+	})
+	call.query.Hosts = voters
+	return call
+}
+
+// ConfirmRepair begins a call that takes all silent hosts for dead.
+func (a *Agent) ConfirmRepair() *Call {
+	return a.startCall(&Call{handleAnswer: func(call *Call, received *answer) {
+		if call.action != nil {
+			call.finish(nil)
+		}
+		call.action = &action{Kind: actionConfirmRepair, Since: received.Version}
+	}})
+}
+
+// RecommissionHost begins a call that lets the planner use a leaving or vacated host again.
+func (a *Agent) RecommissionHost(host wire.HostID) *Call {
+	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, received *answer) {
+		switch record, exists := a.client.hosts[host]; {
+		case !exists:
+			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
+		case record.IsDecommissioned:
+			call.finish(fmt.Errorf("%w: host %d is decommissioned already", request.ErrInvalidChange, host))
+		case record.IsLeaving || record.IsCordoned:
+			call.action = &action{Kind: actionRecommission, Host: host, Since: received.Version}
+		default:
+			call.finish(nil)
+		}
+	}})
+}
+
+// pollDelayPerRecord slows the polls of a call whose answers are large.
+const pollDelayPerRecord = 100 * time.Microsecond
+
+// DecommissionHost begins the moves of host's replicas, and then its permanent exclusion. It changes nothing if some
+// replica could not move.
+func (a *Agent) DecommissionHost(host wire.HostID) *Call {
+	var failAt time.Duration
+	var firstVersion uint64
+	return a.startCall(&Call{
+		query: query{AllHosts: true, GroupsOf: []wire.HostID{host}},
+		handleAnswer: func(call *Call, received *answer) {
+			firstVersion = cmp.Or(firstVersion, received.Version)
+			// The report of a removal, or the registration of a new host, may be on its way.
+			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
+			groups := slices.DeleteFunc(slices.Clone(received.Groups), func(r *GroupRecord) bool { return !r.needsHost(host) })
+			obstacle := findDecommissionObstacle(host, BuildView(received.Hosts, groups))
+			call.Err = cmp.Or(obstacle, a.describeDecommissionWait(host, len(groups)))
+			call.nextAt = a.now + a.config.ElectionTimeout/8 + time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
+			call.action = nil
+			switch record := a.client.hosts[host]; {
+			case record.IsDecommissioned:
+				call.finish(nil)
+			case !record.IsLeaving && record.LeavingVersion > firstVersion:
+				call.finish(fmt.Errorf("%w: another call has canceled the decommission", request.ErrInvalidChange))
+			case record.IsLeaving && len(groups) > 0:
+			case obstacle == nil:
+				call.action = &action{Kind: actionDecommission, Host: host, Since: received.Version}
+				if !call.hasSentChange {
+					call.nextAt = a.now
+				}
+			case a.now >= failAt:
+				call.finish(fmt.Errorf("%w: %w", request.ErrInvalidChange, obstacle))
+			}
+		},
+	})
+}
+
+// findDecommissionObstacle returns why a group of host cannot move off it, or nil.
+func findDecommissionObstacle(host wire.HostID, view *placement.View) error {
+	if i := slices.IndexFunc(view.Hosts, func(h placement.Host) bool { return h.ID == host }); i >= 0 {
+		view.Hosts[i].IsLeaving = true
+	} else {
+		view.Hosts = append(view.Hosts, placement.Host{ID: host, IsLeaving: true})
+	}
+	for _, blocked := range placement.MakePlan(view).Blocked {
+		if blocked.Need == placement.ReasonDecommission {
+			return fmt.Errorf("host %d is a member of group %d, and %s", host, blocked.Group, blocked.Cause)
+		}
+	}
+	return nil
+}
+
+func (a *Agent) describeDecommissionWait(host wire.HostID, replicaCount int) error {
+	if replicaCount == 0 {
+		return fmt.Errorf("the catalog has not moved off host %d", host)
+	}
+	return cmp.Or(a.describeFill(), fmt.Errorf("%d replicas have not moved off host %d", replicaCount, host))
+}

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// HostPlacement is the part of a host's record that decides whether the host keeps and gets replicas. Only the
+// catalog's leader acts on it, so a change leaves the record's Version alone.
+type HostPlacement struct {
+	Availability placement.Availability `json:"availability,omitempty"`
+	// IsLeaving says that the host is decommissioned once its replicas have moved.
+	IsLeaving bool `json:"leaving,omitempty"`
+	// IsCordoned says that an operator has removed the host's last replica, and may be about to switch it off.
+	IsCordoned bool `json:"cordoned,omitempty"`
+	// These are the versions of the state at the last change of Availability, and of IsLeaving.
+	AvailabilityVersion uint64 `json:"availability_version,omitempty"`
+	LeavingVersion      uint64 `json:"leaving_version,omitempty"`
+}
+
+// GroupPlacement is the part of a group's record that decides where its replicas are.
+type GroupPlacement struct {
+	// VoterCount and Target are as in placement.Group. Target is cleared once the group has those voters.
+	VoterCount int           `json:"voter_count,omitempty"`
+	Target     []wire.HostID `json:"target,omitempty"`
+	// PlacementVersion is the version of the state at the last request that set them.
+	PlacementVersion uint64 `json:"placement_version,omitempty"`
+	// Move is the move in progress. A group's leader may have been asked for it, so it is never withdrawn: it ends with
+	// a later membership. Only a removal is replaced by another move before it has begun.
+	Move *RecordedMove `json:"move,omitempty"`
+	// Departed lists the hosts that moves have removed. They delete their replicas.
+	Departed []wire.HostID `json:"departed,omitempty"`
+}
+
+// RecordedMove is a move that begins only while the group's latest membership is the one at Index.
+type RecordedMove struct {
+	placement.Move
+	Lineage uint64 `json:"lineage"`
+	Index   uint64 `json:"index"`
+}
+
+// hasOutgoingVoters reports whether the membership is a joint one that removes a voter.
+func (m *Members) hasOutgoingVoters() bool { return len(m.Others) > len(m.Learners)+len(m.NonVoters) }
+
+func (m *Members) hasLearner(host wire.HostID) bool {
+	return slices.ContainsFunc(m.Learners, func(learner wire.Learner) bool { return learner.Host == host })
+}
+
+// isMoveWaiting reports whether the group has a move, and has not reported its first step.
+func (r *GroupRecord) isMoveWaiting() bool { return r.Move != nil && r.Move.Index == r.Index }
+
+// needsHost reports whether host is a member, or may become one through the move.
+func (r *GroupRecord) needsHost(host wire.HostID) bool {
+	return r.hasHost(host) || r.Move != nil && r.Move.Add == host
+}
+
+// allowsMove reports whether move, which was planned as if the changes in progress had finished, is valid already.
+func (r *GroupRecord) allowsMove(move placement.Move) bool {
+	if r.State != GroupCreated || r.Index == 0 || r.hasOutgoingVoters() {
+		return false
+	}
+	isCancellation := move.Add == 0 && r.hasLearner(move.Remove)
+	return isCancellation || len(r.Learners) == 0 && (r.Move == nil || r.Move.Add == 0)
+}
+
+// followMembership updates the placement after Members has replaced previous.
+func (r *GroupRecord) followMembership(previous *Members) {
+	departed := slices.Clone(r.Departed)
+	if r.Move != nil || r.VoterCount > 0 {
+		departed = append(departed, previous.ListHosts()...)
+	}
+	r.Departed = slices.DeleteFunc(sortHosts(departed), r.hasHost)
+	if r.Move != nil && (r.Lineage != r.Move.Lineage || !r.hasOutgoingVoters() && !r.hasLearner(r.Move.Add)) {
+		r.Move = nil
+	}
+	r.dropReachedTarget()
+}
+
+func (r *GroupRecord) dropReachedTarget() {
+	if r.Move == nil && len(r.Learners) == 0 && slices.Equal(r.Voters, r.Target) {
+		r.Target = nil
+	}
+}
+
+// DescribeForPlanner returns the host as the planner sees it.
+func (r *HostRecord) DescribeForPlanner() placement.Host {
+	host := placement.Host{
+		ID: r.ID, Zone: r.Zone, Availability: r.Availability, IsLeaving: r.IsLeaving || r.IsDecommissioned,
+		AcceptsReplicas: r.StartsGroups && r.State == HostActive && !r.IsCordoned,
+	}
+	if r.State == HostLost || r.IsDecommissioned {
+		host.Availability = placement.Dead
+	}
+	return host
+}
+
+// BuildView returns the planner's input for the records, which ascend by id.
+func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
+	view := &placement.View{Groups: make([]placement.Group, 0, len(groups))}
+	isDestination := map[wire.HostID]bool{}
+	for i := range hosts {
+		view.Hosts = append(view.Hosts, hosts[i].DescribeForPlanner())
+		isDestination[hosts[i].ID] = view.Hosts[i].IsDestination()
+	}
+	isUnfit := func(host wire.HostID) bool { return !isDestination[host] }
+	for _, r := range groups {
+		group := placement.Group{
+			ID: r.ID, Voters: r.Voters, NonVoters: r.NonVoters, Learners: r.Learners, VoterCount: r.VoterCount,
+			Target: r.Target,
+		}
+		switch {
+		case r.isMoveWaiting() && r.Move.Add != 0:
+			group.Learners = []wire.Learner{{Host: r.Move.Add, Replaces: r.Move.Remove}}
+		case len(r.Voters) > 0:
+		case r.State != GroupPending || r.VoterCount == 0:
+			continue
+		case r.RequestedVoters != nil && !slices.ContainsFunc(r.RequestedVoters, isUnfit):
+			group = placement.Group{ID: r.ID, Voters: r.RequestedVoters}
+		}
+		view.Groups = append(view.Groups, group)
+	}
+	return view
+}

@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func (s *State) updateHostPlacement(id wire.HostID, change func(*HostPlacement)) {
+	if record, exists := s.Hosts[id]; exists {
+		change(&record.HostPlacement)
+		s.Hosts[id] = record
+	}
+}
+
+func (s *State) setCordoned(id wire.HostID, isCordoned bool) {
+	s.updateHostPlacement(id, func(p *HostPlacement) { p.IsCordoned = isCordoned })
+}
+
+// setAvailability has no effect if the host's availability has changed after sinceVersion.
+func (s *State) setAvailability(id wire.HostID, availability placement.Availability, sinceVersion uint64) {
+	s.updateHostPlacement(id, func(p *HostPlacement) {
+		if p.AvailabilityVersion <= sinceVersion {
+			p.Availability = availability
+			p.AvailabilityVersion = s.Version
+		}
+	})
+}
+
+// confirmRepair takes the hosts that have been silent since sinceVersion for dead.
+func (s *State) confirmRepair(sinceVersion uint64) {
+	for id, record := range s.Hosts {
+		if record.Availability == placement.Silent {
+			s.setAvailability(id, placement.Dead, sinceVersion)
+		}
+	}
+}
+
+// beginLeaving makes the planner move the replicas of a host away.
+func (s *State) beginLeaving(id wire.HostID) {
+	if record, exists := s.Hosts[id]; record.IsLeaving {
+		return
+	} else if !exists { // a learner that has never run
+		s.putHost(id, HostRecord{State: HostAwaited})
+	}
+	s.updateHostPlacement(id, func(p *HostPlacement) {
+		p.IsLeaving = true
+		p.LeavingVersion = s.Version
+	})
+	s.dropTargetsWith(id)
+}
+
+// dropTargetsWith ends the requests to move groups to host, which could never finish.
+func (s *State) dropTargetsWith(host wire.HostID) {
+	for id, record := range s.Groups {
+		if slices.Contains(record.Target, host) {
+			changed := s.getGroup(id)
+			changed.Target = nil
+			s.putGroup(changed)
+		}
+	}
+}
+
+func (s *State) recommissionHost(a *action) {
+	if s.Hosts[a.Host].LeavingVersion <= a.Since {
+		s.updateHostPlacement(a.Host, func(p *HostPlacement) {
+			p.IsLeaving = false
+			p.IsCordoned = false
+			p.LeavingVersion = s.Version
+		})
+	}
+}
+
+func (s *State) isHostNeeded(host wire.HostID) bool {
+	for id := range s.groupsByHost[host] {
+		if s.Groups[id].needsHost(host) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) placeGroup(a *action) {
+	record := s.getGroup(a.Group)
+	isLeaving := func(host wire.HostID) bool { return s.Hosts[host].IsLeaving || s.Hosts[host].IsDecommissioned }
+	if !a.matches(&record) || record.PlacementVersion > a.Since || slices.ContainsFunc(a.Voters, isLeaving) {
+		return
+	}
+	record.VoterCount = a.VoterCount
+	record.Target = a.Voters
+	record.PlacementVersion = s.Version
+	record.dropReachedTarget()
+	s.putGroup(record)
+}
+
+// assignVoters sets the initial voters of a pending group. The new generation voids the enrollments of earlier ones.
+func (s *State) assignVoters(a *action) {
+	if record := s.getGroup(a.Group); a.matches(&record) {
+		record.Generation++
+		record.RequestedVoters = a.Voters
+		record.Enrollments = nil
+		s.putGroup(record)
+	}
+}
+
+// recordMove drops a move that was planned before the last change of its group, or before its destination left.
+func (s *State) recordMove(a *action) {
+	record, destination := s.getGroup(a.Group), s.Hosts[a.Move.Add]
+	if record.Version <= a.Since && !destination.IsLeaving && !destination.IsDecommissioned {
+		record.Move = &RecordedMove{Move: a.Move, Lineage: record.Lineage, Index: record.Index}
+		s.putGroup(record)
+	}
+}
+
+// countDestinations returns the number of hosts on which the planner may create a group. The caller holds the mutex.
+func (s *State) countDestinations() (count int) {
+	for _, record := range s.Hosts {
+		if host := record.DescribeForPlanner(); host.IsDestination() {
+			count++
+		}
+	}
+	return count
+}
+
+// records is a copy of the state at version. Its slices ascend by id.
+type records struct {
+	version   uint64
+	isFilling bool
+	hosts     []HostRecord
+	groups    []*GroupRecord
+}
+
+func (s *State) copyRecords() records {
+	s.mutex.Lock()
+	r := records{version: s.Version, isFilling: s.IsFilling, groups: slices.Collect(maps.Values(s.Groups))}
+	for _, id := range s.hostIDs {
+		r.hosts = append(r.hosts, s.Hosts[id])
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(r.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	return r
+}
+
+// needPlacement reports whether the placement job has anything to watch.
+func (r *records) needPlacement() bool {
+	isPlaced := func(g *GroupRecord) bool { return g.VoterCount > 0 || g.Target != nil || g.Move != nil }
+	isWatched := func(h HostRecord) bool {
+		return !h.IsDecommissioned && (h.IsLeaving || h.Availability != placement.Live)
+	}
+	return !r.isFilling && (slices.ContainsFunc(r.groups, isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
+}

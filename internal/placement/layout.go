@@ -1,0 +1,185 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// layout is the cluster as it will be after the moves that have been planned so far.
+type layout struct {
+	hosts     []*host // those of the view, then those that only a group names
+	hostsByID map[wire.HostID]*host
+	// zones holds the zones that have a destination.
+	zones  ranking[*zone]
+	groups []group
+	plan   Plan
+	// tracksPeers says that each host has its peers and its quota.
+	tracksPeers bool
+}
+
+// host is a Host, whose load is its number of replicas.
+type host struct {
+	Host
+	rank
+	zone *zone
+	// groups holds the groups in which the host votes or has voted. The search for a move continues at groupCursor.
+	groups      []*group
+	groupCursor int
+	// peers holds the hosts with which it shares or has shared a group, and quota is its load in a balanced layout.
+	peers []*host
+	quota int
+	// affinity is scratch space of findClosestPeer.
+	affinity int
+}
+
+// zone is a failure domain, whose load is that of its least loaded destination.
+type zone struct {
+	rank
+	destinations ranking[*host]
+}
+
+type group struct {
+	*Group
+	voters []*host
+	// hasMajority says that the group can commit a move.
+	hasMajority bool
+	// isMovable says that the group is managed, and that all its voters are reachable and stay.
+	isMovable bool
+}
+
+// newLayout returns the layout in which every learner has been promoted or, with a move, removed.
+func newLayout(view *View) *layout {
+	l := &layout{hostsByID: make(map[wire.HostID]*host, len(view.Hosts)), groups: make([]group, len(view.Groups))}
+	zones := map[string]*zone{}
+	for _, described := range view.Hosts {
+		h := l.getHost(described.ID)
+		h.Host = described
+		if zones[h.Zone] == nil || h.Zone == "" {
+			zones[h.Zone] = h.zone
+		}
+		h.zone = zones[h.Zone]
+	}
+	for i := range view.Groups {
+		l.groups[i].Group = &view.Groups[i]
+		l.addGroup(&l.groups[i])
+	}
+	// Hosts with the same groups begin at different ones, because a group makes one move at a time.
+	for i, h := range l.hosts {
+		h.groupCursor = len(h.groups) * (i * 5 % 8) / 8
+	}
+	l.rankDestinations()
+	for i := range l.groups {
+		l.resolveLearners(&l.groups[i])
+	}
+	return l
+}
+
+func (l *layout) getHost(id wire.HostID) *host {
+	h := l.hostsByID[id]
+	if h == nil {
+		h = &host{Host: Host{ID: id}, zone: &zone{}}
+		l.hostsByID[id] = h
+		l.hosts = append(l.hosts, h)
+	}
+	return h
+}
+
+func (l *layout) addGroup(g *group) {
+	g.voters = make([]*host, len(g.Voters))
+	for i, id := range g.Voters {
+		h := l.getHost(id)
+		g.voters[i] = h
+		h.groups = append(h.groups, g)
+		h.load++
+	}
+	for _, id := range g.NonVoters {
+		l.getHost(id).load++
+	}
+}
+
+// hasMassFailure reports whether the silent hosts probably have one cause, such as the loss of a zone or a partition.
+// A repair would then overload the other hosts, and would soon be undone.
+func (l *layout) hasMassFailure() bool {
+	isGone := func(h *host) bool { return h.IsLeaving || h.Availability == Dead }
+	staying := slices.DeleteFunc(slices.Clone(l.hosts), isGone)
+	silentCount := countHosts(staying, func(h *host) bool { return h.Availability == Silent && h.load > 0 })
+	return silentCount > 1 && 10*silentCount >= len(staying)
+}
+
+func (l *layout) rankDestinations() {
+	for _, h := range l.hosts {
+		if !h.IsDestination() {
+			continue
+		}
+		if len(h.zone.destinations) == 0 {
+			l.zones = append(l.zones, h.zone)
+		}
+		h.zone.destinations = append(h.zone.destinations, h)
+	}
+	for _, z := range l.zones {
+		z.destinations.sortByLoad()
+		z.load = z.destinations[0].load
+	}
+	l.zones.sortByLoad()
+}
+
+func (l *layout) changeLoad(h *host, delta int) {
+	if !h.IsDestination() {
+		h.load += delta
+		return
+	}
+	h.zone.destinations.setLoad(&h.rank, h.load+delta)
+	l.zones.setLoad(&h.zone.rank, h.zone.destinations[0].load)
+}
+
+// replaceVoter changes the voters of g. Either host may be nil.
+func (l *layout) replaceVoter(g *group, removed, added *host) {
+	if i := slices.Index(g.voters, removed); i >= 0 {
+		g.voters = slices.Delete(g.voters, i, i+1)
+		l.changeLoad(removed, -1)
+	}
+	if added == nil {
+		return
+	}
+	if l.tracksPeers {
+		connectPeers(added, g.voters)
+	}
+	g.voters = append(g.voters, added)
+	added.groups = append(added.groups, g)
+	if !slices.Contains(g.NonVoters, added.ID) {
+		l.changeLoad(added, 1)
+	}
+}
+
+// addMove is replaceVoter with a move.
+func (l *layout) addMove(g *group, removed, added *host, reason Reason) {
+	l.replaceVoter(g, removed, added)
+	l.plan.Moves = append(l.plan.Moves, Move{Group: g.ID, Add: added.getID(), Remove: removed.getID(), Reason: reason})
+}
+
+// getID returns zero if h is nil.
+func (h *host) getID() wire.HostID {
+	if h == nil {
+		return 0
+	}
+	return h.ID
+}
+
+func (g *group) hasMember(h *host) bool {
+	return slices.Contains(g.voters, h) || slices.Contains(g.NonVoters, h.ID)
+}
+
+// countVotersInZone leaves out excluded, which may be nil.
+func (g *group) countVotersInZone(z *zone, excluded *host) int {
+	return countHosts(g.voters, func(h *host) bool { return h.zone == z && h != excluded })
+}
+
+func countHosts(hosts []*host, predicate func(*host) bool) (count int) {
+	for _, h := range hosts {
+		if predicate(h) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,184 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxMeshHostCount is the number of hosts up to which it costs little if all of them share groups with each other.
+const maxMeshHostCount = 16
+
+// MakePlan returns the moves after which view needs no more. It does not modify view, and equal views give equal plans.
+func MakePlan(view *View) Plan {
+	l := newLayout(view)
+	l.addRequiredMoves()
+	l.balanceLoads()
+	// A host's share depends on the zones and on the groups that cannot move, so the first plan only finds the shares.
+	if len(l.plan.Moves) > 0 && len(view.Hosts) > maxMeshHostCount {
+		balanced := l
+		l = newLayout(view)
+		l.trackPeers(balanced)
+		l.addRequiredMoves()
+		l.reduceLoadsToQuotas()
+		l.balanceLoads()
+	}
+	for _, h := range l.hosts[:len(view.Hosts)] {
+		l.plan.ReplicaCounts = append(l.plan.ReplicaCounts, h.load)
+	}
+	return l.plan
+}
+
+// resolveLearners removes the learners that cannot catch up, and counts the others as voters.
+func (l *layout) resolveLearners(g *group) {
+	reachableCount := countHosts(g.voters, func(h *host) bool { return h.Availability.IsReachable() })
+	g.hasMajority = reachableCount > len(g.voters)/2 || len(g.voters) == 0
+	isLeaving := func(id wire.HostID) bool { return l.getHost(id).IsLeaving }
+	var failed []*host
+	for _, learner := range g.Learners {
+		h := l.getHost(learner.Host)
+		needsMoves := g.VoterCount > 0 || g.Target != nil ||
+			slices.ContainsFunc(slices.Concat(g.Voters, g.NonVoters), isLeaving)
+		if h.IsLeaving || needsMoves && h.Availability != Live {
+			failed = append(failed, h)
+		} else if g.hasMajority {
+			l.replaceVoter(g, l.hostsByID[learner.Replaces], h)
+		}
+	}
+	for _, h := range failed {
+		// After a recovery, the lost hosts are learners. Without them, a group of one voter would look healthy.
+		isAwaited := !h.IsLeaving && len(g.voters) < g.VoterCount && l.chooseDestination(g, nil) == nil
+		if g.hasMajority && !isAwaited {
+			l.addMove(g, h, nil, ReasonCancel)
+		} else if h.IsLeaving {
+			l.blockGroup(g, ReasonDecommission)
+		}
+	}
+}
+
+func (l *layout) addRequiredMoves() {
+	for _, step := range []func(*group){l.removeExcessVoters, l.approachTarget, l.replaceVoters, l.addMissingVoters} {
+		for i := range l.groups {
+			step(&l.groups[i])
+		}
+	}
+	l.plan.IsMassFailure = l.hasMassFailure()
+	for i := range l.groups {
+		l.spreadOverZones(&l.groups[i])
+	}
+}
+
+func (l *layout) blockGroup(g *group, need Reason) {
+	blocked := BlockedGroup{Group: g.ID, Need: need, Cause: CauseNoDestination}
+	if !g.hasMajority {
+		blocked.Cause = CauseNoMajority
+	}
+	if count := len(l.plan.Blocked); count == 0 || l.plan.Blocked[count-1] != blocked {
+		l.plan.Blocked = append(l.plan.Blocked, blocked)
+	}
+}
+
+// getRemovalPriority orders the voters of a group that has too many.
+func (h *host) getRemovalPriority() int {
+	switch {
+	case h.Availability == Dead:
+		return 3
+	case h.Availability == Silent:
+		return 2
+	case h.IsLeaving:
+		return 1
+	}
+	return 0
+}
+
+func (l *layout) removeExcessVoters(g *group) {
+	for g.hasMajority && g.VoterCount > 0 && len(g.voters) > g.VoterCount {
+		l.addMove(g, slices.MaxFunc(g.voters, func(x, y *host) int {
+			return cmp.Or(x.getRemovalPriority()-y.getRemovalPriority(),
+				g.countVotersInZone(x.zone, nil)-g.countVotersInZone(y.zone, nil), x.load-y.load)
+		}), nil, ReasonVoterCount)
+	}
+}
+
+// approachTarget removes no voter without a replacement until all of the target's hosts have been added.
+func (l *layout) approachTarget(g *group) {
+	if g.Target == nil {
+		return
+	}
+	excess := slices.DeleteFunc(slices.Clone(g.voters), func(h *host) bool { return slices.Contains(g.Target, h.ID) })
+	slices.SortStableFunc(excess, func(x, y *host) int { return y.getRemovalPriority() - x.getRemovalPriority() })
+	isComplete := g.hasMajority
+	for _, id := range g.Target {
+		switch h := l.getHost(id); {
+		case slices.Contains(g.voters, h):
+			isComplete = isComplete && h.Availability.IsReachable()
+		case !g.hasMajority || h.Availability != Live || h.IsLeaving:
+			isComplete = false
+		case len(excess) > 0:
+			l.addMove(g, excess[0], h, ReasonTarget)
+			excess = excess[1:]
+		default:
+			l.addMove(g, nil, h, ReasonTarget)
+		}
+	}
+	if !isComplete {
+		l.blockGroup(g, ReasonTarget)
+		return
+	}
+	for _, h := range excess {
+		l.addMove(g, h, nil, ReasonTarget)
+	}
+}
+
+// replaceVoters moves g off the dead hosts, and then off the leaving ones.
+func (l *layout) replaceVoters(g *group) {
+	replaceAll := func(reason Reason, isReplaced func(*host) bool) {
+		for i := slices.IndexFunc(g.voters, isReplaced); i >= 0 && l.addVoter(g, g.voters[i], reason); {
+			i = slices.IndexFunc(g.voters, isReplaced)
+		}
+	}
+	replaceAll(ReasonRepair, func(h *host) bool { return h.Availability == Dead && g.VoterCount > 0 })
+	replaceAll(ReasonDecommission, func(h *host) bool { return h.IsLeaving })
+	for _, id := range g.NonVoters {
+		if h := l.getHost(id); h.IsLeaving && g.hasMajority {
+			l.addMove(g, h, nil, ReasonDecommission)
+			l.changeLoad(h, -1)
+		} else if h.IsLeaving {
+			l.blockGroup(g, ReasonDecommission)
+		}
+	}
+}
+
+func (l *layout) addMissingVoters(g *group) {
+	for isPossible := true; isPossible && len(g.voters) < g.VoterCount; {
+		isPossible = l.addVoter(g, nil, ReasonVoterCount)
+	}
+}
+
+// addVoter plans a voter instead of replaced, which may be nil. It reports false if g is blocked.
+func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
+	destination := l.chooseDestination(g, replaced)
+	if destination == nil || !g.hasMajority {
+		l.blockGroup(g, reason)
+		return false
+	}
+	l.addMove(g, replaced, destination, reason)
+	return true
+}
+
+// spreadOverZones moves voters until no zone with a destination has two voters fewer than another.
+func (l *layout) spreadOverZones(g *group) {
+	isUnsettled := func(h *host) bool { return !h.Availability.IsReachable() || h.IsLeaving }
+	g.isMovable = g.VoterCount > 0 && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
+	for g.isMovable && len(g.voters) > 1 {
+		source := slices.MaxFunc(g.voters, func(x, y *host) int {
+			return cmp.Or(g.countVotersInZone(x.zone, nil)-g.countVotersInZone(y.zone, nil), x.load-y.load)
+		})
+		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source) - 1}
+		if o.maxZoneCount < 0 || l.findLeastLoaded(o) == nil {
+			return
+		}
+		l.addMove(g, source, l.chooseDestination(g, source), ReasonZones)
+	}
+}

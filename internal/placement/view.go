@@ -1,0 +1,110 @@
+// Package placement decides where the replicas of groups belong. MakePlan is a pure function from a view of the cluster
+// to moves. The catalog's leader executes them. See journal/placement.md.
+package placement
+
+import (
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Availability is what the catalog's leader has last found out about a host.
+type Availability string
+
+// The availabilities of a host.
+const (
+	Live    Availability = ""
+	Stalled Availability = "stalled" // it answers, but no replica that was added to it has caught up
+	Silent  Availability = "silent"  // it does not answer, and may be restarting
+	Dead    Availability = "dead"    // its replicas are replaced
+)
+
+// String implements fmt.Stringer.
+func (a Availability) String() string { return cmp.Or(string(a), "live") }
+
+// IsReachable reports whether the host's voters count towards a majority.
+func (a Availability) IsReachable() bool { return a == Live || a == Stalled }
+
+// Host is one host of a View.
+type Host struct {
+	ID wire.HostID
+	// Zone is empty for a host that is a failure domain of its own.
+	Zone         string
+	Availability Availability
+	// AcceptsReplicas says that the planner may choose the host, while that is Live and not leaving.
+	AcceptsReplicas bool
+	// IsLeaving says that the host must lose all its replicas, also those of groups without a VoterCount.
+	IsLeaving bool
+}
+
+// IsDestination reports whether the planner may add a replica to the host.
+func (h *Host) IsDestination() bool {
+	return h.AcceptsReplicas && h.Availability == Live && !h.IsLeaving
+}
+
+// Group is one group of a View. One without Voters has yet to be created.
+type Group struct {
+	ID                wire.GroupID
+	Voters, NonVoters []wire.HostID
+	Learners          []wire.Learner
+	// VoterCount, if positive, lets the planner choose the voters. Target, if set, names them. With neither, the group
+	// moves only off leaving hosts.
+	VoterCount int
+	Target     []wire.HostID
+}
+
+// View is the input of MakePlan. Its slices ascend by id.
+type View struct {
+	Hosts  []Host
+	Groups []Group
+}
+
+// Reason says why a move is made.
+type Reason string
+
+// The reasons for a move.
+const (
+	ReasonCancel       Reason = "cancel" // a learner cannot catch up
+	ReasonRepair       Reason = "repair"
+	ReasonDecommission Reason = "decommission"
+	ReasonTarget       Reason = "requested"
+	ReasonVoterCount   Reason = "voter count"
+	ReasonZones        Reason = "zones"
+	ReasonBalance      Reason = "balance"
+)
+
+// Move is one membership change. If both hosts are set, Remove leaves in the change that makes Add a voter.
+type Move struct {
+	Group  wire.GroupID `json:"group"`
+	Add    wire.HostID  `json:"add,omitempty"`
+	Remove wire.HostID  `json:"remove,omitempty"`
+	Reason Reason       `json:"reason"`
+}
+
+// Cause says why a group does not get a move that it needs.
+type Cause string
+
+// The causes of a blocked group.
+const (
+	CauseNoMajority    Cause = "no majority of its voters answers; start them, or recover or destroy the group"
+	CauseNoDestination Cause = "no other host can take a replica; start one that has Config.OnUnknownGroup, " +
+		"or give the group fewer voters"
+)
+
+// BlockedGroup is a group that the moves of a Plan leave with a need.
+type BlockedGroup struct {
+	Group wire.GroupID
+	Need  Reason
+	Cause Cause
+}
+
+// Plan is the result of MakePlan.
+type Plan struct {
+	// Moves lists the urgent moves first. Those of one group must be made in order.
+	Moves   []Move
+	Blocked []BlockedGroup
+	// ReplicaCounts holds the number of replicas of each host of the view after all moves, in the view's order.
+	ReplicaCounts []int
+	// IsMassFailure says that so many hosts are silent that none of them may be taken for dead without an operator.
+	IsMassFailure bool
+}
