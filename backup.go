@@ -69,6 +69,10 @@ func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 // Backup checks ctx between writes, and cannot interrupt one.
 func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptions) (BackupInfo, error) {
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
+	for _, group := range h.Groups() {
+		group.handle.BackupCount.Add(1)
+		defer group.handle.BackupCount.Add(-1)
+	}
 	sources, err := h.planBackup(ctx, options)
 	if err == nil {
 		err = h.writeBackup(ctx, writer, sources, &info)

@@ -79,7 +79,7 @@ func (s *backupSource) storeSnapshot(ctx context.Context, allowStale bool) error
 		if err := s.group.ReadBarrier(ctx); err != nil {
 			return s.tolerateHalt("read barrier", err)
 		}
-	} else if err := s.group.Status().Err; err != nil && !errors.Is(err, ErrHalted) {
+	} else if err := s.group.Status().Err; err != nil && !errors.Is(err, ErrHalted) && !s.group.handle.HasDatabase {
 		return nil
 	}
 	// Also a stale backup needs this, because an entry can be applied before it is on this disk.

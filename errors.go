@@ -44,6 +44,11 @@ var (
 	// ErrHalted says that the state machine has panicked on this host, or that its replica's log conflicts with the
 	// group's. [Status].Err says which, and what to do.
 	ErrHalted = request.ErrHalted
+	// ErrDiverged goes with [ErrHalted]: this replica's [StateHasher] has differed from a majority's. It stays halted,
+	// also after a restart, until [Host.RebuildReplica].
+	ErrDiverged = request.ErrDiverged
+	// ErrAppVersion says that a host's [Config].AppVersion is below that of [Term.RequireAppVersion].
+	ErrAppVersion = request.ErrAppVersion
 	// ErrSkipped says that this replica has caught up by a snapshot, and so has not seen the entries that may hold the
 	// proposal.
 	ErrSkipped = request.ErrSkipped

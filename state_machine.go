@@ -1,6 +1,8 @@
 package termraft
 
 import (
+	"context"
+	"fmt"
 	"unsafe"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
@@ -19,6 +21,45 @@ type BatchApplier interface {
 	ApplyBatch(entries []Entry, values []any) error
 }
 
+// PersistentStateMachine is an optional interface of a [StateMachine] that keeps its state in a database of its own.
+// A restart then needs no Restore, and Snapshot is called only for another replica, a backup or [Group.Snapshot].
+//
+// Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. A snapshot
+// includes that index. A database that is empty, outdated or not from this log is restored from another replica.
+type PersistentStateMachine interface {
+	// LoadAppliedIndex returns the index of the last entry in the database. It is the first call of every run, and the
+	// host resumes after that index. Zero means that the database is empty, so one that a Restore has left unfinished
+	// must return another value, best math.MaxUint64. An error halts this replica.
+	LoadAppliedIndex() (uint64, error)
+	// SyncState makes the database durable, and returns the index that LoadAppliedIndex would return after a power
+	// loss. The log is compacted up to it. It may leave recent entries unsynced, but not a Restore. An error halts this
+	// replica.
+	SyncState() (uint64, error)
+}
+
+// StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
+// ten election timeouts while the state changes, after a restart or a Restore, and before one sends a snapshot.
+// A replica that differs from a majority of the voters halts with [ErrDiverged].
+type StateHasher interface {
+	// HashState returns a hash of the state, which must not depend on the process, the platform or the program's
+	// version. No entry is applied during the call, so keep the hash of a large state up to date in Apply. Zero leaves
+	// this replica out of the comparison.
+	HashState() uint64
+}
+
+// RebuildReplica replaces the state of this host's running replica of a group with a snapshot from the leader, and
+// returns after the Restore. It is the remedy for [ErrDiverged], and for a state machine that has failed on this host
+// alone. The replica serves nothing meanwhile, and hands over its leadership, but keeps its log and its vote.
+//
+// Only ctx bounds the call. If that ends before the snapshot has arrived, the replica stays as it was.
+func (h *Host) RebuildReplica(ctx context.Context, id GroupID) error {
+	group, isRunning := h.Group(id)
+	if !isRunning {
+		return fmt.Errorf("termraft: rebuild group %d: it is not running on host %d: %w", id, h.ID(), ErrClosed)
+	}
+	return wrapError(group.replica.Rebuild(ctx), "rebuild group %d", id)
+}
+
 type stateMachineAdapter struct{ StateMachine }
 
 // Apply implements apply.StateMachine.
@@ -31,6 +72,8 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 	if applier, isApplier := machine.(BatchApplier); isApplier {
 		extensions.BatchApplier = batchAdapter{applier}
 	}
+	extensions.Database, _ = machine.(PersistentStateMachine)
+	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -58,6 +59,21 @@ func (t *Term) Status() Status { return t.group.Status() }
 // MinAppVersion returns the lowest [Config].AppVersion among the group's members, as each last reported it. A member
 // that has never been heard from counts as zero. Use it to hold back new commands during a rolling upgrade.
 func (t *Term) MinAppVersion() uint64 { return t.group.handle.GetView().MinAppVersion }
+
+// RequireAppVersion commits that the group needs a [Config].AppVersion of at least version from here on. An older host
+// halts its replica with [ErrAppVersion] before any later entry or snapshot, and never becomes a voter. The requirement
+// is never lowered, and is part of backups. Call it before the first command that older hosts would misread.
+//
+// It fails with [ErrAppVersion] while [Term.MinAppVersion] is below version, and otherwise like [Term.Propose].
+func (t *Term) RequireAppVersion(ctx context.Context, version uint64) error {
+	operation := session.Operation{Kind: session.KindRequireVersion, Argument: version}
+	future := t.newProposal(wire.EntrySession, operation.Encode())
+	if lowest := t.MinAppVersion(); lowest < version {
+		future.request.Abort(fmt.Errorf("%w: version is %d, but a member has %d", ErrAppVersion, version, lowest))
+	}
+	_, err := t.group.call(ctx, future)
+	return err
+}
 
 // Go starts a child of the job. The job's run lasts until its children have returned, and fails if one of them does.
 // On a handle from [Group.CurrentTerm] the child is supervised like a job of its own, for this term only, and its

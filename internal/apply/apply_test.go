@@ -66,7 +66,7 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 	machine.Run([]task.ApplyItem{
 		newItem(1, wire.EntryCommand), newItem(2, wire.EntryCommand), newItem(3, wire.EntryNoop),
 	})
-	machine.Run([]task.ApplyItem{newItem(4, wire.EntryCommand), {Capture: capture}})
+	machine.Run([]task.ApplyItem{newItem(4, wire.EntryCommand), {Work: capture}})
 	if halted, _ := r.events[0].(task.Halted); halted.Err == nil || !strings.Contains(halted.Err.Error(), "entry 2") {
 		t.Errorf("first event is %+v, expected a halt at entry 2", r.events[0])
 	}
@@ -77,7 +77,7 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 
 func TestNilSnapshotViewIsAnError(t *testing.T) {
 	capture := &task.SaveSnapshot{}
-	newMachine(&recorder{}).Run([]task.ApplyItem{{Capture: capture}})
+	newMachine(&recorder{}).Run([]task.ApplyItem{{Work: capture}})
 	if capture.Err == nil || !strings.Contains(capture.Err.Error(), "nil io.WriterTo") {
 		t.Errorf("error is %v, expected one about the nil view", capture.Err)
 	}

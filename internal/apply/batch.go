@@ -46,6 +46,7 @@ func (m *Machine) applyBatch(items []task.ApplyItem, s *scratch) error {
 	}
 	s.values = slices.Grow(s.values, len(s.entries))[:len(s.entries)]
 	if len(s.entries) > 0 {
+		m.commandIndex = s.entries[len(s.entries)-1].Index
 		if err := m.BatchApplier.ApplyBatch(s.entries, s.values); err != nil {
 			return fmt.Errorf("ApplyBatch: %w", err)
 		}
@@ -62,14 +63,13 @@ func (m *Machine) collectCommands(items []task.ApplyItem, s *scratch) error {
 		case wire.EntryCommand:
 			s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data})
 		case wire.EntrySession:
-			operation, err := session.DecodeOperation(entry.Data)
+			effect, command, err := m.recordSessionEntry(entry)
 			if err != nil {
 				return err
 			}
-			effect := m.sessions.Record(entry.Position(), operation)
 			s.sessions = append(s.sessions, effect)
 			if effect.IsNewCommand {
-				s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: operation.Data})
+				s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: command})
 			}
 		}
 	}

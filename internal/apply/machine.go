@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -25,7 +26,12 @@ type StateMachine interface {
 type Extensions struct {
 	// BatchApplier is called instead of StateMachine.Apply.
 	BatchApplier BatchApplier
+	Database     Database
+	Hasher       Hasher
 }
+
+// Hasher is a state machine whose replicas can be compared.
+type Hasher interface{ HashState() uint64 }
 
 // Sink takes what a Machine produces. Its methods must not block.
 type Sink interface {
@@ -40,18 +46,22 @@ type Sink interface {
 // Machine carries out the loop's apply items for one group. It does nothing in the background.
 type Machine struct {
 	// The fields before Storage are those that every run uses.
-	Group *task.Group
-	Extensions
+	Group   *task.Group
 	haltErr error
 	// firstInProgress and lastInProgress are the indexes that a halt reports.
 	firstInProgress, lastInProgress uint64
-	StateMachine                    StateMachine
+	// commandIndex is that of the state's last command. The commands before resumeIndex were in Database at the start.
+	commandIndex, resumeIndex uint64
+	StateMachine              StateMachine
+	Extensions
 
-	Storage *storage.Storage
-	Sink    Sink
+	Storage    *storage.Storage
+	Sink       Sink
+	AppVersion uint64
 
-	sessions  session.Table
-	openViews sync.WaitGroup
+	sessions   session.Table
+	checkpoint *checkpoint // see selectCheckpoint
+	openViews  sync.WaitGroup
 }
 
 // maxUnreportedCalls bounds the Apply calls for which the loop waits before it learns of their progress.
@@ -69,11 +79,14 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 	for len(items) > 0 {
 		count := 1
 		switch item := &items[0]; {
-		case item.Restore != nil:
-			m.restore(item.Restore)
-		case item.Capture != nil:
-			m.capture(item.Capture)
-		case m.haltErr == nil:
+		case item.Work != nil:
+			m.runWork(item.Work)
+		case m.haltErr != nil:
+		case item.Entry.Index < m.resumeIndex:
+			m.replayEntry(&item.Entry)
+		case m.isHashCheck(item):
+			m.hashState(item)
+		default:
 			count = m.applyEntries(items, memory)
 		}
 		items = items[count:]
@@ -83,13 +96,40 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 	}
 }
 
+func (m *Machine) runWork(work task.Completion) {
+	switch work := work.(type) {
+	case *task.Restore:
+		m.restore(work)
+	case *task.SaveSnapshot:
+		m.capture(work)
+	case *task.LoadDatabase:
+		m.loadDatabase(work)
+	}
+}
+
+func (m *Machine) isHashCheck(item *task.ApplyItem) bool {
+	return item.Entry.IsHashCheck() && m.Hasher != nil
+}
+
+func (m *Machine) hashState(item *task.ApplyItem) {
+	index := item.Entry.Index
+	hash, err := guard.CallForValue(func() (uint64, error) { return m.Hasher.HashState(), nil })
+	if err != nil {
+		m.halt(fmt.Errorf("StateHasher.HashState at index %d: %w", index, err))
+		return
+	}
+	m.Group.AppliedIndex.Store(index)
+	completeRequest(item, nil)
+	m.Sink.PostCompletion(task.StateHashed{Group: m.Group, Hash: wire.StateHash{Index: index, Hash: hash}})
+}
+
 // applyEntries applies entries at the start of items, and returns how many it has consumed.
 func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count int) {
 	maxCount := len(items)
 	if m.BatchApplier == nil {
 		maxCount = min(maxCount, maxUnreportedCalls)
 	}
-	for count < maxCount && items[count].Restore == nil && items[count].Capture == nil {
+	for count < maxCount && items[count].Work == nil && !m.isHashCheck(&items[count]) {
 		count++
 	}
 	guard.Run(func() error {
@@ -148,24 +188,45 @@ func (m *Machine) applyEach(items []task.ApplyItem, copies *arena) error {
 func (m *Machine) applyEntry(item *task.ApplyItem, copies *arena) {
 	var value any
 	if item.Entry.Kind == wire.EntryCommand {
-		value = m.StateMachine.Apply(item.Entry.Position(), copies.cloneBytes(item.Entry.Data))
+		value = m.applyCommand(&item.Entry, copies.cloneBytes(item.Entry.Data))
 	}
 	m.Group.AppliedIndex.Store(item.Entry.Index)
 	completeRequest(item, value)
 }
 
-// applySessionEntry returns an error for an operation that this build does not know. Skipping it would diverge.
+func (m *Machine) applyCommand(entry *wire.Entry, data []byte) any {
+	m.commandIndex = entry.Index
+	return m.StateMachine.Apply(entry.Position(), data)
+}
+
 func (m *Machine) applySessionEntry(item *task.ApplyItem, copies *arena) error {
-	operation, err := session.DecodeOperation(item.Entry.Data)
+	effect, command, err := m.recordSessionEntry(&item.Entry)
 	if err != nil {
 		return err
 	}
-	effect := m.sessions.Record(item.Entry.Position(), operation)
 	if effect.IsNewCommand {
-		effect.SetValue(m.StateMachine.Apply(item.Entry.Position(), copies.cloneBytes(operation.Data)))
+		effect.SetValue(m.applyCommand(&item.Entry, copies.cloneBytes(command)))
 	}
 	m.Group.AppliedIndex.Store(item.Entry.Index)
 	completeSessionRequest(item, &effect)
+	return nil
+}
+
+// recordSessionEntry returns an error for an operation that this build must not pass. Skipping it would diverge.
+func (m *Machine) recordSessionEntry(entry *wire.Entry) (effect session.Effect, command []byte, err error) {
+	operation, err := session.DecodeOperation(entry.Data)
+	if err != nil {
+		return effect, nil, err
+	}
+	effect = m.sessions.Record(entry.Position(), operation)
+	return effect, operation.Data, m.checkAppVersion()
+}
+
+func (m *Machine) checkAppVersion() error {
+	if required := m.sessions.GetRequiredVersion(); required > m.AppVersion {
+		return fmt.Errorf("%w: Config.AppVersion is %d, but the group requires %d; upgrade this host",
+			request.ErrAppVersion, m.AppVersion, required)
+	}
 	return nil
 }
 
@@ -183,62 +244,5 @@ func completeSessionRequest(item *task.ApplyItem, effect *session.Effect) {
 		item.Request.Abort(result.Err)
 	} else {
 		item.Request.Complete(result.Position, result.Value, result.Err)
-	}
-}
-
-// countedView lets a group's stop wait until user code has finished with a snapshot.
-type countedView struct {
-	session.View
-	open *sync.WaitGroup
-}
-
-// Close implements io.Closer.
-func (v countedView) Close() error {
-	defer v.open.Done()
-	return v.View.Close()
-}
-
-// capture starts the task that writes a snapshot, or posts it back with the error.
-func (m *Machine) capture(work *task.SaveSnapshot) {
-	work.View, work.Err = m.openView()
-	m.Sink.PostCompletion(task.ViewCaptured{Group: m.Group})
-	if work.Err != nil {
-		m.Sink.PostCompletion(work)
-	} else {
-		m.Sink.StartTask(work)
-	}
-}
-
-// openView returns a point-in-time view of the sessions and the state machine. The caller must close it.
-func (m *Machine) openView() (io.WriterTo, error) {
-	if m.haltErr != nil {
-		return nil, m.haltErr
-	}
-	state, err := guard.CallForValue(m.StateMachine.Snapshot)
-	if err != nil {
-		return nil, fmt.Errorf("StateMachine.Snapshot: %w", err)
-	}
-	if state == nil {
-		return nil, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
-	}
-	m.openViews.Add(1)
-	return countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: state}, open: &m.openViews}, nil
-}
-
-func (m *Machine) restore(work *task.Restore) {
-	defer m.Sink.PostCompletion(work)
-	reader, err := m.Storage.OpenSnapshot(m.Group.ID, &work.Snapshot)
-	if err != nil {
-		work.Err = err
-		return
-	}
-	err = m.sessions.ReadHeader(reader)
-	if err == nil {
-		err = guard.Call(func() error { return m.StateMachine.Restore(reader) })
-	}
-	work.Err = errors.Join(err, reader.Close())
-	if work.Err == nil {
-		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
-		m.Group.AppliedIndex.Store(work.Snapshot.Position.Index)
 	}
 }

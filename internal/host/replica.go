@@ -64,11 +64,13 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		host: h, machine: config.Machine, machineDone: make(chan struct{}), done: make(chan struct{}),
 	}
 	r.Handle.VoterCount = config.VoterCount
+	r.Handle.HasDatabase = config.Extensions.Database != nil
+	r.Handle.HasHash = config.Extensions.Hasher != nil
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
 	r.mailbox.Machine = apply.Machine{
 		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions,
-		Storage: h.Engine.Storage, Sink: h.Engine,
+		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion,
 	}
 	r.Supervisor = job.NewSupervisor(job.Config{
 		Jobs: config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),
@@ -86,7 +88,7 @@ func (r *Replica) Stop(ctx context.Context) error {
 func (r *Replica) ensureSnapshot(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.host.config.ElectionTimeout/2)
 	defer cancel()
-	if ctx.Err() == nil && r.beginCall(request.KindSnapshot, 1).waitForResult(ctx).Index > 0 {
+	if !r.Handle.HasDatabase && ctx.Err() == nil && r.beginCall(request.KindSnapshot, 1).waitForResult(ctx).Index > 0 {
 		r.hasSnapshot.Store(true)
 	}
 }

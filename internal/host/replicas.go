@@ -48,7 +48,7 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 		return nil, request.ErrClosed
 	case h.replicas[id] != nil:
 		return h.replicas[id], ErrGroupRunning
-	case used.machine.isSameAs(replica.machine) && !willRestore:
+	case used.machine.isSameAs(replica.machine) && !willRestore && !replica.Handle.HasDatabase:
 		return nil, errMachineUsed
 	}
 	delete(h.usedMachines, id)

@@ -12,8 +12,9 @@ import (
 
 // applier tracks what a replica's state machine has been given.
 type applier struct {
-	dispatched uint64 // the last index that it has been given
-	isAwaited  bool   // the value of Group.IsApplyAwaited
+	dispatched  uint64 // the last index that it has been given
+	isAwaited   bool   // the value of Group.IsApplyAwaited
+	hasDatabase bool   // the value of Group.HasDatabase
 	// isWaiting says that a restore or a disk read is outstanding. Nothing is dispatched before retryAt either.
 	isWaiting bool
 	retryAt   time.Duration
@@ -87,7 +88,7 @@ func (r *replica) needsApplyProgress() bool {
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
 func (l *Loop) dispatchApply(r *replica) {
 	a := &r.applier
-	commit := r.raft.GetCommit()
+	commit := r.prepareDispatch()
 	if a.dispatched >= commit || a.isWaiting || a.isCapturing || a.haltErr != nil || l.environment.Now < a.retryAt {
 		return
 	}
@@ -168,6 +169,7 @@ func (l *Loop) handleRestored(work *task.Restore) {
 		a.err = nil
 		r.raft.SetRepairIndex(0)
 		l.observeApplied(r)
+		r.finishRestore(work)
 		l.publishView(r, true)
 	case r.isCurrentSnapshot(&work.Snapshot):
 		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, work.Err), index)

@@ -152,7 +152,7 @@ func (event WriteResult) handle(l *Loop) {
 
 func (l *Loop) handleWritten(r *replica) {
 	s := &r.stored
-	isFlushDue := r.raft.HandleWritten()
+	isFlushDue := r.raft.HandleWritten() || r.awaitsWrite()
 	if !isFlushDue && s.writing == nil && s.writingDeletions == nil && !r.raft.ExceedsEvictionThreshold() {
 		return
 	}

@@ -107,6 +107,8 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {
 			r.calls.HandleForwardRejection(m)
 		})
+	case wire.KindRetentionNotice, wire.KindStateHash:
+		l.handleStateMessage(r, from)
 	case wire.KindChunkRequest:
 		wire.Dispatch(body, wire.DecodeChunkRequest, func(m wire.ChunkRequest) { l.handleChunkRequest(r, from, m) })
 	case wire.KindChunk:

@@ -81,6 +81,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	r.evictEntries()
 	l.expirePortion(r)
 	l.maintainSnapshots(r)
+	l.maintainStateMachine(r)
 	l.receiver.Maintain(r.id)
 	l.publishView(r, true)
 	r.raft.Shrink()

@@ -174,9 +174,9 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
 	l.calls = proposal.Host{
 		Environment: &l.environment, Boot: boot, Peers: l.peers, Monitor: &l.monitor,
-		CommitLatency:   &l.stats.CommitLatency,
-		PublishView:     func(id wire.GroupID) { l.publishView(l.replicas[id], false) },
-		RequestSnapshot: l.requestSnapshot,
+		CommitLatency:  &l.stats.CommitLatency,
+		PublishView:    func(id wire.GroupID) { l.publishView(l.replicas[id], false) },
+		EnsureSnapshot: l.ensureSnapshot,
 	}
 	return l
 }

@@ -29,18 +29,17 @@ func (l *Loop) startPortion(r *replica) {
 	a := &r.applier
 	maxBytes := l.config.Limits.AppendBytes
 	next := a.dispatched + 1
-	snapshot := r.raft.GetSnapshot()
+	last := r.prepareDispatch()
 	switch {
-	case a.haltErr != nil || a.isCapturing || r.stored.hasSnapshot():
+	case a.haltErr != nil || a.isCapturing || r.stored.hasSnapshot() || last < next:
 		a.isWaiting = false // dispatchApply asks again
 	case next >= r.raft.GetFirstInMemory() && !a.isRestoreRequired:
 		a.isWaiting = false
-		l.dispatchPortion(r, r.raft.GetCommittedEntries(next, maxBytes))
+		entries := r.raft.GetCommittedEntries(next, maxBytes)
+		l.dispatchPortion(r, entries[:min(uint64(len(entries)), last-a.dispatched)])
 		l.watchApply(r)
-	case snapshot.Position.Index >= next:
-		a.isRestoreRequired = true
-		l.setPortionSize(r, int(min(snapshot.Size, uint64(maxBytes)))) // about the buffer of its reader
-		l.dispatchItem(r, task.ApplyItem{Restore: &task.Restore{Group: r.group, Snapshot: *snapshot}})
+	case r.raft.GetSnapshot().Position.Index >= next || a.isRestoreRequired:
+		l.startRestore(r)
 	default:
 		l.replays.BeginRead()
 		l.startTask(&task.ReadEntries{

@@ -34,6 +34,7 @@ type replica struct {
 	calls       proposal.Tracker
 	meter       leadership.Meter
 	snapshots   snapshots
+	machine     machineState
 	portion     replay.Portion
 	summary     ReplicaSummary // the last one in an output
 	creationErr error          // see SetHint
@@ -80,6 +81,7 @@ func (event StartGroup) handle(l *Loop) {
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount++
 	}
+	l.startStateMachine(r)
 	l.markDirty(r)
 	l.publishView(r, true)
 }

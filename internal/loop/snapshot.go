@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -18,15 +19,23 @@ const maxActiveSaves = 2
 // snapshots schedules one replica's snapshots and compaction.
 type snapshots struct {
 	isQueued, isSaving bool
+	// isSaveObsolete says that the state of the save in progress is being replaced.
+	isSaveObsolete bool
+	// saved is the replica's own snapshot while that is on its way to the log.
+	saved *storedSnapshot
 	// isRequested and isDamaged make a snapshot due whatever the size of the log.
 	isRequested, isDamaged bool
 	retryAt                time.Duration
 	// appendedBytes is raft.GetAppendedBytes at the time of the latest snapshot.
 	appendedBytes uint64
 
-	// compactIndex, if not zero, is compacted at compactAt.
-	compactIndex uint64
-	compactAt    time.Duration
+	// storedAt is the time at which the latest snapshot became durable, and stateBytes the size of the latest full one.
+	storedAt   time.Duration
+	stateBytes uint64
+
+	// compactIndex, if not zero, is compacted at compactAt. compactAppendedBytes is appendedBytes at that index.
+	compactIndex, compactAppendedBytes uint64
+	compactAt                          time.Duration
 	// servedAt is the last time that a peer fetched a chunk.
 	servedAt time.Duration
 }
@@ -50,23 +59,48 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		return
 	}
 	logBytes := r.raft.GetAppendedBytes() - s.appendedBytes
-	isOverdue := logBytes > max(uint64(l.config.Limits.RetainedLogBytes), 8*current.Size)
+	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
 	if s.compactIndex == 0 && current.Position.Index > r.raft.GetBase().Index {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex = current.Position.Index
+		s.compactAppendedBytes = s.appendedBytes
 		s.compactAt = e.Now + 2*e.ElectionTimeout
 	}
-	isCompactionDue := s.compactIndex != 0 && (e.Now >= s.compactAt || l.disk.isScarce)
-	if isCompactionDue && (isOverdue || r.raft.CanCompact(s.compactIndex)) {
+	switch {
+	case s.compactIndex == 0 || e.Now < s.compactAt && !l.disk.isScarce:
+	case r.applier.hasDatabase && !l.retainLogForMembers(r),
+		!r.applier.hasDatabase && (isOverdue || r.raft.CanCompact(s.compactIndex)):
 		l.compact(r, s.compactIndex)
 	}
-	// A new snapshot would restart the transfer of a peer that is fetching the current one.
-	isBeingFetched := s.servedAt != 0 && e.Now-s.servedAt < 3*e.ElectionTimeout
-	hasGrown := logBytes >= l.getSnapshotLogBytes(r.id, current)
-	isDue := hasGrown && s.compactIndex == 0 && (isOverdue || !isBeingFetched)
-	if isDue || s.isRequested || s.isDamaged {
+	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current)
+	if r.applier.hasDatabase {
+		// A checkpoint also frees the space of a full snapshot.
+		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= 2*e.ElectionTimeout
+	} else {
+		isDue = isDue && s.compactIndex == 0
+	}
+	if isDue && (isOverdue || !l.isSnapshotInUse(r)) || s.isRequested || s.isDamaged {
 		l.scheduleSnapshot(r)
 	}
+}
+
+// getOverdueLogBytes returns the growth of the log after which nothing waits for the transfer of snapshotBytes.
+func (l *Loop) getOverdueLogBytes(snapshotBytes uint64) uint64 {
+	return max(uint64(l.config.Limits.RetainedLogBytes), 8*snapshotBytes)
+}
+
+// isSnapshotInUse reports whether a new snapshot would restart the transfer of the current one, or a checkpoint would
+// take it from a follower or a backup that has yet to read it.
+func (l *Loop) isSnapshotInUse(r *replica) bool {
+	e := &l.environment
+	isBeingFetched := r.snapshots.servedAt != 0 && e.Now-r.snapshots.servedAt < 3*e.ElectionTimeout
+	isAwaited := r.applier.hasDatabase && (r.raft.IsSnapshotNeeded() || r.group.BackupCount.Load() > 0)
+	return r.raft.GetSnapshot().HasState() && (isBeingFetched || isAwaited)
+}
+
+// shouldSaveCheckpoint reports whether r's next snapshot can leave the state in the state machine's database.
+func (l *Loop) shouldSaveCheckpoint(r *replica) bool {
+	return r.applier.hasDatabase && !r.snapshots.isRequested && !l.isSnapshotInUse(r)
 }
 
 func (l *Loop) compact(r *replica, index uint64) {
@@ -88,10 +122,19 @@ func (l *Loop) scheduleSnapshot(r *replica) {
 func (l *Loop) canSnapshot(r *replica) bool {
 	s := &r.snapshots
 	a := &r.applier
-	index := r.raft.GetSnapshot().Position.Index
-	hasStateToSave := a.dispatched > index || s.isDamaged && a.dispatched == index && index > 0
-	return r.group != nil && !s.isSaving && !r.stored.hasSnapshot() && l.environment.Now >= s.retryAt &&
-		a.haltErr == nil && !a.isRestoreRequired && hasStateToSave
+	if r.group == nil || s.isSaving || r.stored.hasSnapshot() || l.environment.Now < s.retryAt {
+		return false
+	}
+	current := r.raft.GetSnapshot()
+	index := current.Position.Index
+	isReplaceable := index > 0 && (s.isDamaged || current.IsCheckpoint != l.shouldSaveCheckpoint(r))
+	hasStateToSave := a.dispatched > index || a.dispatched == index && isReplaceable
+	return a.haltErr == nil && !a.isRestoreRequired && hasStateToSave && !r.isDatabaseAhead()
+}
+
+// isDatabaseAhead reports whether the sessions have yet to be replayed up to the state of the database.
+func (r *replica) isDatabaseAhead() bool {
+	return r.applier.hasDatabase && r.applier.dispatched < r.machine.database.index
 }
 
 func (l *Loop) startSaves() {
@@ -115,11 +158,13 @@ func (l *Loop) startSaves() {
 			StartedAt: e.Now, AppendedBytes: r.raft.GetAppendedBytes(), RepairsDamage: r.snapshots.isDamaged,
 		}
 		work.Snapshot.File = e.DrawID()
+		work.Snapshot.IsCheckpoint = l.shouldSaveCheckpoint(r)
 		r.snapshots.isSaving = true
+		r.snapshots.isSaveObsolete = false
 		r.snapshots.isRequested = false
 		scheduler.active = append(scheduler.active, work)
 		r.applier.isCapturing = true
-		l.dispatchItem(r, task.ApplyItem{Capture: work})
+		l.dispatchItem(r, task.ApplyItem{Work: work})
 	}
 }
 
@@ -131,6 +176,9 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 		l.markDirty(r)
 	}
 	switch {
+	case r != nil && errors.Is(work.Err, task.ErrDatabaseBehind):
+		r.snapshots.storedAt = l.environment.Now
+		r.snapshots.isRequested = r.snapshots.isRequested || r.snapshots.isDamaged
 	case work.Err != nil:
 		if r != nil {
 			l.addLogRecord(LogRecord{
@@ -140,14 +188,15 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index,
 				work.Err))
 		}
-	case r == nil || !r.canStoreSnapshot(&work.Snapshot):
+	case r == nil || r.snapshots.isSaveObsolete || !r.canStoreSnapshot(&work.Snapshot):
 		l.removeSnapshotFile(work.Group.ID, work.Snapshot.File)
 	default:
 		l.stats.SnapshotsSaved.Add(1)
 		r.snapshots.appendedBytes = work.AppendedBytes
-		r.stored.pending = &storedSnapshot{
+		r.snapshots.saved = &storedSnapshot{
 			snapshot: work.Snapshot, inline: work.Inline, repairsDamage: work.RepairsDamage,
 		}
+		r.stored.pending = r.snapshots.saved
 	}
 }
 
@@ -168,6 +217,16 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	l.removeSnapshotFile(r.id, r.raft.GetSnapshot().File)
 	r.raft.SetSnapshot(&stored.snapshot)
 	r.applier.retryAt = 0
+	s := &r.snapshots
+	s.storedAt = l.environment.Now
+	if stored.snapshot.HasState() {
+		s.stateBytes = stored.snapshot.Size
+		s.isRequested = false // whoever needs a later one asks again
+	}
+	if stored != s.saved {
+		r.handleSnapshotReceived(stored.snapshot.Position.Index)
+	}
+	s.saved = nil
 	if stored.repairsDamage {
 		r.snapshots.isDamaged = false
 		r.raft.SetRepairIndex(0)
@@ -175,10 +234,25 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	}
 }
 
-// requestSnapshot makes a snapshot of group due, unless one is being saved or stored.
-func (l *Loop) requestSnapshot(group wire.GroupID) {
-	if r := l.replicas[group]; !r.snapshots.isSaving && !r.stored.hasSnapshot() {
+var errCommitUnknown = errors.New("the database is ahead of the stored commit index, and the group has no leader")
+
+// ensureSnapshot reports whether group has a full snapshot at or after index. Otherwise it makes one due, unless one is
+// being saved or stored.
+func (l *Loop) ensureSnapshot(group wire.GroupID, index uint64) (isStored bool, err error) {
+	r := l.replicas[group]
+	current := r.raft.GetSnapshot()
+	isBusy := r.snapshots.isSaving || r.stored.hasSnapshot()
+	switch {
+	case isBusy && r.applier.hasDatabase: // a checkpoint may be about to replace current
+	case current.Position.Index >= index && !current.IsCheckpoint:
+		return true, nil
+	case current.IsCheckpoint && r.applier.err != nil:
+		return false, r.applier.err
+	case r.isDatabaseAhead() && r.raft.IsLeaderOverdue():
+		return false, errCommitUnknown
+	case !isBusy:
 		r.snapshots.isRequested = true
 		l.scheduleSnapshot(r)
 	}
+	return false, nil
 }

@@ -13,7 +13,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	if l.receiver.MergeOffer(r.id, offered, source) {
 		return
 	}
-	if r.canStoreSnapshot(offered) && r.applier.haltErr == nil && !e.DiskFaulty && e.Now >= r.snapshots.retryAt &&
+	if r.canStoreSnapshot(offered) && r.acceptsSnapshots() && !e.DiskFaulty && e.Now >= r.snapshots.retryAt &&
 		l.hasSpaceForSnapshot(r, offered) {
 		l.receiver.Enqueue(r.id, &r.raft, offered, source)
 	}
@@ -43,7 +43,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 
 func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkRequest) {
 	current := r.raft.GetSnapshot()
-	if m.Index != current.Position.Index || m.Index == 0 || m.Offset > current.Size {
+	if m.Index != current.Position.Index || !r.raft.CanSupplySnapshot() || m.Offset > current.Size {
 		raft.SendTo(&r.raft, from, 0, wire.LaneBulk, wire.Chunk{Index: m.Index, Offset: m.Offset, Missing: true})
 		return
 	}

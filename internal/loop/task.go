@@ -32,6 +32,10 @@ func (event Completed) handle(l *Loop) {
 		l.handleSnapshotDiscarded(completion)
 	case *task.Restore:
 		l.handleRestored(completion)
+	case *task.LoadDatabase:
+		l.handleDatabaseLoaded(completion)
+	case task.StateHashed:
+		l.handleStateHashed(completion)
 	case task.Halted:
 		l.handleHalted(completion)
 	case task.ViewCaptured:

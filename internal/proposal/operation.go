@@ -94,11 +94,14 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 			return !call.IsDone()
 		}
 	default:
-		position = t.raft.GetSnapshot().Position
-		if position.Index < o.index {
-			t.host.RequestSnapshot(t.id)
-			return true
+		isStored, err := t.host.EnsureSnapshot(t.id, o.index)
+		if err != nil {
+			call.Abort(err)
 		}
+		if !isStored {
+			return err == nil
+		}
+		position = t.raft.GetSnapshot().Position
 	}
 	// Publish first, so that the caller finds the new leader or membership in the status.
 	t.host.PublishView(t.id)

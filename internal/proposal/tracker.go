@@ -24,9 +24,10 @@ type Host struct {
 	Peers         *peer.Table
 	Monitor       *health.Monitor
 	CommitLatency *health.Histogram
-	// PublishView is called before an operation completes, and RequestSnapshot while one waits for a snapshot.
-	// Proposals and reads use neither.
-	PublishView, RequestSnapshot func(wire.GroupID)
+	// PublishView is called before an operation completes, and EnsureSnapshot while one waits for a snapshot at or
+	// after index. Proposals and reads use neither.
+	PublishView    func(wire.GroupID)
+	EnsureSnapshot func(group wire.GroupID, index uint64) (isStored bool, err error)
 
 	attemptCount uint64       // numbers the proposal attempts, read requests and redundancy checks
 	entries      []wire.Entry // scratch space

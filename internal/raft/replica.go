@@ -73,6 +73,7 @@ type Replica struct {
 	snapshot  wire.Snapshot // the latest durable one
 	weight    int           // see SetWeight
 	discovery discovery
+	offers    offers
 }
 
 // NewReplica returns a stopped replica with the stored state. A replica without an id gets a new one.

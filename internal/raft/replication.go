@@ -181,6 +181,9 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 }
 
 func (r *Replica) sendOffer(f *follower) {
+	if !r.prepareOffer() {
+		return
+	}
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{
 		Snapshot: r.snapshot, Starts: r.listTermStarts(f, 0),
 	})

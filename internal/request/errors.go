@@ -17,5 +17,7 @@ var (
 	ErrRemoved       = errors.New("this host is not a member of the group")
 	ErrInvalidChange = errors.New("invalid membership or leadership change")
 	ErrHalted        = errors.New("replica is halted")
+	ErrDiverged      = errors.New("its state differs from the majority's")
+	ErrAppVersion    = errors.New("application version is too old")
 	ErrSkipped       = errors.New("a snapshot replaced the entries that may hold the proposal")
 )

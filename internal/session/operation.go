@@ -1,4 +1,5 @@
-// Package session is the replicated table that makes a client's commands apply at most once.
+// Package session is the replicated table that makes a client's commands apply at most once. The table also
+// holds the application version that the group requires, which so reaches every snapshot and backup.
 //
 // A Table changes only through log entries, so it is the same on all replicas. The constants of this package are part
 // of the log format: changing one needs a new operation kind.
@@ -15,9 +16,10 @@ type Kind uint8
 
 // The operation kinds.
 const (
-	KindRegister   Kind = iota + 1 // add Client, with a window of Argument sequence numbers
-	KindUnregister                 // remove Client
-	KindCommand                    // apply Data, unless Client has had the sequence number in Argument applied
+	KindRegister       Kind = iota + 1 // add Client, with a window of Argument sequence numbers
+	KindUnregister                     // remove Client
+	KindCommand                        // apply Data, unless Client has had the sequence number in Argument applied
+	KindRequireVersion                 // raise the required application version to Argument; Client is zero
 )
 
 // Operation is the content of a wire.EntrySession entry.
@@ -51,9 +53,9 @@ func DecodeOperation(data []byte) (Operation, error) {
 // Validate returns an error if a Table cannot apply o.
 func (o Operation) Validate() error {
 	switch {
-	case o.Kind < KindRegister || o.Kind > KindCommand:
+	case o.Kind < KindRegister || o.Kind > KindRequireVersion:
 		return fmt.Errorf("session operation kind %d is unknown to this build", o.Kind)
-	case o.Client == 0:
+	case o.Client == 0 && o.Kind != KindRequireVersion:
 		return fmt.Errorf("client is %d, expected an id from RegisterClient", o.Client)
 	case o.Kind == KindRegister && !isValidWindow(o.Argument):
 		return fmt.Errorf("window is %d, expected 1 to %d", int64(o.Argument), MaxWindow)

@@ -11,7 +11,7 @@ import (
 
 // A snapshot's payload starts with the magic, one version byte and the 32-bit length of the table. The table and then
 // the state machine's bytes follow. The table lists each client, least recently used first: its id, its window, and
-// its used records, ended by the sequence number 0.
+// its used records, ended by the sequence number 0. A required application version comes last, after the client id 0.
 const (
 	headerMagic   = "trss"
 	headerVersion = 1
@@ -33,6 +33,9 @@ func (t *Table) EncodeHeader() []byte {
 			}
 		}
 		buffer = append(buffer, 0)
+	}
+	if t.requiredVersion != 0 {
+		buffer = wire.AppendUvarint(wire.AppendFixed64(buffer, uint64(0)), t.requiredVersion)
 	}
 	binary.LittleEndian.PutUint32(buffer[prefixBytes-4:], uint32(len(buffer)-prefixBytes))
 	return buffer
@@ -69,7 +72,12 @@ func (t *Table) decodeClients(encoded []byte) error {
 	*t = Table{}
 	d := wire.NewDecoder(encoded)
 	for d.Len() > 0 {
-		id, window := d.ReadFixed64(), d.ReadUvarint()
+		id := d.ReadFixed64()
+		if id == 0 {
+			t.requiredVersion = d.ReadUvarint()
+			continue
+		}
+		window := d.ReadUvarint()
 		if !isValidWindow(window) || !t.hasCapacityFor(window) || t.clients[id] != nil {
 			return wire.ErrMalformed
 		}

@@ -53,7 +53,12 @@ type Table struct {
 	clients   map[uint64]*list.Element
 	byLastUse list.List // of *client, least recently used first
 	cost      uint64
+
+	requiredVersion uint64
 }
+
+// GetRequiredVersion returns the highest Argument of a KindRequireVersion operation.
+func (t *Table) GetRequiredVersion() uint64 { return t.requiredVersion }
 
 // Result is the effect of an operation.
 type Result struct {
@@ -97,6 +102,8 @@ func newRefusal(err error) Effect { return Effect{result: Result{Err: err}} }
 func (t *Table) Record(position wire.Position, operation Operation) Effect {
 	element := t.clients[operation.Client]
 	switch {
+	case operation.Kind == KindRequireVersion:
+		t.requiredVersion = max(t.requiredVersion, operation.Argument)
 	case operation.Kind == KindUnregister:
 		if element != nil {
 			t.removeClient(element)

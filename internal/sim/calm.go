@@ -77,6 +77,7 @@ func (w *world) requireSettled(rule string, timeout time.Duration, findProblem f
 			w.fail(rule, "the cluster does not settle: %s", problem)
 		}
 		w.followRunbooks()
+		w.emptyDestroyedDatabases()
 		w.runFor(w.settings.electionTimeout / 16)
 	}
 }
@@ -117,6 +118,7 @@ func (w *world) requireCommits(isRequired func(*groupRecord) bool) {
 	if !w.runUntil(recoveryBound, func() bool {
 		w.deleteOrphanedReplicas()
 		w.wipeRefusedHosts()
+		w.emptyDestroyedDatabases()
 		stalled = nil
 		for i, g := range w.groups {
 			if !slices.ContainsFunc(probes[i], (*call).isCommitted) && isRequired(g) {

@@ -24,9 +24,10 @@ type host struct {
 	world *world
 	id    wire.HostID
 	*volume
-	detached *detachedVolume // nil while the host runs on its own volume
-	disk     disk
-	process  *process // nil while down
+	detached  *detachedVolume // nil while the host runs on its own volume
+	disk      disk
+	process   *process    // nil while down
+	databases []*database // by GroupID
 	// isSilent says that the machine is off, so that connections to it are not even refused.
 	isSilent bool
 	// isLost says that the operator has given up the disk and has not emptied it yet. isOffline keeps the host down.
@@ -179,6 +180,9 @@ func (h *host) crash(isPowerLoss bool) {
 	w := h.world
 	w.log("h%d crashes, power loss %v", h.id, isPowerLoss)
 	h.disk.crash(w, isPowerLoss)
+	if isPowerLoss {
+		h.dropUnsyncedDatabaseWrites()
+	}
 	h.process, h.isSilent = nil, isPowerLoss && w.drawChance(0.5)
 	for _, peer := range w.hosts {
 		w.refuseConnection(peer, h)
@@ -212,6 +216,7 @@ func (p *process) startGroup(record *groupRecord) *replica {
 	r.handle.Driver = r
 	r.handle.Quota.Host = &p.quota
 	r.machine = apply.Machine{Group: r.handle, StateMachine: r.state, Storage: p.storage, Sink: p}
+	r.addExtensions()
 	p.replicas[record.id] = r
 	delete(p.stoppedGroups, record.id)
 	p.PostEvent(loop.StartGroup{Group: r.handle})
@@ -349,7 +354,7 @@ func (r *replica) scheduleApply() {
 		items := r.items
 		r.items = nil
 		r.machine.Run(items)
-		if slices.ContainsFunc(items, func(item task.ApplyItem) bool { return item.Restore != nil }) {
+		if slices.ContainsFunc(items, isRestore) {
 			w.count("restore")
 			w.fireTrigger(triggerRestore, r.process.host)
 		}

@@ -6,18 +6,28 @@ import (
 	"errors"
 	"io"
 
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // stateMachine keeps a hash chain of its entries, and compares each with the record.
 type stateMachine struct {
 	replica *replica
-	index   uint64
-	chain   uint32
+	machineContent
+	database *database // or nil
+	// isLoaded says that the state has come from database, and not from a Restore.
+	isLoaded, hasUnsyncedRestore bool
 	// failureCount is the number of Snapshot and Restore calls that are still to fail.
 	failureCount int
 	// shouldPanic makes the next Apply halt the replica, until the group is restarted.
 	shouldPanic bool
+}
+
+type machineContent struct {
+	index uint64
+	chain uint32
+	// deviation, if not zero, stands for the effect of a non-deterministic Apply.
+	deviation uint8
 }
 
 type appliedEntry struct {
@@ -47,6 +57,7 @@ func (m *stateMachine) Apply(position wire.Position, data []byte) any {
 	} else if earlier != entry {
 		h.world.fail("P2", "group %d: host %d diverges at index %d", g.id, h.id, m.index)
 	}
+	m.writeDatabase(false)
 	return m.chain
 }
 
@@ -62,13 +73,18 @@ func (m *stateMachine) Snapshot() (io.WriterTo, error) {
 		m.failureCount--
 		return nil, errInjected
 	}
-	return bytes.NewReader(m.encode()), nil
+	return bytes.NewReader(append(m.encode(), make([]byte, m.deviation)...)), nil
 }
 
 // Restore implements apply.StateMachine. An injected failure leaves the state unusable.
 func (m *stateMachine) Restore(reader io.Reader) error {
 	h, g := m.replica.process.host, m.replica.record
 	m.chain++
+	m.beginDatabaseRestore()
+	if m.isLoaded {
+		m.isLoaded = false
+		m.index = 0 // the database may have been ahead of the log
+	}
 	if m.failureCount > 0 {
 		m.failureCount--
 		return errInjected
@@ -83,5 +99,12 @@ func (m *stateMachine) Restore(reader io.Reader) error {
 		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d",
 			g.id, h.id, m.index, previous)
 	}
+	m.deviation = 0
+	m.writeDatabase(false)
 	return nil
+}
+
+func isRestore(item task.ApplyItem) bool {
+	_, isRestore := item.Work.(*task.Restore)
+	return isRestore
 }

@@ -51,9 +51,11 @@ type world struct {
 }
 
 // Run simulates one seed: a phase of faults under load, then a calm phase. It writes a trace if trace is not nil.
-func Run(seed uint64, trace io.Writer) Report {
+func Run(seed uint64, trace io.Writer) Report { return runWithSettings(drawSettings, seed, trace) }
+
+func runWithSettings(draw func(*rand.Rand) settings, seed uint64, trace io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(drawSettings(random), random, trace)
+	w := newWorld(draw(random), random, trace)
 	return w.execute(func() {
 		w.startClients()
 		w.startFaults()

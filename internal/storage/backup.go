@@ -19,8 +19,10 @@ const (
 )
 
 var (
-	errEmptyReplica = errors.New("this host has none of its entries")
-	errLogChanged   = errors.New("its log was truncated while it was being written; repeat the backup")
+	errEmptyReplica    = errors.New("this host has none of its entries")
+	errLogChanged      = errors.New("its log was truncated while it was being written; repeat the backup")
+	errStateInDatabase = errors.New("its state is in the database of its PersistentStateMachine, " +
+		"which only a running replica that has not halted can read; back it up on another host")
 )
 
 // BackupScope says what a backup holds of one group.
@@ -134,6 +136,9 @@ func (s *Storage) BackUpGroup(
 		capture, err := s.captureGroup(ctx, id, scope)
 		if err != nil {
 			return BackupGroup{}, err
+		}
+		if capture.Snapshot.IsCheckpoint {
+			return BackupGroup{}, errStateInDatabase
 		}
 		payload := io.NopCloser(bytes.NewReader(capture.inline))
 		if capture.Snapshot.File != 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -163,7 +164,11 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
 		NonVoters: promotion.NonVoters,
 	}
-	w.batch.PutHardState(group.ID, wire.HardState{Replica: replica, Term: promotion.Term, Vote: replica})
+	w.batch.PutHardState(group.ID, wire.HardState{
+		Replica: replica, Term: promotion.Term, Vote: replica,
+		// A database beyond this log has entries of the old lineage, at indexes that the new one uses again.
+		DatabaseLimit: min(group.HardState.DatabaseLimit, group.LastIndex),
+	})
 	w.batch.AppendEntries(group.ID, []wire.Entry{
 		{Index: next, Term: promotion.Term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)},
 	}, next)
@@ -177,12 +182,16 @@ func (readOnlyFS) MakeDirectory(string) error { return nil }
 
 func (readOnlyFS) Remove(string) error { return nil }
 
-// VerifySnapshotFiles returns an error for each group whose snapshot file is unreadable. It changes nothing.
+// VerifySnapshotFiles returns an error for each group whose snapshot file is unreadable, or whose state has diverged.
+// It changes nothing.
 func VerifySnapshotFiles(filesystem vfs.FS, directory string, groups []wire.StoredGroup) map[wire.GroupID]error {
 	failures := make(map[wire.GroupID]error)
 	store, openErr := snapshot.OpenStore(readOnlyFS{filesystem}, directory, groups, wire.LossNone)
 	for i := range groups {
 		group, err := &groups[i], openErr
+		if group.HardState.Diverged {
+			failures[group.ID] = request.ErrDiverged
+		}
 		if group.Snapshot.File == 0 {
 			continue
 		}

@@ -1,6 +1,8 @@
 package task
 
 import (
+	"errors"
+
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -11,22 +13,43 @@ type ApplyBatch struct {
 	Items []ApplyItem
 }
 
-// ApplyItem is one step of a state machine: Entry, unless Restore or Capture is set.
+// ApplyItem is one step of a state machine: Entry, unless Work is set.
 type ApplyItem struct {
 	Entry   wire.Entry
 	Request *request.Request // to complete with the entry's result, or nil
-	Restore *Restore
-	Capture *SaveSnapshot
+	Work    Completion       // a *Restore, *SaveSnapshot or *LoadDatabase
 }
 
 // Restore restores a state machine from Snapshot. It runs on the apply worker, which sets Err and posts it back.
 type Restore struct {
 	Group    *Group
 	Snapshot wire.Snapshot
-	Err      error
+	// KeepsState restores only the sessions, because the state machine's database has the snapshot's commands.
+	KeepsState bool
+	Err        error
 }
 
-// Halted reports that a state machine has panicked. It applies nothing further.
+// LoadDatabase asks a state machine for the AppliedIndex of its database. After an error, Halted is posted instead.
+type LoadDatabase struct {
+	Group        *Group
+	AppliedIndex uint64
+	// LastIndex is that of the durable log at the replica's start. The worker leaves it alone.
+	LastIndex uint64
+}
+
+// ErrDatabaseBehind is the result of a SaveSnapshot for a checkpoint whose commands the database has yet to sync.
+var ErrDatabaseBehind = errors.New("the database has not synced the commands of the checkpoint")
+
+// StateHashed reports the hash of a state machine at a hash check.
+type StateHashed struct {
+	Group *Group
+	Hash  wire.StateHash
+}
+
+func (*LoadDatabase) isCompletion() {}
+func (StateHashed) isCompletion()   {}
+
+// Halted reports that a state machine has failed. It applies nothing further, unless it is restored.
 type Halted struct {
 	Group *Group
 	Err   error

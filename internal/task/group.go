@@ -30,6 +30,11 @@ type Group struct {
 	// IsStopped is set just before the view says so. The apply worker reads it for every entry.
 	IsStopped atomic.Bool
 
+	// HasDatabase and HasHash describe the state machine. They are set before the start.
+	HasDatabase, HasHash bool
+	// BackupCount is the number of backups in progress, during which no checkpoint replaces a full snapshot.
+	BackupCount atomic.Int32
+
 	// RunningIndex is the group's index among the loop's running replicas. Only the loop may use it.
 	RunningIndex int
 

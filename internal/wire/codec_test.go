@@ -34,6 +34,7 @@ var codecs = []codec{
 	newCodec(DecodeChunkRequest), newCodec(DecodeChunk), newCodec(DecodeForward), newCodec(DecodeForwardRejection),
 	newCodec(DecodeReadRequest), newCodec(DecodeReadResponse),
 	newCodec(DecodeRedundancyRequest), newCodec(DecodeRedundancyResponse),
+	newCodec(DecodeRetentionNotice), newCodec(DecodeStateHash),
 }
 
 func generateValue[T any](random *rand.Rand) (value T) {

@@ -58,7 +58,7 @@ type EntryKind uint8
 // The entry kinds.
 const (
 	EntryCommand    EntryKind = iota // Data goes to the state machine
-	EntryNoop                        // no Data
+	EntryNoop                        // Data is empty, or HashCheckData
 	EntryMembership                  // Data is a Membership in the log, and a MembershipChange in a Forward
 	EntrySession                     // Data is a client session operation
 	entryKindCount

@@ -136,4 +136,6 @@ const (
 	KindRedundancyRequest
 	KindRedundancyResponse
 	KindCatalog
+	KindRetentionNotice
+	KindStateHash
 )

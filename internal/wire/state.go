@@ -13,12 +13,21 @@ type HardState struct {
 	Tombstone bool
 	// Removed records that the host is no longer a member, so that its log is outdated.
 	Removed bool
+	// Diverged records that the state machine's hash has differed from the majority's.
+	Diverged bool
+	// DatabaseLimit is the highest applied index with which a state machine's own database holds a state of this log.
+	DatabaseLimit uint64
 }
+
+// NoDatabaseLimit is the HardState.DatabaseLimit of a replica whose database follows its log.
+const NoDatabaseLimit = 1<<63 - 1
 
 // The flags of an encoded HardState.
 const (
 	hardStateTombstone = 1 << iota
 	hardStateRemoved
+	hardStateDiverged
+	hardStateHasDatabaseLimit
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -31,7 +40,14 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	if s.Removed {
 		flags |= hardStateRemoved
 	}
-	return append(AppendFixed64(AppendUvarint(buffer, s.Term), s.Vote), flags)
+	if s.Diverged {
+		flags |= hardStateDiverged
+	}
+	buffer = AppendFixed64(AppendUvarint(buffer, s.Term), s.Vote)
+	if s.DatabaseLimit == 0 {
+		return append(buffer, flags)
+	}
+	return AppendUvarint(append(buffer, flags|hardStateHasDatabaseLimit), s.DatabaseLimit)
 }
 
 // DecodeHardState reads a HardState.
@@ -43,6 +59,10 @@ func DecodeHardState(d *Decoder) HardState {
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.Removed = flags&hardStateRemoved != 0
+	state.Diverged = flags&hardStateDiverged != 0
+	if flags&hardStateHasDatabaseLimit != 0 {
+		state.DatabaseLimit = d.ReadUvarint()
+	}
 	return state
 }
 
@@ -53,20 +73,48 @@ type Snapshot struct {
 	Size       uint64      // of the payload
 	Checksum   uint32      // CRC-32C of the payload
 	File       uint64      // random, and local to one host
+
+	// IsCheckpoint says that the payload has only the sessions, and the state is in the state machine's database.
+	IsCheckpoint bool
+	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
+	TrailingCount uint64
 }
+
+// HasState reports whether s exists, and a state machine can be restored from it.
+func (s Snapshot) HasState() bool { return s.Position.Index != 0 && !s.IsCheckpoint }
+
+// GetCommandIndex returns the least applied index with which a database is certain to have the commands of s.
+func (s Snapshot) GetCommandIndex() uint64 { return s.Position.Index - s.TrailingCount }
+
+// extendedSnapshotMarker stands in for an encoded Size, if Size, IsCheckpoint and TrailingCount follow File.
+const extendedSnapshotMarker uint64 = 1<<64 - 1
 
 // AppendTo appends the encoding of s to buffer.
 func (s Snapshot) AppendTo(buffer []byte) []byte {
-	buffer = AppendUvarint(s.Membership.AppendTo(s.Position.AppendTo(buffer)), s.Size)
-	return AppendFixed64(binary.LittleEndian.AppendUint32(buffer, s.Checksum), s.File)
+	size := s.Size
+	if s.IsCheckpoint || s.TrailingCount != 0 {
+		size = extendedSnapshotMarker
+	}
+	buffer = AppendUvarint(s.Membership.AppendTo(s.Position.AppendTo(buffer)), size)
+	buffer = AppendFixed64(binary.LittleEndian.AppendUint32(buffer, s.Checksum), s.File)
+	if size == extendedSnapshotMarker {
+		buffer = AppendUvarint(AppendBool(AppendUvarint(buffer, s.Size), s.IsCheckpoint), s.TrailingCount)
+	}
+	return buffer
 }
 
 // DecodeSnapshot reads a Snapshot.
 func DecodeSnapshot(d *Decoder) Snapshot {
-	return Snapshot{
+	s := Snapshot{
 		Position: DecodePosition(d), Membership: DecodeMembership(d),
 		Size: d.ReadUvarint(), Checksum: d.ReadFixed32(), File: d.ReadFixed64(),
 	}
+	if s.Size == extendedSnapshotMarker {
+		s.Size = d.ReadUvarint()
+		s.IsCheckpoint = d.ReadBool()
+		s.TrailingCount = d.ReadUvarint()
+	}
+	return s
 }
 
 // Watermark states how far a host's write-ahead log was durable. Peers store it and send it back, which lets the host

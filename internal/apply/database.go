@@ -1,0 +1,74 @@
+package apply
+
+import (
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Database is a state machine that stores its state, together with the index of its last command.
+type Database interface {
+	LoadAppliedIndex() (uint64, error)
+	SyncState() (uint64, error)
+}
+
+// checkpoint is the library's own part of the state at one index.
+type checkpoint struct {
+	snapshot wire.Snapshot
+	header   []byte
+}
+
+func (m *Machine) loadDatabase(work *task.LoadDatabase) {
+	index, err := guard.CallForValue(m.Database.LoadAppliedIndex)
+	if err != nil {
+		m.halt(fmt.Errorf("PersistentStateMachine.LoadAppliedIndex: %w", err))
+		return
+	}
+	m.commandIndex = index
+	m.resumeIndex = index + 1
+	work.AppliedIndex = index
+	m.Sink.PostCompletion(work)
+}
+
+// replayEntry passes an entry that the database already has to the sessions alone.
+func (m *Machine) replayEntry(entry *wire.Entry) {
+	if entry.Kind == wire.EntrySession {
+		if _, _, err := m.recordSessionEntry(entry); err != nil {
+			m.halt(fmt.Errorf("apply entry %d: %w", entry.Index, err))
+			return
+		}
+	}
+	m.Group.AppliedIndex.Store(entry.Index)
+}
+
+// syncDatabase halts the machine after an error, because a sync that is repeated can succeed without the lost writes.
+func (m *Machine) syncDatabase() (durableIndex uint64, err error) {
+	if durableIndex, err = guard.CallForValue(m.Database.SyncState); err != nil {
+		err = fmt.Errorf("PersistentStateMachine.SyncState: %w", err)
+		m.halt(err)
+	}
+	return durableIndex, err
+}
+
+// selectCheckpoint returns the sessions of a checkpoint whose commands end by durableIndex, and updates snapshot to
+// describe it. Sessions cannot be rewound, so for a database that syncs with a lag it keeps one for a later call.
+func (m *Machine) selectCheckpoint(snapshot *wire.Snapshot, durableIndex uint64) (header []byte, err error) {
+	earlier := m.checkpoint
+	if earlier != nil && earlier.snapshot.GetCommandIndex() > durableIndex {
+		return nil, task.ErrDatabaseBehind
+	}
+	header = m.sessions.EncodeHeader()
+	if m.commandIndex <= durableIndex {
+		m.checkpoint = nil
+		return header, nil
+	}
+	m.checkpoint = &checkpoint{snapshot: *snapshot, header: header}
+	if earlier == nil {
+		return nil, task.ErrDatabaseBehind
+	}
+	earlier.snapshot.File = snapshot.File
+	*snapshot = earlier.snapshot
+	return earlier.header, nil
+}

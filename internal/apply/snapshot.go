@@ -1,0 +1,105 @@
+package apply
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/session"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+)
+
+// countedView lets a group's stop wait until user code has finished with a snapshot.
+type countedView struct {
+	session.View
+	open *sync.WaitGroup
+}
+
+// Close implements io.Closer.
+func (v countedView) Close() error {
+	defer v.open.Done()
+	return v.View.Close()
+}
+
+// capture starts the task that writes a snapshot, or posts it back with the error.
+func (m *Machine) capture(work *task.SaveSnapshot) {
+	work.View, work.Err = m.openView(work)
+	m.Sink.PostCompletion(task.ViewCaptured{Group: m.Group})
+	if work.Err != nil {
+		m.Sink.PostCompletion(work)
+	} else {
+		m.Sink.StartTask(work)
+	}
+}
+
+// openView returns a point-in-time view of the sessions and, unless work is for a checkpoint, of the state machine.
+// The caller must close it if it is an io.Closer.
+func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
+	if m.haltErr != nil {
+		return nil, m.haltErr
+	}
+	if m.Database != nil {
+		// Also for a full snapshot: a database that is behind the snapshot at a restart needs a Restore.
+		durableIndex, err := m.syncDatabase()
+		if err != nil {
+			return nil, err
+		}
+		work.Snapshot.TrailingCount = work.Snapshot.Position.Index - m.commandIndex
+		if work.Snapshot.IsCheckpoint {
+			header, err := m.selectCheckpoint(&work.Snapshot, durableIndex)
+			return bytes.NewReader(header), err
+		}
+	}
+	state, err := guard.CallForValue(m.StateMachine.Snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("StateMachine.Snapshot: %w", err)
+	}
+	if state == nil {
+		return nil, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
+	}
+	m.openViews.Add(1)
+	return countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: state}, open: &m.openViews}, nil
+}
+
+func (m *Machine) restore(work *task.Restore) {
+	defer m.Sink.PostCompletion(work)
+	openSnapshot := m.Storage.OpenSnapshot
+	if work.KeepsState {
+		openSnapshot = m.Storage.OpenSnapshotPrefix
+	}
+	reader, err := openSnapshot(m.Group.ID, &work.Snapshot)
+	if err != nil {
+		work.Err = err
+		return
+	}
+	work.Err = errors.Join(m.readSnapshot(work, reader), reader.Close())
+	if work.Err == nil {
+		m.haltErr = nil
+		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
+		m.Group.AppliedIndex.Store(work.Snapshot.Position.Index)
+	}
+}
+
+func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
+	if err := m.sessions.ReadHeader(reader); err != nil {
+		return err
+	}
+	if err := m.checkAppVersion(); err != nil {
+		m.halt(err)
+		return err
+	}
+	if work.KeepsState {
+		return nil
+	}
+	m.resumeIndex = 0
+	m.commandIndex = work.Snapshot.GetCommandIndex()
+	m.checkpoint = nil
+	err := guard.Call(func() error { return m.StateMachine.Restore(reader) })
+	if err == nil && m.Database != nil {
+		_, err = m.syncDatabase()
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+package loop
+
+import (
+	"math"
+
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// database is the loop's knowledge of a state machine that stores its own state.
+//
+// An index alone does not identify a state: the database may be that of a deleted or recovered log, or half restored.
+// So it counts only up to wire.HardState.DatabaseLimit, which is zero in every new log, and before every Restore.
+type database struct {
+	isLoaded bool
+	// index is that of the last command that the database had at its load or restore, or invalidDatabaseIndex.
+	index uint64
+	// replicatedIndex is the last index that every member is known to have stored.
+	replicatedIndex uint64
+}
+
+// invalidDatabaseIndex exceeds every limit.
+const invalidDatabaseIndex = math.MaxUint64
+
+// hostRetentionFactor, times Limits.RetainedLogBytes, is the log that the groups of a host share for absent members.
+const hostRetentionFactor = 16
+
+func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
+	r := l.findRunning(work.Group)
+	if r == nil || r.machine.database.isLoaded { // a rebuild has invalidated the database
+		return
+	}
+	r.machine.database.isLoaded = true
+	r.machine.database.index = work.AppliedIndex
+	if work.AppliedIndex > work.LastIndex {
+		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
+		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
+	}
+	l.markDirty(r)
+}
+
+// canResumeDatabase reports whether the database holds a state of this log that includes the stored snapshot's.
+func (r *replica) canResumeDatabase() bool {
+	d := &r.machine.database
+	return d.isLoaded && d.index <= r.raft.GetDatabaseLimit() && d.index >= r.raft.GetSnapshot().GetCommandIndex()
+}
+
+// invalidateState keeps the state from being read or saved until a Restore has succeeded.
+func (r *replica) invalidateState() {
+	r.applier.isRestoreRequired = true
+	r.snapshots.isSaveObsolete = true
+	r.machine.database.isLoaded = true
+	r.machine.database.index = invalidDatabaseIndex
+	r.raft.SetDatabaseLimit(0)
+}
+
+// prepareDispatch returns the last index that the state machine may be given now.
+func (r *replica) prepareDispatch() uint64 {
+	if r.applier.hasDatabase {
+		return r.prepareDatabase()
+	}
+	return r.raft.GetCommit()
+}
+
+// prepareDatabase lifts the limit of a database that fits the log. A database gets only what would be in the log after
+// a power loss, and only under a durable limit.
+func (r *replica) prepareDatabase() uint64 {
+	if r.applier.dispatched == 0 && r.raft.GetCommit() > 0 {
+		if r.canResumeDatabase() {
+			r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
+		} else if r.machine.database.isLoaded {
+			r.applier.isRestoreRequired = true
+		} else {
+			return 0
+		}
+	}
+	if r.raft.GetDurableID() == 0 {
+		return 0
+	}
+	return min(r.raft.GetCommit(), r.raft.GetDurableIndex())
+}
+
+// awaitsWrite reports whether committed entries wait for a write before the state machine may have them.
+func (r *replica) awaitsWrite() bool {
+	return r.applier.hasDatabase && r.applier.dispatched < r.raft.GetCommit()
+}
+
+func (l *Loop) maintainDatabase(r *replica) {
+	d := &r.machine.database
+	if !r.raft.IsLeader() {
+		return
+	}
+	if d.index <= r.raft.GetDatabaseLimit() {
+		// The stored commit index lags. The group may need a follower to advance it, and that follower a snapshot,
+		// which cannot be taken before the index of the database.
+		r.raft.RecallCommit(d.index)
+	}
+	index := r.raft.GetCommit()
+	for _, link := range r.raft.GetLinks() {
+		match, _ := r.raft.GetProgress(link.Host)
+		index = min(index, match)
+	}
+	if index != d.replicatedIndex {
+		d.replicatedIndex = index
+		sendToMembers(r, wire.RetentionNotice{Index: index})
+	}
+}
+
+// retainLogForMembers reports whether a compaction that is due waits for a member, even for one that is down.
+// A snapshot's size paces the compaction of other groups. Here the log is compacted within seconds, so that every
+// restart under load would otherwise cost a transfer of the whole database.
+func (l *Loop) retainLogForMembers(r *replica) bool {
+	s := &r.snapshots
+	if s.compactIndex <= r.machine.database.replicatedIndex {
+		return false
+	}
+	minBytes := uint64(l.config.Limits.RetainedLogBytes)
+	var limitBytes uint64
+	if !l.disk.isScarce {
+		limitBytes = max(minBytes, hostRetentionFactor*minBytes/uint64(l.environment.GroupCount))
+	}
+	if !r.raft.CanCompact(s.compactIndex) {
+		limitBytes = max(limitBytes, l.getOverdueLogBytes(s.stateBytes))
+	}
+	if r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
+		return true
+	}
+	s.compactIndex = r.raft.GetSnapshot().Position.Index // the member needs a snapshot, and so none of these entries
+	return false
+}

@@ -1,0 +1,57 @@
+package loop
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// startRestore continues r's state machine from the stored snapshot, or asks the leader for one that has the state.
+func (l *Loop) startRestore(r *replica) {
+	a := &r.applier
+	snapshot := r.raft.GetSnapshot()
+	a.isRestoreRequired = true
+	switch keepsState := r.canResumeDatabase(); {
+	case !keepsState && !snapshot.HasState():
+		a.isWaiting = false
+		r.raft.SetRepairIndex(max(snapshot.Position.Index, 1))
+		l.handleApplyError(r, r.newMissingStateError(), 0)
+	case !keepsState && a.hasDatabase && r.machine.database.index != invalidDatabaseIndex:
+		a.isWaiting = false // dispatchApply asks again once the limit is durable
+		r.invalidateState()
+		r.raft.MarkStateDirty()
+		l.queueWrite(r)
+	default:
+		l.setPortionSize(r, int(min(snapshot.Size, uint64(l.config.Limits.AppendBytes)))) // about the reader's buffer
+		l.dispatchItem(r, task.ApplyItem{
+			Work: &task.Restore{Group: r.group, Snapshot: *snapshot, KeepsState: keepsState},
+		})
+	}
+}
+
+func (r *replica) newMissingStateError() error {
+	const remedy = "; the replica waits for a snapshot from another one"
+	index := r.machine.database.index
+	switch commandIndex := r.raft.GetSnapshot().GetCommandIndex(); {
+	case !r.applier.hasDatabase:
+		return errors.New("the state is in a database, but the state machine is no PersistentStateMachine" + remedy)
+	case index < commandIndex:
+		return fmt.Errorf("the database has applied index %d, but had synced index %d%s", index, commandIndex, remedy)
+	}
+	return fmt.Errorf("the database has applied index %d, which is not from this log%s; "+
+		"a new group needs empty databases", index, remedy)
+}
+
+// finishRestore follows the success of work.
+func (r *replica) finishRestore(work *task.Restore) {
+	if r.applier.hasDatabase && !work.KeepsState {
+		r.machine.database.index = work.Snapshot.GetCommandIndex()
+		r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
+	}
+	if r.machine.detector != nil {
+		r.machine.detector.HandleRestore()
+	}
+	r.calls.HandleApplied(false, false) // a rebuild need not advance the applied index
+}

@@ -1,0 +1,53 @@
+package loop
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/divergence"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// machineState is what one run of a replica keeps for the optional interfaces of its state machine.
+type machineState struct {
+	database database
+	detector *divergence.Detector // nil unless the state machine has a hash
+	rebuild  *rebuild             // nil unless one is in progress
+}
+
+func (l *Loop) startStateMachine(r *replica) {
+	r.machine = machineState{}
+	r.applier.hasDatabase = r.group.HasDatabase
+	if r.applier.hasDatabase {
+		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{Group: r.group, LastIndex: r.raft.GetDurableIndex()}})
+	}
+	l.startHashChecks(r)
+}
+
+func (l *Loop) maintainStateMachine(r *replica) {
+	if r.applier.hasDatabase {
+		l.maintainDatabase(r)
+	}
+	if r.machine.detector != nil {
+		l.maintainHashChecks(r)
+	}
+	if r.machine.rebuild != nil {
+		l.advanceRebuild(r)
+	}
+}
+
+// handleStateMessage processes the RetentionNotice or the StateHash in l.decoder.
+func (l *Loop) handleStateMessage(r *replica, from *raft.Link) {
+	if l.envelope.Kind == wire.KindStateHash {
+		wire.Dispatch(&l.decoder, wire.DecodeStateHash, func(m wire.StateHash) { l.recordHash(r, from.Host, m) })
+		return
+	}
+	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) {
+		r.machine.database.replicatedIndex = m.Index
+	})
+}
+
+func sendToMembers[B wire.Body](r *replica, body B) {
+	for _, link := range r.raft.GetLinks() {
+		raft.SendTo(&r.raft, link, 0, wire.LaneControl, body)
+	}
+}

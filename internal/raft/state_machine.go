@@ -1,0 +1,56 @@
+package raft
+
+import "time"
+
+// offers controls whether a leader offers its snapshot.
+type offers struct {
+	neededAt time.Duration // the last time that a follower needed the snapshot
+	// withheldIndex, if not zero, is the lowest index of a snapshot that is not offered.
+	withheldIndex uint64
+}
+
+// prepareOffer records that a follower needs the snapshot, and reports whether it can be offered now.
+func (r *Replica) prepareOffer() bool {
+	r.offers.neededAt = r.environment.Now
+	if r.snapshot.IsCheckpoint {
+		r.snapshotRequested = true
+	}
+	return r.CanSupplySnapshot() && (r.offers.withheldIndex == 0 || r.snapshot.Position.Index < r.offers.withheldIndex)
+}
+
+// CanSupplySnapshot reports whether another replica may restore the stored snapshot.
+func (r *Replica) CanSupplySnapshot() bool { return r.snapshot.HasState() && !r.state.Diverged }
+
+// WithholdSnapshots stops the offers of snapshots at or after index. Zero lifts the restriction.
+func (r *Replica) WithholdSnapshots(index uint64) { r.offers.withheldIndex = index }
+
+// IsSnapshotNeeded reports whether a follower has needed the snapshot within the last election timeout.
+func (r *Replica) IsSnapshotNeeded() bool {
+	return r.offers.neededAt != 0 && r.environment.Now-r.offers.neededAt < r.environment.ElectionTimeout
+}
+
+// GetDatabaseLimit returns wire.HardState.DatabaseLimit, which may not be durable yet.
+func (r *Replica) GetDatabaseLimit() uint64 { return r.state.DatabaseLimit }
+
+// SetDatabaseLimit sets wire.HardState.DatabaseLimit.
+func (r *Replica) SetDatabaseLimit(index uint64) {
+	r.stateDirty = r.stateDirty || r.state.DatabaseLimit != index
+	r.state.DatabaseLimit = index
+}
+
+// SetDiverged sets wire.HardState.Diverged.
+func (r *Replica) SetDiverged(hasDiverged bool) {
+	r.stateDirty = r.stateDirty || r.state.Diverged != hasDiverged
+	r.state.Diverged = hasDiverged
+}
+
+// GetDurableIndex returns the index of the last entry that is synced on this host.
+func (r *Replica) GetDurableIndex() uint64 { return r.log.durable }
+
+// RecallCommit raises a leader's commit index to index, which was committed before the replica started. Only a leader
+// is certain to hold the committed entries: another replica's log may have been rolled back.
+func (r *Replica) RecallCommit(index uint64) {
+	if r.leadership != nil && index <= r.log.last {
+		r.commit = max(r.commit, index)
+	}
+}

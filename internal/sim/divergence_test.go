@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// runHashScripts runs body with state in memory, and with state in databases.
+func runHashScripts(t *testing.T, hostCount int, body func(s *script)) {
+	t.Parallel()
+	for name, hasDatabases := range map[string]bool{"memory": false, "database": true} {
+		settings := getScriptSettings(hostCount)
+		settings.hasHashes = true
+		settings.hasDatabases = hasDatabases
+		t.Run(name, func(t *testing.T) { runScript(t, settings, 2, body) })
+	}
+}
+
+func (s *script) injectDeviation(id wire.HostID) {
+	state := s.getReplica(id).state
+	state.deviation = uint8(id)
+	state.writeDatabase(false)
+}
+
+func (s *script) hasDiverged(id wire.HostID) bool {
+	return errors.Is(s.getReplica(id).handle.GetView().Err, request.ErrDiverged)
+}
+
+func (s *script) rebuildReplica(id wire.HostID) {
+	call := s.getReplica(id).startRebuild(time.Hour)
+	s.waitUntil(5*electionTimeout, "the rebuild", call.IsDone)
+	s.require(call.GetResult().Err == nil, "the rebuild of host %d failed: %v", id, call.GetResult().Err)
+	s.require(s.getReplica(id).state.deviation == 0, "host %d keeps its wrong state", id)
+	s.waitForSuccess(s.submitRead(id))
+}
+
+func TestDivergedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
+	runHashScripts(t, 3, func(s *script) {
+		id := wire.HostID(s.seed) // host 1 leads
+		s.injectDeviation(id)
+		s.commitEntries(1, 3)
+		s.waitUntil(12*electionTimeout, "the divergence", func() bool { return s.hasDiverged(id) })
+		for range 2 { // the second time after a restart
+			s.runFor(electionTimeout)
+			read := s.submitRead(id)
+			s.waitForResults(read)
+			s.require(errors.Is(read.getResult().Err, request.ErrDiverged), "the read ends with %v", read.getResult().Err)
+			s.require(s.waitForLeader(electionTimeout, 0).getHostID() != id, "the diverged replica leads")
+			s.commitEntries(3, 1)
+			s.restartAfterPowerLoss(id)
+		}
+		s.rebuildReplica(id)
+		s.restartAfterPowerLoss(id)
+	})
+}
+
+// Restore fails the run if it gets a wrong state.
+func TestSnapshotWaitsForAHashCheck(t *testing.T) {
+	runHashScripts(t, 5, func(s *script) {
+		s.commitEntries(1, 3)
+		s.injectDeviation(1)
+		s.rebuildReplica(5)
+		s.require(s.hasDiverged(1), "host 1 has not noticed its divergence")
+		s.rebuildReplica(1)
+	})
+}
+
+func TestDisputedStateIsNotCopied(t *testing.T) {
+	runHashScripts(t, 3, func(s *script) {
+		s.commitEntries(1, 3)
+		s.injectDeviation(1)
+		call := s.getReplica(3).startRebuild(time.Hour)
+		s.requireAlways(5*electionTimeout, "no verdict and no transfer", func() bool {
+			return !call.IsDone() && !s.hasDiverged(1) && !s.hasDiverged(2)
+		})
+		s.rebuildReplica(1)
+		s.waitUntil(5*electionTimeout, "the rebuild of host 3", call.IsDone)
+	})
+}
+
+func TestStateIsCheckedAfterARestartInAnIdleGroup(t *testing.T) {
+	runHashScripts(t, 3, func(s *script) {
+		s.commitEntries(1, 3)
+		s.runFor(12 * electionTimeout)
+		lastIndex := s.getLastIndex(1)
+		s.waitForSuccess(s.submitCall(3, request.KindSnapshot))
+		s.requireAlways(12*electionTimeout, "no further check", func() bool { return s.getLastIndex(1) == lastIndex })
+		s.restartAfterPowerLoss(3)
+		s.waitUntil(electionTimeout, "the restore", func() bool { return s.getApplied(3) == lastIndex })
+		s.injectDeviation(3)
+		s.waitUntil(3*electionTimeout, "the divergence", func() bool { return s.hasDiverged(3) })
+		s.rebuildReplica(3)
+	})
+}

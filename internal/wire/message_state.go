@@ -1,0 +1,38 @@
+package wire
+
+// RetentionNotice tells a follower that every member has stored the entries up to Index.
+type RetentionNotice struct{ Index uint64 }
+
+// Kind implements Body.
+func (RetentionNotice) Kind() MessageKind { return KindRetentionNotice }
+
+// AppendTo implements Body.
+func (m RetentionNotice) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Index) }
+
+// DecodeRetentionNotice reads the body of a KindRetentionNotice message.
+func DecodeRetentionNotice(d *Decoder) RetentionNotice {
+	return RetentionNotice{Index: d.ReadUvarint()}
+}
+
+// StateHash is the hash of the sender's state after the entry at Index. With Index zero, it asks the leader to append
+// a hash check.
+type StateHash struct{ Index, Hash uint64 }
+
+// Kind implements Body.
+func (StateHash) Kind() MessageKind { return KindStateHash }
+
+// AppendTo implements Body.
+func (m StateHash) AppendTo(buffer []byte) []byte {
+	return AppendFixed64(AppendUvarint(buffer, m.Index), m.Hash)
+}
+
+// DecodeStateHash reads the body of a KindStateHash message.
+func DecodeStateHash(d *Decoder) StateHash {
+	return StateHash{Index: d.ReadUvarint(), Hash: d.ReadFixed64()}
+}
+
+// HashCheckData is the Data of an EntryNoop at which the replicas hash their state.
+const HashCheckData = "h"
+
+// IsHashCheck reports whether the replicas hash their state at e.
+func (e *Entry) IsHashCheck() bool { return e.Kind == EntryNoop && string(e.Data) == HashCheckData }
