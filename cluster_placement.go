@@ -45,23 +45,31 @@ func (h *Host) checkPlacement(ctx context.Context, id GroupID, placement Placeme
 func (h *Host) SetGroupPlacement(ctx context.Context, id GroupID, placement Placement) error {
 	voters, err := h.checkPlacement(ctx, id, placement)
 	if err == nil {
-		err = h.placeGroup(ctx, id, voters, placement.VoterCount)
+		_, err = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
+			return agent.PlaceGroup(wire.GroupID(id), voters, placement.VoterCount)
+		})
 	}
 	return wrapError(err, "set the placement of group %d", id)
 }
 
-// PinGroup is [Host.SetGroupPlacement] with the voters that the group has, once a move in progress has finished.
-func (h *Host) PinGroup(ctx context.Context, id GroupID) error {
-	err := checkGroupID(id)
-	if err == nil {
-		err = h.placeGroup(ctx, id, nil, 0)
-	}
-	return wrapError(err, "pin group %d", id)
+// ManageGroup is [Host.SetGroupPlacement] with the number of voters that the group has, or is about to have.
+func (h *Host) ManageGroup(ctx context.Context, id GroupID) error {
+	return wrapError(h.placeGroup(ctx, id, (*catalog.Agent).ManageGroup), "manage group %d", id)
 }
 
-func (h *Host) placeGroup(ctx context.Context, id GroupID, voters []wire.HostID, voterCount int) error {
-	begin := func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(wire.GroupID(id), voters, voterCount) }
-	_, err := h.callAgent(ctx, begin)
+// PinGroup is [Host.SetGroupPlacement] with the voters that the group has once a move in progress has finished.
+func (h *Host) PinGroup(ctx context.Context, id GroupID) error {
+	pinGroup := func(agent *catalog.Agent, id wire.GroupID) *catalog.Call { return agent.PlaceGroup(id, nil, 0) }
+	return wrapError(h.placeGroup(ctx, id, pinGroup), "pin group %d", id)
+}
+
+func (h *Host) placeGroup(
+	ctx context.Context, id GroupID, begin func(*catalog.Agent, wire.GroupID) *catalog.Call,
+) error {
+	err := checkGroupID(id)
+	if err == nil {
+		_, err = h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return begin(agent, wire.GroupID(id)) })
+	}
 	return err
 }
 
@@ -97,7 +105,9 @@ type HostPlacement struct {
 	// Leaving says that the host is being decommissioned.
 	Leaving bool `json:"leaving"`
 	// AcceptsReplicas is false if the host lacks [Config].OnUnknownGroup, or has been vacated or declared lost.
-	AcceptsReplicas     bool `json:"accepts_replicas"`
+	AcceptsReplicas bool `json:"accepts_replicas"`
+	// Spare is [Config].Spare.
+	Spare               bool `json:"spare"`
 	ReplicaCount        int  `json:"replica_count"`
 	PlannedReplicaCount int  `json:"planned_replica_count"`
 }
@@ -148,7 +158,7 @@ func describePlacement(view *planner.View, groups []*catalog.GroupRecord) Placem
 		}
 		status.Hosts = append(status.Hosts, HostPlacement{
 			ID: HostID(host.ID), Zone: host.Zone, Availability: host.Availability.String(), Leaving: host.IsLeaving,
-			AcceptsReplicas: host.AcceptsReplicas, ReplicaCount: replicaCounts[host.ID],
+			AcceptsReplicas: host.AcceptsReplicas, Spare: host.IsSpare, ReplicaCount: replicaCounts[host.ID],
 			PlannedReplicaCount: plan.ReplicaCounts[i],
 		})
 	}

@@ -85,6 +85,10 @@ type CatalogStatus struct {
 	Incarnation uint64
 	// Replica is the status of this host's replica of the catalog, or nil if it is no member.
 	Replica *Status
+	// HasManagedReplicas says that this host is a member of a managed group; see [Placement].
+	HasManagedReplicas bool
+	// RepairPaused is as in [PlacementStatus], but is set only on the host that leads the catalog.
+	RepairPaused bool
 	// Err says why the host is not initialized, why the catalog does not answer it, or why no group can be created.
 	Err error
 }
@@ -95,6 +99,8 @@ func (h *Host) GetCatalogStatus() CatalogStatus {
 	h.agent.Use(func(agent *catalog.Agent) {
 		status.Initialized, status.Err = agent.GetHealth()
 		status.Incarnation = agent.GetIncarnation()
+		status.HasManagedReplicas = agent.HasManagedReplicas()
+		status.RepairPaused = agent.IsRepairPaused()
 	})
 	for _, group := range h.listCatalogRuns() {
 		if group.replica.IsMember() {

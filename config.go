@@ -59,6 +59,9 @@ type Config struct {
 	AdvertiseAddr string
 	// Zone names the host's failure domain. The catalog and the managed groups spread their voters over zones.
 	Zone string
+	// Spare keeps the cluster from balancing replicas onto this host while it has none. It still gets those that a group
+	// needs, as in a repair, and is an ordinary host from then on.
+	Spare bool
 	// Metadata appears in [Host.DescribeCluster], for example to publish a service's own ports. With Zone, it may
 	// have at most 4 KiB of UTF-8.
 	Metadata map[string]string
@@ -226,6 +229,10 @@ type GroupConfig struct {
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
 	StateMachine StateMachine
 	Jobs         []Job
+	// OnDeleted, if set, is called when the host has stopped this replica to delete it, because it has moved away or
+	// its group was destroyed. The state machine and the jobs have returned, so the program can release their
+	// resources. The group does not start here again before the call has returned.
+	OnDeleted func()
 }
 
 func (c *GroupConfig) validate() error {

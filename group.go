@@ -38,7 +38,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	}
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.GroupID(config.ID), InitialVoters: convertIDs[wire.HostID](config.InitialVoters), Jobs: jobs,
-		VoterCount:   config.VoterCount,
+		VoterCount: config.VoterCount, OnDeleted: config.OnDeleted,
 		StateMachine: stateMachineAdapter{config.StateMachine},
 		Extensions:   findExtensions(config.StateMachine),
 		Machine:      host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),

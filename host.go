@@ -69,7 +69,7 @@ func (h *Host) newCoreConfig() host.Config {
 		AppVersion: c.AppVersion, DisableLeaderBalancing: c.DisableLeaderBalancing,
 		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxPendingBytes: c.MaxPendingBytes,
 		SnapshotLogBytes: c.SnapshotLogBytes, SnapshotBytesPerSecond: c.SnapshotBytesPerSecond,
-		NewCatalogReplica: h.newCatalogReplica, DeadHostTimeout: c.DeadHostTimeout,
+		NewCatalogReplica: h.newCatalogReplica, DeadHostTimeout: c.DeadHostTimeout, IsSpare: c.Spare,
 	}
 	for id, address := range c.Peers {
 		result.Peers[wire.HostID(id)] = address

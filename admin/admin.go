@@ -44,6 +44,7 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		"GET /{$}":              h.servePage,
 		"GET /api/status":       h.serveStatus,
 		"GET /api/cluster":      h.serveCluster,
+		"GET /api/placement":    h.servePlacement,
 		"GET /api/location":     h.serveLocation,
 		"GET /api/ready":        h.newCheckHandler(host.WaitReady),
 		"GET /api/safe-to-stop": h.newCheckHandler(host.CheckSafeToStop),

@@ -30,6 +30,6 @@ func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Dura
 	case diagnosis.CatalogFilling:
 		return catalog, []finding{{ProblemCatalogFilling, "A new catalog is waiting for hosts to report", cause}}
 	default:
-		return catalog, nil
+		return catalog, diagnosePlacement(status)
 	}
 }

@@ -37,6 +37,11 @@ const (
 	ActionRemovePeerAddress Action = "remove-peer-address"
 	ActionRebuildCatalog    Action = "rebuild-catalog"
 	ActionFinalizeUpgrade   Action = "finalize-upgrade"
+
+	ActionManageGroups     Action = "manage-groups"
+	ActionPinGroups        Action = "pin-groups"
+	ActionConfirmRepair    Action = "confirm-repair"
+	ActionRecommissionHost Action = "recommission-host"
 )
 
 // parametersByAction lists each action's parameters other than "timeout".
@@ -54,7 +59,7 @@ var parametersByAction = map[Action][]string{
 	ActionUndrain:        {},
 
 	ActionInitCluster:       {},
-	ActionCreateGroup:       {"group", "voters"},
+	ActionCreateGroup:       {"group", "voters", "voter_count"},
 	ActionDestroyGroup:      {"group", "force"},
 	ActionDeclareHostLost:   {"host"},
 	ActionDecommissionHost:  {"host"},
@@ -62,6 +67,11 @@ var parametersByAction = map[Action][]string{
 	ActionRemovePeerAddress: {"host"},
 	ActionRebuildCatalog:    {},
 	ActionFinalizeUpgrade:   {},
+
+	ActionManageGroups:     {"groups", "voter_count"},
+	ActionPinGroups:        {"groups", "voters"},
+	ActionConfirmRepair:    {},
+	ActionRecommissionHost: {"host"},
 }
 
 const defaultChangeTimeout = time.Minute
@@ -72,7 +82,7 @@ type change struct {
 	groups            []termraft.GroupID
 	isAllGroups       bool
 	group             termraft.GroupID
-	voters            []termraft.HostID
+	placement         termraft.Placement
 	host, replacement termraft.HostID
 	address           string
 	shouldWait, force bool
@@ -101,9 +111,7 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	if slices.Contains(names, "group") {
 		c.group = p.getRequiredGroup()
 	}
-	if slices.Contains(names, "voters") {
-		c.voters = p.getVoters()
-	}
+	c.placement = p.getPlacement(action == ActionCreateGroup)
 	if action == ActionReplaceMember {
 		if c.replacement = p.getRequiredHost("replacement"); c.replacement == c.host {
 			p.rejectValue("replacement", "another id than that of parameter host")
@@ -163,7 +171,12 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 		}
 	case ActionUndrain:
 		return h.undrainHost(ctx)
+	case ActionManageGroups, ActionPinGroups:
+		return h.placeGroups(ctx, c, result)
 	default:
+		if err := h.pinChangedGroups(ctx, c, result); err != nil {
+			return err
+		}
 		return h.changeGroups(ctx, c, result)
 	}
 	return nil

@@ -45,15 +45,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		result.addTargets(targets)
 		return nil
 	}
-	var tasks errgroup.Group
-	tasks.SetLimit(maxConcurrentChanges)
-	for _, t := range targets {
-		tasks.Go(func() error {
-			t.err = h.changeGroup(ctx, c, t)
-			return nil
-		})
-	}
-	_ = tasks.Wait() // each target holds its own error
+	changeTargets(targets, func(t *target) error { return h.changeGroup(ctx, c, t) })
 	if c.shouldWait {
 		incomplete := slices.Clone(targets)
 		_ = waitUntil(ctx, completionInterval, func() bool { // a timeout leaves targets in incomplete
@@ -68,6 +60,19 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	}
 	result.addTargets(targets)
 	return nil
+}
+
+// changeTargets calls changeTarget concurrently, and stores each result in its target.
+func changeTargets(targets []*target, changeTarget func(*target) error) {
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentChanges)
+	for _, t := range targets {
+		tasks.Go(func() error {
+			t.err = changeTarget(t)
+			return nil
+		})
+	}
+	_ = tasks.Wait() // each target holds its own error
 }
 
 // checkHostKnown refuses an id other than zero that is not in the address book, in a group or in the catalog. The

@@ -14,9 +14,7 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 	ActionInitCluster: func(ctx context.Context, host *termraft.Host, _ *change) error {
 		return host.InitCluster(ctx)
 	},
-	ActionCreateGroup: func(ctx context.Context, host *termraft.Host, c *change) error {
-		return host.CreateGroup(ctx, c.group, termraft.Placement{Voters: c.voters})
-	},
+	ActionCreateGroup: createGroup,
 	ActionDestroyGroup: func(ctx context.Context, host *termraft.Host, c *change) error {
 		if c.force {
 			return host.ForceDestroyGroup(ctx, c.group)
@@ -28,6 +26,12 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 	},
 	ActionDecommissionHost: func(ctx context.Context, host *termraft.Host, c *change) error {
 		return host.DecommissionHost(ctx, c.host)
+	},
+	ActionRecommissionHost: func(ctx context.Context, host *termraft.Host, c *change) error {
+		return host.RecommissionHost(ctx, c.host)
+	},
+	ActionConfirmRepair: func(ctx context.Context, host *termraft.Host, _ *change) error {
+		return host.ConfirmRepair(ctx)
 	},
 	ActionVacateHost: func(ctx context.Context, host *termraft.Host, c *change) error {
 		return host.VacateHost(ctx, c.host)

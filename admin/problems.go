@@ -38,6 +38,7 @@ const (
 	ProblemNotInitialized    ProblemKind = "not_initialized"
 	ProblemCatalogNoMajority ProblemKind = "catalog_no_majority"
 	ProblemCatalogFilling    ProblemKind = "catalog_filling"
+	ProblemRepairPaused      ProblemKind = "repair_paused"
 )
 
 type problemClass struct {
@@ -55,6 +56,7 @@ var problemClasses = []problemClass{
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
 	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
+	{ProblemRepairPaused, SeverityCritical, "Restart the hosts, or run `termraft rebalance --confirm-repair`."},
 	{ProblemCatalogNoMajority, SeverityWarning, "Groups keep serving. Restart its hosts, or rebuild a lost catalog."},
 	{ProblemCatalogFilling, SeverityWarning, "Groups keep serving. Start the awaited hosts, or declare them lost."},
 	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},

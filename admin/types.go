@@ -166,6 +166,8 @@ type ChangeResult struct {
 	// Succeeded lists the groups in which the change has taken effect.
 	Succeeded []termraft.GroupID `json:"succeeded"`
 	Failures  []Failure          `json:"failures"`
+	// Pinned lists the managed groups that were pinned, so that the cluster does not undo a change of voters.
+	Pinned []termraft.GroupID `json:"pinned,omitempty"`
 }
 
 // Failure lists the groups in which a change had the same error. Repeating a change is safe.

@@ -73,6 +73,7 @@ func (s *Service) StartGroup(id termraft.GroupID, initialVoters []termraft.HostI
 	state := NewStateMachine()
 	config := termraft.GroupConfig{
 		ID: id, InitialVoters: initialVoters, StateMachine: state, Jobs: state.NewJobs(s.options.LeaseDuration),
+		OnDeleted: func() { s.releaseShard(id) },
 	}
 	if s.options.ConfigureGroup != nil {
 		s.options.ConfigureGroup(&config)
@@ -88,7 +89,16 @@ func (s *Service) StartGroup(id termraft.GroupID, initialVoters []termraft.HostI
 	return shard, nil
 }
 
-// GetShard returns the replica that StartGroup last started for the group.
+// releaseShard frees the state of a replica that has moved away or was destroyed.
+func (s *Service) releaseShard(id termraft.GroupID) {
+	s.startMutex.Lock()
+	defer s.startMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.shards, id)
+}
+
+// GetShard returns the replica that StartGroup last started for the group, unless the host has deleted it.
 func (s *Service) GetShard(id termraft.GroupID) (*Shard, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

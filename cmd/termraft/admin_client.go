@@ -150,7 +150,8 @@ func (c *adminClient) sendRequest(
 
 // adminResult lists the JSON responses of package admin.
 type adminResult interface {
-	admin.Status | admin.CheckResult | admin.ChangeResult | termraft.ClusterStatus | termraft.GroupLocation
+	admin.Status | admin.CheckResult | admin.ChangeResult | termraft.ClusterStatus | termraft.GroupLocation |
+		termraft.PlacementStatus
 }
 
 // callJSON decodes the result of an endpoint. A positive wait is the time that the host may take.

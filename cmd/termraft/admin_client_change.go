@@ -186,6 +186,10 @@ func removeRetriedFailures(result *admin.ChangeResult, attempts map[termraft.Gro
 
 func (r *changeReport) printText(output *strings.Builder) {
 	for _, result := range r.Results {
+		if count := len(result.Pinned); count > 0 {
+			fmt.Fprintf(output, "Pinned %s, which the cluster no longer repairs or balances. "+
+				"\"termraft groups manage\" reverts that.\n", formatGroups(result.Pinned, count))
+		}
 		prefix := fmt.Sprintf("host %d: %s", result.HostID, result.Action)
 		if count := len(result.Succeeded); count > 0 {
 			fmt.Fprintf(output, "%s succeeded in %s\n", prefix, formatGroups(result.Succeeded, count))

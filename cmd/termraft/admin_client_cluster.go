@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,8 @@ type clusterChange struct {
 	consequence string
 	isConfirmed bool
 	successText string
+	// showProgress, if set, runs during the change, until its context is done.
+	showProgress func(context.Context, *adminClient)
 }
 
 func addConfirmFlag(command *cobra.Command, isConfirmed *bool) {
@@ -70,6 +73,13 @@ func (c *clusterChange) checkHost(ctx context.Context, client *adminClient, stat
 }
 
 func (c *adminClient) runClusterChange(ctx context.Context, change *clusterChange) (*admin.ChangeResult, error) {
+	if change.showProgress != nil {
+		var progress sync.WaitGroup
+		defer progress.Wait()
+		progressContext, stopProgress := context.WithCancel(ctx)
+		defer stopProgress()
+		progress.Go(func() { change.showProgress(progressContext, c) })
+	}
 	result, err := c.runChange(ctx, change.action, change.parameters, change.flags.timeout)
 	var response *responseError
 	if errors.As(err, &response) && response.statusCode == http.StatusServiceUnavailable {

@@ -19,10 +19,11 @@ func newGroupsCommand() *cobra.Command {
 	var flags adminFlags
 	command := &cobra.Command{
 		Use:   "groups",
-		Short: "Create, destroy, locate and list the groups of the cluster",
-		Long:  "Create, destroy, locate and list the groups of the cluster, through any one host of --address.",
+		Short: "Create, place, destroy, locate and list the groups of the cluster",
+		Long:  "Create, place, destroy, locate and list the groups of the cluster, through any one host of --address.",
 	}
 	flags.addTo(command, time.Minute)
+	addSubcommands(command, newManageGroupsCommand(&flags), newPinGroupsCommand(&flags))
 	addSubcommands(command, newCreateGroupCommand(&flags), newDestroyGroupCommand(&flags), &cobra.Command{
 		Use:   "locate GROUP_ID",
 		Short: "Show the hosts of one group",
@@ -58,16 +59,16 @@ func parseGroupID(text string) (termraft.GroupID, error) {
 }
 
 func newCreateGroupCommand(flags *adminFlags) *cobra.Command {
-	var voters []termraft.HostID
+	var placement placementFlags
 	command := &cobra.Command{
-		Use:   "create GROUP_ID --voters HOST_ID,...",
+		Use:   "create GROUP_ID (--voter-count N | --voters HOST_ID,...)",
 		Short: "Create an empty group",
 		Long: `Create an empty group, and wait until each of its voters has stored a replica. The ID must be new,
 or that of a destroyed group. A request that times out stays in the catalog until it is fulfilled,
 replaced by another one, or destroyed.
 
 ` + clusterExitCodes,
-		Example: "  termraft groups create 301 --voters 1,2,3",
+		Example: "  termraft groups create 301 --voter-count 3\n  termraft groups create 302 --voters 1,2,3",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := parseGroupID(arguments[0])
@@ -76,14 +77,16 @@ replaced by another one, or destroyed.
 			}
 			change := clusterChange{
 				flags: flags, action: admin.ActionCreateGroup, successText: fmt.Sprintf("Group %d is created.", id),
-				parameters: url.Values{"group": {fmt.Sprint(id)}, "voters": {joinValues(voters, ",")}},
+				parameters: placement.formatParameters(command),
 			}
+			change.parameters.Set("group", fmt.Sprint(id))
 			return change.execute(command)
 		},
 	}
-	command.Flags().Var(newDecimalListValue(&voters), "voters", "host `IDs` of the voters, comma-separated (required)")
-	cobra.CheckErr(command.MarkFlagRequired("voters"))
-	addCompletions(command, "voters")
+	placement.addVoterCountFlag(command)
+	placement.addVotersFlag(command)
+	command.MarkFlagsOneRequired("voter-count", "voters")
+	command.MarkFlagsMutuallyExclusive("voter-count", "voters")
 	return command
 }
 
@@ -136,9 +139,15 @@ func runLocateGroup(command *cobra.Command, flags *adminFlags, idText string) er
 }
 
 func printLocations(output *strings.Builder, locations ...termraft.GroupLocation) {
-	fmt.Fprintln(output, "GROUP\tVOTERS\tJOINING OR LEAVING")
+	fmt.Fprintln(output, "GROUP\tVOTERS\tOTHER MEMBERS\tPLACEMENT")
 	for _, location := range locations {
-		fmt.Fprintf(output, "%s\t%s\t%s\n", formatGroupID(location.ID),
-			cmp.Or(joinValues(location.Voters, ","), "-"), cmp.Or(joinValues(location.Others, ","), "-"))
+		placement := "pinned"
+		if location.VoterCount > 0 {
+			placement = fmt.Sprintf("managed, voter count %d", location.VoterCount)
+		} else if location.ID == termraft.CatalogGroupID {
+			placement = "managed"
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", formatGroupID(location.ID),
+			cmp.Or(joinValues(location.Voters, ","), "-"), cmp.Or(joinValues(location.Others, ","), "-"), placement)
 	}
 }

@@ -22,7 +22,7 @@ func TestGroupsAreCreatedDestroyedAndCreatedEmpty(t *testing.T) {
 	for line, expectedText := range map[string]string{
 		"groups create 1 --voters 1,2":  "exists already",
 		"groups create 0 --voters 1":    "expected a positive integer",
-		"groups create 99":              `"voters" not set`,
+		"groups create 99":              "[voter-count voters] is required",
 		"groups create 99 --voters 1,1": "Placement.Voters",
 		"groups create 99 --voters 1,9": "host 9",
 		"groups destroy 99 --confirm":   "does not exist",
@@ -56,6 +56,7 @@ func TestHostsWithLongerPeerListForkNoGroup(t *testing.T) {
 	for group := 1; group <= runbookGroupCount; group++ {
 		c.waitForTask(1, http.MethodPut, group, "before")
 	}
+	c.runCommand(0, "succeeded in 20 groups", "groups pin --all-groups")
 	expectedList := string(c.runCommand(0, "", "groups list"))
 	for id := 4; id <= 7; id++ {
 		c.allocatePeerAddress(id)

@@ -22,7 +22,7 @@ func newHostsCommand() *cobra.Command {
 		Long:  "List the hosts of the cluster, and exclude lost or retired ones, through any one host of --address.",
 	}
 	flags.addTo(command, time.Minute)
-	addSubcommands(command, newDeclareLostCommand(&flags), newDecommissionCommand(&flags), &cobra.Command{
+	addSubcommands(command, newDeclareLostCommand(&flags), newDecommissionCommand(), &cobra.Command{
 		Use:   "list",
 		Short: "List every host that the catalog records",
 		Long: `List every host that the catalog records. The state does not say whether a host is running;
@@ -37,43 +37,33 @@ func newHostsCommand() *cobra.Command {
 }
 
 func newDeclareLostCommand(flags *adminFlags) *cobra.Command {
-	return newHostChangeCommand(clusterChange{
+	change := clusterChange{
 		flags: flags, action: admin.ActionDeclareHostLost, consequence: "give up all data of the host",
 		successText: "The host is declared lost. It can rejoin with an empty data directory.",
-	}, &cobra.Command{
+	}
+	command := &cobra.Command{
 		Use:   "declare-lost HOST_ID [--confirm]",
 		Short: "Give up the data of a host that is not running",
 		Long: `Give up the data of a host that is not running, so that a new catalog no longer waits for it. The
-other hosts refuse it until it starts with an empty data directory. It stays a member of its groups.`,
+other hosts refuse it until it starts with an empty data directory. Managed groups replace it at
+once. It stays a member of the others.
+
+` + confirmedExitCodes,
 		Example: "  termraft hosts declare-lost 3 --confirm",
-	})
-}
-
-func newDecommissionCommand(flags *adminFlags) *cobra.Command {
-	return newHostChangeCommand(clusterChange{
-		flags: flags, action: admin.ActionDecommissionHost, consequence: "refuse the host's ID permanently",
-		successText: "The host is decommissioned. Its ID cannot be used again.",
-	}, &cobra.Command{
-		Use:   "decommission HOST_ID [--confirm]",
-		Short: "Retire the ID of a host permanently",
-		Long: `Move the catalog off a host, and retire its ID: the other hosts refuse it from then on, even with
-a valid certificate. First remove or replace the host in all its groups; see "termraft members".`,
-		Example: "  termraft hosts decommission 3 --confirm",
-	})
-}
-
-func newHostChangeCommand(change clusterChange, command *cobra.Command) *cobra.Command {
-	addConfirmFlag(command, &change.isConfirmed)
-	command.Long += "\n\n" + confirmedExitCodes
-	command.Args = cobra.ExactArgs(1)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if change.host, err = parseHostID(arguments[0]); err != nil {
-			return err
-		}
-		change.parameters = url.Values{"host": {fmt.Sprint(change.host)}}
-		return change.execute(command)
+		Args:    cobra.ExactArgs(1),
+		RunE:    change.executeForHost,
 	}
+	addConfirmFlag(command, &change.isConfirmed)
 	return command
+}
+
+// executeForHost makes the change to the host that the only argument names.
+func (c *clusterChange) executeForHost(command *cobra.Command, arguments []string) (err error) {
+	if c.host, err = parseHostID(arguments[0]); err != nil {
+		return err
+	}
+	c.parameters = url.Values{"host": {fmt.Sprint(c.host)}}
+	return c.execute(command)
 }
 
 func printHosts(output *strings.Builder, cluster *termraft.ClusterStatus) {

@@ -10,6 +10,7 @@ import (
 func TestCatalogSurvivesTheRetirementOfEveryOriginalHost(t *testing.T) {
 	t.Parallel()
 	c := startRunbookCluster(t, 3)
+	c.runCommand(0, "succeeded in 20 groups", "groups pin --all-groups")
 	advertisedAddress := strings.Replace(c.allocatePeerAddress(4), "127.0.0.1", "localhost", 1)
 	c.startHost(4, "--join", "--zone=east", "--advertise-address="+advertisedAddress)
 	c.runCommand(0, "", "status --wait ready")

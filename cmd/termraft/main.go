@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newRestoreCommand(), newCertsCommand())
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
 	root.AddCommand(newInitCommand(), newGroupsCommand(), newHostsCommand(), newCatalogCommand())
+	root.AddCommand(newRebalanceCommand(), newDecommissionCommand())
 	refuseUnknownSubcommands(root)
 	return root
 }

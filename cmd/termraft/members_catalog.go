@@ -80,7 +80,7 @@ func checkCatalogMoved(ctx context.Context, clients []*adminClient, id termraft.
 		return errHostHasGroups
 	}
 	return fmt.Errorf(`it is still a member of the catalog; repeat the command, or run `+
-		`"termraft hosts decommission %d"`, id)
+		`"termraft decommission %d"`, id)
 }
 
 func isLocatedOn(location termraft.GroupLocation, id termraft.HostID) bool {

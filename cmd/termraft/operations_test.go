@@ -40,7 +40,7 @@ var manualScenarios = map[string][]string{
 		"$ termraft status --wait ready --timeout 5s && false || test $? = 3", "Lost group",
 	},
 	"catalog": {
-		"$ peers=$peers,4=delta:7301,5=epsilon:7301",
+		"$ termraft groups pin --all-groups; peers=$peers,4=delta:7301,5=epsilon:7301",
 		"$ termraft certs add-host --dir pki --id 4; termraft certs add-host --dir pki --id 5",
 		"$ start_host 4 delta --join; start_host 5 epsilon --join",
 		"$ termraft status --wait ready --address delta:7101,epsilon:7101",
@@ -57,8 +57,14 @@ var manualScenarios = map[string][]string{
 		endLoss, "One survivor", "Move to a new address",
 	},
 	"several survivors": {
-		"Add hosts", beginLoss, "$ termraft status --wait ready",
+		"Add hosts", "Change the number of voters", beginLoss, "$ termraft status --wait ready",
 		"$ for m in gamma delta epsilon; do ssh $m systemctl kill termraft; done", endLoss, "Several survivors",
+	},
+	"zone": {
+		"Add hosts", "Move a group by hand", "$ termraft rebalance",
+		"$ for m in delta epsilon; do ssh $m systemctl kill termraft; done",
+		"$ until termraft rebalance --dry-run 2>&1 | grep 'silent at once'; do ((SECONDS < 300)); sleep 0.1; done",
+		"Lost zone",
 	},
 	"backup": {
 		beginLoss, "Backup", "$ for m in alpha beta gamma; do ssh $m systemctl kill termraft; done", endLoss, "Restore",

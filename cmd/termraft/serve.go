@@ -31,6 +31,8 @@ type servedHost struct {
 	service *scheduler.Service
 	// initialHosts holds the hosts of the placement.
 	initialHosts []termraft.HostID
+	// isJoining says that the host creates no groups.
+	isJoining bool
 	// groupsStarted is set once host and service are set and the groups of the placement have their initial voters.
 	groupsStarted atomic.Bool
 }
@@ -60,6 +62,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,
 		Peers: peers, ListenAddr: flags.listenAddress, ElectionTimeout: flags.electionTimeout,
 		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone, Metadata: flags.buildMetadata(),
+		DeadHostTimeout: flags.deadHostTimeout, Spare: flags.join && flags.zone == "",
 		TLS: tlsConfig, InsecurePlaintext: flags.insecurePlaintext, Logger: logger, OnUnknownGroup: served.joinGroup,
 	})
 	if err != nil {
@@ -72,40 +75,13 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 	return served.serveClients(ctx, tlsConfig, command.OutOrStdout())
 }
 
-// startGroups starts the groups that the placement puts on this host, and those that were added to it later.
-func (s *servedHost) startGroups(hosts []termraft.HostID) (err error) {
-	options := scheduler.Options{LeaseDuration: s.flags.leaseDuration, Logger: s.logger}
-	s.service, err = scheduler.NewService(s.host, options)
-	if err != nil {
-		return err
-	}
-	initialVoters := map[termraft.GroupID][]termraft.HostID{}
-	for _, id := range s.host.StoredGroups() {
-		initialVoters[id] = nil
-	}
-	if s.initialHosts, err = readInitialHosts(s.flags.dataDirectory, hosts); err != nil {
-		return err
-	}
-	placement := scheduler.NewRingPlacement(s.initialHosts, s.flags.replicaCount)
-	for id := termraft.GroupID(1); id <= termraft.GroupID(s.flags.groupCount) && !s.flags.join; id++ {
-		if voters := placement(id); slices.Contains(voters, s.host.ID()) {
-			initialVoters[id] = voters
-		}
-	}
-	for id, voters := range initialVoters {
-		if _, err := s.service.StartGroup(id, voters); err != nil {
-			return err
-		}
-	}
-	s.groupsStarted.Store(true)
-	return nil
-}
-
 // joinGroup starts a replica that a leader has added to this host, or that was created on it. The service starts it,
 // not the library, because the service must know which state machine belongs to the running replica.
 func (s *servedHost) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
 	if s.groupsStarted.Load() {
-		if _, err := s.service.StartGroup(id, nil); err != nil && !errors.Is(err, termraft.ErrClosed) {
+		// The call is repeated if the group's previous replica has not finished stopping.
+		_, err := s.service.StartGroup(id, nil)
+		if err != nil && !errors.Is(err, termraft.ErrClosed) && !errors.Is(err, termraft.ErrGroupRunning) {
 			s.logger.Warn("joining a group failed", "group", id, "error", err)
 		}
 	}

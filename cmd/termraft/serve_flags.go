@@ -18,6 +18,7 @@ import (
 type schedulerFlags struct {
 	groupCount, replicaCount       int
 	electionTimeout, leaseDuration time.Duration
+	deadHostTimeout                time.Duration
 	logLevel                       slog.Level
 }
 
@@ -28,6 +29,8 @@ func (f *schedulerFlags) addTo(command *cobra.Command, defaultLogLevel slog.Leve
 	flags.Var(newDecimalValue(&f.groupCount, 300), "groups", "number of initial groups; their IDs start at 1")
 	flags.Var(newDecimalValue(&f.replicaCount, 5), "replicas", "replicas of each group, at most one on each host")
 	flags.DurationVar(&f.electionTimeout, "election-timeout", time.Second, "Raft election timeout")
+	flags.DurationVar(&f.deadHostTimeout, "dead-host-timeout", termraft.DefaultDeadHostTimeout,
+		"time for which a host must be silent before its replicas are replaced")
 	flags.DurationVar(&f.leaseDuration, "lease-duration", scheduler.DefaultLeaseDuration,
 		"time after a worker's latest renewal at which it expires")
 	flags.TextVar(&f.logLevel, "log-level", defaultLogLevel, "`level`: debug, info, warn or error")
@@ -41,6 +44,8 @@ func (f *schedulerFlags) validate() error {
 		return fmt.Errorf("--replicas is %d, expected at least 1", f.replicaCount)
 	case f.electionTimeout <= 0:
 		return fmt.Errorf("--election-timeout is %v, expected a positive duration", f.electionTimeout)
+	case f.deadHostTimeout < f.electionTimeout:
+		return fmt.Errorf("--dead-host-timeout is %v, expected at least --election-timeout", f.deadHostTimeout)
 	case f.leaseDuration < scheduler.MinLeaseDuration:
 		return fmt.Errorf("--lease-duration is %v, expected at least %v", f.leaseDuration, scheduler.MinLeaseDuration)
 	}
@@ -51,7 +56,7 @@ func (f *schedulerFlags) formatArguments() []string {
 	return []string{
 		fmt.Sprint("--groups=", f.groupCount), fmt.Sprint("--replicas=", f.replicaCount),
 		fmt.Sprint("--election-timeout=", f.electionTimeout), fmt.Sprint("--lease-duration=", f.leaseDuration),
-		fmt.Sprint("--log-level=", f.logLevel),
+		fmt.Sprint("--log-level=", f.logLevel), fmt.Sprint("--dead-host-timeout=", f.deadHostTimeout),
 	}
 }
 
@@ -74,13 +79,15 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one host of the reference scheduler",
 		Long: `Run one host of the reference scheduler.
 
-Every host of a cluster gets the same --peers, --groups and --replicas. The host prints one line
-on standard output when its replicas are ready. On SIGTERM or SIGINT it finishes the requests in
-flight and hands over its leaderships.
+The first hosts of a cluster get the same --peers, --groups and --replicas, and create the groups
+after one "termraft init". A later host needs only --listen, a --zone, and one running host in
+--peers. The cluster then moves a share of the replicas to it; see "termraft rebalance".
 
-A new cluster creates its groups after one "termraft init".`,
-		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1",
-		Args:    cobra.NoArgs,
+The host prints one line on standard output when its replicas are ready. On SIGTERM or SIGINT it
+finishes the requests in flight and hands over its leaderships.`,
+		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1\n" +
+			"  termraft serve --id 4 --peers 1=127.0.0.1:7301 --listen 127.0.0.1:7304 --zone b --data-dir host-4",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := f.resolveListenAddresses(command.ErrOrStderr()); err != nil {
 				return err
@@ -90,18 +97,19 @@ A new cluster creates its groups after one "termraft init".`,
 	}
 	f.addTo(command, slog.LevelInfo)
 	flags := command.Flags()
-	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID, which --peers must list (required)")
+	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID (required)")
 	flags.Var(newStringListValue(&f.peers), "peers",
-		"`ID=HOST:PORT` of every host's peer port, comma-separated (required)")
+		"`ID=HOST:PORT` of the peer ports of the first hosts, or of any running one, comma-separated (required)")
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory, created if absent (required)")
 	flags.StringVar(&f.clusterID, "cluster-id", "termraft-scheduler", "cluster name; peers with another are refused")
 	flags.StringVar(&f.listenAddress, "listen", "", "address of the peer port (default: this host's entry in --peers)")
 	flags.StringVar(&f.advertiseAddress, "advertise-address", "",
 		"peer address that this host announces to the others (default: its entry in --peers)")
-	flags.StringVar(&f.zone, "zone", "", "failure domain of this host; the catalog spreads its voters over zones")
+	flags.StringVar(&f.zone, "zone", "", "failure domain of this host; every group spreads its voters over zones")
 	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
 	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")
-	flags.BoolVar(&f.join, "join", false, "create no groups; run those that are added to, or created on, this host")
+	flags.BoolVar(&f.join, "join", false,
+		"create no groups, as when --peers does not list --id; without --zone, stay empty until a group needs a host")
 	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority of peers' and clients' certificates")
 	flags.StringVar(&f.tlsFiles.Certificate, "tls-cert", "", "PEM file of this host's certificate, for all ports")
 	flags.StringVar(&f.tlsFiles.Key, "tls-key", "", "PEM file of this host's private key")
@@ -132,8 +140,8 @@ func (f *serveFlags) parsePeers() (map[termraft.HostID]string, error) {
 		}
 		peers[id] = address
 	}
-	if _, ok := peers[termraft.HostID(f.hostID)]; !ok {
-		return nil, fmt.Errorf("--id is %d, which --peers does not list", f.hostID)
+	if _, ok := peers[termraft.HostID(f.hostID)]; !ok && f.listenAddress == "" {
+		return nil, fmt.Errorf("--id is %d, which --peers does not list; to join a running cluster, pass --listen", f.hostID)
 	}
 	return peers, nil
 }

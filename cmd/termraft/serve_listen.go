@@ -17,6 +17,9 @@ func (f *serveFlags) resolveListenAddresses(logOutput io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if peers[termraft.HostID(f.hostID)] == "" && !strings.HasSuffix(f.listenAddress, ":0") {
+		f.advertiseAddress = cmp.Or(f.advertiseAddress, f.listenAddress)
+	}
 	f.listenAddress = cmp.Or(f.listenAddress, peers[termraft.HostID(f.hostID)])
 	hasTLS := f.tlsFiles != certs.Files{}
 	for _, port := range []struct {

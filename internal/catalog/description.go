@@ -41,3 +41,9 @@ func (a *Agent) GetIncarnation() uint64 { return a.host.Incarnation }
 func (a *Agent) GetHealth() (isInitialized bool, err error) {
 	return a.isInitialized(), cmp.Or(a.describeUnavailability(), a.describeFill())
 }
+
+// HasManagedReplicas reports whether this host is a member of a group that it knows to be managed.
+func (a *Agent) HasManagedReplicas() bool {
+	isManaged := func(r *replica) bool { return r.isListed(a.self) && r.record.VoterCount > 0 }
+	return slices.ContainsFunc(a.replicas.list, isManaged)
+}

@@ -14,7 +14,21 @@ import (
 // PlaceGroup begins a call that records voterCount, or the ascending voters, as a group's placement. With neither, the
 // group keeps the voters that it has after the move in progress.
 func (a *Agent) PlaceGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
+	return a.placeGroup(id, voters, func(*GroupRecord) int { return voterCount })
+}
+
+// ManageGroup is PlaceGroup with the number of voters that the group has once its changes in progress have finished.
+func (a *Agent) ManageGroup(id wire.GroupID) *Call {
+	return a.placeGroup(id, nil, func(record *GroupRecord) int {
+		isReplacement := func(learner wire.Learner) bool { return learner.Replaces != 0 }
+		addedCount := len(slices.DeleteFunc(slices.Clone(record.Learners), isReplacement))
+		return cmp.Or(record.VoterCount, len(record.Target), len(record.Voters)+addedCount)
+	})
+}
+
+func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount func(*GroupRecord) int) *Call {
 	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		voterCount := getVoterCount(record)
 		isReached := record.Target == nil && record.Move == nil && slices.Equal(record.Voters, voters)
 		i := slices.IndexFunc(voters, func(id wire.HostID) bool {
 			host, exists := a.client.hosts[id]

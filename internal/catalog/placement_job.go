@@ -188,3 +188,6 @@ func (a *Agent) finishJobCommand() bool {
 	}
 	return j.command == nil
 }
+
+// IsRepairPaused reports whether this host leads the catalog, and finds a mass failure.
+func (a *Agent) IsRepairPaused() bool { return a.placementJob.plan.IsMassFailure }

@@ -88,7 +88,7 @@ func (r *GroupRecord) dropReachedTarget() {
 func (r *HostRecord) DescribeForPlanner() placement.Host {
 	host := placement.Host{
 		ID: r.ID, Zone: r.Zone, Availability: r.Availability, IsLeaving: r.IsLeaving || r.IsDecommissioned,
-		AcceptsReplicas: r.StartsGroups && r.State == HostActive && !r.IsCordoned,
+		AcceptsReplicas: r.StartsGroups && r.State == HostActive && !r.IsCordoned, IsSpare: r.IsSpare,
 	}
 	if r.State == HostLost || r.IsDecommissioned {
 		host.Availability = placement.Dead

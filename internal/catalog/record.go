@@ -33,11 +33,12 @@ type HostSettings struct {
 	MaxProtocolVersion uint64            `json:"max_protocol,omitempty"`
 	// StartsGroups says that the program starts the groups that are added to the host.
 	StartsGroups bool `json:"starts_groups,omitempty"`
+	IsSpare      bool `json:"spare,omitempty"`
 }
 
 func (s *HostSettings) isEqualTo(other *HostSettings) bool {
 	return s.Address == other.Address && s.Zone == other.Zone && maps.Equal(s.Metadata, other.Metadata) &&
-		s.MaxProtocolVersion == other.MaxProtocolVersion && s.StartsGroups == other.StartsGroups
+		s.MaxProtocolVersion == other.MaxProtocolVersion && s.StartsGroups == other.StartsGroups && s.IsSpare == other.IsSpare
 }
 
 // Exclusion says under which condition the other hosts refuse a host.

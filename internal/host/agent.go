@@ -44,6 +44,7 @@ func (h *Host) startAgent(stored *wire.StoredHost) {
 		Settings: catalog.HostSettings{
 			Address: h.config.getAdvertisedAddress(), Zone: h.config.Zone, Metadata: maps.Clone(h.config.Metadata),
 			MaxProtocolVersion: h.GetProtocolVersions().Max, StartsGroups: h.config.NewUnknownReplica != nil,
+			IsSpare: h.config.IsSpare,
 		},
 		ElectionTimeout: h.config.ElectionTimeout, Random: newRandom(), Registry: h.Registry,
 		Environment: (*agentEnvironment)(h), DeadHostTimeout: h.config.DeadHostTimeout,
@@ -83,9 +84,12 @@ func (e *agentEnvironment) PostEvent(event loop.Event) {
 	}
 	if discard, isDiscard := event.(loop.DiscardGroup); isDiscard {
 		e.mutex.Lock()
-		if replica := e.replicas[discard.ID]; replica != nil && discard.RemovalIndex != 0 {
-			replica.isDeletionRequested = true
-		} else if !discard.IsUnused || replica == nil {
+		replica := e.replicas[discard.ID]
+		if replica != nil {
+			replica.isDeletionRequested.Store(true)
+		}
+		// The loop may keep a running replica that the event restricts.
+		if replica == nil || !discard.IsUnused && discard.RemovalIndex == 0 {
 			delete(e.stored, discard.ID)
 		}
 		e.mutex.Unlock()

@@ -33,6 +33,7 @@ type Config struct {
 	Zone                   string
 	Metadata               map[string]string
 	ElectionTimeout        time.Duration
+	IsSpare                bool
 	DeadHostTimeout        time.Duration
 	AppVersion             uint64
 	DisableLeaderBalancing bool

@@ -31,8 +31,9 @@ type ReplicaConfig struct {
 	StateMachine  apply.StateMachine
 	Extensions    apply.Extensions
 	// Machine identifies the program's state machine, which StateMachine adapts.
-	Machine MachineIdentity
-	Jobs    []job.Job
+	Machine   MachineIdentity
+	Jobs      []job.Job
+	OnDeleted func() // or nil
 }
 
 // Replica is one run of this host's replica of a group. Its exported fields are set by Host.NewReplica.
@@ -49,8 +50,9 @@ type Replica struct {
 	isFromCallback atomic.Bool
 	// isStopRequested says that the program has stopped the replica, and hasSnapshot that it had a snapshot then.
 	isStopRequested, hasSnapshot atomic.Bool
-	// isDeletionRequested, which Host.mutex guards, says that the loop may stop the replica to delete it.
-	isDeletionRequested bool
+	// isDeletionRequested says that the loop may stop the replica to delete it.
+	isDeletionRequested atomic.Bool
+	onDeleted           func()
 
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
@@ -63,6 +65,7 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		Handle: task.NewGroup(config.ID, slices.Sorted(slices.Values(config.InitialVoters))), Owner: owner,
 		host: h, machine: config.Machine, machineDone: make(chan struct{}), done: make(chan struct{}),
 	}
+	r.onDeleted = config.OnDeleted
 	r.Handle.VoterCount = config.VoterCount
 	r.Handle.HasDatabase = config.Extensions.Database != nil
 	r.Handle.HasHash = config.Extensions.Hasher != nil
@@ -119,6 +122,7 @@ func (r *Replica) StopAndWait(ctx context.Context) error {
 
 func (r *Replica) beginStop() {
 	r.stopOnce.Do(func() {
+		isDeleted := r.Handle.IsStopped.Load() && r.isDeletionRequested.Load()
 		stop := &request.Request{Kind: request.KindStop, StartedAt: r.host.Engine.GetTime()}
 		r.Post(stop)
 		go func() {
@@ -127,6 +131,9 @@ func (r *Replica) beginStop() {
 			close(r.machineDone)
 			r.Supervisor.Refresh()
 			r.Supervisor.Wait()
+			if isDeleted {
+				r.host.finishDeletion(r)
+			}
 			r.host.unregisterReplica(r)
 			close(r.done)
 		}()

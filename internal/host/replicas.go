@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -59,6 +60,23 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 	return nil, nil
 }
 
+// finishDeletion tells the program that the loop has deleted replica, which is still registered.
+func (h *Host) finishDeletion(replica *Replica) {
+	h.mutex.Lock()
+	delete(h.stored, replica.Handle.ID)
+	h.mutex.Unlock()
+	if replica.onDeleted == nil {
+		return
+	}
+	err := guard.Call(func() error {
+		replica.onDeleted()
+		return nil
+	})
+	if err != nil {
+		(*replicaDriver)(replica).HandleFailure("GroupConfig.OnDeleted failed", err)
+	}
+}
+
 func (h *Host) unregisterReplica(replica *Replica) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -68,9 +86,6 @@ func (h *Host) unregisterReplica(replica *Replica) {
 	}
 	delete(h.replicas, replica.Handle.ID)
 	h.Quota.GroupCount.Add(-1)
-	if replica.isDeletionRequested && !replica.isStopRequested.Load() {
-		delete(h.stored, replica.Handle.ID)
-	}
 	if _, isStored := h.stored[replica.Handle.ID]; isStored && replica.isStopRequested.Load() {
 		h.stored[replica.Handle.ID] = true
 	}

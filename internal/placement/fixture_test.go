@@ -40,6 +40,7 @@ func drawView(random *rand.Rand) *View {
 		if random.IntN(10) < faultRate {
 			h.Availability = []Availability{Stalled, Silent, Dead}[random.IntN(3)]
 		}
+		h.IsSpare = random.IntN(4) == 0
 		h.IsLeaving = random.IntN(20) < faultRate
 		h.AcceptsReplicas = random.IntN(20) >= faultRate
 	}

@@ -107,6 +107,16 @@ func (l *layout) hasMassFailure() bool {
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
+// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a replica.
+func (l *layout) withdrawUnusedSpares() {
+	for _, h := range l.hosts {
+		h.AcceptsReplicas = h.AcceptsReplicas && (!h.IsSpare || h.load > 0)
+		h.zone.destinations = nil
+	}
+	l.zones = nil
+	l.rankDestinations()
+}
+
 func (l *layout) rankDestinations() {
 	for _, h := range l.hosts {
 		if !h.IsDestination() {

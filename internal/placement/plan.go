@@ -63,6 +63,7 @@ func (l *layout) addRequiredMoves() {
 			step(&l.groups[i])
 		}
 	}
+	l.withdrawUnusedSpares()
 	l.plan.IsMassFailure = l.hasMassFailure()
 	for i := range l.groups {
 		l.spreadOverZones(&l.groups[i])

@@ -93,6 +93,16 @@ func TestOnlyADeadHostIsRepaired(t *testing.T) {
 	}
 }
 
+func TestSpareHostStaysEmptyUntilAGroupNeedsIt(t *testing.T) {
+	view := newRingView(4, 3, 0, 40, 3)
+	view.Hosts[3].IsSpare = true
+	if moves := MakePlan(view).Moves; len(moves) > 0 {
+		t.Fatalf("the plan has %d moves, expected none", len(moves))
+	}
+	view.Groups[0].VoterCount = 4
+	requireEvenCounts(t, settleView(t, view).ReplicaCounts)
+}
+
 func TestMassFailureStopsBalancing(t *testing.T) {
 	view := newRingView(12, 9, 0, 90, 3)
 	view.Hosts[0].Availability = Silent
