@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -29,6 +30,9 @@ type scratch struct {
 	entries  []Entry
 	values   []any
 	sessions []session.Effect
+	decoder  wire.Decoder
+	// runStartedAt is the time at which the worker took up its current run.
+	runStartedAt time.Duration
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}

@@ -2,6 +2,8 @@ package apply
 
 import (
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -10,108 +12,113 @@ import (
 const (
 	// maxIdleWorkers bounds the goroutines that a burst or a blocked state machine leaves behind.
 	maxIdleWorkers = 4
-	// Items are queued in blocks of one size, so that any block can serve any group. maxIdleBlocks are kept for reuse.
-	blockItems, maxIdleBlocks = 16, 2048
-	// maxRunItems bounds one run of a machine, and so one batch.
-	maxRunItems = 256 * blockItems
+	// maxFastRunTime is several times the cost of waking another worker.
+	maxFastRunTime = 50 * time.Microsecond
+	// checkInterval is the resolution of Go's timers.
+	checkInterval = time.Millisecond
+	// maxIdleCapacity bounds the elements that an empty queue keeps after a burst.
+	maxIdleCapacity = 16 << 10
 )
 
-// Pool runs the machines of a host on as few goroutines as it can, yet lets no machine delay another: whenever a
-// machine is waiting, one worker is on its way to the queue and is not inside user code.
+// Pool runs the machines of a host on as few goroutines as it can, yet lets no machine hold up another.
+//
+// Jobs wait in one queue, so the loop touches nothing of a group to add one. One worker usually runs them all, since
+// most runs take less time than waking a second worker would. A worker calls in another before it runs a machine that is
+// not known to be fast. If a fast machine blocks, or one core is too little, a timer does so within two checkInterval.
 type Pool struct {
 	getMailbox func(*task.Group) *Mailbox
+	startedAt  time.Time
 
-	mutex   sync.Mutex
-	waiting fifo.Queue[*Mailbox] // have items and no worker
+	mutex sync.Mutex
+	jobs  fifo.Queue[job]
+	items fifo.Queue[task.ApplyItem] // of jobs, in the same order
 	// hasSeeker says that a worker will look at the queue without running user code first.
-	hasSeeker  bool
-	idleCount  int
-	wake       chan struct{}
-	isClosed   bool
-	idleBlocks []*block
+	hasSeeker bool
+	// fastCount is the number of workers that run a fast machine, and have not been overdue at a check.
+	fastCount int
+	idleCount int
+	wake      chan struct{}
+	isClosed  bool
+
+	// takenCount counts the jobs that have left the queue. It is dueCount or more at the next check, unless one is late.
+	takenCount, dueCount uint64
+	// lateCount counts the checks that found a late job. From each until the end of any run, no machine counts as fast.
+	lateCount          uint64
+	isLate, isChecking bool
+	timer              *time.Timer
+}
+
+// job is one of four things: itemCount of Pool.items, an encoded record, the end of a group, or else a mailbox's backlog.
+type job struct {
+	group         *task.Group
+	itemCount     int
+	record        []byte
+	releasedCount *atomic.Int32
+	drained       chan struct{}
 }
 
 // NewPool returns a pool that has no goroutines yet. getMailbox must not block.
 func NewPool(getMailbox func(*task.Group) *Mailbox) *Pool {
-	return &Pool{getMailbox: getMailbox, wake: make(chan struct{}, 1)}
+	p := &Pool{getMailbox: getMailbox, startedAt: time.Now(), wake: make(chan struct{}, 1)}
+	p.timer = time.AfterFunc(time.Hour, p.checkProgress)
+	p.timer.Stop()
+	return p
 }
 
-type block struct {
-	count int
-	next  *block
-	items [blockItems]task.ApplyItem
-}
-
-func (p *Pool) takeBlock() *block {
-	if len(p.idleBlocks) == 0 {
-		return new(block)
-	}
-	last := len(p.idleBlocks) - 1
-	b := p.idleBlocks[last]
-	p.idleBlocks[last], p.idleBlocks, b.count = nil, p.idleBlocks[:last], 0
-	return b
-}
-
-// Mailbox queues the items of one machine. The pool's mutex guards its unexported fields.
-type Mailbox struct {
-	first, last *block
-	isScheduled bool // waiting or running
-	drained     chan struct{}
-
-	Machine Machine
-}
-
-// Enqueue copies the items of each batch to the end of its group's mailbox. It never blocks.
+// Enqueue queues batches, with copies of their items. It never blocks.
 func (p *Pool) Enqueue(batches []task.ApplyBatch) {
 	if len(batches) == 0 {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, batch := range batches {
-		p.enqueueItems(p.getMailbox(batch.Group), batch.Items)
+	for i := range batches {
+		batch := &batches[i]
+		p.jobs.Push(job{
+			group: batch.Group, itemCount: len(batch.Items), record: batch.Record, releasedCount: batch.ReleasedCount,
+		})
+		p.items.PushAll(batch.Items)
 	}
-	p.ensureSeeker()
-}
-
-func (p *Pool) enqueueItems(m *Mailbox, items []task.ApplyItem) {
-	if m.drained != nil {
-		return // the step that stopped the group had already produced these entries
-	}
-	for len(items) > 0 {
-		if m.first == nil {
-			m.first = p.takeBlock()
-			m.last = m.first
-		} else if m.last.count == blockItems {
-			m.last.next = p.takeBlock()
-			m.last = m.last.next
-		}
-		count := copy(m.last.items[m.last.count:], items)
-		m.last.count, items = m.last.count+count, items[count:]
-	}
-	if !m.isScheduled {
-		m.isScheduled = true
-		p.waiting.Push(m)
-	}
+	p.ensureProgress()
 }
 
 // WaitDrained blocks until m's machine has run every item, and its snapshot view is closed. Later items are dropped.
 func (p *Pool) WaitDrained(m *Mailbox) {
-	p.mutex.Lock()
 	drained := make(chan struct{})
-	m.drained = drained
-	if !m.isScheduled {
-		close(drained)
-	}
+	p.mutex.Lock()
+	p.jobs.Push(job{group: m.Machine.Group, drained: drained})
+	p.ensureProgress()
 	p.mutex.Unlock()
 	<-drained
 	m.Machine.openViews.Wait()
 }
 
-func (p *Pool) ensureSeeker() {
-	if p.hasSeeker || p.waiting.GetLength() == 0 {
-		return
+// ensureProgress makes sure that the queued jobs, if there are any, get a worker.
+func (p *Pool) ensureProgress() {
+	switch {
+	case p.hasSeeker || p.jobs.GetLength() == 0:
+	case p.fastCount == 0:
+		p.startSeeker()
+	case !p.isChecking:
+		p.isChecking = true
+		p.dueCount = p.takenCount + uint64(p.jobs.GetLength())
+		p.timer.Reset(checkInterval)
 	}
+}
+
+func (p *Pool) checkProgress() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isChecking = false
+	if p.takenCount < p.dueCount {
+		p.lateCount++
+		p.isLate = true
+		p.fastCount = 0
+	}
+	p.ensureProgress()
+}
+
+func (p *Pool) startSeeker() {
 	p.hasSeeker = true
 	if p.idleCount > 0 && !p.isClosed {
 		p.idleCount--
@@ -123,23 +130,28 @@ func (p *Pool) ensureSeeker() {
 
 // runWorker starts as the seeker.
 func (p *Pool) runWorker() {
-	memory := scratches.Get().(*scratch)
-	defer scratches.Put(memory)
-	for p.runWaiting(memory) {
+	for p.runJobs() {
 		if _, isOpen := <-p.wake; !isOpen {
 			return
 		}
 	}
 }
 
-// runWaiting empties the queue, and reports whether the worker stays as an idle one.
-func (p *Pool) runWaiting(memory *scratch) bool {
+// runJobs empties the queue, and reports whether the worker stays as an idle one.
+func (p *Pool) runJobs() bool {
+	memory := scratches.Get().(*scratch)
+	defer scratches.Put(memory)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	defer p.ensureSeeker() // replaces a worker that a state machine ends with runtime.Goexit
+	defer p.ensureProgress() // replaces a worker that a state machine ends with runtime.Goexit
 	p.hasSeeker = false
-	for p.waiting.GetLength() > 0 {
+	memory.runStartedAt = time.Since(p.startedAt)
+	for p.jobs.GetLength() > 0 {
 		p.runFirst(memory)
+	}
+	if max(p.jobs.GetCapacity(), p.items.GetCapacity()) > maxIdleCapacity {
+		p.jobs.Shrink()
+		p.items.Shrink()
 	}
 	if p.isClosed || p.idleCount >= maxIdleWorkers {
 		return false
@@ -148,43 +160,75 @@ func (p *Pool) runWaiting(memory *scratch) bool {
 	return true
 }
 
-// runFirst runs the machine at the head of the queue. It releases the mutex meanwhile.
+// runFirst carries out the job at the head of the queue, or moves it to the backlog of its busy machine.
 func (p *Pool) runFirst(memory *scratch) {
-	m := p.waiting.GetItems()[0]
-	p.waiting.Drop(1)
-	memory.items = p.takeItems(m, memory.items[:0])
-	p.ensureSeeker()
-	p.mutex.Unlock()
+	work := p.jobs.GetItems()[0]
+	p.jobs.Drop(1)
+	p.takenCount++
+	memory.items = memory.items[:0]
+	if work.itemCount > 0 {
+		memory.items = append(memory.items, p.items.GetItems()[:work.itemCount]...)
+		p.items.Drop(work.itemCount)
+	}
 	defer func() {
 		clear(memory.items)
+		if work.record != nil {
+			work.releasedCount.Add(1)
+		}
+	}()
+	switch m := p.getMailbox(work.group); {
+	case work.drained != nil:
+		if m.drained = work.drained; !m.isBusy {
+			close(m.drained)
+		}
+	case work.itemCount == 0 && work.record == nil:
+		memory.items = m.takeBacklog(memory.items)
+		p.runMachine(m, nil, memory)
+	case m.drained != nil: // the step that stopped the group had already produced these entries
+	case !m.isBusy:
+		p.runMachine(m, work.record, memory)
+	case work.record != nil:
+		// The copy frees the record's batch, which a blocked machine would keep in memory with those of other groups.
+		memory.items = AppendRecordItems(memory.items, &memory.decoder, work.record, true)
+		m.Machine.SetBacklog(true)
+		fallthrough
+	default:
+		m.addBacklog(memory.items)
+	}
+}
+
+// runMachine runs memory.items, or the entries of record if that is set. It releases the mutex meanwhile.
+func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
+	m.isBusy = true
+	isFast := m.isFast && !p.isLate && (record != nil || memory.items[0].Work == nil)
+	lateCount := p.lateCount
+	if isFast {
+		p.fastCount++
+	}
+	p.ensureProgress()
+	p.mutex.Unlock()
+	defer func() {
+		now := time.Since(p.startedAt)
 		p.mutex.Lock()
+		if isFast && lateCount == p.lateCount {
+			p.fastCount--
+		}
+		p.isLate = false
+		m.isFast = now-memory.runStartedAt < maxFastRunTime
+		memory.runStartedAt = now
 		p.finishRun(m)
 	}()
+	if record != nil {
+		memory.items = AppendRecordItems(memory.items, &memory.decoder, record, false)
+	}
 	m.Machine.run(memory.items, memory)
 }
 
-// takeItems moves the items of m's next run to the end of items, and recycles their blocks.
-func (p *Pool) takeItems(m *Mailbox, items []task.ApplyItem) []task.ApplyItem {
-	for b := m.first; b != nil && len(items) < maxRunItems; b = m.first {
-		items = append(items, b.items[:b.count]...)
-		clear(b.items[:b.count])
-		m.first = b.next
-		b.next = nil
-		if len(p.idleBlocks) < maxIdleBlocks {
-			p.idleBlocks = append(p.idleBlocks, b)
-		}
-	}
-	if m.first == nil {
-		m.last = nil
-	}
-	return items
-}
-
-// finishRun queues m again if it has further items.
+// finishRun queues a job for m's backlog, if it has one.
 func (p *Pool) finishRun(m *Mailbox) {
-	m.isScheduled = m.first != nil
-	if m.isScheduled {
-		p.waiting.Push(m)
+	m.isBusy = m.backlog != nil
+	if m.isBusy {
+		p.jobs.Push(job{group: m.Machine.Group})
 	} else if m.drained != nil {
 		close(m.drained)
 	}

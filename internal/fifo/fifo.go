@@ -30,6 +30,15 @@ func (q *Queue[T]) Push(item T) {
 	q.peakLength = max(q.peakLength, len(q.buffer))
 }
 
+// PushAll adds items at the end.
+func (q *Queue[T]) PushAll(items []T) {
+	if len(items) > 0 {
+		q.Push(items[0])
+		q.buffer = append(q.buffer, items[1:]...)
+		q.peakLength = max(q.peakLength, len(q.buffer))
+	}
+}
+
 // Drop removes the count oldest elements.
 func (q *Queue[T]) Drop(count int) {
 	clear(q.buffer[q.head : q.head+count])

@@ -37,6 +37,7 @@ type applier struct {
 
 // observeApplied releases what waited for the state machine.
 func (l *Loop) observeApplied(r *replica) {
+	r.adoptBypassed()
 	if r.raft.GetApplied() >= r.applier.dispatched {
 		return
 	}
@@ -52,16 +53,6 @@ func (l *Loop) observeApplied(r *replica) {
 	if r.raft.ExceedsEvictionThreshold() {
 		r.raft.Evict(applied)
 	}
-}
-
-// maxDeferredEntries bounds the entries that a saturated host accumulates before it applies them.
-const maxDeferredEntries = 64
-
-// canDeferApply reports whether r's committed entries may wait for the next housekeeping. With thousands of groups,
-// reaching a state machine costs far more than applying an entry.
-func (l *Loop) canDeferApply(r *replica) bool {
-	return l.monitor.GetSample().IsSaturated && r.raft.GetCommit()-r.applier.dispatched < maxDeferredEntries &&
-		r.raft.CanForward() && !r.hasCalls && !r.raft.ExceedsEvictionThreshold()
 }
 
 // watchApply makes the apply worker report back if anything waits for it.
@@ -121,6 +112,7 @@ func (l *Loop) dispatchEntries(r *replica, entries []wire.Entry) {
 }
 
 func (l *Loop) dispatchItem(r *replica, item task.ApplyItem) {
+	r.raft.StopBypass()
 	l.output.Applies = append(l.output.Applies, task.ApplyBatch{Group: r.group, Items: []task.ApplyItem{item}})
 }
 

@@ -47,6 +47,8 @@ func (r *replica) canResumeDatabase() bool {
 
 // invalidateState keeps the state from being read or saved until a Restore has succeeded.
 func (r *replica) invalidateState() {
+	r.adoptBypassed()
+	r.raft.StopBypass()
 	r.applier.isRestoreRequired = true
 	r.snapshots.isSaveObsolete = true
 	r.machine.database.isLoaded = true

@@ -64,7 +64,7 @@ func (l *Loop) queueWrite(r *replica) {
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d := &l.disk
-	isDue := d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested
+	isDue := d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested || l.environment.HasBatchWrite()
 	if d.isWriting || !isDue {
 		return
 	}
@@ -78,8 +78,10 @@ func (l *Loop) startWrite() {
 		r.isWriteQueued = false
 		d.writing = append(d.writing, r)
 		r.encodeWrite(&d.batch)
+		r.enterFastPath()
 	}
 	d.waiting.Drop(len(d.writing))
+	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
 	l.peers.EncodeWrite(&d.batch)
 	d.number++
 	d.isWriting = true
@@ -140,6 +142,7 @@ func (event WriteResult) handle(l *Loop) {
 		l.handleWritten(r)
 	}
 	d.writing = d.writing[:0]
+	l.environment.HandleBatchesWritten()
 	l.stats.Syncs.Add(1)
 	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-d.startedAt), d.batch.Len())
 	l.stats.SyncLatency.Record(l.environment.Now - d.startedAt)

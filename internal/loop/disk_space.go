@@ -28,7 +28,7 @@ func (l *Loop) chargeWrittenBatch() {
 	batchBytes := int64(l.disk.batch.Len())
 	space.AvailableBytes -= batchBytes + FrameOverheadBytes // until the next SpaceReport
 	space.UnwrittenBytes = max(space.UnwrittenBytes-batchBytes, 0)
-	if l.disk.waiting.GetLength() == 0 { // truncated entries are never written
+	if l.disk.waiting.GetLength() == 0 && !l.environment.HasBatchWrite() { // truncated entries are never written
 		space.UnwrittenBytes = 0
 	}
 }

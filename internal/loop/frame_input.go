@@ -75,11 +75,16 @@ func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 		if err := frame.Err(); err != nil {
 			return err
 		}
-		if l.envelope.Kind == wire.KindCatalog {
+		switch {
+		case l.envelope.Kind == wire.KindCatalog:
 			wire.Dispatch(&l.decoder, wire.DecodeCatalogMessage, func(m wire.CatalogMessage) {
 				l.handleCatalogMessage(p, m)
 			})
-		} else if l.peers.SharesIncarnation(p) || l.admitUninitialized(p) {
+		case l.envelope.Kind.IsBatch():
+			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
+				l.handleBatchMessage(p.Link)
+			}
+		case l.peers.SharesIncarnation(p) || l.admitUninitialized(p):
 			l.handleMessage(p.Link)
 		}
 		if err := l.decoder.Err(); err != nil {

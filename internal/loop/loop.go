@@ -126,6 +126,7 @@ type Loop struct {
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
 	running, dirty []*replica
+	groupsBySlot   []*task.Group // see raft.Replica.GetSlot
 
 	peers        *peer.Table
 	calls        proposal.Host
@@ -157,7 +158,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l := &Loop{config: config, replicas: make(map[wire.GroupID]*replica, len(stored.Groups))}
 	l.environment = raft.Environment{
 		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
-		Random: config.Random, Now: now, TicksPerRound: 1,
+		Random: config.Random, Now: now, TicksPerRound: 1, ApplyRecord: l.applyRecord,
 	}
 	boot := wire.BootID(l.environment.DrawID())
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
@@ -205,6 +206,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.summarizeHost()
 	l.startTasks()
 	l.startWrite()
+	l.environment.FinishBatches()
 	l.finishFrames()
 	l.advanceTickForWork()
 	l.publishStats()
@@ -273,11 +275,11 @@ func (l *Loop) markDirty(r *replica) {
 // flushReplicas flushes the dirty replicas, including those that a flush makes dirty or unblocks.
 func (l *Loop) flushReplicas() {
 	e := &l.environment
-	for i := 0; i < len(l.dirty) || len(e.Unblocked) > 0; i++ {
-		for _, id := range e.Unblocked {
+	for i := 0; i < len(l.dirty) || len(e.FlushDue) > 0; i++ {
+		for _, id := range e.FlushDue {
 			l.markDirty(l.replicas[id])
 		}
-		e.Unblocked = e.Unblocked[:0]
+		e.FlushDue = e.FlushDue[:0]
 		if i < len(l.dirty) {
 			r := l.dirty[i]
 			r.isDirty = false

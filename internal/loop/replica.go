@@ -57,6 +57,7 @@ func (l *Loop) ensureReplica(id wire.GroupID) *replica {
 // findRunning returns the replica of group, or nil before its start and after its stop.
 func (l *Loop) findRunning(group *task.Group) *replica {
 	if index := group.RunningIndex; index < len(l.running) && l.running[index].group == group {
+		l.running[index].adoptBypassed()
 		return l.running[index]
 	}
 	return nil
@@ -75,6 +76,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.creationErr = nil
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
+	l.assignSlot(r)
 	l.updateWeight(r)
 	group.RunningIndex = len(l.running)
 	l.running = append(l.running, r)
@@ -101,6 +103,7 @@ func (l *Loop) stopReplica(r *replica) {
 	last.group.RunningIndex = group.RunningIndex
 	l.running = l.running[:len(l.running)-1]
 	r.group = nil
+	l.assignSlot(r)
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount--
 	}
@@ -119,6 +122,7 @@ func (l *Loop) flushReplica(r *replica) {
 		l.summarizeReplica(r)
 		return
 	}
+	r.adoptBypassed()
 	if r.applier.isAwaited || r.hasCalls && r.calls.HasCommitted() {
 		l.observeApplied(r)
 	}
@@ -130,14 +134,13 @@ func (l *Loop) flushReplica(r *replica) {
 	if err := r.raft.GetHaltError(); err != nil {
 		l.handleFailedAssertion(r, err)
 	}
-	if !l.canDeferApply(r) {
-		r.publishCommit()
-		l.dispatchApply(r)
-	}
+	r.publishCommit()
+	l.dispatchApply(r)
 	l.watchApply(r)
 	l.collectRequestedWork(r)
 	l.queueWrite(r)
 	l.watchTimers(r)
+	r.enterFastPath()
 	l.publishView(r, r.raft.GetLastIndex() == 0) // the creation of a group waits for its replicas' ids
 }
 

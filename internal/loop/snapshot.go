@@ -120,6 +120,7 @@ func (l *Loop) scheduleSnapshot(r *replica) {
 }
 
 func (l *Loop) canSnapshot(r *replica) bool {
+	r.adoptBypassed()
 	s := &r.snapshots
 	a := &r.applier
 	if r.group == nil || s.isSaving || r.stored.hasSnapshot() || l.environment.Now < s.retryAt {

@@ -168,6 +168,7 @@ func (l *Loop) tick() {
 	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.dropStaleReads()
+	e.TickBatches()
 	l.restartHousekeeping()
 	for i, r := range l.running {
 		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0

@@ -32,6 +32,7 @@ func (r *Replica) startVote(transfer bool) {
 
 func (r *Replica) startCampaign(request wire.VoteRequest) {
 	e := r.environment
+	r.leaveFastPath()
 	request.Campaign = e.DrawID()
 	request.Last = r.log.getLastPosition()
 	r.timer.awaited = nil
@@ -152,6 +153,7 @@ func (r *Replica) hasWon() bool {
 }
 
 func (r *Replica) handleTimeoutNow(m wire.TimeoutNow) {
+	r.leaveFastPath()
 	if r.log.getLastPosition() == m.Last && r.canServe() {
 		r.startVote(true)
 		r.campaign.pinned = m.Pinned

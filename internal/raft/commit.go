@@ -65,6 +65,7 @@ func (r *Replica) flushLeader() {
 		l.matchChanged = false
 		r.advanceCommit()
 	}
+	r.streamEntries()
 	for _, f := range l.followers {
 		r.replicate(f)
 		if f.sentCommit < min(r.commit, f.awaitedCommit) {

@@ -8,6 +8,7 @@ package raft
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -58,9 +59,15 @@ type Environment struct {
 	Links, Outgoing []*Link
 	// SpareBuffers holds the buffers of the full frames of earlier steps.
 	SpareBuffers [][]byte
-	// Unblocked lists the groups that waited for a link's window and need a Flush.
-	Unblocked []wire.GroupID
+	// FlushDue lists the groups that need a Flush because of a call on the environment or on another replica.
+	FlushDue []wire.GroupID
+	// ApplyRecord passes the encoding of a committed wire.Record to the state machine of the replica with slot. The
+	// encoding is valid until the callee adds one to releasedCount, which any goroutine may do. If it is nil, the host
+	// sends no batches.
+	ApplyRecord func(slot int, encoded []byte, releasedCount *atomic.Int32)
 
+	sender      batchSender
+	receiver    batchReceiver
 	linksByHost map[wire.HostID]*Link
 }
 
@@ -132,6 +139,7 @@ type Link struct {
 	InflightBytes int
 	blocked       []wire.GroupID
 	isDiskFull    bool
+	batchAt       time.Duration // when the latest wire.Batch arrived
 }
 
 // Enqueue adds link to Outgoing.
@@ -176,7 +184,7 @@ func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wir
 func (e *Environment) releaseWindow(link *Link, bytes int) {
 	link.InflightBytes -= bytes
 	if len(link.blocked) > 0 && link.InflightBytes <= e.Limits.LinkWindowBytes/2 {
-		e.Unblocked = append(e.Unblocked, link.blocked...)
+		e.FlushDue = append(e.FlushDue, link.blocked...)
 		link.blocked = link.blocked[:0]
 	}
 }

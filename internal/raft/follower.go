@@ -12,6 +12,7 @@ type following struct {
 	leaderID      wire.ReplicaID
 	contactAt     time.Duration
 	frameSequence uint64 // of the latest frame in which the leader asserted this leadership
+	epoch         uint64 // of the latest Append, which a record does not repeat
 
 	// verified is the last index known to match the leader's log, and acknowledged the last one reported as durable.
 	verified, acknowledged uint64
@@ -63,12 +64,17 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		}
 	}
 	f.leaderID = envelope.From
-	f.contactAt = e.Now
 	f.frameSequence = max(f.frameSequence, e.FrameSequence)
-	if !from.Suspected {
-		r.timer.deadline = e.Now + e.ElectionTimeout
-	}
+	r.recordLeaderContact(e.Now)
 	return true
+}
+
+func (r *Replica) recordLeaderContact(contactAt time.Duration) {
+	f := &r.following
+	f.contactAt = max(f.contactAt, contactAt)
+	if f.leader != nil && !f.leader.Suspected {
+		r.timer.deadline = f.contactAt + r.environment.ElectionTimeout
+	}
 }
 
 // handleAppend reports false if the message is one that no correct leader sends.
@@ -76,7 +82,9 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	if !r.isWellFormed(m) {
 		return false
 	}
+	r.leaveFastPath()
 	f := &r.following
+	f.epoch = max(f.epoch, m.Epoch)
 	if !r.assertTermStarts(m.Starts) {
 		return true
 	}
@@ -175,6 +183,11 @@ func (r *Replica) rejectAppend(m *wire.Append, busy bool) {
 
 // followCommit advances the commit index over the entries that are known to match the leader's.
 func (r *Replica) followCommit(leaderCommit uint64) {
+	r.expandRecords(leaderCommit)
+	r.recordLeaderCommit(leaderCommit)
+}
+
+func (r *Replica) recordLeaderCommit(leaderCommit uint64) {
 	f := &r.following
 	if r.applyTarget == 0 || r.applyTargetLineage != f.lineage {
 		r.applyTarget = leaderCommit
@@ -223,6 +236,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	if position.Index == 0 || position.Index >= maxIndex || position.Term == 0 || position.Term > r.state.Term {
 		return false
 	}
+	r.leaveFastPath()
 	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) {
 		return true
 	}
@@ -241,6 +255,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 }
 
 func (r *Replica) tickFollower() {
+	r.adoptBypassed()
 	f := &r.following
 	if f.verified < f.leaderCommitAtTick {
 		f.synchronized = false

@@ -12,6 +12,7 @@ type leadership struct {
 	startedAt  time.Duration
 	firstIndex uint64 // of this term's first entry
 	followers  []*follower
+	streaming  streaming
 	// committedMembership is the membership at the commit index when followers was last refreshed.
 	committedMembership *wire.Membership
 
@@ -81,6 +82,7 @@ func (r *Replica) Resign() {
 	if l == nil {
 		return
 	}
+	r.sealStream()
 	if successor := r.selectSuccessor(); successor != nil && successor.next > r.log.last && !r.isLate(successor) {
 		r.sendTimeoutNow(successor)
 	} else {
@@ -118,10 +120,11 @@ func (r *Replica) refreshFollowers() {
 			// Sending the first entry without a match search saves a round trip after every election.
 			l.followers = append(l.followers, &follower{
 				link: e.GetLink(host), replica: findVoterID(r.membership, host), next: max(r.log.last, l.firstIndex),
-				progressAt: e.Now, awaitedCommit: l.firstIndex,
+				progressAt: e.Now, awaitedCommit: l.firstIndex, firstBatch: e.sender.nextNumber,
 			})
 		}
 	}
+	r.refreshStreaming()
 }
 
 // acceptFollower returns the follower that sent a response of the current term, or nil.
@@ -157,8 +160,9 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		now := r.environment.Now
 		*f = follower{
 			link: f.link, replica: actual, mode: modeMatchSearch, next: f.next, epoch: f.epoch,
-			contactAt: now, progressAt: now,
+			contactAt: now, progressAt: now, firstBatch: r.environment.sender.nextNumber,
 		}
+		r.refreshStreaming()
 		if m.Expected != 0 {
 			r.leadership.rebuildStartedAt = now
 		}

@@ -130,6 +130,15 @@ func (l *log) append(entry *wire.Entry) {
 	}
 }
 
+// skipTo extends a durable log up to last, by size bytes of entries of its last term that are on disk only.
+func (l *log) skipTo(last uint64, size int) {
+	l.evict(l.last)
+	l.last = last
+	l.submitted = last
+	l.durable = last
+	l.appendedBytes += uint64(size)
+}
+
 // truncate drops the entries after last.
 func (l *log) truncate(last uint64) {
 	dropped := l.getTail(max(last+1, l.getFirstInMemory()))

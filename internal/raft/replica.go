@@ -33,8 +33,12 @@ type Replica struct {
 	commitDirty              bool  // the commit index must be stored even without entries
 	grant                    grant // a vote that waits for its write
 	following                following
-	timer                    electionTimer
-	log                      log
+	// slot is the index of the replica's hotState, and bypassed the result of TakeBypassed.
+	isOnFastPath bool
+	slot         int32
+	bypassed     uint64
+	timer        electionTimer
+	log          log
 
 	// applied is the last index that the state machine has applied.
 	applied uint64
@@ -92,6 +96,8 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 
 // Start arms the election timer.
 func (r *Replica) Start() {
+	r.assignSlot()
+	r.bypassed = 0
 	r.discovery = discovery{}
 	r.timer.leaderlessSince = 0
 	r.expireLeader()
@@ -130,6 +136,7 @@ func (r *Replica) Delete() {
 // ReplaceID makes the replica a new member, because it may have lost votes or entries. Its log remains a valid prefix
 // of some leader's log, so it is kept. If adoptable is set, the old id is recorded for adoption.
 func (r *Replica) ReplaceID(adoptable bool) {
+	r.leaveFastPath()
 	r.Resign()
 	r.campaign = nil
 	r.grant = grant{}
@@ -172,6 +179,9 @@ func (r *Replica) Flush() {
 	if r.haltErr != nil || !r.assertMonotonic() {
 		return
 	}
+	if r.isOnFastPath && !r.canStayOnFastPath() {
+		r.leaveFastPath()
+	}
 	if r.campaign != nil {
 		r.advanceCampaign()
 	}
@@ -181,6 +191,8 @@ func (r *Replica) Flush() {
 		r.flushFollower()
 	}
 }
+
+func (r *Replica) requestFlush() { r.environment.FlushDue = append(r.environment.FlushDue, r.group) }
 
 // setTerm moves to a higher term, as a follower with no vote and no leader.
 func (r *Replica) setTerm(term uint64) {
@@ -194,6 +206,7 @@ func (r *Replica) setTerm(term uint64) {
 
 // becomeFollower ends any campaign or leadership. The vote stays, so a leadership never resumes in its term.
 func (r *Replica) becomeFollower() {
+	r.leaveFastPath()
 	if r.leadership != nil {
 		r.endLeadership()
 	}

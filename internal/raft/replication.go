@@ -14,7 +14,7 @@ const (
 	modeSnapshot                           // offer the snapshot once per Tick until the follower has installed it
 )
 
-// follower is the leader's record of one other host. It takes exactly two cache lines.
+// follower is the leader's record of one other host.
 type follower struct {
 	link    *Link
 	replica wire.ReplicaID // zero until the host has answered
@@ -33,6 +33,8 @@ type follower struct {
 
 	contactAt, progressAt time.Duration
 	repairIndex           uint64
+	// firstBatch is the number of the first batch that was meant for replica, and not for an earlier id on its host.
+	firstBatch uint64
 
 	mode replicationMode
 	// paused suppresses match searches and offers until the next Tick. In modeReplicate it says that the group is in
@@ -92,8 +94,7 @@ func (r *Replica) replicate(f *follower) {
 }
 
 func (r *Replica) sendEntries(f *follower) {
-	limits := &r.environment.Limits
-	for f.next <= r.log.last && int(f.inflightBytes+f.withheldBytes) < limits.GroupWindowBytes && !f.reading {
+	for f.next <= r.log.last && r.hasWindow(f) {
 		if r.blockOnFullLink(f) {
 			return
 		}
@@ -108,9 +109,17 @@ func (r *Replica) sendEntries(f *follower) {
 	}
 }
 
+func (r *Replica) hasWindow(f *follower) bool {
+	return int(f.inflightBytes+f.withheldBytes) < r.environment.Limits.GroupWindowBytes && !f.reading
+}
+
+func (r *Replica) isLinkFull(f *follower) bool {
+	return f.link.InflightBytes >= r.environment.Limits.LinkWindowBytes
+}
+
 // blockOnFullLink reports whether the window of f's link is full. If so, the group is flushed once it has space.
 func (r *Replica) blockOnFullLink(f *follower) bool {
-	isFull := f.link.InflightBytes >= r.environment.Limits.LinkWindowBytes
+	isFull := r.isLinkFull(f)
 	if isFull && !f.paused {
 		f.paused = true
 		f.link.blocked = append(f.link.blocked, r.group)
@@ -162,18 +171,23 @@ func (r *Replica) HandleLogRead(read LogRead, entries []wire.Entry) {
 // sendAppend sends a prefix of entries, which start at f.next.
 func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	entries, size := limitEntries(entries, r.environment.Limits.AppendBytes)
+	r.sealStreamTo(f)
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.Append{
 		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
 		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries, RefusesCommands: r.isRefusingCommands(),
 	})
 	f.sentCommit = r.commit
-	if len(entries) == 0 {
-		return
+	if len(entries) > 0 {
+		r.recordSent(f, len(entries), size)
 	}
+}
+
+// recordSent charges the next entryCount entries, of size bytes, to the windows of f.
+func (r *Replica) recordSent(f *follower, entryCount, size int) {
 	if len(f.inflight) == 0 {
 		f.progressAt = r.environment.Now
 	}
-	f.next += uint64(len(entries))
+	f.next += uint64(entryCount)
 	f.inflight = append(f.inflight, inflightAppend{last: f.next - 1, size: size})
 	f.inflightBytes = f.inflightBytes + int32(size)
 	f.paused = false

@@ -20,6 +20,7 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		r.step(from, envelope, body)
 		return true
 	}
+	r.adoptBypassed() // that alone needs no Flush
 	term := r.state.Term
 	commit := r.commit
 	before := r.following

@@ -111,6 +111,7 @@ func (r *Replica) SetSnapshot(snapshot *wire.Snapshot) { r.snapshot = *snapshot 
 // InstallSnapshot takes a snapshot that another replica made. It reports whether the log conflicted with the snapshot,
 // or ended before it, and was discarded. Otherwise the caller must not store the snapshot if the replica is halted.
 func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
+	r.leaveFastPath()
 	if r.haltErr != nil || !r.assertCompatible(snapshot.Position) {
 		return false
 	}

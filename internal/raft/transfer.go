@@ -193,6 +193,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	t.target = target.link.Host
 	t.timeoutSent = true
 	t.deadline = e.Now + e.ElectionTimeout/2
+	r.sealStream()
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
 		Last: r.log.getLastPosition(), Pinned: t.pinned,
 	})

@@ -13,6 +13,7 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.VoteResponse{Campaign: m.Campaign, IsHalted: true})
 		return
 	}
+	r.leaveFastPath()
 	granted := r.decideVote(from, envelope, &m)
 	if granted && !m.PreVote {
 		r.grant = grant{candidate: from, campaign: m.Campaign}

@@ -18,7 +18,8 @@ func (p *process) captureStates() []capturedState {
 	states := make([]capturedState, 0, len(p.host.groups))
 	for _, record := range p.host.groups {
 		if protocol := p.loop.GetReplica(record.id); protocol != nil {
-			last := protocol.DescribeSnapshot(protocol.GetLastIndex()).Position
+			lastIndex, _ := protocol.GetStreamedIndexes()
+			last := protocol.DescribeSnapshot(lastIndex).Position
 			states = append(states, capturedState{record: record, state: protocol.GetHardState(), last: last})
 		}
 	}

@@ -11,7 +11,7 @@ func (p *process) checkFrame(frame loop.Frame) {
 	if w.trace != nil {
 		w.traceFrame(p.host.id, frame)
 	}
-	info := w.network.parser.forEachMessage(frame.Data, p.checkMessage)
+	info := w.forEachRaftMessage(p.host.id, frame, p.checkMessage)
 	p.echoes[frame.Peer-1] = info.Echo
 	if info.Watermark.Boot != 0 {
 		p.watermark, p.isWatermarkCurrent = info.Watermark, !p.loop.GetStats().IsWriting.Load()
@@ -40,6 +40,8 @@ func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 		p.checkAppend(g, envelope, wire.DecodeAppend(body).Entries)
 	case wire.KindAppendResponse:
 		h.recordAcknowledgement(g, envelope, wire.DecodeAppendResponse(body).Match)
+	case wire.KindCommitNotice:
+		p.checkCommitNotice(g, envelope, wire.DecodeCommitNotice(body).Commit)
 	case wire.KindHeartbeatResponse:
 		h.checkReplicaID(g, envelope.From)
 	case wire.KindTimeoutNow:
@@ -78,5 +80,14 @@ func (p *process) checkAppend(g *groupRecord, envelope *wire.Envelope, entries [
 		} else if earlier != checksum {
 			w.fail("log matching", "group %d: host %d sends a second entry at %v", g.id, p.host.id, entry.Position())
 		}
+	}
+}
+
+// checkCommitNotice checks that the sender's own entry at commit has committed, and not a later leader's.
+func (p *process) checkCommitNotice(g *groupRecord, envelope *wire.Envelope, commit uint64) {
+	l := g.getLineage(envelope.Lineage)
+	if commit > l.getCommit() || commit > 0 && l.committedTerms[commit-1] > envelope.Term {
+		p.host.world.fail("P2", "group %d: host %d announces commit index %d in term %d, which has not committed it",
+			g.id, p.host.id, commit, envelope.Term)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
@@ -91,6 +92,7 @@ type replica struct {
 	machine apply.Machine
 
 	items      []task.ApplyItem
+	releases   []*atomic.Int32 // of the records that items alias
 	stuckUntil time.Duration
 	promotion  *call
 	// hasDamagedLog says that an injected bit flip made a log read fail, so the replica has not kept its disk.
@@ -313,7 +315,7 @@ func (p *process) step() {
 	}
 	for _, batch := range output.Applies {
 		if r, isReplica := batch.Group.Driver.(*replica); isReplica {
-			r.enqueueApply(batch.Items)
+			r.enqueueApply(&batch)
 		}
 	}
 	for _, work := range output.Tasks {
@@ -337,11 +339,24 @@ func (p *process) step() {
 	}
 }
 
-func (r *replica) enqueueApply(items []task.ApplyItem) {
+func (r *replica) enqueueApply(batch *task.ApplyBatch) {
+	w := r.process.host.world
 	if r.items == nil {
 		r.scheduleApply()
 	}
-	r.items = append(r.items, items...)
+	r.items = append(r.items, batch.Items...)
+	if batch.Record == nil {
+		return
+	}
+	w.count("record applied from its batch")
+	isStuck := w.now < r.stuckUntil
+	r.items = apply.AppendRecordItems(r.items, new(wire.Decoder), batch.Record, isStuck)
+	if isStuck {
+		r.machine.SetBacklog(true)
+		batch.ReleasedCount.Add(1)
+	} else {
+		r.releases = append(r.releases, batch.ReleasedCount)
+	}
 }
 
 func (r *replica) scheduleApply() {
@@ -353,7 +368,12 @@ func (r *replica) scheduleApply() {
 		}
 		items := r.items
 		r.items = nil
+		r.machine.SetBacklog(false)
 		r.machine.Run(items)
+		for _, releasedCount := range r.releases {
+			releasedCount.Add(1)
+		}
+		r.releases = nil
 		if slices.ContainsFunc(items, isRestore) {
 			w.count("restore")
 			w.fireTrigger(triggerRestore, r.process.host)

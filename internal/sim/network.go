@@ -17,6 +17,7 @@ type network struct {
 	// intercept, if set, sees each frame before it is sent, and returns false to take it out of the network.
 	intercept func(from wire.HostID, frame loop.Frame) bool
 	parser    frameParser
+	batches   map[uint64][]sentRecord // by wire.Batch.Number
 	// dropsCatalogMessages takes the messages of the catalog and of the agents out of every frame.
 	dropsCatalogMessages bool
 }
@@ -34,7 +35,9 @@ type route struct {
 }
 
 func newNetwork(hostCount int) network {
-	return network{hostCount: hostCount, routes: make([]*route, hostCount*hostCount)}
+	return network{
+		hostCount: hostCount, routes: make([]*route, hostCount*hostCount), batches: map[uint64][]sentRecord{},
+	}
 }
 
 func (w *world) getRoute(from, to wire.HostID) *route {
@@ -66,7 +69,7 @@ func removeCatalogMessages(frame []byte) []byte {
 	for decoder := wire.NewDecoder(messages); decoder.Len() > 0; {
 		var envelope wire.Envelope
 		start := len(messages) - decoder.Len()
-		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup {
+		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup || envelope.Kind.IsBatch() {
 			kept = append(kept, messages[start:len(messages)-decoder.Len()]...)
 		}
 	}
@@ -177,7 +180,7 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 }
 
 func (w *world) traceFrame(from wire.HostID, frame loop.Frame) {
-	w.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
+	w.forEachRaftMessage(from, frame, func(envelope *wire.Envelope, body *wire.Decoder) {
 		text := fmt.Sprintf("kind %d", envelope.Kind)
 		if describe := bodyDescribers[envelope.Kind]; describe != nil {
 			text = describe(body)

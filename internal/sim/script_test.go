@@ -249,7 +249,7 @@ func (s *script) observeMessages(observe func(m message)) *hold {
 func (s *script) interceptFrame(from wire.HostID, frame loop.Frame) bool {
 	for _, h := range s.holds {
 		isHeld := false
-		s.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
+		s.forEachRaftMessage(from, frame, func(envelope *wire.Envelope, body *wire.Decoder) {
 			isHeld = h.matches != nil && h.matches(message{envelope, from, frame.Peer, body}) || isHeld
 		})
 		if isHeld {

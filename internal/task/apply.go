@@ -2,6 +2,7 @@ package task
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -11,6 +12,10 @@ import (
 type ApplyBatch struct {
 	Group *Group
 	Items []ApplyItem
+	// Record, if set, replaces Items with the encoding of a wire.Record. It stays valid after the step, until the
+	// recipient adds one to ReleasedCount.
+	Record        []byte
+	ReleasedCount *atomic.Int32
 }
 
 // ApplyItem is one step of a state machine: Entry, unless Work is set.

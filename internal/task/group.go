@@ -27,6 +27,9 @@ type Group struct {
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.
 	IsApplyAwaited atomic.Bool
+	// HasApplyBacklog says that a record has had to wait for the busy state machine. The loop then passes further
+	// entries through the replica's log, which limits their memory.
+	HasApplyBacklog atomic.Bool
 	// IsStopped is set just before the view says so. The apply worker reads it for every entry.
 	IsStopped atomic.Bool
 

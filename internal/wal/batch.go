@@ -37,6 +37,12 @@ func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIn
 	b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:], commitIndex)
 }
 
+// AppendRecord is AppendEntries for a valid encoding of a wire.Record.
+func (b *Batch) AppendRecord(encoded []byte) {
+	b.records = reserveBytes(b.records, len(encoded))
+	b.finishRecord(append(appendRecordHeader(b.records, recordEntries), encoded...))
+}
+
 // PutHardState replaces the group's hard state.
 func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
 	b.finishRecord(state.AppendTo(beginRecord(b.records, recordHardState, group)))

@@ -26,7 +26,11 @@ const recordHeaderBytes = 8
 
 // beginRecord appends the start of a record. The caller appends the payload and then calls endRecord.
 func beginRecord(buffer []byte, kind recordKind, group wire.GroupID) []byte {
-	return wire.AppendUvarint(append(binary.LittleEndian.AppendUint64(buffer, 0), byte(kind)), group)
+	return wire.AppendUvarint(appendRecordHeader(buffer, kind), group)
+}
+
+func appendRecordHeader(buffer []byte, kind recordKind) []byte {
+	return append(binary.LittleEndian.AppendUint64(buffer, 0), byte(kind))
 }
 
 // endRecord sets the length of the record that starts at buffer[start]. sealRecords sets the checksum.
@@ -38,8 +42,8 @@ func endRecord(buffer []byte, start int) []byte {
 func appendEntriesRecord(
 	buffer []byte, kind recordKind, group wire.GroupID, entries []wire.Entry, commitIndex uint64,
 ) []byte {
-	return endRecord(
-		wire.AppendEntries(wire.AppendUvarint(beginRecord(buffer, kind, group), commitIndex), entries), len(buffer))
+	record := wire.Record{Group: group, Commit: commitIndex, Entries: entries}
+	return endRecord(record.AppendTo(appendRecordHeader(buffer, kind)), len(buffer))
 }
 
 func appendDeleteGroupRecord(buffer []byte, group wire.GroupID) []byte {

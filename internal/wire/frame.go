@@ -138,4 +138,7 @@ const (
 	KindCatalog
 	KindRetentionNotice
 	KindStateHash
+	KindBatch
+	KindBatchDurable
+	KindBatchCommitted
 )

@@ -51,7 +51,10 @@ func listTermraftDefinitions() []Definition {
 	batching.CanForward, batching.CanRead = false, false
 	return []Definition{
 		defineTermraft("termraft", func(environment Environment) (load.System, error) {
-			return startTermraft(environment, nil)
+			return startTermraft(environment, termraftOptions{})
+		}),
+		defineTermraft("termraft-plain-apply", func(environment Environment) (load.System, error) {
+			return startTermraft(environment, termraftOptions{usesPlainApply: true})
 		}),
 		secure,
 		defineTermraft("termraft-blocking", openTermraftBlocking),
@@ -61,7 +64,20 @@ func listTermraftDefinitions() []Definition {
 
 func getHostID(host int) termraft.HostID { return termraft.HostID(host + 1) }
 
-func startTermraft(environment Environment, tlsConfig *tls.Config) (*termraftHost, error) {
+type termraftOptions struct {
+	tlsConfig *tls.Config
+	// usesPlainApply hides ApplyBatch from the library.
+	usesPlainApply bool
+}
+
+func (o termraftOptions) wrapMachine(machine *load.StateMachine) termraft.StateMachine {
+	if o.usesPlainApply {
+		return termraftMachine{machine}
+	}
+	return termraftBatchMachine{termraftMachine{machine}}
+}
+
+func startTermraft(environment Environment, options termraftOptions) (*termraftHost, error) {
 	peers := map[termraft.HostID]string{}
 	var voters []termraft.HostID
 	for host, address := range environment.Addresses {
@@ -73,9 +89,9 @@ func startTermraft(environment Environment, tlsConfig *tls.Config) (*termraftHos
 		HostID:    getHostID(environment.Host),
 		DataDir:   environment.DataDirectory,
 		Peers:     peers,
-		TLS:       tlsConfig,
+		TLS:       options.tlsConfig,
 		// On separate machines, the other systems also send plaintext.
-		InsecurePlaintext: tlsConfig == nil,
+		InsecurePlaintext: options.tlsConfig == nil,
 	})
 	if err != nil {
 		return nil, err
@@ -90,7 +106,7 @@ func startTermraft(environment Environment, tlsConfig *tls.Config) (*termraftHos
 		t.groups[index], err = host.StartGroup(termraft.GroupConfig{
 			ID:            termraft.GroupID(index + 1),
 			InitialVoters: voters,
-			StateMachine:  termraftMachine{t.tracker.GetStateMachine(index)},
+			StateMachine:  options.wrapMachine(t.tracker.GetStateMachine(index)),
 		})
 		if err != nil {
 			return nil, err
@@ -187,7 +203,7 @@ func openTermraftTLS(environment Environment) (load.System, error) {
 	if err != nil {
 		return nil, err
 	}
-	return startTermraft(environment, tlsConfig)
+	return startTermraft(environment, termraftOptions{tlsConfig: tlsConfig})
 }
 
 // termraftBlocking hands each request to an idle goroutine, which calls Group.Propose or Group.ReadBarrier.
@@ -197,7 +213,7 @@ type termraftBlocking struct {
 }
 
 func openTermraftBlocking(environment Environment) (load.System, error) {
-	host, err := startTermraft(environment, nil)
+	host, err := startTermraft(environment, termraftOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +248,7 @@ type termraftBatching struct {
 }
 
 func openTermraftBatching(environment Environment) (load.System, error) {
-	host, err := startTermraft(environment, nil)
+	host, err := startTermraft(environment, termraftOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -282,3 +298,13 @@ func (m termraftMachine) Apply(entry termraft.Entry) any {
 func (m termraftMachine) Snapshot() (io.WriterTo, error) { return m.machine.GetDigest(), nil }
 
 func (m termraftMachine) Restore(reader io.Reader) error { return m.machine.Restore(reader) }
+
+// termraftBatchMachine is a termraft.BatchApplier, so its entries are not copied. Neither are those of the peers.
+type termraftBatchMachine struct{ termraftMachine }
+
+func (m termraftBatchMachine) ApplyBatch(entries []termraft.Entry, _ []any) error {
+	for index := range entries {
+		m.machine.Apply(entries[index].Data)
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package apply
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxRunItems bounds one run over a backlog, and so one batch.
+const maxRunItems = 4096
+
+// Mailbox holds the items that arrive while its machine is busy. The pool's mutex guards its unexported fields.
+type Mailbox struct {
+	// isBusy says that a worker runs the machine, or that a job for its backlog is queued.
+	isBusy bool
+	// isFast says that the machine's last run took less than maxFastRunTime.
+	isFast  bool
+	backlog *fifo.Queue[task.ApplyItem] // nil if empty
+	drained chan struct{}
+
+	Machine Machine
+}
+
+// AppendRecordItems appends an item for each entry of the encoded wire.Record. If isCopied is set, their data does not
+// alias encoded.
+func AppendRecordItems(items []task.ApplyItem, decoder *wire.Decoder, encoded []byte, isCopied bool) []task.ApplyItem {
+	decoder.Reset(encoded)
+	entries := wire.DecodeRecord(decoder).Entries
+	if isCopied {
+		wire.CloneData(entries)
+	}
+	for i := range entries {
+		items = append(items, task.ApplyItem{Entry: entries[i]})
+	}
+	return items
+}
+
+// SetBacklog tells the loop whether records wait for the machine. See task.Group.HasApplyBacklog.
+func (m *Machine) SetBacklog(hasBacklog bool) {
+	if m.Group.HasApplyBacklog.Swap(hasBacklog) != hasBacklog && hasBacklog {
+		m.Sink.PostApplied(m.Group)
+	}
+}
+
+func (m *Mailbox) addBacklog(items []task.ApplyItem) {
+	if m.backlog == nil {
+		m.backlog = new(fifo.Queue[task.ApplyItem])
+	}
+	m.backlog.PushAll(items)
+}
+
+// takeBacklog moves the items of the next run to the end of items.
+func (m *Mailbox) takeBacklog(items []task.ApplyItem) []task.ApplyItem {
+	count := min(m.backlog.GetLength(), maxRunItems)
+	items = append(items, m.backlog.GetItems()[:count]...)
+	if m.backlog.Drop(count); m.backlog.GetLength() == 0 {
+		m.backlog = nil
+		m.Machine.SetBacklog(false)
+	}
+	return items
+}

@@ -1,0 +1,58 @@
+package loop
+
+import (
+	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// handleBatchMessage processes the message in l.envelope and l.decoder, which concerns many groups.
+func (l *Loop) handleBatchMessage(from *raft.Link) {
+	e := &l.environment
+	body := &l.decoder
+	l.timers.hasWork = true
+	switch l.envelope.Kind {
+	case wire.KindBatchDurable:
+		wire.Dispatch(body, wire.DecodeBatchDurable, func(m wire.BatchDurable) { e.HandleBatchDurable(from, m) })
+	case wire.KindBatchCommitted:
+		wire.Dispatch(body, wire.DecodeBatchCommitted, func(m wire.BatchCommitted) { e.HandleBatchCommitted(from, m) })
+	default:
+		if m := wire.DecodeBatch(body); body.Err() == nil && !e.HandleBatch(from, m) {
+			body.Fail()
+		}
+	}
+}
+
+// assignSlot makes applyRecord find the handle of r, which has just started or stopped.
+func (l *Loop) assignSlot(r *replica) {
+	for len(l.groupsBySlot) <= r.raft.GetSlot() {
+		l.groupsBySlot = append(l.groupsBySlot, nil)
+	}
+	l.groupsBySlot[r.raft.GetSlot()] = r.group
+}
+
+// applyRecord implements raft.Environment.ApplyRecord. It must not touch the replica, which is not in the CPU cache.
+func (l *Loop) applyRecord(slot int, encoded []byte, releasedCount *atomic.Int32) {
+	l.output.Applies = append(l.output.Applies, task.ApplyBatch{
+		Group: l.groupsBySlot[slot], Record: encoded, ReleasedCount: releasedCount,
+	})
+}
+
+// adoptBypassed counts the entries that applyRecord has dispatched. It must precede every use of applier.dispatched.
+func (r *replica) adoptBypassed() {
+	r.applier.dispatched = max(r.applier.dispatched, r.raft.TakeBypassed())
+}
+
+// enterFastPath lets a follower's next entries go from their batch to the disk and, unless something on this host
+// waits for them or limits them, to the state machine.
+func (r *replica) enterFastPath() {
+	if r.group == nil || r.raft.GetLeaderLink() == nil {
+		return
+	}
+	a := &r.applier
+	r.hasCalls = r.hasCalls && r.calls.CountRequests() > 0
+	isHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.hasPortion || a.haltErr != nil
+	r.raft.EnterFastPath(!r.hasCalls && !isHeld && a.dispatched == r.raft.GetCommit() && !r.group.HasApplyBacklog.Load())
+}

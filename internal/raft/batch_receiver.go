@@ -1,0 +1,274 @@
+package raft
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// batchReceiver holds the batches that a host has received, until they are durable, committed and applied. A record
+// that continues its replica's log is deferred: it stays in its batch, and fast_path.go keeps track of it. Any other
+// record is handled as an ordinary Append at once.
+type batchReceiver struct {
+	hotStates []hotState
+	slots     map[wire.GroupID]int32 // indexes of hotStates
+
+	// live holds every batch that is in use, and retainedBytes is the size of their data.
+	live          fifo.Queue[*receivedBatch]
+	retainedBytes int
+	// collectAt is the length of live at which it is next searched for finished batches.
+	collectAt int
+	// uncommitted holds the batches that wait for a BatchCommitted, by number.
+	uncommitted map[uint64]*receivedBatch
+	// unwritten holds the batches that are not durable. The first writingCount of them are in the write in flight.
+	unwritten    fifo.Queue[*receivedBatch]
+	writingCount int
+	// writingReplicas lists the replicas that have taken over records of the write in flight.
+	writingReplicas []*Replica
+	spare           []*receivedBatch
+
+	// The remaining fields are scratch space.
+	batchDecoder, recordDecoder wire.Decoder
+	excluded                    []byte
+}
+
+type writeStage uint8
+
+const (
+	stageQueued writeStage = iota
+	stageWriting
+	stageDurable
+)
+
+type receivedBatch struct {
+	from       *Link
+	number     uint64
+	receivedAt time.Duration
+	stage      writeStage
+	// isClosed says that the batch has had its BatchCommitted, or has expired.
+	isClosed bool
+	// data is empty if the host had no room to defer records.
+	data          []byte
+	records       []receivedRecord
+	deferredCount int
+	// dispatchedCount is the number of records that were passed to state machines. Those add to releasedCount.
+	dispatchedCount int32
+	releasedCount   atomic.Int32
+}
+
+type receivedRecord struct {
+	// batch is set while the record is deferred, and next is then the following deferred record of its group.
+	batch       *receivedBatch
+	next        *receivedRecord
+	term        uint64
+	first, last uint64
+	start, end  uint32 // in receivedBatch.data
+	slot        int32  // zero if the group is unknown
+	// isCommitted says that a BatchCommitted includes the record, and that commitRecords has yet to pass it on.
+	isCommitted bool
+}
+
+func (r *receivedRecord) getEncoding() []byte { return r.batch.data[r.start:r.end:r.end] }
+
+// HandleBatch defers or handles each record of m. It stops at a malformed one, and reports false.
+func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
+	x := &e.receiver
+	if x.slots == nil || x.uncommitted[m.Number] != nil {
+		return true
+	}
+	b := x.newBatch(from, m.Number, e.Now)
+	canRetain := e.canRetain(len(m.Records))
+	d := &x.batchDecoder
+	for d.Reset(m.Records); d.Len() > 0; {
+		start := len(m.Records) - d.Len()
+		record := wire.DecodeRecord(d)
+		if d.Err() != nil || !isValidRecord(&record) {
+			return false
+		}
+		first := &record.Entries[0]
+		b.records = append(b.records, receivedRecord{
+			term: first.Term, first: first.Index, last: first.Index + uint64(len(record.Entries)) - 1,
+			start: uint32(start), end: uint32(len(m.Records) - d.Len()), slot: x.slots[record.Group],
+		})
+	}
+	from.batchAt = e.Now
+	x.live.Push(b)
+	x.uncommitted[b.number] = b
+	x.unwritten.Push(b)
+	if canRetain {
+		b.data = append(b.data, m.Records...)
+		x.retainedBytes += len(b.data)
+	}
+	for i := range b.records {
+		record := &b.records[i]
+		if hot := &x.hotStates[record.slot]; canRetain && hot.accepts(from, record) {
+			hot.deferRecord(b, record)
+			e.Space.UnwrittenBytes += int64(record.end - record.start)
+		} else if hot.replica != nil {
+			hot.replica.handleRecord(from, record.term, m.Records[record.start:record.end])
+		}
+	}
+	return true
+}
+
+func isValidRecord(record *wire.Record) bool {
+	entries := record.Entries
+	return len(entries) > 0 && entries[0].Index > 1 && entries[0].Index < maxIndex && areStreamable(entries) &&
+		record.Commit <= entries[len(entries)-1].Index
+}
+
+// canRetain reports whether memory and disk space are so plentiful that size bytes need no check for each group.
+func (e *Environment) canRetain(size int) bool {
+	size += e.receiver.retainedBytes
+	return size <= e.Limits.MemoryBytes/8 && e.hasSpaceFor(int64(size)+2*e.Space.OverdraftBytes)
+}
+
+// decodeRecord returns a record that is valid until the next call.
+func (x *batchReceiver) decodeRecord(encoded []byte) wire.Record {
+	x.recordDecoder.Reset(encoded)
+	return wire.DecodeRecord(&x.recordDecoder)
+}
+
+func (x *batchReceiver) newBatch(from *Link, number uint64, now time.Duration) *receivedBatch {
+	if x.live.GetLength() >= x.collectAt {
+		x.collectBatches()
+	}
+	b := takeSpare(&x.spare)
+	*b = receivedBatch{from: from, number: number, receivedAt: now, data: b.data[:0], records: b.records[:0]}
+	return b
+}
+
+// collectBatches makes the finished batches spare ones.
+func (x *batchReceiver) collectBatches() {
+	x.live.Filter(func(element **receivedBatch) bool {
+		b := *element
+		if !b.isClosed || b.stage != stageDurable || b.deferredCount > 0 || b.releasedCount.Load() < b.dispatchedCount {
+			return true
+		}
+		x.retainedBytes -= len(b.data)
+		x.spare = append(x.spare, b)
+		return false
+	})
+	x.collectAt = x.live.GetLength() * 5 / 4
+}
+
+// HasBatchWrite reports whether a received batch waits for the next write.
+func (e *Environment) HasBatchWrite() bool {
+	return e.receiver.unwritten.GetLength() > e.receiver.writingCount
+}
+
+// TakeBatchWrite passes the deferred records of the oldest received batches to store: those of at least one batch, and
+// of further ones up to maxBytes. The previous write must have completed.
+func (e *Environment) TakeBatchWrite(maxBytes int, store func(encodedRecord []byte)) {
+	x := &e.receiver
+	for _, b := range x.unwritten.GetItems() {
+		b.stage = stageWriting
+		x.writingCount++
+		for i := range b.records {
+			if record := &b.records[i]; record.batch != nil {
+				store(record.getEncoding())
+			}
+		}
+		if maxBytes -= len(b.data); maxBytes <= 0 {
+			return
+		}
+	}
+}
+
+// HandleBatchesWritten acknowledges the result of the last TakeBatchWrite, which is durable. A record that is no longer
+// deferred is excluded, because its replica may have voted, truncated its log or changed its id, and answers itself.
+func (e *Environment) HandleBatchesWritten() {
+	x := &e.receiver
+	for _, r := range x.writingReplicas {
+		if r.HandleWritten() {
+			r.requestFlush()
+		}
+	}
+	x.writingReplicas = x.writingReplicas[:0]
+	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
+		b.stage = stageDurable
+		report := wire.BatchReport{Number: b.number, Excluded: x.excluded[:0]}
+		for i := 0; i < len(b.records) && b.deferredCount < len(b.records); i++ {
+			if b.records[i].batch == nil {
+				report.Exclude(i)
+			}
+		}
+		Send(e, b.from, wire.LaneData, &wire.Envelope{}, wire.BatchDurable{BatchReport: report})
+		x.excluded = report.Excluded
+		if b.isClosed {
+			e.commitRecords(b)
+		}
+	}
+	x.unwritten.Drop(x.writingCount)
+	x.writingCount = 0
+}
+
+// HandleBatchCommitted gives each replica the CommitNotice that m stands for.
+func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
+	x := &e.receiver
+	b := x.uncommitted[m.Number]
+	if b == nil || b.from != from {
+		return
+	}
+	delete(x.uncommitted, m.Number)
+	b.isClosed = true
+	for i := range b.records {
+		b.records[i].isCommitted = m.Includes(i)
+	}
+	e.commitRecords(b)
+}
+
+// commitRecords passes the committed records of b on. Those that can bypass their replica wait until b is durable.
+func (e *Environment) commitRecords(b *receivedBatch) {
+	for i := range b.records {
+		record := &b.records[i]
+		if !record.isCommitted {
+			continue
+		}
+		switch hot := &e.receiver.hotStates[record.slot]; {
+		case hot.canBypass && record.batch != nil && b.stage != stageDurable:
+			continue
+		case hot.canBypass && hot.oldest == record:
+			b.dispatchedCount++
+			e.ApplyRecord(int(record.slot), record.getEncoding(), &b.releasedCount)
+			hot.bypassOldest()
+		case hot.replica != nil:
+			hot.replica.handleRecordCommit(b.from, record)
+		}
+		record.isCommitted = false
+	}
+}
+
+// expireBatches stops waiting for the BatchCommitted of the batches that were received before cutoff, and hands their
+// deferred records to the replicas.
+func (x *batchReceiver) expireBatches(cutoff time.Duration) {
+	isExpired := func(b *receivedBatch) bool { return b.receivedAt < cutoff }
+	for _, b := range x.live.GetItems() {
+		if !isExpired(b) {
+			break
+		}
+		if x.uncommitted[b.number] == b {
+			delete(x.uncommitted, b.number)
+		}
+		b.isClosed = true
+		for i := 0; b.deferredCount > 0; i++ {
+			if record := &b.records[i]; record.batch != nil {
+				x.hotStates[record.slot].replica.leaveFastPath()
+			}
+		}
+	}
+	// While the disk hangs, nothing else bounds the queue. The replicas have taken over all records of these batches.
+	x.unwritten.Filter(func(element **receivedBatch) bool {
+		if b := *element; isExpired(b) && b.stage == stageQueued {
+			b.stage = stageDurable
+		}
+		return (*element).stage != stageDurable
+	})
+	x.collectBatches()
+	x.spare = slices.DeleteFunc(x.spare, isExpired)
+	x.live.Shrink()
+	x.unwritten.Shrink()
+}

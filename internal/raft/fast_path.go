@@ -1,0 +1,219 @@
+package raft
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// hotState is all that a record touches of a follower in the steady state. It takes one cache line, in one array for
+// the host, where a Replica with its queues takes dozens.
+//
+// While a replica is on the fast path, its log continues outside it:
+//
+//	Replica.log.last <= (bypassed records) <= bypassed < (deferred records) <= last
+//
+// Bypassed records are durable and committed, and have gone straight to the state machine. To the replica, both kinds
+// are appends that are still on their way. Since the host has acknowledged them, the replica must take them over with
+// leaveFastPath before it votes, campaigns, or changes its term, its id or its log.
+type hotState struct {
+	leader         *Link // nil unless the replica is on the fast path
+	term           uint64
+	last, bypassed uint64
+	oldest, newest *receivedRecord // of the deferred records
+	replica        *Replica
+	// bypassedBytes approximates the size of the entries that the replica has not adopted yet.
+	bypassedBytes uint32
+	// canBypass says that the state machine has been given every entry before oldest, and that no call waits.
+	canBypass bool
+}
+
+func (h *hotState) accepts(from *Link, record *receivedRecord) bool {
+	return h.leader == from && h.term == record.term && h.last+1 == record.first
+}
+
+func (h *hotState) deferRecord(b *receivedBatch, record *receivedRecord) {
+	record.batch = b
+	b.deferredCount++
+	if h.oldest == nil {
+		h.oldest = record
+	} else {
+		h.newest.next = record
+	}
+	h.newest = record
+	h.last = record.last
+}
+
+func (h *hotState) dropOldest() {
+	record := h.oldest
+	record.batch.deferredCount--
+	record.batch = nil
+	h.oldest = record.next
+}
+
+func (h *hotState) bypassOldest() {
+	record := h.oldest
+	h.bypassed = record.last
+	h.bypassedBytes += record.end - record.start + uint32(record.last+1-record.first)*wire.EntryOverheadBytes
+	h.dropOldest()
+}
+
+// GetSlot returns a small number that identifies the group in calls of Environment.ApplyRecord. Start assigns it.
+func (r *Replica) GetSlot() int { return int(r.slot) }
+
+func (r *Replica) assignSlot() {
+	x := &r.environment.receiver
+	if x.slots == nil {
+		x.slots = make(map[wire.GroupID]int32)
+		x.uncommitted = make(map[uint64]*receivedBatch)
+		x.hotStates = make([]hotState, 1) // slot zero stands for every unknown group
+	}
+	if x.slots[r.group] == 0 {
+		x.slots[r.group] = int32(len(x.hotStates))
+		x.hotStates = append(x.hotStates, hotState{})
+	}
+	r.slot = x.slots[r.group]
+	*r.getHotState() = hotState{replica: r}
+}
+
+func (r *Replica) getHotState() *hotState { return &r.environment.receiver.hotStates[r.slot] }
+
+// EnterFastPath lets the host defer the replica's records, if it is a follower in the steady state. canBypass says that
+// its state machine has been given the committed entries, and may get further ones without a Flush.
+func (r *Replica) EnterFastPath(canBypass bool) {
+	if !r.isOnFastPath && !r.canEnterFastPath() {
+		return
+	}
+	hot := r.getHotState()
+	if !r.isOnFastPath {
+		r.isOnFastPath = true
+		*hot = hotState{leader: r.following.leader, term: r.state.Term, last: r.log.last, replica: r}
+	}
+	hot.canBypass = canBypass && r.commit == r.log.last
+}
+
+func (r *Replica) canEnterFastPath() bool {
+	// Deferred records are written and acknowledged without the replica, so nothing of it may have to precede them.
+	hasNothingToWrite := r.log.submitted == r.log.last && r.isStateDurable()
+	return r.canStayOnFastPath() && hasNothingToWrite && r.log.lastTerm == r.state.Term && r.campaign == nil &&
+		r.following.refusedBytes == 0 && r.IsVoter()
+}
+
+func (r *Replica) canStayOnFastPath() bool {
+	return r.following.leader != nil && !r.ExceedsEvictionThreshold()
+}
+
+// StopBypass makes further entries pass through the log, until the next EnterFastPath.
+func (r *Replica) StopBypass() {
+	if r.isOnFastPath {
+		r.getHotState().canBypass = false
+	}
+}
+
+// TakeBypassed returns the last index that has bypassed the replica since the previous call, or zero.
+func (r *Replica) TakeBypassed() uint64 {
+	r.adoptBypassed()
+	index := r.bypassed
+	r.bypassed = 0
+	return index
+}
+
+// adoptBypassed extends the log over the bypassed records.
+func (r *Replica) adoptBypassed() {
+	if !r.isOnFastPath {
+		return
+	}
+	if hot := r.getHotState(); hot.bypassed > r.log.last {
+		r.bypassed = hot.bypassed
+		r.log.skipTo(hot.bypassed, int(hot.bypassedBytes))
+		hot.bypassedBytes = 0
+		r.following.acknowledged = r.log.last
+		r.recordLeaderCommit(r.log.last)
+		r.recordLeaderContact(hot.leader.batchAt)
+	}
+}
+
+// GetStreamedIndexes returns the last index and the commit index, with the records that the replica has yet to adopt.
+func (r *Replica) GetStreamedIndexes() (last, commit uint64) {
+	if !r.isOnFastPath {
+		return r.log.last, r.commit
+	}
+	hot := r.getHotState()
+	return hot.last, max(hot.bypassed, r.commit)
+}
+
+// expandRecords moves the deferred records that start at or before index into the log.
+func (r *Replica) expandRecords(index uint64) {
+	if !r.isOnFastPath {
+		return
+	}
+	r.adoptBypassed()
+	hot := r.getHotState()
+	if hot.oldest == nil || hot.oldest.first > index {
+		return
+	}
+	hot.canBypass = false
+	r.recordLeaderContact(hot.leader.batchAt)
+	// Once the replica has entries to write, later records must not reach the disk ahead of them.
+	for hot.oldest != nil && (hot.oldest.first <= index || r.log.submitted < r.log.last) {
+		r.expandRecord(hot.oldest)
+		hot.dropOldest()
+	}
+	if r.log.submitted < r.log.last {
+		r.leaveFastPath()
+	}
+	r.requestFlush()
+}
+
+func (r *Replica) expandRecord(record *receivedRecord) {
+	e := r.environment
+	entries := e.receiver.decodeRecord(record.getEncoding()).Entries
+	wire.CloneData(entries)
+	unwrittenBytes := e.Space.UnwrittenBytes // HandleBatch has counted these entries
+	for i := range entries {
+		r.log.append(&entries[i])
+	}
+	e.Space.UnwrittenBytes = unwrittenBytes
+	f := &r.following
+	f.verified = r.log.last
+	switch record.batch.stage {
+	case stageQueued:
+	case stageWriting:
+		r.log.submitted = r.log.last
+		e.receiver.writingReplicas = append(e.receiver.writingReplicas, r)
+	case stageDurable:
+		r.log.submitted = r.log.last
+		r.log.durable = r.log.last
+		f.acknowledged = r.log.last
+	}
+}
+
+// leaveFastPath makes the replica's own state complete.
+func (r *Replica) leaveFastPath() {
+	if r.isOnFastPath {
+		r.expandRecords(maxIndex)
+		r.isOnFastPath = false
+		*r.getHotState() = hotState{replica: r}
+	}
+}
+
+// handleRecord handles the Append that the encoded record stands for. A replica that cannot tell that it is the
+// intended voter of a leader that it knows drops the record, like a lost message.
+func (r *Replica) handleRecord(from *Link, term uint64, encoded []byte) {
+	f := &r.following
+	if term != r.state.Term || f.leaderID == 0 || !r.IsVoter() {
+		return
+	}
+	r.leaveFastPath()
+	r.requestFlush()
+	if r.acceptLeader(from, &wire.Envelope{Term: term, From: f.leaderID, Lineage: f.lineage}) {
+		record := r.environment.receiver.decodeRecord(encoded)
+		r.handleAppend(&wire.Append{
+			Epoch: f.epoch, Previous: wire.Position{Index: record.Entries[0].Index - 1, Term: term},
+			Commit: record.Commit, Entries: record.Entries,
+		})
+	}
+}
+
+func (r *Replica) handleRecordCommit(from *Link, record *receivedRecord) {
+	if r.following.leader == from && r.state.Term == record.term && r.commit < record.last {
+		r.followCommit(record.last)
+		r.requestFlush()
+	}
+}

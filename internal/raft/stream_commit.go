@@ -1,0 +1,167 @@
+package raft
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// batchSender holds the batches that a host has sent, until their recipients have answered. Forgetting one is like
+// losing its acknowledgements, which tickReplication repairs.
+type batchSender struct {
+	streams map[string]*stream
+	// opened lists the streams that have opened a batch in the current step.
+	opened []*stream
+	// sent holds consecutive batches, up to the one before nextNumber. A finished one is nil.
+	sent       fifo.Queue[*sentBatch]
+	nextNumber uint64
+	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
+	answered fifo.Queue[*sentBatch]
+	spare    []*sentBatch
+	excluded []byte // scratch space
+}
+
+type sentBatch struct {
+	number  uint64
+	links   []*Link
+	sentAt  time.Duration
+	records []sentRecord
+	// answers has one bit for each of links. quorumCount of them, and the leader's own write, should commit all records.
+	answers     uint64
+	quorumCount int
+	// committedCount is the number of leading records that are known to be committed.
+	committedCount int
+	isReported     bool
+}
+
+type sentRecord struct {
+	replica    *Replica
+	leadership *leadership
+	last       uint64
+}
+
+// isCurrent reports whether the leadership that sent s continues.
+func (s *sentRecord) isCurrent() bool { return s.replica.leadership == s.leadership }
+
+// isCommitted is false after a step-down, since another leader's entry may have committed at the index of s.
+func (s *sentRecord) isCommitted() bool { return s.isCurrent() && s.replica.commit >= s.last }
+
+func (s *batchSender) openBatch(target *stream, now time.Duration) *sentBatch {
+	b := takeSpare(&s.spare)
+	*b = sentBatch{number: s.nextNumber, links: target.links, sentAt: now, records: b.records[:0]}
+	s.nextNumber++
+	s.sent.Push(b)
+	s.opened = append(s.opened, target)
+	return b
+}
+
+// takeSpare returns the most recently used value of spare, or a new one.
+func takeSpare[T any](spare *[]*T) *T {
+	count := len(*spare)
+	if count == 0 {
+		return new(T)
+	}
+	value := (*spare)[count-1]
+	*spare = slices.Delete(*spare, count-1, count)
+	return value
+}
+
+// findSlot returns the element of sent for number, or nil.
+func (s *batchSender) findSlot(number uint64) **sentBatch {
+	sent := s.sent.GetItems()
+	if age := s.nextNumber - 1 - number; age < uint64(len(sent)) {
+		return &sent[len(sent)-1-int(age)]
+	}
+	return nil
+}
+
+// HandleBatchDurable gives each replica the AppendResponse that m stands for.
+func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
+	slot := e.sender.findSlot(m.Number)
+	if slot == nil || *slot == nil || !slices.Contains((*slot).links, from) {
+		return
+	}
+	b := *slot
+	if b.answers == 0 {
+		e.sender.answered.Push(b)
+	}
+	b.answers |= 1 << slices.Index(b.links, from)
+	for i := range b.records {
+		record := &b.records[i]
+		if !m.Includes(i) || !record.isCurrent() {
+			continue
+		}
+		f := record.leadership.findFollower(from.Host)
+		if f == nil || b.number < f.firstBatch {
+			continue
+		}
+		f.contactAt = e.Now
+		if r := record.replica; r.handleAppendResponse(f, wire.AppendResponse{Match: record.last, CanApply: f.canApply}) {
+			r.requestFlush()
+		}
+	}
+	e.sender.releaseIfFinished(b)
+}
+
+func (s *batchSender) releaseIfFinished(b *sentBatch) {
+	if !b.isReported || bits.OnesCount64(b.answers) < len(b.links) {
+		return
+	}
+	*s.findSlot(b.number) = nil
+	s.spare = append(s.spare, b)
+	for s.sent.GetLength() > 0 && s.sent.GetItems()[0] == nil {
+		s.sent.Drop(1)
+	}
+}
+
+// isDecided reports whether b has committed, or has all that it should need for that. So no group holds up another.
+func (b *sentBatch) isDecided() bool {
+	for b.committedCount < len(b.records) && b.records[b.committedCount].isCommitted() {
+		b.committedCount++
+	}
+	answerCount := bits.OnesCount64(b.answers)
+	isUnwritten := func(s sentRecord) bool { return s.isCurrent() && s.replica.log.durable < s.last }
+	return b.committedCount == len(b.records) || answerCount > b.quorumCount ||
+		answerCount == b.quorumCount && !slices.ContainsFunc(b.records[b.committedCount:], isUnwritten)
+}
+
+func (e *Environment) reportCommits() {
+	e.sender.answered.Filter(func(b **sentBatch) bool {
+		if !(*b).isDecided() {
+			return true
+		}
+		e.reportCommit(*b)
+		return false
+	})
+}
+
+func (e *Environment) reportCommit(b *sentBatch) {
+	report := wire.BatchReport{Number: b.number, Excluded: e.sender.excluded[:0]}
+	for i := b.committedCount; i < len(b.records); i++ {
+		if record := &b.records[i]; !record.isCommitted() {
+			report.Exclude(i)
+			for _, f := range record.leadership.followers {
+				f.sentCommit = min(f.sentCommit, record.replica.commit)
+			}
+		}
+	}
+	for _, link := range b.links {
+		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchCommitted{BatchReport: report})
+	}
+	e.sender.excluded = report.Excluded
+	b.isReported = true
+	e.sender.releaseIfFinished(b)
+}
+
+func (s *batchSender) expireBatches(cutoff time.Duration) {
+	isExpired := func(b *sentBatch) bool { return b == nil || b.sentAt < cutoff }
+	for s.sent.GetLength() > 0 && isExpired(s.sent.GetItems()[0]) {
+		s.sent.Drop(1)
+	}
+	s.answered.Filter(func(b **sentBatch) bool { return !isExpired(*b) })
+	s.spare = slices.DeleteFunc(s.spare, isExpired)
+	s.sent.Shrink()
+}
