@@ -27,10 +27,12 @@ type window struct {
 	latestRoundTrip, maxRoundTrip time.Duration
 	// referenceRoundTrip is the least round trip before the epoch.
 	referenceRoundTrip time.Duration
+	// jitter is the range of the round trips in the last epoch that followed a decrease, less what that drained.
+	jitter time.Duration
 
 	// The remaining fields describe the chunks that filled the window in this epoch.
-	firstRoundTrip, leastRoundTrip time.Duration
-	sampledBytes                   int
+	firstRoundTrip, leastRoundTrip, greatestRoundTrip time.Duration
+	sampledBytes                                      int
 }
 
 func newWindow(maxBytes int, electionTimeout time.Duration) window {
@@ -58,12 +60,18 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 	if w.firstRoundTrip == 0 {
 		w.firstRoundTrip = roundTrip
 		w.leastRoundTrip = roundTrip
+		w.greatestRoundTrip = roundTrip
 	}
+	w.greatestRoundTrip = max(w.greatestRoundTrip, roundTrip)
 	w.leastRoundTrip = min(w.leastRoundTrip, roundTrip)
 	w.sampledBytes += sizeBytes
 	// The exponent separates a constant round trip, 0, from a proportional one, 1. Jitter looks like a little of each.
-	isShort := float64(w.leastRoundTrip) < float64(w.referenceRoundTrip)*math.Pow(w.step, 2.0/3)
+	limit := time.Duration(float64(w.referenceRoundTrip) * math.Pow(w.step, 2.0/3))
 	isRaised := w.step > 1
+	if isRaised { // a rise within the jitter shows no queue
+		limit = max(limit, w.referenceRoundTrip+w.jitter)
+	}
+	isShort := w.leastRoundTrip < limit
 	switch {
 	case isRaised && isShort:
 		w.beginEpoch(w.estimateStep(), min(w.referenceRoundTrip, w.leastRoundTrip))
@@ -91,6 +99,9 @@ func (w *window) estimateStep() float64 {
 
 func (w *window) beginEpoch(step float64, referenceRoundTrip time.Duration) {
 	w.sizeBytes = min(max(int(float64(w.sizeBytes)*step), minWindowBytes), w.maxBytes)
+	if w.step < 1 {
+		w.jitter = time.Duration(float64(w.greatestRoundTrip)*w.step) - w.leastRoundTrip
+	}
 	w.epoch++
 	w.step = step
 	w.referenceRoundTrip = referenceRoundTrip
