@@ -84,7 +84,7 @@ func (l *Loop) getSnapshotLogBytes(group wire.GroupID, current *wire.Snapshot) u
 	case l.disk.isScarce:
 		return max(minBytes, current.Size/8)
 	case group == wire.CatalogGroup: // it changes rarely, and a host is not ready until it has replayed the log
-		return max(configuredBytes, current.Size/8)
+		return max(min(configuredBytes, uint64(l.config.Limits.AppendBytes)), current.Size/8)
 	}
 	return max(configuredBytes, 2*current.Size)
 }

@@ -170,7 +170,8 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l.recoverIdentity(stored, boot)
 	l.cluster.hasJoined = l.peers.GetIncarnation() != 0
 	l.replays = replay.Scheduler{
-		BudgetBytes: config.Limits.GroupWindowBytes + config.Limits.MemoryBytes/16, MaxReadCount: maxActiveReads,
+		BudgetBytes:  config.Limits.GroupWindowBytes + config.Limits.MemoryBytes/16,
+		MaxReadBytes: maxActiveReads * config.Limits.AppendBytes,
 	}
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
 	l.calls = proposal.Host{

@@ -41,7 +41,7 @@ func (l *Loop) startPortion(r *replica) {
 	case r.raft.GetSnapshot().Position.Index >= next || a.isRestoreRequired:
 		l.startRestore(r)
 	default:
-		l.replays.BeginRead()
+		maxBytes = l.replays.BeginRead(r.raft.GetAppendedBytes())
 		l.startTask(&task.ReadEntries{
 			Group: r.group, First: next, Last: min(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1), MaxBytes: maxBytes,
 		})

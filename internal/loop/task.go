@@ -75,7 +75,7 @@ func isDamage(err error) bool {
 }
 
 // maxActiveReads bounds a host's disk reads for its peers, and with them the catch-up traffic that it sends. Its own
-// state machines get as many again.
+// state machines get as many bytes again.
 const maxActiveReads = 4
 
 type readScheduler struct {
@@ -106,7 +106,7 @@ func (l *Loop) dropStaleReads() {
 
 func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 	if work.ForFollower.Host == 0 {
-		l.replays.EndRead()
+		l.replays.EndRead(work.MaxBytes)
 	} else {
 		l.reads.activeCount--
 	}

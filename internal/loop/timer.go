@@ -179,7 +179,8 @@ func (l *Loop) tick() {
 				l.watchElection(r)
 			}
 		}
-		if isDue || !r.isIdle {
+		// Replicas that queue for their replay would otherwise fill the steps that the replay needs.
+		if isDue || !r.isIdle && !r.applier.isWaiting {
 			l.queueHousekeeping(r)
 		}
 	}

@@ -10,15 +10,17 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Scheduler gives out portions in the order of the requests.
+// Scheduler gives out portions in the order of the requests. The catalog goes first: its log grows with the number of
+// groups, so each of its many portions would otherwise wait for all of them.
 type Scheduler struct {
-	// No portion starts while BudgetBytes are in use, or while MaxReadCount disk reads are in flight.
-	BudgetBytes, MaxReadCount int
+	// No portion starts while BudgetBytes are in use, or while disk reads of MaxReadBytes are in flight.
+	BudgetBytes, MaxReadBytes int
 
-	waiting              fifo.Queue[*task.Group]
-	usedBytes, readCount int
+	waiting, waitingCatalogs fifo.Queue[*task.Group]
+	usedBytes, readBytes     int
 }
 
 // Portion is a replica's part of the budget.
@@ -33,15 +35,25 @@ func (p *Portion) IsOverdue(now, electionTimeout time.Duration) bool {
 }
 
 // RequestPortion queues group.
-func (s *Scheduler) RequestPortion(group *task.Group) { s.waiting.Push(group) }
+func (s *Scheduler) RequestPortion(group *task.Group) {
+	if group.ID == wire.CatalogGroup {
+		s.waitingCatalogs.Push(group)
+	} else {
+		s.waiting.Push(group)
+	}
+}
 
 // TakeNext returns the next group that may start a portion, or nil.
 func (s *Scheduler) TakeNext() *task.Group {
-	if s.waiting.GetLength() == 0 || s.usedBytes >= s.BudgetBytes || s.readCount >= s.MaxReadCount {
+	queue := &s.waiting
+	if s.waitingCatalogs.GetLength() > 0 {
+		queue = &s.waitingCatalogs
+	}
+	if queue.GetLength() == 0 || s.usedBytes >= s.BudgetBytes || s.readBytes >= s.MaxReadBytes {
 		return nil
 	}
-	group := s.waiting.GetItems()[0]
-	s.waiting.Drop(1)
+	group := queue.GetItems()[0]
+	queue.Drop(1)
 	return group
 }
 
@@ -51,8 +63,15 @@ func (s *Scheduler) SetSize(p *Portion, size int, now time.Duration) {
 	*p = Portion{size: size, startedAt: now}
 }
 
-// BeginRead counts a disk read, whose size is not known before it ends.
-func (s *Scheduler) BeginRead() { s.readCount++ }
+// A step of the loop completes at most the reads that are in flight, so more of them run at once if logs are short.
+const minReadCount, maxReadCount = 4, 64
 
-// EndRead undoes one BeginRead.
-func (s *Scheduler) EndRead() { s.readCount-- }
+// BeginRead counts a disk read from a log of at most logBytes, and returns the limit of its size.
+func (s *Scheduler) BeginRead(logBytes uint64) (maxBytes int) {
+	maxBytes = max(int(min(logBytes, uint64(s.MaxReadBytes/minReadCount))), s.MaxReadBytes/maxReadCount, 1)
+	s.readBytes += maxBytes
+	return maxBytes
+}
+
+// EndRead undoes the BeginRead that returned maxBytes.
+func (s *Scheduler) EndRead(maxBytes int) { s.readBytes -= maxBytes }

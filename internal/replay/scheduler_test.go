@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func TestPortionsStartInOrderWithinBothLimits(t *testing.T) {
-	s := Scheduler{BudgetBytes: 100, MaxReadCount: 1}
+	s := Scheduler{BudgetBytes: 100, MaxReadBytes: 1}
 	checkNext := func(expected *task.Group) {
 		t.Helper()
 		if actual := s.TakeNext(); actual != expected {
@@ -20,9 +21,9 @@ func TestPortionsStartInOrderWithinBothLimits(t *testing.T) {
 	s.RequestPortion(first)
 	s.RequestPortion(second)
 	checkNext(first)
-	s.BeginRead()
+	maxBytes := s.BeginRead(1)
 	checkNext(nil)
-	s.EndRead()
+	s.EndRead(maxBytes)
 	var portion Portion
 	s.SetSize(&portion, 100, time.Hour)
 	checkNext(nil)
@@ -38,5 +39,28 @@ func TestPortionIsOverdueAfterHalfAnElectionTimeout(t *testing.T) {
 	if dueAt := time.Hour + time.Second/2; portion.IsOverdue(dueAt-1, time.Second) ||
 		!portion.IsOverdue(dueAt, time.Second) {
 		t.Error("the portion does not become overdue after exactly 500 ms")
+	}
+}
+
+func TestCatalogReplaysBeforeOtherGroups(t *testing.T) {
+	s := Scheduler{BudgetBytes: 1, MaxReadBytes: 1}
+	s.RequestPortion(task.NewGroup(1, nil))
+	s.RequestPortion(task.NewGroup(wire.CatalogGroup, nil))
+	if id := s.TakeNext().ID; id != wire.CatalogGroup {
+		t.Fatalf("TakeNext returns group %d, expected the catalog", id)
+	}
+}
+
+func TestShortLogsAllowMoreConcurrentReads(t *testing.T) {
+	for logBytes, expected := range map[uint64]int{100: 64, 64 << 10: 16, 1 << 40: 4} {
+		s := Scheduler{BudgetBytes: 1, MaxReadBytes: 1 << 20}
+		readCount := 0
+		for s.RequestPortion(task.NewGroup(1, nil)); s.TakeNext() != nil; readCount++ {
+			s.BeginRead(logBytes)
+			s.RequestPortion(task.NewGroup(1, nil))
+		}
+		if readCount != expected {
+			t.Errorf("%d reads start from logs of %d bytes, expected %d", readCount, logBytes, expected)
+		}
 	}
 }

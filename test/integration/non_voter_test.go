@@ -28,6 +28,7 @@ func TestNonVoterServesAndIsNeverPromoted(t *testing.T) {
 		c.waitForNonVoter(4)
 		member := c.getStatus(1).Members[3]
 		expectTrue(t, member.NonVoter && !member.Voter, "host 4 is listed as %+v", member)
+		requireNoError(t, c.GetHost(4).WaitReady(newTimeout(t, 5*electionTimeout)))
 		requireNoError(t, c.GetHost(4).CheckSafeToStop(t.Context()))
 		c.expectSameState(1, 4)
 
