@@ -49,12 +49,11 @@ func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
 	case peer.IsDecommissioned:
 		return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
 	case !g.IsNew && peer.LostAt.IsNewerThan(g.JoinedAt):
-		return describeDeclaredLoss(host)
+		return wire.RefusalError{Code: wire.RefusalDeclaredLost, Text: describeDeclaredLoss(host).Error()}
 	}
 	return nil
 }
 
-// describeDeclaredLoss returns the refusal of a lost host. The text is part of the protocol: that host recognizes it.
 func describeDeclaredLoss(host wire.HostID) error {
 	return fmt.Errorf("host %d was declared lost; empty its data directory to let it rejoin", host)
 }

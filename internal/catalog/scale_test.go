@@ -58,7 +58,7 @@ func TestHostOfALargeClusterLearnsAddressesAndExclusions(t *testing.T) {
 		t.Error("a new zone has raised the epoch")
 	}
 	assertAddresses()
-	agent.HandleUnreachable(agent.now, 700, "")
+	agent.HandleUnreachable(agent.now, 700, wire.RefusalError{})
 	assertAddresses("first")
 	f.registerHost(700, HostSettings{Address: "second"})
 	f.applyCommand(&command{Actions: []action{{Kind: actionDecommission, Host: 701}}})

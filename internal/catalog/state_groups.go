@@ -204,7 +204,7 @@ func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report
 // disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
 // new catalog may have recorded the recovery only because its report came first.
 func (s *State) disprovesRecovery(running, recovered *Members) bool {
-	if !storage.IsLaterLineage(recovered.Lineage, running.Lineage) || !storage.HasTermJump(recovered.Term, running.Term) {
+	if !storage.IsRecoveryOf(recovered.Lineage, recovered.Term, running.Lineage, running.Term) {
 		return false
 	}
 	withLostHosts := *recovered

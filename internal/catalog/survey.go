@@ -90,16 +90,16 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 }
 
 // HandleUnreachable records that a dial of host has failed. refusal is the reason if a handshake was refused.
-func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal string) {
+func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal wire.RefusalError) {
 	a.now = now
 	c := a.getContact(host)
 	c.unreachableAt = now
-	c.refusal = refusal
+	c.refusal = refusal.Text
 	a.handleServerFailure(host)
-	if refusal != "" {
+	if refusal.Text != "" {
 		a.environment.PostEvent(loop.PeerDown{Peer: host})
 	}
-	if !a.isDeclaredLost && refusal == describeDeclaredLoss(a.self).Error() {
+	if !a.isDeclaredLost && refusal.Code == wire.RefusalDeclaredLost {
 		a.isDeclaredLost = true
 		a.replicas.reviewedPhase = clientPhase{}
 	}

@@ -18,7 +18,7 @@ type AgentRunner struct {
 	inputMutex   sync.Mutex
 	observations loop.Observations
 	// unreachable maps each peer that could not be dialed since the last step to its refusal, if any.
-	unreachable map[wire.HostID]string
+	unreachable map[wire.HostID]wire.RefusalError
 
 	agentMutex sync.Mutex
 	agent      *catalog.Agent
@@ -46,11 +46,11 @@ func (r *AgentRunner) Observe(observations *loop.Observations) {
 }
 
 // ReportUnreachable queues a failed dial for the next step.
-func (r *AgentRunner) ReportUnreachable(peer wire.HostID, refusal string) {
+func (r *AgentRunner) ReportUnreachable(peer wire.HostID, refusal wire.RefusalError) {
 	r.inputMutex.Lock()
 	defer r.inputMutex.Unlock()
 	if r.unreachable == nil {
-		r.unreachable = map[wire.HostID]string{}
+		r.unreachable = map[wire.HostID]wire.RefusalError{}
 	}
 	r.unreachable[peer] = refusal
 	r.Wake()

@@ -105,9 +105,8 @@ func (p *recoveryPlanner) planGroup(current *Replica) (Decision, error) {
 	return plan, err
 }
 
-// isRecoveryOf reports whether r has the new lineage and the jump in terms that a promotion leaves.
 func (r *Replica) isRecoveryOf(earlier *Replica) bool {
-	return storage.IsLaterLineage(r.Lineage, earlier.Lineage) && storage.HasTermJump(r.Last.Term, earlier.Last.Term)
+	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
 }
 
 // selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which

@@ -65,7 +65,7 @@ func (a *agentRunner) observe(observations *loop.Observations) {
 	}
 }
 
-func (a *agentRunner) reportUnreachable(peer wire.HostID, refusal string) {
+func (a *agentRunner) reportUnreachable(peer wire.HostID, refusal wire.RefusalError) {
 	a.process.schedule(0, func() {
 		a.agent.HandleUnreachable(a.process.getTime(), peer, refusal)
 		a.Wake()

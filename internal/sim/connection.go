@@ -19,13 +19,18 @@ func (w *world) ensureConnection(dialer, acceptor *process) bool {
 		return true
 	}
 	err := acceptor.runner.registry.CheckGreeting(dialer.host.id, dialer.runner.registry.GetGreeting())
-	if err == nil {
+	isAccepted := err == nil
+	if isAccepted {
 		err = dialer.runner.registry.CheckGreeting(acceptor.host.id, acceptor.runner.registry.GetGreeting())
 	}
 	if err != nil {
 		w.log("h%d>h%d refused: %v", dialer.host.id, acceptor.host.id, err)
 		w.count("refused handshake")
-		dialer.runner.reportUnreachable(acceptor.host.id, err.Error())
+		refusal := wire.NewRefusal(err)
+		if isAccepted {
+			refusal.Code = wire.RefusalOther
+		}
+		dialer.runner.reportUnreachable(acceptor.host.id, refusal)
 		return false
 	}
 	if dialer.incarnation != acceptor.incarnation && dialer.incarnation != 0 && acceptor.incarnation != 0 &&
@@ -42,7 +47,7 @@ func (w *world) resolveAddress(dialer *process, peer wire.HostID) bool {
 		len(dialer.runner.registry.GetAddresses(peer)) > 0 {
 		return true
 	}
-	dialer.runner.reportUnreachable(peer, "")
+	dialer.runner.reportUnreachable(peer, wire.RefusalError{})
 	return false
 }
 
@@ -57,7 +62,7 @@ func (w *world) refuseConnection(dialer, target *host) {
 	if p := dialer.process; p != nil && !w.isSilent(dialer, target) {
 		p.schedule(w.drawDuration(w.settings.networkDelay), func() {
 			p.PostEvent(loop.PeerDown{Peer: target.id})
-			p.runner.reportUnreachable(target.id, "")
+			p.runner.reportUnreachable(target.id, wire.RefusalError{})
 		})
 	}
 }
@@ -68,7 +73,7 @@ func (w *world) startDialTimeout(dialer *process, target *host) {
 		path.dialingUntil = w.now + w.settings.electionTimeout
 		dialer.schedule(w.settings.electionTimeout, func() {
 			if w.isSilent(dialer.host, target) {
-				dialer.runner.reportUnreachable(target.id, "")
+				dialer.runner.reportUnreachable(target.id, wire.RefusalError{})
 			}
 		})
 	}

@@ -37,3 +37,8 @@ func ComputeRecoveryTerm(lastTerm uint64, savedAt time.Time, usedTerm uint64) (u
 
 // HasTermJump reports whether term exceeds earlier by as much as only a recovery or a restore adds.
 func HasTermJump(term, earlier uint64) bool { return term >= earlier+RecoveryIncrement/2 }
+
+// IsRecoveryOf reports whether lineage and term differ from the earlier ones as a promotion makes them differ.
+func IsRecoveryOf(lineage, term, earlierLineage, earlierTerm uint64) bool {
+	return IsLaterLineage(lineage, earlierLineage) && HasTermJump(term, earlierTerm)
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const maxDrainBytes = 64 << 10
@@ -63,8 +64,8 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 	}
 	ctx, unregister := t.connections.registerConnection(ctx, request.from)
 	defer unregister(nil)
-	if refusal := t.config.getGreetingRefusal(request.from, request.greeting); refusal != "" {
-		t.refuseConnection(conn, stream, request, errors.New(refusal))
+	if err := t.config.CheckGreeting(request.from, []byte(request.greeting)); err != nil {
+		t.refuseConnection(conn, stream, request, err)
 		return
 	}
 	response.greeting = string(t.config.GetGreeting())
@@ -130,7 +131,11 @@ func (t *Transport) refuseConnection(conn *socket, stream io.Writer, request hel
 	if !errors.Is(cause, errNoDirectConnection) { // every stop of a host causes that
 		t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
 	}
-	response := reply{refusal: cause.Error(), isWrongPeer: errors.Is(cause, errWrongPeer)}
+	refusal := wire.NewRefusal(cause)
+	if errors.Is(cause, errWrongPeer) {
+		refusal.Code = wire.RefusalWrongPeer
+	}
+	response := reply{refusal: refusal.Text, refusalCode: refusal.Code}
 	_, _ = stream.Write(response.encode()) // fails if TLS failed, which has sent its own alert
 	_, _ = io.CopyN(io.Discard, conn, maxDrainBytes)
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // maxFallbackDelay caps the time for which a silent candidate delays the next one.
@@ -139,10 +141,10 @@ func (s *sender) reportDialFailures(failures []error, downtime time.Duration) {
 		return
 	}
 	isDown := slices.ContainsFunc(failures, isDisconnect)
-	var firstRefusal refusalError
+	var firstRefusal wire.RefusalError
 	for _, err := range failures {
 		isDown = isDown && (isDisconnect(err) || errors.Is(err, errWrongPeer))
-		refusal, _ := errors.AsType[refusalError](err)
+		refusal, _ := errors.AsType[wire.RefusalError](err)
 		firstRefusal = cmp.Or(firstRefusal, refusal)
 	}
 	switch err := errors.Join(failures...); {
@@ -160,5 +162,5 @@ func (s *sender) reportDialFailures(failures []error, downtime time.Duration) {
 	default:
 		t.warnings.logWarning("cannot connect to peer", s.peer, "error", err)
 	}
-	t.config.PeerUnreachable(s.peer, firstRefusal.text)
+	t.config.PeerUnreachable(s.peer, firstRefusal)
 }

@@ -137,7 +137,7 @@ func TestCallbacksMayCallRedialAndDisconnect(t *testing.T) {
 		var source *testHost
 		source = startHost(t, network, 1, func(c *Config) {
 			c.PeerDown = func(peer wire.HostID) { source.Disconnect(peer) }
-			c.PeerUnreachable = func(peer wire.HostID, _ string) { source.Redial(peer) }
+			c.PeerUnreachable = func(peer wire.HostID, _ wire.RefusalError) { source.Redial(peer) }
 		})
 		source.sendText(2, "dropped")
 		time.Sleep(10 * minRedialDelay)

@@ -48,8 +48,8 @@ type Config struct {
 	// beside one that refused. It is optional.
 	PeerDown func(peer wire.HostID)
 	// PeerUnreachable, which must not block, is called after every failed dial, also if peer has no address. refusal is
-	// the text with which peer or this host's CheckGreeting refused the handshake, or else empty. It is optional.
-	PeerUnreachable func(peer wire.HostID, refusal string)
+	// the one with which peer or this host's CheckGreeting refused the handshake, or else zero. It is optional.
+	PeerUnreachable func(peer wire.HostID, refusal wire.RefusalError)
 	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
 	GetGreeting func() []byte
 	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
@@ -127,7 +127,7 @@ func (c *Config) setDefaults() {
 		c.PeerDown = func(wire.HostID) {}
 	}
 	if c.PeerUnreachable == nil {
-		c.PeerUnreachable = func(wire.HostID, string) {}
+		c.PeerUnreachable = func(wire.HostID, wire.RefusalError) {}
 	}
 	if c.GetAddresses == nil {
 		c.GetAddresses = func(wire.HostID) []string { return nil }

@@ -161,8 +161,8 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) err
 	if err := cmp.Or(ctx.Err(), err, response.checkFields(request.versions)); err != nil {
 		return err
 	}
-	if refusal := config.getGreetingRefusal(d.peer, response.greeting); refusal != "" {
-		return refusalError{refusal}
+	if err := config.CheckGreeting(d.peer, []byte(response.greeting)); err != nil {
+		return wire.RefusalError{Text: wire.NewRefusal(err).Text} // its code would be about the acceptor
 	}
 	connection.encode = config.Codecs[response.version].Encode
 	connection.confirmedBytes.Store(connection.socket.writtenBytes.Load())

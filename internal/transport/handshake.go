@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,11 +25,6 @@ var (
 	errBadMagic  = errors.New("the other side does not speak the termraft protocol, or only one side uses TLS")
 	errWrongPeer = errors.New("wrong peer")
 )
-
-// refusalError is a refusal of the handshake by the expected peer, or by this host's Config.CheckGreeting.
-type refusalError struct{ text string }
-
-func (e refusalError) Error() string { return "refused: " + e.text }
 
 type hello struct {
 	versions  VersionRange
@@ -95,7 +89,7 @@ func (h hello) checkFields(clusterID string, hostID wire.HostID) error {
 
 type reply struct {
 	refusal     string // empty if the connection is accepted
-	isWrongPeer bool   // the refusal comes from another host or cluster than the hello names
+	refusalCode wire.RefusalCode
 
 	timeout  time.Duration // the acceptor's Config.Timeout, which sets the rate of its keepalives
 	version  uint64
@@ -105,7 +99,7 @@ type reply struct {
 func (r reply) encode() []byte {
 	body := wire.AppendBytes(nil, []byte(r.refusal[:min(len(r.refusal), maxRefusalBytes)]))
 	if r.refusal != "" {
-		body = wire.AppendBool(body, r.isWrongPeer)
+		body = append(body, byte(r.refusalCode))
 	} else {
 		body = wire.AppendUvarint(wire.AppendUvarint(body, uint64(r.timeout)), r.version)
 		body = wire.AppendBytes(body, []byte(r.greeting))
@@ -120,7 +114,7 @@ func readReply(source io.Reader) (reply, error) {
 	}
 	r := reply{refusal: string(d.ReadBytes())}
 	if r.refusal != "" {
-		r.isWrongPeer = d.ReadBool()
+		r.refusalCode = wire.RefusalCode(d.ReadUint8())
 	} else {
 		r.timeout = time.Duration(d.ReadUvarint())
 		r.version = d.ReadUvarint()
@@ -132,21 +126,13 @@ func readReply(source io.Reader) (reply, error) {
 // checkFields returns the reason why r gives no connection to a dialer that offered versions, or nil.
 func (r reply) checkFields(versions VersionRange) error {
 	switch {
-	case r.isWrongPeer:
+	case r.refusalCode == wire.RefusalWrongPeer:
 		return fmt.Errorf("%w: %s", errWrongPeer, strings.TrimPrefix(r.refusal, errWrongPeer.Error()+": "))
 	case r.refusal != "":
-		return refusalError{r.refusal}
+		return wire.RefusalError{Code: r.refusalCode, Text: r.refusal}
 	}
 	_, err := negotiateVersion(versions, VersionRange{r.version, r.version})
 	return err
-}
-
-// getGreetingRefusal returns the text with which CheckGreeting refuses greeting, which is empty only if it accepts.
-func (c *Config) getGreetingRefusal(peer wire.HostID, greeting string) string {
-	if err := c.CheckGreeting(peer, []byte(greeting)); err != nil {
-		return cmp.Or(err.Error(), "invalid greeting")
-	}
-	return ""
 }
 
 // readHandshakeMessage reads one message and no byte beyond it.

@@ -136,10 +136,10 @@ func makeConfig(host *testHost, network *memnet.Network, id wire.HostID) Config 
 			defer host.mutex.Unlock()
 			host.frames = append(host.frames, string(frame))
 		},
-		PeerUnreachable: func(_ wire.HostID, refusal string) {
+		PeerUnreachable: func(_ wire.HostID, refusal wire.RefusalError) {
 			host.mutex.Lock()
 			defer host.mutex.Unlock()
-			host.refusals = append(host.refusals, refusal)
+			host.refusals = append(host.refusals, refusal.Text)
 		},
 		PeerDown: func(wire.HostID) {
 			host.mutex.Lock()
