@@ -11,7 +11,8 @@ import (
 )
 
 // AddMember adds the replica on host id as a learner, and returns when that is committed. The leader promotes it to
-// voter once it has caught up. That host must start the group. A non-voter becomes a learner.
+// voter once it has caught up. If the promotion makes a majority harder to reach, the learner must first work for two
+// election timeouts without interruption. That host must start the group. A non-voter becomes a learner.
 //
 // Membership calls are idempotent, work on any replica, and have the time bound and the errors of [Group.Propose].
 // They take effect one at a time.

@@ -4,7 +4,7 @@ import (
 	"slices"
 )
 
-var defects = slices.Concat(protocolDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects)
+var defects = slices.Concat(protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects)
 
 var protocolDefects = []defect{
 	// Durability.

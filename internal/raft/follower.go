@@ -55,6 +55,7 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		}
 		f.lineage = envelope.Lineage
 		f.leader = from
+		r.stability.recordLeader(envelope.Term)
 		f.frameSequence = 0
 		r.campaign = nil
 		r.timer = electionTimer{}
@@ -223,7 +224,7 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	SendToLeader(r, lane, wire.HeartbeatResponse{
 		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.leadershipIneligible || r.jobsFaulty,
 		Behind:   !r.following.synchronized,
-		CanApply: r.canApply(), Applied: r.applied,
+		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 	})
 }
 
@@ -288,7 +289,7 @@ func (r *Replica) flushFollower() {
 	if f.leader != nil && (match > f.acknowledged || isComplete) {
 		f.acknowledged = match
 		f.responseDue = f.responseDue && !isComplete
-		response := wire.AppendResponse{Match: match, CanApply: r.canApply()}
+		response := wire.AppendResponse{Match: match, CanApply: r.canApply(), Stable: r.isStable()}
 		if match >= r.log.base.Index {
 			response.Term = r.log.getTerm(match)
 		}

@@ -30,6 +30,7 @@ type leadership struct {
 	// rebuildStartedAt is when the leader last found that a follower's replica id had been replaced.
 	rebuildStartedAt time.Duration
 	checks           []redundancyCheck // at most one for each requester
+	learners         map[wire.HostID]*learnerRecord
 }
 
 func (l *leadership) findFollower(host wire.HostID) *follower {
@@ -183,6 +184,7 @@ func (r *Replica) tickLeader() {
 		})
 		r.tickReplication(f)
 	}
+	r.tickLearners()
 	r.YieldToBetterHost()
 	l.commitAtTick = r.commit
 	l.previousHeartbeatAt = l.heartbeatAt
@@ -213,6 +215,7 @@ func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse)
 	f.jobsFaulty = m.LeadershipIneligible && m.CanApply
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
+	r.leadership.recordStability(f, m.Stable)
 	r.recordApplied(f, m.Applied)
 	f.round = max(f.round, min(m.Round, r.leadership.reads.round))
 }

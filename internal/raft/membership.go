@@ -53,12 +53,16 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	return reason
 }
 
-func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Membership, isValid bool) {
-	next = wire.Membership{
+func (r *Replica) cloneMembership() wire.Membership {
+	return wire.Membership{
 		Lineage: r.membership.Lineage,
 		Voters:  slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
 		NonVoters: slices.Clone(r.membership.NonVoters),
 	}
+}
+
+func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Membership, isValid bool) {
+	next = r.cloneMembership()
 	switch change.Kind {
 	case wire.ChangeAdd:
 		isValid = addHost(&next, change.Host, change.Replaces)
@@ -157,7 +161,7 @@ func (r *Replica) isAwaitingPromotion(member wire.Member) bool {
 	return !m.HasVoter(member) && (findVoterID(m, member.Host) != 0 || findLearner(m, member.Host) >= 0)
 }
 
-// listPromotable returns the caught-up replicas that await their promotion.
+// listPromotable returns the caught-up replicas that await their promotion, and may have it now.
 func (r *Replica) listPromotable() []wire.Member {
 	var members []wire.Member
 	consider := func(member wire.Member, isReady bool) {
@@ -170,7 +174,7 @@ func (r *Replica) listPromotable() []wire.Member {
 		isReady := r.isServing(f) && f.match >= r.membership.Position.Index
 		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
 	}
-	return members
+	return r.selectSafePromotions(members)
 }
 
 // HasPromotable reports whether a ChangePromote would change the membership now.

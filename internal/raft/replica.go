@@ -44,6 +44,7 @@ type Replica struct {
 	applied uint64
 	// applyTarget is the first commit index that a leader of applyTargetLineage has sent since Start.
 	applyTarget, applyTargetLineage uint64
+	stability                       *stability // nil on the host of a voter
 
 	checked checkedState
 	haltErr error
@@ -99,6 +100,8 @@ func (r *Replica) Start() {
 	r.assignSlot()
 	r.bypassed = 0
 	r.discovery = discovery{}
+	r.stability = nil
+	r.refreshStability()
 	r.timer.leaderlessSince = 0
 	r.expireLeader()
 }
@@ -159,6 +162,7 @@ func (r *Replica) Tick() bool {
 		r.tickLeader()
 	} else {
 		r.tickFollower()
+		r.tickStability()
 	}
 	return !r.isSteady()
 }
@@ -231,6 +235,7 @@ func (r *Replica) refreshMembership() {
 		return
 	}
 	r.membership = r.log.getMembership()
+	r.refreshStability()
 	r.links = r.links[:0]
 	r.lineage = r.membership.Lineage
 	r.destroyedAt = 0

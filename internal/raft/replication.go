@@ -235,6 +235,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 		return false
 	}
 	f.canApply = m.CanApply
+	r.leadership.recordStability(f, m.Stable)
 	if m.Match > f.match {
 		f.match = m.Match
 		f.progressAt = r.environment.Now

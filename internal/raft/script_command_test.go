@@ -33,6 +33,18 @@ var groupCommands = map[string]func(s *script, hosts []*scriptHost){
 			s.command.Fatalf(s.t, "host %d is not elected: %s", hosts[0].id, formatStatus(hosts[0].replica))
 		}
 	},
+	// run HOST... ms=N [isolated=HOST] ticks and settles these hosts at each heartbeat interval. The isolated one only
+	// ticks.
+	"run": func(s *script, hosts []*scriptHost) {
+		for end := s.now + time.Duration(s.getNumber("ms"))*time.Millisecond; s.now < end; s.settleHosts(hosts) {
+			s.advanceClock(s.now + hosts[0].environment.GetHeartbeatInterval())
+			for _, h := range s.hosts {
+				if slices.Contains(hosts, h) || h.id == s.getHostID("isolated") {
+					h.replica.Tick()
+				}
+			}
+		}
+	},
 	// heartbeat HOST... is a tick of the first host, a heartbeat interval from now, followed by settle.
 	"heartbeat": func(s *script, hosts []*scriptHost) {
 		s.advanceClock(s.now + hosts[0].environment.GetHeartbeatInterval())

@@ -67,6 +67,7 @@ type AppendResponse struct {
 	Match    uint64
 	Term     uint64 // of the sender's entry at Match, or zero if a snapshot has replaced that entry
 	CanApply bool   // as in HeartbeatResponse, so that a new leader need not wait for its first heartbeat
+	Stable   bool   // likewise
 }
 
 // Kind implements Body.
@@ -76,12 +77,13 @@ func (AppendResponse) Kind() MessageKind { return KindAppendResponse }
 func (m AppendResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Match)
 	buffer = AppendUvarint(buffer, m.Term)
-	return AppendBool(buffer, m.CanApply)
+	buffer = AppendBool(buffer, m.CanApply)
+	return AppendBool(buffer, m.Stable)
 }
 
 // DecodeAppendResponse reads the body of a KindAppendResponse message.
 func DecodeAppendResponse(d *Decoder) AppendResponse {
-	return AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool()}
+	return AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool(), Stable: d.ReadBool()}
 }
 
 // AppendRejection refuses an Append.
@@ -147,6 +149,7 @@ type HeartbeatResponse struct {
 	Behind               bool   // the sender lacks committed entries
 	CanApply             bool   // the sender's state machine works, and has caught up with its log
 	Applied              uint64 // the sender's applied index
+	Stable               bool   // the sender does not vote, and has worked without interruption for long enough
 }
 
 // Kind implements Body.
@@ -159,7 +162,8 @@ func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.LeadershipIneligible)
 	buffer = AppendBool(buffer, m.Behind)
 	buffer = AppendBool(buffer, m.CanApply)
-	return AppendUvarint(buffer, m.Applied)
+	buffer = AppendUvarint(buffer, m.Applied)
+	return AppendBool(buffer, m.Stable)
 }
 
 // DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
@@ -171,6 +175,7 @@ func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 		Behind:               d.ReadBool(),
 		CanApply:             d.ReadBool(),
 		Applied:              d.ReadUvarint(),
+		Stable:               d.ReadBool(),
 	}
 }
 

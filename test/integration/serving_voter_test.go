@@ -56,7 +56,7 @@ func TestLearnerThatAlwaysLagsIsPromotedUnderLoad(t *testing.T) {
 		requireNoError(t, leader.ReplaceMember(t.Context(), 3, 4))
 		startedAt := time.Now()
 		c.waitForVoters(1, 2, 4)
-		c.expectWithin("the promotion", startedAt, electionTimeout)
+		c.expectWithin("the promotion", startedAt, 3*electionTimeout) // two of them prove its stability
 	})
 }
 
