@@ -46,6 +46,7 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		"GET /api/cluster":      h.serveCluster,
 		"GET /api/placement":    h.servePlacement,
 		"GET /api/location":     h.serveLocation,
+		"GET /api/serving":      h.newCheckHandler(h.checkServing),
 		"GET /api/ready":        h.newCheckHandler(host.WaitReady),
 		"GET /api/safe-to-stop": h.newCheckHandler(host.CheckSafeToStop),
 		"POST /{$}":             h.servePageChange,
@@ -109,7 +110,7 @@ func (h *handler) serveStatus(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// CheckResult is the response of /api/ready and /api/safe-to-stop.
+// CheckResult is the response of /api/serving, /api/ready and /api/safe-to-stop.
 type CheckResult struct {
 	HostID termraft.HostID `json:"host_id"`
 	OK     bool            `json:"ok"`

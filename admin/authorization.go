@@ -10,7 +10,7 @@ import (
 // monitorPatterns holds the routes that Options.AuthorizeRead guards. They change nothing and reveal no group's data.
 var monitorPatterns = map[string]bool{
 	"GET /{$}": true, "GET /api/status": true, "GET /api/ready": true, "GET /api/safe-to-stop": true,
-	"GET /api/cluster": true, "GET /api/location": true,
+	"GET /api/cluster": true, "GET /api/location": true, "GET /api/serving": true,
 }
 
 // protectRoutes guards the whole of mux, so that a route requires an operator unless monitorPatterns lists it.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -150,6 +151,7 @@ func (s *clusterSupervisor) startProcess(host *clusterHost, readOutput func(io.R
 	if err != nil {
 		return nil, err
 	}
+	command.Env = slices.DeleteFunc(command.Environ(), isServeVariable) // they describe one host, not these five
 	command.Stderr = s.logOutput
 	// The pipe stays open until the host exits or this process dies, even by SIGKILL; the host stops when it closes.
 	if _, err := command.StdinPipe(); err != nil {

@@ -72,6 +72,9 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 	if err := served.startGroups(slices.Sorted(maps.Keys(peers))); err != nil {
 		return err
 	}
+	if err := served.startProbeServer(ctx); err != nil {
+		return err
+	}
 	return served.serveClients(ctx, tlsConfig, command.OutOrStdout())
 }
 
@@ -99,6 +102,13 @@ func (s *servedHost) newHTTPHandler() http.Handler {
 	return access.Protect(mux)
 }
 
+func (s *servedHost) newHTTPServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler: handler, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
+	}
+}
+
 // serveClients runs both client ports until ctx is done, then shuts them down gracefully.
 func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, output io.Writer) error {
 	httpListener, err := listenForClients(ctx, s.flags.httpAddress, tlsConfig)
@@ -109,10 +119,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	if err != nil {
 		return errors.Join(fmt.Errorf("--client-address: %w", err), httpListener.Close())
 	}
-	httpServer := &http.Server{
-		Handler: s.newHTTPHandler(), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
-	}
+	httpServer := s.newHTTPServer(s.newHTTPHandler())
 	var options scheduler.ServerOptions
 	if s.flags.insecureRemoteClients {
 		options.Authorize = access.AllowConnection

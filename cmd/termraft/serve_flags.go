@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -66,7 +67,7 @@ type serveFlags struct {
 	clusterID, dataDirectory                  string
 	peers                                     []string
 	listenAddress, httpAddress, clientAddress string
-	advertiseAddress, zone                    string
+	advertiseAddress, probeAddress, zone      string
 	tlsFiles                                  certs.Files
 	join, stopOnStdinClose                    bool
 	insecurePlaintext, insecureRemoteClients  bool
@@ -84,10 +85,13 @@ after one "termraft init". A later host needs only --listen, a --zone, and one r
 --peers. The cluster then moves a share of the replicas to it; see "termraft rebalance".
 
 The host prints one line on standard output when its replicas are ready. On SIGTERM or SIGINT it
-finishes the requests in flight and hands over its leaderships.`,
+finishes the requests in flight and hands over its leaderships.
+
+Each flag can also be set in the environment: --data-dir is TERMRAFT_SERVE_DATA_DIR.`,
 		Example: "  termraft serve --id 1 --peers 1=127.0.0.1:7301,2=127.0.0.1:7302,3=127.0.0.1:7303 --data-dir host-1\n" +
 			"  termraft serve --id 4 --peers 1=127.0.0.1:7301 --listen 127.0.0.1:7304 --zone b --data-dir host-4",
-		Args: cobra.NoArgs,
+		Args:    cobra.NoArgs,
+		PreRunE: func(command *cobra.Command, _ []string) error { return setFlagsFromEnvironment(command, os.Environ()) },
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := f.resolveListenAddresses(command.ErrOrStderr()); err != nil {
 				return err
@@ -108,6 +112,8 @@ finishes the requests in flight and hands over its leaderships.`,
 	flags.StringVar(&f.zone, "zone", "", "failure domain of this host; every group spreads its voters over zones")
 	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
 	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")
+	flags.StringVar(&f.probeAddress, "probe-address", "",
+		"address of /serving, /ready and /safe-to-stop, in plaintext and for any caller (default: none)")
 	flags.BoolVar(&f.join, "join", false,
 		"create no groups, as when --peers does not list --id; without --zone, stay empty until a group needs a host")
 	flags.StringVar(&f.tlsFiles.CA, "tls-ca", "", "PEM file of the authority of peers' and clients' certificates")

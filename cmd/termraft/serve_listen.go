@@ -30,6 +30,7 @@ func (f *serveFlags) resolveListenAddresses(logOutput io.Writer) error {
 		{"peer", &f.listenAddress, hasTLS || f.insecurePlaintext},
 		{"HTTP", &f.httpAddress, hasTLS || f.insecureRemoteClients},
 		{"client", &f.clientAddress, hasTLS || f.insecureRemoteClients},
+		{"probe", &f.probeAddress, f.probeAddress != ""},
 	} {
 		if !port.allowsRemote {
 			continue

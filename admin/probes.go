@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// NewProbeHandler returns the checks of host for load balancers and orchestrators, which have no certificate. It
+// authorizes nobody, so it answers only with the status code 200 or 503:
+//
+//   - GET /serving says whether to send traffic to the host. It sends no message to another host.
+//   - GET /ready says whether a rolling restart may continue with the next host; see [termraft.Host.WaitReady].
+//   - GET /safe-to-stop says whether the host may be stopped; see [termraft.Host.CheckSafeToStop].
+//
+// [NewHandler] serves the same checks under "/api/", with the reason of a failure.
+func NewProbeHandler(host *termraft.Host) http.Handler {
+	h := &handler{host: host}
+	mux := http.NewServeMux()
+	var checks singleflight.Group // bounds the work that any number of callers can cause
+	for path, check := range map[string]func(context.Context) error{
+		"/serving": h.checkServing, "/ready": host.WaitReady, "/safe-to-stop": host.CheckSafeToStop,
+	} {
+		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
+			_, err, _ := checks.Do(path, func() (any, error) {
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), 2*host.Info().ElectionTimeout)
+				defer cancel()
+				return nil, check(ctx)
+			})
+			writer.Header().Set("Cache-Control", "no-store")
+			if err != nil {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
+	}
+	return mux
+}
+
+// checkServing fails only for a cause that concerns the whole host. A group without a majority fails on all its
+// members alike, so moving their traffic elsewhere would only stop their other groups.
+func (h *handler) checkServing(context.Context) error {
+	if !h.host.GetCatalogStatus().Initialized {
+		return fmt.Errorf("host %d has not joined a cluster", h.host.ID())
+	}
+	if h.host.Stats().Draining {
+		return fmt.Errorf("host %d is drained", h.host.ID())
+	}
+	var err error
+	for _, group := range h.host.Groups() {
+		switch status := group.Status(); {
+		case status.Removed:
+		case status.Leader != 0 && status.AppliedIndex > 0 && !errors.Is(status.Err, termraft.ErrHalted):
+			return nil
+		default:
+			err = errNoServingReplica
+		}
+	}
+	return err
+}
+
+var errNoServingReplica = errors.New("no replica on this host has a leader and a working state machine")
