@@ -119,6 +119,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	if err != nil {
 		return errors.Join(fmt.Errorf("--client-address: %w", err), httpListener.Close())
 	}
+	s.logger.Info("listening for clients", "http_address", httpListener.Addr(), "client_address", clientListener.Addr())
 	httpServer := s.newHTTPServer(s.newHTTPHandler())
 	var options scheduler.ServerOptions
 	if s.flags.insecureRemoteClients {

@@ -23,7 +23,7 @@ func TestServeTakesSettingsFromTheEnvironmentAndAnswersProbes(t *testing.T) {
 		command.Env = append(command.Env, serveVariablePrefix+assignment)
 	}
 	process := startProcess(t, command)
-	process.waitForOutput("listening for probes")
+	process.waitForOutput("http_address=" + addresses[0])
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+addresses[2]+"/serving", nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)

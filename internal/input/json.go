@@ -13,6 +13,9 @@ import (
 // MaxReportBytes limits the JSON files that one command writes and another reads.
 const MaxReportBytes = 128 << 20
 
+// maxArrayObjectCount bounds the memory of the decoded value: "{}," becomes a struct of any size.
+const maxArrayObjectCount = 250_000
+
 // ReadJSONFile calls [ReadJSON] on the file at path, which every error names.
 func ReadJSONFile(path string, maxBytes int) ([]byte, error) {
 	file, err := os.Open(path)
@@ -27,7 +30,7 @@ func ReadJSONFile(path string, maxBytes int) ([]byte, error) {
 }
 
 // ReadJSON returns the content of reader without its byte-order mark. It refuses more than maxBytes, invalid syntax,
-// and a repeated key, whose values package json would merge.
+// an array of more than 250,000 objects, and a repeated key, whose values package json would merge.
 func ReadJSON(reader io.Reader, maxBytes int) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(reader, int64(maxBytes)+1))
 	if err != nil {
@@ -43,7 +46,7 @@ func ReadJSON(reader io.Reader, maxBytes int) ([]byte, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	if err := checkUniqueKeys(decoder); err != nil {
+	if _, err := checkValue(decoder); err != nil {
 		return nil, fmt.Errorf("line %d: %w", getLineNumber(data, decoder.InputOffset()), err)
 	}
 	return data, nil
@@ -53,29 +56,36 @@ func getLineNumber(data []byte, offset int64) int {
 	return 1 + bytes.Count(data[:offset], []byte("\n"))
 }
 
-// checkUniqueKeys consumes one value. It ignores the case of keys, as package json does when it matches fields.
-func checkUniqueKeys(decoder *json.Decoder) error {
+// checkValue consumes one value. It ignores the case of keys, as package json does when it matches fields.
+func checkValue(decoder *json.Decoder) (isObject bool, err error) {
 	opening, err := decoder.Token()
 	if _, isDelimiter := opening.(json.Delim); !isDelimiter {
-		return err
+		return opening == nil, err // null decodes like an empty object
 	}
+	isObject = opening == json.Delim('{')
 	seenKeys := map[string]bool{}
+	objectCount := 0
 	for decoder.More() {
-		if opening == json.Delim('{') {
+		if isObject {
 			token, err := decoder.Token()
 			key, isKey := token.(string)
 			if !isKey {
-				return err
+				return false, err
 			}
 			if seenKeys[strings.ToLower(key)] {
-				return fmt.Errorf("duplicate key %q, expected each key once in an object", key)
+				return false, fmt.Errorf("duplicate key %q, expected each key once in an object", key)
 			}
 			seenKeys[strings.ToLower(key)] = true
 		}
-		if err := checkUniqueKeys(decoder); err != nil {
-			return err
+		if isElementObject, err := checkValue(decoder); err != nil {
+			return false, err
+		} else if isElementObject {
+			objectCount++
+		}
+		if objectCount > maxArrayObjectCount || len(seenKeys) > maxArrayObjectCount {
+			return false, fmt.Errorf("a list exceeds the limit of %d objects or keys", maxArrayObjectCount)
 		}
 	}
 	_, err = decoder.Token()
-	return err
+	return isObject, err
 }
