@@ -74,6 +74,13 @@ var faultCases = []faultCase{{
 }, {
 	name:   "replace member",
 	fields: `"faults": [{"at_s": 0.5, "kind": "replace_member", "hosts": [0, 2]}]`,
+}, {
+	name: "add, decommission and lose hosts", positiveExtras: []string{"replicas_added", "repair_ms"},
+	fields: `"managed": true, "dead_host_timeout_s": 1, "faults": [{"at_s": 0.1, "kind": "add_hosts", "hosts": [3, 4]},
+		{"at_s": 0.5, "kind": "decommission", "hosts": [0]}, {"at_s": 1, "kind": "host_loss", "hosts": [2]}]`,
+}, {
+	name: "zone loss", positiveExtras: []string{"rejoin_ms"},
+	fields: `"managed": true, "zones": 3, "faults": [{"at_s": 0.5, "kind": "zone_loss", "hosts": [1], "duration_s": 1}]`,
 }}
 
 func TestFaultCasesCoverEveryKind(t *testing.T) {

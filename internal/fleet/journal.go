@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"sync"
 	"syscall"
@@ -35,6 +36,7 @@ type observations struct {
 	outages               []history.Outage
 	stalls                map[int][]history.Stall // by host
 	violations            []history.Violation
+	finalGroups           map[int][]int // by host
 }
 
 // journal keeps the observations in a file, so that they outlive the parent process.
@@ -55,7 +57,7 @@ func openJournal(path string) (*journal, error) {
 		return nil, errors.Join(fmt.Errorf("another process runs this machine: lock %s: %w", path, err), file.Close())
 	}
 	j := &journal{file: file, observations: observations{
-		progress: map[int]node.Progress{}, stalls: map[int][]history.Stall{},
+		progress: map[int]node.Progress{}, stalls: map[int][]history.Stall{}, finalGroups: map[int][]int{},
 	}}
 	var validBytes int64
 	for reader := bufio.NewReader(file); ; {
@@ -77,6 +79,7 @@ func (o *observations) applyRecord(r record) {
 	o.start, o.lastRecordTime = max(o.start, r.Start), r.Time
 	o.incarnationCount = max(o.incarnationCount, r.IncarnationCount)
 	o.isInitialized = o.isInitialized || r.IsInitialized
+	maps.Copy(o.finalGroups, r.FinalGroups)
 	if r.Progress != nil {
 		o.progress[r.Progress.Incarnation] = *r.Progress
 	}

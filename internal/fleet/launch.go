@@ -59,7 +59,10 @@ func (m *machine) createSupervisors() {
 		if m.Scenario.Load == scenario.LoadEmbedded {
 			l.config.Assignments = m.assignEmbeddedLoad(host, groups)
 		}
-		m.supervisors = append(m.supervisors, &supervisor{machine: m, launch: l, events: m.Scenario.ListEvents(host)})
+		m.supervisors = append(m.supervisors, &supervisor{
+			machine: m, launch: l, events: m.Scenario.ListEvents(host),
+			stopCount: len(m.Scenario.SelectFaults(host, scenario.AddHosts)),
+		})
 	}
 	if m.Scenario.Load == scenario.LoadClient {
 		m.createClientSupervisors(base)

@@ -34,7 +34,11 @@ func (m *machine) describeRun() report.Run {
 		run.DrivenGroups = append(run.DrivenGroups, uint64(workload.GetGroupID(group)))
 	}
 	for _, host := range slices.DeleteFunc(slices.Clone(m.hosts), m.placement.IsReplaced) {
-		for _, group := range m.placement.ListGroups(host) {
+		groups := observed.finalGroups[host]
+		if !s.IsManaged {
+			groups = m.placement.ListGroups(host)
+		}
+		for _, group := range groups {
 			id := uint64(workload.GetGroupID(group))
 			run.FinalReplicas[id] = append(run.FinalReplicas[id], host)
 		}
@@ -69,7 +73,8 @@ func (m *machine) listScheduledOutages() []history.Outage {
 	for _, window := range m.Scenario.ListWindows() {
 		for host := range hosts {
 			kind, isOutage := getOutageKind(window.Fault)
-			isTimed := m.isLocalHost(host) && !window.Fault.IsExternal && kind != history.OutageDiskLoss
+			isTimed := m.isLocalHost(host) && !window.Fault.IsExternal && kind != history.OutageDiskLoss &&
+				window.Fault.Kind != scenario.HostLoss
 			// An external fault hits a whole machine, whose clients then get no answer from any host.
 			isAffected := window.Fault.AffectsHost(host) || (window.Fault.IsExternal &&
 				kind != history.OutageDiskLoss && slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost))
@@ -96,7 +101,7 @@ func getOutageKind(fault *scenario.Fault) (history.OutageKind, bool) {
 		return history.OutagePause, true
 	case scenario.Wipe, scenario.Rollback:
 		return history.OutageDiskLoss, true
-	case scenario.Kill, scenario.PowerLoss, scenario.RollingRestart:
+	case scenario.Kill, scenario.PowerLoss, scenario.RollingRestart, scenario.HostLoss, scenario.ZoneLoss:
 		return history.OutageDown, true
 	case scenario.Isolate, scenario.Partition, scenario.OneWay, scenario.Bridge, scenario.Flaky:
 		// A fault in a real network also separates the hosts from the clients.

@@ -20,6 +20,9 @@ func (h *host) startFaults(ctx context.Context) {
 			}
 		}()
 	}
+	if h.Scenario.IsManaged && h.Host == h.Scenario.FindOperatorHost() {
+		h.startOperator(ctx)
+	}
 	if len(h.Scenario.ListReplacements()) > 0 {
 		go h.runReplacements(ctx)
 	}

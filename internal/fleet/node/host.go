@@ -96,12 +96,14 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	config := termraft.Config{
 		ClusterID: h.ClusterID, HostID: workload.GetHostID(h.Host), DataDir: h.DataDirectory,
 		Peers: map[termraft.HostID]string{}, ListenAddr: h.Listen.Peer, ElectionTimeout: s.ElectionTimeout.Duration(),
-		InsecurePlaintext: !s.TLS && h.IsOffLoopback, Logger: h.logger, FS: vfs.OS(),
+		InsecurePlaintext: !s.TLS && h.IsOffLoopback, Logger: h.logger, FS: vfs.OS(), Zone: s.GetZone(h.Host),
 	}
 	for peer, addresses := range h.AddressBook {
 		config.Peers[workload.GetHostID(peer)] = addresses.Peer
 	}
-	if h.isSpare() {
+	if s.IsManaged {
+		h.configureManagedHost(&config)
+	} else if h.isSpare() {
 		config.OnUnknownGroup = h.joinGroup
 	}
 	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock}
@@ -147,8 +149,8 @@ func (h *host) startGroups() error {
 	for _, group := range h.groups {
 		id := workload.GetGroupID(group)
 		var voters []termraft.HostID
-		if !h.isSpare() {
-			voters = workload.GetHostIDs(h.placement.ListReplicas(group))
+		if replicas := h.placement.ListReplicas(group); slices.Contains(replicas, h.Host) {
+			voters = workload.GetHostIDs(replicas)
 		} else if !slices.Contains(storedGroups, id) {
 			continue
 		}
@@ -161,7 +163,7 @@ func (h *host) startGroups() error {
 	return nil
 }
 
-// joinGroup starts the replica that a leader has added to this spare host.
+// joinGroup starts the replica that a leader has added to this host.
 func (h *host) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
 	go func() {
 		<-h.isOpen
@@ -200,7 +202,11 @@ func (h *host) settle(ctx context.Context) error {
 	if h.placement.IsReplaced(h.Host) {
 		return nil
 	}
-	for remaining := slices.Clone(h.groups); ; {
+	remaining, err := h.listFinalGroups(ctx)
+	if err != nil {
+		return err
+	}
+	for {
 		var firstError error
 		barriers := map[int]*termraft.Future{}
 		for _, group := range remaining {

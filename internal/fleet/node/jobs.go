@@ -14,6 +14,9 @@ import (
 
 // configureGroup adds recording, the probe job and the slow_apply faults to a group of the scheduler.
 func (h *host) configureGroup(config *termraft.GroupConfig) {
+	if h.Scenario.IsManaged {
+		config.VoterCount = h.Scenario.Replicas
+	}
 	replica := h.recorder.NewReplica(uint64(config.ID))
 	config.StateMachine = workload.WrapStateMachine(config.StateMachine, replica)
 	if faults := h.Scenario.SelectFaults(h.Host, scenario.SlowApply); len(faults) > 0 {

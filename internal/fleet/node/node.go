@@ -103,14 +103,20 @@ func (n *node) open(ctx context.Context) (err error) {
 }
 
 func (n *node) openClient(driverConfig workload.Config) (err error) {
+	listHosts := n.placement.ListMembers
+	if n.Scenario.IsManaged { // the client must follow the moves, and find the added hosts
+		listHosts = n.placement.ListReplicas
+	}
 	config := scheduler.ClientConfig{
 		Addresses: map[termraft.HostID]string{},
 		Placement: func(id termraft.GroupID) []termraft.HostID {
-			return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
+			return workload.GetHostIDs(listHosts(workload.GetGroupIndex(id)))
 		},
 	}
 	for host, addresses := range n.AddressBook {
-		config.Addresses[workload.GetHostID(host)] = addresses.Client
+		if host < n.Scenario.Hosts || !n.Scenario.IsManaged {
+			config.Addresses[workload.GetHostID(host)] = addresses.Client
+		}
 	}
 	if config.TLS, err = newTLSConfig(n.Config); err == nil {
 		n.driver, err = workload.NewClientDriver(driverConfig, config)
@@ -173,7 +179,7 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 			return err
 		}
 	case step == StepForm && n.host != nil:
-		return n.host.raft.WaitReady(ctx)
+		return n.host.waitForGroups(ctx)
 	case step == StepPrepare && n.driver != nil:
 		return n.driver.Prepare(ctx)
 	case step == StepSampleBefore && (n.host == nil || !n.host.isSpare()):

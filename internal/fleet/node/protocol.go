@@ -98,4 +98,6 @@ type Message struct {
 	Sample        *report.Sample     `json:",omitempty"`
 	Stall         *HostStall         `json:",omitempty"`
 	Violation     *history.Violation `json:",omitempty"`
+	// FinalGroups maps the sender of a managed scenario to the groups in which it votes at the end.
+	FinalGroups map[int][]int `json:",omitempty"`
 }

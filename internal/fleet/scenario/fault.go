@@ -28,12 +28,16 @@ const (
 	StuckJob       Kind = "stuck_job"
 	SlowApply      Kind = "slow_apply"
 	ReplaceMember  Kind = "replace_member"
+	AddHosts       Kind = "add_hosts"
+	Decommission   Kind = "decommission"
+	HostLoss       Kind = "host_loss"
+	ZoneLoss       Kind = "zone_loss"
 )
 
 // Kinds lists every fault kind.
 var Kinds = []Kind{
 	Kill, Wipe, PowerLoss, Rollback, Pause, Isolate, Partition, OneWay, Bridge, Flaky, SlowDisk, DiskError,
-	RollingRestart, StepDown, StuckJob, SlowApply, ReplaceMember,
+	RollingRestart, StepDown, StuckJob, SlowApply, ReplaceMember, AddHosts, Decommission, HostLoss, ZoneLoss,
 }
 
 // RestoreMode selects how a rollback restores the earlier copy of a disk.
@@ -85,6 +89,11 @@ func (f *Fault) applyDefaults(scenario *Scenario) {
 	case StuckJob, StepDown:
 		f.Groups = cmp.Or(f.Groups, scenario.Groups)
 	}
+}
+
+// isPermanent reports whether the fault changes the set of hosts, and so has no end.
+func (f *Fault) isPermanent() bool {
+	return f.Kind == ReplaceMember || f.Kind == AddHosts || f.Kind == Decommission || f.Kind == HostLoss
 }
 
 // AffectsHost reports whether the fault lists host. A fault without hosts affects all of them.

@@ -43,7 +43,7 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 		scenario: scenario, replacements: scenario.ListReplacements(), machineCount: machineCount, hostMachineCount: 1,
 	}
 	if machineCount > 1 {
-		p.hostMachineCount = min(machineCount-scenario.ClientMachines, scenario.Hosts)
+		p.hostMachineCount = min(machineCount-scenario.ClientMachines, scenario.CountManagedHosts())
 		if p.hostMachineCount < scenario.Replicas {
 			return nil, fmt.Errorf("replicas is %d: needs as many machines with hosts, but there are %d machines and "+
 				"client_machines is %d", scenario.Replicas, machineCount, scenario.ClientMachines)
@@ -71,12 +71,12 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 	return p, nil
 }
 
-// CountHosts returns the number of hosts, spare hosts included.
-func (p *Placement) CountHosts() int { return p.scenario.Hosts + len(p.replacements) }
+// CountHosts returns the number of hosts, spare and added hosts included.
+func (p *Placement) CountHosts() int { return p.scenario.CountManagedHosts() + len(p.replacements) }
 
 // GetMachine returns the machine of host. A spare host runs on the machine of the host that it replaces.
 func (p *Placement) GetMachine(host int) int {
-	if host >= p.scenario.Hosts {
+	if host >= p.scenario.Hosts && !p.scenario.IsManaged {
 		host = p.replacements[host-p.scenario.Hosts].Old
 	}
 	return host % p.hostMachineCount
@@ -84,7 +84,7 @@ func (p *Placement) GetMachine(host int) int {
 
 // GetSlot returns a small number that is unique among the hosts of one machine.
 func (p *Placement) GetSlot(host int) int {
-	if host < p.scenario.Hosts {
+	if host < p.scenario.Hosts || p.scenario.IsManaged {
 		return host / p.hostMachineCount
 	}
 	return (p.scenario.Hosts-1)/p.hostMachineCount + 1 + host - p.scenario.Hosts
@@ -138,7 +138,11 @@ func (p *Placement) ListReplacements(group int) []Replacement {
 }
 
 // ListMembers returns every host that holds a replica of group at some time: the initial replicas, then spare hosts.
+// In a managed scenario, that may be any host.
 func (p *Placement) ListMembers(group int) []int {
+	if p.scenario.IsManaged {
+		return selectIndexes(p.CountHosts(), func(int) bool { return true })
+	}
 	members := p.ListReplicas(group)
 	for _, replacement := range p.ListReplacements(group) {
 		members = append(members, replacement.Spare)
@@ -148,7 +152,9 @@ func (p *Placement) ListMembers(group int) []int {
 
 // ListGroups returns the groups of which host holds a replica at some time.
 func (p *Placement) ListGroups(host int) []int {
-	return selectIndexes(p.scenario.Groups, func(group int) bool { return slices.Contains(p.ListMembers(group), host) })
+	return selectIndexes(p.scenario.Groups, func(group int) bool {
+		return p.scenario.IsManaged || slices.Contains(p.ListMembers(group), host)
+	})
 }
 
 // GetDriver returns the only machine that sends operations to group, and that therefore has its whole history.
@@ -174,9 +180,10 @@ func (p *Placement) ListDrivenGroups(machine int) []int {
 	return selectIndexes(p.scenario.Groups, func(group int) bool { return p.GetDriver(group) == machine })
 }
 
-// IsReplaced reports whether a replace_member fault removes host from its groups.
+// IsReplaced reports whether a fault removes host from its groups for good.
 func (p *Placement) IsReplaced(host int) bool {
-	return slices.ContainsFunc(p.replacements, func(replacement Replacement) bool { return replacement.Old == host })
+	return p.scenario.IsRetired(host) ||
+		slices.ContainsFunc(p.replacements, func(replacement Replacement) bool { return replacement.Old == host })
 }
 
 // ListProposers returns the hosts that share the embedded load of group: its permanent replicas on its driver.

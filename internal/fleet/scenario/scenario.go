@@ -59,6 +59,9 @@ type Scenario struct {
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
+	IsManaged          bool         `json:"managed,omitzero"`
+	Zones              int          `json:"zones,omitzero"`
+	DeadHostTimeout    Seconds      `json:"dead_host_timeout_s,omitzero"`
 	TLS                bool         `json:"tls,omitzero"`
 	MeasureStalls      bool         `json:"measure_stalls,omitzero"`
 	BallastBytes       int64        `json:"ballast_bytes,omitzero"`
@@ -118,6 +121,11 @@ func Parse(data []byte) (*Scenario, error) {
 	scenario.applyDefaults()
 	if err := scenario.validate(); err != nil {
 		return nil, err
+	}
+	for index := range scenario.Faults {
+		if fault := &scenario.Faults[index]; fault.Kind == ZoneLoss {
+			fault.extendToZones(scenario)
+		}
 	}
 	if scenario.Lease == 0 {
 		scenario.Lease = scenario.deriveLease()

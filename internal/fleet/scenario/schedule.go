@@ -45,8 +45,12 @@ func (s *Scenario) ListEvents(host int) []Event {
 		case Rollback:
 			events = append(events, Event{window.Start - fault.BackupAge.Duration(), Backup, window})
 			fallthrough
-		case Kill, Wipe, PowerLoss:
+		case Kill, Wipe, PowerLoss, ZoneLoss:
 			events = append(events, Event{window.Start, Stop, window}, Event{window.End, Start, window})
+		case HostLoss:
+			events = append(events, Event{window.Start, Stop, window})
+		case AddHosts:
+			events = append(events, Event{window.Start, Start, window})
 		case Pause:
 			events = append(events, Event{window.Start, Suspend, window}, Event{window.End, Resume, window})
 		case RollingRestart:

@@ -63,6 +63,7 @@ func (s *Scenario) validate() error {
 	if s.ScatterWidth != 0 {
 		requireRange(v, "scatter_width", s.ScatterWidth, max(s.Replicas-1, 1), maxHosts)
 	}
+	s.validateManagedFields(v)
 	requireRange(v, "ballast_bytes", s.BallastBytes, 0, maxBallastBytes)
 	requireRange(v, "client_machines", s.ClientMachines, 0, maxHosts)
 	requireIndexes(v, "load_machines", s.LoadMachines, maxHosts)
@@ -97,6 +98,7 @@ func (s *Scenario) validate() error {
 			}
 		}
 	}
+	s.validateManagedFaults(v)
 	if len(v.errs) > 0 {
 		return errors.Join(v.errs...)
 	}
@@ -134,7 +136,7 @@ func (p *Phase) validate(v *validator) {
 func (f *Fault) validateTimes(v *validator, loadDuration Seconds) {
 	requireRange(v, "at_s", f.At, 0, loadDuration)
 	switch f.Kind {
-	case Kill, Wipe, PowerLoss, Rollback, ReplaceMember:
+	case Kill, Wipe, PowerLoss, Rollback, ReplaceMember, AddHosts, Decommission, HostLoss, ZoneLoss:
 		requireRange(v, "duration_s", f.Duration, 0, maxSeconds)
 	default:
 		requireRange(v, "duration_s", f.Duration, 0.001, maxSeconds)
@@ -142,7 +144,7 @@ func (f *Fault) validateTimes(v *validator, loadDuration Seconds) {
 	if f.RepeatEvery == 0 {
 		return
 	}
-	v.require(f.Kind != ReplaceMember, "repeat_every_s", f.RepeatEvery, "must be 0: a host is replaced only once")
+	v.require(!f.isPermanent(), "repeat_every_s", f.RepeatEvery, "must be 0: a host joins or leaves only once")
 	v.require(f.Until > f.At && f.Until <= maxSeconds, "until_s", f.Until,
 		fmt.Sprintf("must be after at_s (%v) and at most %d", f.At, maxSeconds))
 	requireRange(v, "repeat_every_s", f.RepeatEvery, max(f.Duration, 0.001, (f.Until-f.At)/maxOccurrences), maxSeconds)
@@ -150,13 +152,13 @@ func (f *Fault) validateTimes(v *validator, loadDuration Seconds) {
 
 func (f *Fault) validateParameters(v *validator, scenario *Scenario) {
 	requireOneOf(v, "kind", f.Kind, Kinds...)
-	requireIndexes(v, "hosts", f.Hosts, scenario.Hosts)
+	requireIndexes(v, "hosts", f.Hosts, scenario.CountManagedHosts())
 	v.require(len(f.Hosts) > 0 || f.Kind == StepDown || f.Kind == RollingRestart, "hosts", "empty",
 		"must list at least one host index")
 	requireRange(v, "delay_ms", f.Delay, 0, maxSeconds*1000)
 	requireRange(v, "loss", f.Loss, 0, 1)
 	requireRange(v, "groups", f.Groups, 0, scenario.Groups)
-	v.require(!f.IsExternal || f.Kind != ReplaceMember, "external", f.IsExternal, "must be false for replace_member")
+	v.require(!f.IsExternal || !f.isPermanent(), "external", f.IsExternal, "must be false for "+string(f.Kind))
 	switch f.Kind {
 	case Bridge:
 		v.require(len(f.Hosts) == 2, "hosts", f.Hosts, "must list exactly two hosts for a bridge")
