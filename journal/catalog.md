@@ -55,7 +55,7 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 | With that rule, init stalled after one wipe of the coordinator | Its next request made an empty voter replace the id that a first entry on another voter needed. It now requests offers only after all voters have answered that they are empty |
 | A leader that crashed while it removed itself kept a destroyed group | Its log was not marked as removed, so nothing asked the catalog. Any log without the host now causes that |
 | Open: `CreateGroup` waits for a host that stores an uncommitted first entry of a group which a rebuilt catalog has forgotten (1 of 100,000 seeds) | Absence from the catalog deletes nothing, so that host needs `DeleteGroup`. The error names the host, but not the reason |
-| Open, in the checker: it takes a working catalog for lost (seed 129749 at 2a98739) | Probably because it does not count a voter with a damaged log, although that one had covered the damage with a snapshot |
+| The checker took a working catalog for lost | It did not count a voter with a damaged log, although that one had covered the damage with a snapshot. It does now |
 | After the coordinator's loss, the only holder of entry 1 was elected for ever, and committed nothing | Its voter had the incarnation but no log, and ignored an uninitialized leader. A host now takes an incarnation that is its own catalog's lineage |
 | 30,000 waiting replicas starved the catalog | Each had housekeeping at every tick, and used up the rate of elections |
 | After a rebuild, a live group halted as superseded (about 1 seed in 10,000) | A leftover of its destroyed predecessor reported first, and a check meant for recoveries rejected the other voters. Unrelated lineages are now ordered by term alone |

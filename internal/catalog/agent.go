@@ -81,7 +81,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
 		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
-		removals: removals{dueAt: map[wire.GroupID]time.Duration{}},
+		removals: newRemovals(),
 	}
 	for _, peer := range stored.Peers {
 		if peer.Watermark.IsRevocation() {

@@ -16,6 +16,13 @@ type removals struct {
 	dueAt map[wire.GroupID]time.Duration
 	// lookups holds, in the order of their removal, those whose record has not been requested since that time.
 	lookups fifo.Queue[wire.GroupID]
+	// stoppedVersions holds the version of the record for which each empty replica was last stopped. That happens only
+	// once, because the vote requests of an outdated member would start it again and again.
+	stoppedVersions map[wire.GroupID]uint64
+}
+
+func newRemovals() removals {
+	return removals{dueAt: map[wire.GroupID]time.Duration{}, stoppedVersions: map[wire.GroupID]uint64{}}
 }
 
 func (a *Agent) observeRemoval(summary *loop.ReplicaSummary) {
@@ -48,8 +55,13 @@ func (a *Agent) deleteMovedReplicas(records []*GroupRecord) {
 		}
 		latest := cmp.Or(a.replicas.byID[record.ID].summary.Latest, tombstoneMembership)
 		isMoved := slices.Contains(record.Departed, a.self) || record.VoterCount > 0
-		if isMoved && (latest.Lineage == record.Lineage || latest == tombstoneMembership) {
-			a.environment.PostEvent(loop.DiscardGroup{ID: record.ID, Lineage: latest.Lineage, RemovalIndex: record.Index})
+		isEmpty := latest == tombstoneMembership && a.removals.stoppedVersions[record.ID] != record.Version
+		if isEmpty {
+			a.removals.stoppedVersions[record.ID] = record.Version
+		}
+		if isMoved && (latest.Lineage == record.Lineage || isEmpty) {
+			removedAt := &wire.Position{Index: record.Index, Term: record.Term}
+			a.environment.PostEvent(loop.DiscardGroup{ID: record.ID, Lineage: latest.Lineage, RemovedAt: removedAt})
 		}
 	}
 }

@@ -11,11 +11,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+// GetMoveLimit returns the bound on the moves in progress to one host. A move takes a few election timeouts however
+// small its group is, so hosts with many replicas, which are small ones, make more at a time.
+func GetMoveLimit(maxReplicaCount int) int { return min(max(16, maxReplicaCount/16), 256) }
+
 const (
-	// MaxMovesPerHost bounds the moves in progress to one host, and those from one host that runs.
-	MaxMovesPerHost = 16
+	// sourceLimitFactor gives the bound on the moves from a running host, which only hands over its leaderships.
+	sourceLimitFactor = 4
 	// moveStartTimeouts is the time, in election timeouts, after which a move that has not begun no longer counts
-	// towards that bound. Its group has no leader, and must not hold up the others.
+	// towards these bounds. Its group has no leader, and must not hold up the others.
 	moveStartTimeouts = 5
 )
 
@@ -91,11 +95,12 @@ func (a *Agent) countMoves() moveCounts {
 // selectMoves returns the planned moves that can begin now: the first of each group, within the bounds of its hosts.
 func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	j := &a.placementJob
+	limit := GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0)))
 	isConsidered := map[wire.GroupID]bool{}
 	for _, move := range j.plan.Moves {
 		isFirst := !isConsidered[move.Group]
 		isConsidered[move.Group] = true
-		if !isFirst || !a.hasCapacityFor(move, counts) {
+		if !isFirst || !a.hasCapacityFor(move, counts, limit) {
 			continue
 		}
 		record := findGroup(j.records.groups, move.Group)
@@ -109,10 +114,10 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	return actions
 }
 
-func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts) bool {
-	canAdd := move.Add == 0 || counts.incoming[move.Add] < MaxMovesPerHost
+func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts, limit int) bool {
+	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit
 	isFree := move.Remove == 0 || move.Reason == placement.ReasonCancel || a.placementJob.monitor.isSilent(move.Remove)
-	return canAdd && (isFree || counts.outgoing[move.Remove] < MaxMovesPerHost)
+	return canAdd && (isFree || counts.outgoing[move.Remove] < sourceLimitFactor*limit)
 }
 
 // handleMoveRequests begins the moves of the groups that this host leads. A request may be a late duplicate, so the

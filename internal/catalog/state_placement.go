@@ -129,8 +129,10 @@ func (s *State) countDestinations() (count int) {
 type records struct {
 	version   uint64
 	isFilling bool
-	hosts     []HostRecord
-	groups    []*GroupRecord
+	// hasStrandedReplicas says that a decommissioned host is a member, through a change that was reported too late.
+	hasStrandedReplicas bool
+	hosts               []HostRecord
+	groups              []*GroupRecord
 }
 
 func (s *State) copyRecords() records {
@@ -138,6 +140,7 @@ func (s *State) copyRecords() records {
 	r := records{version: s.Version, isFilling: s.IsFilling, groups: slices.Collect(maps.Values(s.Groups))}
 	for _, id := range s.hostIDs {
 		r.hosts = append(r.hosts, s.Hosts[id])
+		r.hasStrandedReplicas = r.hasStrandedReplicas || s.Hosts[id].IsDecommissioned && s.replicaCounts[id] > 0
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(r.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
@@ -150,5 +153,6 @@ func (r *records) needPlacement() bool {
 	isWatched := func(h HostRecord) bool {
 		return !h.IsDecommissioned && (h.IsLeaving || h.Availability != placement.Live)
 	}
-	return !r.isFilling && (slices.ContainsFunc(r.groups, isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
+	return !r.isFilling &&
+		(r.hasStrandedReplicas || slices.ContainsFunc(r.groups, isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
 }

@@ -89,7 +89,7 @@ func (e *agentEnvironment) PostEvent(event loop.Event) {
 			replica.isDeletionRequested.Store(true)
 		}
 		// The loop may keep a running replica that the event restricts.
-		if replica == nil || !discard.IsUnused && discard.RemovalIndex == 0 {
+		if replica == nil || !discard.IsUnused && discard.RemovedAt == nil {
 			delete(e.stored, discard.ID)
 		}
 		e.mutex.Unlock()

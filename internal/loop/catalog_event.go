@@ -98,8 +98,8 @@ type DiscardGroup struct {
 	IsAbandoned bool
 	// IsUnused restricts it to a replica that is not running.
 	IsUnused bool
-	// RemovalIndex, if set, restricts it to a log that has no membership after that index, and to a non-leader.
-	RemovalIndex uint64
+	// RemovedAt, if set, restricts it to a log that has no newer membership, and to a replica that does not lead.
+	RemovedAt *wire.Position
 }
 
 func (event DiscardGroup) handle(l *Loop) {
@@ -107,7 +107,7 @@ func (event DiscardGroup) handle(l *Loop) {
 	if r == nil || r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
 		return
 	}
-	if event.RemovalIndex != 0 && (r.raft.GetMembership().Position.Index > event.RemovalIndex || r.raft.IsLeader()) {
+	if event.RemovedAt != nil && (r.raft.GetMembership().Position.IsNewerThan(*event.RemovedAt) || r.raft.IsLeader()) {
 		return
 	}
 	if r.group != nil {

@@ -4,7 +4,10 @@ import (
 	"slices"
 )
 
-var defects = slices.Concat(protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects)
+var defects = slices.Concat(
+	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
+	placementDefects,
+)
 
 var protocolDefects = []defect{
 	// Durability.

@@ -36,6 +36,13 @@ func buildPeers(hosts ...wire.HostID) map[wire.HostID]string {
 	return peers
 }
 
+func (h *host) getZone() string {
+	if s := &h.world.settings; s.zoneCount > 0 {
+		return fmt.Sprint(int(h.id) * s.zoneCount / s.hostCount)
+	}
+	return ""
+}
+
 func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	h, w := p.host, p.host.world
 	a := &agentRunner{process: p}
@@ -46,13 +53,10 @@ func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	if err != nil {
 		w.fail("recovery", "host %d cannot read its registry: %v", h.id, err)
 	}
-	settings := catalog.HostSettings{Address: formatAddress(h.id)}
-	if zoneCount := w.settings.zoneCount; zoneCount > 0 {
-		settings.Zone = fmt.Sprint(int(h.id) * zoneCount / w.settings.hostCount)
-	}
+	settings := catalog.HostSettings{Address: formatAddress(h.id), Zone: h.getZone(), StartsGroups: true}
 	a.agent = catalog.NewAgent(catalog.Config{
 		Settings: settings, ElectionTimeout: w.settings.electionTimeout, Random: w.newRandom(),
-		Registry: a.registry, Environment: a,
+		Registry: a.registry, Environment: a, DeadHostTimeout: w.settings.deadHostTimeout,
 	}, stored, p.getTime())
 	a.Wake()
 	return a

@@ -149,7 +149,8 @@ func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
 
 func (w *world) holdsIntactReplica(g *groupRecord, voter wire.Member) bool {
 	r := w.hosts[voter.Host-1].getReplica(g)
-	return w.holdsReplica(g, voter) && (r == nil || !r.hasDamagedLog && !r.hasDamagedSnapshot)
+	return w.holdsReplica(g, voter) &&
+		(r == nil || r.damagedIndex <= r.getRaft().GetBase().Index && !r.hasDamagedSnapshot)
 }
 
 // isEnding reports whether the current lineage has ended, or the operator is destroying it.

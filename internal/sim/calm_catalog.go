@@ -117,7 +117,8 @@ func (w *world) findUnfinishedOperation() string {
 	}
 	content := w.readCatalog()
 	for _, h := range w.hosts {
-		if state := content.Hosts[h.id].State; state != catalog.HostActive || content.IsFilling || !h.isInitialized {
+		state := content.Hosts[h.id].State
+		if !h.isDecommissioned && (state != catalog.HostActive || content.IsFilling || !h.isInitialized) {
 			return fmt.Sprintf("host %d has state %q; initialized: %v; filling: %v",
 				h.id, state, h.isInitialized, content.IsFilling)
 		}
@@ -168,7 +169,7 @@ func (w *world) findUnsettledCatalog() string {
 		return "the catalog: " + problem
 	}
 	for _, h := range w.hosts {
-		if problem := h.findUnsettledAgent(); problem != "" {
+		if problem := h.findUnsettledAgent(); problem != "" && !h.isDecommissioned {
 			return fmt.Sprintf("host %d: %s", h.id, problem)
 		}
 	}
@@ -189,7 +190,7 @@ func (w *world) findUnsettledCatalog() string {
 			return fmt.Sprintf("the catalog has voters %v, while group %d has hosts %v", voters, g.id, hosts)
 		}
 	}
-	return ""
+	return w.findUnsettledPlacement(&content)
 }
 
 // findUnsettledAgent allows a timer only on the catalog's leader, and for a replica that is leaderless or keeps

@@ -37,6 +37,10 @@ func (m *catalogMachine) Apply(position wire.Position, data []byte) any {
 	if !exists && bytes.Contains(data, []byte(`"destroy"`)) {
 		m.recordForcedDestructions()
 	}
+	if !exists && h.world.settings.isManaged && bytes.Contains(data, []byte(`"actions"`)) &&
+		h.cluster == h.world.clusterRecord {
+		m.recordPlacement()
+	}
 	return value
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,6 +18,8 @@ type groupRecord struct {
 	// requestedVoters holds every list of voters with which the group may be created.
 	requestedVoters [][]wire.HostID
 	operation       groupOperation
+	// moves holds every move that a catalog has committed.
+	moves []catalog.RecordedMove
 
 	// The embedded record is that of the current lineage. The lineage zero stands for an empty log.
 	*lineageRecord
@@ -183,6 +186,9 @@ func (r *replica) checkMembershipChange(next *wire.Membership) {
 	if !isValid || previous.Position.Index > protocol.GetCommit() || protocol.GetCommitTerm() != r.leadingTerm {
 		w.fail("membership change", "group %d: host %d appends %+v after %+v, at commit index %d of term %d",
 			r.record.id, r.process.host.id, *next, *previous, protocol.GetCommit(), protocol.GetCommitTerm())
+	}
+	if w.settings.hasOnlyPlannedChanges && r.record.id != wire.CatalogGroup {
+		w.checkPlannedChange(r.record, previous, next)
 	}
 	for _, voter := range next.Voters {
 		if !previous.HasVoter(voter) && voter.Host != r.process.host.id && !r.record.hasDurableEntries(voter.Replica) {

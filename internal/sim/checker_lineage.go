@@ -143,9 +143,13 @@ func (p *process) checkDeletion(l *lineageRecord, id wire.ReplicaID) {
 			w.incarnation != wire.InheritedIncarnation && l.membership.HasVoter(wire.Member{Host: p.host.id, Replica: id})
 	} else if l.hasEnded() {
 		w.count("destroyed replica deleted")
+	} else if isNeeded && w.settings.isManaged {
+		w.count("moved replica deleted")
+		delete(l.durableHosts, p.host.id)
+		isNeeded = l.mayVote(wire.Member{Host: p.host.id, Replica: id})
 	}
 	if isNeeded {
-		w.fail("deletion", "group %d: host %d deletes lineage %x, which was not destroyed", g.id, p.host.id, l.lineage)
+		w.fail("deletion", "group %d: host %d deletes lineage %x, which still needs it", g.id, p.host.id, l.lineage)
 	}
 }
 

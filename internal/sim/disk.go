@@ -151,8 +151,9 @@ func (p *process) StartTask(work task.Task) {
 	w := p.host.world
 	p.scheduleIO(func() {
 		p.storage.Run(work)
-		if read, isRead := work.(*task.ReadEntries); isRead && errors.Is(read.Err, wal.ErrCorrupt) {
-			read.Group.Driver.(*replica).hasDamagedLog = p.host.hasFlippedBit
+		if read, isRead := work.(*task.ReadEntries); isRead && errors.Is(read.Err, wal.ErrCorrupt) && p.host.hasFlippedBit {
+			r := read.Group.Driver.(*replica)
+			r.damagedIndex = max(r.damagedIndex, read.Last)
 		}
 		p.schedule(w.drawDuration(w.settings.diskDelay), func() { p.PostCompletion(work) })
 	})

@@ -33,6 +33,7 @@ type host struct {
 	isSilent bool
 	// isLost says that the operator has given up the disk and has not emptied it yet. isOffline keeps the host down.
 	isLost, isOffline bool
+	isDecommissioned  bool
 
 	// inboundBytesPerSecond, if not zero, limits each lane into the host. The lane is busy until inboundBusyUntil.
 	inboundBytesPerSecond int
@@ -95,8 +96,9 @@ type replica struct {
 	releases   []*atomic.Int32 // of the records that items alias
 	stuckUntil time.Duration
 	promotion  *call
-	// hasDamagedLog says that an injected bit flip made a log read fail, so the replica has not kept its disk.
-	hasDamagedLog bool
+	// damagedIndex is the last entry of a read that an injected bit flip made fail. The replica has not kept its disk
+	// until a snapshot has replaced that entry.
+	damagedIndex uint64
 	// hasDamagedSnapshot says that an injected bit flip made the last restore fail. A repair clears it.
 	hasDamagedSnapshot bool
 	// isHaltExpected says that a script has sent the replica a message from a conflicting log.
@@ -216,6 +218,9 @@ func (p *process) startGroup(record *groupRecord) *replica {
 	}
 	r.state = &stateMachine{replica: r}
 	r.handle.Driver = r
+	if p.host.world.settings.isManaged {
+		r.handle.VoterCount = len(initialVoters)
+	}
 	r.handle.Quota.Host = &p.quota
 	r.machine = apply.Machine{Group: r.handle, StateMachine: r.state, Storage: p.storage, Sink: p}
 	r.addExtensions()

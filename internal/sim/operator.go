@@ -108,7 +108,13 @@ func (w *world) initCluster() {
 func (w *world) createGroup(g *groupRecord, voters []wire.HostID) {
 	g.operation = operationCreate
 	g.requestedVoters = append(g.requestedVoters, voters)
-	begin := func(a *catalog.Agent) *catalog.Call { return a.CreateGroup(g.id, voters) }
+	begin := func(a *catalog.Agent) *catalog.Call {
+		// The faults may leave too few hosts that take replicas.
+		if w.settings.isManaged && !w.faults.isStopped {
+			return a.CreateManagedGroup(g.id, len(voters))
+		}
+		return a.CreateGroup(g.id, voters)
+	}
 	w.repeatCall("CreateGroup", begin, func(err error) bool {
 		if err != nil && !errors.Is(err, catalog.ErrGroupExists) {
 			return false

@@ -22,6 +22,9 @@ type settings struct {
 	isSparse bool
 	// zoneCount is about the number of zones, or zero.
 	zoneCount int
+	// isManaged lets the catalog place the groups. hasOnlyPlannedChanges says that nothing else changes their members.
+	isManaged, hasOnlyPlannedChanges bool
+	deadHostTimeout                  time.Duration
 	// initCallCount is the number of concurrent InitCluster calls at the start.
 	initCallCount int
 	// onDemandRate is the probability that a group is created by CreateGroup, and started only at the agent's request.
@@ -60,7 +63,7 @@ func getDefaultSettings() settings {
 	return settings{
 		hostCount: 5, groupCount: 1, voterCount: 5, electionTimeout: time.Second,
 		limits: loop.GetDefaultLimits(256<<20, 64<<10), segmentBytes: 64 << 10, inlineBytes: 4 << 10,
-		disableBalancing: true, initCallCount: 1,
+		disableBalancing: true, initCallCount: 1, deadHostTimeout: 5 * time.Minute,
 		networkDelay: 500 * time.Microsecond, diskDelay: time.Millisecond, applyDelay: 100 * time.Microsecond,
 		callInterval: 50 * time.Millisecond, maxPayloadBytes: 128,
 	}

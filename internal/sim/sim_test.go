@@ -40,6 +40,7 @@ func TestSeeds(t *testing.T) {
 		"InitCluster", "interrupted InitCluster", "refused InitCluster", "CreateGroup", "DestroyGroup", "RebuildCatalog",
 		"DeclareHostLost", "group id reused", "destroyed replica deleted", "catalog founded", "catalog outage",
 		"refused handshake", "restarted without a catalog", "started without any volume", "initial voter has left",
+		"move: repair", "move: requested", "move: voter count", "move: zones", "move: balance", "moved replica deleted",
 	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault: "+kind.name)

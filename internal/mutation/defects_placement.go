@@ -1,0 +1,37 @@
+package main
+
+var placementDefects = []defect{
+	{"placement ignores a move's membership", "raft/membership.go", " && isCurrent", " && (isCurrent || true)"},
+	{
+		"placement removes before it adds", "catalog/placement_moves.go",
+		"if move.Add == 0 {", "if move.Remove != 0 {",
+	},
+	{"placement requests a move once", "catalog/placement_moves.go", "(isNew || shouldRepeat)", "isNew"},
+	{
+		"placement has no bound for a host", "catalog/placement_moves.go",
+		"counts.incoming[move.Add] < limit", "true",
+	},
+	{"placement keeps a silent voter", "catalog/placement_moves.go", " && !a.keepsSilentVoter(view, change)", ""},
+	{"placement repeats a late request", "catalog/state_placement.go", " || record.PlacementVersion > a.Since", ""},
+	{"placement repeats a canceled decommission", "catalog/state.go", "s.Hosts[a.Host].LeavingVersion <= a.Since", "true"},
+	{
+		"placement decommissions a destination", "catalog/placement_record.go",
+		" || r.Move != nil && r.Move.Add == host", "",
+	},
+	{"placement decommissions a member", "catalog/state_hosts.go", "case s.isHostNeeded(id):", "case false:"},
+	{
+		"placement deletes a replica that has returned", "loop/catalog_event.go",
+		"r.raft.GetMembership().Position.IsNewerThan(*event.RemovedAt) || ", "",
+	},
+	{"placement deletes no replica", "catalog/client.go", "a.deleteMovedReplicas(received.Groups)", ""},
+	{"placement repairs a restarting host", "catalog/placement_monitor.go", "age >= a.config.DeadHostTimeout", "age > 0"},
+	{"placement repairs a mass failure", "placement/layout.go", "silentCount > 1 &&", "silentCount > 100 &&"},
+	{
+		"placement keeps a stalled learner", "catalog/placement_monitor.go",
+		"a.now-h.progressAt >= stallTimeout<<h.stallCount", "false",
+	},
+	{
+		"placement keeps a failed initial voter", "catalog/placement_record.go",
+		"return !isDestination[host]", "return false",
+	},
+}

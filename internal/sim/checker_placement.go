@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// recordPlacement notes the decisions that the catalog has committed, and checks each decommission.
+func (m *catalogMachine) recordPlacement() {
+	w, content := m.replica.process.host.world, m.readContent()
+	for _, g := range w.groups {
+		record := content.Groups[g.id]
+		if record.State == catalog.GroupPending && len(record.RequestedVoters) == record.VoterCount {
+			g.requestedVoters = append(g.requestedVoters, record.RequestedVoters)
+		}
+		if record.Move != nil && !slices.Contains(g.moves, *record.Move) {
+			w.log("g%d move %+v", g.id, *record.Move)
+			w.count("move: " + string(record.Move.Reason))
+			g.moves = append(g.moves, *record.Move)
+		}
+	}
+	for _, h := range w.hosts {
+		if !content.Hosts[h.id].IsDecommissioned || h.isDecommissioned {
+			continue
+		}
+		h.isDecommissioned = true
+		w.count("host decommissioned")
+		for _, g := range w.groups {
+			if g.membership.HasHost(h.id) {
+				w.fail("placement", "host %d is decommissioned while group %d has it as a member", h.id, g.id)
+			}
+		}
+	}
+}
+
+// checkPlannedChange checks that next only finishes an earlier change, or begins a move that the catalog has recorded
+// for exactly the membership previous.
+func (w *world) checkPlannedChange(g *groupRecord, previous, next *wire.Membership) {
+	expected := placement.Move{Group: g.id}
+	for _, learner := range next.Learners {
+		if !slices.Contains(previous.Learners, learner) {
+			expected.Add = learner.Host
+			expected.Remove = learner.Replaces
+		}
+	}
+	remaining := wire.Membership{Voters: next.Voters, Learners: next.Learners, NonVoters: next.NonVoters}
+	for _, id := range previous.ListHosts() {
+		isReplacement := func(learner wire.Learner) bool { return learner.Replaces == id && remaining.HasHost(learner.Host) }
+		if !previous.IsJoint() && !remaining.HasHost(id) && !slices.ContainsFunc(previous.Learners, isReplacement) {
+			expected.Remove = id
+		}
+	}
+	isRecorded := slices.ContainsFunc(g.moves, func(move catalog.RecordedMove) bool {
+		return move.Index == previous.Position.Index && move.Add == expected.Add && move.Remove == expected.Remove
+	})
+	if !isRecorded && expected.Add|expected.Remove != 0 {
+		w.fail("placement", "group %d begins %+v, which is not recorded for %+v", g.id, expected, *previous)
+	}
+	if expected.Add != 0 && w.hosts[expected.Add-1].isDecommissioned {
+		w.fail("placement", "group %d adds decommissioned host %d", g.id, expected.Add)
+	}
+}
+
+// mayVote reports whether the committed membership of l, or a later one, has voter.
+func (l *lineageRecord) mayVote(voter wire.Member) bool {
+	return l.membership.HasVoter(voter) || slices.ContainsFunc(l.group.hosts, func(h *host) bool {
+		protocol := h.getRaft(l.group)
+		return protocol != nil && protocol.GetMembership().Position.IsNewerThan(l.membership.Position) &&
+			protocol.GetMembership().HasVoter(voter)
+	})
+}
+
+// findUnsettledPlacement describes what the placement job or a host has yet to do, or returns "".
+func (w *world) findUnsettledPlacement(content *catalogContent) string {
+	var hosts []catalog.HostRecord
+	for _, id := range slices.Sorted(maps.Keys(content.Hosts)) {
+		hosts = append(hosts, content.Hosts[id])
+	}
+	var records []*catalog.GroupRecord
+	isIntact := true
+	for _, g := range w.groups {
+		if record, exists := content.Groups[g.id]; exists {
+			records = append(records, &record)
+			isIntact = isIntact && (w.hasIntactMajority(g) || record.State != catalog.GroupCreated)
+		}
+	}
+	plan := placement.MakePlan(catalog.BuildView(hosts, records))
+	for i, record := range hosts {
+		// The learner of a group that has lost its majority never catches up.
+		isExcused := record.Availability == placement.Stalled && !isIntact
+		if record.Availability != placement.Live && !isExcused || record.IsLeaving && plan.ReplicaCounts[i] == 0 {
+			return fmt.Sprintf("host %d has %+v", record.ID, record.HostPlacement)
+		}
+	}
+	for _, record := range records {
+		g := w.getGroup(record.ID)
+		isPlanned := slices.ContainsFunc(plan.Moves, func(move placement.Move) bool { return move.Group == g.id })
+		if w.hasIntactMajority(g) && (isPlanned || record.Move != nil || record.Target != nil) {
+			return fmt.Sprintf("group %d has not finished moving: %+v, %+v, %+v", g.id, *record, record.Move, plan)
+		}
+		for _, id := range record.Departed {
+			protocol := w.hosts[id-1].getRaft(g)
+			if w.hasIntactMajority(g) && !w.hosts[id-1].isDecommissioned && protocol != nil &&
+				protocol.GetMembership().Lineage == g.lineage {
+				return fmt.Sprintf("host %d stores group %d, which has moved away", id, g.id)
+			}
+		}
+	}
+	return ""
+}
