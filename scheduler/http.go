@@ -66,7 +66,7 @@ func (c *httpCall) parsePath(service *Service) error {
 	if err != nil {
 		return fmt.Errorf("%w: group is %q, expected a positive integer", ErrInvalidRequest, groupText)
 	}
-	if c.shard, err = service.findShard(termraft.GroupID(group)); err != nil {
+	if c.shard, err = service.findShard(c.request.Context(), termraft.GroupID(group)); err != nil {
 		return err
 	}
 	if c.worker, c.task = c.request.PathValue("worker"), c.request.PathValue("task"); c.worker != "" {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -106,11 +107,20 @@ func (s *Service) GetShard(id termraft.GroupID) (*Shard, bool) {
 	return shard, ok
 }
 
-func (s *Service) findShard(id termraft.GroupID) (*Shard, error) {
+// locateTimeout bounds the lookup for an error message, which must not wait for an unavailable catalog.
+const locateTimeout = 50 * time.Millisecond
+
+func (s *Service) findShard(ctx context.Context, id termraft.GroupID) (*Shard, error) {
 	if shard, ok := s.GetShard(id); ok {
 		return shard, nil
 	}
-	return nil, fmt.Errorf("%w: host %d has no replica of group %d", ErrGroupNotFound, s.host.ID(), id)
+	err := fmt.Errorf("%w: host %d has no replica of group %d", ErrGroupNotFound, s.host.ID(), id)
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	if location, locateErr := s.host.LocateGroup(ctx, id); locateErr == nil && id != termraft.CatalogGroupID {
+		err = fmt.Errorf("%w, which is on hosts %v", err, location.Voters)
+	}
+	return nil, err
 }
 
 // NewRingPlacement returns the placement that puts group g on hosts[g%n], hosts[(g+1)%n] and so on, where n is

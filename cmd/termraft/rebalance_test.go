@@ -2,9 +2,12 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -71,6 +74,13 @@ func TestManualChangePinsGroupsUntilTheyAreManagedAgain(t *testing.T) {
 	c.runCommand(0, "succeeded in group 2", "groups pin --group 2 --voters 1")
 	c.runCommand(0, "is created", "groups create 99 --voter-count 3")
 	c.expectReplicaCounts(21, 20, 19)
+	waitUntil(t, "host 3 has deleted group 2, and names its host", func() bool {
+		response, err := http.Get("http://" + c.ports[2] + "/v1/groups/2")
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		return strings.Contains(string(body), "which is on hosts [1]")
+	})
 	c.runCommand(0, "succeeded in 21 groups", "groups manage --all-groups")
 	c.runCommand(0, "managed, voter count 2", "groups locate 1")
 	c.runCommand(0, "succeeded in 21 groups", "groups manage --all-groups --voter-count 3")
