@@ -75,6 +75,8 @@ type Stats struct {
 	Committed, NotLeader, Unknown, Refused uint64
 	// CommitLatency runs from a proposal on this host to its commit. SyncLatency is the time to write and sync a batch.
 	CommitLatency, SyncLatency Histogram
+	// ApplyLatency is the time that a state machine takes for the entries that it is given at once, usually one.
+	ApplyLatency Histogram
 	// LoopBusyTime is the event loop's working time. The loop is saturated if it rises as fast as the clock.
 	LoopBusyTime time.Duration
 	// Congested says that a group admits less than its share of [Config].MaxPendingBytes, because it cannot keep up.
@@ -116,6 +118,7 @@ func (h *Host) Stats() Stats {
 		Committed: h.quota.Outcomes[request.Committed].Load(), NotLeader: h.quota.Outcomes[request.NotLeader].Load(),
 		Unknown: h.quota.Outcomes[request.Unknown].Load(), Refused: h.quota.Refusals.Load(),
 		CommitLatency: readHistogram(&s.CommitLatency), SyncLatency: readHistogram(&s.SyncLatency),
+		ApplyLatency: readHistogram(h.core.GetApplyLatency()),
 		LoopBusyTime: time.Duration(s.BusyNanoseconds.Load()), Draining: s.IsDraining.Load(),
 		Congested:      h.quota.LimitedGroupCount.Load() > 0,
 		IdentityResets: s.IdentityResets.Load(), Suspicions: s.Suspicions.Load(),
@@ -130,4 +133,18 @@ func (h *Host) Stats() Stats {
 		stats.DiskErr = *err
 	}
 	return stats
+}
+
+// GroupStats holds the load of one replica. Its counters start at zero in [Host.StartGroup].
+type GroupStats struct {
+	// AppliedEntries and AppliedBytes include the entries that are replayed at the start, and the library's own.
+	AppliedEntries, AppliedBytes uint64
+	// ApplyTime is the time spent applying entries. The state machine is saturated if it rises as fast as the clock.
+	ApplyTime time.Duration
+}
+
+// Stats returns the replica's counters. It does not wait for the state machine.
+func (g *Group) Stats() GroupStats {
+	load := g.replica.GetLoad()
+	return GroupStats{AppliedEntries: load.EntryCount, AppliedBytes: load.EntryBytes, ApplyTime: load.ApplyTime}
 }

@@ -17,7 +17,7 @@ import (
 
 // Options configures NewCollector.
 type Options struct {
-	// PerGroup adds six series for each group, with the label "group". They show which group is slow or leaderless. It
+	// PerGroup adds nine series for each group, with the label "group". They show which group is busy or leaderless. It
 	// is off because the number of series then grows with the number of groups; turn it on for up to a few hundred.
 	PerGroup bool
 	// Labels are added to every series. Use them to tell apart several hosts of one process.
@@ -72,8 +72,9 @@ func NewCollector(host *termraft.Host, options Options) prometheus.Collector {
 	describe(proposalsName, "Proposals made on this host that have finished, by outcome.", "outcome")
 	describe(commitDurationName, "Time from a proposal on this host to its commit.")
 	describe(syncDurationName, "Time to write and sync one batch of the log.")
+	describe(applyDurationName, "Time that a state machine takes for the entries that it is given at once.")
 	if options.PerGroup {
-		for _, value := range listGroupValues(&diagnosis.Replica{}) {
+		for _, value := range listGroupValues(&diagnosis.Replica{}, termraft.GroupStats{}) {
 			describe(value.name, value.help, "group")
 		}
 	}
@@ -100,7 +101,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		replica := diagnosis.Inspect(group, c.host.ID(), electionTimeout)
 		sample.addReplica(&replica)
 		if c.options.PerGroup && !replica.Removed {
-			emitValues(listGroupValues(&replica), strconv.FormatUint(uint64(group.ID()), 10))
+			emitValues(listGroupValues(&replica, group.Stats()), strconv.FormatUint(uint64(group.ID()), 10))
 		}
 	}
 	emitValues(listHostValues(&sample))
@@ -114,6 +115,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	metrics <- convertHistogram(c.descriptions[commitDurationName], &sample.CommitLatency)
 	metrics <- convertHistogram(c.descriptions[syncDurationName], &sample.SyncLatency)
+	metrics <- convertHistogram(c.descriptions[applyDurationName], &sample.ApplyLatency)
 }
 
 func convertHistogram(description *prometheus.Desc, histogram *termraft.Histogram) prometheus.Metric {

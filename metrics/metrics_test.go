@@ -137,8 +137,8 @@ func TestSeriesGrowWithGroupsOnlyOnRequest(t *testing.T) {
 	if count := len(scrapeHost(t, large, Options{})); count != baseCount {
 		t.Errorf("200 groups give %d series, expected %d", count, baseCount)
 	}
-	if count := len(scrapeHost(t, large, Options{PerGroup: true})); count != baseCount+6*200 {
-		t.Errorf("PerGroup gives %d series, expected %d", count, baseCount+6*200)
+	if count := len(scrapeHost(t, large, Options{PerGroup: true})); count != baseCount+9*200 {
+		t.Errorf("PerGroup gives %d series, expected %d", count, baseCount+9*200)
 	}
 	registry := prometheus.NewPedanticRegistry()
 	for label, host := range map[string]*termraft.Host{"small": small, "large": large} {

@@ -11,6 +11,7 @@ const (
 	proposalsName      = "proposals_total"
 	commitDurationName = "commit_duration_seconds"
 	syncDurationName   = "sync_duration_seconds"
+	applyDurationName  = "apply_duration_seconds"
 )
 
 // value is the definition and the current number of a counter or a gauge.
@@ -91,8 +92,11 @@ func listCertificateValues(s *termraft.CertificateStatus) []value {
 	}
 }
 
-func listGroupValues(r *diagnosis.Replica) []value {
+func listGroupValues(r *diagnosis.Replica, load termraft.GroupStats) []value {
 	return []value{
+		newCounter("group_applied_entries_total", load.AppliedEntries, "Entries that the replica has applied."),
+		newCounter("group_applied_bytes_total", load.AppliedBytes, "Size of the entries that the replica has applied."),
+		newCounter("group_apply_seconds_total", load.ApplyTime.Seconds(), "Time spent applying the group's entries."),
 		newGauge("group_is_leader", convertBool(r.Role == termraft.Leader), "1 if this replica leads."),
 		newGauge("group_has_leader", convertBool(r.Leader != 0), "1 if this replica knows a leader."),
 		newGauge("group_term", r.Term, "The replica's term."),

@@ -17,6 +17,7 @@ type Mailbox struct {
 	isFast  bool
 	backlog *fifo.Queue[task.ApplyItem] // nil if empty
 	drained chan struct{}
+	load    Load
 
 	Machine Machine
 }

@@ -46,6 +46,8 @@ type Pool struct {
 	lateCount          uint64
 	isLate, isChecking bool
 	timer              *time.Timer
+
+	runTimes runTimes
 }
 
 // job is one of four things: itemCount of Pool.items, an encoded record, the end of a group, or else a mailbox's backlog.
@@ -215,6 +217,7 @@ func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 		}
 		p.isLate = false
 		m.isFast = now-memory.runStartedAt < maxFastRunTime
+		p.recordRun(m, memory.items, now-memory.runStartedAt)
 		memory.runStartedAt = now
 		p.finishRun(m)
 	}()

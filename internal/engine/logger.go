@@ -51,7 +51,7 @@ func (e *Engine) logNotice(notice *loop.LogRecord, limit noticeLimit) noticeLimi
 		limit.suppressed++
 		return limit
 	}
-	var attributes []slog.Attr
+	attributes := notice.Attributes
 	if notice.Group != 0 {
 		attributes = append(attributes, slog.Uint64("group", uint64(notice.Group)))
 	}

@@ -16,9 +16,14 @@ type Histogram struct {
 	SumNanoseconds atomic.Uint64
 }
 
+// FindBucket returns the index of the bucket of a duration that is not negative.
+func FindBucket(duration time.Duration) int {
+	return min(bits.Len64(uint64(duration/time.Microsecond)), HistogramBucketCount-1)
+}
+
 // Record counts duration. Any goroutine may call it.
 func (h *Histogram) Record(duration time.Duration) {
 	duration = max(duration, 0)
-	h.Buckets[min(bits.Len64(uint64(duration/time.Microsecond)), HistogramBucketCount-1)].Add(1)
+	h.Buckets[FindBucket(duration)].Add(1)
 	h.SumNanoseconds.Add(uint64(duration))
 }

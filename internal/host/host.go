@@ -70,6 +70,7 @@ func Open(config Config) (*Host, error) {
 	options.ClusterID = config.ClusterID
 	options.HostID = config.HostID
 	options.Logger = config.Logger
+	startedAt := time.Now()
 	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open Config.DataDir %q: %w", config.DataDir, err)
@@ -79,6 +80,7 @@ func Open(config Config) (*Host, error) {
 	if err := h.startEngine(store, &stored); err != nil {
 		return nil, errors.Join(err, store.Log.Close())
 	}
+	h.logStart(&stored, time.Since(startedAt))
 	return h, nil
 }
 

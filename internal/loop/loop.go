@@ -110,11 +110,12 @@ type Write struct {
 
 // LogRecord is a message for the host's log.
 type LogRecord struct {
-	Level   slog.Level
-	Message string
-	Group   wire.GroupID // or zero
-	Peer    wire.HostID  // or zero
-	Err     error
+	Level      slog.Level
+	Message    string
+	Group      wire.GroupID // or zero
+	Peer       wire.HostID  // or zero
+	Err        error
+	Attributes []slog.Attr
 }
 
 // Loop is the state of one host.
@@ -142,6 +143,7 @@ type Loop struct {
 	balancer     leadership.Balancer
 	housekeeping housekeeping
 	stats        Stats
+	electionLog  electionLog
 
 	output         Output
 	applyItems     []task.ApplyItem

@@ -38,6 +38,7 @@ type replica struct {
 	portion     replay.Portion
 	summary     ReplicaSummary // the last one in an output
 	creationErr error          // see SetHint
+	leaderLoss  leaderLoss
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -74,6 +75,8 @@ func (event StartGroup) handle(l *Loop) {
 	r.applier = applier{}
 	r.portion = replay.Portion{}
 	r.creationErr = nil
+	r.published = urgentState{}
+	r.leaderLoss = leaderLoss{lostAt: l.environment.Now}
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
 	l.assignSlot(r)

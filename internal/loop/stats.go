@@ -42,6 +42,7 @@ func (l *Loop) publishStats() {
 		l.countHandovers()
 	}
 	if hasTicked {
+		l.logElections()
 		inflightBytes := 0
 		for _, link := range e.Links {
 			inflightBytes += link.InflightBytes

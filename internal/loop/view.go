@@ -34,6 +34,9 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 	if !isThorough && urgent == r.published {
 		return
 	}
+	if urgent.leader != r.published.leader || urgent.term != r.published.term {
+		l.recordLeaderChange(r)
+	}
 	r.publishCommit()
 	// Set after the comparison, so that every flush checks again while it is true: the promotion job must see at once
 	// that it has become false.

@@ -1,0 +1,22 @@
+package host
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// logStart logs the host's settings, and what it has recovered in recoveryTime.
+func (h *Host) logStart(stored *wire.StoredHost, recoveryTime time.Duration) {
+	c := &h.config
+	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "this host has started", Attributes: []slog.Attr{
+		slog.String("cluster", c.ClusterID), slog.String("data_dir", c.DataDir),
+		slog.Bool("initialized", stored.State.Incarnation != 0), slog.Int("stored_groups", len(h.stored)),
+		slog.Int64("log_bytes", h.Engine.Storage.Log.DiskBytes()), slog.Duration("recovery_time", recoveryTime),
+		slog.Duration("election_timeout", c.ElectionTimeout), slog.Bool("tls", c.TLS != nil),
+		slog.String("zone", c.Zone), slog.Uint64("app_version", c.AppVersion),
+		slog.Uint64("protocol_version", h.GetProtocolVersions().Max),
+	}})
+}
