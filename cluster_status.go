@@ -50,11 +50,17 @@ type ClusterStatus struct {
 // DescribeCluster returns the hosts and groups of the cluster, within two election timeouts. If the catalog does not
 // answer, the result is partial and says so. It fails only if ctx is done or the host is closed.
 func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
+	status, _, err := h.describeCluster(ctx)
+	return status, err
+}
+
+// describeCluster also returns the records from which Groups is derived.
+func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalog.GroupRecord, error) {
 	callContext, cancel := h.limitContext(ctx)
 	defer cancel()
 	records, err := h.callAgent(callContext, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(true) })
 	if err != nil && !errors.Is(err, ErrTimeout) {
-		return ClusterStatus{}, wrapError(err, "describe cluster %q", h.config.ClusterID)
+		return ClusterStatus{}, nil, wrapError(err, "describe cluster %q", h.config.ClusterID)
 	}
 	var known catalog.Description
 	h.agent.Use(func(agent *catalog.Agent) { known = agent.Describe() })
@@ -66,15 +72,19 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 		status.PartialReason = err.Error()
 		records = known.LocalGroups
 	}
-	for _, record := range known.Hosts {
-		status.Hosts = append(status.Hosts, describeHostRecord(&record))
+	status.addRecords(known.Hosts, records)
+	return status, records, nil
+}
+
+func (s *ClusterStatus) addRecords(hosts []catalog.HostRecord, groups []*catalog.GroupRecord) {
+	for _, record := range hosts {
+		s.Hosts = append(s.Hosts, describeHostRecord(&record))
 	}
-	for _, record := range records {
+	for _, record := range groups {
 		if record.State == catalog.GroupCreated {
-			status.Groups = append(status.Groups, describeRecord(record))
+			s.Groups = append(s.Groups, describeRecord(record))
 		}
 	}
-	return status, nil
 }
 
 // CatalogStatus is what one host knows about the catalog, without asking it.

@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/job"
+	"github.com/lorimer-scheduling/termraft/internal/survey"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -25,6 +26,7 @@ type Host struct {
 	agent       *engine.AgentRunner
 	quota       *admission.HostQuota
 	jobCounters *job.Counters
+	surveys     *survey.Service
 }
 
 // Open recovers or creates the data directory, and starts listening. No group runs until [Host.StartGroup].
@@ -56,6 +58,7 @@ func openHost(config *Config) (*Host, error) {
 	h.quota = &core.Quota
 	h.jobCounters = &core.JobCounters
 	core.Start()
+	h.surveys = core.StartSurveys((&hostReporter{host: h}).encodeReport)
 	return h, nil
 }
 

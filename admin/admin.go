@@ -1,4 +1,4 @@
-// Package admin serves one host's status page, its JSON API and the operator's changes over HTTP.
+// Package admin serves a cluster's status page, a JSON API and the operator's changes over HTTP.
 //
 //	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{})))
 //
@@ -31,8 +31,10 @@ type Options struct {
 }
 
 type handler struct {
-	host   *termraft.Host
-	logger *slog.Logger
+	host     *termraft.Host
+	logger   *slog.Logger
+	models   modelLoader
+	outcomes outcomeStore
 }
 
 // NewHandler returns the handler of host. It serves the page at "/" and the API under "/api/". All its links are
@@ -43,6 +45,7 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 	for pattern, serve := range map[string]handlerFunc{
 		"GET /{$}":              h.servePage,
 		"GET /api/status":       h.serveStatus,
+		"GET /api/overview":     h.serveOverview,
 		"GET /api/cluster":      h.serveCluster,
 		"GET /api/placement":    h.servePlacement,
 		"GET /api/location":     h.serveLocation,
@@ -62,7 +65,8 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		header := writer.Header()
 		header.Set("Cache-Control", "no-store")
 		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; "+
+		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; connect-src 'self'; "+
+			"script-src '"+pageScriptHash+"'; "+
 			"form-action 'self'; frame-ancestors 'none'; base-uri 'none'")
 		protected.ServeHTTP(writer, request)
 	})
@@ -102,9 +106,10 @@ func writeJSON[T any](writer http.ResponseWriter, statusCode int, value T) {
 }
 
 func (h *handler) serveStatus(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request)
-	if err != nil {
-		return err
+	p := parseParameters(request, statusParameters...)
+	query := p.getQuery()
+	if p.err != nil {
+		return p.err
 	}
 	writeJSON(writer, http.StatusOK, buildStatus(request.Context(), h.host, query))
 	return nil

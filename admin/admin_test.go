@@ -29,7 +29,13 @@ func serveRequest(host *termraft.Host, options Options, request *http.Request) *
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	response := httptest.NewRecorder()
-	NewHandler(host, options).ServeHTTP(response, request)
+	handler := NewHandler(host, options)
+	handler.ServeHTTP(response, request)
+	if response.Code == http.StatusSeeOther {
+		target := strings.TrimPrefix(response.Header().Get("Location"), ".")
+		response = httptest.NewRecorder()
+		handler.ServeHTTP(response, newLocalRequest(http.MethodGet, target))
+	}
 	return response
 }
 
@@ -70,7 +76,7 @@ func TestUnauthorizedCallersAreRefusedOnEveryEndpoint(t *testing.T) {
 			"rebinding": func(r *http.Request) { r.Host = "site.example" },
 			"proxied":   func(r *http.Request) { r.Header.Set("X-Forwarded-For", "192.0.2.1") },
 		} {
-			for _, target := range []string{"/", "/api/status", "/api/ready", "/api/safe-to-stop"} {
+			for _, target := range []string{"/", "/api/status", "/api/overview", "/api/ready", "/api/safe-to-stop"} {
 				expectRefusal(name, http.MethodGet, target, Options{}, modify)
 			}
 			for _, target := range posts {

@@ -11,6 +11,7 @@ import (
 var monitorPatterns = map[string]bool{
 	"GET /{$}": true, "GET /api/status": true, "GET /api/ready": true, "GET /api/safe-to-stop": true,
 	"GET /api/cluster": true, "GET /api/location": true, "GET /api/serving": true,
+	"GET /api/overview": true, "GET /api/placement": true,
 }
 
 // protectRoutes guards the whole of mux, so that a route requires an operator unless monitorPatterns lists it.

@@ -2,76 +2,103 @@ package admin
 
 import (
 	"bytes"
+	"crypto/sha256"
 	_ "embed"
-	"fmt"
+	"encoding/base64"
 	"html/template"
-	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
+	"strings"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 )
 
-//go:embed page.html.tmpl
-var pageSource string
+var (
+	//go:embed page.html.tmpl
+	pageSource string
+	//go:embed page.js
+	pageScript template.JS
 
-var pageTemplate = template.Must(template.New("page").Parse(pageSource))
+	// pageScriptHash lets the content security policy allow that script and no other.
+	pageScriptHash = "sha256-" + base64.StdEncoding.EncodeToString(new(sha256.Sum256([]byte(pageScript)))[:])
+)
 
-// page is the data of the status page, which has no script.
+var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	"formatCount": formatCount, "formatQuantity": formatQuantity, "formatRate": formatRate, "formatHosts": formatHosts,
+	"formatPercent": formatPercent, "formatDuration": formatDuration, "splitCode": splitCode,
+	"formatAge":  func(since time.Time) time.Duration { return time.Since(since).Round(time.Second) },
+	"getPageURL": getPageURL,
+	"getScript":  func() template.JS { return pageScript },
+}).Parse(pageSource))
+
+// page is the data of the status page. Everything but the refresh works without its script.
 type page struct {
-	*Status
-	// Query holds the parameters of the page's URL.
-	Query url.Values
-	// Result or Error is the outcome of a submitted form.
-	Result *ChangeResult
-	Error  string
-	query  query
+	*Overview
+	// Local is the status of the host that serves the page, without groups.
+	Local *Status
+	// Query holds the parameters of the page's URL, except "result".
+	Query    url.Values
+	IsPaused bool
+	pageOutcome
+	query overviewQuery
 }
 
 func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) error {
-	q, err := parseQuery(request, "refresh")
-	p := &page{Query: request.URL.Query(), query: q}
+	parameters := parseParameters(request, append([]string{"refresh", "result"}, overviewParameters...)...)
+	p := &page{
+		Query: request.URL.Query(), query: parameters.getOverviewQuery(),
+		IsPaused:    parameters.getString("refresh") != "" && !parameters.getBool("refresh"),
+		pageOutcome: h.outcomes.findOutcome(parameters.getString("result")),
+	}
+	if parameters.err != nil {
+		p = &page{pageOutcome: pageOutcome{Err: parameters.err}}
+		p.query.limit = defaultGroupLimit
+	}
+	p.Query.Del("result")
+	model, err := h.models.loadModel(request.Context(), h.host)
 	if err != nil {
-		p = &page{Error: err.Error(), query: query{limit: defaultGroupLimit}}
-		return h.renderPage(writer, request, getStatusCode(err), p)
+		return err
 	}
-	return h.renderPage(writer, request, http.StatusOK, p)
+	p.Overview = model.selectOverview(&p.query)
+	p.Local = model.local
+	return writeHTML(writer, p.getStatusCode(), "page", p)
 }
 
-func (h *handler) servePageChange(writer http.ResponseWriter, request *http.Request) error {
-	if err := request.ParseForm(); err != nil {
-		return fmt.Errorf("%w: %w", errInvalidRequest, err)
-	}
-	p := &page{query: query{limit: defaultGroupLimit}}
-	result, err := h.runPageRequest(request)
-	if err != nil {
-		p.Error = err.Error()
-		return h.renderPage(writer, request, getStatusCode(err), p)
-	}
-	p.Result = result
-	return h.renderPage(writer, request, result.getStatusCode(), p)
-}
-
-func (h *handler) runPageRequest(request *http.Request) (*ChangeResult, error) {
-	action := Action(request.Form.Get("action"))
-	if action == ActionDrain {
-		return h.runPageDrain(request)
-	}
-	return h.runRequest(request, action, "action")
-}
-
-func (h *handler) renderPage(writer http.ResponseWriter, request *http.Request, statusCode int, p *page) error {
-	p.Status = buildStatus(request.Context(), h.host, p.query)
+func writeHTML[T any](writer http.ResponseWriter, statusCode int, templateName string, data T) error {
 	var body bytes.Buffer
-	if err := pageTemplate.Execute(&body, p); err != nil {
+	if err := pageTemplate.ExecuteTemplate(&body, templateName, data); err != nil {
 		return err
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	writer.WriteHeader(statusCode)
 	_, _ = body.WriteTo(writer) // fails only if the client has disconnected
 	return nil
+}
+
+// getPageURL returns the URL that host has published, or "" if it has none that a browser can open.
+func getPageURL(host OverviewHost) string {
+	target, err := url.Parse(host.Metadata[URLMetadataKey])
+	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Port() == "0" {
+		return ""
+	}
+	if name := target.Hostname(); name == "" || net.ParseIP(name).IsUnspecified() {
+		peerName, _, _ := net.SplitHostPort(host.Address)
+		target.Host = net.JoinHostPort(peerName, target.Port())
+	}
+	return target.String()
+}
+
+// textWithCode is a sentence that may contain one command.
+type textWithCode struct{ Before, Code, After string }
+
+// splitCode finds the part of text that is between backticks.
+func splitCode(text string) textWithCode {
+	before, rest, _ := strings.Cut(text, "`")
+	code, after, _ := strings.Cut(rest, "`")
+	return textWithCode{before, code, after}
 }
 
 // FormatResult summarizes Result.
@@ -84,40 +111,7 @@ func (p *page) FormatResult() string {
 	case len(p.Result.Succeeded) == 0 && len(p.Result.Failures) == 0:
 		return "applies to no group on this host"
 	}
-	return fmt.Sprintf("succeeded in %d groups", len(p.Result.Succeeded))
-}
-
-// FormatLink returns the page's URL with one parameter changed.
-func (p *page) FormatLink(name, value string) string {
-	values := url.Values{}
-	maps.Copy(values, p.Query)
-	values.Set(name, value)
-	return "./?" + values.Encode()
-}
-
-// FormatPreviousLink returns the URL of the previous page of groups, or "".
-func (p *page) FormatPreviousLink() string {
-	if p.query.offset == 0 {
-		return ""
-	}
-	return p.FormatLink("offset", strconv.FormatUint(p.query.offset-min(p.query.offset, p.query.limit), 10)) + "#groups"
-}
-
-// FormatNextLink returns the URL of the next page of groups, or "".
-func (p *page) FormatNextLink() string {
-	end := p.query.offset + uint64(len(p.Groups))
-	if end >= uint64(p.MatchCount) {
-		return ""
-	}
-	return p.FormatLink("offset", strconv.FormatUint(end, 10)) + "#groups"
-}
-
-// FormatRange describes the listed groups.
-func (p *page) FormatRange() string {
-	if len(p.Groups) == 0 {
-		return fmt.Sprintf("0 of %d", p.MatchCount)
-	}
-	return fmt.Sprintf("%d to %d of %d", p.query.offset+1, p.query.offset+uint64(len(p.Groups)), p.MatchCount)
+	return "succeeded in " + formatQuantity(len(p.Result.Succeeded), "group")
 }
 
 // ListProblemKinds returns the kinds that occur in a running group, and the selected one.
@@ -151,4 +145,9 @@ func (*page) CountRunningJobs(jobs []Job) (count int) {
 // SampleGroups returns the first few of ids.
 func (*page) SampleGroups(ids []termraft.GroupID) []termraft.GroupID {
 	return ids[:min(len(ids), maxSampleGroups)]
+}
+
+// GetSeverity returns the severity of the problems of kind.
+func (*page) GetSeverity(kind ProblemKind) Severity {
+	return problemClasses[findProblemClass(kind)].severity
 }

@@ -96,12 +96,14 @@ func TestChangesNameAnUnknownHost(t *testing.T) {
 			"transfer?groups=all&host=99":                     http.StatusNotFound,
 		} {
 			expectPostText(t, host, "/api/"+target, expectedCode, "host 99 is unknown")
-			expectPostText(t, host, "/?action="+strings.Replace(target, "?", "&", 1), expectedCode, "host 99 is unknown")
+			expectPostText(t, host, "/?confirm=true&action="+strings.Replace(target, "?", "&", 1), expectedCode,
+				"host 99 is unknown")
 		}
 		for range 2 {
 			expectSuccess(t, host, "remove-member?groups=1&host=3&wait=true", "[1]")
 		}
-		expectPostText(t, host, "/?action=remove-member&groups=all&host=3", http.StatusOK, "applies to no group")
+		expectPostText(t, host, "/?action=remove-member&groups=all&host=3&confirm=true", http.StatusOK,
+			"applies to no group")
 	})
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"mime"
 	"net/http"
 	"net/url"
@@ -53,6 +54,16 @@ func (p *parameters) rejectValue(name, expected string) {
 }
 
 func (p *parameters) getString(name string) string { return input.TrimPadding(p.values.Get(name)) }
+
+// getChoice reads one of choices, which must include "".
+func (p *parameters) getChoice(name string, choices iter.Seq[string]) string {
+	allowed := slices.Sorted(choices)
+	if !slices.Contains(allowed, p.getString(name)) {
+		p.rejectValue(name, fmt.Sprint("one of ", allowed[1:]))
+		return ""
+	}
+	return p.getString(name)
+}
 
 func (p *parameters) getBool(name string) bool {
 	value, err := strconv.ParseBool(cmp.Or(p.getString(name), "false"))

@@ -35,6 +35,12 @@ const (
 	ProblemRemoved        ProblemKind = "removed"
 	ProblemStopped        ProblemKind = "stopped"
 
+	// Only an Overview has these four.
+	ProblemNoMajority ProblemKind = "no_majority"
+	ProblemDiverged   ProblemKind = "diverged"
+	ProblemOverloaded ProblemKind = "overloaded"
+	ProblemNoReport   ProblemKind = "no_report"
+
 	ProblemNotInitialized    ProblemKind = "not_initialized"
 	ProblemCatalogNoMajority ProblemKind = "catalog_no_majority"
 	ProblemCatalogFilling    ProblemKind = "catalog_filling"
@@ -49,10 +55,12 @@ type problemClass struct {
 
 // problemClasses is in the order of presentation.
 var problemClasses = []problemClass{
+	{ProblemNoMajority, SeverityCritical, "These groups commit nothing and serve no linearizable read."},
 	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
 	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
 	{ProblemNotInitialized, SeverityCritical, "Initialize only a new cluster. Otherwise check the volumes and peers."},
 	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
+	{ProblemDiverged, SeverityCritical, "Find out why Apply is not deterministic, then call Host.RebuildReplica."},
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
 	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
@@ -66,6 +74,8 @@ var problemClasses = []problemClass{
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
 	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host."},
 	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},
+	{ProblemOverloaded, SeverityWarning, "Sort the groups by their rate or apply time to find the cause."},
+	{ProblemNoReport, SeverityWarning, "The host or its link is very busy. Its own page has its state."},
 	{ProblemDraining, SeverityInfo, "Undrain the host, or restart it, to let it lead again."},
 	{ProblemLearner, SeverityInfo, "The leader promotes a learner once it has caught up."},
 	{ProblemRemoved, SeverityInfo, "Delete the replicas to free their disk space."},
@@ -153,6 +163,11 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	return findings
 }
 
+func newProblem(kind ProblemKind, summary string) Problem {
+	class := problemClasses[findProblemClass(kind)]
+	return Problem{Kind: kind, Severity: class.severity, Summary: summary, Advice: class.advice}
+}
+
 // problemSet merges the findings that have the same summary.
 type problemSet map[ProblemKind][]Problem
 
@@ -162,8 +177,7 @@ func (s problemSet) addFinding(f finding, group termraft.GroupID) {
 	index := slices.IndexFunc(problems, func(problem Problem) bool { return problem.Summary == f.summary })
 	if index < 0 {
 		if index = min(len(problems), maxSummariesPerKind); index == len(problems) {
-			class := problemClasses[findProblemClass(f.kind)]
-			problem := Problem{Kind: f.kind, Severity: class.severity, Summary: f.summary, Advice: class.advice}
+			problem := newProblem(f.kind, f.summary)
 			if index == maxSummariesPerKind {
 				problem.Summary = fmt.Sprintf("Further problems of kind %s", f.kind)
 			} else if detail := formatError(f.cause); !strings.HasSuffix(f.summary, detail) {

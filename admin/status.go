@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
 
@@ -22,8 +21,9 @@ type query struct {
 	offset, limit  uint64
 }
 
-func parseQuery(request *http.Request, extraNames ...string) (query, error) {
-	p := parseParameters(request, append(extraNames, "groups", "member", "leader", "problem", "offset", "limit")...)
+var statusParameters = []string{"groups", "member", "leader", "problem", "offset", "limit"}
+
+func (p *parameters) getQuery() query {
 	q := query{
 		member: termraft.HostID(p.getUint("member", 0)), leader: termraft.HostID(p.getUint("leader", 0)),
 		problem: ProblemKind(p.getString("problem")),
@@ -33,15 +33,15 @@ func parseQuery(request *http.Request, extraNames ...string) (query, error) {
 	if q.problem != "" && findProblemClass(q.problem) < 0 {
 		p.rejectValue("problem", "the kind of a problem, such as leaderless")
 	}
-	return q, p.err
+	return q
 }
 
-func (q *query) matchGroup(row *groupRow) bool {
-	_, isListed := slices.BinarySearch(q.groups, row.id)
-	_, isMember := diagnosis.FindMember(&row.replica.Status, q.member)
-	return (q.groups == nil || isListed) && (q.member == 0 || isMember) &&
-		(q.leader == 0 || q.leader == row.replica.Leader) &&
-		(q.problem == "" || slices.Contains(row.problems, q.problem))
+func (q *query) matchGroup(
+	id termraft.GroupID, leader termraft.HostID, problems []ProblemKind, hasMember func(termraft.HostID) bool,
+) bool {
+	_, isListed := slices.BinarySearch(q.groups, id)
+	return (q.groups == nil || isListed) && (q.member == 0 || hasMember(q.member)) &&
+		(q.leader == 0 || q.leader == leader) && (q.problem == "" || slices.Contains(problems, q.problem))
 }
 
 // groupRow is one group before paging, which converts only the rows that it keeps.
@@ -55,6 +55,11 @@ type groupRow struct {
 
 func (r *groupRow) getLag() uint64 { return max(r.replica.ApplyLag, r.replica.GetReplicationLag()) }
 
+func (r *groupRow) hasMember(host termraft.HostID) bool {
+	_, isMember := diagnosis.FindMember(&r.replica.Status, host)
+	return isMember
+}
+
 type statusBuilder struct {
 	status          Status
 	electionTimeout time.Duration
@@ -65,30 +70,36 @@ type statusBuilder struct {
 	wasLeaderless   map[termraft.GroupID]bool
 }
 
-// buildStatus reads the published state of every group. It lists the groups that have problems first.
+// buildStatus lists the groups that have problems first.
 func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
+	status, rows := inspectHost(ctx, host)
+	rows = slices.DeleteFunc(rows, func(row *groupRow) bool {
+		return !q.matchGroup(row.id, row.replica.Leader, row.problems, row.hasMember)
+	})
+	slices.SortFunc(rows, func(a, b *groupRow) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
+	})
+	status.MatchCount = len(rows)
+	for _, row := range selectPage(rows, q.offset, q.limit) {
+		status.Groups = append(status.Groups, convertGroup(row))
+	}
+	return status
+}
+
+// inspectHost reads the published state of every group. The status lists none of them.
+func inspectHost(ctx context.Context, host *termraft.Host) (*Status, []*groupRow) {
 	groups := host.Groups()
 	b := diagnoseHost(ctx, host, groups)
 	var rows []*groupRow
 	for _, group := range groups {
-		if row := b.addGroup(group); q.matchGroup(row) {
-			rows = append(rows, row)
-		}
+		rows = append(rows, b.addGroup(group))
 	}
 	for _, id := range host.StoredGroups() {
 		if _, isRunning := host.Group(id); !isRunning {
 			b.problems.addFinding(finding{kind: ProblemStopped, summary: "The group is stored and not running"}, id)
 		}
 	}
-	slices.SortFunc(rows, func(a, b *groupRow) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id))
-	})
 	status := &b.status
-	status.MatchCount = len(rows)
-	rows = rows[min(q.offset, uint64(len(rows))):]
-	for _, row := range rows[:min(q.limit, uint64(len(rows)))] {
-		status.Groups = append(status.Groups, convertGroup(row))
-	}
 	for _, id := range slices.Sorted(maps.Keys(b.hosts)) {
 		status.Hosts = append(status.Hosts, *b.hosts[id])
 	}
@@ -96,8 +107,13 @@ func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
 		status.Jobs = append(status.Jobs, *b.jobs[name])
 	}
 	status.Problems = b.problems.listProblems()
-	status.Healthy = len(status.Problems) == 0 || status.Problems[0].Severity == SeverityInfo
-	return status
+	status.Healthy = isHealthy(status.Problems)
+	return status, rows
+}
+
+// isHealthy needs problems in the order of problemClasses.
+func isHealthy(problems []Problem) bool {
+	return len(problems) == 0 || problems[0].Severity == SeverityInfo
 }
 
 // diagnoseHost runs the checks that may wait, and returns a builder with their results.
@@ -243,11 +259,16 @@ func convertGroup(row *groupRow) Group {
 	for i, peer := range replica.Peers {
 		group.Members[i].Lag, group.Members[i].Unreachable = peer.Lag, peer.IsUnreachable
 	}
-	for _, job := range row.jobs {
-		group.Jobs = append(group.Jobs, Job{
+	group.Jobs = convertJobs(row.jobs)
+	return group
+}
+
+func convertJobs(statuses []termraft.JobStatus) (jobs []Job) {
+	for _, job := range statuses {
+		jobs = append(jobs, Job{
 			Name: job.Name, State: job.State, Term: job.Term, StartedAt: job.StartedAt,
 			Failures: job.Failures, FailedAt: job.FailedAt, Error: formatError(job.Err),
 		})
 	}
-	return group
+	return jobs
 }

@@ -75,6 +75,9 @@ type Problem struct {
 	// GroupCount is zero for a problem of the host as a whole. SampleGroups holds the first few ids.
 	GroupCount   int                `json:"group_count"`
 	SampleGroups []termraft.GroupID `json:"sample_groups,omitempty"`
+	// For ProblemNoMajority, MissingHosts lists the unreachable voters, and Steps what to try, in order.
+	MissingHosts []termraft.HostID `json:"missing_hosts,omitempty"`
+	Steps        []string          `json:"steps,omitempty"`
 }
 
 // Host is an entry of the address book, or a member of a group that runs here.

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 type browser struct {
 	t               *testing.T
 	ctx             context.Context
+	isDisconnected  *atomic.Bool // makes the server break every connection
 	origin, pageURL string
 }
 
@@ -35,7 +37,13 @@ func startBrowser(t *testing.T, host *termraft.Host) *browser {
 	mux := http.NewServeMux()
 	handler := admin.NewHandler(host, admin.Options{Logger: slog.New(slog.DiscardHandler)})
 	mux.Handle(prefix+"/", http.StripPrefix(prefix, handler))
-	server := httptest.NewServer(mux)
+	isDisconnected := new(atomic.Bool)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isDisconnected.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		mux.ServeHTTP(writer, request)
+	}))
 	t.Cleanup(server.Close)
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -50,7 +58,7 @@ func startBrowser(t *testing.T, host *termraft.Host) *browser {
 	ctx, cancelAllocator := chromedp.NewExecAllocator(ctx, options...)
 	ctx, cancelTab := chromedp.NewContext(ctx)
 	t.Cleanup(func() { cancelTab(); cancelAllocator(); cancelTimeout() })
-	return &browser{t: t, ctx: ctx, origin: server.URL, pageURL: server.URL + prefix + "/"}
+	return &browser{t: t, ctx: ctx, isDisconnected: isDisconnected, origin: server.URL, pageURL: server.URL + prefix + "/"}
 }
 
 // expectResponse runs steps, of which the last loads a document.
@@ -81,12 +89,13 @@ func (b *browser) expectText(selector, expected string) {
 func clickElement(selector string) chromedp.Action[chromedp.Void] { return chromedp.Click(selector) }
 
 func TestOperatorPagesChangesAndSeesProblems(t *testing.T) {
+	t.Parallel()
 	cluster := diagnosistest.StartCluster(t, 3, 60)
 	host := cluster.GetHost(1)
 	b := startBrowser(t, host)
 	b.expectResponse(200, chromedp.Navigate(b.origin+prefix))
 	b.expectText("#groups", "1 to 50 of 60")
-	b.expectResponse(200, clickElement("a[rel=next]"))
+	b.followLink("#groups a[rel=next]")
 	b.expectText("#groups", "51 to 60 of 60")
 	b.expectResponse(200, chromedp.SendKeys("#filter [name=groups]", "7"), clickElement("#filter button"))
 	b.expectText("#groups", "1 to 1 of 1")
@@ -106,29 +115,35 @@ func TestOperatorPagesChangesAndSeesProblems(t *testing.T) {
 	})
 	b.expectResponse(200, chromedp.Navigate(b.pageURL))
 	b.expectText("h1", "unhealthy")
-	b.expectText("#problems", "Host 3 does not answer")
+	b.expectText("#problems", "No answer from host 3")
 	b.expectValue(`problems.getBoundingClientRect().bottom <= hosts.getBoundingClientRect().top`, "true")
 	cluster.StartHost(3)
 }
 
 func TestUsersTextStaysText(t *testing.T) {
+	t.Parallel()
 	job := termraft.Job{Name: markup, Run: func(context.Context, *termraft.Term) error { return errors.New(markup) }}
-	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: markup}, 1, job)
+	host := diagnosistest.StartSingleHost(t, termraft.Config{
+		ClusterID: markup, Zone: markup, Metadata: map[string]string{admin.URLMetadataKey: "javascript:" + markup},
+	}, 1, job)
 	for host.Groups()[0].Jobs()[0].Failures == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 	b := startBrowser(t, host)
 	b.expectResponse(200, chromedp.Navigate(b.pageURL))
-	for _, selector := range []string{"h1", "#problems", "#jobs", "#group-table"} {
+	b.refreshPage()
+	b.expectValue(`document.querySelector("#host-1 td:first-child a") === null`, "true")
+	for _, selector := range []string{"h1", "#hosts", "#problems", "#jobs", "#group-table"} {
 		b.expectText(selector, markup)
 	}
-	b.expectValue(`document.querySelector("img, script") === null`, "true")
+	b.expectValue(`document.querySelector("img") === null && document.scripts.length === 1`, "true")
 	b.expectResponse(400, chromedp.SendKeys("#filter [name=groups]", markup), clickElement("#filter button"))
 	b.expectText("#result", "<img id=injected")
-	b.expectValue(`document.querySelector("img, script") === null`, "true")
+	b.expectValue(`document.querySelector("img") === null && document.scripts.length === 1`, "true")
 }
 
 func TestOtherSitesCannotChangeOrRead(t *testing.T) {
+	t.Parallel()
 	host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 	b := startBrowser(t, host)
 	site := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {

@@ -22,6 +22,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/survey"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -37,8 +38,9 @@ type Host struct {
 	JobCounters job.Counters
 	Certificate *transport.CertificateMonitor // nil without TLS
 
-	config Config
-	pool   *apply.Pool
+	config  Config
+	pool    *apply.Pool
+	surveys atomic.Pointer[survey.Service] // nil until StartSurveys
 	// recovered is the content of the data directory, from Open until Start.
 	recovered *wire.StoredHost
 
@@ -119,7 +121,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger,
-		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.Agent.Observe,
+		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,
 	})
 	return err
 }

@@ -1,0 +1,22 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ListContactTimes sends the time of each peer's latest frame to Result, which must have room for it.
+type ListContactTimes struct {
+	Result chan<- map[wire.HostID]time.Duration
+}
+
+func (event ListContactTimes) handle(l *Loop) {
+	times := map[wire.HostID]time.Duration{}
+	for _, p := range l.peers.ListPeers() {
+		if contactAt := p.GetContactTime(); contactAt != 0 {
+			times[p.Link.Host] = contactAt
+		}
+	}
+	event.Result <- times
+}
