@@ -110,8 +110,8 @@ func (m *clusterModel) listRecoverySteps(groups []*clusterGroup, missingHosts []
 		steps = append(steps, fmt.Sprintf("Start any one of %s, with its data. "+
 			"All these groups then resume by themselves, and nothing is lost.", formatHosts(hosts)))
 	} else if hosts, restoredCount := m.planRestarts(groups); restoredCount > 0 {
-		steps = append(steps, fmt.Sprintf("Start %s, with the same data. That restores %s of these groups, "+
-			"and nothing is lost.", formatHosts(hosts), formatCount(restoredCount)))
+		steps = append(steps, fmt.Sprintf("Start %s, with the same data. That restores %s of the %s, and nothing is lost.",
+			formatHosts(hosts), formatCount(restoredCount), formatQuantity(len(groups), "group")))
 	}
 	if slices.ContainsFunc(groups, m.hasUnusableReplica) {
 		steps = append(steps, "Some voters are on reachable hosts, but are not running or have lost their data. "+

@@ -37,12 +37,17 @@ func startBrowser(t *testing.T, host *termraft.Host) *browser {
 	mux := http.NewServeMux()
 	handler := admin.NewHandler(host, admin.Options{Logger: slog.New(slog.DiscardHandler)})
 	mux.Handle(prefix+"/", http.StripPrefix(prefix, handler))
+	return openBrowser(t, mux)
+}
+
+// openBrowser starts a server with handler, and a browser.
+func openBrowser(t *testing.T, handler http.Handler) *browser {
 	isDisconnected := new(atomic.Bool)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if isDisconnected.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		mux.ServeHTTP(writer, request)
+		handler.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
 	path, err := exec.LookPath("chromium")

@@ -107,6 +107,14 @@ func TestUnaskedExitFailsTheRun(t *testing.T) {
 	if result.Passed || !strings.Contains(fmt.Sprint(result.Violations), "host-1 exited unasked") {
 		t.Errorf("the violations are %v, expected the exit of host-1", result.Violations)
 	}
+	for _, violation := range result.Violations {
+		if violation.Promise == "P2" || violation.Promise == "P5" {
+			t.Errorf("the exit is reported as lost data: %s", violation.Detail)
+		}
+	}
+	if faults := result.Faults; len(faults) != 1 || fmt.Sprint(faults[0].Kind, faults[0].Hosts) != "unexpected exit[1]" {
+		t.Errorf("the faults are %v, expected the exit of host 1", faults)
+	}
 	log, err := os.ReadFile(filepath.Join(directory, "logs", "host-1.crash.log"))
 	if !strings.Contains(string(log), "goroutine") {
 		t.Errorf("the crash log has %d bytes and no stack (%v)", len(log), err)

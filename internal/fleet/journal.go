@@ -24,6 +24,9 @@ type record struct {
 	IncarnationCount int             `json:",omitempty"`
 	IsInitialized    bool            `json:",omitempty"`
 	Outage           *history.Outage `json:",omitempty"`
+	// CrashedHost has exited unexpectedly, and StartedHost is about to start.
+	CrashedHost *int `json:",omitempty"`
+	StartedHost *int `json:",omitempty"`
 }
 
 // observations are what a machine has seen of its processes, apart from their recorded history.
@@ -34,6 +37,7 @@ type observations struct {
 	progress              map[int]node.Progress // by incarnation
 	samples               []report.Sample
 	outages               []history.Outage
+	crashes               []history.Outage        // End is zero while the host stays down
 	stalls                map[int][]history.Stall // by host
 	violations            []history.Violation
 	finalGroups           map[int][]int // by host
@@ -80,6 +84,7 @@ func (o *observations) applyRecord(r record) {
 	o.incarnationCount = max(o.incarnationCount, r.IncarnationCount)
 	o.isInitialized = o.isInitialized || r.IsInitialized
 	maps.Copy(o.finalGroups, r.FinalGroups)
+	o.observeProcessRecord(&r)
 	if r.Progress != nil {
 		o.progress[r.Progress.Incarnation] = *r.Progress
 	}

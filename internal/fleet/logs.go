@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 )
 
 const (
@@ -50,7 +52,8 @@ func (m *machine) reportCrash(name string, state *os.ProcessState) {
 	if err = errors.Join(err, os.WriteFile(path, log, 0o600)); err != nil {
 		path = err.Error()
 	}
-	m.reportViolation("crash", fmt.Sprintf("%s exited unasked with %v (%s): %s", name, state, path, excerpt))
+	m.reportViolation(report.CrashViolation,
+		fmt.Sprintf("%s exited unasked with %v (%s): %s", name, state, path, excerpt))
 }
 
 // saveLogs copies the end of each log that is not empty to the output directory.

@@ -73,10 +73,12 @@ func (m *machine) startProcess(l launch) (*process, error) {
 			m.journal.appendRecord(record{Message: message})
 		}
 	}
+	m.journal.appendRecord(record{StartedHost: &l.config.Host})
 	p.Worker, err = subprocess.StartWorker(command, m.getLogPath(l.name), handleMessage, subprocess.Options{
 		Cores: l.cores,
 		HandleExit: func(state *os.ProcessState, isRequested bool) {
 			if !isRequested || state.ExitCode() > 0 {
+				m.journal.appendRecord(record{CrashedHost: &l.config.Host})
 				m.reportCrash(l.name, state)
 			}
 		},

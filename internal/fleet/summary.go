@@ -57,6 +57,7 @@ func (m *machine) describeRun() report.Run {
 	for _, progress := range observed.progress {
 		run.Extras = append(run.Extras, progress.Extras...)
 	}
+	m.addCrashes(&run)
 	return run
 }
 

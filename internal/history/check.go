@@ -47,6 +47,7 @@ type Options struct {
 
 	DrivenGroups  []uint64         // the groups whose clients run on this machine
 	FinalReplicas map[uint64][]int // for each group, the hosts on this machine that run and are members at the end
+	CrashedHosts  []int            // those in FinalReplicas that exited unexpectedly, and did not run again
 	Outages       []Outage         // of the hosts on all machines
 	Stalls        map[int][]Stall  // by host, for those on this machine that measure them
 }

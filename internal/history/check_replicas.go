@@ -105,6 +105,7 @@ func (g *groupChecker) checkFinalStates() {
 		g.summary.Replicas = append(g.summary.Replicas, ReplicaSummary{
 			Host: host, Index: last.end.Index, Requests: last.end.Requests,
 			Milestones: g.computeMilestones(last), LostDisk: g.outages.hasLostDisk(host, maxTime),
+			HasCrashed: slices.Contains(g.options.CrashedHosts, host),
 		})
 	}
 }

@@ -27,6 +27,7 @@ type ReplicaSummary struct {
 	Requests   Digest   `json:"requests"`
 	Milestones []Digest `json:"milestones"` // digests of all entries, at the end and shortly before
 	LostDisk   bool     `json:"lost_disk,omitempty"`
+	HasCrashed bool     `json:"crashed,omitempty"` // see Options.CrashedHosts
 }
 
 // SkippedRange is a range of the log that no replica on the driving machine applied, and whose digest the acknowledged
@@ -117,6 +118,11 @@ func (s *GroupSummary) checkDurability(findings *Findings) {
 		rule := RuleDurability
 		if replica.LostDisk {
 			rule = RuleCatchUp
+		}
+		if replica.HasCrashed && replica.Index < s.LastAcknowledged {
+			findings.AddUnverified(rule, 1, "host %d exited unexpectedly and stayed down, so it applied no later entry",
+				replica.Host)
+			continue
 		}
 		findings[rule].Checked++
 		if replica.Index < s.LastAcknowledged {

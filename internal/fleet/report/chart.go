@@ -25,7 +25,7 @@ var palette = []string{
 	"#0b62c4", "#d1495b", "#2a9d6f", "#e08e0b", "#7b52ab", "#17a2b8", "#8c564b", "#d668b5", "#77801a", "#555555",
 }
 
-// chart is the data of the "timeline" template: one lane for each kind of fault, above panels that share a time axis.
+// chart is the data of the "timeline" template: lanes of faults, above panels that share a time axis.
 type chart struct {
 	Title                      string
 	Width, Height, Left, Right int
@@ -47,6 +47,9 @@ type lane struct {
 	Kind  string
 	Y     int
 	Bands []band
+	// IsFirst marks the lane that has the label of its kind.
+	IsFirst, IsUnexpected bool
+	endSeconds            float64
 }
 
 type band struct {
@@ -83,15 +86,14 @@ func (r *Report) buildChart() chart {
 		c.PhaseStarts = append(c.PhaseStarts, toX(phase.StartSeconds))
 	}
 	y := 8
+	c.Lanes = buildLanes(r.Faults, toX)
+	for i := range c.Lanes {
+		c.Lanes[i].Y = y
+		y += laneHeight
+	}
 	for _, fault := range r.Faults {
-		i := slices.IndexFunc(c.Lanes, func(l lane) bool { return l.Kind == fault.Kind })
-		if i < 0 {
-			i, c.Lanes, y = len(c.Lanes), append(c.Lanes, lane{Kind: fault.Kind, Y: y}), y+laneHeight
-		}
-		x := toX(fault.AtSeconds)
-		marked := band{x, max(2, roundCoordinate(toX(fault.AtSeconds+fault.DurationSeconds)-x)), fmt.Sprintf(
-			"%s at %.1f s for %.1f s, hosts %v", fault.Kind, fault.AtSeconds, fault.DurationSeconds, fault.Hosts)}
-		c.Lanes[i].Bands = append(c.Lanes[i].Bands, marked)
+		marked := newBand(fault, toX)
+		x := marked.X
 		// Overlapping faults share one band in the panels, which would otherwise become opaque.
 		if last := len(c.Bands) - 1; last >= 0 && x < c.Bands[last].X+c.Bands[last].Width {
 			c.Bands[last].Width = max(c.Bands[last].Width, roundCoordinate(x+marked.Width-c.Bands[last].X))

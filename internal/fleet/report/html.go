@@ -11,7 +11,7 @@ var templateFiles embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"formatCount": formatCount, "formatMilliseconds": formatMilliseconds,
-	"computeRate": Figures.computeRate, "describeStatus": Status.describe,
+	"computeRate": Figures.computeRate, "describeStatus": Status.describe, "getPromiseTitle": getPromiseTitle,
 }).ParseFS(templateFiles, "*.tmpl"))
 
 // WriteTimelineSVG writes the charts of report.html as a standalone SVG document.
@@ -26,5 +26,8 @@ func (r *Report) writeHTML(w io.Writer) error {
 		MissingEvidence []string
 		Rows            []row
 		Chart           chart
-	}{r, r.describeVerdict(), r.listMissingEvidence(), r.listRows(), r.buildChart()})
+		FaultRows       []faultRow
+		Promises        []promiseRow
+	}{r, r.describeVerdict(), r.listMissingEvidence(), r.listRows(), r.buildChart(), r.listFaultRows(),
+		r.listPromiseRows()})
 }

@@ -5,8 +5,10 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
+
+	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/readable"
 )
 
 const maxPrintedViolations = 10
@@ -43,8 +45,10 @@ func (r *Report) describeVerdict() string {
 	switch {
 	case r.Passed:
 		return "PASSED"
-	case len(r.Violations) > 0:
+	case slices.ContainsFunc(r.Violations, func(v history.Violation) bool { return v.Promise != CrashViolation }):
 		return "FAILED: a promise was broken"
+	case len(r.Violations) > 0:
+		return "FAILED: a process exited unexpectedly"
 	default:
 		return "NOT PASSED: evidence is missing"
 	}
@@ -62,19 +66,11 @@ func (r *Report) listMissingEvidence() []string {
 	return problems
 }
 
-// describePromises gives each promise the most significant status among its checks.
 func (r *Report) describePromises() string {
-	significance := []Status{StatusNotExercised, StatusPassed, StatusUnverified, StatusFailed}
-	ranks := make(map[string]int)
-	for _, check := range r.Checks {
-		ranks[check.Promise] = max(ranks[check.Promise], slices.Index(significance, check.Status))
-	}
-	for _, violation := range r.Violations {
-		ranks[violation.Promise] = len(significance) - 1
-	}
+	statuses := r.computePromiseStatuses()
 	var parts []string
-	for _, promise := range slices.Sorted(maps.Keys(ranks)) {
-		parts = append(parts, promise+" "+significance[ranks[promise]].describe())
+	for _, promise := range slices.Sorted(maps.Keys(statuses)) {
+		parts = append(parts, promise+" "+statuses[promise].describe())
 	}
 	return strings.Join(parts, ", ")
 }
@@ -133,10 +129,4 @@ func formatMilliseconds(milliseconds float64) string {
 	return fmt.Sprintf("%.2f ms", milliseconds)
 }
 
-// formatCount formats a count that is not negative, with thousands separators.
-func formatCount(count int64) string {
-	if count < 1000 {
-		return strconv.FormatInt(count, 10)
-	}
-	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
-}
+var formatCount = readable.FormatCount
