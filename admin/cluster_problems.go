@@ -61,7 +61,9 @@ func (m *clusterModel) diagnoseGroups() {
 			g.addProblemKind(f.kind)
 			m.problems.addFinding(f, g.ID)
 		}
-		hasUnreachableMember := slices.ContainsFunc(g.Members, func(member OverviewMember) bool { return member.Unreachable })
+		hasUnreachableMember := slices.ContainsFunc(g.Members, func(member OverviewMember) bool {
+			return member.Unreachable
+		})
 		switch spareCount, isComplete := m.countSpareVoters(g, nil); {
 		case len(g.replicas) == 0 && !hasUnreachableMember: // the group is new, or the program has stopped it everywhere
 		case g.Leader == 0 && spareCount < 0:
@@ -132,6 +134,9 @@ func (m *clusterModel) describeSharedZone(ids []termraft.HostID) string {
 
 // supersedesLocalProblem reports whether the survey has found the cause of this host's problems of kind.
 func (m *clusterModel) supersedesLocalProblem(kind ProblemKind) bool {
+	if kind == ProblemRepairPaused {
+		return len(m.problems[kind]) > 0
+	}
 	return (kind == ProblemLeaderless || kind == ProblemAtRisk || kind == ProblemUnreachable) &&
 		len(m.problems[kind])+len(m.problems[ProblemNoMajority]) > 0
 }

@@ -28,6 +28,9 @@ func (m *clusterModel) addPlacement(status *termraft.PlacementStatus) {
 		ActiveMoves:   selectPage(status.ActiveMoves, 0, maxSampleMoves),
 		BlockedGroups: selectPage(status.BlockedGroups, 0, maxSampleMoves),
 	}
+	if status.RepairPaused {
+		m.problems.addFinding(repairPausedFinding, 0)
+	}
 	for _, placement := range status.Hosts {
 		host := m.hosts[placement.ID]
 		if host != nil && placement.Leaving {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -168,6 +169,33 @@ func TestSortingFindsBusiestGroupAndSlowestHost(t *testing.T) {
 	})
 }
 
+type hashedMachine struct {
+	diagnosistest.Machine
+	hash uint64
+}
+
+func (m *hashedMachine) HashState() uint64 { return m.hash }
+
+func TestEveryHostShowsDivergedReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := diagnosistest.StartCluster(t, 3, 1)
+		for id, hash := range map[termraft.HostID]uint64{1: 7, 2: 7, 3: 8} {
+			_, err := cluster.GetHost(id).StartGroup(termraft.GroupConfig{
+				ID: 2, InitialVoters: cluster.GetHostIDs(), StateMachine: &hashedMachine{hash: hash},
+			})
+			require.NoError(t, err)
+		}
+		require.WaitUntil(t, 5*time.Minute, "host 3 has diverged", func() bool {
+			group, _ := cluster.GetHost(3).Group(2)
+			return errors.Is(group.Status().Err, termraft.ErrDiverged)
+		})
+		time.Sleep(3 * time.Second)
+		for _, id := range cluster.GetHostIDs() {
+			expectOverviewProblems(t, new(fetchOverview(t, cluster.GetHost(id), "")), "diverged:1")
+		}
+	})
+}
+
 func TestConcurrentViewersShareSurveys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := diagnosistest.StartCluster(t, 3, 1)
@@ -203,9 +231,12 @@ func buildLargeSurvey() *termraft.ClusterSurvey {
 	}
 	for i := range termraft.HostID(30_000) {
 		replica := termraft.ReplicaSummary{
-			Group: termraft.GroupID(i + 1), Voters: []termraft.HostID{i%hostCount + 1, (i+1)%hostCount + 1, (i+2)%hostCount + 1},
+			Group:  termraft.GroupID(i + 1),
+			Voters: []termraft.HostID{i%hostCount + 1, (i+1)%hostCount + 1, (i+2)%hostCount + 1},
 		}
-		reachable := slices.DeleteFunc(slices.Clone(replica.Voters), func(id termraft.HostID) bool { return id > reachableCount })
+		reachable := slices.DeleteFunc(slices.Clone(replica.Voters), func(id termraft.HostID) bool {
+			return id > reachableCount
+		})
 		if len(reachable) > 1 {
 			replica.Leader = reachable[0]
 		}
@@ -229,14 +260,13 @@ func renderSurvey(t testing.TB, survey *termraft.ClusterSurvey) string {
 
 func TestPageOfLargeClusterStaysSmall(t *testing.T) {
 	survey := buildLargeSurvey()
-	survey.Hosts[99].Report.Replicas[0].Diverged = true
 	survey.Placement = &termraft.PlacementStatus{
-		ActiveMoves: slices.Repeat([]termraft.Move{{Group: 7, Add: 8, Remove: 9, Reason: "repair"}}, 5000),
+		ActiveMoves: slices.Repeat([]termraft.Move{{Group: 7, Add: 8, Remove: 9, Reason: "repair"}}, 5000), RepairPaused: true,
 	}
 	page := renderSurvey(t, survey)
-	expectParts(t, page, "lost in 10,000 of 30,000 groups", "2010 and 990 more, in zone &#34;zone-2", "--lost HOSTS",
-		"1 to 20 of 3,000", "host_offset=20", "Host 100 has a state that differs", "5,000 moves in progress",
-		"from host 9 to host 8 (repair)")
+	expectParts(t, page, "lost in 10,000 of 30,000 groups", "2010 and 990 more, in zone &#34;zone-2",
+		"--lost HOSTS", "1 to 20 of 3,000", "host_offset=20", "none of them is replaced",
+		"5,000 moves in progress", "from host 9 to host 8 (repair)")
 	if len(page) > 100_000 {
 		t.Errorf("the page has %d bytes, expected at most 100,000", len(page))
 	}

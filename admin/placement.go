@@ -27,7 +27,11 @@ func diagnosePlacement(status termraft.CatalogStatus) []finding {
 	if !status.RepairPaused {
 		return nil
 	}
-	return []finding{{kind: ProblemRepairPaused, summary: "Many hosts are silent at once, so none of them is replaced"}}
+	return []finding{repairPausedFinding}
+}
+
+var repairPausedFinding = finding{
+	kind: ProblemRepairPaused, summary: "Many hosts are silent at once, so none of them is replaced",
 }
 
 // getPlacement reads "voters" and "voter_count".

@@ -21,6 +21,7 @@ const (
 	ProblemCertificate    ProblemKind = "certificate"
 	ProblemLeaderless     ProblemKind = "leaderless"
 	ProblemReplicaError   ProblemKind = "replica_error"
+	ProblemDiverged       ProblemKind = "diverged"
 	ProblemAtRisk         ProblemKind = "at_risk"
 	ProblemUnsafeToStop   ProblemKind = "unsafe_to_stop"
 	ProblemUnreachable    ProblemKind = "unreachable"
@@ -35,9 +36,8 @@ const (
 	ProblemRemoved        ProblemKind = "removed"
 	ProblemStopped        ProblemKind = "stopped"
 
-	// Only an Overview has these four.
+	// Only an Overview has these three.
 	ProblemNoMajority ProblemKind = "no_majority"
-	ProblemDiverged   ProblemKind = "diverged"
 	ProblemOverloaded ProblemKind = "overloaded"
 	ProblemNoReport   ProblemKind = "no_report"
 
@@ -132,7 +132,11 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	if err := replica.Err; err != nil && !errors.Is(err, b.diskErr) {
 		firstLine, _, _ := strings.Cut(err.Error(), "\n")
 		summary := fmt.Sprintf("The replica does not serve or lead: %.*s", maxSummaryRunes, firstLine)
-		findings = append(findings, finding{kind: ProblemReplicaError, summary: summary, cause: err})
+		kind := ProblemReplicaError
+		if errors.Is(err, termraft.ErrDiverged) {
+			kind = ProblemDiverged
+		}
+		findings = append(findings, finding{kind: kind, summary: summary, cause: err})
 	}
 	addFinding(replica.IsAtRisk(), ProblemAtRisk, "Groups led by this host would not survive one more failure")
 	addFinding(replica.Recovering, ProblemRecovering, "This host's data was lost, damaged, rolled back or copied")

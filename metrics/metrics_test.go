@@ -64,7 +64,8 @@ func TestMetricsFollowProposalsAndFaults(t *testing.T) {
 			"proposals_total/committed": 5, "proposals_total/unknown": 0, "commit_duration_seconds": 5,
 			"max_replication_lag_entries": 5, "group_replication_lag_entries/1": 5,
 			"group_replication_lag_entries/2": 0,
-			"group_is_leader/2":               1, "group_commit_index/1": float64(group.Status().CommitIndex), "connected_peers": 2,
+			"group_is_leader/2":               1,
+			"group_commit_index/1":            float64(group.Status().CommitIndex), "connected_peers": 2,
 		})
 		expectValues(t, cluster.GetHost(3), map[string]float64{"disk_faulty": 1, "failing_groups": 2, "leaders": 0})
 		cluster.CrashHost(3)
