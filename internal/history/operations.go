@@ -55,6 +55,17 @@ func (o *Operations) IterateCommitGaps() iter.Seq[Interval] {
 	}
 }
 
+// ExcludeHosts returns the operations without the requests that succeeded on one of hosts.
+func (o *Operations) ExcludeHosts(hosts map[int]bool) *Operations {
+	if len(hosts) == 0 {
+		return o
+	}
+	requests := slices.DeleteFunc(slices.Clone(o.requests), func(r requestRecord) bool {
+		return r.status == statusCommitted && hosts[int(r.host)]
+	})
+	return new(newOperations(requests))
+}
+
 func newOperations(requests []requestRecord) Operations {
 	var waits []Interval
 	commits := make([]Time, 0, len(requests))

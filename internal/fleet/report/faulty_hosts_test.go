@@ -17,4 +17,6 @@ func TestCallsOnFaultyHostsAreReportedApart(t *testing.T) {
 	requireNoError(t, err)
 	expectEqual(t, "p99 on the healthy host", report.HealthyHostLatency.P99, 2)
 	expectEqual(t, "p50 on the faulty host", report.FaultyHostLatency.P50, 500)
+	expectEqual(t, "gap on all hosts", report.MaxCommitGapMs, 500)
+	expectEqual(t, "gap on the healthy host", report.MaxHealthyHostGapMs, 2)
 }

@@ -130,9 +130,10 @@ func (t *totals) computeFigures(duration time.Duration, overall *totals) Figures
 		Reads: t.Reads.CountSuccesses() + t.Reads.Failures, FailedReads: t.Reads.Failures,
 		ReadLatency:    computeLatency(&t.Reads, overall.Reads.Max),
 		MaxCommitGapMs: ToMilliseconds(t.MaxCommitGap), LeaderChanges: t.LeaderChanges,
-		HealthyHostLatency: computeLatency(&t.HealthyHosts, overall.HealthyHosts.Max),
-		FaultyHostLatency:  computeLatency(&t.FaultyHosts, overall.FaultyHosts.Max),
-		HostCPUSeconds:     ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
+		MaxHealthyHostGapMs: ToMilliseconds(t.MaxHealthyHostGap),
+		HealthyHostLatency:  computeLatency(&t.HealthyHosts, overall.HealthyHosts.Max),
+		FaultyHostLatency:   computeLatency(&t.FaultyHosts, overall.FaultyHosts.Max),
+		HostCPUSeconds:      ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
 	}
 }
 

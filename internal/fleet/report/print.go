@@ -89,7 +89,9 @@ func (r *Report) listRows() []row {
 				r.ReadLatency)})
 	}
 	if r.FaultyHostLatency.Max > 0 && r.HealthyHostLatency.Max > 0 {
-		rows = append(rows, row{"healthy hosts", r.HealthyHostLatency.String()},
+		rows = append(rows,
+			row{"healthy hosts", fmt.Sprintf("%v; longest gap %s",
+				r.HealthyHostLatency, formatMilliseconds(r.MaxHealthyHostGapMs))},
 			row{"faulty hosts", r.FaultyHostLatency.String()})
 	}
 	gaps := "longest " + formatMilliseconds(r.MaxCommitGapMs)

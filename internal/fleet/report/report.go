@@ -54,6 +54,8 @@ type Figures struct {
 	// These cover the successful reads and writes, by whether a fault names the host that answered.
 	HealthyHostLatency Latency `json:"healthy_host_latency_ms"`
 	FaultyHostLatency  Latency `json:"faulty_host_latency_ms"`
+	// MaxHealthyHostGapMs is MaxCommitGapMs without the writes that a faulty host answered.
+	MaxHealthyHostGapMs float64 `json:"max_healthy_host_gap_ms"`
 }
 
 // PhaseFigures holds the measurements of the requests whose intended time is in one phase.

@@ -98,8 +98,9 @@ type totals struct {
 	CPU           time.Duration       `json:"cpu"`
 	LeaderChanges int64               `json:"leader_changes"`
 	// These hold the successful reads and writes, by whether a fault names the host that answered.
-	HealthyHosts histogram.Histogram `json:"healthy_hosts"`
-	FaultyHosts  histogram.Histogram `json:"faulty_hosts"`
+	HealthyHosts      histogram.Histogram `json:"healthy_hosts"`
+	FaultyHosts       histogram.Histogram `json:"faulty_hosts"`
+	MaxHealthyHostGap time.Duration       `json:"max_healthy_host_gap"`
 }
 
 func (t *totals) merge(other *totals) {
@@ -109,6 +110,7 @@ func (t *totals) merge(other *totals) {
 	t.FaultyHosts.Merge(&other.FaultyHosts)
 	t.Outcomes.add(other.Outcomes)
 	t.MaxCommitGap = max(t.MaxCommitGap, other.MaxCommitGap)
+	t.MaxHealthyHostGap = max(t.MaxHealthyHostGap, other.MaxHealthyHostGap)
 	t.CPU += other.CPU
 	t.LeaderChanges += other.LeaderChanges
 }
@@ -219,6 +221,11 @@ func (s *summarizer) addOperations(operations *history.Operations) {
 		gap.Start = max(gap.Start, s.run.Start)
 		phase := s.findTotals(gap.Start)
 		phase.MaxCommitGap = max(phase.MaxCommitGap, gap.Duration())
+	}
+	for gap := range operations.ExcludeHosts(s.isFaultyHost).IterateCommitGaps() {
+		gap.Start = max(gap.Start, s.run.Start)
+		phase := s.findTotals(gap.Start)
+		phase.MaxHealthyHostGap = max(phase.MaxHealthyHostGap, gap.Duration())
 	}
 }
 
