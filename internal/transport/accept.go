@@ -74,7 +74,7 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 		return err == nil && handshakeTimer.Stop() && ctx.Err() == nil
 	}
 	if request.lane == laneTunnel {
-		if err := t.serveTunnel(ctx, conn, stream, Tunnel{request.from, request.target}, sendReply); err != nil {
+		if err := t.serveTunnel(ctx, conn, stream, request, sendReply); err != nil {
 			t.refuseConnection(conn, stream, request, err)
 		}
 		return
@@ -128,7 +128,7 @@ func (t *Transport) receiveHello(
 // refuseConnection logs cause and sends it to the dialer. It then waits for the dialer to close: closing first could
 // reset the connection, and the dialer would take that for a dead host.
 func (t *Transport) refuseConnection(conn *socket, stream io.Writer, request hello, cause error) {
-	if !errors.Is(cause, errNoDirectConnection) { // every stop of a host causes that
+	if !errors.Is(cause, errNoRoute) { // every stop of a host causes that
 		t.warnings.logWarning("refused a connection", request.from, "address", conn.RemoteAddr(), "error", cause)
 	}
 	refusal := wire.NewRefusal(cause)

@@ -20,6 +20,9 @@ import (
 // minProbeTimeout limits the rate at which probes fill the accept queue of a paused peer.
 const minProbeTimeout = 250 * time.Millisecond
 
+// getProbeTimeout bounds one attempt to find a route, including its handshake.
+func (c *Config) getProbeTimeout() time.Duration { return max(c.Timeout, minProbeTimeout) }
+
 type dialResult struct {
 	connection *outbound
 	err        error
@@ -32,6 +35,7 @@ type addressDialer struct {
 	address   string
 	redial    chan struct{} // receives the sender's redial requests
 	relay     wire.HostID   // the host at address that tunnels to peer, or 0
+	path      []wire.HostID // the hosts from which a relayed connection has come to this one, its dialer first
 	target    wire.HostID   // of the tunnel, on laneTunnel
 }
 
@@ -54,7 +58,7 @@ func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 	}
 	t.otherWait.Go(func() {
 		select {
-		case <-time.After(t.config.Timeout / 2):
+		case <-time.After(min(t.config.Timeout/2, t.getConnectTimeout(d.peer))):
 			submitResult(d.runProbes(ctx))
 		case <-ctx.Done():
 		}
@@ -67,10 +71,10 @@ func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 // ends only the wait for a connection: every inbound connection makes one, so peers that reconnect at the same time
 // would keep ending each other's handshakes.
 func (d *addressDialer) runProbes(ctx context.Context) dialResult {
-	timeout := d.transport.config.Timeout
+	t := d.transport
 	for {
-		probeCtx, cancel := context.WithTimeout(ctx, max(timeout, minProbeTimeout))
-		connectCtx, cancelConnect := context.WithTimeout(probeCtx, timeout)
+		probeCtx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
+		connectCtx, cancelConnect := context.WithTimeout(probeCtx, t.getConnectTimeout(d.peer))
 		var requestWait sync.WaitGroup
 		requestWait.Go(func() {
 			defer cancelConnect()
@@ -112,7 +116,9 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
 	stopAbort := context.AfterFunc(ctx, connection.socket.abort)
 	if err = ctx.Err(); err == nil {
+		startedAt := time.Now()
 		err = d.sendHello(ctx, connection)
+		connection.handshakeTime = time.Since(startedAt)
 	}
 	if !stopAbort() {
 		err = ctx.Err()
@@ -152,7 +158,7 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) err
 	}
 	request := hello{
 		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: d.peer, lane: d.lane,
-		greeting: string(config.GetGreeting()), target: d.target,
+		greeting: string(config.GetGreeting()), target: d.target, path: d.path,
 	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err

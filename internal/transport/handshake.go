@@ -32,7 +32,9 @@ type hello struct {
 	from, to  wire.HostID
 	lane      wire.Lane
 	greeting  string
-	target    wire.HostID // only on laneTunnel
+	// Only laneTunnel has these. See addressDialer.
+	target wire.HostID
+	path   []wire.HostID
 }
 
 func (h hello) encode() []byte {
@@ -42,6 +44,9 @@ func (h hello) encode() []byte {
 	body = wire.AppendBytes(body, []byte(h.greeting))
 	if h.lane == laneTunnel {
 		body = wire.AppendUvarint(body, h.target)
+		for _, host := range h.path {
+			body = wire.AppendUvarint(body, host)
+		}
 	}
 	return appendFrame([]byte(handshakeMagic), body)
 }
@@ -66,6 +71,9 @@ func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 	}
 	if h.lane == laneTunnel {
 		h.target = wire.HostID(d.ReadUvarint())
+		for d.Len() > 0 && d.Err() == nil {
+			h.path = append(h.path, wire.HostID(d.ReadUvarint()))
+		}
 	}
 	return h, d.Err()
 }

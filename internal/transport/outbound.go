@@ -44,6 +44,8 @@ type outbound struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc // ends ctx, which closes a served connection; never blocks
 
+	handshakeTime time.Duration // from the opening of the socket or tunnel
+
 	confirmedBytes atomic.Uint64
 	hasKeepalive   atomic.Bool // since the last tick
 	isActive       atomic.Bool // set by keepaliveActiveBit

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -180,7 +181,7 @@ func FuzzHandshake(f *testing.F) {
 		for _, message := range [][]byte{input, appendFrame([]byte(handshakeMagic), input)} {
 			if request, err := readHello(bytes.NewReader(message), defaultVersions); err == nil {
 				decoded := requireValue(readHello(bytes.NewReader(request.encode()), defaultVersions))
-				expectEqual(t, "hello", decoded, request)
+				expectEqual(t, "hello", fmt.Sprintf("%#v", decoded), fmt.Sprintf("%#v", request))
 			}
 			response, err := readReply(bytes.NewReader(message))
 			if err == nil && len(response.refusal) <= maxRefusalBytes {

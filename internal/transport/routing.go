@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +10,6 @@ import (
 )
 
 const (
-	maxRelayAttempts = 3 // concurrent, for one sender
 	// maxPeerDownDelay limits the time for which a silent relay delays the report of a killed peer.
 	maxPeerDownDelay = 40 * time.Millisecond
 	// minKeepaliveWait is the least time that an old connection gets to answer after a new one's handshake.
@@ -24,29 +21,6 @@ const (
 )
 
 var errRouteChanged = errors.New("another route answers while this connection is silent")
-
-// SetSuspected reports that peer has stopped answering, or answers again. While peer is suspected, other routes are
-// dialed beside its connections, and replace those that stay silent. It never blocks.
-func (t *Transport) SetSuspected(peer wire.HostID, isSuspected bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !isSuspected {
-		delete(t.suspected, peer)
-		return
-	}
-	t.suspected[peer] = true
-	for lane := range wire.LaneCount {
-		if s := t.senders[route{peer, lane}]; s != nil {
-			signal(s.suspicion)
-		}
-	}
-}
-
-func (t *Transport) isSuspected(peer wire.HostID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.suspected[peer]
-}
 
 // isRelayed reports whether any lane to peer uses a relay.
 func (t *Transport) isRelayed(peer wire.HostID) bool {
@@ -62,47 +36,25 @@ func (t *Transport) isRelayed(peer wire.HostID) bool {
 	return false
 }
 
-// getDirectAddresses returns the address of each unsuspected peer to which this host has a direct connection.
-func (t *Transport) getDirectAddresses() map[wire.HostID]string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	addresses := map[wire.HostID]string{}
-	for key, s := range t.senders {
-		if connection := s.connection.Load(); connection != nil && connection.relay == 0 && !t.suspected[key.peer] {
-			addresses[key.peer] = connection.address
-		}
-	}
-	return addresses
-}
+// routeDialer returns a connection, or nil.
+type routeDialer func(ctx context.Context) *outbound
 
-// selectRelays returns dialers for a random sample of the possible relays, so that retries cover all of them.
-func (s *sender) selectRelays() (dialers []addressDialer) {
-	addresses := s.transport.getDirectAddresses()
-	delete(addresses, s.peer)
-	relays := slices.Collect(maps.Keys(addresses))
-	for _, index := range rand.Perm(len(relays))[:min(len(relays), maxRelayAttempts)] {
-		dialers = append(dialers, addressDialer{
-			route: s.route, transport: s.transport, address: addresses[relays[index]], relay: relays[index],
-		})
-	}
-	return dialers
-}
-
-func (s *sender) makeDirectDialers() (dialers []addressDialer) {
+func (s *sender) makeDirectDialers() (dialers []routeDialer) {
 	for _, address := range s.getCandidates() {
-		dialers = append(dialers, addressDialer{route: s.route, transport: s.transport, address: address})
+		dialer := addressDialer{route: s.route, transport: s.transport, address: address}
+		dialers = append(dialers, func(ctx context.Context) *outbound { return dialer.dialWithProbes(ctx).connection })
 	}
 	return dialers
 }
 
 // raceDialers returns the first connection to complete its handshake, or nil.
-func (t *Transport) raceDialers(ctx context.Context, dialers []addressDialer) *outbound {
-	ctx, cancel := context.WithTimeout(ctx, max(t.config.Timeout, minProbeTimeout))
+func (t *Transport) raceDialers(ctx context.Context, dialers []routeDialer) *outbound {
+	ctx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
 	defer cancel()
 	results := make(chan *outbound)
-	for _, dialer := range dialers {
+	for _, dial := range dialers {
 		t.otherWait.Go(func() {
-			connection := dialer.dialOnce(ctx, ctx).connection
+			connection := dial(ctx)
 			select {
 			case results <- connection:
 			case <-ctx.Done():
@@ -139,8 +91,10 @@ func (s *sender) dialRoutes(isFirstDial bool) (*outbound, []error) {
 		if t.isRelayed(s.peer) || isFirstDial && t.isSuspected(s.peer) {
 			delay = minKeepaliveWait
 		}
-		for ; connection == nil && waitForTimer(ctx, delay); delay = t.config.Timeout {
-			connection = t.raceDialers(ctx, s.selectRelays())
+		for connection == nil && waitForTimer(ctx, delay) {
+			startedAt := time.Now()
+			connection = s.dialRelays(ctx)
+			delay = t.config.Timeout - time.Since(startedAt)
 		}
 		result <- connection
 	})
@@ -154,7 +108,7 @@ func (s *sender) dialRoutes(isFirstDial bool) (*outbound, []error) {
 	if relayed == nil && isFirstDial && slices.ContainsFunc(failures, isDisconnect) {
 		relayCtx, cancelRelays := context.WithTimeout(t.ctx, maxPeerDownDelay)
 		defer cancelRelays()
-		relayed = t.raceDialers(relayCtx, s.selectRelays())
+		relayed = s.dialRelays(relayCtx)
 	}
 	return relayed, failures
 }
@@ -203,12 +157,11 @@ func (s *sender) replaceIfSilent(current *outbound) bool {
 	readBytes := current.socket.readBytes.Load()
 	writtenBytes := current.socket.writtenBytes.Load()
 	current.isActive.Store(false)
-	start := time.Now()
-	next := t.raceDialers(current.ctx, append(s.makeDirectDialers(), s.selectRelays()...))
+	next := t.raceDialers(current.ctx, append(s.makeDirectDialers(), s.dialRelays))
 	if next == nil {
 		return false
 	}
-	waitForTimer(current.ctx, max(time.Since(start), minKeepaliveWait))
+	waitForTimer(current.ctx, max(next.handshakeTime, minKeepaliveWait))
 	// A keepalive alone proves only the direction from the peer.
 	isConfirmed := current.socket.readBytes.Load() != readBytes && current.confirmedBytes.Load() >= writtenBytes
 	if isConfirmed || current.isActive.Load() {

@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,5 +84,88 @@ func TestSilentRelayDoesNotHideDeadPeer(t *testing.T) {
 		target.Close()
 		time.Sleep(50 * time.Millisecond)
 		expectEqual(t, "PeerDown was called", source.getPeerDownCount() > 0, true)
+	})
+}
+
+func TestSearchFindsARelayAsSoonAsItAnswersAgain(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		source, target, relay := startRelayHosts(t, network)
+		network.Cut(formatAddress(2), formatAddress(1))
+		source.SetSuspected(3, true)
+		relay.SetSuspected(2, true)
+		source.SetSuspected(2, true)
+		time.Sleep(testTimeout / 10)
+		source.SetSuspected(3, false)
+		time.Sleep(testTimeout / 10)
+		relay.SetSuspected(2, false)
+		time.Sleep(2 * minKeepaliveWait)
+		source.sendText(2, "relayed")
+		target.expectFrames(t, "first", "first", "relayed")
+		expectEqual(t, "isRelayed", source.isRelayed(2), true)
+	})
+}
+
+func TestEndOfACutIsNoticedWithinAnEighthOfItsDuration(t *testing.T) {
+	for _, duration := range []time.Duration{testTimeout * 13 / 10, testTimeout * 17 / 10, testTimeout * 26 / 10} {
+		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+			source, _, _ := startRelayHosts(t, network, func(config *Config) { config.EnableRelays = false })
+			time.Sleep(testTimeout) // for the last keepalive
+			network.Cut(formatAddress(1), formatAddress(2))
+			source.sendText(2, "lost")
+			source.SetSuspected(2, true)
+			time.Sleep(duration)
+			connection := &source.senders[route{2, wire.LaneData}].connection
+			expectEqual(t, "connection during the cut", connection.Load(), nil)
+			network.HealAll()
+			time.Sleep(duration / 8)
+			expectEqual(t, "a connection exists after the cut", connection.Load() != nil, true)
+		})
+	}
+}
+
+// startChain connects each of four hosts to the last, and then cuts the links between those that are no neighbours.
+func startChain(t *testing.T, network *memnet.Network) (hosts []*testHost) {
+	t.Helper()
+	for id := range wire.HostID(4) {
+		hosts = append(hosts, startHost(t, network, id+1, func(config *Config) { config.EnableRelays = true }))
+	}
+	for _, host := range hosts[:3] {
+		host.sendText(host.config.HostID+1, "first")
+		host.sendText(4, "first")
+	}
+	synctest.Wait()
+	for _, host := range hosts[:2] {
+		network.Cut(formatAddress(4), formatAddress(host.config.HostID))
+		host.SetSuspected(4, true)
+	}
+	for _, host := range []*testHost{hosts[1], hosts[0]} {
+		time.Sleep(2 * minKeepaliveWait)
+		expectEqual(t, "isRelayed", host.isRelayed(4), true)
+		host.SetSuspected(4, false)
+	}
+	synctest.Wait()
+	return hosts
+}
+
+func TestTunnelPassesSeveralRelays(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		hosts := startChain(t, network)
+		time.Sleep(2 * minKeepaliveWait)
+		hosts[0].sendText(4, "relayed")
+		hosts[3].expectFrames(t, "first", "first", "first", "first", "relayed")
+		for _, relay := range hosts[1:3] {
+			expectEqual(t, "the relay lists the two ends", slices.Contains(relay.ListTunnels(), Tunnel{1, 4}), true)
+		}
+	})
+}
+
+func TestTunnelPassesNoHostTwice(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		dialer := addressDialer{
+			route: route{peer: 4}, transport: startChain(t, network)[0].Transport, address: formatAddress(2), relay: 2,
+			path: []wire.HostID{3},
+		}
+		err := dialer.dialOnce(t.Context(), t.Context()).err
+		expectEqual(t, "the relay refuses", strings.Contains(fmt.Sprint(err), errNoRoute.Error()), true)
 	})
 }

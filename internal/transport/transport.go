@@ -56,7 +56,7 @@ type Transport struct {
 
 	mutex     sync.Mutex // taken before any sender's mutex
 	senders   map[route]*sender
-	suspected map[wire.HostID]bool
+	suspected suspicions
 	tunnels   []Tunnel
 	receivers map[*receiver]struct{}
 	// latestReceivers holds, for each route, the newest receiver that has read a frame.
@@ -79,7 +79,7 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		senders: map[route]*sender{}, suspected: map[wire.HostID]bool{},
+		senders: map[route]*sender{}, suspected: newSuspicions(),
 		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
 	}
 	if config.Dial == nil {

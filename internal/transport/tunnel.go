@@ -63,7 +63,7 @@ func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
 		return d.transport.config.Dial(ctx, d.peer, d.address)
 	}
 	outer := addressDialer{
-		route: route{d.relay, laneTunnel}, transport: d.transport, address: d.address, target: d.peer,
+		route: route{d.relay, laneTunnel}, transport: d.transport, address: d.address, target: d.peer, path: d.path,
 	}
 	result := outer.dialOnce(ctx, ctx)
 	if result.err != nil {
@@ -73,21 +73,36 @@ func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
 	return tunnelConn{result.connection.socket, result.connection}, nil
 }
 
-var errNoDirectConnection = errors.New("the relay has no direct connection")
+var errNoRoute = errors.New("the relay has no route")
 
-// dialTarget connects a relay to target, at the address at which it already has a direct connection to that host.
-func (t *Transport) dialTarget(ctx context.Context, target wire.HostID) (net.Conn, error) {
-	address, isConnected := t.getDirectAddresses()[target]
-	if !isConnected {
-		return nil, fmt.Errorf("%w to host %d", errNoDirectConnection, target)
+// dialTarget connects a relay to target by the route of its own connection to that host, which may have further relays.
+// path holds the hosts that the tunnel has passed. While the relay suspects target, it waits for its own search.
+func (t *Transport) dialTarget(ctx context.Context, path []wire.HostID, target wire.HostID) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
+	defer cancel()
+	for {
+		t.waitForSuspicion(ctx, target, false)
+		own := t.getConnections()[target]
+		if own == nil || slices.Contains(path, own.relay) || ctx.Err() != nil {
+			return nil, fmt.Errorf("%w to host %d", errNoRoute, target)
+		}
+		dialer := addressDialer{
+			route: route{peer: target}, transport: t, address: own.address, relay: own.relay, path: path,
+		}
+		dialCtx, cancelDial := t.cancelOnSuspicion(ctx, target)
+		conn, err := guard.CallForValue(func() (net.Conn, error) { return dialer.openConnection(dialCtx) })
+		isInterrupted := err != nil && dialCtx.Err() != nil
+		cancelDial()
+		if !isInterrupted {
+			return conn, err
+		}
 	}
-	return guard.CallForValue(func() (net.Conn, error) { return t.config.Dial(ctx, target, address) })
 }
 
 // serveTunnel answers an admitted peer's request for a tunnel, and copies bytes until either end closes or ctx is done.
 // sendReply accepts the request, and reports whether that succeeded. An error is the reason for a refusal.
 func (t *Transport) serveTunnel(
-	ctx context.Context, conn *socket, stream io.ReadWriter, tunnel Tunnel, sendReply func() bool,
+	ctx context.Context, conn *socket, stream io.ReadWriter, request hello, sendReply func() bool,
 ) error {
 	if !t.config.EnableRelays {
 		return errors.New("the acceptor does not relay")
@@ -96,9 +111,11 @@ func (t *Transport) serveTunnel(
 	if t.tunnelRequestCount.Add(1) > maxTunnelCount {
 		return fmt.Errorf("the relay has reached its limit of %d tunnels", maxTunnelCount)
 	}
+	path := append(slices.Clip(request.path), request.from)
+	tunnel := Tunnel{From: path[0], To: request.target}
 	ctx, cancel := t.connections.registerConnection(ctx, tunnel.To)
 	defer cancel(nil)
-	targetConn, err := t.dialTarget(ctx, tunnel.To)
+	targetConn, err := t.dialTarget(ctx, path, tunnel.To)
 	if err != nil {
 		return err
 	}

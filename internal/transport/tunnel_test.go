@@ -73,17 +73,18 @@ func TestRelayRefusesTunnelsAboveItsLimit(t *testing.T) {
 	})
 }
 
-func TestRelayRefusesTargetWithoutDirectConnection(t *testing.T) {
+func TestRelayRefusesTargetWithoutRoute(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, _, relay := startRelayHosts(t, network)
 		startHost(t, network, 4)
-		relay.SetSuspected(2, true)
 		synctest.Wait()
 		dialCount := relay.getDialCount()
-		for _, target := range []wire.HostID{2, 3, 4} { // suspected, the relay itself, and never connected
-			source.expectTunnelError(t, target, fmt.Sprint("no direct connection to host ", target))
+		for _, target := range []wire.HostID{3, 4} { // the relay itself, and never connected
+			source.expectTunnelError(t, target, fmt.Sprint("no route to host ", target))
 		}
 		expectEqual(t, "dial count of the relay", relay.getDialCount(), dialCount)
+		relay.SetSuspected(2, true)
+		source.expectTunnelError(t, 2, "no route to host 2")
 		expectEqual(t, "tunnel count", len(relay.ListTunnels()), 0)
 	})
 }

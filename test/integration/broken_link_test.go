@@ -26,3 +26,22 @@ func TestBrokenLinkIsRelayed(t *testing.T) {
 		expectEqual(t, "term", c.getStatus(3).Term, term)
 	})
 }
+
+func TestEndsOfAChainReachEachOther(t *testing.T) {
+	const hostCount = 5
+	runCluster(t, options{hostCount: hostCount}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		for host := hostID(1); host <= hostCount; host++ {
+			for peer := host + 2; peer <= hostCount; peer++ {
+				c.CutLink(host, peer)
+			}
+		}
+		time.Sleep(6 * electionTimeout)
+		c.setLeader(1)
+		time.Sleep(electionTimeout)
+		l := c.newLoad()
+		l.addClient(hostCount, 1, 20*time.Millisecond, 0)
+		time.Sleep(3 * electionTimeout)
+		l.finishWithoutErrors(hostCount, electionTimeout/10)
+	})
+}
