@@ -65,6 +65,17 @@ func ListWorkloads() []Workload {
 			}),
 		define("tenfold", "ten times the groups and the rate", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 600_000 }),
+		define("heap", "beside an application heap of 1 GiB of pointers", []string{"termraft"}, runOnce,
+			func(c *load.Config) {
+				c.Rate = 400_000
+				c.HeapBytes = 1 << 30
+				c.Duration = time.Minute
+			}),
+		define("large-entries", "beside one entry of 8 MiB per second, in another group", []string{"termraft"}, runOnce,
+			func(c *load.Config) {
+				c.LargePayloadBytes = 8 << 20
+				c.Duration = 15 * time.Second
+			}),
 		define("one-group", "closed loop on one group", all, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 65536 }),
 		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate = 0 }),

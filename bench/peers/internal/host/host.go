@@ -55,6 +55,7 @@ type Service struct {
 	settings Settings
 	tracker  *load.Tracker
 	system   load.System
+	heap     []*heapNode
 }
 
 // ServeIfRequested returns immediately unless ProcessVariable is set. Otherwise it serves the control socket and exits
@@ -92,6 +93,7 @@ func (s *Service) Open(settings Settings, _ *struct{}) error {
 		return err
 	}
 	s.settings = settings
+	s.heap = allocateHeap(settings.Load.HeapBytes)
 	counters := os.NewFile(countersDescriptor, "counters")
 	defer func() { _ = counters.Close() }()
 	if s.tracker, err = load.NewTracker(settings.Load, settings.Host, counters); err != nil {

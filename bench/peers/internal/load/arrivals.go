@@ -42,6 +42,9 @@ func newArrivals(config Config, host int) *arrivals {
 		}
 	}
 	for group, share := range arrival.ComputeZipfShares(config.GroupCount, config.ZipfExponent) {
+		if config.isLargeGroup(group) {
+			share = 1 / config.Rate
+		}
 		addStream(group, false, share*config.getProposalShare(host, group))
 		addStream(group, true, share*config.getEvenShare(host)*config.ReadsPerWrite)
 	}

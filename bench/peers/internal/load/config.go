@@ -19,6 +19,10 @@ const (
 type Config struct {
 	GroupCount   int
 	PayloadBytes int
+	// LargePayloadBytes, if positive, replaces the load of the last group with one such payload per second, on average.
+	LargePayloadBytes int
+	// HeapBytes is the size of the pointers that each host keeps alive, as the application around a library would.
+	HeapBytes int
 	// Rate is the number of proposals per second over all hosts, in an open loop.
 	Rate float64
 	// Window, if positive, selects a closed loop with this many outstanding proposals per host that has load.
@@ -51,6 +55,10 @@ func (c Config) IsIdle() bool { return c.Rate == 0 && c.Window == 0 }
 // NeedsForwarding reports whether proposals can be submitted on a replica that is not the leader.
 func (c Config) NeedsForwarding() bool {
 	return c.Forward || c.ChurnGroupCount > 0 || c.KilledHost != NoHost
+}
+
+func (c Config) isLargeGroup(group int) bool {
+	return c.LargePayloadBytes > 0 && group == c.GroupCount-1
 }
 
 // getProposalShare returns the fraction of group's proposals that host submits.

@@ -65,7 +65,7 @@ func NewTracker(config Config, host int, sharedCounters *os.File) (*Tracker, err
 	tracker := &Tracker{
 		config:       config,
 		host:         host,
-		filler:       make([]byte, fillerOffsetCount+config.PayloadBytes),
+		filler:       make([]byte, fillerOffsetCount+max(config.PayloadBytes, config.LargePayloadBytes)),
 		groups:       make([]groupState, config.GroupCount),
 		windowOpened: make(chan struct{}, 1),
 		retries:      NewQueue[Request](),
@@ -97,17 +97,24 @@ func (t *Tracker) GetTime() time.Duration { return time.Since(*t.origin.Load()) 
 // GetStateMachine returns the state machine of this host's replica of group.
 func (t *Tracker) GetStateMachine(group int) *StateMachine { return &t.groups[group].machine }
 
+func (t *Tracker) getPayloadBytes(request Request) int {
+	if t.config.isLargeGroup(int(request.Group)) {
+		return t.config.LargePayloadBytes
+	}
+	return t.config.PayloadBytes
+}
+
 // AppendPayload appends the payload of request to buffer.
 func (t *Tracker) AppendPayload(buffer []byte, request Request) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.ID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(request.Intended))
 	offset := hashID(request.ID) >> 32 % fillerOffsetCount
-	return append(buffer, t.filler[offset:][:t.config.PayloadBytes-HeaderBytes]...)
+	return append(buffer, t.filler[offset:][:t.getPayloadBytes(request)-HeaderBytes]...)
 }
 
 // NewPayload allocates the payload of request, for systems that retain the caller's bytes.
 func (t *Tracker) NewPayload(request Request) []byte {
-	return t.AppendPayload(make([]byte, 0, t.config.PayloadBytes), request)
+	return t.AppendPayload(make([]byte, 0, t.getPayloadBytes(request)), request)
 }
 
 // IsFinished reports whether request needs no further attempt, because it was acknowledged or the run is over.
