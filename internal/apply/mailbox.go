@@ -30,8 +30,10 @@ func AppendRecordItems(items []task.ApplyItem, decoder *wire.Decoder, encoded []
 	if isCopied {
 		wire.CloneData(entries)
 	}
+	start := len(items)
+	items = append(items, make([]task.ApplyItem, len(entries))...)
 	for i := range entries {
-		items = append(items, task.ApplyItem{Entry: entries[i]})
+		items[start+i].Entry = entries[i]
 	}
 	return items
 }

@@ -42,7 +42,12 @@ func (l *Loop) applyRecord(slot int, encoded []byte, releasedCount *atomic.Int32
 
 // adoptBypassed counts the entries that applyRecord has dispatched. It must precede every use of applier.dispatched.
 func (r *replica) adoptBypassed() {
-	r.applier.dispatched = max(r.applier.dispatched, r.raft.TakeBypassed())
+	if index := r.raft.TakeBypassed(); index != 0 {
+		r.applier.dispatched = index
+		if r.hasCalls {
+			r.calls.SkipEntries(index)
+		}
+	}
 }
 
 // enterFastPath lets a follower's next entries go from their batch to the disk and, unless something on this host
@@ -52,7 +57,7 @@ func (r *replica) enterFastPath() {
 		return
 	}
 	a := &r.applier
-	r.hasCalls = r.hasCalls && r.calls.CountRequests() > 0
 	isHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.hasPortion || a.haltErr != nil
-	r.raft.EnterFastPath(!r.hasCalls && !isHeld && a.dispatched == r.raft.GetCommit() && !r.group.HasApplyBacklog.Load())
+	isAwaited := r.hasCalls && r.calls.AwaitsOtherEntries()
+	r.raft.EnterFastPath(!isAwaited && !isHeld && a.dispatched == r.raft.GetCommit() && !r.group.HasApplyBacklog.Load())
 }

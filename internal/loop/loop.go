@@ -163,6 +163,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 		Random: config.Random, Now: now, TicksPerRound: 1, ApplyRecord: l.applyRecord,
 	}
 	boot := wire.BootID(l.environment.DrawID())
+	l.environment.Boot = boot
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
 	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
 	l.standing = leadership.Standing{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
@@ -177,7 +178,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	}
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
 	l.calls = proposal.Host{
-		Environment: &l.environment, Boot: boot, Peers: l.peers, Monitor: &l.monitor,
+		Environment: &l.environment, Peers: l.peers, Monitor: &l.monitor,
 		CommitLatency:  &l.stats.CommitLatency,
 		PublishView:    func(id wire.GroupID) { l.publishView(l.replicas[id], false) },
 		EnsureSnapshot: l.ensureSnapshot,

@@ -19,7 +19,7 @@ type testHost struct{ Tracker }
 
 func newTestHost(id wire.HostID) *testHost {
 	e := &raft.Environment{
-		Host: id, ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(uint64(id), 1)), Now: time.Hour,
+		Host: id, Boot: wire.BootID(id), ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(uint64(id), 1)), Now: time.Hour,
 		TicksPerRound: 1, GroupCount: 1, Limits: raft.Limits{
 			AppendBytes: 1 << 20, GroupWindowBytes: 1 << 20, LinkWindowBytes: 1 << 20, FrameBytes: 1 << 20,
 			MemoryBytes: 1 << 26,
@@ -36,7 +36,7 @@ func newTestHost(id wire.HostID) *testHost {
 	replica.Start()
 	h := &testHost{}
 	h.Start(&Host{
-		Environment: e, Boot: wire.BootID(id), Peers: peer.NewTable(e, wire.BootID(id), &wire.StoredHost{}, nil, false),
+		Environment: e, Peers: peer.NewTable(e, wire.BootID(id), &wire.StoredHost{}, nil, false),
 		Monitor: new(health.NewMonitor(e.Now, e.ElectionTimeout)), CommitLatency: &health.Histogram{},
 	}, replica, task.NewGroup(1, nil))
 	return h

@@ -78,7 +78,7 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 			return true
 		}
 	case request.KindCheckRedundancy:
-		if passed := t.raft.GetConfirmedRedundancy(); passed.Boot != t.host.Boot || passed.Sequence <= o.lastSequence {
+		if passed := t.raft.GetConfirmedRedundancy(); passed.Boot != t.host.Environment.Boot || passed.Sequence <= o.lastSequence {
 			if leader != 0 && o.requestedTerm != term {
 				o.requestedTerm = term
 				t.raft.RequestRedundancyCheck(t.newAttemptID())

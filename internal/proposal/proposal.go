@@ -147,7 +147,7 @@ func handleRejection(call *request.Request, reason wire.RejectionReason) bool {
 
 func (t *Tracker) newAttemptID() wire.AttemptID {
 	t.host.attemptCount++
-	return wire.AttemptID{Boot: t.host.Boot, Sequence: t.host.attemptCount}
+	return wire.AttemptID{Boot: t.host.Environment.Boot, Sequence: t.host.attemptCount}
 }
 
 func (t *Tracker) newEntry(call *request.Request) wire.Entry {
@@ -220,7 +220,7 @@ func (t *Tracker) HandleForwardRejection(m wire.ForwardRejection) {
 // findAttempt returns the unresolved attempt with id, or nil.
 func (t *Tracker) findAttempt(id wire.AttemptID) *attempt {
 	attempts := t.proposals.attempts.GetItems()
-	if id.Boot != t.host.Boot || len(attempts) == 0 {
+	if id.Boot != t.host.Environment.Boot || len(attempts) == 0 {
 		return nil
 	}
 	i := 0

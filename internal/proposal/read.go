@@ -43,7 +43,7 @@ func (t *Tracker) dispatchReads() {
 // confirmReads makes the reads that the latest response serves wait for its index.
 func (t *Tracker) confirmReads(isStatePartial bool) {
 	response := t.raft.TakeConfirmedRead()
-	if response.ID.Boot != t.host.Boot {
+	if response.ID.Boot != t.host.Environment.Boot {
 		return
 	}
 	items := t.reads.unconfirmed.GetItems()

@@ -19,7 +19,6 @@ import (
 // Host is the state that all trackers of a host share.
 type Host struct {
 	Environment *raft.Environment
-	Boot        wire.BootID
 	// Peers and Monitor supply the latencies that the windows aim for.
 	Peers         *peer.Table
 	Monitor       *health.Monitor
@@ -62,6 +61,14 @@ func (t *Tracker) Stop() {
 
 // Resume must precede the first Submit after a period in which t held no call and was not flushed.
 func (t *Tracker) Resume() { t.proposals.examined = t.raft.GetCommit() }
+
+// AwaitsOtherEntries reports whether a call may depend on entries that this host has not proposed.
+func (t *Tracker) AwaitsOtherEntries() bool {
+	return t.CountRequests() > t.proposals.attempts.GetLength()+t.proposals.committed.GetLength()
+}
+
+// SkipEntries records that the committed entries since the last Flush, up to index, hold no attempt of this host.
+func (t *Tracker) SkipEntries(index uint64) { t.proposals.examined = index }
 
 // HandleLogDeleted forgets the indexes of a deleted log. t must hold no call.
 func (t *Tracker) HandleLogDeleted() { t.proposals = proposals{} }

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,7 @@ type receivedRecord struct {
 	slot        int32  // zero if the group is unknown
 	// isCommitted says that a BatchCommitted includes the record, and that commitRecords has yet to pass it on.
 	isCommitted bool
+	hasOwnEntry bool // a call on this host may wait for its result
 }
 
 func (r *receivedRecord) getEncoding() []byte { return r.batch.data[r.start:r.end:r.end] }
@@ -92,6 +94,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		b.records = append(b.records, receivedRecord{
 			term: first.Term, first: first.Index, last: first.Index + uint64(len(record.Entries)) - 1,
 			start: uint32(start), end: uint32(len(m.Records) - d.Len()), slot: x.slots[record.Group],
+			hasOwnEntry: hasOrigin(record.Entries, e.Boot),
 		})
 	}
 	from.batchAt = e.Now
@@ -99,6 +102,9 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	x.uncommitted[b.number] = b
 	x.unwritten.Push(b)
 	if canRetain {
+		if cap(b.data) < len(m.Records) { // a spare batch serves every size in turn, so it must grow in large steps
+			b.data = make([]byte, 0, 1<<bits.Len(uint(len(m.Records))))
+		}
 		b.data = append(b.data, m.Records...)
 		x.retainedBytes += len(b.data)
 	}
@@ -118,6 +124,15 @@ func isValidRecord(record *wire.Record) bool {
 	entries := record.Entries
 	return len(entries) > 0 && entries[0].Index > 1 && entries[0].Index < maxIndex && areStreamable(entries) &&
 		record.Commit <= entries[len(entries)-1].Index
+}
+
+func hasOrigin(entries []wire.Entry, boot wire.BootID) bool {
+	for i := range entries {
+		if entries[i].Origin.Boot == boot {
+			return true
+		}
+	}
+	return false
 }
 
 // canRetain reports whether memory and disk space are so plentiful that size bytes need no check for each group.
@@ -228,10 +243,11 @@ func (e *Environment) commitRecords(b *receivedBatch) {
 		if !record.isCommitted {
 			continue
 		}
-		switch hot := &e.receiver.hotStates[record.slot]; {
-		case hot.canBypass && record.batch != nil && b.stage != stageDurable:
+		hot := &e.receiver.hotStates[record.slot]
+		switch canBypass := hot.canBypass && !record.hasOwnEntry; {
+		case canBypass && record.batch != nil && b.stage != stageDurable:
 			continue
-		case hot.canBypass && hot.oldest == record:
+		case canBypass && hot.oldest == record:
 			b.dispatchedCount++
 			e.ApplyRecord(int(record.slot), record.getEncoding(), &b.releasedCount)
 			hot.bypassOldest()

@@ -26,6 +26,7 @@ type Limits struct {
 // Environment is the state that all replicas of a host share. The event loop owns it.
 type Environment struct {
 	Host            wire.HostID
+	Boot            wire.BootID
 	ElectionTimeout time.Duration
 	Limits          Limits
 	Random          *rand.Rand

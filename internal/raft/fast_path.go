@@ -20,7 +20,8 @@ type hotState struct {
 	replica        *Replica
 	// bypassedBytes approximates the size of the entries that the replica has not adopted yet.
 	bypassedBytes uint32
-	// canBypass says that the state machine has been given every entry before oldest, and that no call waits.
+	// canBypass says that the state machine has been given every entry before oldest, and that nothing waits for its
+	// progress.
 	canBypass bool
 }
 

@@ -10,20 +10,12 @@ import (
 // Group is the handle of one run of a replica, from its start to its stop. Any goroutine may read its published state
 // without waiting for the loop.
 type Group struct {
-	ID            wire.GroupID
-	InitialVoters []wire.HostID // ascending
-	VoterCount    int           // with which InitialVoters creates the group
+	// The fields before ID are those that every Apply uses, and fit in one cache line.
+
 	// Driver leads from this handle to the group's jobs and state machine. The loop itself never calls it.
 	Driver Driver
-	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
-	Quota admission.GroupQuota
-
-	// The loop writes CommitIndex, the apply worker AppliedIndex and RestoredIndex, and the job supervisor JobsFaulty.
-	CommitIndex, AppliedIndex, RestoredIndex atomic.Uint64
-	JobsFaulty                               atomic.Bool
-	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
-	JobsFailingUntil atomic.Int64
-
+	// AppliedIndex is written by the apply worker.
+	AppliedIndex atomic.Uint64
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.
 	IsApplyAwaited atomic.Bool
@@ -32,6 +24,18 @@ type Group struct {
 	HasApplyBacklog atomic.Bool
 	// IsStopped is set just before the view says so. The apply worker reads it for every entry.
 	IsStopped atomic.Bool
+
+	ID            wire.GroupID
+	InitialVoters []wire.HostID // ascending
+	VoterCount    int           // with which InitialVoters creates the group
+	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
+	Quota admission.GroupQuota
+
+	// The loop writes CommitIndex, the apply worker RestoredIndex, and the job supervisor JobsFaulty.
+	CommitIndex, RestoredIndex atomic.Uint64
+	JobsFaulty                 atomic.Bool
+	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
+	JobsFailingUntil atomic.Int64
 
 	// HasDatabase and HasHash describe the state machine. They are set before the start.
 	HasDatabase, HasHash bool

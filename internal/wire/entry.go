@@ -132,30 +132,40 @@ func DecodeEntries(d *Decoder, entries []Entry) []Entry {
 	if count == 0 {
 		return entries
 	}
-	entry := Entry{Index: d.ReadUvarint()}
-	for ; count > 0 && !d.failed; count-- {
+	first := d.ReadUvarint()
+	var term uint64
+	var boot BootID
+	// The elements are filled in place, because copying a variable whose fields have just been stored stalls the CPU.
+	entries = slices.Grow(entries, count)[:len(entries)+count]
+	decoded := entries[len(entries)-count:]
+	for i := range decoded {
 		flags := d.ReadUint8()
 		if flags&entryHasTerm != 0 {
-			entry.Term = d.ReadUvarint()
+			term = d.ReadUvarint()
 		}
 		if flags&entryHasBoot != 0 {
-			entry.Origin.Boot = BootID(d.ReadFixed64())
+			boot = BootID(d.ReadFixed64())
 		}
+		entry := &decoded[i]
+		entry.Index = first + uint64(i)
+		entry.Term = term
+		entry.Origin.Boot = boot
+		entry.Origin.Sequence = d.ReadUvarint()
+		entry.Data = d.ReadBytes()
 		entry.Kind = EntryKind(flags & entryKindMask)
 		if entry.Kind >= entryKindCount {
 			d.Fail()
 		}
-		entry.Origin.Sequence = d.ReadUvarint()
-		entry.Data = d.ReadBytes()
-		entries = append(entries, entry)
-		entry.Index++
 	}
 	return entries
 }
 
 func (d *Decoder) readScratchEntries() []Entry {
-	clear(d.entries)
+	previous := d.entries
 	d.entries = DecodeEntries(d, d.entries[:0])
+	for i := len(d.entries); i < len(previous); i++ {
+		previous[i].Data = nil
+	}
 	return d.entries
 }
 
