@@ -218,7 +218,7 @@ func (m *Machine) recordSessionEntry(entry *wire.Entry) (effect session.Effect, 
 	if err != nil {
 		return effect, nil, err
 	}
-	effect = m.sessions.Record(entry.Position(), operation)
+	effect = m.recordOperation(entry.Position(), operation)
 	return effect, operation.Data, m.checkAppVersion()
 }
 

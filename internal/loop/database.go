@@ -121,7 +121,7 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	if !l.disk.isScarce {
 		limitBytes = max(minBytes, hostRetentionFactor*minBytes/uint64(l.environment.GroupCount))
 	}
-	if !r.raft.CanCompact(s.compactIndex) {
+	if !l.canCompact(r, s.compactIndex) {
 		limitBytes = max(limitBytes, l.getOverdueLogBytes(s.stateBytes))
 	}
 	if r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {

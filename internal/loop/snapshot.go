@@ -69,8 +69,9 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	switch {
 	case s.compactIndex == 0 || e.Now < s.compactAt && !l.disk.isScarce:
 	case r.applier.hasDatabase && !l.retainLogForMembers(r),
-		!r.applier.hasDatabase && (isOverdue || r.raft.CanCompact(s.compactIndex)):
+		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
 		l.compact(r, s.compactIndex)
+		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
 	}
 	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current)
 	if r.applier.hasDatabase {

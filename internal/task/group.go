@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
+	"github.com/lorimer-scheduling/termraft/internal/feed"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -46,6 +47,9 @@ type Group struct {
 	RunningIndex int
 
 	view atomic.Pointer[View]
+
+	// Feed is the state of the change stream.
+	Feed feed.Feed
 }
 
 // Driver is the owner of a Group outside the loop.

@@ -1,0 +1,87 @@
+// Package feed holds what the readers of a replica's change stream share with its apply worker and with the loop.
+//
+// Readers take their entries from the log. The log does not say which session commands the session table has refused,
+// so the apply worker records those. Every other entry costs nothing here. See journal/change-stream.md.
+package feed
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrCompacted says that a replica can no longer supply an entry.
+var ErrCompacted = errors.New("a snapshot has replaced the entry")
+
+// Cursor is the position of one reader.
+type Cursor struct {
+	// NextIndex is the first entry that the reader has not fetched.
+	NextIndex atomic.Uint64
+}
+
+// Feed belongs to one run of a replica. The zero value is ready for use. No method waits for I/O or for user code.
+type Feed struct {
+	mutex   sync.Mutex
+	cursors []*Cursor
+	// skippedIndexes ascends, and follows compactedIndex.
+	skippedIndexes []uint64
+	compactedIndex uint64
+}
+
+// OpenCursor registers a reader that begins at nextIndex.
+func (f *Feed) OpenCursor(nextIndex uint64) *Cursor {
+	cursor := new(Cursor)
+	cursor.NextIndex.Store(nextIndex)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cursors = append(f.cursors, cursor)
+	return cursor
+}
+
+// CloseCursor removes a reader.
+func (f *Feed) CloseCursor(cursor *Cursor) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.cursors = slices.DeleteFunc(f.cursors, func(other *Cursor) bool { return other == cursor })
+}
+
+// HasCursorIn reports whether a reader's next entry is after baseIndex and at most lastIndex.
+func (f *Feed) HasCursorIn(baseIndex, lastIndex uint64) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.ContainsFunc(f.cursors, func(cursor *Cursor) bool {
+		nextIndex := cursor.NextIndex.Load()
+		return nextIndex > baseIndex && nextIndex <= lastIndex
+	})
+}
+
+// RecordSkipped records that the session entry at index has not reached the state machine. It must precede the
+// publication of index as applied.
+func (f *Feed) RecordSkipped(index uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if position, isKnown := slices.BinarySearch(f.skippedIndexes, index); !isKnown { // a rebuild applies entries again
+		f.skippedIndexes = slices.Insert(f.skippedIndexes, position, index)
+	}
+}
+
+// IsSkipped reports whether RecordSkipped was called with index, or returns ErrCompacted.
+func (f *Feed) IsSkipped(index uint64) (bool, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if index <= f.compactedIndex {
+		return false, ErrCompacted
+	}
+	_, isSkipped := slices.BinarySearch(f.skippedIndexes, index)
+	return isSkipped, nil
+}
+
+// ForgetEntries drops the records up to lastIndex, when the log is compacted.
+func (f *Feed) ForgetEntries(lastIndex uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.compactedIndex = max(f.compactedIndex, lastIndex)
+	count, _ := slices.BinarySearch(f.skippedIndexes, lastIndex+1)
+	f.skippedIndexes = append([]uint64(nil), f.skippedIndexes[count:]...) // frees the array of a burst
+}

@@ -1,0 +1,190 @@
+package termraft_test
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// entryReader applies a change stream to a state machine of its own.
+type entryReader struct {
+	*machine
+	next func() (termraft.Entry, error, bool)
+}
+
+func (c *fixture) openEntryReader(ctx context.Context, host hostID, afterIndex uint64) *entryReader {
+	next, stop := iter.Pull2(c.getReplica(host).ReadEntries(ctx, afterIndex))
+	c.t.Cleanup(stop)
+	return &entryReader{machine: &machine{ledger: &c.ledger}, next: next}
+}
+
+// readUpTo applies the entries up to the command at index, or returns the error that has ended the sequence.
+func (r *entryReader) readUpTo(index uint64) error {
+	for r.getState().LastIndex < index {
+		entry, err, isYielded := r.next()
+		if !isYielded {
+			return errors.New("the sequence has ended without an error")
+		}
+		if err != nil {
+			if _, _, isYielded = r.next(); isYielded {
+				return errors.New("the sequence continues after an error")
+			}
+			return err
+		}
+		r.Apply(entry)
+		clear(entry.Data)
+	}
+	return nil
+}
+
+func (c *fixture) expectStateOf(host hostID, reader *entryReader) {
+	c.t.Helper()
+	expected := c.GetStateMachine(host, 1).getState()
+	requireNoError(c.t, reader.readUpTo(expected.LastIndex))
+	expectEqual(c.t, "the reader's state", reader.getState(), expected)
+}
+
+// commitMixedEntries commits commands between entries that Apply never gets.
+func (c *fixture) commitMixedEntries() {
+	ctx := c.t.Context()
+	leader := c.setLeader(1)
+	client, err := leader.RegisterClient(ctx, 1)
+	requireNoError(c.t, err)
+	payload := newPayload(0)
+	for range 2 {
+		_, err = leader.ProposeOnce(ctx, client, 2, payload)
+		requireNoError(c.t, err)
+	}
+	for sequence := range uint64(2) { // an expired and a reused number
+		_, err = leader.ProposeOnce(ctx, client, sequence+1, newPayload(0))
+		expectTrue(c.t, err != nil, "sequence %d was applied", sequence+1)
+	}
+	requireNoError(c.t, leader.UnregisterClient(ctx, client))
+	_, err = leader.ProposeOnce(ctx, client, 3, newPayload(0))
+	expectError(c.t, err, termraft.ErrClientEvicted)
+	requireNoError(c.t, leader.RemoveMember(ctx, 3))
+	c.setLeader(2)
+	c.commit(10, 100<<10)
+	c.WaitForReplicas(1)
+}
+
+func TestReadEntriesYieldsWhatApplyGets(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.commit(1, 0)
+		reader := c.openEntryReader(t.Context(), 1, 0)
+		requireNoError(t, reader.readUpTo(1))
+		c.commitMixedEntries()
+		c.expectStateOf(2, c.openEntryReader(t.Context(), 2, 0))
+		time.Sleep(10 * electionTimeout)
+		expectError(t, c.openEntryReader(t.Context(), 2, 0).readUpTo(1), termraft.ErrCompacted)
+		c.expectStateOf(1, reader)
+		time.Sleep(electionTimeout)
+		expectError(t, c.openEntryReader(t.Context(), 1, 0).readUpTo(1), termraft.ErrCompacted)
+	})
+}
+
+func TestReadEntriesYieldsNoDuplicateAfterARestart(t *testing.T) {
+	runCases(t, options{}, map[string]bool{"replay": false, "restore": true}, func(t *testing.T, c *fixture, restores bool) {
+		leader := c.setLeader(1)
+		client, err := leader.RegisterClient(t.Context(), 1)
+		payload := newPayload(0)
+		for i := 0; i < 2 && err == nil; i++ {
+			_, err = leader.ProposeOnce(t.Context(), client, 1, payload)
+		}
+		if restores && err == nil {
+			_, err = leader.Snapshot(t.Context())
+		}
+		requireNoError(t, err)
+		c.RestartHost(1)
+		index := c.Propose(1, newPayload(0)).Index
+		c.WaitForReplicas(1)
+		if reader := c.openEntryReader(t.Context(), 1, 0); restores {
+			expectError(t, reader.readUpTo(index), termraft.ErrCompacted)
+		} else {
+			c.expectStateOf(1, reader)
+		}
+	})
+}
+
+func TestReadEntriesFollowsLoadAndLeaderChanges(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		reader := c.openEntryReader(ctx, 1, 0)
+		result := make(chan error)
+		go func() { result <- reader.readUpTo(math.MaxUint64) }()
+		for range 3 {
+			c.setLeader(1)
+			c.IsolateHost(1)
+			c.getReplica(1).ProposeAsync(newPayload(0)) // stored on host 1, and replaced later
+			time.Sleep(2 * electionTimeout)
+			c.commit(20, 100)
+			c.HealNetwork()
+			c.WaitForReplicas(1)
+			c.commit(100, 2<<10)
+		}
+		time.Sleep(electionTimeout)
+		cancel()
+		expectError(t, <-result, context.Canceled)
+		c.expectStateOf(1, reader)
+	})
+}
+
+func TestReadEntriesDoesNotWaitForTheLocalDisk(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		reader := c.openEntryReader(t.Context(), 1, leader.Status().AppliedIndex)
+		c.StallDisk(1)
+		defer c.RepairDisk(1)
+		c.commit(3, 0)
+		c.expectStateOf(1, reader)
+	})
+}
+
+func TestStalledReaderPinsABoundedLog(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		c.commit(1, 0)
+		reader := c.openEntryReader(t.Context(), 1, 0)
+		requireNoError(t, reader.readUpTo(1))
+		for range 70 {
+			c.commit(1, 1<<20)
+			time.Sleep(electionTimeout / 5)
+		}
+		expectError(t, reader.readUpTo(c.GetStateMachine(1, 1).getState().LastIndex), termraft.ErrCompacted)
+	})
+}
+
+func TestWaitingReaderEndsWithOneError(t *testing.T) {
+	type variant struct {
+		expected error
+		run      func(*fixture)
+	}
+	runCases(t, options{}, map[string]variant{
+		"Stop":  {termraft.ErrClosed, func(c *fixture) { requireNoError(c.t, c.getReplica(3).Stop(c.t.Context())) }},
+		"Close": {termraft.ErrClosed, func(c *fixture) { c.StopHost(3) }},
+		"panic": {termraft.ErrHalted, func(c *fixture) {
+			c.GetStateMachine(3, 1).setHook(stepApply, func() error { return errInjected })
+			c.commit(1, 0)
+		}},
+		"snapshot installation": {termraft.ErrCompacted, func(c *fixture) {
+			c.IsolateHost(3)
+			time.Sleep(3 * electionTimeout)
+			c.commit(10, 100<<10)
+			time.Sleep(10 * electionTimeout)
+			c.HealNetwork()
+		}},
+	}, func(t *testing.T, c *fixture, v variant) {
+		c.setLeader(1)
+		reader := c.openEntryReader(t.Context(), 3, 0)
+		result := make(chan error)
+		go func() { result <- reader.readUpTo(1) }()
+		time.Sleep(5 * electionTimeout)
+		v.run(c)
+		expectError(t, <-result, v.expected)
+	})
+}
