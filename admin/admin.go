@@ -54,6 +54,9 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 		"GET /api/safe-to-stop": h.newCheckHandler(host.CheckSafeToStop),
 		"POST /{$}":             h.servePageChange,
 		"POST /api/backup":      h.serveBackup,
+
+		"GET /api/entries":        h.serveEntries,
+		"POST /api/restore-group": h.serveGroupRestore,
 	} {
 		mux.Handle(pattern, serve)
 	}

@@ -122,3 +122,15 @@ func _(config *termraft.Config) (err error) {
 	config.TLS, err = certs.LoadTLSConfig(certs.LocateFiles("pki", "host-1"))
 	return err
 }
+
+// docs/change-stream.md
+func _(ctx context.Context, group *termraft.Group, lastIndex uint64, publish func([]byte)) error {
+	for entry, err := range group.ReadEntries(ctx, lastIndex) {
+		if err != nil {
+			return err
+		}
+		publish(entry.Data)
+		lastIndex = entry.Index
+	}
+	return fmt.Errorf("the sequence has ended at index %d without an error", lastIndex)
+}

@@ -67,6 +67,8 @@ func addCompletions(command *cobra.Command, flag string, values ...string) {
 type adminClient struct {
 	baseURL *url.URL
 	http    *http.Client
+	// requestBody, if set, is uploaded by the client's only request.
+	requestBody io.Reader
 }
 
 func (f *adminFlags) newClients() (clients []*adminClient, err error) {
@@ -132,7 +134,7 @@ func (c *adminClient) sendRequest(
 ) (*http.Response, error) {
 	target := c.baseURL.JoinPath("api", endpoint)
 	target.RawQuery = parameters.Encode()
-	request, err := http.NewRequestWithContext(ctx, method, target.String(), nil)
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), c.requestBody)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +153,7 @@ func (c *adminClient) sendRequest(
 // adminResult lists the JSON responses of package admin.
 type adminResult interface {
 	admin.Status | admin.CheckResult | admin.ChangeResult | termraft.ClusterStatus | termraft.GroupLocation |
-		termraft.PlacementStatus
+		termraft.PlacementStatus | termraft.BackupGroup | []termraft.StoredEntry
 }
 
 // callJSON decodes the result of an endpoint. A positive wait is the time that the host may take.

@@ -81,11 +81,15 @@ func (c *adminClient) runClusterChange(ctx context.Context, change *clusterChang
 		progress.Go(func() { change.showProgress(progressContext, c) })
 	}
 	result, err := c.runChange(ctx, change.action, change.parameters, change.flags.timeout)
+	return result, classifyChangeError(err)
+}
+
+func classifyChangeError(err error) error {
 	var response *responseError
 	if errors.As(err, &response) && response.statusCode == http.StatusServiceUnavailable {
-		return nil, attentionError{fmt.Errorf("the change has not finished, and may still take effect: %w", err)}
+		return attentionError{fmt.Errorf("the change has not finished, and may still take effect: %w", err)}
 	}
-	return result, err
+	return err
 }
 
 // selectClient returns the first host of --address, other than excluded, that answers. It prefers an initialized one.

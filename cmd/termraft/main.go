@@ -37,7 +37,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newServeCommand(), newClusterCommand(), newFleetCommand())
 	root.AddCommand(newInspectCommand(), newAdoptCommand(), newRecoverCommand(), newAcceptLossCommand())
-	root.AddCommand(newRestoreCommand(), newCertsCommand())
+	root.AddCommand(newRestoreCommand(), newRestoreGroupCommand(), newEntriesCommand(), newCertsCommand())
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
 	root.AddCommand(newInitCommand(), newGroupsCommand(), newHostsCommand(), newCatalogCommand())
 	root.AddCommand(newRebalanceCommand(), newDecommissionCommand())

@@ -66,6 +66,11 @@ var manualScenarios = map[string][]string{
 		"$ until termraft rebalance --dry-run 2>&1 | grep 'silent at once'; do ((SECONDS < 300)); sleep 0.1; done",
 		"Lost zone",
 	},
+	"one group": {
+		beginLoss, "Backup", "Restore one group", endLoss,
+		"$ termraft groups create 31 --voters 1; termraft status --wait ready; group=31 index=2", "A panic in Apply",
+		"$ index=3", "Drop the entry",
+	},
 	"backup": {
 		beginLoss, "Backup", "$ for m in alpha beta gamma; do ssh $m systemctl kill termraft; done", endLoss, "Restore",
 		"Add a read replica", "$ termraft members list --group 1 | grep -F '4 (non-voter)'",

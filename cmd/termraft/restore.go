@@ -34,6 +34,7 @@ newest copy is used. A truncated or damaged backup, or a directory that is not e
 unrelated groups with one ID, and without --used-term a clock that is over a minute behind a backup.
 
 Do not restore one host of a running cluster: start it with an empty directory, and it catches up.
+"termraft restore-group" restores one group into a running cluster.
 
 Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 		Example: `  termraft restore --verify monday.backup
@@ -62,18 +63,22 @@ func addUsedTermFlag(command *cobra.Command, usedTerm *uint64) {
 		"highest `term` in use as a fencing token; the new terms exceed it, whatever the clock says")
 }
 
+// openBackup opens the file at path, or standard input for "-".
+func openBackup(command *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(command.InOrStdin()), nil
+	}
+	return os.Open(path)
+}
+
 func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) error {
 	backups := make([]io.Reader, len(paths))
 	for i, path := range paths {
-		reader := command.InOrStdin()
-		if path != "-" {
-			file, err := os.Open(path)
-			if err != nil {
-				return err
-			}
-			defer func() { _ = file.Close() }() // read-only
-			reader = file
+		reader, err := openBackup(command, path)
+		if err != nil {
+			return err
 		}
+		defer func() { _ = reader.Close() }() // read-only
 		backups[i] = bufio.NewReader(reader)
 	}
 	if flags.verifyOnly {

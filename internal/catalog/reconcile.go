@@ -23,7 +23,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage):
 		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, Lineage: summary.Latest.Lineage})
 		return
-	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID):
+	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
 		return
 	case summary.EmptyID != 0 && summary.Group == nil && !summary.IsTombstone && record.hasWithdrawnFrom(a.self):

@@ -111,6 +111,7 @@ type GroupRecord struct {
 	GroupPlacement
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
+	GroupRestore
 	// RequestedVoters and RequestID are those of the last request to create the group.
 	RequestedVoters []wire.HostID `json:"requested,omitempty"`
 	RequestID       uint64        `json:"request,omitempty"`

@@ -121,7 +121,8 @@ func (s *State) requestGroup(a *action) {
 	record.RequestedVoters = a.Voters
 	record.RequestID = a.RequestID
 	record.VoterCount = a.VoterCount
-	if previous.State != GroupPending {
+	record.RestoringHost = a.Host
+	if previous.State != GroupPending || record.RestoringHost != 0 {
 		// Terms are fencing tokens, so they must exceed those of the earlier group, which the catalog does not follow.
 		record.Term = max(previous.Term+storage.RecoveryIncrement, a.MinTerm)
 	}
@@ -141,7 +142,7 @@ func (s *State) destroyGroup(previous GroupRecord) {
 func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
 	return GroupRecord{
 		ID: r.ID, State: state, Generation: r.Generation + 1, Members: Members{Term: r.Term},
-		DestroyedLineages: r.DestroyedLineages,
+		DestroyedLineages: r.DestroyedLineages, GroupRestore: GroupRestore{FormerVoters: r.listFormerVoters()},
 	}
 }
 
@@ -171,6 +172,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record.Replicas = nil
 	record.Enrollments = nil
 	if reported.IsDestroyed {
+		record.Voters = nil // a majority has stored the end, so they do not become FormerVoters
 		s.destroyGroup(record)
 	} else {
 		s.putGroup(record)
@@ -189,6 +191,8 @@ func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report
 		return false
 	case r.Lineage == 0: // a lower term marks a predecessor of the destroyed group
 		return len(r.DestroyedLineages) == 0 || reported.Term >= r.Term
+	case r.Lineage == reported.Lineage && r.RestoringHost != 0 && reported.Term < r.Term:
+		return false // the membership of the backup's snapshot, which may not be durable on any host yet
 	case r.Lineage == reported.Lineage:
 		return reported.Index > r.Index
 	case r.Index == 0 && r.Replicas == nil: // an earlier report was of a first entry that never committed

@@ -39,8 +39,8 @@ var catalogDefects = []defect{
 	// Creation and destruction.
 	{"created group accepts enrollments", "catalog/state_groups.go", " || record.State != GroupPending ||", " ||"},
 	{"enrollment ignores the generation", "catalog/state_groups.go", " || record.Generation != enrollment.Generation", ""},
-	{"any replica stores entry 1", "raft/creation.go", " || !membership.HasVoter(r.getSelf())", ""},
-	{"entry 1 is stored over a log", "raft/creation.go", "r.log.last > 0 || ", ""},
+	{"any replica stores entry 1", "raft/creation.go", " && membership.HasVoter(r.getSelf())", ""},
+	{"entry 1 is stored over a log", "raft/creation.go", "r.log.last == 0 && membership", "membership"},
 	{"deletion keeps the replica id", "raft/replica.go", "Tombstone: true", "Tombstone: true, Replica: r.state.Replica"},
 	{"entry 1 is handed out for ever", "catalog/state_groups.go", "record.Replicas = nil", ""},
 	{"destruction commits no final entry", "catalog/operations_group.go", "case isForced ||", "case true ||"},

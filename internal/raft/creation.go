@@ -10,14 +10,24 @@ import (
 // the log is empty and membership names this replica's id: a replica that has lost its log has another id, so no
 // replica can begin the group twice.
 func (r *Replica) StoreFirstEntry(membership *wire.Membership, isRunning bool) {
-	if r.log.last > 0 || !membership.HasVoter(r.getSelf()) {
-		return
+	if r.canBeginLog(membership) {
+		r.beginLog([]wire.Entry{{
+			Index: 1, Term: membership.Position.Term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil),
+		}}, isRunning)
 	}
-	term := membership.Position.Term
-	if term > r.state.Term {
+}
+
+func (r *Replica) canBeginLog(membership *wire.Membership) bool {
+	return r.log.last == 0 && membership.HasVoter(r.getSelf())
+}
+
+func (r *Replica) beginLog(entries []wire.Entry, isRunning bool) {
+	if term := entries[len(entries)-1].Term; term > r.state.Term {
 		r.setTerm(term)
 	}
-	r.log.append(&wire.Entry{Index: 1, Term: term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)})
+	for i := range entries {
+		r.log.append(&entries[i])
+	}
 	r.refreshMembership()
 	r.setRemoved(false)
 	r.following = following{} // an empty replica follows any lineage

@@ -159,19 +159,23 @@ func (g *RestoredGroup) isPreferredTo(other *RestoredGroup) bool {
 		g.Last == other.Last && g.Snapshot.Membership.Lineage > other.Snapshot.Membership.Lineage
 }
 
-// addEntries drops the original cluster's memberships. The new one is in the snapshot, or else becomes entry 1.
 func (g *RestoredGroup) addEntries(entries []wire.Entry) {
+	replaceMemberships(entries, g.Snapshot.Membership)
+	g.entryChunks = append(g.entryChunks, entries)
+}
+
+// replaceMemberships drops the original group's memberships. The new one is in the snapshot, or else becomes entry 1.
+func replaceMemberships(entries []wire.Entry, membership *wire.Membership) {
 	for i := range entries {
 		switch entry := &entries[i]; {
 		case entry.Index == 1:
-			g.Snapshot.Membership.Position = entry.Position()
+			membership.Position = entry.Position()
 			entry.Kind = wire.EntryMembership
-			entry.Data = g.Snapshot.Membership.AppendTo(nil)
+			entry.Data = membership.AppendTo(nil)
 		case entry.Kind == wire.EntryMembership:
 			*entry = wire.Entry{Index: entry.Index, Term: entry.Term, Kind: wire.EntryNoop}
 		}
 	}
-	g.entryChunks = append(g.entryChunks, entries)
 }
 
 func (r *restorer) stageContent(group *RestoredGroup, reader *BackupReader) (err error) {

@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A restore is a creation in which no voter stores a first entry. Instead one of them stores the backup, and the others
+// elect it and catch up. See journal/group-restore.md.
+
+// GroupRestore is the part of a GroupRecord that a restore needs.
+type GroupRestore struct {
+	// RestoringHost, if not zero, begins the group's log with a backup.
+	RestoringHost wire.HostID `json:"restoring_host,omitempty"`
+	// FormerVoters are those of the previous group with this id, if that was destroyed without an end in its own log.
+	FormerVoters []wire.HostID `json:"former_voters,omitempty"`
+}
+
+// RestoreRequest holds the arguments of Agent.RestoreGroup.
+type RestoreRequest struct {
+	Group  wire.GroupID
+	Voters []wire.HostID // ascending
+	// MinTerm is the least first term of a new record. That of an interrupted restore need only exceed UsedTerm.
+	MinTerm, UsedTerm uint64
+}
+
+// RestoreGroup begins the creation of a group whose log this host supplies, and returns its record. It also returns the
+// record of an equal request of which no replica has reported an entry, so that an interrupted restore can finish.
+func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
+	call := a.CreateGroup(request.Group, request.Voters)
+	call.query.AllHosts = true
+	advanceCreation := call.handleAnswer
+	call.handleAnswer = func(call *Call, received *answer) {
+		record := cmp.Or(findGroup(received.Groups, request.Group), &absentRecord)
+		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
+			storage.HasTermJump(record.Term, request.UsedTerm) {
+			call.Groups = []*GroupRecord{record}
+			call.finish(nil)
+		} else if err := record.checkRestorable(request.Voters, received.Hosts); err != nil {
+			call.finish(err)
+		} else if advanceCreation(call, received); call.action != nil {
+			call.action.Host = a.self
+			call.action.MinTerm = request.MinTerm
+		}
+	}
+	return call
+}
+
+// checkRestorable fails if a group with the id exists, or could still elect a leader. A new voter has deleted its old
+// replica before it enrolls, and an excluded host is refused; any other may not have heard of the destruction.
+func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) error {
+	if r.RestoringHost != 0 && r.Replicas != nil {
+		return fmt.Errorf("%w: host %d has not finished its restore with the voters %v; if that was interrupted, repeat "+
+			"it there or destroy the group by force", ErrGroupExists, r.RestoringHost, r.Voters)
+	}
+	if r.State == GroupCreated {
+		return fmt.Errorf("%w; to replace it, first run `termraft groups destroy` (Host.DestroyGroup)", ErrGroupExists)
+	}
+	uninformed := slices.DeleteFunc(slices.Clone(r.FormerVoters), func(voter wire.HostID) bool {
+		return slices.Contains(voters, voter) || slices.ContainsFunc(hosts, func(host HostRecord) bool {
+			return host.ID == voter && (host.State == HostLost || host.State == HostDecommissioned)
+		})
+	})
+	if len(uninformed) > len(r.FormerVoters)/2 {
+		return fmt.Errorf("hosts %v are a majority of the group that was destroyed by force, and could still run it; "+
+			"make them voters of the restored group, or declare them lost", uninformed)
+	}
+	return nil
+}
+
+// listFormerVoters returns the FormerVoters of the record's next generation.
+func (r *GroupRecord) listFormerVoters() []wire.HostID {
+	if r.State == GroupCreated {
+		return r.Voters
+	}
+	return r.FormerVoters
+}
+
+// BuildRestoredMembership returns the membership of the entry at index, which follows the backup.
+func (r *GroupRecord) BuildRestoredMembership(index uint64) *wire.Membership {
+	membership := r.buildFirstEntry()
+	membership.Position.Index = index
+	return membership
+}

@@ -1,0 +1,116 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// interruptibleReader fails once ctx is done or host is closed.
+type interruptibleReader struct {
+	ctx    context.Context
+	host   *Host
+	reader io.Reader
+}
+
+func (r interruptibleReader) Read(output []byte) (int, error) {
+	count, err := r.reader.Read(output)
+	if r.host.isClosed.Load() {
+		return 0, request.ErrClosed
+	}
+	if r.ctx.Err() != nil {
+		return 0, r.ctx.Err()
+	}
+	return count, err
+}
+
+// StageGroup is storage.Storage.StageGroup. The caller passes the result to RestoreGroup or DiscardStagedGroup.
+func (h *Host) StageGroup(
+	ctx context.Context, backup io.Reader, id wire.GroupID, lastIndex uint64,
+) (*storage.StagedGroup, error) {
+	return h.Engine.Storage.StageGroup(interruptibleReader{ctx, h, backup}, id, lastIndex, rand.Uint64()|1)
+}
+
+// DiscardStagedGroup removes the file of staged. If that fails, the next start does.
+func (h *Host) DiscardStagedGroup(staged *storage.StagedGroup) {
+	if staged.Snapshot.File != 0 && !h.isClosed.Load() {
+		h.Engine.Storage.Run(&task.DiscardSnapshot{Group: staged.ID, File: staged.Snapshot.File})
+	}
+}
+
+// RestoreGroup creates a group with voters from staged, and waits until it serves a read on this host.
+func (h *Host) RestoreGroup(
+	ctx context.Context, staged *storage.StagedGroup, voters []wire.HostID, usedTerm uint64,
+) error {
+	minTerm, err := storage.ComputeRecoveryTerm(staged.SourceTerm, staged.CreatedAt, usedTerm)
+	var records []*catalog.GroupRecord
+	if err == nil {
+		records, err = h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
+			return agent.RestoreGroup(catalog.RestoreRequest{
+				Group: staged.ID, Voters: slices.Sorted(slices.Values(voters)),
+				MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
+			})
+		})
+	}
+	if err != nil {
+		h.DiscardStagedGroup(staged)
+		return err
+	}
+	if err = h.storeRestoredLog(staged, records[0].BuildRestoredMembership(staged.Last.Index+1)); err != nil {
+		return err
+	}
+	return h.waitForRestoredGroup(ctx, staged.ID)
+}
+
+func (h *Host) storeRestoredLog(staged *storage.StagedGroup, membership *wire.Membership) error {
+	event := &loop.StoreRestoredLog{
+		ID: staged.ID, Inline: staged.Inline, Membership: membership, IsAccepted: make(chan bool, 1),
+	}
+	event.Snapshot, event.Entries = staged.BuildLog(h.config.HostID, membership)
+	if !h.Engine.PostCommand(event) {
+		return fmt.Errorf("%w: %w", catalog.ErrRequestSent, request.ErrClosed)
+	}
+	if !<-event.IsAccepted {
+		return fmt.Errorf("%w: this host has already restored it, or has lost the replica that the catalog names; "+
+			"if the group has no leader, destroy it by force", catalog.ErrGroupExists)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.stored[staged.ID] = false
+	return nil
+}
+
+// waitForRestoredGroup relies on a read barrier, which needs a majority to have stored the leader's whole log.
+func (h *Host) waitForRestoredGroup(ctx context.Context, id wire.GroupID) error {
+	err := errors.New("this host has not started it")
+	var cause error
+	for cause == nil {
+		if replica := h.GetReplica(id); replica != nil {
+			if err = replica.beginCall(request.KindRead, 0).waitForResult(ctx).Err; err == nil {
+				return nil
+			}
+		}
+		if errors.Is(err, request.ErrHalted) {
+			return fmt.Errorf("the group is created, but cannot apply its backup: %w", err)
+		}
+		select {
+		case <-time.After(h.config.ElectionTimeout / 20):
+		case <-h.closed:
+			cause = request.ErrClosed
+		case <-ctx.Done():
+			cause = ctx.Err()
+		}
+	}
+	return fmt.Errorf("%w: %w: the group is created, and does not serve yet: %w", catalog.ErrRequestSent, cause, err)
+}

@@ -1,0 +1,67 @@
+package termraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// GroupRestoreOptions configures [Host.RestoreGroup].
+type GroupRestoreOptions struct {
+	// Voters must include the calling host. The default is the voters that the backup lists.
+	Voters []HostID
+	// LastIndex, if set, drops the backup's entries after it. It cannot precede the backup's snapshot, so it is of use only
+	// with the backup of a halted or stopped replica.
+	LastIndex uint64
+	// UsedTerm is that of [RestoreOptions].
+	UsedTerm uint64
+}
+
+// RestoreGroup creates group id in this running cluster from a result of [Host.Backup]. The id must be new or destroyed;
+// otherwise the call fails with [ErrGroupExists] and changes nothing. So does a backup that is truncated or damaged, with
+// [ErrInvalidBackup]. The group has higher terms than any earlier one with its id, and uses the indexes after the backup's
+// again. A replica of an earlier one never joins it.
+//
+// All voters must run, and start the group as for [Host.CreateGroup]. After [Host.ForceDestroyGroup], the call refuses to
+// leave out a majority of the old voters, unless they were declared lost. It returns once a majority has stored the backup
+// and this host has applied it. Only ctx bounds it.
+//
+// After [ErrOutcomeUnknown] or a crash, repeat the call on the same host with the same voters. It then finishes the
+// restore, or fails with ErrGroupExists if the first call has stored the backup.
+func (h *Host) RestoreGroup(
+	ctx context.Context, id GroupID, backup io.Reader, options GroupRestoreOptions,
+) (group BackupGroup, err error) {
+	defer func() { err = wrapError(err, "restore group %d", id) }()
+	if err = errors.Join(checkGroupID(id), checkVoters("GroupRestoreOptions.Voters", options.Voters)); err != nil {
+		return BackupGroup{}, err
+	}
+	staged, err := h.core.StageGroup(ctx, backup, wire.GroupID(id), options.LastIndex)
+	if err != nil {
+		return BackupGroup{}, err
+	}
+	group = describeBackupGroup(&staged.BackupGroup)
+	if len(options.Voters) > 0 {
+		group.Voters = slices.Sorted(slices.Values(options.Voters))
+	}
+	if err = h.checkRestoredVoters(ctx, group.Voters); err != nil {
+		h.core.DiscardStagedGroup(staged)
+		return BackupGroup{}, err
+	}
+	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), options.UsedTerm)
+}
+
+func (h *Host) checkRestoredVoters(ctx context.Context, voters []HostID) error {
+	if !slices.Contains(voters, h.ID()) {
+		return fmt.Errorf("host %d is not among the voters %v; use one of those, or set Voters (--voters)", h.ID(), voters)
+	}
+	for _, voter := range voters {
+		if !h.findAddress(ctx, voter) {
+			return h.newNoAddressError(voter)
+		}
+	}
+	return nil
+}
