@@ -58,8 +58,17 @@ func (r *groupRestore) storeBackup(record *catalog.GroupRecord) {
 		maps.DeleteFunc(l.applied, func(index uint64, _ appliedEntry) bool { return index > staged.Last.Index })
 		r.require(r.group.lineageRecord == r.source, "two restores have begun a log")
 		r.group.lineageRecord = l
+		if r.seed%2 == 0 {
+			r.loseNextWrite()
+		}
 	}
 	r.host.process.PostEvent(event)
+}
+
+// loseNextWrite leaves the host time to report what it has not stored.
+func (r *groupRestore) loseNextWrite() {
+	r.host.disk.stalledUntil = r.now + 2*electionTimeout
+	r.schedule(3*electionTimeout/2, func() { r.host.restart(true, 0) })
 }
 
 // Two operators restore one group through different hosts, while hosts lose power.

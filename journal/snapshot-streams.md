@@ -1,0 +1,72 @@
+# Snapshots as streams
+
+## Problem
+
+The receiver requested 1 MiB, synced it, and requested the next. 300 MiB took 29 s at a round trip of 80 ms. Four unanswered
+requests discarded the partial file.
+
+## Decision
+
+The receiver still pulls, so the sender keeps no state, and a transfer outlasts its leader. It keeps a window of requests in
+flight, reorders the answers, and writes while more arrive. The window has to fill the link without building a queue, because
+entries and heartbeats cross the same bottleneck.
+
+Below the bandwidth-delay product, the round trip does not depend on the window. Above it, the two are proportional. The
+receiver changes the window by a fifth, compares the least round trips, and so circles that point. It needs no target delay.
+
+The model of a link in `internal/transfer/link_test.go` gave these utilizations, and queue delays at p90. Each row changes
+one thing in the first.
+
+| Window | 120 MiB/s, 80 ms | 12 MiB/s, 80 ms | 120 MiB/s, 1 to 6 ms | 120 MiB/s, 0.3 ms |
+|---|---|---|---|---|
+| Steps of 1.2, up to 8 at the start; threshold at the square root of the step | 0.83, 14 ms | 0.91, 18 ms | 0.77, 5 ms | 0.98, 0.2 ms |
+| Fixed at 32 MiB | 0.97, 187 ms | 0.98, 2,583 ms | 1.00, 263 ms | 1.00, 266 ms |
+| Only doubling at the start | 0.75, 17 ms | 0.86, 16 ms | 0.82, 6 ms | 0.94, 0.2 ms |
+| Steps of 1.1 | 0.88, 14 ms | 0.93, 18 ms | 0.90, 5 ms | 0.86, 0.1 ms |
+| Threshold at the power 0.8 | 0.88, 32 ms | 0.91, 19 ms | 0.96, 8 ms | 0.99, 0.2 ms |
+| Threshold at the power 2/3 (chosen) | 0.83, 14 ms | 0.91, 18 ms | 0.88, 6 ms | 0.99, 0.2 ms |
+
+Steps of 1.1 are better on long links, but lose on short ones, and left a median queue of 211 ms instead of 91 at 100 KiB/s.
+A fixed target delay was rejected on paper: jitter above the target shrinks the window to its minimum.
+
+## Loss and resumption
+
+A chunk is requested again once a later one has overtaken it. After silence only the last request is repeated, so a slow
+source costs one duplicate. After four election timeouts the transfer frees its memory and keeps its file. It resumes from the
+old source, whoever leads, or from a host that offers the same size and checksum. It starts over if the receiver restarts,
+or if the source has replaced the snapshot or is gone.
+
+## Wrong guesses
+
+- **A short round trip with a full window shows spare bandwidth.** After a reconnect the window was full of lost requests. In
+  the simulator it grew from 256 KiB to 2 MiB, and queued seconds of data. A sample now counts only if half a window arrived
+  during it.
+- **The spread of a burst gives the bandwidth.** Not if its chunks share a frame. A step is now also limited, so that even a
+  proportional round trip stays below the election timeout.
+
+## Real processes
+
+Three processes shared a disk and twelve cores. A proxy added the delay, and one unbounded queue into each host. It
+terminates TCP, so the kernel's slow start and buffer limits are not in these figures. Times run from the first chunk to the
+last write. A second group made 200 proposals a second through the receiver; alone their median is 164 ms.
+
+| 300 MiB at 80 ms, unless noted | 7812fe8 | Streams | Share of the limit | Second group's median |
+|---|---|---|---|---|
+| 120 MiB/s, alternating | 29.4, 29.5, 30.2 s | 3.05, 3.31, 3.14 s | 76 to 82% | 169 to 176 ms |
+| The same, two more runs | | 2.96, 2.96 s | 84% | 169 ms |
+| The same, on a machine with a load average of 115 | | 3.49, 3.55, 3.78 s | 66 to 72% | 179 to 188 ms |
+| Limited by `SnapshotBytesPerSecond`, five runs | | 1.55 to 2.56 s | 46 to 76% | 165 to 172 ms |
+| The same with 1 GiB | | 4.84 s | 83% | 173 ms |
+| 60 MiB at 12 MiB/s | 10.7 s | 5.44 s | 92% | 185 ms |
+| No delay, alternating, load average 115 | 3.9, 3.7, 4.7 s | 2.3, 2.2, 2.8 s | 41 to 54% | 7 to 12 ms, from 6 |
+| No delay, quieter machine | | 1.31 s | 90% | 2 ms, from 2 |
+| 120 MiB/s, leadership transfers 0.3 s apart | 29.1 s | 3.18 s, nothing sent twice | 79% | 174 ms |
+| 120 MiB/s, all connections reset every second | | 3.6, 4.3 s, 327 MiB sent | | |
+| 100 MiB, cut off for 6 s at half | 22.4 s, 150 MiB sent | 8.7 s, 106 MiB sent | | |
+
+The receiver's peak resident memory was 19 to 99 MiB, against 34 to 40, and did not grow with the snapshot.
+
+## Open
+
+- The dial and the search cost about five round trips, so a transfer of less than 25 round trips stays below 80%.
+- The writer syncs every MiB in turn. Where a sync takes 5 ms, that limits a transfer to about 150 MiB/s.
