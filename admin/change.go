@@ -23,6 +23,7 @@ const (
 	ActionRemoveMember   Action = "remove-member"
 	ActionReplaceMember  Action = "replace-member"
 	ActionSnapshot       Action = "snapshot"
+	ActionRebuildReplica Action = "rebuild-replica"
 	ActionDeleteGroup    Action = "delete-group"
 	ActionSetPeerAddress Action = "set-peer-address"
 	ActionDrain          Action = "drain"
@@ -53,6 +54,7 @@ var parametersByAction = map[Action][]string{
 	ActionRemoveMember:   {"groups", "host", "wait"},
 	ActionReplaceMember:  {"groups", "host", "replacement", "wait"},
 	ActionSnapshot:       {"groups"},
+	ActionRebuildReplica: {"groups"},
 	ActionDeleteGroup:    {"groups", "force"},
 	ActionSetPeerAddress: {"host", "address"},
 	ActionDrain:          {},

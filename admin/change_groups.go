@@ -161,6 +161,8 @@ func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) boo
 		return member.Voter && status.Leader != c.host
 	case ActionStepDown:
 		return status.Leader == self
+	case ActionRebuildReplica:
+		return errors.Is(status.Err, termraft.ErrDiverged)
 	case ActionAddMember, ActionAddNonVoter:
 		return !c.isComplete(status, self)
 	case ActionRemoveMember, ActionReplaceMember:
@@ -192,6 +194,8 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 	switch c.action {
 	case ActionTransfer:
 		return t.group.TransferLeadership(ctx, c.host)
+	case ActionRebuildReplica:
+		return h.host.RebuildReplica(ctx, t.id)
 	case ActionStepDown:
 		if leader := t.group.Status().Leader; leader != h.host.ID() {
 			return fmt.Errorf("host %d does not lead the group; it knows host %d as the leader", h.host.ID(), leader)

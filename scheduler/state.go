@@ -26,6 +26,7 @@ type workerRecord struct {
 	renewalClock  uint64 // lease clock at that index
 	tasks         list
 	availableSlot slot // in state.available; 0 if the worker has no free capacity
+	idHash        uint32
 	capacity      uint16
 }
 
@@ -58,6 +59,7 @@ type state struct {
 	workerSlots map[string]slot
 	taskSlots   map[string]slot
 	specBytes   int64
+	recordHash  uint64 // the sum of the hashes of all workers and tasks
 	// availableOrder lists the workers with free capacity, least recently assigned first. Its order may differ between
 	// replicas: it guides the reconciler's proposals and never the result of a command.
 	available      arena[slot]
@@ -105,12 +107,16 @@ func (s *state) registerWorker(command *Command, index uint64) Code {
 	if worker.capacity != capacity && worker.renewalIndex != command.renewalIndex && !command.isUnconditional {
 		return CodeWorkerConflict
 	}
+	s.recordHash -= worker.computeHash()
 	worker.capacity = capacity
+	s.recordHash += worker.computeHash()
 	s.updateAvailability(workerSlot)
 	return s.renewLease(workerSlot, index)
 }
 
 func (s *state) insertWorker(worker workerRecord) slot {
+	worker.idHash = hashID(worker.id)
+	s.recordHash += worker.computeHash()
 	workerSlot := s.workers.insert(&s.renewalOrder, worker)
 	s.workerSlots[worker.id] = workerSlot
 	return workerSlot
@@ -121,7 +127,10 @@ func (s *state) renewLease(workerSlot slot, index uint64) Code {
 		return CodeWorkerNotFound
 	}
 	worker := s.workers.get(workerSlot)
-	worker.renewalIndex, worker.renewalClock = index, s.clock
+	s.recordHash -= worker.computeHash()
+	worker.renewalIndex = index
+	worker.renewalClock = s.clock
+	s.recordHash += worker.computeHash()
 	s.workers.move(&s.renewalOrder, &s.renewalOrder, workerSlot)
 	return CodeOK
 }
@@ -162,6 +171,7 @@ func (s *state) submitTask(id, spec []byte) Code {
 func (s *state) insertTask(target *list, task taskRecord) {
 	s.taskSlots[task.id] = s.tasks.insert(target, task)
 	s.specBytes += int64(len(task.spec))
+	s.recordHash += task.computeHash()
 }
 
 func (s *state) finishTask(id, workerID []byte) Code {
@@ -178,7 +188,8 @@ func (s *state) finishTask(id, workerID []byte) Code {
 		s.tasks.move(&s.workers.get(workerSlot).tasks, &s.finishedTasks, taskSlot)
 		s.updateAvailability(workerSlot)
 		s.specBytes -= int64(len(task.spec))
-		task.state, task.spec, task.finishClock = TaskFinished, nil, s.clock
+		task.spec = nil
+		s.setTaskState(task, TaskFinished, task.worker, s.clock)
 	}
 	return CodeOK
 }
@@ -193,6 +204,7 @@ func (s *state) advanceClock(clock uint64) {
 		if !s.haveLeasesElapsed(task.finishClock, FinishedTaskRetention) {
 			break
 		}
+		s.recordHash -= task.computeHash()
 		delete(s.taskSlots, task.id)
 		s.tasks.remove(&s.finishedTasks, taskSlot)
 	}
@@ -213,10 +225,11 @@ func (s *state) expireWorker(id []byte, renewalIndex uint64) {
 	}
 	worker := s.workers.get(workerSlot)
 	for taskSlot, task := range s.tasks.iterate(worker.tasks) {
-		task.state, task.worker = TaskPending, ""
+		s.setTaskState(task, TaskPending, "", 0)
 		s.tasks.move(&worker.tasks, &s.pendingTasks, taskSlot)
 	}
 	s.removeAvailability(worker)
+	s.recordHash -= worker.computeHash()
 	delete(s.workerSlots, worker.id)
 	s.workers.remove(&s.renewalOrder, workerSlot)
 }
@@ -231,7 +244,7 @@ func (s *state) assignTask(id, workerID []byte) {
 	if task.state != TaskPending || worker.getFreeCapacity() <= 0 {
 		return
 	}
-	task.state, task.worker = TaskAssigned, worker.id
+	s.setTaskState(task, TaskAssigned, worker.id, 0)
 	s.tasks.move(&s.pendingTasks, &worker.tasks, taskSlot)
 	s.updateAvailability(workerSlot)
 }

@@ -136,12 +136,17 @@ func encodeSnapshot(machine termraft.StateMachine, laterEntries []termraft.Entry
 	return content.Bytes(), nil
 }
 
+// formatState includes the hash, so that one which a Restore or a replay does not reproduce is found too.
 func (c *Cluster[M]) formatState(machine M) (string, error) {
+	hash := ""
+	if hasher, isHasher := termraft.StateMachine(machine).(termraft.StateHasher); isHasher {
+		hash = fmt.Sprintf(" HashState=%x", hasher.HashState())
+	}
 	if c.config.FormatState != nil {
-		return c.config.FormatState(machine), nil
+		return c.config.FormatState(machine) + hash, nil
 	}
 	content, err := encodeSnapshot(machine, nil)
-	return string(content), err
+	return string(content) + hash, err
 }
 
 // compareState returns an error that shows the first difference between the state of machine and expected.

@@ -5,10 +5,36 @@ import "github.com/lorimer-scheduling/termraft"
 // addOptionalInterfaces returns r with those optional interfaces of its state machine that the cluster passes on.
 func (r *replica[M]) addOptionalInterfaces() termraft.StateMachine {
 	applier, isApplier := termraft.StateMachine(r.machine).(termraft.BatchApplier)
-	if isApplier {
-		return &batchReplica[M]{replica: r, applier: applier}
+	hasher, isHasher := termraft.StateMachine(r.machine).(termraft.StateHasher)
+	batches := &batchReplica[M]{replica: r, applier: applier}
+	hashes := lockedHasher{lock: r.lock, hasher: hasher}
+	switch {
+	case isApplier && isHasher:
+		return &struct {
+			*batchReplica[M]
+			lockedHasher
+		}{batches, hashes}
+	case isApplier:
+		return batches
+	case isHasher:
+		return &struct {
+			*replica[M]
+			lockedHasher
+		}{r, hashes}
 	}
 	return r
+}
+
+type lockedHasher struct {
+	lock   chan struct{} // of the replica
+	hasher termraft.StateHasher
+}
+
+// HashState implements termraft.StateHasher.
+func (h lockedHasher) HashState() uint64 {
+	h.lock <- struct{}{}
+	defer func() { <-h.lock }()
+	return h.hasher.HashState()
 }
 
 type batchReplica[M termraft.StateMachine] struct {

@@ -1,6 +1,8 @@
 package termrafttest_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -43,4 +45,27 @@ func TestReportsApplyBatchThatRetainsEntryData(t *testing.T) {
 			NewStateMachine: newBatchCounter, FormatState: func(c *batchCounter) string { return string(c.lastData) },
 		}).Propose(1, []byte("a"))
 	}, "replicas diverge", `"\x00"`)
+}
+
+// hashingCounter hashes a field that its snapshot omits.
+type hashingCounter struct{ batchCounter }
+
+func (c *hashingCounter) HashState() uint64 { return 1 + uint64(len(c.lastData)) }
+
+func TestReportsHashThatARestoreDoesNotReproduce(t *testing.T) {
+	expectReport(t, func(t termrafttest.TB) {
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[*hashingCounter]{
+			NewStateMachine: func() *hashingCounter { return &hashingCounter{} },
+		})
+		cluster.Propose(1, []byte("a"))
+		cluster.WaitForReplicas(1)
+		if _, err := cluster.GetGroup(3, 1).Snapshot(context.Background()); err != nil {
+			t.Fatalf("Snapshot: %v", err)
+		}
+		cluster.RestartHost(3)
+		cluster.WaitUntil("host 3 has diverged", func() bool {
+			return errors.Is(cluster.GetGroup(3, 1).Status().Err, termraft.ErrDiverged)
+		})
+		t.Errorf("the hosts have compared their hashes")
+	}, "the hosts have compared their hashes", "does not restore to the same state", "HashState=2")
 }

@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newStatusCommand(), newMembersCommand(), newTransferCommand(), newDrainCommand(), newBackupCommand())
 	root.AddCommand(newInitCommand(), newGroupsCommand(), newHostsCommand(), newCatalogCommand())
 	root.AddCommand(newRebalanceCommand(), newDecommissionCommand())
+	root.AddCommand(newRebuildCommand())
 	refuseUnknownSubcommands(root)
 	return root
 }

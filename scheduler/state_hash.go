@@ -1,0 +1,43 @@
+package scheduler
+
+import "hash/fnv"
+
+// The hash of the state is the sum of its records' hashes, so a command updates it in constant time. Replicas of
+// different releases compare it, so its definition must not change.
+
+// HashState implements termraft.StateHasher. It covers every field of a snapshot, but not the order of the records.
+func (m *StateMachine) HashState() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.state.recordHash + combineFields(0, m.state.clock, 0, 0)
+}
+
+func hashID(id string) uint32 {
+	hash := fnv.New32a()
+	_, _ = hash.Write([]byte(id))
+	return hash.Sum32()
+}
+
+// combineFields multiplies only by odd numbers, so a change of any one field changes the result.
+func combineFields(idHash uint32, first, second, third uint64) uint64 {
+	fields := 1 + first*0x9e3779b97f4a7c15 + second*0xd6e8feb86659fd93 + third*0xbf58476d1ce4e5b9
+	return (2*uint64(idHash) + 1) * fields
+}
+
+func (w *workerRecord) computeHash() uint64 {
+	return combineFields(w.idHash, w.renewalIndex, w.renewalClock, uint64(w.capacity))
+}
+
+func (t *taskRecord) computeHash() uint64 {
+	content := uint64(hashID(t.worker))<<32 | uint64(t.specChecksum)
+	return combineFields(hashID(t.id), content, t.finishClock, uint64(t.state))
+}
+
+// setTaskState changes the replicated fields of task.
+func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker string, finishClock uint64) {
+	s.recordHash -= task.computeHash()
+	task.state = taskState
+	task.worker = worker
+	task.finishClock = finishClock
+	s.recordHash += task.computeHash()
+}
