@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// node is one host with its database.
+type node struct {
+	host     *termraft.Host
+	database *pebble.DB
+	shards   []shard
+}
+
+type shard struct {
+	group *termraft.Group
+	store *store
+}
+
+// errorLogger drops Pebble's informational messages.
+type errorLogger struct{ pebble.Logger }
+
+func (errorLogger) Infof(string, ...any) {}
+
+// startNode starts groupCount groups on all of config.Peers. The database is a sibling of the data directory.
+func startNode(config termraft.Config, databaseFS pebblevfs.FS, groupCount int) (n *node, err error) {
+	n = &node{}
+	n.database, err = pebble.Open(config.DataDir+"-pebble", &pebble.Options{
+		FS: databaseFS, Logger: errorLogger{pebble.DefaultLogger}, MemTableSize: 32 << 20,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if n.host, err = termraft.Open(config); err != nil {
+		return nil, errors.Join(err, n.database.Close())
+	}
+	for index := range termraft.GroupID(groupCount) {
+		state := newStore(n.database, index+1)
+		group, err := n.host.StartGroup(termraft.GroupConfig{
+			ID: index + 1, InitialVoters: slices.Sorted(maps.Keys(config.Peers)), StateMachine: state,
+		})
+		if err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+		n.shards = append(n.shards, shard{group: group, store: state})
+	}
+	return n, nil
+}
+
+// Close closes the database only once the host has stopped using it.
+func (n *node) Close() error {
+	if err := n.host.Close(); err != nil {
+		return err
+	}
+	return n.database.Close()
+}
+
+func (n *node) getShard(key string) shard {
+	return n.shards[crc32.ChecksumIEEE([]byte(key))%uint32(len(n.shards))]
+}
+
+func (n *node) readValue(ctx context.Context, key string) ([]byte, error) {
+	owner := n.getShard(key)
+	if err := owner.group.ReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return owner.store.readValue(key)
+}
