@@ -79,6 +79,9 @@ func (s *Service) StartGroup(id termraft.GroupID, initialVoters []termraft.HostI
 	if s.options.ConfigureGroup != nil {
 		s.options.ConfigureGroup(&config)
 	}
+	if config.StateMachine == state {
+		config.StateMachine = batchStateMachine{state}
+	}
 	group, err := s.host.StartGroup(config)
 	if err != nil {
 		return nil, fmt.Errorf("scheduler: start group %d: %w", id, err)

@@ -83,12 +83,30 @@ func NewStateMachine() *StateMachine {
 
 // Apply executes the command in entry and returns its Code. A lease renewal does not allocate.
 func (m *StateMachine) Apply(entry termraft.Entry) any {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.applyEntry(&entry)
+}
+
+// batchStateMachine is a separate type, because ApplyBatch would bypass the Apply of a type that embeds StateMachine.
+type batchStateMachine struct{ *StateMachine }
+
+// ApplyBatch implements termraft.BatchApplier.
+func (m batchStateMachine) ApplyBatch(entries []termraft.Entry, values []any) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for i := range entries {
+		values[i] = m.applyEntry(&entries[i])
+	}
+	return nil
+}
+
+// applyEntry retains no part of entry.Data.
+func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 	command, err := DecodeCommand(entry.Data)
 	if err != nil {
 		return CodeMalformed
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	previousClock, neededClock := m.state.clock, m.state.needsClock()
 	code := m.state.applyCommand(&command, entry.Index)
 	if m.state.clock != previousClock {

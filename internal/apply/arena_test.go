@@ -38,14 +38,20 @@ func TestRetainedDataStaysValidAndAliasesNothing(t *testing.T) {
 
 func BenchmarkApplyOneEntry(b *testing.B) {
 	for _, size := range []int{16, 128, 4096} {
-		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			machine := newMachine(&recorder{})
-			machine.StateMachine = dataMachine{useData: func([]byte) {}}
-			items := []task.ApplyItem{{Entry: wire.Entry{Data: make([]byte, size)}}}
-			b.ReportAllocs()
-			for b.Loop() {
-				machine.Run(items)
-			}
-		})
+		for _, isBatched := range []bool{false, true} {
+			b.Run(fmt.Sprintf("bytes=%d/batched=%t", size, isBatched), func(b *testing.B) {
+				machine := newMachine(&recorder{})
+				machine.StateMachine = dataMachine{useData: func([]byte) {}}
+				if isBatched {
+					machine.BatchApplier = batchFunction(func([]Entry, []any) error { return nil })
+				}
+				items := []task.ApplyItem{{Entry: wire.Entry{Data: make([]byte, size)}}}
+				var memory scratch
+				b.ReportAllocs()
+				for b.Loop() {
+					machine.run(items, &memory)
+				}
+			})
+		}
 	}
 }

@@ -1,0 +1,44 @@
+package divergence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+var voters = []wire.Member{{Host: 1}, {Host: 2}, {Host: 3}, {Host: 4}, {Host: 5}}
+
+func TestVerdictNeedsAMajorityOfTheVoters(t *testing.T) {
+	// A key holds the hashes of hosts 1 to 6. Host 1 is judged, and host 6 is a learner.
+	for hashes, expected := range map[[6]uint64]Verdict{
+		{7, 7, 7, 8, 8, 8}: VerdictConfirmed,
+		{7, 7, 8, 8, 8, 7}: VerdictDiverged,
+		{7, 8, 8, 9, 9, 8}: VerdictDisputed,
+		{7, 8, 0, 0, 0, 7}: VerdictDisputed,
+		{7, 7, 8, 0, 0, 0}: VerdictNone,
+		{7, 0, 0, 0, 0, 0}: VerdictNone,
+		{0, 8, 8, 8, 8, 8}: VerdictNone,
+	} {
+		d := NewDetector(1, time.Second, time.Hour)
+		for i := len(hashes) - 1; i >= 0; i-- {
+			d.RecordHash(wire.HostID(i+1), wire.StateHash{Index: 10, Hash: hashes[i]}, time.Hour)
+		}
+		if verdict, _ := d.TakeVerdict(voters, 2*time.Hour); verdict != expected {
+			t.Errorf("hashes %v give verdict %d, expected %d", hashes, verdict, expected)
+		}
+	}
+}
+
+func TestLateHashesCountOnlyAtTheSameIndex(t *testing.T) {
+	d := NewDetector(1, time.Second, time.Hour)
+	d.RecordHash(1, wire.StateHash{Index: 10, Hash: 7}, time.Hour)
+	for _, index := range []uint64{9, 11, 10} {
+		for _, voter := range voters[1:] {
+			d.RecordHash(voter.Host, wire.StateHash{Index: index, Hash: 8}, 2*time.Hour)
+		}
+		if verdict, _ := d.TakeVerdict(voters, 2*time.Hour); (verdict == VerdictDiverged) != (index == 10) {
+			t.Errorf("other hashes at index %d give verdict %d", index, verdict)
+		}
+	}
+}
