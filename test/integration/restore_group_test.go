@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -278,5 +279,42 @@ func TestHaltedGroupIsRestoredWithoutItsLastEntries(t *testing.T) {
 		_, err = c.getGroup(2, 1).ProposeOnce(c.Context(), client, 1, []byte("third"))
 		c.checkError(err)
 		c.expectCommandsEverywhere("first", "second", "third")
+	})
+}
+
+// persistentList is a commandList whose state outlasts its replica, like a database. The index is its last command.
+type persistentList struct{ *commandList }
+
+func (l persistentList) Apply(entry termraft.Entry) any {
+	entry.Data = fmt.Append(nil, entry.Index)
+	return l.commandList.Apply(entry)
+}
+
+func (l persistentList) LoadAppliedIndex() (uint64, error) {
+	commands := append([]string{"0"}, l.getCommands()...)
+	return strconv.ParseUint(commands[len(commands)-1], 10, 64)
+}
+
+func (l persistentList) SyncState() (uint64, error) { return l.LoadAppliedIndex() }
+
+func TestRestoreGroupReplacesTheDatabasesOfTheOldGroup(t *testing.T) {
+	runEmptyDeployment(t, 3, func(cluster *directoryCluster) {
+		c := &restoreFixture{directoryCluster: cluster}
+		c.configure = func(config *termraft.Config) {
+			config.OnUnknownGroup = func(id groupID) (termraft.GroupConfig, bool) {
+				database, _ := c.callbackMachines.LoadOrStore(replicaKey{config.HostID, id}, newCommandList())
+				return termraft.GroupConfig{ID: id, StateMachine: persistentList{database.(*commandList)}}, true
+			}
+		}
+		c.deployGroups(nil)
+		c.createGroup(1, 1, c.hostIDs...)
+		c.commitCommand(1, 1, "first")
+		expected := c.readCommands(1, 1)
+		c.saveBackup(1, termraft.BackupOptions{})
+		c.commitCommand(1, 1, "after the backup")
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		c.checkError(c.restoreGroup(2))
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere(expected...)
 	})
 }
