@@ -18,9 +18,11 @@ const (
 // CompletionQueue collects the results of many futures without a goroutine for each. T is the caller's tag.
 type CompletionQueue[T any] struct {
 	mutex sync.Mutex
-	ready fifo.Queue[*queuedFuture[T]]
-	spare []*queuedFuture[T]
-	wake  chan struct{}
+	// refused holds the calls that overload has refused at once, and ready all others. In one queue, a call that ends
+	// near its deadline would wait behind a flood of refusals.
+	ready, refused fifo.Queue[*queuedFuture[T]]
+	spare          []*queuedFuture[T]
+	wake           chan struct{}
 }
 
 // Completion is the result of one future in a [CompletionQueue].
@@ -52,12 +54,14 @@ func (q *CompletionQueue[T]) Add(future *Future, tag T) {
 // HandleDone implements request.Listener.
 func (item *queuedFuture[T]) HandleDone() {
 	q := item.queue
+	results := &q.refused
 	if future := item.future; future != &future.group.refusal {
 		item.duration = future.group.host.engine.GetTime() - future.request.StartedAt
+		results = &q.ready
 	}
 	q.mutex.Lock()
-	q.ready.Push(item)
-	isFirst := q.ready.GetLength() == 1
+	results.Push(item)
+	isFirst := q.countResults() == 1
 	q.mutex.Unlock()
 	if isFirst {
 		q.wakeReceiver()
@@ -72,7 +76,7 @@ func (q *CompletionQueue[T]) wakeReceiver() {
 }
 
 // Receive blocks until a result is available or ctx is done, and returns the oldest results, at most 4,096, in
-// buffer[:0].
+// buffer[:0]. Other results may overtake those of proposals that were refused at once with [ErrOverloaded].
 func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]) ([]Completion[T], error) {
 	for {
 		if ready := q.takeReady(); len(ready) > 0 {
@@ -89,18 +93,29 @@ func (q *CompletionQueue[T]) Receive(ctx context.Context, buffer []Completion[T]
 func (q *CompletionQueue[T]) takeReady() (ready []*queuedFuture[T]) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := min(q.ready.GetLength(), maxReceivedResults)
-	if count == 0 {
+	if q.countResults() == 0 {
 		return nil
 	}
-	ready, q.spare = append(q.spare, q.ready.GetItems()[:count]...), nil
-	q.ready.Drop(count)
-	if q.ready.GetLength() > 0 {
+	ready = moveResults(q.spare, &q.ready, maxReceivedResults-min(q.refused.GetLength(), maxReceivedResults/2))
+	ready = moveResults(ready, &q.refused, maxReceivedResults-len(ready))
+	q.spare = nil
+	if q.countResults() > 0 {
 		q.wakeReceiver()
-	} else if q.ready.GetCapacity() > maxIdleQueueCapacity {
-		q.ready = fifo.Queue[*queuedFuture[T]]{}
 	}
 	return ready
+}
+
+func (q *CompletionQueue[T]) countResults() int { return q.ready.GetLength() + q.refused.GetLength() }
+
+// moveResults appends at most maxCount results of source to target.
+func moveResults[T any](target []T, source *fifo.Queue[T], maxCount int) []T {
+	count := min(source.GetLength(), maxCount)
+	target = append(target, source.GetItems()[:count]...)
+	source.Drop(count)
+	if source.GetLength() == 0 && source.GetCapacity() > maxIdleQueueCapacity {
+		*source = fifo.Queue[T]{}
+	}
+	return target
 }
 
 // collectResults runs outside the mutex, which the event loop also takes.

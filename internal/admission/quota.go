@@ -3,7 +3,8 @@
 // One controller, Window, limits each group's proposals between their dispatch and their Apply to what the group
 // finishes within a target latency, whichever stage is slowest. Further proposals wait in order. While they keep
 // waiting, the window also limits the group's Quota, so that callers are refused before anything is allocated for them.
-// No limit depends on refusals, so refusals and retries cannot sustain each other. See journal/admission.md.
+// That limit always admits more than the window dispatches, so refusals never lower the rate of commits.
+// See journal/admission.md.
 package admission
 
 import (
@@ -29,8 +30,8 @@ type HostQuota struct {
 type GroupQuota struct {
 	Host *HostQuota
 	// bytes includes fencedBytes. limitBytes, unless it is zero, limits each of the two.
-	bytes, fencedBytes, limitBytes atomic.Int64
-	hasFailedProposal              atomic.Bool
+	bytes, fencedBytes, limitBytes        atomic.Int64
+	hasFailedProposal, hasRefusedProposal atomic.Bool
 }
 
 // SetLimit limits the bytes of the group's calls, or lifts the limit if limitBytes is zero. Only the loop calls it.
@@ -97,6 +98,7 @@ func (q *GroupQuota) countRefusal(kind request.Kind) {
 	q.Host.Refusals.Add(1)
 	if kind == request.KindPropose {
 		q.Host.Outcomes[request.NotLeader].Add(1)
+		q.hasRefusedProposal.Store(true)
 	}
 }
 
@@ -115,3 +117,8 @@ func (q *GroupQuota) Release(call *request.Request) {
 // TakeFailure reports whether a proposal has failed since the previous call, other than by a refusal. Such a proposal
 // may have been cancelled in a queue, where its data is no longer charged.
 func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false) }
+
+// TakeRefusal reports whether a proposal has been refused since the previous call.
+func (q *GroupQuota) TakeRefusal() bool {
+	return q.hasRefusedProposal.Load() && q.hasRefusedProposal.Swap(false)
+}

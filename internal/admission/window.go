@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// initialWindowBytes is about a dozen small proposals, because nothing is known about the cost of one.
@@ -11,29 +14,49 @@ const (
 	// are these fractions of the election timeout.
 	queueingDelayDivisor = 16
 	burstDurationDivisor = 4
-	// queuedWindows is the number of windows that may wait behind the one in flight, once a backlog has lasted.
-	queuedWindows = 1
+	// maxWeight bounds the multiple of that queueing delay which a window far below the host's mean may aim for.
+	maxWeight = 4
 )
 
+// HostLoad sums the windows of one host. Its zero value is ready for use.
+type HostLoad struct {
+	usedBytes int
+	// busyCount is the number of windows that have proposals in flight.
+	busyCount int
+}
+
+// Usage is the size of the proposals in flight, in one window and in all windows of its host.
+type Usage struct {
+	WindowBytes, HostBytes int32
+}
+
 // Window limits the proposals of one replica that are dispatched and not yet applied. Such an entry must be replicated
-// and applied even after its call has timed out, so it counts until then. Its zero value is ready for use.
+// and applied even after its call has timed out, so it counts until then. It is ready for use once Host is set.
 type Window struct {
+	Host *HostLoad
+
 	usedBytes int
 	// extraBytes is the limit minus initialWindowBytes.
 	extraBytes int
+	// All windows see the same spare capacity of the host. So that they do not each fill it, a window exceeds the
+	// measuredBytes of its last completion only while the host is within hostLimitBytes.
+	measuredBytes  int
+	hostLimitBytes float64
 	// latency is the one to expect after the last completion, at completedAt. limitSetAt is when one last set the
 	// limit.
 	latency, completedAt, limitSetAt time.Duration
 	// backlogSince is the first of the consecutive completions that found proposals waiting, or zero.
 	backlogSince time.Duration
+	// overloadedUntil is the end of the limit on the quota, unless further demand beyond the window extends it.
+	overloadedUntil time.Duration
 	// hasFoundCapacity says that a completion of the current backlog has exceeded the target latency.
 	hasFoundCapacity bool
 }
 
 // Completion describes the latest proposal that has been applied.
 type Completion struct {
-	// UsedBytes is the result of the proposal's Take: the work that had to finish with it or before it.
-	UsedBytes int
+	// Usage is the result of the proposal's Take: the work that had to finish with it or before it.
+	Usage Usage
 	// CommitLatency runs from its dispatch to its commit, and ApplyLatency from there to its Apply.
 	CommitLatency, ApplyLatency time.Duration
 	// BaseLatency estimates the CommitLatency that the links and disks allow without a queue. FixedLatency is the part
@@ -41,17 +64,21 @@ type Completion struct {
 	BaseLatency, FixedLatency time.Duration
 	// IsUpperBound says that the state machine may have finished much earlier, without waking the loop.
 	IsUpperBound bool
-	// HasBacklog says that proposals are waiting for the window.
-	HasBacklog bool
+	// HasBacklog says that proposals are waiting for the window, and HasRefusal that the quota has refused one since the
+	// previous completion.
+	HasBacklog, HasRefusal bool
 }
 
 func (w *Window) getLimit() int { return initialWindowBytes + w.extraBytes }
 
 // HasRoom reports whether another proposal, of any size, may be dispatched.
-func (w *Window) HasRoom() bool { return w.usedBytes <= w.getLimit() }
+func (w *Window) HasRoom() bool {
+	return w.usedBytes <= w.getLimit() &&
+		(w.usedBytes <= max(w.measuredBytes, initialWindowBytes) || float64(w.Host.usedBytes) <= w.hostLimitBytes)
+}
 
 // GetStallLimit returns a second limit on the bytes in flight, for a state machine that has kept a committed proposal
-// waiting for waitTime. usedBytes is the result of that proposal's Take. Without it, a state machine that has become
+// waiting for waitTime. usedBytes is that proposal's Usage.WindowBytes. Without it, a state machine that has become
 // slow would be given everything that arrives before its first completion.
 func GetStallLimit(electionTimeout, waitTime time.Duration, usedBytes int) int {
 	return int(float64(usedBytes) * max(float64(electionTimeout/queueingDelayDivisor)/float64(waitTime+1), 1))
@@ -61,45 +88,88 @@ func GetStallLimit(electionTimeout, waitTime time.Duration, usedBytes int) int {
 func (w *Window) GetUsedBytes() int { return w.usedBytes }
 
 // Take counts a dispatched proposal, and returns the bytes in flight with it.
-func (w *Window) Take(size int) (usedBytes int) {
-	w.usedBytes += size
-	return w.usedBytes
+func (w *Window) Take(size int) Usage {
+	w.addBytes(size)
+	return Usage{WindowBytes: int32(w.usedBytes), HostBytes: int32(min(w.Host.usedBytes, math.MaxInt32))}
 }
 
 // Release frees the room of a proposal that has been applied, or can no longer be.
-func (w *Window) Release(size int) { w.usedBytes -= size }
+func (w *Window) Release(size int) { w.addBytes(-size) }
+
+func (w *Window) addBytes(size int) {
+	w.Host.busyCount += min(w.usedBytes+size, 1) - min(w.usedBytes, 1)
+	w.Host.usedBytes += size
+	w.usedBytes += size
+}
 
 // Complete sets the limit to the amount of work that would have finished at the target latency.
 func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
-	// The target stays below the deadline of a call.
-	base := min(max(c.BaseLatency, c.FixedLatency), electionTimeout*5/4)
-	allowedDelay := max(electionTimeout/queueingDelayDivisor, min(base, electionTimeout*5/4-base)/2)
+	// A small window adds little to the queues that all groups share, so it tolerates a longer delay than a large one.
+	// With one target for all, the windows would keep their ratios, and small groups would starve.
+	usedBytes := float64(max(c.Usage.WindowBytes, 1))
+	meanBytes := float64(w.Host.usedBytes-w.usedBytes) / float64(max(w.Host.busyCount, 1))
+	target := newTarget(electionTimeout, &c, min(1+meanBytes/usedBytes, maxWeight))
 	latency := c.CommitLatency + c.ApplyLatency
-	w.latency = min(latency, base+allowedDelay)
-	// Latency grows at most in proportion to the work, so this gain cannot overshoot, even if base is wrong.
-	gain := float64(base+allowedDelay) / float64(latency+1)
+	w.latency = min(latency, target.latency)
 	wasDispatchedInBacklog := w.backlogSince != 0 && now-latency >= w.backlogSince
-	w.hasFoundCapacity = c.HasBacklog && (w.hasFoundCapacity || gain < 1 && wasDispatchedInBacklog)
-	if !w.hasFoundCapacity && gain > 1 {
-		// On long links or slow disks that gain is small. A burst then needs the estimate that leaves out the fixed
-		// part.
-		delay := max(c.CommitLatency-c.FixedLatency, 0) + c.ApplyLatency
-		gain = max(gain, float64(allowedDelay)/float64(delay+1))
+	w.hasFoundCapacity = c.HasBacklog && (w.hasFoundCapacity || latency >= target.latency && wasDispatchedInBacklog)
+
+	gain := w.computeGain(target, c.CommitLatency, c.ApplyLatency)
+	if c.IsUpperBound { // the limit stays as it is, as far as any ApplyLatency up to the bound would allow
+		gain = max(gain, min(float64(w.getLimit())/usedBytes, w.computeGain(target, c.CommitLatency, 0)))
 	}
-	limit := int(float64(c.UsedBytes) * min(gain, maxGain))
+	limit := int(usedBytes * min(gain, maxGain))
 	if gain >= 1 || c.IsUpperBound {
 		limit = max(limit, min(w.getLimit(), initialWindowBytes))
 	}
 	// A completion without measurable delay shows only that the capacity is at least this much.
-	if gain < maxGain && !c.IsUpperBound || limit > w.getLimit() || now-w.limitSetAt > electionTimeout {
+	if gain < maxGain || limit > w.getLimit() || now-w.limitSetAt > electionTimeout {
 		w.extraBytes = limit - initialWindowBytes
 		w.limitSetAt = now
 	}
+	w.measuredBytes = int(c.Usage.WindowBytes)
+	hostGain := w.computeGain(newTarget(electionTimeout, &c, 1), c.CommitLatency, 0)
+	w.hostLimitBytes = float64(c.Usage.HostBytes) * hostGain
+	w.recordDemand(now, electionTimeout, &c)
+}
+
+// target is the latency that a window aims for. It includes the queueing delay and Completion.FixedLatency.
+type target struct {
+	latency, delay, fixedLatency time.Duration
+}
+
+// newTarget returns a target with weight times the usual queueing delay. It stays below the deadline of a call.
+func newTarget(electionTimeout time.Duration, c *Completion, weight float64) target {
+	maxBase := electionTimeout * 5 / 4
+	base := min(max(c.BaseLatency, c.FixedLatency), maxBase)
+	delay := max(time.Duration(weight*float64(electionTimeout/queueingDelayDivisor)), min(base, maxBase-base)/2)
+	return target{latency: base + delay, delay: delay, fixedLatency: c.FixedLatency}
+}
+
+// computeGain returns the multiple of the measured work that would finish within t.
+func (w *Window) computeGain(t target, commitLatency, applyLatency time.Duration) float64 {
+	// Latency grows at most in proportion to the work, so this gain cannot overshoot, even if the base is wrong.
+	gain := float64(t.latency) / float64(commitLatency+applyLatency+1)
+	if w.hasFoundCapacity || gain <= 1 {
+		return gain
+	}
+	// On long links or slow disks that gain is small. A burst then needs the estimate that leaves out the fixed part.
+	return max(gain, float64(t.delay)/float64(max(commitLatency-t.fixedLatency, 0)+applyLatency+1))
+}
+
+// recordDemand starts an overload once a backlog has lasted. A burst, and the backlog of an election, drain by
+// themselves. Refusals then keep the backlog short, so they extend the overload as it does.
+func (w *Window) recordDemand(now, electionTimeout time.Duration, c *Completion) {
 	w.completedAt = now
 	if !c.HasBacklog {
 		w.backlogSince = 0
 	} else if w.backlogSince == 0 {
 		w.backlogSince = now
+	}
+	burstDuration := electionTimeout / burstDurationDivisor
+	isContinued := now < w.overloadedUntil && (c.HasBacklog || c.HasRefusal)
+	if isContinued || c.HasBacklog && now-w.backlogSince >= burstDuration {
+		w.overloadedUntil = now + w.latency + burstDuration
 	}
 }
 
@@ -109,19 +179,27 @@ func (w *Window) Maintain(now, electionTimeout time.Duration, hasBacklog bool) {
 	if isOutdated && w.usedBytes == 0 {
 		w.extraBytes = min(w.extraBytes, 0)
 	}
+	if w.usedBytes == 0 && now >= w.overloadedUntil || isOutdated {
+		w.overloadedUntil = 0
+	}
 	if isOutdated || !hasBacklog && w.usedBytes == 0 {
 		w.backlogSince = 0
 		w.hasFoundCapacity = false
 	}
 }
 
-// GetQuotaLimit returns the value for GroupQuota.SetLimit. A burst, and the backlog of an election, drain by
-// themselves, so there is a limit only once a backlog has lasted while proposals kept completing.
-func (w *Window) GetQuotaLimit(electionTimeout time.Duration) int {
-	if w.backlogSince == 0 || w.completedAt-w.backlogSince < electionTimeout/burstDurationDivisor {
+// GetQuotaLimit returns the value for GroupQuota.SetLimit. During an overload, one window of proposals may wait behind
+// those in flight.
+func (w *Window) GetQuotaLimit() int {
+	if w.completedAt >= w.overloadedUntil {
 		return 0
 	}
-	return max(w.usedBytes, w.getLimit()) + queuedWindows*w.getLimit() + 1
+	return max(w.usedBytes, w.getLimit()) + w.getLimit() + 1
+}
+
+// GetMaxQueueingDelay returns how long a proposal may wait for the window while new ones are being refused.
+func (w *Window) GetMaxQueueingDelay(electionTimeout time.Duration) time.Duration {
+	return 2*w.latency + electionTimeout/burstDurationDivisor
 }
 
 // GetExpectedLatency returns the time that a proposal of a backlog needs from its dispatch on. It is zero if there is

@@ -25,10 +25,9 @@ type Watchdog struct {
 	timer *time.Timer
 
 	// watched holds the chunks that had a call in progress at the last check. It belongs to the running check, and
-	// so do wasLoopLate and delays.
-	watched     chunkList
-	wasLoopLate bool
-	delays      checkDelays
+	// so does delays.
+	watched chunkList
+	delays  checkDelays
 }
 
 // checkDelays records how much longer than its interval the watchdog takes from the end of one check to the end of
@@ -97,7 +96,8 @@ func (w *Watchdog) checkCalls() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.watched.first == nil && w.chunks.first == nil {
-		w.timer, w.wasLoopLate, w.delays = nil, false, checkDelays{}
+		w.timer = nil
+		w.delays = checkDelays{}
 	} else {
 		w.timer.Reset(GetCheckInterval(w.electionTimeout))
 	}

@@ -16,11 +16,11 @@ func TestRepeatedDelaysOfTheWatchdogShortenTheCallTimeout(t *testing.T) {
 		delays          []time.Duration
 		expectedTimeout time.Duration
 	}{
-		"short delays":    {[]time.Duration{50 * millisecond, 50 * millisecond}, 1600 * millisecond},
+		"short delays":    {[]time.Duration{50 * millisecond, 50 * millisecond}, 1400 * millisecond},
 		"one pause":       {[]time.Duration{0, time.Minute, 0}, 1600 * millisecond},
-		"repeated delays": {[]time.Duration{300 * millisecond, 0, 200 * millisecond}, 1100 * millisecond},
+		"repeated delays": {[]time.Duration{300 * millisecond, 0, 200 * millisecond}, 800 * millisecond},
 		"long delays":     {longDelays, 700 * millisecond},
-		"old delays":      {append(longDelays, make([]time.Duration, 200)...), 1600 * millisecond},
+		"old delays":      {append(longDelays, make([]time.Duration, 2000)...), 1600 * millisecond},
 	} {
 		w := Watchdog{electionTimeout: time.Second}
 		for _, delay := range test.delays {

@@ -44,8 +44,9 @@ type attempt struct {
 
 // dispatch is a proposal's part of the window.
 type dispatch struct {
-	dispatchedAt    time.Duration
-	size, usedBytes int32 // the argument and the result of admission.Window.Take
+	dispatchedAt time.Duration
+	size         int32 // the argument of admission.Window.Take
+	usage        admission.Usage
 }
 
 type committedProposal struct {

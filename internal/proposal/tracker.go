@@ -28,6 +28,7 @@ type Host struct {
 	PublishView    func(wire.GroupID)
 	EnsureSnapshot func(group wire.GroupID, index uint64) (isStored bool, err error)
 
+	load         admission.HostLoad
 	attemptCount uint64       // numbers the proposal attempts, read requests and redundancy checks
 	entries      []wire.Entry // scratch space
 }
@@ -49,7 +50,7 @@ func (t *Tracker) Start(host *Host, replica *raft.Replica, group *task.Group) {
 	t.raft = replica
 	t.id = group.ID
 	t.group = group
-	t.proposals.window = admission.Window{}
+	t.proposals.window = admission.Window{Host: &host.load}
 }
 
 // Stop ends every call with request.ErrClosed, and releases the group's handle.
@@ -71,7 +72,9 @@ func (t *Tracker) AwaitsOtherEntries() bool {
 func (t *Tracker) SkipEntries(index uint64) { t.proposals.examined = index }
 
 // HandleLogDeleted forgets the indexes of a deleted log. t must hold no call.
-func (t *Tracker) HandleLogDeleted() { t.proposals = proposals{} }
+func (t *Tracker) HandleLogDeleted() {
+	t.proposals = proposals{window: admission.Window{Host: t.proposals.window.Host}}
+}
 
 // Flush passes the waiting calls to the protocol, flushes it, and gives them its results. isStatePartial is that of
 // Faults.

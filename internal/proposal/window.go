@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"math"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -16,7 +17,7 @@ func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPendi
 	if committed := p.committed.GetItems(); len(committed) > 0 {
 		e := t.host.Environment
 		oldest := &committed[0]
-		stallLimit = admission.GetStallLimit(e.ElectionTimeout, e.Now-oldest.committedAt, int(oldest.usedBytes))
+		stallLimit = admission.GetStallLimit(e.ElectionTimeout, e.Now-oldest.committedAt, int(oldest.usage.WindowBytes))
 	}
 	hasRoom := func() bool {
 		return p.window.HasRoom() && p.window.GetUsedBytes() < stallLimit || t.mayHaveLostAttempts()
@@ -28,13 +29,17 @@ func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPendi
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.
 func (t *Tracker) refuseLateProposals() {
-	p := &t.proposals
-	latency := p.window.GetExpectedLatency()
+	latency := t.proposals.window.GetExpectedLatency()
 	if latency == 0 {
 		return
 	}
 	e := t.host.Environment
-	cutoff := t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4
+	t.refusePendingUntil(t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4)
+}
+
+// refusePendingUntil refuses the pending proposals that started at or before cutoff.
+func (t *Tracker) refusePendingUntil(cutoff time.Duration) {
+	p := &t.proposals
 	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
 		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
 		p.pending.Drop(1)
@@ -54,7 +59,7 @@ func (t *Tracker) mayHaveLostAttempts() bool {
 func (t *Tracker) addAttempt(call *request.Request, sequence, term uint64) {
 	size := request.GetSize(call.Data)
 	t.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, dispatch: dispatch{
-		dispatchedAt: t.host.Environment.Now, size: int32(size), usedBytes: int32(t.proposals.window.Take(size)),
+		dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size),
 	}})
 }
 
@@ -104,15 +109,19 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	if leader := t.raft.GetLeaderLink(); leader != nil {
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetRoundTrip()
 	}
+	hasRefusal := t.group.Quota.TakeRefusal()
 	// An entry can arrive just after a write has begun, so it waits for two.
 	p.window.Complete(e.Now, e.ElectionTimeout, admission.Completion{
-		UsedBytes: int(last.usedBytes), CommitLatency: last.committedAt - last.dispatchedAt,
+		Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
-		IsUpperBound: isUpperBound,
+		IsUpperBound: isUpperBound, HasRefusal: hasRefusal,
 	})
 	p.committed.Drop(count)
-	t.group.Quota.SetLimit(p.window.GetQuotaLimit(e.ElectionTimeout))
+	if hasRefusal { // new proposals keep the window full, so the backlog from before the refusals would only add delay
+		t.refusePendingUntil(e.Now - p.window.GetMaxQueueingDelay(e.ElectionTimeout))
+	}
+	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 }
 
 // MaintainWindow lets the window forget an ended backlog, and refuses the proposals that have waited too long.
@@ -121,6 +130,6 @@ func (t *Tracker) MaintainWindow() {
 	p := &t.proposals
 	p.isBlocked = p.isBlocked && p.hasPending()
 	p.window.Maintain(e.Now, e.ElectionTimeout, p.isBlocked)
-	t.group.Quota.SetLimit(p.window.GetQuotaLimit(e.ElectionTimeout))
+	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 	t.refuseLateProposals()
 }
