@@ -22,8 +22,10 @@ way, so a link now goes when the file's removal is synced.
   cuts that change at any moment, drops or resets, and blocks the writer at once. One type would lose either the
   buffered stale messages or the blocked writer.
 - `vfs.Memory` and `memnet` are deterministic and work in virtual time. Real files and sockets cannot replace them.
-- The fleet and the peer benchmark share the timer, the distribution and the histogram, but each keeps its loop. One
-  follows a scenario's phases; the other has closed loops and retries, and must build against old revisions.
+- The fleet and the peer benchmark share the open loop (`arrival.Schedule`), the distribution and the histogram. Each draws
+  its own requests: one follows a scenario's phases, and the other must build against old revisions.
+- The clients of the audit and of the integration tests are goroutines that pause between calls. They measure no latency,
+  so they need no schedule, and the latter run in virtual time.
 
 ## Wrong guesses
 

@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
@@ -48,23 +49,6 @@ func newConnectionCutter() *connectionCutter {
 	return &connectionCutter{isSilent: map[termraft.HostID]bool{}, conns: map[termraft.HostID][]net.Conn{}}
 }
 
-// cutConn discards writes once its host is silent.
-type cutConn struct {
-	net.Conn
-	cutter *connectionCutter
-	host   termraft.HostID
-}
-
-func (c cutConn) Write(data []byte) (int, error) {
-	c.cutter.mutex.Lock()
-	isSilent := c.cutter.isSilent[c.host]
-	c.cutter.mutex.Unlock()
-	if isSilent {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
 func (c *connectionCutter) dialHost(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -73,7 +57,11 @@ func (c *connectionCutter) dialHost(ctx context.Context, host termraft.HostID, a
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.conns[host] = append(c.conns[host], conn)
-	return cutConn{conn, c, host}, nil
+	return netfault.DropWrites(conn, func([]byte) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return c.isSilent[host]
+	}), nil
 }
 
 // setSilent starts discarding writes to host, or ends that by closing the connections that lost data.

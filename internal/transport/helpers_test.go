@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -161,20 +162,12 @@ func startHost(t testing.TB, network *memnet.Network, id wire.HostID, options ..
 	return host
 }
 
-// hookedConn replaces the Write method of a connection.
-type hookedConn struct {
-	net.Conn
-	write func(conn net.Conn, data []byte) (int, error)
-}
-
-func (c hookedConn) Write(data []byte) (int, error) { return c.write(c.Conn, data) }
-
-func withWriteHook(write func(conn net.Conn, data []byte) (int, error)) func(*Config) {
+func withWriteHook(write netfault.WriteFunc) func(*Config) {
 	return func(config *Config) {
 		dial := config.Dial
 		config.Dial = func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error) {
 			conn, err := dial(ctx, peer, address)
-			return hookedConn{conn, write}, err
+			return netfault.HookWrites(conn, write), err
 		}
 	}
 }

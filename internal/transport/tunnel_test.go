@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -104,7 +105,7 @@ type hookedListener struct {
 
 func (l hookedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return hookedConn{conn, l.write}, err
+	return netfault.HookWrites(conn, l.write), err
 }
 
 // A paused process accepts connections in the kernel, and answers on all routes at once when it resumes.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 // call is one finished proposal.
@@ -112,36 +113,37 @@ func (l *load) finishWithoutErrors(host hostID, maxLatency time.Duration) {
 	}
 }
 
-// interceptWrites returns a configuration step that calls beforeWrite ahead of each write to a dialed connection, which
-// is the direction that frames take.
-func interceptWrites(beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
+// wrapConnections returns a configuration step that applies wrap to each dialed connection. Frames take the direction
+// of its writes.
+func wrapConnections(wrap func(conn net.Conn, from, to hostID) net.Conn) func(*termraft.Config) {
 	return func(config *termraft.Config) {
 		dial := config.Dial
+		from := config.HostID
 		config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
 			conn, err := dial(ctx, to, address)
 			if err != nil {
 				return nil, err
 			}
-			return interceptedConn{conn, func(data []byte) { beforeWrite(to, data) }}, nil
+			return wrap(conn, from, to), nil
 		}
 	}
 }
 
-type interceptedConn struct {
-	net.Conn
-	beforeWrite func(data []byte)
-}
-
-// Write passes data on in segments, so that connections share a limited link as they do under TCP.
-func (c interceptedConn) Write(data []byte) (written int, err error) {
-	for segment := range slices.Chunk(data, 32<<10) {
-		c.beforeWrite(segment)
-		count, err := c.Conn.Write(segment)
-		if written += count; err != nil {
-			return written, err
-		}
-	}
-	return written, nil
+// interceptWrites returns a configuration step that calls beforeWrite ahead of each segment of a dialed connection.
+// Segments let connections share a limited link as they do under TCP.
+func interceptWrites(beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
+	return wrapConnections(func(conn net.Conn, _, to hostID) net.Conn {
+		return netfault.HookWrites(conn, func(conn net.Conn, data []byte) (written int, err error) {
+			for segment := range slices.Chunk(data, 32<<10) {
+				beforeWrite(to, segment)
+				count, err := conn.Write(segment)
+				if written += count; err != nil {
+					return written, err
+				}
+			}
+			return written, nil
+		})
+	})
 }
 
 // limitBandwidth returns a configuration step under which all connections to host share bytesPerSecond.

@@ -1,7 +1,6 @@
 package termraft_test
 
 import (
-	"context"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -114,32 +114,17 @@ func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
 	})
 }
 
-// resettingConn closes itself at the first large write after shouldReset is set.
-type resettingConn struct {
-	net.Conn
-	shouldReset *atomic.Bool
-}
-
-func (c resettingConn) Write(data []byte) (int, error) {
-	if len(data) > 16<<10 && c.shouldReset.CompareAndSwap(true, false) {
-		return 0, errors.Join(errInjected, c.Close())
-	}
-	return c.Conn.Write(data)
-}
-
 // A connection reset loses a forwarded entry that is larger than the window. The leader and its term stay.
 func TestLostForwardDoesNotBlockLaterProposals(t *testing.T) {
 	var shouldReset atomic.Bool
-	configure := func(config *termraft.Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
-			conn, err := dial(ctx, to, address)
-			if err != nil {
-				return nil, err
+	configure := wrapConnections(func(conn net.Conn, _, _ hostID) net.Conn {
+		return netfault.HookWrites(conn, func(conn net.Conn, data []byte) (int, error) {
+			if len(data) > 16<<10 && shouldReset.CompareAndSwap(true, false) {
+				return 0, errors.Join(errInjected, conn.Close())
 			}
-			return resettingConn{conn, &shouldReset}, nil
-		}
-	}
+			return conn.Write(data)
+		})
+	})
 	runCluster(t, options{configure: configure}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		shouldReset.Store(true)

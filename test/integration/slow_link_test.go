@@ -1,79 +1,21 @@
 package termraft_test
 
 import (
-	"bytes"
-	"context"
 	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
-
-// delayedConn delivers each write after delay, in order, without limiting the bandwidth.
-type delayedConn struct {
-	net.Conn
-	delay  *atomic.Int64
-	writes chan delayedWrite
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
-type delayedWrite struct {
-	data  []byte
-	dueAt time.Time
-}
-
-func (c *delayedConn) Write(data []byte) (int, error) {
-	select {
-	case c.writes <- delayedWrite{bytes.Clone(data), time.Now().Add(time.Duration(c.delay.Load()))}:
-		return len(data), nil
-	case <-c.ctx.Done():
-		return 0, net.ErrClosed
-	}
-}
-
-func (c *delayedConn) Close() error {
-	c.cancel()
-	return c.Conn.Close()
-}
-
-func (c *delayedConn) deliverWrites() {
-	defer c.cancel()
-	for {
-		var write delayedWrite
-		select {
-		case write = <-c.writes:
-		case <-c.ctx.Done():
-			return
-		}
-		select {
-		case <-time.After(time.Until(write.dueAt)):
-		case <-c.ctx.Done():
-			return
-		}
-		if _, err := c.Conn.Write(write.data); err != nil {
-			return
-		}
-	}
-}
 
 // delayFrames returns a configuration step that delays every frame by the current value of delay, in nanoseconds.
 func delayFrames(delay *atomic.Int64) func(*termraft.Config) {
-	return func(config *termraft.Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
-			conn, err := dial(ctx, to, address)
-			if err != nil {
-				return nil, err
-			}
-			delayed := &delayedConn{Conn: conn, delay: delay, writes: make(chan delayedWrite, 4096)}
-			delayed.ctx, delayed.cancel = context.WithCancel(context.WithoutCancel(ctx))
-			go delayed.deliverWrites()
-			return delayed, nil
-		}
-	}
+	getDelay := func() time.Duration { return time.Duration(delay.Load()) }
+	return wrapConnections(func(conn net.Conn, _, _ hostID) net.Conn {
+		return netfault.AddDelays(conn, getDelay, func() time.Duration { return 0 })
+	})
 }
 
 // A forwarded proposal takes two round trips, which is far more than an eighth of the election timeout. The links have

@@ -1,9 +1,7 @@
 package termraft_test
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
 
@@ -180,34 +179,12 @@ func TestAdoptDataDirWorksAfterAStartWithoutQuorum(t *testing.T) {
 	c.expectCaughtUp(index)
 }
 
-// silentConn discards what is written once its cut has begun, for good, like a connection in retransmission backoff.
-type silentConn struct {
-	net.Conn
-	isCut    *atomic.Bool
-	isSilent atomic.Bool
-}
-
-func (c *silentConn) Write(data []byte) (int, error) {
-	if c.isCut.Load() || c.isSilent.Load() {
-		c.isSilent.Store(true)
-		return io.Discard.Write(data)
-	}
-	return c.Conn.Write(data)
-}
-
 // Every socket goes silent for ten election timeouts and never recovers. The hosts must replace them after the heal.
 func TestF20SilentSocketsAreReplaced(t *testing.T) {
 	var isCut atomic.Bool
-	c := startRealCluster(t, func(config *termraft.Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, peer hostID, address string) (net.Conn, error) {
-			conn, err := dial(ctx, peer, address)
-			if err != nil {
-				return nil, err
-			}
-			return &silentConn{Conn: conn, isCut: &isCut}, nil
-		}
-	})
+	c := startRealCluster(t, wrapConnections(func(conn net.Conn, _, _ hostID) net.Conn {
+		return netfault.DropWrites(conn, func([]byte) bool { return isCut.Load() })
+	}))
 	c.expectCaughtUp(c.commit(1))
 	isCut.Store(true)
 	time.Sleep(3 * time.Second)

@@ -1,7 +1,6 @@
 package termraft_test
 
 import (
-	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
 const maxSilentGap = 150 * time.Millisecond
@@ -50,34 +50,11 @@ func TestSilentLeaderUnderLoadLeavesAShortGap(t *testing.T) {
 	})
 }
 
-// blackHoleConn discards everything from its first large write on, as a path with too small an MTU does.
-type blackHoleConn struct {
-	net.Conn
-	isActive  *atomic.Bool
-	isStalled bool
-}
-
-func (c *blackHoleConn) Write(data []byte) (int, error) {
-	c.isStalled = c.isStalled || c.isActive.Load() && len(data) > 1400
-	if c.isStalled {
-		return len(data), nil
-	}
-	return c.Conn.Write(data)
-}
-
 func TestLeaderWhoseHeartbeatsPassButWhoseEntriesDoNotIsReplaced(t *testing.T) {
 	var isActive atomic.Bool
-	configure := func(config *termraft.Config) {
-		if dial := config.Dial; config.HostID == 1 {
-			config.Dial = func(ctx context.Context, to hostID, address string) (net.Conn, error) {
-				conn, err := dial(ctx, to, address)
-				if err != nil {
-					return nil, err
-				}
-				return &blackHoleConn{Conn: conn, isActive: &isActive}, nil
-			}
-		}
-	}
+	configure := wrapConnections(func(conn net.Conn, from, _ hostID) net.Conn { // a path with too small an MTU
+		return netfault.DropWrites(conn, func(data []byte) bool { return from == 1 && isActive.Load() && len(data) > 1400 })
+	})
 	runCluster(t, options{hostCount: 5, configure: configure}, func(t *testing.T, c *fixture) {
 		replica := c.setLeader(1)
 		time.Sleep(electionTimeout)

@@ -2,6 +2,7 @@
 package load
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
@@ -104,4 +105,16 @@ func (g *Generator) drawIndex(weights *arrival.Distribution, choiceCount int) in
 		return 0
 	}
 	return weights.FindIndex(1 - g.random.Float64())
+}
+
+// Run is arrival.Schedule.Run for the arrivals of generator. origin is time 0.
+func Run(
+	ctx context.Context, generator *Generator, origin time.Time, submit func(arrivals []Arrival, now time.Duration),
+) error {
+	drawRequest := func() (Arrival, time.Duration, bool) {
+		next, exists := generator.DrawArrival()
+		return next, next.At, exists
+	}
+	schedule := arrival.Schedule[Arrival]{Origin: origin, MinSleep: arrival.DefaultMinSleep, DrawRequest: drawRequest}
+	return schedule.Run(ctx, submit)
 }

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -53,34 +54,23 @@ func (t *Tracker) Run(system System, origin time.Time) (Report, error) {
 }
 
 func (g *generator) runOpenLoop() error {
-	timer, err := arrival.NewTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
 	t := g.tracker
-	now := t.GetTime()
-	for count := 0; ; count++ {
+	schedule := arrival.Schedule[time.Duration]{Origin: *t.origin.Load(), MinSleep: t.config.MinimumSleep}
+	schedule.DrawRequest = func() (time.Duration, time.Duration, bool) {
 		intended := g.arrivals.drawTime()
-		if intended >= t.config.Duration {
-			return nil
-		}
-		// Arrivals that became due during the previous burst wait for the next wake-up unless they are already late.
-		for now < intended {
-			if now = t.GetTime(); now-intended >= t.config.MinimumSleep {
-				break
-			}
-			if err := timer.SleepUntil(time.Now().Add(max(intended-now, t.config.MinimumSleep))); err != nil {
-				return err
-			}
-			now = t.GetTime()
-		}
-		if count%latenessSampleInterval == 0 && intended >= 0 {
-			now = t.GetTime()
-			t.report.Lateness.RecordDuration(now - intended)
-		}
-		g.offerRequest(intended, now)
+		return intended, intended, intended < t.config.Duration
 	}
+	count := 0
+	return schedule.Run(context.Background(), func(intendedTimes []time.Duration, now time.Duration) {
+		for _, intended := range intendedTimes {
+			if count%latenessSampleInterval == 0 && intended >= 0 {
+				now = t.GetTime()
+				t.report.Lateness.RecordDuration(now - intended)
+			}
+			count++
+			g.offerRequest(intended, now)
+		}
+	})
 }
 
 func (g *generator) runClosedLoop() {
