@@ -23,6 +23,8 @@ type HostLoad struct {
 	usedBytes int
 	// busyCount is the number of windows that have proposals in flight.
 	busyCount int
+	// completedAt is the time of the last completion in any window.
+	completedAt time.Duration
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.
@@ -49,6 +51,8 @@ type Window struct {
 	backlogSince time.Duration
 	// overloadedUntil is the end of the limit on the quota, unless further demand beyond the window extends it.
 	overloadedUntil time.Duration
+	// saturatedSince is the first of the consecutive calls of Maintain with a backlog on a saturated host, or zero.
+	saturatedSince time.Duration
 	// hasFoundCapacity says that a completion of the current backlog has exceeded the target latency.
 	hasFoundCapacity bool
 }
@@ -161,6 +165,7 @@ func (w *Window) computeGain(t target, commitLatency, applyLatency time.Duration
 // themselves. Refusals then keep the backlog short, so they extend the overload as it does.
 func (w *Window) recordDemand(now, electionTimeout time.Duration, c *Completion) {
 	w.completedAt = now
+	w.Host.completedAt = now
 	if !c.HasBacklog {
 		w.backlogSince = 0
 	} else if w.backlogSince == 0 {
@@ -174,7 +179,9 @@ func (w *Window) recordDemand(now, electionTimeout time.Duration, c *Completion)
 }
 
 // Maintain forgets the capacity of a group that has been idle for an election timeout, and a backlog that is gone.
-func (w *Window) Maintain(now, electionTimeout time.Duration, hasBacklog bool) {
+// isSaturated says that the host is short of CPU time. If it then completes nothing, a backlog is an overload too. A
+// host that is cut off has little to do, so its calls keep waiting.
+func (w *Window) Maintain(now, electionTimeout time.Duration, hasBacklog, isSaturated bool) {
 	isOutdated := now-w.completedAt > electionTimeout
 	if isOutdated && w.usedBytes == 0 {
 		w.extraBytes = min(w.extraBytes, 0)
@@ -185,6 +192,14 @@ func (w *Window) Maintain(now, electionTimeout time.Duration, hasBacklog bool) {
 	if isOutdated || !hasBacklog && w.usedBytes == 0 {
 		w.backlogSince = 0
 		w.hasFoundCapacity = false
+	}
+	switch burstDuration := electionTimeout / burstDurationDivisor; {
+	case !hasBacklog || !isSaturated:
+		w.saturatedSince = 0
+	case w.saturatedSince == 0:
+		w.saturatedSince = now
+	case now-max(w.saturatedSince, w.Host.completedAt) >= 2*burstDuration:
+		w.overloadedUntil = now + burstDuration
 	}
 }
 

@@ -38,7 +38,7 @@ func TestOnlyALastingBacklogLimitsTheQuota(t *testing.T) {
 	if w.GetQuotaLimit() == 0 {
 		t.Error("the limit has ended although proposals are being refused")
 	}
-	if w.Maintain(now+time.Second/2, time.Second, false); w.GetQuotaLimit() != 0 {
+	if w.Maintain(now+time.Second/2, time.Second, false, false); w.GetQuotaLimit() != 0 {
 		t.Error("the limit outlasts the backlog")
 	}
 }
@@ -106,5 +106,47 @@ func TestSmallGroupsGetTheirShareOfAnOverloadedHost(t *testing.T) {
 	if slices.Min(counts) < slices.Max(counts)/8 {
 		t.Errorf("the groups dispatch from %d to %d proposals a round, expected a ratio of at most 8",
 			slices.Min(counts), slices.Max(counts))
+	}
+}
+
+func TestBacklogWithoutCompletionsIsOverloadOnlyOnAHostShortOfCPU(t *testing.T) {
+	for name, test := range map[string]struct {
+		saturatedTickCount                   int
+		hasOtherCompletions, isLimitExpected bool
+	}{
+		"no leader":               {},
+		"pause":                   {saturatedTickCount: 1},
+		"election on a busy host": {saturatedTickCount: 10, hasOtherCompletions: true},
+		"starved":                 {saturatedTickCount: 10, isLimitExpected: true},
+	} {
+		w := Window{Host: &HostLoad{}}
+		other := Window{Host: w.Host}
+		w.Take(2 * initialWindowBytes)
+		isLimited := false
+		for tick := range 10 {
+			now := time.Hour + time.Duration(tick)*100*time.Millisecond
+			if test.hasOtherCompletions {
+				other.Complete(now, time.Second, Completion{})
+			}
+			w.Maintain(now, time.Second, true, tick < test.saturatedTickCount)
+			isLimited = isLimited || w.GetQuotaLimit() != 0
+		}
+		if isLimited != test.isLimitExpected {
+			t.Errorf("%s: the quota is limited: %t, expected %t", name, isLimited, test.isLimitExpected)
+		}
+	}
+}
+
+func TestTargetLatencyFollowsTheLinksAndNotTheQueue(t *testing.T) {
+	const usedBytes, latency = 1 << 20, 400 * time.Millisecond
+	for baseLatency, isGrowthExpected := range map[time.Duration]bool{latency: true, latency / 2: false} {
+		w := Window{Host: &HostLoad{}}
+		w.Complete(time.Hour, time.Second, Completion{
+			Usage: Usage{usedBytes, usedBytes}, CommitLatency: latency, BaseLatency: baseLatency, HasRefusal: true,
+		})
+		if w.getLimit() > usedBytes != isGrowthExpected {
+			t.Errorf("at a base latency of %v the limit is %d, expected above %d: %t",
+				baseLatency, w.getLimit(), usedBytes, isGrowthExpected)
+		}
 	}
 }

@@ -111,16 +111,18 @@ func (a *Agent) advanceExchange() {
 	a.send(c.current.server, &message{Request: &c.current.request})
 }
 
-// drawBackoff returns a delay that grows with the failures, to between one and two election timeouts.
+// drawBackoff returns a delay that grows with the failures, to at most one election timeout. A server without a leader
+// holds a request for longer than the time between two attempts, so one is waiting when the catalog has recovered.
 func (a *Agent) drawBackoff() time.Duration {
-	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 6)
+	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 5)
 	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
 }
 
 func (a *Agent) handleServerFailure(host wire.HostID) {
 	if current := a.client.current; current != nil && current.server == host {
 		current.server = 0
-		current.resendAt = min(current.resendAt, a.now+a.drawBackoff())
+		// The next server may work, so all of them are tried within one backoff.
+		current.resendAt = min(current.resendAt, a.now+a.drawBackoff()/maxVoterCount)
 	}
 }
 

@@ -129,7 +129,7 @@ func (t *Tracker) MaintainWindow() {
 	e := t.host.Environment
 	p := &t.proposals
 	p.isBlocked = p.isBlocked && p.hasPending()
-	p.window.Maintain(e.Now, e.ElectionTimeout, p.isBlocked)
+	p.window.Maintain(e.Now, e.ElectionTimeout, p.isBlocked, t.host.Monitor.GetSample().IsSaturated)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 	t.refuseLateProposals()
 }

@@ -173,7 +173,10 @@ func (w *world) hasMajority(g *groupRecord, isAvailable func(wire.Member) bool) 
 		}
 	}
 	// Only the catalog that has created a group hands out its entry 1, and nothing hands out that of the catalog.
-	canBegin := g.getCommit() > 0 || g != w.catalog && !w.hasFilledCatalog() ||
+	// That one is missing for good only if the disk of a voter has lost data.
+	hasLostData := func(voter wire.Member) bool { return !w.hosts[voter.Host-1].isIntact() }
+	isIntactCatalog := g == w.catalog && !slices.ContainsFunc(g.membership.Voters, hasLostData)
+	canBegin := g.getCommit() > 0 || isIntactCatalog || g != w.catalog && !w.hasFilledCatalog() ||
 		slices.ContainsFunc(g.membership.Voters, func(voter wire.Member) bool {
 			protocol := w.hosts[voter.Host-1].getRaft(g)
 			return isAvailable(voter) && protocol != nil && protocol.GetLastIndex() > 0

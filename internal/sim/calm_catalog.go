@@ -40,6 +40,10 @@ func (w *world) followRunbooks() {
 		w.operator.nextRebuildAt = w.now + operatorTimeouts*w.settings.electionTimeout
 		h.rebuildCatalog()
 	} else if !slices.ContainsFunc(w.hosts, hasJoined) && slices.ContainsFunc(w.hosts[1:], hasFirstEntry) {
+		isAvailable := func(voter wire.Member) bool { return w.holdsIntactReplica(w.catalog, voter) }
+		if w.catalog.lineage != 0 && w.catalog.getCommit() == 0 && hasQuorum(w.catalog.membership, isAvailable) {
+			return // at most entry 1 is missing, so the repeated call must succeed without a wipe
+		}
 		w.count("initialization has lost its majority")
 		for _, h := range w.hosts {
 			injectWipe(h, 0)

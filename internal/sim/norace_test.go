@@ -3,7 +3,7 @@
 package sim
 
 const (
-	seedsPerCore          = 300
+	seedsPerCore          = 600
 	maxScriptSeeds        = 1000
 	defaultFleetHostCount = 1000
 )

@@ -132,7 +132,7 @@ func TestGroupFormsOnlyWhileTheCatalogHasAMajority(t *testing.T) {
 			expectMessage(t, c.GetGroup(host, 2).Status().Err, "catalog is unavailable", "hosts [1 2 3 4 5]")
 		}
 		c.StartHost(3) // which answers without running group 2
-		c.waitWithin(recoveryBound, "group 2 has a leader", func() bool {
+		c.waitWithin(2*electionTimeout, "group 2 has a leader", func() bool {
 			status := c.GetGroup(8, 2).Status()
 			return status.Leader != 0 && status.Err == nil
 		})

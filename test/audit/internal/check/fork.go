@@ -60,7 +60,7 @@ func (g *group) inheritLog(earlier []*group) {
 // checkTermsAfterFork verifies that a fork leaves every earlier term, and so every fencing token,
 // below those of the new log's jobs and new entries. That includes the terms of logs that the fork does not continue.
 func (g *group) checkTermsAfterFork(earlier []*group) {
-	if g.fork == nil || g.fork.Text == record.ForkByRebuild {
+	if g.fork == nil {
 		return
 	}
 	highest := &record.Event{}

@@ -64,7 +64,7 @@ const (
 	ForkByRestore    = "RestoreDataDir"
 	ForkByRecovery   = "RecoverDataDir"
 	ForkByAcceptance = "AcceptDataLoss" // keeps nothing
-	ForkByRebuild    = "RebuildCatalog" // keeps nothing, not even the terms
+	ForkByRebuild    = "RebuildCatalog" // keeps nothing
 )
 
 // Operation is the library method of a call.
