@@ -60,7 +60,7 @@ var problemClasses = []problemClass{
 	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
 	{ProblemNotInitialized, SeverityCritical, "Initialize only a new cluster. Otherwise check the volumes and peers."},
 	{ProblemLeaderless, SeverityCritical, "A majority of the voters must run and reach each other. Check the hosts."},
-	{ProblemDiverged, SeverityCritical, "Find out why Apply is not deterministic, then call Host.RebuildReplica."},
+	{ProblemDiverged, SeverityCritical, "Find out why Apply is not deterministic, then run `termraft rebuild`."},
 	{ProblemReplicaError, SeverityCritical, "The host's log has the full error. Other replicas lead in the meantime."},
 	{ProblemAtRisk, SeverityCritical, "Stop no other host. Restart or replace the unreachable ones."},
 	{ProblemUnsafeToStop, SeverityCritical, "Keep this host running. Restart, undrain or replace the other voters."},
