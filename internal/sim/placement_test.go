@@ -180,3 +180,25 @@ func TestPlacement_MovesAreBoundedForEachHost(t *testing.T) {
 		})
 	})
 }
+
+func TestScale_RepairReachesHostsBeyondTheFirstProbes(t *testing.T) {
+	settings := getManyGroupsSettings(80, 80)
+	settings.voterCount = 3
+	settings.isSparse = true
+	settings.isManaged = true
+	settings.deadHostTimeout = deadHostTimeout
+	runFromStart(t, settings, 1, func(s *script) {
+		s.requireCatalogRecovery()
+		for _, g := range s.groups { // any host may get a replica now
+			g.hosts = s.hosts
+			g.startsOnDemand = true
+		}
+		for _, h := range s.hosts {
+			h.groups = append([]*groupRecord{s.catalog}, s.groups...)
+		}
+		s.crashHosts(75)
+		s.waitUntil(deadHostTimeout+12*electionTimeout, "the repair", func() bool {
+			return !slices.ContainsFunc(s.groups, func(g *groupRecord) bool { return g.membership.HasHost(75) })
+		})
+	})
+}

@@ -51,19 +51,15 @@ type world struct {
 }
 
 // Run simulates one seed: a phase of faults under load, then a calm phase. It writes a trace if trace is not nil.
-func Run(seed uint64, trace io.Writer) Report {
-	return runWithSettings(func(random *rand.Rand) settings {
-		s := drawSettings(random)
-		if seed%managedSeedInterval == 0 && !s.isGraceful {
-			s.enablePlacement(random)
-		}
-		return s
-	}, seed, trace)
-}
+func Run(seed uint64, trace io.Writer) Report { return runWithSettings(drawSettings, seed, trace) }
 
 func runWithSettings(draw func(*rand.Rand) settings, seed uint64, trace io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(draw(random), random, trace)
+	s := draw(random)
+	if seed%managedSeedInterval == 0 && !s.isGraceful {
+		s.enablePlacement(random)
+	}
+	w := newWorld(s, random, trace)
 	return w.execute(func() {
 		w.startClients()
 		w.startFaults()

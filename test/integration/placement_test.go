@@ -3,6 +3,7 @@ package termraft_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -195,5 +196,29 @@ func TestPlacementCallsNameInvalidArguments(t *testing.T) {
 		expectError(c.T, host.RecommissionHost(c.newContext(), 9), termraft.ErrInvalidChange)
 		expectMessage(c.T, host.CreateGroup(c.newContext(), 2, managed), "needs 3 hosts", "OnUnknownGroup", "there are 0")
 		expectError(c.T, host.DestroyGroup(c.newContext(), 2), termraft.ErrGroupNotFound)
+	})
+}
+
+func TestOnDeletedReportsOnlyDeletedReplicas(t *testing.T) {
+	runEmptyDeployment(t, 3, func(c *directoryCluster) {
+		var deletionCounts [4]atomic.Int64
+		c.configure = func(config *termraft.Config) {
+			countDeletion := func() { deletionCounts[config.HostID].Add(1) }
+			config.OnUnknownGroup = func(groupID) (termraft.GroupConfig, bool) {
+				return termraft.GroupConfig{StateMachine: newCommandList(), OnDeleted: countDeletion}, true
+			}
+		}
+		expectCounts := func(expected string) {
+			time.Sleep(2 * recoveryBound)
+			expectEqual(c.T, "the deletions", fmt.Sprint(deletionCounts[2].Load(), deletionCounts[3].Load()), expected)
+		}
+		c.deployGroups(nil)
+		c.checkError(c.requestGroup(1, 1, 2))
+		c.restartHosts(2)
+		expectCounts("0 0")
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: []hostID{3}}))
+		expectCounts("1 0")
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		expectCounts("1 1")
 	})
 }
