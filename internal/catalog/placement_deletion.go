@@ -25,11 +25,12 @@ func newRemovals() removals {
 	return removals{dueAt: map[wire.GroupID]time.Duration{}, stoppedVersions: map[wire.GroupID]uint64{}}
 }
 
+// observeRemoval schedules a lookup after every change, because the loop refuses to delete a replica that still leads.
 func (a *Agent) observeRemoval(summary *loop.ReplicaSummary) {
 	isRemoved := a.countRemovedLog(summary) > 0 || summary.IsRemoved && summary.Group != nil
-	if _, isKnown := a.removals.dueAt[summary.ID]; !isRemoved {
+	if !isRemoved {
 		delete(a.removals.dueAt, summary.ID)
-	} else if !isKnown && summary.ID != wire.CatalogGroup {
+	} else if summary.ID != wire.CatalogGroup {
 		a.removals.dueAt[summary.ID] = a.now + 2*a.config.ElectionTimeout
 		a.removals.lookups.Push(summary.ID)
 	}

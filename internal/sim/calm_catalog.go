@@ -189,7 +189,9 @@ func (w *world) findUnsettledCatalog() string {
 			record.Replicas != nil {
 			return fmt.Sprintf("group %d has lineage %d on hosts %v, but the record %+v", g.id, g.lineage, hosts, record)
 		}
-		lacksHost := slices.ContainsFunc(hosts, func(id wire.HostID) bool { return !slices.Contains(voters, id) })
+		lacksHost := slices.ContainsFunc(hosts, func(id wire.HostID) bool {
+			return !slices.Contains(voters, id) && !content.Hosts[id].IsLeaving
+		})
 		if len(voters) > maxCatalogVoterCount || len(voters) < maxCatalogVoterCount && lacksHost {
 			return fmt.Sprintf("the catalog has voters %v, while group %d has hosts %v", voters, g.id, hosts)
 		}
