@@ -34,13 +34,13 @@ func (t *Tracker) refuseLateProposals() {
 		return
 	}
 	e := t.host.Environment
-	t.refusePendingUntil(t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4)
+	t.refusePendingUntil(t.getExpiryCutoff()+min(latency, e.ElectionTimeout/2)+e.ElectionTimeout/4, math.MaxInt)
 }
 
-// refusePendingUntil refuses the pending proposals that started at or before cutoff.
-func (t *Tracker) refusePendingUntil(cutoff time.Duration) {
+// refusePendingUntil refuses up to maxCount pending proposals that started at or before cutoff.
+func (t *Tracker) refusePendingUntil(cutoff time.Duration, maxCount int) {
 	p := &t.proposals
-	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
+	for ; maxCount > 0 && p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff; maxCount-- {
 		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
 		p.pending.Drop(1)
 	}
@@ -109,18 +109,17 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	if leader := t.raft.GetLeaderLink(); leader != nil {
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetRoundTrip()
 	}
-	hasRefusal := t.group.Quota.TakeRefusal()
+	refusalCount := t.group.Quota.TakeRefusalCount()
 	// An entry can arrive just after a write has begun, so it waits for two.
 	p.window.Complete(e.Now, e.ElectionTimeout, admission.Completion{
 		Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
-		IsUpperBound: isUpperBound, HasRefusal: hasRefusal,
+		IsUpperBound: isUpperBound, HasRefusal: refusalCount > 0,
 	})
 	p.committed.Drop(count)
-	if hasRefusal { // new proposals keep the window full, so the backlog from before the refusals would only add delay
-		t.refusePendingUntil(e.Now - p.window.GetMaxQueueingDelay(e.ElectionTimeout))
-	}
+	// As far as new proposals could keep the window full, the backlog from before the refusals only adds delay.
+	t.refusePendingUntil(e.Now-p.window.GetMaxQueueingDelay(e.ElectionTimeout), refusalCount)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 }
 

@@ -94,3 +94,21 @@ func TestBurstOnSlowDisksCommitsWhole(t *testing.T) {
 		}
 	})
 }
+
+func TestFewRefusalsDoNotDiscardABurstThatIsDraining(t *testing.T) {
+	const bytesPerSecond, payloadBytes = 16 << 20, 16 << 10
+	runCluster(t, options{configure: limitFollowerBandwidth(bytesPerSecond)}, func(t *testing.T, c *fixture) {
+		const burstCount = bytesPerSecond / payloadBytes
+		replica := c.setLeader(1)
+		l := c.newLoad()
+		for range burstCount {
+			l.submit(replica.ProposeAsync, newPayload(payloadBytes))
+		}
+		for range 20 {
+			time.Sleep(electionTimeout / 20)
+			l.submit(replica.ProposeAsync, newPayload(0))
+		}
+		count := l.finish(1)[termraft.Committed]
+		expectTrue(t, count >= burstCount-20, "%d proposals committed, expected about %d", count, burstCount)
+	})
+}
