@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"testing"
@@ -20,7 +21,7 @@ import (
 )
 
 // load is what one host proposes. With a Rate, arrivals are Poisson and keys follow a Zipf distribution. Without one,
-// keys ascend, and the loop is closed.
+// the loop is closed, and the keys are those of listKeys.
 type load struct{ Count, ValueBytes, Rate int }
 
 type loadResult struct {
@@ -78,25 +79,47 @@ func (n *node) runLoad(ctx context.Context, l load) *loadResult {
 	return result
 }
 
+// listKeys puts the keys of a closed loop in the order of the database, which spares Pebble its compactions.
+func (n *node) listKeys(l load, source rand.Source) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if l.Rate != 0 {
+			numbers := rand.NewZipf(rand.New(source), 1.01, 1, 10_000_000)
+			for range l.Count {
+				if !yield(formatKey(numbers.Uint64())) {
+					return
+				}
+			}
+			return
+		}
+		for _, s := range n.shards {
+			for number := range uint64(l.Count) {
+				if key := formatKey(number); n.getShard(key) == s && !yield(key) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func formatKey(number uint64) string { return fmt.Sprintf("%012d", number) }
+
 // proposeLoad tags each proposal with its intended time.
 func (n *node) proposeLoad(l load, queue *termraft.CompletionQueue[time.Time], window chan<- struct{}) {
 	source := rand.NewChaCha8([32]byte{byte(n.host.ID()), byte(time.Now().Second())})
-	keys := rand.NewZipf(rand.New(source), 1.01, 1, 10_000_000)
+	keys := n.listKeys(l, source)
 	value := make([]byte, l.ValueBytes)
 	timer, err := arrival.NewTimer()
 	panicOnError(err)
 	defer timer.Close()
 	intendedAt := time.Now()
-	for number := range uint64(l.Count) {
+	for key := range keys {
 		if l.Rate != 0 {
-			number = keys.Uint64()
 			intendedAt = intendedAt.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(l.Rate)))
 			if time.Now().Before(intendedAt) {
 				panicOnError(timer.SleepUntil(intendedAt.Add(100 * time.Microsecond)))
 			}
 		}
 		_, _ = source.Read(value)
-		key := fmt.Sprintf("%012d", number)
 		window <- struct{}{}
 		queue.Add(n.getShard(key).group.ProposeAsync(encodeCommand(operationSet, key, value)), intendedAt)
 	}
@@ -161,7 +184,7 @@ func BenchmarkRestart(b *testing.B) {
 		startedAt := time.Now()
 		c.startProcess(0, false)
 		c.waitForResponse(0, "/admin/api/ready")
-		if value := c.waitForResponse(0, fmt.Sprintf("/keys/%012d", count-1)); len(value) != valueBytes {
+		if value := c.waitForResponse(0, "/keys/"+formatKey(count-1)); len(value) != valueBytes {
 			b.Fatalf("the last value has %d bytes, expected %d", len(value), valueBytes)
 		}
 		b.Log("served after", time.Since(startedAt))
