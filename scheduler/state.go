@@ -59,7 +59,7 @@ type state struct {
 	workerSlots map[string]slot
 	taskSlots   map[string]slot
 	specBytes   int64
-	recordHash  uint64 // the sum of the hashes of all workers and tasks
+	taskHash    uint64 // the sum of the hashes of all tasks
 	// availableOrder lists the workers with free capacity, least recently assigned first. Its order may differ between
 	// replicas: it guides the reconciler's proposals and never the result of a command.
 	available      arena[slot]
@@ -107,16 +107,13 @@ func (s *state) registerWorker(command *Command, index uint64) Code {
 	if worker.capacity != capacity && worker.renewalIndex != command.renewalIndex && !command.isUnconditional {
 		return CodeWorkerConflict
 	}
-	s.recordHash -= worker.computeHash()
 	worker.capacity = capacity
-	s.recordHash += worker.computeHash()
 	s.updateAvailability(workerSlot)
 	return s.renewLease(workerSlot, index)
 }
 
 func (s *state) insertWorker(worker workerRecord) slot {
 	worker.idHash = hashID(worker.id)
-	s.recordHash += worker.computeHash()
 	workerSlot := s.workers.insert(&s.renewalOrder, worker)
 	s.workerSlots[worker.id] = workerSlot
 	return workerSlot
@@ -127,10 +124,8 @@ func (s *state) renewLease(workerSlot slot, index uint64) Code {
 		return CodeWorkerNotFound
 	}
 	worker := s.workers.get(workerSlot)
-	s.recordHash -= worker.computeHash()
 	worker.renewalIndex = index
 	worker.renewalClock = s.clock
-	s.recordHash += worker.computeHash()
 	s.workers.move(&s.renewalOrder, &s.renewalOrder, workerSlot)
 	return CodeOK
 }
@@ -171,7 +166,7 @@ func (s *state) submitTask(id, spec []byte) Code {
 func (s *state) insertTask(target *list, task taskRecord) {
 	s.taskSlots[task.id] = s.tasks.insert(target, task)
 	s.specBytes += int64(len(task.spec))
-	s.recordHash += task.computeHash()
+	s.taskHash += task.computeHash()
 }
 
 func (s *state) finishTask(id, workerID []byte) Code {
@@ -204,7 +199,7 @@ func (s *state) advanceClock(clock uint64) {
 		if !s.haveLeasesElapsed(task.finishClock, FinishedTaskRetention) {
 			break
 		}
-		s.recordHash -= task.computeHash()
+		s.taskHash -= task.computeHash()
 		delete(s.taskSlots, task.id)
 		s.tasks.remove(&s.finishedTasks, taskSlot)
 	}
@@ -229,7 +224,6 @@ func (s *state) expireWorker(id []byte, renewalIndex uint64) {
 		s.tasks.move(&worker.tasks, &s.pendingTasks, taskSlot)
 	}
 	s.removeAvailability(worker)
-	s.recordHash -= worker.computeHash()
 	delete(s.workerSlots, worker.id)
 	s.workers.remove(&s.renewalOrder, workerSlot)
 }

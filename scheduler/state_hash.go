@@ -2,14 +2,21 @@ package scheduler
 
 import "hash/fnv"
 
-// The hash of the state is the sum of its records' hashes, so a command updates it in constant time. Replicas of
-// different releases compare it, so its definition must not change.
+// The hash of the state is the sum of its records' hashes. Commands keep the tasks' part up to date. The workers are
+// scanned instead, which costs less than their copy for a snapshot, and adds nothing to a renewal. Replicas of
+// different releases compare the hash, so its definition must not change.
 
 // HashState implements termraft.StateHasher. It covers every field of a snapshot, but not the order of the records.
 func (m *StateMachine) HashState() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.state.recordHash + combineFields(0, m.state.clock, 0, 0)
+	hash := m.state.taskHash + combineFields(0, m.state.clock, 0, 0)
+	for i := range m.state.workers.nodes {
+		if worker := &m.state.workers.nodes[i].value; worker.id != "" { // otherwise the slot is free
+			hash += worker.computeHash()
+		}
+	}
+	return hash
 }
 
 func hashID(id string) uint32 {
@@ -35,9 +42,9 @@ func (t *taskRecord) computeHash() uint64 {
 
 // setTaskState changes the replicated fields of task.
 func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker string, finishClock uint64) {
-	s.recordHash -= task.computeHash()
+	s.taskHash -= task.computeHash()
 	task.state = taskState
 	task.worker = worker
 	task.finishClock = finishClock
-	s.recordHash += task.computeHash()
+	s.taskHash += task.computeHash()
 }

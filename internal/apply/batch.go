@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ func (m *Machine) applyBatch(items []task.ApplyItem, s *scratch) error {
 	if err := m.collectCommands(items, s); err != nil {
 		return err
 	}
+	s.values = slices.Grow(s.values, len(s.entries))[:len(s.entries)]
 	if len(s.entries) > 0 {
 		m.commandIndex = s.entries[len(s.entries)-1].Index
 		if err := m.BatchApplier.ApplyBatch(s.entries, s.values); err != nil {
@@ -63,7 +65,7 @@ func (m *Machine) collectCommands(items []task.ApplyItem, s *scratch) error {
 		entry := &items[i].Entry
 		switch entry.Kind {
 		case wire.EntryCommand:
-			s.addEntry(entry, entry.Data)
+			s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data})
 		case wire.EntrySession:
 			effect, command, err := m.recordSessionEntry(entry)
 			if err != nil {
@@ -71,21 +73,11 @@ func (m *Machine) collectCommands(items []task.ApplyItem, s *scratch) error {
 			}
 			s.sessions = append(s.sessions, effect)
 			if effect.IsNewCommand {
-				s.addEntry(entry, command)
+				s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: command})
 			}
 		}
 	}
 	return nil
-}
-
-// addEntry sets the fields in place. A literal is built on the stack, and its copy stalls on those stores.
-func (s *scratch) addEntry(entry *wire.Entry, data []byte) {
-	s.entries = append(s.entries, Entry{})
-	added := &s.entries[len(s.entries)-1]
-	added.Index = entry.Index
-	added.Term = entry.Term
-	added.Data = data
-	s.values = append(s.values, nil)
 }
 
 // completeBatch ends the requests of items, with one of values for each command that was applied, and one of effects

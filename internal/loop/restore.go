@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -18,6 +19,9 @@ func (l *Loop) startRestore(r *replica) {
 		a.isWaiting = false
 		r.raft.SetRepairIndex(max(snapshot.Position.Index, 1))
 		l.handleApplyError(r, r.newMissingStateError(), 0)
+		if r.raft.IsRemoved() { // no snapshot will come
+			r.calls.AbortRequests(request.ErrRemoved)
+		}
 	case !keepsState && a.hasDatabase && r.machine.database.index != invalidDatabaseIndex:
 		a.isWaiting = false // dispatchApply asks again once the limit is durable
 		r.invalidateState()

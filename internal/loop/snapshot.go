@@ -236,7 +236,7 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	}
 }
 
-var errCommitUnknown = errors.New("the database is ahead of the stored commit index, and the group has no leader")
+var errCommitUnknown = errors.New("the database is ahead of the stored commit index, and the replica has no leader")
 
 // ensureSnapshot reports whether group has a full snapshot at or after index. Otherwise it makes one due, unless one is
 // being saved or stored.
@@ -250,7 +250,7 @@ func (l *Loop) ensureSnapshot(group wire.GroupID, index uint64) (isStored bool, 
 		return true, nil
 	case current.IsCheckpoint && r.applier.err != nil:
 		return false, r.applier.err
-	case r.isDatabaseAhead() && r.raft.IsLeaderOverdue():
+	case r.isDatabaseAhead() && (r.raft.IsLeaderOverdue() || r.raft.IsRemoved()):
 		return false, errCommitUnknown
 	case !isBusy:
 		r.snapshots.isRequested = true

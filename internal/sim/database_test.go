@@ -221,3 +221,39 @@ func TestRestartedLeaderSuppliesItsDatabaseBeforeItCommits(t *testing.T) {
 		s.waitForLeader(8*electionTimeout, 0)
 	})
 }
+
+// The calm phase checks that host 3 holds no call.
+func TestRemovedReplicaWithoutADatabaseReleasesItsProposals(t *testing.T) {
+	runScript(t, getDatabaseSettings(), 2, func(s *script) {
+		s.commitEntries(1, 5)
+		s.waitForCheckpoint(3)
+		s.holdFrames(func(m message) bool { return m.Kind == wire.KindSnapshotOffer })
+		s.getReplica(3).replaceDatabase(databaseContent{}, 0)
+		s.runFor(electionTimeout)
+		s.waitForResults(s.proposeMany(3, 2)...)
+		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 3))
+		s.runFor(5 * electionTimeout)
+	})
+}
+
+func TestSnapshotFailsWhileNoLeaderCanConfirmTheDatabase(t *testing.T) {
+	variants := map[string]bool{"isolated": false, "removed": true}
+	runVariants(t, getDatabaseSettings(), 2, variants, func(s *script, isRemoved bool) {
+		s.commitEntries(1, 5)
+		s.waitForCheckpoint(3)
+		s.commitEntries(3, 1)
+		h := s.getHost(3)
+		h.crash(false)
+		if isRemoved {
+			s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 3))
+			s.runFor(electionTimeout)
+		} else {
+			h.isolate(time.Hour)
+		}
+		h.start()
+		s.runFor(5 * electionTimeout)
+		snapshot := s.submitCall(3, request.KindSnapshot)
+		s.waitForResults(snapshot)
+		s.require(snapshot.getResult().Err != nil, "the snapshot has succeeded")
+	})
+}
