@@ -74,15 +74,13 @@ func TestTimeoutDoesNotWaitBehindRefusalsInACompletionQueue(t *testing.T) {
 		queue := termraft.NewCompletionQueue[int]()
 		c.setLeader(1)
 		c.IsolateHost(2)
-		payload := newPayload(0)
 		for i := range 50_000 {
-			queue.Add(c.getReplica(2).ProposeAsync(payload), i)
+			queue.Add(c.getReplica(2).ProposeAsync(newPayload(0)), i)
 		}
 		time.Sleep(callBound)
 		completions, err := queue.Receive(t.Context(), nil)
 		requireNoError(t, err)
 		expectError(t, completions[0].Err, termraft.ErrTimeout)
 		expectError(t, completions[len(completions)-1].Err, termraft.ErrOverloaded)
-		c.CrashHost(2) // discards the copies of payload that it has forwarded
 	})
 }
