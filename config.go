@@ -59,7 +59,7 @@ type Config struct {
 	AdvertiseAddr string
 	// Zone names the host's failure domain. The catalog and the managed groups spread their voters over zones.
 	Zone string
-	// Spare keeps the cluster from balancing replicas onto this host while it has none. It still gets those that a group
+	// Spare keeps the cluster from balancing voters onto this host while it has none. It still gets those that a group
 	// needs, as in a repair, and is an ordinary host from then on.
 	Spare bool
 	// Metadata appears in [Host.DescribeCluster], for example to publish a service's own ports. With Zone, it may

@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "No group can be created through {{ $labels.instance }}"
           description: Existing groups keep serving. The status page names the hosts that the catalog needs.
+      - alert: TermraftRepairPaused
+        expr: termraft_repair_paused > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Many hosts are silent at once, so the cluster replaces none of them
+          description: Restart the hosts, or run "termraft rebalance --confirm-repair" if they will not return.
       - alert: TermraftGroupsDegraded
         expr: termraft_degraded_groups > 0
         for: 10m

@@ -28,6 +28,7 @@ type Options struct {
 type hostSample struct {
 	termraft.Stats
 	catalog                                           diagnosis.CatalogState
+	isRepairPaused                                    bool
 	leaderless, degraded, atRisk, recovering, failing int
 	maxApplyLag, maxReplicationLag                    uint64
 }
@@ -96,7 +97,9 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	sample, electionTimeout := hostSample{Stats: c.host.Stats()}, c.host.Info().ElectionTimeout
-	sample.catalog = diagnosis.GetCatalogState(c.host.GetCatalogStatus())
+	catalog := c.host.GetCatalogStatus()
+	sample.catalog = diagnosis.GetCatalogState(catalog)
+	sample.isRepairPaused = catalog.RepairPaused
 	for _, group := range c.host.Groups() {
 		replica := diagnosis.Inspect(group, c.host.ID(), electionTimeout)
 		sample.addReplica(&replica)

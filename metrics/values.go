@@ -58,6 +58,8 @@ func listHostValues(s *hostSample) []value {
 			"1 while the host knows that no majority of the catalog answers it."),
 		newGauge("catalog_filling", convertBool(s.catalog == diagnosis.CatalogFilling),
 			"1 while a new catalog waits for hosts to report their groups."),
+		newGauge("repair_paused", convertBool(s.isRepairPaused),
+			"1 on the catalog's leader while so many hosts are silent that none is replaced."),
 
 		newGauge("stuck_jobs", s.StuckJobs, "Leader jobs that ignore their cancellation."),
 		newCounter("job_failures_total", s.JobFailures, "Runs of leader jobs that have failed."),

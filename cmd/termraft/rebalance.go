@@ -69,7 +69,9 @@ func runRebalance(command *cobra.Command, flags *rebalanceFlags) error {
 		return countMoves(status) == 0
 	})
 	if err == nil {
-		err = flags.printResult(command, status, func(output *strings.Builder) { printPlacement(output, status) })
+		err = flags.printResult(command, status, func(output *strings.Builder) {
+			printPlacement(output, status, flags.isDryRun)
+		})
 	}
 	return cmp.Or(err, checkPlacement(status, flags.isDryRun))
 }

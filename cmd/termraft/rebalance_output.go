@@ -11,8 +11,8 @@ import (
 )
 
 // printPlacement prints the summary last, where it stays visible after a long list of moves.
-func printPlacement(output *strings.Builder, status *termraft.PlacementStatus) {
-	if countMoves(status) > 0 {
+func printPlacement(output *strings.Builder, status *termraft.PlacementStatus, listsMoves bool) {
+	if listsMoves && countMoves(status) > 0 {
 		fmt.Fprintln(output, "GROUP\tFROM\tTO\tREASON\tSTATE")
 		printMoves(output, status.ActiveMoves, "in progress")
 		printMoves(output, status.PlannedMoves, "planned")

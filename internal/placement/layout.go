@@ -107,10 +107,10 @@ func (l *layout) hasMassFailure() bool {
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
-// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a replica.
+// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a voter.
 func (l *layout) withdrawUnusedSpares() {
 	for _, h := range l.hosts {
-		h.AcceptsReplicas = h.AcceptsReplicas && (!h.IsSpare || h.load > 0)
+		h.AcceptsReplicas = h.AcceptsReplicas && (!h.IsSpare || len(h.groups) > 0)
 		h.zone.destinations = nil
 	}
 	l.zones = nil

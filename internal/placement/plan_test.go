@@ -96,6 +96,7 @@ func TestOnlyADeadHostIsRepaired(t *testing.T) {
 func TestSpareHostStaysEmptyUntilAGroupNeedsIt(t *testing.T) {
 	view := newRingView(4, 3, 0, 40, 3)
 	view.Hosts[3].IsSpare = true
+	view.Groups[1].NonVoters = []wire.HostID{4}
 	if moves := MakePlan(view).Moves; len(moves) > 0 {
 		t.Fatalf("the plan has %d moves, expected none", len(moves))
 	}

@@ -33,7 +33,7 @@ type Host struct {
 	Availability Availability
 	// AcceptsReplicas says that the planner may choose the host, while that is Live and not leaving.
 	AcceptsReplicas bool
-	// IsSpare says that the host's first replica must be one that a group needs, not one that evens out the loads.
+	// IsSpare says that the host's first voter must be one that a group needs, not one that evens out the loads.
 	IsSpare bool
 	// IsLeaving says that the host must lose all its replicas, also those of groups without a VoterCount.
 	IsLeaving bool
