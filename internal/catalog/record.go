@@ -108,6 +108,8 @@ type GroupRecord struct {
 	Version    uint64 `json:"version"` // of the state, at the record's last change
 	// Members is a hint, except while Replicas is set.
 	Members
+	// MinTerm is the least first term of a requested group. A request leaves Term alone, which orders the reports.
+	MinTerm uint64 `json:"min_term,omitempty"`
 	GroupPlacement
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
@@ -168,7 +170,9 @@ func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
 }
 
 // isUnused reports whether the catalog knows of no group that has had the id.
-func (r *GroupRecord) isUnused() bool { return r.State == GroupPending && r.Term == 0 }
+func (r *GroupRecord) isUnused() bool {
+	return r.State == GroupPending && r.Term == 0 && r.MinTerm == 0
+}
 
 // hasWithdrawnFrom reports whether any request to create the group on host has been destroyed or replaced.
 func (r *GroupRecord) hasWithdrawnFrom(host wire.HostID) bool {

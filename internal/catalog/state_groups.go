@@ -73,7 +73,7 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 		return
 	}
 	record.Enrollments = append(record.listOtherEnrollments(enrollment.Host), enrollment)
-	term := max(record.Term, 1)
+	term := max(record.Term, record.MinTerm, 1)
 	var replicas []wire.ReplicaID
 	for _, host := range enrollment.Voters {
 		if other := record.findEnrollment(host); other != nil && slices.Equal(other.Voters, enrollment.Voters) {
@@ -124,7 +124,7 @@ func (s *State) requestGroup(a *action) {
 	record.RestoringHost = a.Host
 	if previous.State != GroupPending || record.RestoringHost != 0 {
 		// Terms are fencing tokens, so they must exceed those of the earlier group, which the catalog does not follow.
-		record.Term = max(previous.Term+storage.RecoveryIncrement, a.MinTerm)
+		record.MinTerm = max(previous.Term+storage.RecoveryIncrement, previous.MinTerm, a.MinTerm)
 	}
 	s.putGroup(record)
 }
@@ -142,7 +142,7 @@ func (s *State) destroyGroup(previous GroupRecord) {
 func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
 	return GroupRecord{
 		ID: r.ID, State: state, Generation: r.Generation + 1, Members: Members{Term: r.Term},
-		DestroyedLineages: r.DestroyedLineages, GroupRestore: GroupRestore{FormerVoters: r.listFormerVoters()},
+		MinTerm: r.MinTerm, DestroyedLineages: r.DestroyedLineages, GroupRestore: GroupRestore{FormerVoters: r.listFormerVoters()},
 	}
 }
 

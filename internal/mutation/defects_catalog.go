@@ -54,7 +54,8 @@ var catalogDefects = []defect{
 	{"action ignores the generation", "catalog/state_groups.go", "a.Generation == record.Generation && ", ""},
 	{
 		"terms restart with the id", "catalog/state_groups.go",
-		"max(previous.Term+storage.RecoveryIncrement, a.MinTerm)", "min(previous.Term, storage.RecoveryIncrement)",
+		"max(previous.Term+storage.RecoveryIncrement, previous.MinTerm, a.MinTerm)",
+		"min(previous.Term, storage.RecoveryIncrement)",
 	},
 	{
 		"destruction deletes later lineages", "catalog/reconcile.go",
