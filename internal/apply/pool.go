@@ -42,10 +42,11 @@ type Pool struct {
 
 	// takenCount counts the jobs that have left the queue. It is dueCount or more at the next check, unless one is late.
 	takenCount, dueCount uint64
-	// lateCount counts the checks that found a late job. From each until the end of any run, no machine counts as fast.
-	lateCount          uint64
-	isLate, isChecking bool
-	timer              *time.Timer
+	// lateCount counts the checks that found a late job. Until one of the runs that were overdue at the last ends, no
+	// machine counts as fast for the jobs up to a takenCount of lateUntil.
+	lateCount, lateUntil uint64
+	isChecking           bool
+	timer                *time.Timer
 
 	runTimes runTimes
 }
@@ -112,9 +113,9 @@ func (p *Pool) checkProgress() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isChecking = false
-	if p.takenCount < p.dueCount {
+	if p.takenCount < p.dueCount && p.fastCount > 0 {
 		p.lateCount++
-		p.isLate = true
+		p.lateUntil = p.takenCount + uint64(p.jobs.GetLength())
 		p.fastCount = 0
 	}
 	p.ensureProgress()
@@ -202,7 +203,7 @@ func (p *Pool) runFirst(memory *scratch) {
 // runMachine runs memory.items, or the entries of record if that is set. It releases the mutex meanwhile.
 func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 	m.isBusy = true
-	isFast := m.isFast && !p.isLate && (record != nil || memory.items[0].Work == nil)
+	isFast := m.isFast && p.takenCount > p.lateUntil && (record != nil || memory.items[0].Work == nil)
 	lateCount := p.lateCount
 	if isFast {
 		p.fastCount++
@@ -214,8 +215,9 @@ func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 		p.mutex.Lock()
 		if isFast && lateCount == p.lateCount {
 			p.fastCount--
+		} else if isFast && lateCount+1 == p.lateCount {
+			p.lateUntil = 0
 		}
-		p.isLate = false
 		m.isFast = now-memory.runStartedAt < maxFastRunTime
 		p.recordRun(m, memory.items, now-memory.runStartedAt)
 		memory.runStartedAt = now
