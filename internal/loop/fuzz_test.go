@@ -37,6 +37,8 @@ type driver struct {
 	machine apply.Machine
 	input   loop.Input
 	now     time.Duration
+	// bypassedCount is the number of records that have gone from their batch to the state machine.
+	bypassedCount uint64
 }
 
 type emptyStateMachine struct{}
@@ -117,6 +119,11 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 	}
 	for _, batch := range output.Applies {
 		d.machine.Run(batch.Items)
+		if batch.Record != nil {
+			d.machine.Run(apply.AppendRecordItems(nil, new(wire.Decoder), batch.Record, false))
+			batch.ReleasedCount.Add(1)
+			d.bypassedCount++
+		}
 	}
 	for _, work := range output.Tasks {
 		d.StartTask(work)
@@ -170,7 +177,7 @@ func (d *driver) runSteps(count int, mutationRate float64) {
 // Frames that no correct peer sends may end a replica's usefulness, but must not crash its host.
 func TestStepSurvivesArbitraryFrames(t *testing.T) {
 	var total loop.Stats
-	commitCount := uint64(0)
+	var commitCount, bypassedCount, commitReportCount uint64
 	for seed := range uint64(seedCount) {
 		d := newDriver(t, seed)
 		func() {
@@ -187,11 +194,13 @@ func TestStepSurvivesArbitraryFrames(t *testing.T) {
 		total.SnapshotsSaved.Add(stats.SnapshotsSaved.Load())
 		total.SnapshotsReceived.Add(stats.SnapshotsReceived.Load())
 		commitCount += min(d.replica.GetCommit(), 1)
+		bypassedCount += d.bypassedCount
+		commitReportCount += d.commitReportCount
 	}
 	counts := []uint64{commitCount, total.ElectionsWon.Load(), total.SnapshotsSaved.Load(),
-		total.SnapshotsReceived.Load()}
+		total.SnapshotsReceived.Load(), bypassedCount, commitReportCount}
 	if slices.Min(counts) < 20 {
-		t.Errorf("the frames reach too few commits, elections, snapshots and installs: %v", counts)
+		t.Errorf("the frames reach too few commits, elections, snapshots, installs, bypasses and reports: %v", counts)
 	}
 }
 

@@ -15,11 +15,14 @@ type generator struct {
 	random   *rand.Rand
 	replica  *raft.Replica
 	sequence uint64
+	// batchNumber is that of the last batch that either side has sent.
+	batchNumber uint64
 
 	// These come from the replica's own messages.
-	campaign, epoch uint64
-	attempt         wire.AttemptID
-	chunkRequest    wire.ChunkRequest
+	campaign, epoch   uint64
+	attempt           wire.AttemptID
+	chunkRequest      wire.ChunkRequest
+	commitReportCount uint64
 }
 
 // snapshotPayload is long enough to be stored in a file.
@@ -27,10 +30,14 @@ var snapshotPayload = make([]byte, 30)
 
 func (g *generator) observeMessage(kind wire.MessageKind, body *wire.Decoder) {
 	switch kind {
+	case wire.KindBatchCommitted:
+		g.commitReportCount++
 	case wire.KindVoteRequest:
 		g.campaign = wire.DecodeVoteRequest(body).Campaign
 	case wire.KindAppend:
 		g.epoch = wire.DecodeAppend(body).Epoch
+	case wire.KindBatch:
+		g.batchNumber = wire.DecodeBatch(body).Number
 	case wire.KindChunkRequest:
 		g.chunkRequest = wire.DecodeChunkRequest(body)
 	case wire.KindReadRequest:
@@ -105,11 +112,31 @@ func (g *generator) drawAppend(term uint64) wire.Append {
 	return m
 }
 
+func (g *generator) drawBatch(term uint64) wire.Batch {
+	m := wire.Batch{Number: g.drawNear(g.batchNumber + 1)}
+	last, commit := g.replica.GetStreamedIndexes()
+	for range g.drawNear(1) % 8 {
+		record := wire.Record{Group: wire.GroupID(g.drawNear(groupID)), Commit: g.drawNear(commit)}
+		last = g.drawNear(last)
+		for range g.drawNear(1) % 8 {
+			last++
+			record.Entries = append(record.Entries, wire.Entry{
+				Index: last, Term: g.drawNear(term), Kind: wire.EntryKind(g.drawNear(0) % 4),
+				Origin: [...]wire.AttemptID{{}, g.attempt}[g.random.IntN(2)],
+			})
+		}
+		m.Records = record.AppendTo(m.Records)
+	}
+	return m
+}
+
 func (g *generator) drawBody(term uint64) wire.Body {
 	last := g.drawNear(g.replica.GetLastIndex())
 	offered := wire.Position{Index: last + g.random.Uint64N(3), Term: g.drawNear(term)}
 	change := wire.MembershipChange{Kind: wire.ChangeKind(g.random.IntN(5)), Host: g.drawHost(), Replaces: g.drawHost()}
+	report := wire.BatchReport{Number: g.drawNear(g.batchNumber), Excluded: []byte{byte(g.drawNear(0))}}
 	bodies := []wire.Body{
+		g.drawBatch(term), wire.BatchCommitted{BatchReport: report},
 		g.drawAppend(term), g.drawAppend(term),
 		wire.Heartbeat{Commit: last, Round: g.drawNear(1), ForRead: g.drawBool()},
 		wire.CommitNotice{Commit: last},
@@ -127,7 +154,8 @@ func (g *generator) drawBody(term uint64) wire.Body {
 		wire.Chunk{Index: g.chunkRequest.Index, Offset: g.chunkRequest.Offset, Data: snapshotPayload},
 		// The rest concerns a candidate or a leader.
 		wire.VoteResponse{Campaign: g.campaign, Granted: g.random.IntN(5) > 0},
-		wire.AppendResponse{Match: last}, wire.AppendResponse{Match: last},
+		wire.AppendResponse{Match: last}, wire.AppendResponse{Match: last, CanApply: true},
+		wire.BatchDurable{BatchReport: report},
 		wire.AppendRejection{Epoch: g.epoch, Hint: g.drawPosition(), Busy: g.drawBool()},
 		wire.HeartbeatResponse{Round: g.drawNear(1), RepairIndex: g.drawNear(0), Behind: g.drawBool()},
 		wire.ReadRequest{ID: g.attempt}, wire.RedundancyRequest{ID: g.attempt},
@@ -137,6 +165,9 @@ func (g *generator) drawBody(term uint64) wire.Body {
 	}
 	if (g.replica.IsLeader() || g.replica.IsCampaigning()) && g.random.IntN(8) > 0 {
 		bodies = bodies[slices.IndexFunc(bodies, func(b wire.Body) bool { return b.Kind() == wire.KindVoteResponse }):]
+	}
+	if g.replica.GetLeaderLink() != nil && g.random.IntN(3) == 0 {
+		bodies = bodies[:slices.IndexFunc(bodies, func(b wire.Body) bool { return !b.Kind().IsBatch() })]
 	}
 	return bodies[g.random.IntN(len(bodies))]
 }
@@ -153,7 +184,11 @@ func (g *generator) generateFrame() loop.Frame {
 			envelope.Term = g.drawNear(envelope.Term)
 			envelope.Lineage = g.drawNear(envelope.Lineage)
 		}
-		messages = wire.AppendMessage(messages, &envelope, g.drawBody(envelope.Term))
+		body := g.drawBody(envelope.Term)
+		if batch, isBatch := body.(wire.Batch); isBatch {
+			g.batchNumber = batch.Number
+		}
+		messages = wire.AppendMessage(messages, &envelope, body)
 	}
 	g.sequence++
 	info := wire.FrameInfo{Boot: wire.BootID(peer), Sequence: g.sequence, Heartbeat: g.random.IntN(10) == 0}

@@ -35,6 +35,7 @@ var codecs = []codec{
 	newCodec(DecodeReadRequest), newCodec(DecodeReadResponse),
 	newCodec(DecodeRedundancyRequest), newCodec(DecodeRedundancyResponse),
 	newCodec(DecodeRetentionNotice), newCodec(DecodeStateHash),
+	newCodec(DecodeBatch), newCodec(DecodeRecord), newCodec(DecodeBatchDurable), newCodec(DecodeBatchCommitted),
 }
 
 func generateValue[T any](random *rand.Rand) (value T) {
