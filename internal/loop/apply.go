@@ -194,6 +194,7 @@ func newHaltError(cause error) error { return fmt.Errorf("%w: %w", request.ErrHa
 
 // reportHalt logs message and cause, publishes the status, and ends the waiting calls.
 func (l *Loop) reportHalt(r *replica, message string, cause error) {
+	r.raft.StopBypass()
 	r.raft.SetLeadershipIneligible(true)
 	r.raft.SetApplyFaulty(true)
 	l.addLogRecord(LogRecord{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})

@@ -50,6 +50,15 @@ func (r *replica) adoptBypassed() {
 	}
 }
 
+// observeBypassed refreshes the applied index for a heartbeat's response. Bypassed entries cause no flush, and the
+// housekeeping of an idle replica is too rare for a redundancy check, or to notice a blocked state machine in time.
+func (l *Loop) observeBypassed(r *replica) {
+	if r.isIdle {
+		l.observeApplied(r)
+		r.isIdle = r.raft.GetApplied() == r.applier.dispatched
+	}
+}
+
 // enterFastPath lets a follower's next entries go from their batch to the disk and, unless something on this host
 // waits for them or limits them, to the state machine.
 func (r *replica) enterFastPath() {

@@ -118,6 +118,9 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		wire.Dispatch(body, wire.DecodeChunkRequest, func(m wire.ChunkRequest) { l.handleChunkRequest(r, from, m) })
 	case wire.KindChunk:
 		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.receiver.HandleChunk(r.id, from, m) })
+	case wire.KindHeartbeat:
+		l.observeBypassed(r)
+		fallthrough
 	default:
 		l.environment.Space.AwaitsResults = r.hasCalls && r.calls.HasAttempts()
 		if !r.raft.Step(from, envelope, body) {

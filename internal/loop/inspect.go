@@ -37,3 +37,6 @@ func (l *Loop) CountBackgroundWork() int {
 	return l.reads.waiting.GetLength() + l.reads.activeCount + l.saves.waiting.GetLength() + len(l.saves.active) +
 		l.receiver.CountWork() + l.disk.waiting.GetLength() + len(l.disk.writing)
 }
+
+// CountBatches returns the number of sent and received batches that the host holds.
+func (l *Loop) CountBatches() int { return l.environment.CountBatches() }

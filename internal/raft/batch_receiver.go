@@ -27,6 +27,8 @@ type batchReceiver struct {
 	// unwritten holds the batches that are not durable. The first writingCount of them are in the write in flight.
 	unwritten    fifo.Queue[*receivedBatch]
 	writingCount int
+	// unwrittenBytes is the size of the data of unwritten.
+	unwrittenBytes int
 	// writingReplicas lists the replicas that have taken over records of the write in flight.
 	writingReplicas []*Replica
 	spare           []*receivedBatch
@@ -107,6 +109,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		}
 		b.data = append(b.data, m.Records...)
 		x.retainedBytes += len(b.data)
+		x.unwrittenBytes += len(b.data)
 	}
 	for i := range b.records {
 		record := &b.records[i]
@@ -114,6 +117,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 			hot.deferRecord(b, record)
 			e.Space.UnwrittenBytes += int64(record.end - record.start)
 		} else if hot.replica != nil {
+			e.Space.AwaitsResults = record.hasOwnEntry
 			hot.replica.handleRecord(from, record.term, m.Records[record.start:record.end])
 		}
 	}
@@ -137,8 +141,8 @@ func hasOrigin(entries []wire.Entry, boot wire.BootID) bool {
 
 // canRetain reports whether memory and disk space are so plentiful that size bytes need no check for each group.
 func (e *Environment) canRetain(size int) bool {
-	size += e.receiver.retainedBytes
-	return size <= e.Limits.MemoryBytes/8 && e.hasSpaceFor(int64(size)+2*e.Space.OverdraftBytes)
+	hasMemory := e.receiver.retainedBytes+size <= e.Limits.MemoryBytes/8
+	return hasMemory && e.hasSpaceFor(int64(size)+2*e.Space.OverdraftBytes)
 }
 
 // decodeRecord returns a record that is valid until the next call.
@@ -198,13 +202,14 @@ func (e *Environment) TakeBatchWrite(maxBytes int, store func(encodedRecord []by
 func (e *Environment) HandleBatchesWritten() {
 	x := &e.receiver
 	for _, r := range x.writingReplicas {
-		if r.HandleWritten() {
+		// A state machine with a database gets committed entries only once they are durable.
+		if isAwaited := r.commit > r.log.durable; r.HandleWritten() || isAwaited {
 			r.requestFlush()
 		}
 	}
 	x.writingReplicas = x.writingReplicas[:0]
 	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
-		b.stage = stageDurable
+		x.finishWrite(b)
 		report := wire.BatchReport{Number: b.number, Excluded: x.excluded[:0]}
 		for i := 0; i < len(b.records) && b.deferredCount < len(b.records); i++ {
 			if b.records[i].batch == nil {
@@ -219,6 +224,11 @@ func (e *Environment) HandleBatchesWritten() {
 	}
 	x.unwritten.Drop(x.writingCount)
 	x.writingCount = 0
+}
+
+func (x *batchReceiver) finishWrite(b *receivedBatch) {
+	b.stage = stageDurable
+	x.unwrittenBytes -= len(b.data)
 }
 
 // HandleBatchCommitted gives each replica the CommitNotice that m stands for.
@@ -279,7 +289,7 @@ func (x *batchReceiver) expireBatches(cutoff time.Duration) {
 	// While the disk hangs, nothing else bounds the queue. The replicas have taken over all records of these batches.
 	x.unwritten.Filter(func(element **receivedBatch) bool {
 		if b := *element; isExpired(b) && b.stage == stageQueued {
-			b.stage = stageDurable
+			x.finishWrite(b)
 		}
 		return (*element).stage != stageDurable
 	})

@@ -25,7 +25,7 @@ type DiskSpace struct {
 
 // hasSpaceFor counts all entries in memory as unwritten, which is an upper bound that needs no accounting.
 func (e *Environment) hasSpaceFor(byteCount int64) bool {
-	return !e.Space.IsLimited || int64(e.MemoryBytes)+byteCount <= e.Space.AvailableBytes
+	return !e.Space.IsLimited || int64(e.MemoryBytes+e.receiver.unwrittenBytes)+byteCount <= e.Space.AvailableBytes
 }
 
 // mustAwaitWrite reports whether further commands must wait, on a nearly full volume, until earlier ones are written.

@@ -167,3 +167,8 @@ func (r *Replica) GetLeaderTerm() uint64 {
 	}
 	return 0
 }
+
+// CountBatches returns the number of sent and received batches that the host holds.
+func (e *Environment) CountBatches() int {
+	return e.sender.sent.GetLength() + e.receiver.live.GetLength()
+}

@@ -119,7 +119,8 @@ func (r *Replica) selectStream(recipients followerSet) {
 		links = append(links, l.followers[set.getFirst()].link)
 	}
 	slices.SortFunc(links, func(a, b *Link) int { return a.Index - b.Index })
-	var key []byte
+	// A group that needs more answers would delay the commit report of the others.
+	key := []byte{byte(min(l.voterCount/2, len(links)))}
 	for _, link := range links {
 		key = wire.AppendUvarint(key, link.Host)
 	}
@@ -143,7 +144,7 @@ func (r *Replica) addRecord(entries []wire.Entry, size int) {
 		s.open = e.sender.openBatch(s, e.Now)
 	}
 	s.open.records = append(s.open.records, sentRecord{replica: r, leadership: l, last: last})
-	s.open.quorumCount = max(s.open.quorumCount, min(l.voterCount/2, len(s.links)))
+	s.open.quorumCount = min(l.voterCount/2, len(s.links))
 	s.encoded = wire.Record{Group: r.group, Commit: min(r.commit, last), Entries: entries}.AppendTo(s.encoded)
 	for set := l.streaming.recipients; set != 0; set = set.dropFirst() {
 		f := l.followers[set.getFirst()]

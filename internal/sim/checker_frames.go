@@ -12,6 +12,7 @@ func (p *process) checkFrame(frame loop.Frame) {
 		w.traceFrame(p.host.id, frame)
 	}
 	info := w.forEachRaftMessage(p.host.id, frame, p.checkMessage)
+	w.countRecords(frame)
 	p.echoes[frame.Peer-1] = info.Echo
 	if info.Watermark.Boot != 0 {
 		p.watermark, p.isWatermarkCurrent = info.Watermark, !p.loop.GetStats().IsWriting.Load()

@@ -39,6 +39,9 @@ func (w *world) startClients() {
 			for range pick(w.random, 1, 1, 1, 1, 2, 6) {
 				w.issueRandomCall(r)
 			}
+			if w.drawChance(w.settings.burstRate) {
+				w.issueBurst(r.process.host)
+			}
 		}
 		w.startClients()
 	})
@@ -82,6 +85,14 @@ func (w *world) findLeader(g *groupRecord) *replica {
 		}
 	}
 	return leader
+}
+
+func (w *world) issueBurst(h *host) {
+	for _, g := range w.groups {
+		if r := h.getReplica(g); r != nil {
+			w.issueRandomCall(r)
+		}
+	}
 }
 
 func (w *world) issueRandomCall(r *replica) {

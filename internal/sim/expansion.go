@@ -90,9 +90,27 @@ func (w *world) listIncluded(report wire.BatchReport, name string) (included []s
 	for i, record := range w.network.batches[report.Number] {
 		if i/8 < len(report.Excluded) && report.Excluded[i/8]>>(i%8)&1 == 1 {
 			w.count("record excluded from a batch's " + name)
+			w.report.Counts["record excluded after the first byte"] += min(i/8, 1)
 		} else {
 			included = append(included, record)
 		}
 	}
 	return included
+}
+
+// countRecords counts the records of a frame that forEachRaftMessage has seen.
+func (w *world) countRecords(frame loop.Frame) {
+	w.network.parser.forEachMessage(frame.Data, func(envelope *wire.Envelope, body *wire.Decoder) {
+		if envelope.Kind != wire.KindBatch {
+			return
+		}
+		groups := map[wire.GroupID]bool{}
+		for _, record := range w.network.batches[wire.DecodeBatch(body).Number] {
+			groups[record.envelope.Group] = true
+			w.count("record sent")
+		}
+		if len(groups) > 8 {
+			w.count("batch of more than eight groups")
+		}
+	})
 }

@@ -45,6 +45,8 @@ type settings struct {
 	// callInterval is the upper bound of the time between two client calls.
 	callInterval                          time.Duration
 	maxPayloadBytes, snapshotPaddingBytes int
+	// burstRate is the probability that a call comes with one on every group of its host.
+	burstRate float64
 
 	faultDuration, faultInterval time.Duration
 	// A fault kind that is listed several times is drawn more often.

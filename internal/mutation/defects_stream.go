@@ -1,0 +1,106 @@
+package main
+
+var streamDefects = []defect{
+	// The leader's records.
+	{
+		"record goes to a non-voter", "raft/stream.go",
+		"r.membership.HasVoter(wire.Member{Host: f.link.Host, Replica: f.replica})", "f != nil",
+	},
+	{"record is sent under a joint membership", "raft/stream.go", "!isStable ||", "!isStable && false ||"},
+	{"record precedes the match of the term", "raft/stream.go", "f.match >= l.firstIndex && ", ""},
+	{"record goes to a replaying follower", "raft/stream.go", " && f.canApply", ""},
+	{"record skips unsent entries", "raft/stream.go", " && f.next == first", ""},
+	{"record holds any kind of entry", "raft/stream.go", "entry.Kind == wire.EntrySession", "true"},
+	{"record ignores the group's window", "raft/stream.go", " && r.hasWindow(f)", ""},
+	{"record ignores the link's window", "raft/stream.go", " && !r.isLinkFull(f)", ""},
+	{"append overtakes a record", "raft/replication.go", "r.sealStreamTo(f)", ""},
+	{"TimeoutNow overtakes a record", "raft/transfer.go", "r.sealStream()", ""},
+	{"batch mixes quorum sizes", "raft/stream.go", "byte(min(l.voterCount/2, len(links)))", "0"},
+	{"batch numbers repeat in each boot", "raft/stream.go", "r.environment.DrawID() >> 1", "0"},
+
+	// The leader's handling of reports.
+	{"refused record counts as durable", "raft/stream_commit.go", "!m.Includes(i) || ", ""},
+	{"record is acknowledged after its leadership", "raft/stream_commit.go", " || !record.isCurrent()", ""},
+	{"record is acknowledged for a new id", "raft/stream_commit.go", " || b.number < f.firstBatch", ""},
+	{
+		"record commits after its leadership", "raft/stream_commit.go",
+		"s.isCurrent() && s.replica.commit", "s.replica.commit",
+	},
+	{"uncommitted record is reported", "raft/stream_commit.go", "report.Exclude(i)", ""},
+	{
+		"uncommitted record holds up its batch", "raft/stream_commit.go",
+		"answerCount := bits.OnesCount64(b.answers)", "answerCount := 0",
+	},
+	{
+		"excluded record gets no notice", "raft/stream_commit.go",
+		"min(f.sentCommit, record.replica.commit)", "max(f.sentCommit, 0)",
+	},
+	{"sent batch never expires", "raft/stream_commit.go", "b == nil || b.sentAt < cutoff", "b == nil"},
+
+	// The follower's batches.
+	{"record of another term is deferred", "raft/fast_path.go", " && h.term == record.term", ""},
+	{"record after a gap is deferred", "raft/fast_path.go", "h.last+1 == record.first", "h.last < record.first"},
+	{"record is deferred for a new id", "raft/fast_path.go", "== 0 && r.IsVoter()", "== 0"},
+	{"record is written before earlier entries", "raft/fast_path.go", "r.log.submitted == r.log.last && ", ""},
+	{"records are deferred without a limit", "raft/batch_receiver.go", "<= e.Limits.MemoryBytes/8", ">= 0"},
+	{"deferred records need no disk space", "raft/disk_space.go", "+e.receiver.unwrittenBytes", ""},
+	{
+		"record uses another group's overdraft", "raft/batch_receiver.go",
+		"e.Space.AwaitsResults = record.hasOwnEntry", "",
+	},
+	{
+		"refused record is logged", "raft/batch_receiver.go",
+		"record.batch != nil {\n\t\t\t\tstore(record.getEncoding())",
+		"len(b.data) > 0 {\nstore(b.data[record.start:record.end])",
+	},
+	{"refused record is acknowledged", "raft/batch_receiver.go", "report.Exclude(i)", ""},
+	{
+		"queued batch is acknowledged", "raft/batch_receiver.go",
+		"x.writingReplicas = x.writingReplicas[:0]", "x.writingReplicas, x.writingCount = nil, x.unwritten.GetLength()",
+	},
+	{"excluded record is applied", "raft/batch_receiver.go", "m.Includes(i)", "true"},
+	{"batch is reused with deferred records", "raft/batch_receiver.go", " || b.deferredCount > 0 ||", " ||"},
+	{
+		"batch is reused before its apply", "raft/batch_receiver.go",
+		" || b.releasedCount.Load() < b.dispatchedCount", "",
+	},
+	{"received batch never expires", "raft/batch_receiver.go", "b.receivedAt < cutoff", "false"},
+
+	// Taking over deferred records.
+	{"vote ignores deferred records", "raft/voter.go", "r.leaveFastPath()", ""},
+	{"campaign ignores deferred records", "raft/candidate.go", "r.leaveFastPath()\n\trequest", "request"},
+	{"TimeoutNow ignores deferred records", "raft/candidate.go", "r.leaveFastPath()\n\tif", "if"},
+	{"append ignores deferred records", "raft/follower.go", "r.leaveFastPath()\n\tf :=", "f :="},
+	{
+		"new term or stop keeps deferred records", "raft/replica.go",
+		"r.leaveFastPath()\n\tif r.leadership", "if r.leadership",
+	},
+	{"new id keeps deferred records", "raft/replica.go", "r.leaveFastPath()\n\tr.Resign()", "r.Resign()"},
+	{"snapshot ignores deferred records", "raft/storage.go", "r.leaveFastPath()", ""},
+	{
+		"queued record counts as submitted", "raft/fast_path.go",
+		"case stageQueued:", "case stageQueued:\nr.log.submitted = r.log.last",
+	},
+	{
+		"record in a write counts as durable", "raft/fast_path.go",
+		"case stageWriting:", "case stageWriting:\nr.log.durable = r.log.last",
+	},
+
+	// Bypassing the replica.
+	{
+		"record bypasses before it is durable", "raft/batch_receiver.go",
+		"record.batch != nil && b.stage != stageDurable", "false",
+	},
+	{"record bypasses an earlier record", "raft/batch_receiver.go", "hot.oldest == record", "record.batch != nil"},
+	{"record bypasses uncommitted entries", "raft/fast_path.go", " && r.commit == r.log.last", ""},
+	{"record bypasses undispatched entries", "loop/batch.go", " && a.dispatched == r.raft.GetCommit()", ""},
+	{"record bypasses its proposal", "raft/batch_receiver.go", " && !record.hasOwnEntry", ""},
+	{"record bypasses a waiting call", "loop/batch.go", "r.calls.AwaitsOtherEntries()", "false"},
+	{"record bypasses into a backlog", "loop/batch.go", " && !r.group.HasApplyBacklog.Load()", ""},
+	{"record bypasses in the step of a rebuild", "loop/apply.go", "r.raft.StopBypass()\n\tr.raft.Set", "r.raft.Set"},
+	{"record bypasses during a rebuild", "loop/batch.go", " || a.haltErr != nil", ""},
+	{"bypassed record is dispatched again", "loop/batch.go", "r.applier.dispatched = index", ""},
+	{"bypassed record may hold an attempt", "loop/batch.go", "r.calls.SkipEntries(index)", ""},
+	{"bypassed record is observed late", "loop/frame_input.go", "l.observeBypassed(r)", ""},
+	{"durable record does not reach the database", "raft/batch_receiver.go", "r.commit > r.log.durable", "false"},
+}
