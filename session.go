@@ -14,7 +14,7 @@ import (
 // ClientID identifies a client of one group. It is random, and works on every replica of that group.
 type ClientID uint64
 
-// MaxClientWindow is the largest window that [Group.RegisterClient] accepts.
+// MaxClientWindow is the largest window that [Group.RegisterClient] accepts: 8,192.
 const MaxClientWindow = session.MaxWindow
 
 // The causes with which the group refuses a [Group.ProposeOnce]. The refused call applies nothing, and no retry will.

@@ -50,3 +50,18 @@ func TestDemotedVotersCountForNoMajority(t *testing.T) {
 		c.commit(5, 0)
 	})
 }
+
+func TestRecoveryKeepsNonVoters(t *testing.T) {
+	runDeployment(t, 4, placement{1: {1, 2, 3, 4}}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).AddNonVoter(c.newContext(), 4))
+		c.wipeHosts(2, 3, 4)
+		c.stopHosts(1)
+		_, err := c.recoverHost(1, nil, 2, 3, 4)
+		c.checkError(err)
+		c.startHosts(1, 2, 3, 4)
+		c.waitWithin(recoveryBound, "hosts 2 and 3 vote, and host 4 is a non-voter", func() bool {
+			members := c.getGroup(1, 1).Status().Members
+			return len(members) == 4 && members[1].Voter && members[2].Voter && members[3].NonVoter
+		})
+	})
+}
