@@ -26,6 +26,7 @@ type receiver struct {
 	// quietTicks counts the ticks since the last keepalive, and reportedBytes is the value that it carried.
 	quietTicks    atomic.Int64
 	reportedBytes atomic.Uint64
+	confirmedAt   time.Time // when a read of the control lane last caused a keepalive
 	// isProbed makes the next read set isActive, which sets keepaliveActiveBit in the next keepalive.
 	isProbed, isActive atomic.Bool
 }
@@ -74,8 +75,8 @@ func (r *receiver) Read(output []byte) (int, error) {
 	if size > 0 && r.isProbed.Swap(false) {
 		r.isActive.Store(true)
 		r.requestKeepalive()
-	} else if r.lane == wire.LaneControl && r.quietTicks.Load() > 0 {
-		r.requestKeepalive()
+	} else if r.lane == wire.LaneControl {
+		r.handleControlRead()
 	}
 	return size, err
 }

@@ -54,6 +54,8 @@ type Transport struct {
 
 	bytesSent, bytesReceived, framesDropped atomic.Uint64
 
+	watchdog watchdog
+
 	mutex     sync.Mutex // taken before any sender's mutex
 	senders   map[route]*sender
 	suspected suspicions
@@ -79,7 +81,7 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		senders: map[route]*sender{}, suspected: newSuspicions(),
+		senders: map[route]*sender{}, suspected: newSuspicions(), watchdog: watchdog{wake: make(chan struct{}, 1)},
 		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
 	}
 	if config.Dial == nil {
@@ -191,35 +193,5 @@ func (t *Transport) isClosing() bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// runWatchdog ticks every sender and receiver. They measure time in ticks, and a pause of this process is one tick, so
-// a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
-func (t *Transport) runWatchdog() {
-	interval := t.config.Timeout / ticksPerTimeout
-	timer := time.NewTimer(interval)
-	defer timer.Stop()
-	var senders []*sender
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-timer.C:
-		}
-		t.mutex.Lock()
-		for r := range t.receivers {
-			r.handleTick(interval)
-		}
-		for _, s := range t.senders {
-			senders = append(senders, s)
-		}
-		t.mutex.Unlock()
-		for _, s := range senders {
-			s.handleTick(interval)
-		}
-		clear(senders)
-		senders = senders[:0]
-		timer.Reset(interval)
 	}
 }

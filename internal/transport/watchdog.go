@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// watchdog lets the ticks of a transport coincide with its peers' heartbeats. On an idle host, a wake-up of its own
+// would cost far more than the tick. See journal/idle-hosts.md.
+type watchdog struct {
+	wake  chan struct{}
+	dueAt atomic.Pointer[time.Time]
+	// hasControlFrame says that the control lane has been read since the last tick.
+	hasControlFrame atomic.Bool
+}
+
+// handleControlFrame starts the tick that is due at now, if any.
+func (w *watchdog) handleControlFrame(now time.Time) {
+	w.hasControlFrame.Store(true)
+	if dueAt := w.dueAt.Load(); dueAt != nil && !now.Before(*dueAt) && w.dueAt.CompareAndSwap(dueAt, nil) {
+		signal(w.wake)
+	}
+}
+
+// runWatchdog ticks every sender and receiver. They measure time in ticks, and a pause of this process is one tick, so
+// a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
+func (t *Transport) runWatchdog() {
+	w := &t.watchdog
+	interval := t.config.Timeout / ticksPerTimeout
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-timer.C:
+			w.dueAt.Store(nil)
+		case <-w.wake:
+		}
+		if isIdle := t.tickConnections(interval); w.hasControlFrame.Swap(false) && isIdle {
+			w.dueAt.Store(new(time.Now().Add(interval)))
+			timer.Reset(t.config.Timeout / 2)
+		} else {
+			timer.Reset(interval)
+		}
+	}
+}
+
+// tickConnections reports whether only the control lanes are in use, and none of them is silent.
+func (t *Transport) tickConnections(interval time.Duration) (isIdle bool) {
+	t.mutex.Lock()
+	for r := range t.receivers {
+		r.handleTick(interval)
+	}
+	senders := slices.Collect(maps.Values(t.senders))
+	t.mutex.Unlock()
+	isIdle = true
+	for _, s := range senders {
+		s.handleTick(interval)
+		if connection := s.connection.Load(); connection != nil {
+			// A keepalive that coincides with the ticks may fall on either side of one.
+			isIdle = isIdle && connection.silentTime <= interval &&
+				(s.lane == wire.LaneControl || !connection.hasUnconfirmedBytes())
+		}
+	}
+	return isIdle
+}
+
+// handleControlRead does the periodic work that is due, while the host is awake anyway.
+func (r *receiver) handleControlRead() {
+	now := time.Now()
+	r.transport.watchdog.handleControlFrame(now)
+	if now.Sub(r.confirmedAt) >= r.transport.config.Timeout/ticksPerTimeout {
+		r.confirmedAt = now
+		r.requestKeepalive()
+	}
+}
