@@ -18,13 +18,12 @@ type Sample struct {
 	IsSaturated bool
 	// RoundTrip, to a majority, and WriteTime are recent peaks of the means between two samples.
 	RoundTrip, WriteTime time.Duration
-	// Delay is the time in which this host has reached a durable majority since the previous sample. It takes the least
-	// round trip, which a stall of the host does not affect. MeasurementCount is the number of round trips and writes
-	// behind it. PeerDelay is the sum of the median peer's RoundTrip and WriteTime.
-	Delay, PeerDelay time.Duration
-	MeasurementCount int
-	// LeastRoundTrip is the network's part of Delay.
-	LeastRoundTrip time.Duration
+	// LeastRoundTrip is the shortest one to a majority, which neither a queue nor a stall of the host affects.
+	LeastRoundTrip Comparison
+	// Delay is the mean time to reach a durable majority. The peer's is the sum of its RoundTrip and WriteTime.
+	Delay Comparison
+	// PeerJitter is how far the median peer's RoundTrip exceeds its least.
+	PeerJitter time.Duration
 	// PeerCount is the number of peers that share a group with this host and have been heard from recently.
 	PeerCount int
 	// BaseRoundTrip, to a majority, and BaseWriteTime, on this host or the median peer, are those without a queue.
@@ -32,8 +31,17 @@ type Sample struct {
 	// SendInterval is the least time between two writes to a peer's data lane. It follows the time that packets wait
 	// behind each other: where they do not, they are cheap, and holding frames back would only add latency.
 	SendInterval time.Duration
+	// Silence is the longest recent one of the median link that ended by itself.
+	Silence time.Duration
 	// SuspicionTimeout is the silence, beyond its round trip, that makes a link suspect.
 	SuspicionTimeout time.Duration
+}
+
+// Comparison is a delay of this host since the previous sample, beside the same delay of the median peer.
+type Comparison struct {
+	Own, Peer time.Duration
+	// Count is the number of measurements behind Own.
+	Count int
 }
 
 // minSuspicionTimeout is above the pauses of a healthy virtual machine.
@@ -68,7 +76,7 @@ func (m *Monitor) GetSample() *Sample { return &m.sample }
 func (m *Monitor) RecordStep(now, dueAt time.Duration) {
 	lateness := max(now-dueAt, 0)
 	m.totalLateness += lateness
-	m.lateness = max(m.lateness, lateness)
+	m.lateness = max(m.lateness, min(lateness, m.electionTimeout/2)) // a longer pause is a failure, not jitter
 }
 
 // GetRunningTime converts now to a clock that stops while the loop is late. Peers, the disk and the state machines are
@@ -106,23 +114,16 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 		link.endPeriod(now, s.Elapsed)
 	}
 	s.WriteTime = max(writes.mean, previous.WriteTime*3/4)
-	s.RoundTrip = m.computeMedian(links, func(l *Link) time.Duration { return l.period.mean })
-	s.RoundTrip = max(s.RoundTrip, previous.RoundTrip*3/4)
-	s.LeastRoundTrip = m.computeMedian(links, func(l *Link) time.Duration { return l.period.least })
-	s.Delay = s.LeastRoundTrip
-	if writes.count > 0 {
-		s.Delay += writes.mean
-	}
-	s.MeasurementCount = writes.count + int(m.computeMedian(links, func(l *Link) time.Duration {
-		return time.Duration(l.period.count)
-	}))
-	s.PeerDelay = m.computeMedian(links, func(l *Link) time.Duration { return l.Report.RoundTrip + l.Report.WriteTime })
+	meanRoundTrip := m.computeMedian(links, func(l *Link) time.Duration { return l.period.mean })
+	s.RoundTrip = max(meanRoundTrip, previous.RoundTrip*3/4)
+	m.compareWithPeers(&s, links, meanRoundTrip, writes)
 	s.BaseRoundTrip = m.computeMedian(links, (*Link).GetRoundTrip)
 	peerWriteTime := m.computeMedian(links, func(l *Link) time.Duration { return l.Report.WriteTime })
 	// The bound is for a disk that is short of bandwidth, whose writes get longer with the work that is admitted.
 	s.BaseWriteTime = min(max(m.writes.base, peerWriteTime), m.electionTimeout/4)
-	// The median ignores a faulty minority, whose silences must not become the norm.
-	usualSilence := m.computeMedian(links, func(l *Link) time.Duration { return l.peakSilence })
+	// The medians ignore a faulty minority, whose silences must not become the norm, even if this host belongs to it.
+	s.Silence = m.computeMedian(links, func(l *Link) time.Duration { return l.peakSilence })
+	usualSilence := min(s.Silence, m.computeMedian(links, func(l *Link) time.Duration { return l.Report.Silence }))
 	jitter := max(s.Lateness, s.RoundTrip-s.BaseRoundTrip)
 	s.SuspicionTimeout = min(max(minSuspicionTimeout, usualSilence*3/2)+4*jitter, m.electionTimeout)
 	packetDelay := m.computeMedian(links, func(l *Link) time.Duration { return l.packetDelay })
@@ -133,6 +134,27 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	m.busyTime = busyTime
 	m.lateness = 0
 	return &m.sample
+}
+
+// compareWithPeers sets the fields of s that show whether this host is slower than its peers.
+func (m *Monitor) compareWithPeers(s *Sample, links []*Link, meanRoundTrip time.Duration, writes summary) {
+	count := int(m.computeMedian(links, func(l *Link) time.Duration { return time.Duration(l.period.count) }))
+	s.LeastRoundTrip = Comparison{
+		Own:   m.computeMedian(links, func(l *Link) time.Duration { return l.period.least }),
+		Peer:  m.computeMedian(links, func(l *Link) time.Duration { return l.Report.LeastRoundTrip }),
+		Count: count,
+	}
+	s.Delay = Comparison{
+		Own:   meanRoundTrip,
+		Peer:  m.computeMedian(links, func(l *Link) time.Duration { return l.Report.RoundTrip + l.Report.WriteTime }),
+		Count: count + writes.count,
+	}
+	if writes.count > 0 {
+		s.Delay.Own += writes.mean
+	}
+	s.PeerJitter = m.computeMedian(links, func(l *Link) time.Duration {
+		return l.Report.RoundTrip - l.Report.LeastRoundTrip
+	})
 }
 
 // computeMedian returns the lower median of a value of links, or zero. Together with this host, the peers up to that

@@ -76,11 +76,13 @@ func (m *Monitor) isAwaited(l *Link) bool {
 }
 
 func (m *Monitor) getProbeDelay(l *Link, isAwaited bool) time.Duration {
-	delay := m.sample.SuspicionTimeout/3 + l.roundTrip
+	unusualGap := usualGapFactor * cmp.Or(l.meanGap, m.electionTimeout)
+	// On a busy link, the answers to earlier frames arrive during the round trip.
+	delay := m.sample.SuspicionTimeout/3 + min(l.roundTrip, unusualGap)
 	if isAwaited {
 		return delay
 	}
-	return max(delay, usualGapFactor*cmp.Or(l.meanGap, m.electionTimeout))
+	return max(delay, unusualGap)
 }
 
 func (m *Monitor) getProbeTime(l *Link) time.Duration {
@@ -145,7 +147,8 @@ func (m *Monitor) Check(l *Link, now time.Duration) (needsProbe bool) {
 	if now < l.nextProbeAt {
 		return false
 	}
-	l.nextProbeAt = now + m.electionTimeout/10 // a reconnect loses the probe
+	// A reconnect loses the probe. The next one follows within an eighth of the silence.
+	l.nextProbeAt = now + min(max(l.getProbeAge(now)/8, m.sample.SuspicionTimeout/3), m.electionTimeout/10)
 	l.lastSentAt = convertToMicroseconds(now)
 	return true
 }

@@ -103,10 +103,12 @@ func TestRoundTripExcludesTheTimeAtThePeer(t *testing.T) {
 func TestSuspicionTimeout(t *testing.T) {
 	for name, test := range map[string]struct {
 		silentLinkCount    int
+		isOwnFault         bool
 		lateness, expected time.Duration
 	}{
 		"silent minority": {silentLinkCount: 2, expected: minSuspicionTimeout},
 		"silent majority": {silentLinkCount: 3, expected: 300 * time.Millisecond},
+		"own fault":       {silentLinkCount: 4, isOwnFault: true, expected: minSuspicionTimeout},
 		"late loop":       {lateness: 10 * time.Millisecond, expected: 100 * time.Millisecond},
 		"upper bound":     {lateness: time.Second, expected: time.Second},
 	} {
@@ -114,6 +116,9 @@ func TestSuspicionTimeout(t *testing.T) {
 		links := []*Link{{}, {}, {}, {}}
 		for _, link := range links[:test.silentLinkCount] {
 			link.peakSilence = 200 * time.Millisecond
+			if !test.isOwnFault {
+				link.Report.Silence = link.peakSilence
+			}
 		}
 		monitor.RecordStep(time.Minute, time.Minute-test.lateness)
 		if timeout := monitor.TakeSample(time.Minute, 0, 0, links).SuspicionTimeout; timeout != test.expected {

@@ -10,18 +10,25 @@ const IdleWeight = 100
 type Meter struct {
 	commit     uint64
 	measuredAt time.Duration
-	rate       float64 // entries a second
+	// entryCount and seconds decay together, so that their ratio is unbiased from the first measurement on.
+	entryCount, seconds float64
 }
 
-// Update records the commit index at now, and returns the group's weight. It averages over ten election timeouts.
+// Update records the leader's commit index at now, and returns the group's weight. It averages over ten election
+// timeouts.
 func (m *Meter) Update(now, electionTimeout time.Duration, commit uint64) (weight int) {
 	if m.measuredAt != 0 && commit >= m.commit {
+		elapsed := (now - m.measuredAt).Seconds()
 		period := 10 * electionTimeout.Seconds()
-		m.rate = (m.rate*period + float64(commit-m.commit)) / (period + (now - m.measuredAt).Seconds())
+		decay := period / (period + elapsed)
+		m.entryCount = m.entryCount*decay + float64(commit-m.commit)
+		m.seconds = m.seconds*decay + elapsed
 	}
-	m.commit = commit
-	m.measuredAt = now
-	return IdleWeight + int(m.rate)
+	if commit != 0 { // otherwise no leader is known, and the next measurement covers this time too
+		m.commit = commit
+		m.measuredAt = now
+	}
+	return IdleWeight + int(m.entryCount/max(m.seconds, electionTimeout.Seconds()))
 }
 
 // Balancer plans the transfers of one host.
@@ -61,7 +68,10 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 		*b = Balancer{hostCount: hostCount, highestLoad: highest, changedAt: now}
 	}
 	gap := load - lowest
-	plan := Plan{load: load, budget: (1 + gap/16/IdleWeight) * IdleWeight, maxRecipientLoad: load, tolerance: tolerance}
+	// Transfers begin beyond the tolerance and aim for half of it, so that a drifting load causes few of them.
+	plan := Plan{
+		load: load, budget: (1 + gap/16/IdleWeight) * IdleWeight, maxRecipientLoad: load, tolerance: tolerance / 2,
+	}
 	if gap < 2*IdleWeight+tolerance {
 		plan.budget = 0
 	} else if now-b.changedAt < electionTimeout {
@@ -76,7 +86,8 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 func (p *Plan) HasBudget() bool { return p.budget > 0 }
 
 // Take reports whether a group with weight is to move to a host with recipientLoad, and counts it if so. The recipient
-// must not end up with more load than this host, so no group moves back.
+// must not end up with more load than this host, so no group moves back. The caller offers the heaviest groups first,
+// which close the gap with the fewest elections.
 func (p *Plan) Take(weight, recipientLoad int) bool {
 	if recipientLoad+weight > min(p.maxRecipientLoad, p.load-weight-p.tolerance) {
 		return false

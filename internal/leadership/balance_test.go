@@ -30,3 +30,18 @@ func TestOnlyBusyGroupDoesNotMove(t *testing.T) {
 		}
 	}
 }
+
+func TestWeightIsUnbiasedAfterAStartAndAnAbsence(t *testing.T) {
+	const rate = 1000
+	var meter Meter
+	for second := range uint64(30) {
+		commit := 1e6 + second*rate
+		if second >= 10 && second < 20 {
+			commit = 0 // no leader is known
+		}
+		weight := meter.Update(time.Hour+time.Duration(second)*time.Second, time.Second, commit)
+		if difference := IdleWeight + rate - weight; second > 0 && max(difference, -difference) > 1 {
+			t.Fatalf("the weight after %d s is %d, expected %d", second, weight, IdleWeight+rate)
+		}
+	}
+}

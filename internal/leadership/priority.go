@@ -9,19 +9,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-const (
-	// A host is an outlier if its delay exceeds slowDelayFactor times its median peer's, by a margin.
-	// The margin is a hundredth of the election timeout, and at least minSlowMargin. A write waits for a core several
-	// times, so its margin grows by slowLatenessFactor times the host's lateness.
-	slowDelayFactor    = 3
-	slowLatenessFactor = 6
-	minSlowMargin      = 5 * time.Millisecond
-	// slowEvidence is the total duration of outlying measurements that makes a host slow.
-	// Where every host is slow, that would be a few unlucky ones. So it grows to evidenceFactor times the peers' delay,
-	// within an election timeout.
-	slowEvidence   = 200 * time.Millisecond
-	evidenceFactor = 50
-)
+// waitsPerCommit is how often a round trip and a log write wait for a core.
+const waitsPerCommit = 6
 
 // Standing derives the priority of one host.
 type Standing struct {
@@ -32,9 +21,8 @@ type Standing struct {
 	IsDraining, HasDiskFault, IsDiskFull bool
 
 	slow, failure penalty
-	evidence      time.Duration
-	// wasNormal says that the previous period was no outlier and left no evidence.
-	wasNormal bool
+	// roundTripTest finds long links, even among busy hosts. delayTest finds lossy links and slow disks.
+	roundTripTest, delayTest slownessTest
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
 	unstableUntil time.Duration
 }
@@ -66,27 +54,20 @@ func (s *Standing) RecordFailure(now time.Duration) { s.failure.extend(now, s.El
 // Update compares the host with its peers. The comparison does not depend on leadership, so a host that has handed over
 // its groups knows when it has recovered. Where all hosts are equally slow, none is an outlier.
 func (s *Standing) Update(now time.Duration, sample *health.Sample) {
-	limit := slowDelayFactor*sample.PeerDelay + max(minSlowMargin, s.ElectionTimeout/100)
+	if sample.PeerCount == 0 {
+		return
+	}
+	roundTrip := sample.LeastRoundTrip
+	delay := sample.Delay
+	noise := max(delay.Peer, minGain)
 	// A penalty begins on a delay that no stall explains, but ends only when the stalls have ended too. Otherwise a host
 	// that loses packets or waits for a core would be given groups, and lose them again.
-	if sample.PeerCount > 0 && sample.RoundTrip+sample.WriteTime > limit && now < s.getPenaltyEnd() {
+	if now < s.getPenaltyEnd() && computeExcess(sample.RoundTrip+sample.WriteTime, delay.Peer, noise) > 0 {
 		s.unstableUntil = now + minPenalty
 	}
-	isOutlier := sample.LeastRoundTrip > limit || sample.Delay > limit+slowLatenessFactor*sample.Lateness
-	if s.IgnoresSlowness || sample.PeerCount == 0 || !isOutlier {
-		s.evidence = max(s.evidence-sample.Elapsed/2, 0)
-		s.wasNormal = s.evidence == 0
-		return
-	}
-	// The peers' reports are up to a period old, so they cannot yet show a slowdown that has just hit every host.
-	if s.wasNormal {
-		s.wasNormal = false
-		return
-	}
-	increase := min(sample.Elapsed, sample.Delay*time.Duration(sample.MeasurementCount))
-	required := max(slowEvidence, min(evidenceFactor*sample.PeerDelay, s.ElectionTimeout))
-	s.evidence = min(s.evidence+increase, required)
-	if s.evidence == required {
+	isDistant := s.roundTripTest.addPeriod(roundTrip, sample.PeerJitter/2, sample.Elapsed)
+	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
+	if (isDistant || isDelayed) && !s.IgnoresSlowness {
 		s.slow.extend(now, s.ElectionTimeout)
 	}
 }

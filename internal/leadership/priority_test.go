@@ -9,17 +9,37 @@ import (
 )
 
 func TestHostIsSlowOnlyRelativeToItsPeers(t *testing.T) {
-	const delay = 100 * time.Millisecond
-	for peerDelay, expected := range map[time.Duration]wire.Priority{
-		time.Millisecond: wire.PrioritySlow, delay: wire.PriorityNormal,
+	const period, never = 100 * time.Millisecond, 100
+	compare := func(ownMs, peerMs int) health.Comparison {
+		return health.Comparison{
+			Own: time.Duration(ownMs) * time.Millisecond, Peer: time.Duration(peerMs) * time.Millisecond, Count: 20,
+		}
+	}
+	for name, test := range map[string]struct {
+		sample              health.Sample
+		expectedPeriodCount int
+	}{
+		"slow disk":          {health.Sample{Delay: compare(100, 1)}, 3},
+		"equally slow disks": {health.Sample{Delay: compare(100, 100)}, never},
+		"noisy disks":        {health.Sample{Delay: compare(130, 25)}, 19},
+		"late loop":          {health.Sample{Delay: compare(100, 1), Lateness: 20 * time.Millisecond}, never},
+		"equally long links": {health.Sample{LeastRoundTrip: compare(80, 60)}, never},
+		"negligible gain":    {health.Sample{LeastRoundTrip: compare(5, 1)}, never},
+		"long links among busy hosts": {health.Sample{
+			LeastRoundTrip: compare(19, 4), Delay: compare(25, 10), PeerJitter: 5 * time.Millisecond,
+			Lateness: 5 * time.Millisecond,
+		}, 5},
 	} {
 		s := Standing{ElectionTimeout: time.Second}
-		sample := health.Sample{Elapsed: delay, Delay: delay, PeerDelay: peerDelay, PeerCount: 2, MeasurementCount: 1}
-		for i, expected := range []wire.Priority{wire.PriorityNormal, expected} {
-			s.Update(time.Hour, &sample)
-			if actual, _ := s.GetPriority(time.Hour); actual != expected {
-				t.Errorf("PeerDelay %v, sample %d: the priority is %v, expected %v", peerDelay, i, actual, expected)
-			}
+		test.sample.Elapsed = period
+		test.sample.PeerCount = 2
+		periodCount := 0
+		for priority := wire.PriorityNormal; priority != wire.PrioritySlow && periodCount < never; periodCount++ {
+			s.Update(time.Hour, &test.sample)
+			priority, _ = s.GetPriority(time.Hour)
+		}
+		if periodCount != test.expectedPeriodCount {
+			t.Errorf("%s: slow after %d periods, expected %d", name, periodCount, test.expectedPeriodCount)
 		}
 	}
 }

@@ -10,6 +10,7 @@ func (l *Loop) finishFrames() {
 	sample := l.monitor.GetSample()
 	report := wire.HostReport{
 		Priority: e.Priority, Load: e.Load, RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime,
+		LeastRoundTrip: sample.LeastRoundTrip.Own, Silence: sample.Silence,
 	}
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)

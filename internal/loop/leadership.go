@@ -3,9 +3,9 @@ package loop
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -48,7 +48,7 @@ func (l *Loop) updatePriority() {
 	if sample := l.monitor.GetSample(); priority == wire.PrioritySlow {
 		record.Level = slog.LevelWarn
 		record.Err = fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer",
-			sample.Delay, sample.PeerDelay)
+			sample.Delay.Own, sample.Delay.Peer)
 	}
 	l.addLogRecord(record)
 	for _, r := range l.running {
@@ -77,20 +77,31 @@ func (l *Loop) rebalance() {
 		}
 	}
 	plan := l.balancer.MakePlan(e.Now, e.ElectionTimeout, e.LeaderCount, e.Load, l.peerLoads)
-	start := e.Random.IntN(len(l.running))
-	for i := 0; i < len(l.running) && plan.HasBudget(); i++ {
-		if r := l.running[(start+i)%len(l.running)]; r.raft.OfferLeadership(plan.Take) {
+	if !plan.HasBudget() {
+		return
+	}
+	for _, r := range l.listLeadersByWeight() {
+		if plan.HasBudget() && r.raft.OfferLeadership(plan.Take) {
 			l.markDirty(r)
 		}
 	}
 }
 
+// listLeadersByWeight returns the replicas that lead, heaviest first. Equal ones begin at a random replica.
+func (l *Loop) listLeadersByWeight() (leaders []*replica) {
+	start := l.environment.Random.IntN(len(l.running))
+	for i := range l.running {
+		if r := l.running[(start+i)%len(l.running)]; r.raft.IsLeader() {
+			leaders = append(leaders, r)
+		}
+	}
+	slices.SortStableFunc(leaders, func(a, b *replica) int { return b.raft.GetWeight() - a.raft.GetWeight() })
+	return leaders
+}
+
 // updateWeight measures the load of r. The catalog has none.
 func (l *Loop) updateWeight(r *replica) {
 	if r.id != wire.CatalogGroup {
-		r.raft.SetWeight(r.meter.Update(l.environment.Now, l.environment.ElectionTimeout, r.raft.GetCommit()))
-	}
-	if !r.raft.IsLeader() && !r.raft.CanForward() {
-		r.meter = leadership.Meter{} // catching up is not the group's traffic
+		r.raft.SetWeight(r.meter.Update(l.environment.Now, l.environment.ElectionTimeout, r.raft.GetLeaderCommit()))
 	}
 }

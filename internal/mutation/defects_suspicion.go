@@ -4,7 +4,11 @@ var suspicionDefects = []defect{
 	{"heartbeats count as answers", "loop/suspicion.go", " && frame.Lane == wire.LaneData {", " {"},
 	{"suspected leader stays sticky", "raft/voter.go", " && !r.following.leader.Suspected &&", " &&"},
 	{"suspicion starts no challenge", "raft/suspicion.go", "case link.Suspected:", "case false:"},
+	{"refused pre-vote is forgotten", "raft/suspicion.go", "r.reconsiderPreVote()", ""},
+	{"stalled leader does not resign", "raft/suspicion.go", "r.resignToFollowers()", ""},
+	{"successor's priority is ignored", "raft/transfer.go", "2: -int(f.link.Priority), ", ""},
+	{"light groups move first", "loop/leadership.go", "b.raft.GetWeight() - a", "-b.raft.GetWeight() + a"},
 	{"paused host is not told", "loop/suspicion.go", "brokenCount > peerCount/2", "brokenCount > peerCount"},
 	{"penalty ends during the stalls", "leadership/priority.go", "s.unstableUntil = now + minPenalty", "_ = now"},
-	{"few writes make a host slow", "leadership/priority.go", "evidenceFactor*sample.PeerDelay", "0"},
+	{"few writes make a host slow", "leadership/slowness.go", "float64(max(noise, minGain))", "float64(minGain)"},
 }

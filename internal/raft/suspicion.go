@@ -13,18 +13,70 @@ func (r *Replica) isLeaderSuspected() bool {
 func (r *Replica) HandleSuspicion(link *Link) bool {
 	switch {
 	case r.leadership != nil:
-		return r.leadership.transfer.deadline != 0
+		return r.handleFollowerSuspicion(link)
 	case r.timer.awaited == link && link.Suspected:
 		r.expireLeader()
 	case r.following.leader != link:
 		return false
 	case link.Suspected:
 		r.scheduleChallenge()
+		r.reconsiderPreVote()
 	default:
 		r.campaign = nil
 		r.timer = electionTimer{deadline: r.following.contactAt + r.environment.ElectionTimeout}
 	}
 	return true
+}
+
+// handleFollowerSuspicion is HandleSuspicion for a leader.
+func (r *Replica) handleFollowerSuspicion(link *Link) bool {
+	f := r.leadership.findFollower(link.Host)
+	switch {
+	case f == nil:
+		return false
+	case !link.Suspected && len(f.inflight) > 0:
+		f.behind = true // a change of route loses the appends in flight
+		r.tickReplication(f)
+	case link.Suspected && r.isStalledBy(link):
+		if r.timer.stalledIndex == r.commit+1 {
+			r.resignToFollowers()
+		} else {
+			r.timer.stalledIndex = r.commit + 1
+		}
+	default:
+		return r.leadership.transfer.deadline != 0
+	}
+	return true
+}
+
+// isStalledBy reports whether the leader's entries cannot commit now that link is suspected, and could without that.
+func (r *Replica) isStalledBy(link *Link) bool {
+	return r.commit < r.log.last && !r.canReachQuorum(0) && r.canReachQuorum(link.Host)
+}
+
+// canReachQuorum reports whether this host, assumedHost and the hosts that answer are a quorum.
+func (r *Replica) canReachQuorum(assumedHost wire.HostID) bool {
+	e := r.environment
+	return hasQuorum(r.membership, func(voter wire.Member) bool {
+		return voter.Host == e.Host || voter.Host == assumedHost || e.GetLink(voter.Host).isAnswering()
+	})
+}
+
+// resignToFollowers ends a leadership whose entry has stalled twice, if the followers are a quorum without it. They
+// cannot notice that themselves where each new connection passes a probe, but no entry.
+func (r *Replica) resignToFollowers() {
+	l := r.leadership
+	if !hasQuorum(r.membership, func(voter wire.Member) bool {
+		f := l.findVoter(voter)
+		return f != nil && r.isResponsive(f)
+	}) {
+		return
+	}
+	for _, f := range l.followers {
+		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Resignation{})
+	}
+	r.endLeadership()
+	r.timer.resignedUntil = r.timer.deadline
 }
 
 // scheduleChallenge queries the members while it waits for its turn. That makes them probe the leader, whose silence
@@ -42,10 +94,7 @@ func (r *Replica) scheduleChallenge() {
 func (r *Replica) challengeLeader() {
 	e := r.environment
 	r.campaign = nil
-	canReachQuorum := hasQuorum(r.membership, func(voter wire.Member) bool {
-		return voter.Host == e.Host || e.GetLink(voter.Host).isAnswering()
-	})
-	if canReachQuorum && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
+	if r.canReachQuorum(0) && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
 		r.startPreVote()
 	}
 	r.timer.failedCampaigns++

@@ -20,6 +20,11 @@ type electionTimer struct {
 	mustCampaign bool
 	// awaited is the candidate that got this replica's vote.
 	awaited *Link
+	refused *refusedPreVote // the latest
+	// stalledIndex is the first index that was uncommitted when this leader last came to suspect its quorum.
+	stalledIndex uint64
+	// resignedUntil delays the campaigns of a leader that has resigned because its entries did not arrive.
+	resignedUntil time.Duration
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool
 	// needsHaltedVoters says that a campaign found no quorum without the voters that have halted.
@@ -54,7 +59,7 @@ func (r *Replica) attemptElection() {
 	if !r.state.Removed && (r.campaign != nil || !r.IsVoter()) {
 		r.sendMemberQueries()
 	}
-	isUnable := e.DiskFaulty || e.Now < r.abstainUntil || r.isRecoveryUnconfirmed()
+	isUnable := e.DiskFaulty || e.Now < max(r.abstainUntil, r.timer.resignedUntil) || r.isRecoveryUnconfirmed()
 	if (r.timer.mustCampaign || r.IsVoter() && !r.state.Removed) && !isUnable {
 		r.startPreVote()
 		return

@@ -41,6 +41,21 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 	}
 }
 
+// GetLeaderCommit returns the leader's commit index, or zero if no leader answers. Unlike the replica's own, it follows
+// the group's traffic while the replica catches up.
+func (r *Replica) GetLeaderCommit() uint64 {
+	switch {
+	case r.leadership != nil:
+		return r.commit
+	case r.following.leader == nil || r.isLeaderSuspected():
+		return 0
+	}
+	return r.following.leaderCommit
+}
+
+// GetWeight returns the argument of the last SetWeight.
+func (r *Replica) GetWeight() int { return r.weight }
+
 // SetWeight sets the load that the group adds to the host of its leader.
 func (r *Replica) SetWeight(weight int) {
 	if r.leadership != nil {
@@ -209,22 +224,29 @@ func (r *Replica) isEligible(f *follower) bool {
 // A late voter is chosen last, because a transfer to a failed host holds proposals until that is suspected.
 // A voter whose jobs fail is chosen only if there is no other.
 func (r *Replica) selectSuccessor() (best *follower) {
-	var bestPriority wire.Priority
+	var bestRank successorRank
 	for _, f := range r.leadership.followers {
-		priority := f.link.Priority
-		if r.isLate(f) {
-			priority = wire.PriorityIneligible
-		}
-		if f.jobsFaulty {
-			priority += wire.PriorityIneligible - 1
-		}
-		if r.isEligible(f) && r.isCaughtUp(f) &&
-			(best == nil || priority > bestPriority || priority == bestPriority && f.link.Load < best.link.Load) {
+		if rank := r.rankSuccessor(f); r.isEligible(f) && r.isCaughtUp(f) &&
+			(best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
 			best = f
-			bestPriority = priority
+			bestRank = rank
 		}
 	}
 	return best
+}
+
+// successorRank orders the followers lexicographically, the best first.
+type successorRank [4]int
+
+func (r *Replica) rankSuccessor(f *follower) successorRank {
+	rank := successorRank{2: -int(f.link.Priority), 3: f.link.Load}
+	if f.jobsFaulty {
+		rank[0] = 1
+	}
+	if r.isLate(f) && r.environment.Priority != wire.PrioritySlow { // on a slow host, any follower looks late
+		rank[1] = 1
+	}
+	return rank
 }
 
 // isLate reports whether f lacks committed entries, has missed a heartbeat, or has left an append unanswered for a

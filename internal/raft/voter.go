@@ -1,11 +1,23 @@
 package raft
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // grant is a vote that is sent once it is durable.
 type grant struct {
 	candidate *Link
 	campaign  uint64
+}
+
+// refusedPreVote is a request that was refused only because the leader was not suspected.
+type refusedPreVote struct {
+	from       *Link
+	envelope   wire.Envelope
+	request    wire.VoteRequest
+	receivedAt time.Duration
 }
 
 func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.VoteRequest) {
@@ -28,6 +40,9 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 	isEncouraged := !m.PreVote && r.following.challenger == from
 	if r.isSticky() && !m.Transfer && !isEncouraged {
 		r.AwaitLeader()
+		if m.PreVote {
+			r.timer.refused = &refusedPreVote{from: from, envelope: *envelope, request: *m, receivedAt: e.Now}
+		}
 		return false
 	}
 	if r.isSticky() && !m.PreVote && envelope.Term <= r.state.Term {
@@ -61,6 +76,16 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		r.timer.deadline = e.Now + e.ElectionTimeout
 	}
 	return true
+}
+
+// reconsiderPreVote answers a recent request again. Followers come to suspect a leader at slightly different times, and
+// the first would otherwise wait for its next attempt.
+func (r *Replica) reconsiderPreVote() {
+	refused := r.timer.refused
+	r.timer.refused = nil
+	if refused != nil && r.environment.Now-refused.receivedAt < r.environment.RetryInterval {
+		r.handleVoteRequest(refused.from, &refused.envelope, refused.request)
+	}
 }
 
 // isSticky reports whether the replica has a leader that it believes to be alive. The window is a little shorter than

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func TestSilentLeaderIsReplacedWithinRoundTrips(t *testing.T) {
@@ -84,5 +87,75 @@ func TestHeartbeatsDoNotDelayASuspicion(t *testing.T) {
 		s.waitUntil(75*time.Millisecond, "the suspicion", func() bool {
 			return s.getStats(2).Suspicions.Load() > suspicionCount
 		})
+	})
+}
+
+func TestRefusedPreVoteIsGrantedOnceTheLeaderIsSuspected(t *testing.T) {
+	runScript(t, getScriptSettings(3), 10, func(s *script) {
+		s.runFor(electionTimeout / 5) // an answer in flight would end the suspicion
+		term := s.getRaft(2).GetTerm()
+		isRefused := false
+		s.holdFrames(func(m message) bool {
+			isRefused = isRefused || m.sender == 3 && m.Kind == wire.KindVoteResponse && m.Group == s.group.id
+			return isRefused && m.Kind == wire.KindVoteRequest
+		})
+		s.getHost(2).process.suspectHost(s.getHost(1), electionTimeout/2)
+		s.waitUntil(electionTimeout/10, "the refusal", func() bool { return isRefused })
+		s.getHost(3).process.suspectHost(s.getHost(1), electionTimeout/2)
+		s.waitUntil(electionTimeout/100, "host 2 wins the pre-vote", func() bool {
+			return s.getRaft(2).GetTerm() > term
+		})
+	})
+}
+
+// The followers get their answers, as they do where each new connection passes small frames only.
+func TestLeaderResignsWhenAnEntryStallsTwice(t *testing.T) {
+	runScript(t, getScriptSettings(3), 5, func(s *script) {
+		s.runFor(electionTimeout / 5)
+		term := s.getRaft(1).GetTerm()
+		s.holdFrames(func(m message) bool {
+			return m.sender == 1 && (m.Kind == wire.KindAppend || m.Kind == wire.KindBatch)
+		})
+		c := s.getReplica(1).propose(0)
+		for range 2 {
+			s.runFor(electionTimeout / 10)
+			s.require(s.getRaft(1).IsLeader(), "host 1 has resigned before the second stall")
+			for _, h := range s.hosts[1:] {
+				s.getHost(1).process.suspectHost(h, electionTimeout/100)
+			}
+		}
+		leader := s.waitForLeader(electionTimeout/10, term).getHostID()
+		s.require(leader != 1, "host 1 leads again")
+		s.waitForSuccess(c)
+	})
+}
+
+func TestSlowHostHandsNoGroupToARecoveringOne(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 5, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id > 2 })
+		s.runFor(electionTimeout)
+		s.getHost(1).process.pause(electionTimeout / 4)
+		s.runFor(electionTimeout / 2)
+		s.delayRoutes(s.getHost(2), 3*electionTimeout)
+		s.requireAlways(2*electionTimeout, "host 1 leads no group", func() bool { return s.getStats(1).Leaders.Load() == 0 })
+		s.require(s.getStats(2).Leaders.Load() == 0, "host 2 leads %d groups", s.getStats(2).Leaders.Load())
+	})
+}
+
+func TestBalancerMovesTheBusyGroupsFirst(t *testing.T) {
+	const busyGroupCount = 10
+	runScript(t, getBalancedSettings(60), 1, func(s *script) {
+		s.runFor(5 * electionTimeout)
+		busyGroups := slices.DeleteFunc(slices.Clone(s.groups), func(g *groupRecord) bool {
+			return s.findLeader(g).getHostID() != 1
+		})[:busyGroupCount]
+		electionCount := s.getElectionCount()
+		for range 12_000 {
+			s.getHost(1).getReplica(pick(s.random, busyGroups...)).propose(0)
+		}
+		s.waitUntil(electionTimeout, "a transfer", func() bool { return s.getElectionCount() > electionCount })
+		s.require(slices.ContainsFunc(busyGroups, func(g *groupRecord) bool {
+			return !s.getHost(1).getReplica(g).getRaft().IsLeader()
+		}), "an idle group has moved first")
 	})
 }

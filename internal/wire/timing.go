@@ -40,17 +40,25 @@ type HostReport struct {
 	Load int
 	// RoundTrip is the host's mean round trip to a majority, and WriteTime the mean duration of its log writes.
 	RoundTrip, WriteTime time.Duration
+	// LeastRoundTrip is its shortest recent round trip to a majority.
+	LeastRoundTrip time.Duration
+	// Silence is the longest recent one of its median link.
+	Silence time.Duration
 }
 
 func (r *HostReport) appendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(append(buffer, byte(-r.Priority)), uint64(r.Load))
-	return AppendUvarint(AppendUvarint(buffer, uint64(r.RoundTrip.Microseconds())), uint64(r.WriteTime.Microseconds()))
+	for _, duration := range [...]time.Duration{r.LeastRoundTrip, r.RoundTrip, r.WriteTime, r.Silence} {
+		buffer = AppendUvarint(buffer, uint64(duration.Microseconds()))
+	}
+	return buffer
 }
 
 func decodeHostReport(d *Decoder) HostReport {
 	return HostReport{
 		Priority: -Priority(min(d.ReadUint8(), byte(-PriorityIneligible))), Load: int(min(d.ReadUvarint(), math.MaxInt32)),
-		RoundTrip: decodeMicroseconds(d), WriteTime: decodeMicroseconds(d),
+		LeastRoundTrip: decodeMicroseconds(d), RoundTrip: decodeMicroseconds(d), WriteTime: decodeMicroseconds(d),
+		Silence: decodeMicroseconds(d),
 	}
 }
 
