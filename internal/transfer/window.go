@@ -77,8 +77,9 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 		w.beginEpoch(w.estimateStep(), min(w.referenceRoundTrip, w.leastRoundTrip))
 	case w.sampledBytes <= w.sizeBytes: // only a queue that lasts for a whole window shows that the link is full
 	case isRaised:
-		// The window shrinks by almost the factor by which the last step has lengthened the round trip.
-		growth := float64(w.leastRoundTrip) / float64(w.referenceRoundTrip)
+		// The window shrinks by almost the factor by which the last step has lengthened the round trip, beyond
+		// the range of this epoch's round trips.
+		growth := float64(w.leastRoundTrip) / float64(w.referenceRoundTrip+w.greatestRoundTrip-w.leastRoundTrip)
 		w.beginEpoch(1/max(min(growth, w.step)/minStep, minStep), w.leastRoundTrip)
 	case isShort:
 		w.beginEpoch(1/minStep, w.leastRoundTrip)
@@ -90,7 +91,7 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 // estimateStep returns the step that would fill the link. The previous one requested its additional bytes at once, so
 // the delay of the last of them gives the bandwidth.
 func (w *window) estimateStep() float64 {
-	delay := max(w.firstRoundTrip-w.referenceRoundTrip, 0)
+	delay := max(w.firstRoundTrip-w.referenceRoundTrip-max(w.jitter, 0), 0)
 	step := (1 - 1/w.step) * float64(w.referenceRoundTrip) / float64(delay)
 	// The estimate is far too high if chunks arrive in one frame. Heartbeats must pass even then.
 	safeStep := max(float64(w.maxRoundTrip)/float64(w.leastRoundTrip), 2)
