@@ -241,7 +241,12 @@ func (p *process) findLeak() string {
 	stats, uncommittedBytes, requestCount := p.loop.GetStats(), 0, 0
 	for _, g := range p.host.groups {
 		if r := p.host.getReplica(g); r != nil {
-			requestCount += p.loop.CountRequests(r.handle)
+			count := p.loop.CountRequests(r.handle)
+			if g.id == wire.CatalogGroup && p.host.isDecommissioned {
+				// Decommissioned hosts reach only each other, so each one's agent may always have a request waiting here.
+				count = max(count-len(p.host.world.hosts), 0)
+			}
+			requestCount += count
 		}
 		// A host outside the group keeps the entries whose fate it never learned.
 		if protocol := p.host.getRaft(g); protocol != nil && !g.membership.HasHost(p.host.id) {
