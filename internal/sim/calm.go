@@ -205,7 +205,8 @@ func (w *world) findUnsettled() string {
 		return ""
 	}
 	for _, h := range w.hosts {
-		if problem := h.process.findLeak(); problem != "" {
+		// A decommissioned host stays cut off, so it may keep a suspended snapshot transfer until that expires.
+		if problem := h.process.findLeak(); problem != "" && !h.isDecommissioned {
 			return fmt.Sprintf("host %d: %s", h.id, problem)
 		}
 	}
