@@ -21,7 +21,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	summary, record := &r.summary, cmp.Or(r.record, &absentRecord)
 	switch {
 	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage):
-		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, Lineage: summary.Latest.Lineage})
+		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, Lineage: summary.Latest.Lineage, KeptIDs: a.listOfferedIDs(r)})
 		return
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
@@ -54,6 +54,18 @@ func (a *Agent) reconcileReplica(r *replica) {
 		a.updateHint(r, record)
 		a.recreateIfAccepted(r, record)
 	}
+}
+
+// listOfferedIDs returns the replica ids that are, or may become, part of the first entry of r's record. A leader of
+// the destroyed group can still fill such a replica, and the successor would lose a voter if the id went with that log.
+func (a *Agent) listOfferedIDs(r *replica) []wire.ReplicaID {
+	ids := slices.Clone(r.record.Replicas)
+	for _, enrollment := range []*Enrollment{r.record.findEnrollment(a.self), r.sentEnrollment} {
+		if enrollment != nil && enrollment.Generation == r.record.Generation && r.record.State == GroupPending {
+			ids = append(ids, enrollment.Replica)
+		}
+	}
+	return ids
 }
 
 // isProgramStarting reports whether the program still gets time to start its groups itself.

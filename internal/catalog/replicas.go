@@ -21,6 +21,7 @@ type replica struct {
 	// reported is the membership, or tombstoneMembership, that the catalog has last been told. sent is the one in the
 	// current exchange.
 	reported, sent *wire.Membership
+	sentEnrollment *Enrollment // the last one that the current catalog has been sent
 	isQueued       bool
 	// startedAt is when the agent saw the current run of the replica begin.
 	startedAt time.Duration
@@ -210,6 +211,7 @@ func (a *Agent) addReplicas(e *exchange) {
 		}
 		if enrollment := a.findMissingEnrollment(r); enrollment != nil {
 			c.Enrollments = append(c.Enrollments, *enrollment)
+			r.sentEnrollment = enrollment
 		}
 	}
 }
@@ -233,6 +235,7 @@ func (a *Agent) forgetRecords() {
 	for _, r := range a.replicas.list {
 		r.record = nil
 		r.reported = nil
+		r.sentEnrollment = nil
 	}
 	a.replicas.reviewedPhase = clientPhase{}
 }

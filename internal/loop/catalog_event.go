@@ -2,6 +2,7 @@ package loop
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -100,6 +101,8 @@ type DiscardGroup struct {
 	IsUnused bool
 	// RemovedAt, if set, restricts it to a log that has no newer membership, and to a replica that does not lead.
 	RemovedAt *wire.Position
+	// KeptIDs lists the replica ids that survive the deletion, because they belong to the group's successor.
+	KeptIDs []wire.ReplicaID
 }
 
 func (event DiscardGroup) handle(l *Loop) {
@@ -116,5 +119,9 @@ func (event DiscardGroup) handle(l *Loop) {
 		}
 		l.stopReplica(r)
 	}
+	state := r.raft.GetHardState()
 	l.deleteData(r, &request.Request{})
+	if slices.Contains(event.KeptIDs, state.Replica) {
+		r.raft.RestoreID(&state)
+	}
 }

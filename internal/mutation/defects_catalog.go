@@ -51,6 +51,7 @@ var catalogDefects = []defect{
 		" && r.summary.Latest.Lineage == destroy.Lineage", "",
 	},
 	{"creation is unconditional", "catalog/state_groups.go", "!a.matches(&previous)", "false"},
+	{"offered id is deleted with a destroyed log", "catalog/reconcile.go", ", KeptIDs: a.listOfferedIDs(r)", ""},
 	{"action ignores the generation", "catalog/state_groups.go", "a.Generation == record.Generation && ", ""},
 	{
 		"terms restart with the id", "catalog/state_groups.go",

@@ -53,3 +53,9 @@ func (r *Replica) computeFirstCampaignDelay() time.Duration {
 		len(voters)
 	return time.Duration(rank) * r.environment.ElectionTimeout
 }
+
+// RestoreID gives a replica that has just been deleted the id and the vote of its previous state.
+func (r *Replica) RestoreID(previous *wire.HardState) {
+	r.state.Replica = previous.Replica
+	r.state.Vote = previous.Vote
+}

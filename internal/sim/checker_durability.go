@@ -99,7 +99,8 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 			leader.acknowledged[h.id] = max(leader.acknowledged[h.id], match)
 		}
 	}
-	if match > p.acknowledged.Index {
+	isDiscarded := l.hasEnded() && protocol.GetMembership().Lineage != l.lineage // later in the same step
+	if match > p.acknowledged.Index && !isDiscarded {
 		p.acknowledged, p.commit = wire.Position{Index: match}, max(p.commit, min(match, protocol.GetCommit()))
 		if protocol.GetTerm() > envelope.Term {
 			// Later in the same step, the next leader may have replaced the entry in memory.

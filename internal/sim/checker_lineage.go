@@ -99,6 +99,9 @@ func (p *process) trackLineage(g *groupRecord) {
 	p.storedLogs[g.id] = storedLog{lineage: membership.Lineage, replica: protocol.GetHardState().Replica}
 	if previous.lineage != 0 && previous.lineage != membership.Lineage {
 		p.checkDeletion(g.getLineage(previous.lineage), previous.replica)
+		if g.getLineage(previous.lineage).hasEnded() { // the replica may keep its id for the successor
+			delete(p.host.promises, g.id)
+		}
 	}
 	if state := protocol.GetHardState(); state.Tombstone && state.Replica != previous.replica {
 		p.host.deletedIDs[previous.replica] = true
