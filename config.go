@@ -227,6 +227,7 @@ type GroupConfig struct {
 	// effect on a group that exists.
 	VoterCount int
 	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
+	// A [PersistentStateMachine] resumes from its database instead.
 	StateMachine StateMachine
 	Jobs         []Job
 	// OnDeleted, if set, is called when the host has stopped this replica to delete it, because it has moved away or
@@ -268,7 +269,8 @@ func checkVoters(name string, voters []HostID) error {
 }
 
 // StateMachine is the state that a group replicates. The host never calls two of its methods at once; code that reads
-// the state from other goroutines needs its own lock.
+// the state from other goroutines needs its own lock. It may also implement [BatchApplier], [PersistentStateMachine]
+// and [StateHasher].
 type StateMachine interface {
 	// Apply applies one committed proposal, and must be deterministic. Its result becomes [Result].Value on the
 	// proposing host. A panic halts this replica at this entry.

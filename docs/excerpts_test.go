@@ -89,6 +89,9 @@ func _(ctx context.Context, term *termraft.Term) error {
 			return nil
 		}
 	}
+	if err := term.RequireAppVersion(ctx, 2); err != nil {
+		return err
+	}
 	_, err := term.Propose(ctx, []byte("enable version 2"))
 	return err
 }

@@ -50,7 +50,9 @@ var readOperations = []vfs.Operation{
 }
 
 // startCluster starts one group on disks. It calls beforeStep before each disk operation.
-func startCluster(t *testing.T, clusterID string, disks [hostCount]disk, beforeStep func(isLastHostWrite bool)) []*node {
+func startCluster(
+	t *testing.T, clusterID string, disks [hostCount]disk, beforeStep func(isLastHostWrite bool),
+) []*node {
 	var nodes []*node
 	network := memnet.New()
 	peers := map[termraft.HostID]string{1: "host1.invalid:1", 2: "host2.invalid:1", 3: "host3.invalid:1"}

@@ -210,7 +210,8 @@ func drawExtensionSettings(random *rand.Rand) settings {
 		return slices.Contains(lineageFaultNames, kind.name)
 	})
 	s.faultKinds = append(s.faultKinds, faultKind{
-		name: "replica rebuild", inject: onReplica(func(r *replica, duration time.Duration) { r.startRebuild(duration / 2) }),
+		name:   "replica rebuild",
+		inject: onReplica(func(r *replica, duration time.Duration) { r.startRebuild(duration / 2) }),
 	})
 	if s.hasDatabases {
 		s.faultKinds = append(s.faultKinds, databaseFaultKinds[:random.IntN(len(databaseFaultKinds)+1)]...)

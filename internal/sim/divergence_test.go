@@ -48,7 +48,8 @@ func TestDivergedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 			s.runFor(electionTimeout)
 			read := s.submitRead(id)
 			s.waitForResults(read)
-			s.require(errors.Is(read.getResult().Err, request.ErrDiverged), "the read ends with %v", read.getResult().Err)
+			err := read.getResult().Err
+			s.require(errors.Is(err, request.ErrDiverged), "the read ends with %v", err)
 			s.require(s.waitForLeader(electionTimeout, 0).getHostID() != id, "the diverged replica leads")
 			s.commitEntries(3, 1)
 			s.restartAfterPowerLoss(id)

@@ -138,7 +138,7 @@ func TestBackupHoldsTheStateOfADatabase(t *testing.T) {
 		requireNoError(t, c.GetGroup(2, databaseGroup).Stop(t.Context()))
 		selection.AllowStale = true
 		_, err = c.GetHost(2).Backup(t.Context(), &backup, selection)
-		expectTrue(t, err != nil && strings.Contains(err.Error(), "database"), "a stopped replica's backup gave %v", err)
+		expectTrue(t, err != nil && strings.Contains(err.Error(), "database"), "the backup gave %v", err)
 	})
 }
 

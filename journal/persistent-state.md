@@ -1,0 +1,69 @@
+# State in a database
+
+## Problem
+
+A service with its state in bbolt applied 1,000 entries a second, one transaction each, and took from 10 s to over a
+minute to restart, because every start restored a snapshot. Every compaction also wrote the whole state again.
+
+## How the host knows that a database fits its log
+
+`LoadAppliedIndex` returns only an index, and an index does not identify a state.
+
+| Option | Result |
+|---|---|
+| Compare it with the stored commit index | Rejected. That index lags, so a healthy database looks ahead of its log. As a planted defect, it leaves a group without commits at seed 29 |
+| Compare it with the last index, and store "restore required" before `recover` and `Restore` | Rejected on paper. An emptied data directory has no flag. Its log catches up past the old database, the host restarts, and the database fits |
+| Store the opposite: the highest index that the database may have | Chosen. It is zero in every new hard state, so a wipe, a deletion, a restored backup and a discard by `recover` need no code. A promotion sets it to the old log's end |
+
+The first design cleared that limit whenever a database did not fit. A host that starts without its database volume would
+then have refused the real database for ever, and on all hosts at once that loses the group. Now only a `Restore` clears
+it, and a database that is ahead of the log only lowers it to the log's end.
+
+## Checkpoints
+
+A checkpoint is a snapshot whose payload has only the sessions, so the log, compaction and recovery treat it as one.
+
+- The database's index is that of its last *command*, and a log often ends with a no-op or a membership. Compared with the
+  checkpoint's own index, an idle database would be behind. So a checkpoint records how many entries follow the last command.
+- Sessions cannot be rewound to a lower result of `SyncState`. Skipping that checkpoint would never compact a database
+  that syncs with a lag under load. One checkpoint is kept in memory until a later sync covers it.
+- A snapshot's size paces other groups' compaction. A checkpoint has no size, so the log would go after 4 s, and any restart
+  under load would cost a transfer of the whole database. Keeping a fixed amount always was rejected on paper: 64 MiB for
+  each of 1,000 groups is 62 GiB, which every start scans. The leader instead announces the index that all members have.
+
+## The commit index at a restart
+
+| Option | Result |
+|---|---|
+| Raise it to the database's index | Rejected on paper. A data directory that was rolled back alone can hold uncommitted entries below that index |
+| Leave it, and skip `Apply` up to the database's index | Deadlocks. The leader cannot take a snapshot before its sessions reach the database, nor commit without the follower that needs the snapshot |
+| Skip, and raise it only on a leader, whose log has every committed entry | Chosen |
+
+## What the simulator found
+
+Its databases lose unsynced writes, sync with a lag, crash inside `Restore`, and are wiped or rolled back apart from their
+data directories. All 12 planted defects are caught.
+
+- 3 of 1,500 seeds rolled a data directory back to a destroyed group, beside the database of its successor. No index can
+  reveal that. It is a documented limit, and the simulator leaves it out.
+- 8 of 15,000 seeds removed a replica that waited for a snapshot or a commit index, and its calls stayed queued. They now end.
+
+## Batches
+
+`BenchmarkApplyOneEntry` on two cores, six runs, in nanoseconds:
+
+| Entry | `Apply`, with its copy | `ApplyBatch` |
+|---|---|---|
+| 128 bytes | 84–91 | 46–66 |
+| 4 KiB | 1,076–1,772 | 43–70 |
+
+A profile put 15% of the batch path on the copy of an `Entry` literal. Setting its fields in place gave 52–58 ns against
+46–66, so the literal stays. The session table no longer calls the state machine, so that `ProposeOnce` commands share batches.
+
+## The Pebble example
+
+- With its 30 groups filled at once, Pebble stalled writes for over an election timeout, and 10 GiB did not arrive in 145 s.
+  In key order it takes 82 s, so the restart benchmark fills that way.
+- Pebble pools channels, which `testing/synctest` ties to one bubble. Two collections between bubbles empty the pools.
+- Pebble searches a torn log record for a flipped bit, in quadratic time. With a value of 64 KiB that was 42% of the power
+  loss test, which now uses 8 KiB.
