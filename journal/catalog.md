@@ -90,9 +90,29 @@ that joins such a catalog later fetches them once.
   comparison, and a program that resets its state in place would be refused. `Stop` now stores a snapshot if there is none,
   so the next run begins with `Restore`. The comparison remains for when that is impossible.
 
-## Open: restarts with many groups
+## Restarts with many groups
 
-With 30,000 groups, one of three hosts is ready after 1.85 s, against 1.07 s at 7812fe8. A profile showed the replay of the
-catalog's log, so we suspected that the benchmark restarts before the first snapshot. That is not the whole cause: after a
-wait of 6 s, six alternating runs took 2.0 to 2.6 s and once 9.0 s, against 1.3 to 1.9 s. The long run was not traced.
-Not tried: a binary encoding instead of JSON, and fetching only the group records that have changed since the last run.
+With 30,000 groups, one of three hosts was ready after 1.85 s, against 1.07 s at 7812fe8, and once after 9 s. We sampled how
+many groups had a leader and had applied their logs, and found three causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The catalog's log was replayed after those of all other groups | Its read barrier ended 0.46 to 0.73 s after theirs | Its portions go first. With the next change, 0.18 to 0.35 s remained |
+| A step of the loop completed at most four reads. The waiting replicas had housekeeping at every tick, which on a busy machine filled the tick | About 150 groups replayed each second for 20 s. This is the long run | Up to 64 reads of short logs at once. Alone, that still gave runs of 18 to 24 s, so a replica that waits for its replay now has housekeeping once in each round |
+| The catalog took snapshots at the application's `SnapshotLogBytes`, which the benchmark sets to 1 TiB | 0.56 s of `Apply` in each restart | A threshold of 256 KiB. `Restore` and `Apply` take 0.36 s, and the barrier no longer ends last |
+
+`WaitReady` also polled every 50 ms. It now begins at 1 ms and backs off, which took 300 groups from 116, 143 and 131 ms to
+128, 116 and 96 ms, against 126, 134 and 122 ms at 7812fe8 (means of 30 restarts).
+
+The next table has alternating runs of `BenchmarkRejoin` with 30,000 groups, in seconds, each the mean of three restarts. They
+used 12 cores of a machine with a load average of 40 to 90, so only the cells of one row compare.
+
+| Series | 7812fe8 | Before | After |
+|---|---|---|---|
+| 1 | 0.84, 1.24, 1.20 | 1.87, 2.24, stopped at the limit of 25 s | 1.42, 1.46, 2.72 |
+| 2 | 1.86, 2.20, 2.51 | 3.19, 3.38, stopped likewise | 1.87, 2.39, 2.66 |
+| 3, with the faster polling | 2.01, 2.46, 2.07 | | 1.95, 2.48, 1.97 |
+
+We had guessed that the benchmark restarts before the catalog's first snapshot, and had dropped that guess when a wait of 6 s
+changed nothing. There was no snapshot to wait for. We then blamed JSON and the fetch of all records, and changed neither: they
+run beside the loop. What remains is the loop's own work, 1.6 s of processor time in a profiled restart of 2.1 s.

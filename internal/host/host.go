@@ -145,9 +145,9 @@ func NewLogOptions(fs vfs.FS, directory string) wal.Options {
 
 // WaitUntil polls isDone until it returns true, ctx is done, or the host has closed.
 func (h *Host) WaitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
-	for !isDone() {
+	for startedAt := time.Now(); !isDone(); {
 		select {
-		case <-time.After(interval):
+		case <-time.After(min(interval, time.Millisecond+time.Since(startedAt)/8)): // so a short wait ends promptly
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-h.closed:
