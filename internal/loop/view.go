@@ -48,6 +48,7 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
 		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved,
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
+		IsMembershipCommitted: urgent.membership.Position.Index <= r.publishedCommit,
 	}
 	if state.Err == nil {
 		state.Err = l.getLeaderlessError(r)

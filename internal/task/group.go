@@ -93,6 +93,8 @@ type State struct {
 
 	// The remaining fields may be as old as the last housekeeping.
 	IsVoter, Recovering, Removed, Stopped bool
+	// IsMembershipCommitted makes the end of a membership change a new state, which Group.Watch then yields.
+	IsMembershipCommitted bool
 	// HasPromotable says that a ChangePromote would have an effect.
 	HasPromotable bool
 	MinAppVersion uint64
