@@ -2,10 +2,7 @@ package main
 
 import (
 	"bufio"
-	"context"
 	"fmt"
-	"os"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -13,16 +10,10 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testmain"
 )
 
-const runMainVariable = "COUNTER_TEST_RUN_MAIN"
-
-func TestMain(m *testing.M) {
-	if os.Getenv(runMainVariable) != "" {
-		main()
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testmain.RunTests(m, main) }
 
 // reserveAddress returns an address on which the example can listen.
 func reserveAddress(t *testing.T) string {
@@ -34,23 +25,20 @@ func reserveAddress(t *testing.T) string {
 
 // readValues runs the example in directory until it has printed three values, then sends it SIGKILL.
 func readValues(t *testing.T, directory string, arguments ...string) (values []int) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	arguments = append(arguments, reserveAddress(t), reserveAddress(t), reserveAddress(t))
-	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Dir, command.Env, command.Stderr = directory, append(os.Environ(), runMainVariable+"=1"), t.Output()
+	command := testmain.NewCommand(t, directory, arguments...)
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
+	kill := func() { _ = command.Process.Kill() }
+	defer time.AfterFunc(time.Minute, kill).Stop()
 	for lines := bufio.NewScanner(stdout); len(values) < 3 && lines.Scan(); {
 		var value int
 		_, err := fmt.Sscanf(lines.Text(), "counter = %d", &value)
 		require.NoError(t, err)
 		values = append(values, value)
 	}
-	cancel()
+	kill()
 	if err := command.Wait(); len(values) < 3 {
 		t.Fatalf("the example printed %v and ended with %v, expected 3 values", values, err)
 	}
