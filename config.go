@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -72,6 +73,10 @@ type Config struct {
 
 	// TLS enables mutual TLS; see package certs. It is required off loopback, unless InsecurePlaintext is set.
 	TLS *tls.Config
+	// IdentifyCertificate, if set, says which host or client of this cluster holds a certificate that has no termraft
+	// URI, such as a SPIFFE one. Match whole names: the authority may also serve other clusters. The result counts only
+	// if the chain verifies. It is called concurrently, for connections and HTTP requests, and must not block.
+	IdentifyCertificate func(leaf *x509.Certificate) CertificateIdentity
 	// InsecurePlaintext allows unauthenticated, unencrypted connections to and from other machines.
 	InsecurePlaintext bool
 

@@ -3,7 +3,8 @@
 // A caller that presents a client certificate, which the listener's TLS configuration has verified, is judged by that
 // certificate alone. Under a [Policy], such as those of the admin handler and the scheduler, it needs the policy's role
 // in the policy's cluster. Elsewhere it needs any role in a cluster of which this process has opened a host. A process
-// that has never opened a host knows no cluster, and without a Policy accepts every verified certificate.
+// that has never opened a host knows no cluster, and without a Policy accepts every verified certificate. Roles come
+// from the certificate's URI names, or from the IdentifyCertificate of an open host's configuration.
 //
 // A caller without such a certificate must connect from a loopback address. HTTP requests are also protected against
 // cross-site requests and DNS rebinding, through which a web page could use the loopback address or the certificate of

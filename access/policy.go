@@ -114,9 +114,10 @@ func completeHandshake(ctx context.Context, conn net.Conn) (*x509.Certificate, e
 	return getVerifiedLeaf(new(tlsConn.ConnectionState())), nil
 }
 
+// getVerifiedLeaf includes the identities that termraft.Config.IdentifyCertificate grants.
 func getVerifiedLeaf(state *tls.ConnectionState) *x509.Certificate {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return nil
 	}
-	return state.VerifiedChains[0][0]
+	return trust.AddHookIdentities(state.VerifiedChains[0][0])
 }

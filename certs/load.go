@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
@@ -15,7 +16,8 @@ import (
 // LoadTLSConfig returns a mutual TLS 1.3 configuration for termraft.Config.TLS, an HTTPS server or an HTTPS client.
 //
 // The certificate must match its key and be within its validity period. A host's certificate must also verify against
-// the CA bundle, as a server and as a client, and its replacement must name the same host.
+// the CA bundle, as a server and as a client, and its replacement must name the same host. For a certificate without a termraft URI,
+// that applies once a host has been opened with the configuration.
 //
 // The files are read again for each new connection, so replacing them takes effect without a restart. While they are
 // invalid, for example between the replacement of the certificate and of its key, the last valid contents stay in use
@@ -33,8 +35,11 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 	if certificate.value, err = loadCertificate(files, roots.value, nil); err != nil {
 		return nil, err
 	}
-	hosts := listHostIdentities(certificate.value.Leaf)
-	certificate.load = func() (*tls.Certificate, error) { return loadCertificate(files, roots.getCurrent(), hosts) }
+	var checkHost atomic.Pointer[trust.LeafCheck]
+	checkHost.Store(new(makeHostCheck(certificate.value.Leaf)))
+	certificate.load = func() (*tls.Certificate, error) {
+		return loadCertificate(files, roots.getCurrent(), *checkHost.Load())
+	}
 	config := makeTLSConfig(certificate.value, roots.value.Clone())
 	trust.RegisterPool(config.RootCAs, roots.getCurrent)
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -44,6 +49,9 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 		return certificate.getCurrent(), nil
 	}
 	config.GetConfigForClient = func(info *tls.ClientHelloInfo) (*tls.Config, error) {
+		if check := trust.GetOwnLeafCheck(info.Context()); check != nil {
+			checkHost.Store(&check)
+		}
 		if trust.IsPeerHandshake(info.Context()) {
 			return nil, nil // keeps any hooks that the caller has set on a clone
 		}
@@ -55,7 +63,7 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 	return config, nil
 }
 
-func loadCertificate(files Files, roots *x509.CertPool, expectedHosts []trust.Identity) (*tls.Certificate, error) {
+func loadCertificate(files Files, roots *x509.CertPool, checkHost trust.LeafCheck) (*tls.Certificate, error) {
 	keyPair, err := readKeyPair(files)
 	if err != nil {
 		return nil, err
@@ -66,7 +74,7 @@ func loadCertificate(files Files, roots *x509.CertPool, expectedHosts []trust.Id
 	}
 	certificate, err := keyPair.parse()
 	if err == nil {
-		err = checkOwnChain(chain, roots, expectedHosts)
+		err = checkOwnChain(chain, roots, checkHost)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load %s and %s: %w", files.Certificate, files.Key, err)
@@ -74,22 +82,21 @@ func loadCertificate(files Files, roots *x509.CertPool, expectedHosts []trust.Id
 	return certificate, nil
 }
 
-// checkOwnChain returns an error if the other side of a connection must refuse chain. Unless expectedHosts is empty,
-// the leaf must name one of them.
-func checkOwnChain(chain []*x509.Certificate, roots *x509.CertPool, expectedHosts []trust.Identity) error {
+// checkOwnChain returns an error if the other side of a connection must refuse chain. Unless checkHost is nil,
+// the leaf must pass it.
+func checkOwnChain(chain []*x509.Certificate, roots *x509.CertPool, checkHost trust.LeafCheck) error {
 	leaf := chain[0]
 	now := time.Now()
-	hosts := listHostIdentities(leaf)
-	isExpected := func(host trust.Identity) bool { return slices.Contains(expectedHosts, host) }
 	switch {
 	case now.After(leaf.NotAfter):
 		return fmt.Errorf("certificate %q expired at %v", leaf.Subject, leaf.NotAfter)
 	case now.Before(leaf.NotBefore):
 		return fmt.Errorf("certificate %q is not valid before %v", leaf.Subject, leaf.NotBefore)
-	case len(expectedHosts) > 0 && !slices.ContainsFunc(hosts, isExpected):
-		return fmt.Errorf("certificate %q has URI names %v, expected %s",
-			leaf.Subject, leaf.URIs, expectedHosts[0].MakeURI())
-	case len(hosts) == 0:
+	case checkHost != nil:
+		if err := checkHost(leaf); err != nil {
+			return err
+		}
+	case len(listHostIdentities(leaf)) == 0:
 		return nil // a client's roots verify servers, and need not include its own issuer
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
@@ -98,6 +105,21 @@ func checkOwnChain(chain []*x509.Certificate, roots *x509.CertPool, expectedHost
 		}
 	}
 	return nil
+}
+
+// makeHostCheck returns the check that a replacement names a host that original names, or nil if it names none.
+func makeHostCheck(original *x509.Certificate) trust.LeafCheck {
+	expected := listHostIdentities(original)
+	if len(expected) == 0 {
+		return nil
+	}
+	isExpected := func(host trust.Identity) bool { return slices.Contains(expected, host) }
+	return func(leaf *x509.Certificate) error {
+		if slices.ContainsFunc(listHostIdentities(leaf), isExpected) {
+			return nil
+		}
+		return fmt.Errorf("certificate %q has URI names %v, expected %s", leaf.Subject, leaf.URIs, expected[0].MakeURI())
+	}
 }
 
 func listHostIdentities(leaf *x509.Certificate) []trust.Identity {

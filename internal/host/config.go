@@ -3,11 +3,13 @@ package host
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -25,6 +27,7 @@ type Config struct {
 	Listener                  net.Listener
 	Dial                      func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error)
 	TLS                       *tls.Config
+	IdentifyCertificate       func(*x509.Certificate) []trust.Identity
 	InsecurePlaintext         bool
 	// IsLoopbackOnly says that every peer address must be a loopback address.
 	IsLoopbackOnly bool

@@ -57,7 +57,7 @@ type Host struct {
 	stored       map[wire.GroupID]bool
 	usedMachines map[wire.GroupID]usedMachine
 
-	unregisterDecommissionCheck func()
+	unregisterFromAccess func()
 }
 
 // Open recovers or creates the data directory, and starts the engine. The caller must then call Start.

@@ -29,7 +29,8 @@ func (h *Host) newTransportConfig() transport.Config {
 		PeerUnreachable: h.Agent.ReportUnreachable, GetVersions: h.GetProtocolVersions,
 		Dial: config.Dial, Codecs: transport.GetCodecs(config.Listener),
 		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,
-		Timeout: config.ElectionTimeout, Logger: config.Logger, EnableRelays: !config.DisableRelays,
+		IdentifyCertificate: config.IdentifyCertificate,
+		Timeout:             config.ElectionTimeout, Logger: config.Logger, EnableRelays: !config.DisableRelays,
 		MaxFrameBytes: config.MaxFrameBytes,
 		// The queue has room for everything that admission and the replication windows allow.
 		MaxQueueBytes: config.MaxPendingBytes + 32<<20,
@@ -54,15 +55,16 @@ func IsDialable(address string) bool {
 
 // startCertificateChecks makes package access check clients against the cluster, and monitors the own certificate.
 func (h *Host) startCertificateChecks() {
-	trust.RegisterCluster(h.config.ClusterID)
-	h.unregisterDecommissionCheck = trust.RegisterDecommissionCheck(h.config.ClusterID, func(hostID uint64) bool {
-		return h.Registry.IsDecommissioned(wire.HostID(hostID))
+	cluster := trust.Cluster{ID: h.config.ClusterID, Identify: h.config.IdentifyCertificate}
+	h.unregisterFromAccess = trust.RegisterHost(&trust.LocalHost{
+		Cluster:          cluster,
+		IsDecommissioned: func(hostID uint64) bool { return h.Registry.IsDecommissioned(wire.HostID(hostID)) },
 	})
 	if h.config.TLS == nil {
 		return
 	}
 	h.Certificate = &transport.CertificateMonitor{
-		TLS: h.config.TLS.Clone(), ClusterID: h.config.ClusterID, HostID: h.config.HostID,
+		TLS: h.config.TLS.Clone(), Cluster: cluster, HostID: h.config.HostID,
 		Logger: h.config.Logger,
 	}
 	h.Certificate.Start(h.closed)

@@ -52,7 +52,7 @@ func (h *Host) shutDown() error {
 		}
 	})
 	h.Agent.Wait()
-	h.unregisterDecommissionCheck()
+	h.unregisterFromAccess()
 	close(h.closed)
 	h.pool.Close()
 	deadline := time.After(grace)

@@ -120,7 +120,7 @@ func (t *Transport) receiveHello(
 	}
 	if err == nil && server != nil {
 		leaf := server.ConnectionState().PeerCertificates[0]
-		err = trust.CheckHostIdentity(leaf, request.clusterID, uint64(request.from))
+		err = t.config.getCluster().CheckHostIdentity(leaf, uint64(request.from))
 	}
 	return stream, request, err
 }

@@ -28,18 +28,20 @@ type CertificateStatus struct {
 
 // checkOwnCertificate runs a handshake of the host with itself in memory. Only a real handshake gives the program's
 // hooks valid arguments, and proves that the key matches.
-func checkOwnCertificate(base *tls.Config, clusterID string, hostID wire.HostID) CertificateStatus {
+func checkOwnCertificate(base *tls.Config, cluster trust.Cluster, hostID wire.HostID) CertificateStatus {
+	checkLeaf := func(leaf *x509.Certificate) error { return cluster.CheckHostIdentity(leaf, uint64(hostID)) }
 	// Both sides accept any chain here, because net.Pipe has no buffer for an alert that crosses other data.
 	statuses := make(chan CertificateStatus, 2)
 	recordStatus := func(_ *tls.Config, state tls.ConnectionState, err error) error {
 		leaf := state.PeerCertificates[0]
 		statuses <- CertificateStatus{
 			Leaf: leaf, Authority: findExpiringIssuer(state.VerifiedChains),
-			Err: cmp.Or(trust.CheckHostIdentity(leaf, clusterID, uint64(hostID)), err),
+			Err: cmp.Or(checkLeaf(leaf), err),
 		}
 		return nil
 	}
-	if err := runHandshake(makeDialerConfig(base, recordStatus), makeAcceptorConfig(base, recordStatus)); err != nil {
+	ctx := trust.MarkSelfHandshake(context.Background(), checkLeaf)
+	if err := runHandshake(ctx, makeDialerConfig(base, recordStatus), makeAcceptorConfig(base, recordStatus)); err != nil {
 		return CertificateStatus{Err: err}
 	}
 	accepting := <-statuses
@@ -54,9 +56,9 @@ func checkOwnCertificate(base *tls.Config, clusterID string, hostID wire.HostID)
 	return status
 }
 
-func runHandshake(clientConfig, serverConfig *tls.Config) error {
+func runHandshake(ctx context.Context, clientConfig, serverConfig *tls.Config) error {
 	// The cancellation closes the pipe under a handshake that has not finished.
-	ctx, cancel := context.WithTimeout(trust.MarkPeerHandshake(context.Background()), selfHandshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, selfHandshakeTimeout)
 	defer cancel()
 	clientEnd, serverEnd := net.Pipe()
 	conns := []*tls.Conn{tls.Client(clientEnd, clientConfig), tls.Server(serverEnd, serverConfig)}

@@ -20,10 +20,10 @@ const (
 // CertificateMonitor checks a host's own certificate periodically. Open connections outlive their certificates, so
 // without it an expiry has no symptom until the next reconnection.
 type CertificateMonitor struct {
-	TLS       *tls.Config
-	ClusterID string
-	HostID    wire.HostID
-	Logger    *slog.Logger
+	TLS     *tls.Config
+	Cluster trust.Cluster
+	HostID  wire.HostID
+	Logger  *slog.Logger
 
 	status   atomic.Pointer[CertificateStatus]
 	loggedAt map[string]time.Time // by message
@@ -51,7 +51,7 @@ func (m *CertificateMonitor) GetStatus() CertificateStatus { return *m.status.Lo
 
 func (m *CertificateMonitor) updateStatus() {
 	previous := m.GetStatus()
-	status := checkOwnCertificate(m.TLS, m.ClusterID, m.HostID)
+	status := checkOwnCertificate(m.TLS, m.Cluster, m.HostID)
 	status.Leaf = cmp.Or(status.Leaf, previous.Leaf)
 	status.Authority = cmp.Or(status.Authority, previous.Authority)
 	m.status.Store(&status)
@@ -67,7 +67,12 @@ func (m *CertificateMonitor) updateStatus() {
 }
 
 func (m *CertificateMonitor) warnOfExpiry(message string, certificate *x509.Certificate) {
-	if certificate.NotAfter.Sub(getTLSTime(m.TLS)) < trust.RenewalPeriod && m.admitMessage(message) {
+	period := trust.RenewalPeriod
+	// A short-lived certificate, such as a SPIFFE one, would otherwise be reported from the time of its issue.
+	if lifetime := certificate.NotAfter.Sub(certificate.NotBefore); lifetime < period {
+		period = lifetime / 4
+	}
+	if certificate.NotAfter.Sub(getTLSTime(m.TLS)) < period && m.admitMessage(message) {
 		m.Logger.Warn(message, "subject", certificate.Subject.String(), "expires_at", certificate.NotAfter)
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -32,6 +34,8 @@ type Config struct {
 	// TLS enables mutual TLS 1.3. Without it, only loopback addresses are allowed unless InsecurePlaintext is set.
 	TLS               *tls.Config
 	InsecurePlaintext bool
+	// IdentifyCertificate is [trust.Cluster].Identify.
+	IdentifyCertificate func(*x509.Certificate) []trust.Identity
 	// Timeout is the election timeout, from which failure detection and redial intervals derive.
 	Timeout time.Duration
 	// MaxFrameBytes limits a frame in both directions. MaxQueueBytes limits the queue of each peer and lane: a frame
@@ -114,7 +118,7 @@ func (c *Config) checkFields() error {
 		}
 	}
 	if c.TLS != nil {
-		return checkTLSConfig(c.TLS, c.ClusterID, c.HostID)
+		return checkTLSConfig(c.TLS, c.getCluster(), c.HostID)
 	}
 	return nil
 }

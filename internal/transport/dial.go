@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
-	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -133,11 +132,11 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 // startTLS runs the TLS handshake. Its error wraps errWrongPeer if the certificate names another host or cluster.
 func (d *addressDialer) startTLS(ctx context.Context, connection *outbound) error {
 	config := &d.transport.config
-	tlsConfig := makeClientTLSConfig(config.TLS, config.ClusterID, d.peer)
+	tlsConfig := makeClientTLSConfig(config.TLS, config.getCluster(), d.peer)
 	verifyConnection := tlsConfig.VerifyConnection
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		err := verifyConnection(state)
-		if err != nil && trust.CheckHostIdentity(state.PeerCertificates[0], config.ClusterID, uint64(d.peer)) != nil {
+		if err != nil && config.getCluster().CheckHostIdentity(state.PeerCertificates[0], uint64(d.peer)) != nil {
 			return fmt.Errorf("%w: %w", errWrongPeer, err)
 		}
 		return err

@@ -17,8 +17,12 @@ import (
 // defaultServerName is sent so that crypto/tls consults GetCertificate even if Certificates is set. It is not verified.
 const defaultServerName = "termraft"
 
+func (c *Config) getCluster() trust.Cluster {
+	return trust.Cluster{ID: c.ClusterID, Identify: c.IdentifyCertificate}
+}
+
 // checkTLSConfig returns an error if config cannot authenticate this host, or would not authenticate its peers.
-func checkTLSConfig(config *tls.Config, clusterID string, hostID wire.HostID) error {
+func checkTLSConfig(config *tls.Config, cluster trust.Cluster, hostID wire.HostID) error {
 	hasServerHook := config.GetCertificate != nil || config.GetConfigForClient != nil
 	switch {
 	case config.InsecureSkipVerify:
@@ -39,7 +43,7 @@ func checkTLSConfig(config *tls.Config, clusterID string, hostID wire.HostID) er
 	if len(config.Certificates) > 0 && len(config.Certificates[0].Certificate) == 0 {
 		return errors.New("TLS.Certificates[0] is empty")
 	}
-	if err := checkOwnCertificate(config, clusterID, hostID).Err; err != nil {
+	if err := checkOwnCertificate(config, cluster, hostID).Err; err != nil {
 		return fmt.Errorf("TLS has no usable certificate of this host: %w", err)
 	}
 	return nil
@@ -50,9 +54,9 @@ func checkTLSConfig(config *tls.Config, clusterID string, hostID wire.HostID) er
 type peerVerifier func(config *tls.Config, state tls.ConnectionState, chainErr error) error
 
 // makeClientTLSConfig returns the configuration for dialing peer.
-func makeClientTLSConfig(base *tls.Config, clusterID string, peer wire.HostID) *tls.Config {
+func makeClientTLSConfig(base *tls.Config, cluster trust.Cluster, peer wire.HostID) *tls.Config {
 	return makeDialerConfig(base, func(config *tls.Config, state tls.ConnectionState, chainErr error) error {
-		identityErr := trust.CheckHostIdentity(state.PeerCertificates[0], clusterID, uint64(peer))
+		identityErr := cluster.CheckHostIdentity(state.PeerCertificates[0], uint64(peer))
 		return runVerifyHooks(config, state, cmp.Or(chainErr, identityErr))
 	})
 }

@@ -5,10 +5,8 @@ package trust
 import (
 	"context"
 	"crypto/x509"
-	"fmt"
 	"net/url"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -62,23 +60,19 @@ func parseIdentity(uri *url.URL) Identity {
 	return identity
 }
 
+// MakeHostIdentity returns the identity of a host.
+func MakeHostIdentity(clusterID string, hostID uint64) Identity {
+	return Identity{Kind: KindHost, ClusterID: clusterID, Name: strconv.FormatUint(hostID, 10)}
+}
+
 // MakeHostURI returns the URI subject alternative name that identifies a host.
 func MakeHostURI(clusterID string, hostID uint64) *url.URL {
-	return Identity{Kind: KindHost, ClusterID: clusterID, Name: strconv.FormatUint(hostID, 10)}.MakeURI()
+	return MakeHostIdentity(clusterID, hostID).MakeURI()
 }
 
 // MakeClientURI returns the URI subject alternative name that identifies a client.
 func MakeClientURI(clusterID, name string) *url.URL {
 	return Identity{Kind: KindClient, ClusterID: clusterID, Name: name}.MakeURI()
-}
-
-// CheckHostIdentity returns an error unless certificate names the host. It does not verify the certificate's chain.
-func CheckHostIdentity(certificate *x509.Certificate, clusterID string, hostID uint64) error {
-	expected := MakeHostURI(clusterID, hostID).String()
-	if slices.ContainsFunc(certificate.URIs, func(uri *url.URL) bool { return uri.String() == expected }) {
-		return nil
-	}
-	return fmt.Errorf("certificate %q has URI names %v, expected %s", certificate.Subject, certificate.URIs, expected)
 }
 
 // poolLoaders maps weak.Pointer[x509.CertPool] to func() *x509.CertPool. tls.Config has no hook that supplies root
@@ -110,3 +104,20 @@ func MarkPeerHandshake(ctx context.Context) context.Context {
 
 // IsPeerHandshake reports whether ctx derives from a result of MarkPeerHandshake.
 func IsPeerHandshake(ctx context.Context) bool { return ctx.Value(peerHandshakeKey{}) != nil }
+
+// LeafCheck returns an error if a certificate does not name the expected host.
+type LeafCheck func(*x509.Certificate) error
+
+type ownLeafCheckKey struct{}
+
+// MarkSelfHandshake marks ctx as that of a host's handshake with itself. It tells a certificate hook of package certs
+// how the host judges its own certificate, which depends on the program's hook.
+func MarkSelfHandshake(ctx context.Context, check LeafCheck) context.Context {
+	return context.WithValue(MarkPeerHandshake(ctx), ownLeafCheckKey{}, check)
+}
+
+// GetOwnLeafCheck returns the argument of MarkSelfHandshake, or nil.
+func GetOwnLeafCheck(ctx context.Context) LeafCheck {
+	check, _ := ctx.Value(ownLeafCheckKey{}).(LeafCheck)
+	return check
+}
