@@ -4,10 +4,13 @@ package docs_test
 
 import (
 	"context"
+	"crypto/x509"
 	"database/sql"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -136,4 +139,22 @@ func _(ctx context.Context, group *termraft.Group, lastIndex uint64, publish fun
 		lastIndex = entry.Index
 	}
 	return fmt.Errorf("the sequence has ended at index %d without an error", lastIndex)
+}
+
+// security.md
+func _(config *termraft.Config) {
+	config.IdentifyCertificate = func(leaf *x509.Certificate) (identity termraft.CertificateIdentity) {
+		if len(leaf.URIs) != 1 {
+			return identity
+		}
+		name := leaf.URIs[0].String()
+		if suffix, isHost := strings.CutPrefix(name, "spiffe://example.org/production/raft/"); isHost {
+			if id, err := strconv.ParseUint(suffix, 10, 64); err == nil {
+				identity.HostID = termraft.HostID(id)
+			}
+		} else if name == "spiffe://example.org/production/frontend" {
+			identity.Roles = []certs.Role{certs.RoleWorker}
+		}
+		return identity
+	}
 }
