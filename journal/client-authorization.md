@@ -38,3 +38,17 @@ only way to the authority's expiry, because `x509.CertPool` cannot be enumerated
 
 A reloaded CA bundle that lacks the host's own issuer still takes effect. Keeping the old bundle would keep the host
 connected, but would silently undo a revocation.
+
+## Existing certificates
+
+| Option | Result |
+|---|---|
+| A hook that accepts or refuses a peer as a given host | Covers only the peer port. The client ports could not tell that a certificate is a decommissioned host's |
+| A hook on each handler | A forgotten one locks callers out, and each needs its own check of decommissions |
+| Chosen: one hook in `Config`, whose result stands for termraft URIs | Every existing check applies unchanged |
+
+`LoadTLSConfig` does not know the hook, so it would have reloaded another host's SVID. The host's handshake with itself now
+passes it the check.
+
+The hook cannot replace the process-wide state. `access.Protect(mux)` has no reference to a host, so without that state it
+would accept other clusters' certificates again. The records of cluster ids and of decommissions became one, of the open hosts.

@@ -172,7 +172,7 @@ func (c *testCluster) delayDisks() {
 	}
 }
 
-func newTestClient(t *testing.T, config ClientConfig) *Client {
+func newTestClient(t testing.TB, config ClientConfig) *Client {
 	client, err := NewClient(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, client.Close()) })

@@ -55,7 +55,8 @@ func TestQueriesArriveWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1}).newClient(ClientConfig{}, 1)
 		for _, query := range []string{"", "\x00", "\x01", "\x02key", "\x03key", strings.Repeat("k", 255)} {
-			if reply, err := client.Read(t.Context(), testGroup, []byte(query)); int(reply.Value.Code) != len(query) || err != nil {
+			reply, err := client.Read(t.Context(), testGroup, []byte(query))
+			if int(reply.Value.Code) != len(query) || err != nil {
 				t.Errorf("the query %q gave %+v, expected its length as the code", query, reply)
 			}
 		}
