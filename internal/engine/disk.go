@@ -37,8 +37,8 @@ func (e *Engine) wakeMaintenance() {
 	}
 }
 
-// runWriter writes each batch until it succeeds, and reports every try. While the moving average of the write
-// duration is below maxHoldTime, submissions are held during each write.
+// runWriter writes each batch until it succeeds or is withdrawn, and reports every try. While the moving average of the
+// write duration is below maxHoldTime, submissions are held during each write.
 func (e *Engine) runWriter() {
 	timeout := e.config.Loop.ElectionTimeout
 	var meanDuration time.Duration
@@ -54,7 +54,9 @@ func (e *Engine) runWriter() {
 				duration := e.GetTime() - startedAt
 				meanDuration += (duration - meanDuration) / 8
 				e.inbox.holdSubmissions(0)
-				e.PostEvent(loop.WriteResult{Number: write.Number, Duration: duration, Err: err})
+				e.PostEvent(loop.WriteResult{
+					Number: write.Number, Duration: duration, Err: err, IsWithdrawn: write.IsWithdrawnBy(err),
+				})
 			}
 			isDurable := false
 			err := e.Storage.Log.WriteAndNotify(write.Batch, func() {
@@ -69,7 +71,7 @@ func (e *Engine) runWriter() {
 				unmeasuredBytes = 0
 				e.wakeMaintenance()
 			}
-			if isDurable {
+			if isDurable || write.IsWithdrawnBy(err) {
 				break
 			}
 			if !e.sleep(backoff) {

@@ -35,6 +35,7 @@ func (l *Loop) deleteData(r *replica, call *request.Request) {
 	s.pending = nil
 	s.writing = nil
 	s.hasNewBase = false
+	s.isLogPostponed = false
 	s.deletions = append(s.deletions, deletion{request: call, files: files})
 	r.raft.Delete()
 	r.snapshots = snapshots{isQueued: r.snapshots.isQueued}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -28,6 +29,8 @@ type disk struct {
 	// isScarce comes from the latest SpaceReport, and isWriteRequested from RequestWrite.
 	isScarce, isWriteRequested bool
 
+	shortage shortage
+
 	err error // set while writes fail or stall
 }
 
@@ -35,6 +38,10 @@ type disk struct {
 type storedState struct {
 	pending, writing *storedSnapshot
 	hasNewBase       bool
+	// These say that the batch in flight holds a base, and a commit index that was due by itself.
+	isWritingBase, isWritingCommit bool
+	// isPostponed says that the replica is in shortage.postponed, and isLogPostponed that more than a snapshot waits.
+	isPostponed, isLogPostponed bool
 	// deletions wait for the next batch, and writingDeletions for the batch in flight.
 	deletions, writingDeletions []deletion
 }
@@ -55,7 +62,8 @@ func (s *storedState) hasSnapshot() bool { return s.pending != nil || s.writing 
 
 func (l *Loop) queueWrite(r *replica) {
 	s := &r.stored
-	if !r.isWriteQueued && (r.raft.HasWrite() || s.pending != nil || s.hasNewBase || s.deletions != nil) {
+	if !r.isWriteQueued && (r.raft.HasWrite() || s.pending != nil || s.hasNewBase || s.deletions != nil) &&
+		!r.isWaitingForSpace() {
 		r.isWriteQueued = true
 		l.disk.waiting.Push(r)
 	}
@@ -71,13 +79,22 @@ func (l *Loop) startWrite() {
 	d.isWriteRequested = false
 	d.batch.Reset()
 	// A changed identity is stored in one atomic batch with all new replica ids.
+	isAtomic := l.peers.HasIdentityChange()
+	if isAtomic {
+		l.queuePostponedWrites()
+	}
+	isShort := !isAtomic && l.isShortOfSpace()
 	for _, r := range d.waiting.GetItems() {
-		if d.batch.Len() >= l.config.Limits.BatchBytes && !l.peers.HasIdentityChange() {
+		if d.batch.Len() >= l.config.Limits.BatchBytes && !isAtomic {
 			break
 		}
 		r.isWriteQueued = false
 		d.writing = append(d.writing, r)
-		r.encodeWrite(&d.batch)
+		scope := writeScope{hasLog: true, hasSnapshot: true}
+		if isShort {
+			scope = l.selectWriteScope(r)
+		}
+		r.encodeWrite(&d.batch, scope)
 		r.enterFastPath()
 	}
 	d.waiting.Drop(len(d.writing))
@@ -87,16 +104,24 @@ func (l *Loop) startWrite() {
 	d.isWriting = true
 	d.startedAt = l.environment.Now
 	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
-	l.output.Write = Write{Number: d.number, Batch: &d.batch}
+	canWithdraw := l.environment.Space.IsLimited && !isAtomic && d.startedAt >= d.shortage.withdrawnUntil
+	l.output.Write = Write{Number: d.number, Batch: &d.batch, canWithdraw: canWithdraw}
 }
 
-func (r *replica) encodeWrite(batch *wal.Batch) {
+func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 	s := &r.stored
-	write := r.raft.TakeWrite()
-	s.writing = s.pending
-	s.pending = nil
-	s.writingDeletions = s.deletions
-	s.deletions = nil
+	var write raft.Write
+	if scope.hasLog {
+		write = r.raft.TakeWrite()
+		s.writingDeletions = s.deletions
+		s.deletions = nil
+	}
+	if scope.hasSnapshot {
+		s.writing = s.pending
+		s.pending = nil
+	}
+	s.isWritingCommit = write.HasCommit
+	s.isWritingBase = s.hasNewBase && (scope.hasLog || r.raft.GetBase().Index <= r.raft.GetDurableIndex())
 	if s.writingDeletions != nil {
 		batch.DeleteGroup(r.id)
 	}
@@ -112,24 +137,30 @@ func (r *replica) encodeWrite(batch *wal.Batch) {
 	if s.writing != nil && !s.writing.discardsLog {
 		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, false)
 	}
-	if s.hasNewBase {
+	if s.isWritingBase {
 		s.hasNewBase = false
 		batch.Compact(r.id, r.raft.GetBase())
 	}
 }
 
-// WriteResult reports one try of the Write with Number. After an error the driver tries the same batch again.
+// WriteResult reports one try of the Write with Number. After an error the driver tries the same batch again,
+// unless Write.IsWithdrawnBy holds for it.
 type WriteResult struct {
 	Number uint64
 	// Duration leaves out the wait for the loop. Zero stands for the time until the step.
 	Duration time.Duration
 	Err      error
+	// IsWithdrawn is the result of Write.IsWithdrawnBy.
+	IsWithdrawn bool
 }
 
 func (event WriteResult) handle(l *Loop) {
 	d := &l.disk
 	if !d.isWriting || event.Number != d.number {
 		return
+	}
+	if event.IsWithdrawn {
+		l.withdrawWrite()
 	}
 	if event.Err != nil {
 		l.handleWriteFailure(event.Err)

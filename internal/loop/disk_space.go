@@ -16,21 +16,23 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	space := &l.environment.Space
 	space.IsLimited = event.CapacityBytes > 0
 	space.AvailableBytes = event.AvailableBytes
+	l.disk.shortage.reserveBytes = event.ReserveBytes
+	if l.environment.Now < l.disk.shortage.withdrawnUntil {
+		space.AvailableBytes = min(space.AvailableBytes, -event.ReserveBytes)
+	}
 	space.OverdraftBytes = event.OverdraftBytes
 	l.disk.isScarce = event.IsScarce
 	l.stats.DiskCapacityBytes.Store(event.CapacityBytes)
 	l.stats.DiskAvailableBytes.Store(max(event.AvailableBytes, 0))
 	l.updateDiskFull()
+	if l.isShortOfSpace() {
+		l.environment.ExpandUnwrittenRecords()
+	}
+	l.queuePostponedWrites()
 }
 
 func (l *Loop) chargeWrittenBatch() {
-	space := &l.environment.Space
-	batchBytes := int64(l.disk.batch.Len())
-	space.AvailableBytes -= batchBytes + FrameOverheadBytes // until the next SpaceReport
-	space.UnwrittenBytes = max(space.UnwrittenBytes-batchBytes, 0)
-	if l.disk.waiting.GetLength() == 0 && !l.environment.HasBatchWrite() { // truncated entries are never written
-		space.UnwrittenBytes = 0
-	}
+	l.environment.Space.AvailableBytes -= int64(l.disk.batch.Len()) + FrameOverheadBytes // until the next SpaceReport
 }
 
 // updateDiskFull renews or ends the refusal of commands, and reports a change.

@@ -89,7 +89,7 @@ type Input struct {
 // valid until their completions are passed in.
 type Output struct {
 	Frames []Frame
-	// Write, if its Batch is set, must be written until it succeeds, with a WriteResult for every try.
+	// Write, if its Batch is set, must be written until it succeeds or is withdrawn, with a WriteResult for every try.
 	Write   Write
 	Applies []task.ApplyBatch
 	Tasks   []task.Task
@@ -106,6 +106,8 @@ type Output struct {
 type Write struct {
 	Number uint64 // never regresses; names the batch in its WriteResult
 	Batch  *wal.Batch
+
+	canWithdraw bool
 }
 
 // LogRecord is a message for the host's log.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // SetRegistry makes the next write store data as wire.HostState.Registry.
@@ -53,4 +54,16 @@ func (t *Table) HandleWritten() {
 	own.durable = own.submitted
 	own.durableRevision = own.submittedRevision
 	own.isWriting = false
+}
+
+// WithdrawWrite makes the states of the last EncodeWrite due again. That batch must not have changed the identity.
+func (t *Table) WithdrawWrite() {
+	own := &t.identity
+	own.isRegistryDirty = true
+	for _, p := range t.ListPeers() {
+		if !p.isStateDirty && p.state != (wire.PeerState{Host: p.state.Host}) {
+			p.isStateDirty = true
+			own.dirtyPeers = append(own.dirtyPeers, p)
+		}
+	}
 }

@@ -115,7 +115,6 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		record := &b.records[i]
 		if hot := &x.hotStates[record.slot]; canRetain && hot.accepts(from, record) {
 			hot.deferRecord(b, record)
-			e.Space.UnwrittenBytes += int64(record.end - record.start)
 		} else if hot.replica != nil {
 			e.Space.AwaitsResults = record.hasOwnEntry
 			hot.replica.handleRecord(from, record.term, m.Records[record.start:record.end])

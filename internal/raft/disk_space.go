@@ -14,8 +14,6 @@ type DiskSpace struct {
 	// AvailableBytes is the space for commands, and may be negative. A follower may exceed it by OverdraftBytes to
 	// store the last entries of a leader that refuses commands, or to learn the results of its own proposals.
 	AvailableBytes, OverdraftBytes int64
-	// UnwrittenBytes approximates the data of the entries that are appended and not yet durable.
-	UnwrittenBytes int64
 	// AwaitsResults says that the recipient of the message being processed has proposals without a result.
 	AwaitsResults bool
 
@@ -26,13 +24,6 @@ type DiskSpace struct {
 // hasSpaceFor counts all entries in memory as unwritten, which is an upper bound that needs no accounting.
 func (e *Environment) hasSpaceFor(byteCount int64) bool {
 	return !e.Space.IsLimited || int64(e.MemoryBytes+e.receiver.unwrittenBytes)+byteCount <= e.Space.AvailableBytes
-}
-
-// mustAwaitWrite reports whether further commands must wait, on a nearly full volume, until earlier ones are written.
-// Another program may take the rest of the space, and a batch that exceeds the reserve would block every later write.
-func (e *Environment) mustAwaitWrite() bool {
-	s := &e.Space
-	return s.UnwrittenBytes > s.OverdraftBytes/2 && !e.hasSpaceFor(2*s.OverdraftBytes)
 }
 
 // requireSpace reports whether size bytes fit. If not, the disk counts as full for at least one election timeout.
@@ -70,8 +61,6 @@ func (r *Replica) CheckSpace(kind wire.EntryKind, size int) wire.RejectionReason
 	switch {
 	case !r.NeedsAvailableSpace(kind):
 		return wire.RejectionNone
-	case r.environment.mustAwaitWrite():
-		return wire.RejectionRetry
 	case r.environment.requireSpace(size) && !r.isRefusingCommands():
 		return wire.RejectionNone
 	case r.hasQuorumWithSpace() && r.selectSuccessor() != nil: // the next Tick hands over
@@ -116,15 +105,12 @@ func (r *Replica) canStoreMembership(voter wire.Member) bool {
 // match search, the entries that it has refused.
 func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 	e := r.environment
-	if e.hasSpaceFor(int64(size)) && !e.mustAwaitWrite() || r.group == wire.CatalogGroup {
+	if e.hasSpaceFor(int64(size)) || r.group == wire.CatalogGroup {
 		return true
 	}
 	needsSpace := func(entry wire.Entry) bool { return r.NeedsAvailableSpace(entry.Kind) }
 	if len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, needsSpace) {
 		return true
-	}
-	if e.mustAwaitWrite() {
-		return false
 	}
 	// A term's first entry and a membership change commit only after the commands that precede them.
 	isNeeded := m.RefusesCommands || e.Space.AwaitsResults

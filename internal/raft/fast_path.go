@@ -166,11 +166,9 @@ func (r *Replica) expandRecord(record *receivedRecord) {
 	e := r.environment
 	entries := e.receiver.decodeRecord(record.getEncoding()).Entries
 	wire.CloneData(entries)
-	unwrittenBytes := e.Space.UnwrittenBytes // HandleBatch has counted these entries
 	for i := range entries {
 		r.log.append(&entries[i])
 	}
-	e.Space.UnwrittenBytes = unwrittenBytes
 	f := &r.following
 	f.verified = r.log.last
 	switch record.batch.stage {

@@ -112,7 +112,6 @@ func (l *log) getMembershipAt(index uint64) *wire.Membership {
 
 // append adds entry, whose index must be last+1 and whose Data must be immutable.
 func (l *log) append(entry *wire.Entry) {
-	l.environment.Space.UnwrittenBytes += int64(len(entry.Data))
 	if entry.Term != l.lastTerm {
 		l.termStarts = append(l.termStarts, entry.Position())
 		l.lastTerm = entry.Term

@@ -29,7 +29,8 @@ func New(filesystem vfs.FS, directory string) *File {
 	return &File{fs: filesystem, path: filepath.Join(directory, "reserve"), semaphore: make(chan struct{}, 1)}
 }
 
-func isVolumeFull(err error) bool {
+// IsVolumeFull reports whether err is due to a lack of space.
+func IsVolumeFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
@@ -38,7 +39,7 @@ func isVolumeFull(err error) bool {
 func (f *File) RunWrite(byteCount, keptBytes int64, write func() error) error {
 	for {
 		err := write()
-		if err == nil || !isVolumeFull(err) {
+		if err == nil || !IsVolumeFull(err) {
 			return err
 		}
 		oldSize, newSize, resizeErr := f.resizeFile(func(size int64) int64 {
@@ -55,7 +56,7 @@ func (f *File) ApproachSize(targetBytes, freeBytes int64) (int64, error) {
 	oldSize, _, err := f.resizeFile(func(size int64) int64 {
 		return size + min(targetBytes-size, max(freeBytes-2*slackBytes, 0), maxGrowthBytes)
 	})
-	if isVolumeFull(err) { // freeBytes is outdated
+	if IsVolumeFull(err) { // freeBytes is outdated
 		err = nil
 	}
 	return oldSize, err

@@ -33,6 +33,8 @@ type disk struct {
 	// extraDelay is added to every operation.
 	extraDelay time.Duration
 	writeCount int
+	// isOverQuota fails every write, even within allocated space.
+	isOverQuota bool
 }
 
 // replace installs memory, or an empty disk if that is nil.
@@ -63,7 +65,10 @@ func (d *disk) crash(w *world, isPowerLoss bool) {
 
 func (h *host) getFS() vfs.FS {
 	w, d := h.world, &h.disk
-	return vfs.WithFaults(d.memory, func(vfs.Operation, string) error {
+	return vfs.WithFaults(d.memory, func(operation vfs.Operation, _ string) error {
+		if d.isOverQuota && operation == vfs.OperationWrite {
+			return syscall.EDQUOT
+		}
 		if d.crashCountdown > 0 {
 			if d.crashCountdown--; d.crashCountdown == 0 {
 				d.crashImage = d.memory.Clone()
@@ -118,12 +123,14 @@ func (p *process) tryWrite(write loop.Write, states []capturedState, isInitializ
 			p.host.disk.writeCount++
 			p.host.isInitialized = isInitialized
 			p.recordDurable(states)
+		} else if write.IsWithdrawnBy(err) {
+			w.count("withdrawn write")
 		} else {
 			w.count("failed write")
 			p.schedule(w.settings.electionTimeout/8, func() { p.tryWrite(write, states, isInitialized) })
 		}
 		p.schedule(w.drawDuration(w.settings.networkDelay/4), func() {
-			p.PostEvent(loop.WriteResult{Number: write.Number, Err: err})
+			p.PostEvent(loop.WriteResult{Number: write.Number, Err: err, IsWithdrawn: write.IsWithdrawnBy(err)})
 		})
 		p.startMaintenance()
 	})

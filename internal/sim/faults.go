@@ -320,6 +320,10 @@ func injectFlakyLinks(h *host, duration time.Duration) {
 func injectFullDisk(h *host, duration time.Duration) {
 	w, d := h.world, &h.disk
 	d.fullUntil = w.now + duration
+	if p := h.process; p != nil && w.drawChance(0.75) { // otherwise the filesystem cannot measure its space
+		p.reportOutdatedSpace()
+		p.scheduleSpaceReports()
+	}
 	d.memory.SetCapacity(d.memory.UsedBytes() + 1 + int64(w.random.IntN(w.settings.segmentBytes)))
 	w.schedule(duration, func() {
 		if w.now >= d.fullUntil {

@@ -34,7 +34,8 @@ func TestSeeds(t *testing.T) {
 	})
 	expected := []string{
 		"committed", "not leader", "unknown", "read", "election", "promotion", "snapshot", "snapshot chunk", "restore",
-		"failed write", "crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
+		"failed write", "withdrawn write",
+		"crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
 		"duplicate", "audit", "excluded from the bare majority", "record applied from its batch",
 		"record excluded from a batch's acknowledgement", "record excluded from a batch's commit",
 		"InitCluster", "interrupted InitCluster", "refused InitCluster", "CreateGroup", "DestroyGroup", "RebuildCatalog",

@@ -45,6 +45,7 @@ func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 		AvailableBytes: unusedBytes - targetBytes - marginBytes,
 		// Followers may use half of the log's part, even if a new snapshot has raised the target out of reach.
 		OverdraftBytes: targetBytes - s.attainedReserveBytes + marginBytes + logBytes/2,
+		ReserveBytes:   targetBytes + marginBytes - logBytes/4,
 	}
 	report.IsScarce = report.AvailableBytes < 2*logBytes+snapshots.LargestBytes/4 // a large snapshot takes long
 	s.Log.PlanReclamation(wal.Volume{CapacityBytes: space.CapacityBytes, IsScarce: report.IsScarce})

@@ -73,6 +73,8 @@ type SpaceReport struct {
 	CapacityBytes int64
 	// AvailableBytes and OverdraftBytes are those of raft.DiskSpace.
 	AvailableBytes, OverdraftBytes int64
+	// ReserveBytes is the space beyond AvailableBytes for commands that are already appended.
+	ReserveBytes int64
 	// IsScarce says that the host should free what it can, even at the cost of more writes.
 	IsScarce bool
 }

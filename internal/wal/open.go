@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -182,6 +183,11 @@ func (l *Log) resumeLog(r *recovery) error {
 	l.writtenBytes = l.countUsedBytes()
 	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
 	l.spares = reusableFiles
+	if l.lacksSpaceToCopy(&r.lastFrame) {
+		l.spares = append(otherFiles, l.spares...)
+		l.index.installGroups(r.groups, func(stored location) location { return stored })
+		return l.rewriteInPlace(&r.lastFrame)
+	}
 
 	header := r.lastFrame.frameHeader
 	if header.number == 0 {
@@ -202,6 +208,33 @@ func (l *Log) resumeLog(r *recovery) error {
 		return stored
 	})
 	return nil
+}
+
+// lacksSpaceToCopy reports whether a copy of last might take more than a small part of the reserve.
+func (l *Log) lacksSpaceToCopy(last *frame) bool {
+	if last.countFrameBytes() <= minSegmentBytes {
+		return false
+	}
+	space, err := vfs.MeasureSpace(l.directory.fs, l.directory.path)
+	return err == nil && space.FreeBytes < last.countFrameBytes()
+}
+
+// rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.
+func (l *Log) rewriteInPlace(last *frame) error {
+	handle := l.index.segments[len(l.index.segments)-1].file.handle
+	data := make([]byte, last.countFrameBytes())
+	err := handle.useFile(func(file vfs.File) error {
+		_, err := file.ReadAt(data[:frameHeaderBytes+len(last.body)], last.offset) // the file may end in the padding
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(data[frameHeaderBytes:], last.body) { // the page cache has dropped a write that had failed
+		return fmt.Errorf("frame %d has changed during recovery", last.number)
+	}
+	l.lastFrame = last.frameHeader
+	return handle.writeAndSync(data, last.offset)
 }
 
 // partitionUnusedFiles splits the files that hold no replayed segment into those that may be overwritten at once, and

@@ -265,3 +265,82 @@ func TestIdleHostReleasesTheSpaceOfADeletedGroup(t *testing.T) {
 		c.WaitUntil("group 2 is restored", func() bool { return c.GetStateMachine(1, 2).getState() == expected })
 	})
 }
+
+// appendBeyondReserve leaves each host with commands of group 1 that it has appended, and that exceed its reserve.
+func (c *fixture) appendBeyondReserve() {
+	c.t.Helper()
+	c.setLeader(1)
+	c.openWindow(1000)
+	wait, open := newGate(c.t)
+	for _, host := range c.GetHostIDs() {
+		c.SetDiskHook(host, func(vfs.Operation, string) error {
+			wait()
+			return nil
+		})
+	}
+	c.getReplica(1).ProposeAsync(newPayload(0)) // occupies the writers
+	time.Sleep(10 * time.Millisecond)
+	c.getReplica(1).ProposeAsync(newPayload(volumeBytes / 5))
+	time.Sleep(10 * time.Millisecond)
+	c.takeFreeSpace(c.GetHostIDs()...)
+	open()
+	c.waitForFullDisks(c.GetHostIDs()...)
+}
+
+func TestCommandsBeyondTheReserveDoNotBlockTheLog(t *testing.T) {
+	remedies := map[string]func(*fixture, hostID) error{
+		"deletion": func(c *fixture, host hostID) error {
+			c.takeFreeSpace(host)
+			return c.GetHost(host).DeleteGroup(newTimeout(c.t, callBound), 1)
+		},
+		"compaction": func(c *fixture, _ hostID) error {
+			c.setSnapshotError(nil)
+			return nil
+		},
+		"more space": func(c *fixture, host hostID) error {
+			return errors.Join(c.GetDisk(host).Remove(foreignPath), c.GetDisk(host).SyncDirectory("/"))
+		},
+	}
+	runCases(t, options{groupCount: 2}, remedies, func(t *testing.T, c *fixture, applyRemedy func(*fixture, hostID) error) {
+		c.limitVolumes()
+		c.waitForLeaders()
+		c.setSnapshotError(errInjected)
+		for range 128 {
+			c.commit(1, volumeBytes/256)
+		}
+		c.appendBeyondReserve()
+		time.Sleep(3 * electionTimeout)
+		for _, host := range c.GetHostIDs() {
+			requireNoError(t, c.GetHost(host).Stats().DiskErr)
+			requireNoError(t, c.GetGroup(host, 2).ReadBarrier(t.Context()))
+			requireNoError(t, applyRemedy(c, host))
+		}
+		for _, group := range c.GetHost(1).Groups() {
+			c.waitWithin(2*recoveryBound, "the group commits", func() bool {
+				_, err := group.Propose(t.Context(), newPayload(0))
+				return err == nil
+			})
+		}
+		c.restartAll()
+		c.WaitForReplicas(2)
+		expectEqual(t, "identity resets", c.sumStats(func(s termraft.Stats) uint64 { return s.IdentityResets }), 0)
+	})
+}
+
+func TestHostStartsOnAFullVolumeAfterAWriteLargerThanItsReserve(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		c.limitVolumes()
+		c.setLeader(1)
+		c.setSnapshotError(errInjected)
+		c.commit(1, volumeBytes/5)
+		expected := c.GetStateMachine(1, 1).getState()
+		c.CrashHost(1)
+		c.takeFreeSpace(1)
+		for range 2 {
+			c.StartHost(1)
+			c.WaitUntil("the log is replayed", func() bool { return c.GetStateMachine(1, 1).getState() == expected })
+			expectEqual(t, "identity resets", c.GetHost(1).Stats().IdentityResets, 0)
+			c.CrashHost(1)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package raft
+
+// GetUnwrittenBound returns an upper bound on the size of the entries that are not durable.
+func (e *Environment) GetUnwrittenBound() int64 {
+	return int64(e.MemoryBytes + e.receiver.retainedBytes)
+}
+
+// CountUnwrittenCommandBytes returns the size of those entries of the next TakeWrite that a full disk refuses.
+func (r *Replica) CountUnwrittenCommandBytes() (size int64) {
+	entries := r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1)
+	for i := range entries {
+		if r.NeedsAvailableSpace(entries[i].Kind) {
+			size += int64(entries[i].Size())
+		}
+	}
+	return size
+}
+
+// WithdrawWrite undoes the last TakeWrite, whose result has not become durable. hasCommit is its Write.HasCommit.
+func (r *Replica) WithdrawWrite(hasCommit bool) {
+	r.leaveFastPath()
+	r.stateDirty = r.stateDirty || r.stateWriting
+	r.stateWriting = false
+	r.commitDirty = r.commitDirty || hasCommit
+	r.log.submitted = r.log.durable
+}
+
+// ExpandUnwrittenRecords hands the deferred records that are not durable to their replicas, which can postpone them.
+func (e *Environment) ExpandUnwrittenRecords() {
+	x := &e.receiver
+	for _, b := range x.unwritten.GetItems() {
+		for i := range b.records {
+			if record := &b.records[i]; record.batch != nil {
+				x.hotStates[record.slot].replica.leaveFastPath()
+			}
+		}
+	}
+}
+
+// WithdrawBatchWrite undoes the last TakeBatchWrite. Its records become part of their replicas' next TakeWrite.
+func (e *Environment) WithdrawBatchWrite() {
+	x := &e.receiver
+	e.ExpandUnwrittenRecords()
+	for _, r := range x.writingReplicas {
+		r.WithdrawWrite(false)
+		r.requestFlush()
+	}
+	x.writingReplicas = x.writingReplicas[:0]
+	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
+		b.stage = stageQueued
+	}
+	x.writingCount = 0
+}
