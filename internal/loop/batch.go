@@ -25,6 +25,13 @@ func (l *Loop) handleBatchMessage(from *raft.Link) {
 	}
 }
 
+func (l *Loop) finishBatches() {
+	l.environment.FinishBatches()
+	if l.environment.HasPostponedReports() {
+		l.scheduleCommitNotices()
+	}
+}
+
 // assignSlot makes applyRecord find the handle of r, which has just started or stopped.
 func (l *Loop) assignSlot(r *replica) {
 	for len(l.groupsBySlot) <= r.raft.GetSlot() {

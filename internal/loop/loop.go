@@ -212,7 +212,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.summarizeHost()
 	l.startTasks()
 	l.startWrite()
-	l.environment.FinishBatches()
+	l.finishBatches()
 	l.finishFrames()
 	l.advanceTickForWork()
 	l.publishStats()

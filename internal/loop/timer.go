@@ -71,6 +71,7 @@ func (l *Loop) sendCommitNotices() {
 			r.raft.SendCommitNotices()
 		}
 	}
+	l.environment.SendPostponedReports()
 	t.notices = t.notices[:0]
 	t.noticeAt = raft.Never
 }
@@ -125,13 +126,16 @@ func (l *Loop) watchElection(r *replica) {
 // watchTimers adds r to the timers that it needs before the next tick.
 func (l *Loop) watchTimers(r *replica) {
 	t := &l.timers
-	e := &l.environment
 	l.watchElection(r)
 	if !r.isNoticeQueued && r.raft.HasCommitNotices() {
 		r.isNoticeQueued = true
 		t.notices = append(t.notices, r)
-		t.noticeAt = min(t.noticeAt, e.Now+e.ElectionTimeout/200)
+		l.scheduleCommitNotices()
 	}
+}
+
+func (l *Loop) scheduleCommitNotices() {
+	l.timers.noticeAt = min(l.timers.noticeAt, l.environment.Now+l.environment.ElectionTimeout/200)
 }
 
 // A host with many groups serves a share of them at each tick, so that a round of heartbeats takes up to

@@ -167,8 +167,13 @@ func (l *Link) getPriority() wire.Priority {
 	return l.Priority
 }
 
-// Send encodes one message into the open frame of a lane.
+// Send encodes one message into the open frame of a lane, and makes that frame due.
 func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wire.Envelope, body B) {
+	addMessage(e, link, lane, envelope, body)
+	e.Enqueue(link)
+}
+
+func addMessage[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wire.Envelope, body B) {
 	if len(link.Buffers[lane]) >= e.Limits.FrameBytes {
 		link.Full[lane] = append(link.Full[lane], link.Buffers[lane])
 		link.Buffers[lane] = nil
@@ -178,7 +183,6 @@ func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wir
 		}
 	}
 	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)
-	e.Enqueue(link)
 }
 
 // releaseWindow returns bytes to the link's window, and wakes the groups that wait for it.

@@ -150,6 +150,9 @@ func (r *Replica) addRecord(entries []wire.Entry, size int) {
 		f := l.followers[set.getFirst()]
 		r.recordSent(f, len(entries), size)
 		f.sentCommit = last // the batch's BatchCommitted replaces a notice
+		if f.awaitedCommit >= entries[0].Index {
+			s.open.awaitedBy |= 1 << slices.Index(s.links, f.link)
+		}
 	}
 	if len(s.encoded) >= e.Limits.AppendBytes {
 		e.sealBatch(s)

@@ -20,6 +20,8 @@ type batchSender struct {
 	nextNumber uint64
 	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
 	answered fifo.Queue[*sentBatch]
+	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
+	postponed []*Link
 	spare    []*sentBatch
 	excluded []byte // scratch space
 }
@@ -32,6 +34,8 @@ type sentBatch struct {
 	// answers has one bit for each of links. quorumCount of them, and the leader's own write, should commit all records.
 	answers     uint64
 	quorumCount int
+	// awaitedBy has the bit of each of links that has forwarded one of the entries.
+	awaitedBy uint64
 	// committedCount is the number of leading records that are known to be committed.
 	committedCount int
 	isReported     bool
@@ -148,12 +152,30 @@ func (e *Environment) reportCommit(b *sentBatch) {
 			}
 		}
 	}
-	for _, link := range b.links {
-		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchCommitted{BatchReport: report})
+	for i, link := range b.links {
+		if b.awaitedBy&(1<<i) != 0 {
+			e.Enqueue(link)
+		} else if len(link.Buffers[wire.LaneData]) == 0 {
+			e.sender.postponed = append(e.sender.postponed, link)
+		}
+		addMessage(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchCommitted{BatchReport: report})
 	}
 	e.sender.excluded = report.Excluded
 	b.isReported = true
 	e.sender.releaseIfFinished(b)
+}
+
+// HasPostponedReports reports whether SendPostponedReports is needed.
+func (e *Environment) HasPostponedReports() bool { return len(e.sender.postponed) > 0 }
+
+// SendPostponedReports sends the commit reports that no call waits for, and that no frame has carried yet.
+func (e *Environment) SendPostponedReports() {
+	for _, link := range e.sender.postponed {
+		if len(link.Buffers[wire.LaneData]) > 0 {
+			e.Enqueue(link)
+		}
+	}
+	e.sender.postponed = e.sender.postponed[:0]
 }
 
 func (s *batchSender) expireBatches(cutoff time.Duration) {
