@@ -30,13 +30,13 @@ func (l *Loop) checkLinks() {
 // host itself has been paused or cut off.
 func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	e := &l.environment
-	p.BrokenAt = e.Now
+	p.Link.BrokenAt = e.Now
 	peerCount := 0
 	brokenCount := 0
 	for _, other := range l.peers.ListPeers() {
 		if l.isShared(other.Link) {
 			peerCount++
-			if other.Link.Suspected || other.BrokenAt != 0 && e.Now-other.BrokenAt < e.ElectionTimeout/2 {
+			if other.Link.WasBrokenSince(e.Now - e.ElectionTimeout/2) {
 				brokenCount++
 			}
 		}

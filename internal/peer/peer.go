@@ -21,7 +21,6 @@ type Peer struct {
 	sequence    uint64        // of the latest frame
 	incarnation uint64        // of the latest frame
 	contactAt   time.Duration // of the latest frame
-	BrokenAt    time.Duration // when one end of the link last suspected the other
 	refusedAt   time.Duration
 	Health      health.Link
 	// peakFrameBytes is the size of each lane's largest frame since the last tick.

@@ -129,6 +129,8 @@ type Link struct {
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
 	SharedAt time.Duration
+	// BrokenAt is when one end of the link last suspected the other, or zero.
+	BrokenAt time.Duration
 
 	// Buffers holds the messages of the open frame of each lane, and Full the frames before those.
 	Buffers [wire.LaneCount][]byte
@@ -155,6 +157,11 @@ func (e *Environment) Enqueue(link *Link) {
 func (e *Environment) Await(link *Link) {
 	link.IsAwaited = true
 	e.Enqueue(link)
+}
+
+// WasBrokenSince reports whether one end of the link has suspected the other after the time cutoff.
+func (l *Link) WasBrokenSince(cutoff time.Duration) bool {
+	return l.Suspected || l.BrokenAt > max(cutoff, 0)
 }
 
 func (l *Link) isAnswering() bool { return !l.Down && !l.Suspected }

@@ -89,8 +89,9 @@ func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) b
 		return false
 	}
 	successor := r.selectSuccessor()
+	// A host that has just been paused may not have lowered its own priority yet.
 	if successor == nil || successor.jobsFaulty || successor.link.Priority != wire.PriorityNormal ||
-		!accept(r.weight, successor.link.Load) {
+		successor.link.WasBrokenSince(e.Now-e.ElectionTimeout) || !accept(r.weight, successor.link.Load) {
 		return false
 	}
 	r.transferTo(successor)

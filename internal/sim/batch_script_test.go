@@ -102,6 +102,7 @@ func (s *script) commitBatches(count int) {
 
 // deferEntry commits an entry that host id stores, and leaves in its batch because the commit report is lost.
 func (s *script) deferEntry(id wire.HostID) {
+	s.runFor(commitDelay) // an earlier report would share the frame of the batch
 	reports := s.holdMessages(wire.KindCommitNotice, 1, id)
 	s.commitEntries(1, 1)
 	s.runFor(commitDelay)
