@@ -57,13 +57,14 @@ type Limits struct {
 
 // GetDefaultLimits returns the production limits for a host that may hold memoryBytes of entries.
 func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
+	batchBytes := min(max(memoryBytes/4, 1<<20), 4<<20) // the buffers of the log and of the connections follow it
 	return Limits{
 		Limits: raft.Limits{
-			AppendBytes: 256 << 10, GroupWindowBytes: 4 << 20, FrameBytes: 512 << 10, MemoryBytes: memoryBytes,
+			AppendBytes: batchBytes / 16, GroupWindowBytes: 4 << 20, FrameBytes: batchBytes / 8, MemoryBytes: memoryBytes,
 			// A host that catches up holds several copies of each link's window.
 			LinkWindowBytes: min(max(memoryBytes/4, 1<<20), 16<<20),
 		},
-		BatchBytes: 4 << 20, ChunkBytes: 1 << 20,
+		BatchBytes: batchBytes, ChunkBytes: 1 << 20,
 		SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,
 	}
 }

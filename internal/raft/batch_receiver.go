@@ -20,6 +20,8 @@ type batchReceiver struct {
 	// live holds every batch that is in use, and retainedBytes is the size of their data.
 	live          fifo.Queue[*receivedBatch]
 	retainedBytes int
+	// bufferBytes is the capacity for data of all live and spare batches.
+	bufferBytes int
 	// collectAt is the length of live at which it is next searched for finished batches.
 	collectAt int
 	// uncommitted holds the batches that wait for a BatchCommitted, by number.
@@ -53,6 +55,8 @@ type receivedBatch struct {
 	stage      writeStage
 	// isClosed says that the batch has had its BatchCommitted, or has expired.
 	isClosed bool
+	// hasSurplusBuffer says that data exceeds the memory for buffers, and is not kept for reuse.
+	hasSurplusBuffer bool
 	// data is empty if the host had no room to defer records.
 	data          []byte
 	records       []receivedRecord
@@ -105,7 +109,8 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	x.unwritten.Push(b)
 	if canRetain {
 		if cap(b.data) < len(m.Records) { // a spare batch serves every size in turn, so it must grow in large steps
-			b.data = make([]byte, 0, 1<<bits.Len(uint(len(m.Records))))
+			x.replaceBuffer(b, 1<<bits.Len(uint(len(m.Records))))
+			b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/4
 		}
 		b.data = append(b.data, m.Records...)
 		x.retainedBytes += len(b.data)
@@ -159,6 +164,11 @@ func (x *batchReceiver) newBatch(from *Link, number uint64, now time.Duration) *
 	return b
 }
 
+func (x *batchReceiver) replaceBuffer(b *receivedBatch, capacity int) {
+	x.bufferBytes += capacity - cap(b.data)
+	b.data = make([]byte, 0, capacity)
+}
+
 // collectBatches makes the finished batches spare ones.
 func (x *batchReceiver) collectBatches() {
 	x.live.Filter(func(element **receivedBatch) bool {
@@ -167,6 +177,9 @@ func (x *batchReceiver) collectBatches() {
 			return true
 		}
 		x.retainedBytes -= len(b.data)
+		if b.hasSurplusBuffer {
+			x.replaceBuffer(b, 0)
+		}
 		x.spare = append(x.spare, b)
 		return false
 	})
@@ -293,6 +306,11 @@ func (x *batchReceiver) expireBatches(cutoff time.Duration) {
 		return (*element).stage != stageDurable
 	})
 	x.collectBatches()
+	for _, b := range x.spare {
+		if isExpired(b) {
+			x.replaceBuffer(b, 0)
+		}
+	}
 	x.spare = slices.DeleteFunc(x.spare, isExpired)
 	x.live.Shrink()
 	x.unwritten.Shrink()
