@@ -47,6 +47,11 @@ byte answered_hosts[HOST_COUNT]; /* The hosts that have told a coordinator the i
 byte known_ids[HOST_COUNT];      /* Those of them that still have that id. */
 byte replaced_ids[HOST_COUNT];   /* Those of them whose answer differs from the coordinator's entry 1. */
 
+#ifdef OFFERS
+byte offering_hosts; /* The hosts that have replaced their ids for the current replica of host 0. */
+byte detached_lineage; /* Of the entry 1 on a volume of host 0 that is not mounted. */
+#endif
+
 /* The state of each lineage. */
 byte voters[MAX_LINEAGES + 1];
 byte named_hosts[MAX_LINEAGES + 1]; /* Hosts whose current replica id is in entry 1. */
@@ -103,6 +108,9 @@ inline follow_term(host, new_term) {
 #endif
 
 inline clear_answers(host) {
+#ifdef OFFERS
+	offering_hosts = (host == 0 -> 0 : offering_hosts);
+#endif
 	answered_hosts[host] = 0;
 	known_ids[host] = 0;
 	replaced_ids[host] = 0
@@ -125,8 +133,27 @@ inline answer_survey(coordinator, host) {
 	}
 }
 
+inline offer_id(host) {
+	d_step {
+#ifndef NO_SURVEY_BEFORE_OFFERS
+		HAS_ANSWERS(0) &&
+#endif
+		IS_COORDINATOR(0) && !lineage[0] && !incarnation[host] && !lineage[host] ->
+		printf("host %d offers a replica id to host 0\n", host);
+#ifndef NO_NEW_ID_FOR_OFFER
+		REMOVE_HOST(named_hosts[1], host);
+		REMOVE_HOST(named_hosts[2], host);
+#endif
+		ADD_HOSTS(known_ids[0], BIT(host));
+		ADD_HOSTS(offering_hosts, BIT(host))
+	}
+}
+
 inline begin_log(host) {
 	d_step {
+#ifdef OFFERS
+		offering_hosts == answered_hosts[host] &&
+#endif
 #ifndef NO_SURVEY
 		!SEES_OTHER_INCARNATION(0) &&
 #endif
@@ -224,6 +251,9 @@ inline replicate_log(leader, host) {
 /* The first leader's append can arrive at any time, even after its sender was wiped. */
 inline deliver_first_entry(host, id) {
 	d_step {
+#if defined(OFFERS) && !defined(ENTRY_AFTER_WIPE)
+		lineage[0] == id &&
+#endif
 		first_term[id] && IS_VOTER(host, id) && !incarnation[host] && !lineage[host] && term[host] <= first_term[id] ->
 		printf("host %d stores a delayed entry 1 of lineage %d\n", host, id);
 		follow_term(host, first_term[id]);
@@ -301,6 +331,13 @@ inline start_group(host, leader) {
 	}
 }
 
+inline clear_volume(host) {
+	delete_replica(host);
+	incarnation[host] = 0;
+	term[host] = 0;
+	group_lineage[host] = 0
+}
+
 inline wipe_host(host) {
 	d_step {
 #ifndef WIPE_DURING_INIT
@@ -309,10 +346,28 @@ inline wipe_host(host) {
 		wipe_count < MAX_WIPES ->
 		printf("host %d is wiped\n", host);
 		wipe_count++;
-		delete_replica(host);
-		incarnation[host] = 0;
-		term[host] = 0;
-		group_lineage[host] = 0
+		clear_volume(host)
+	}
+}
+
+/* Host 0 starts without the volume that has its entry 1, and gets it back later. */
+inline detach_volume() {
+	d_step {
+		lineage[0] == 1 && IS_VOTER(0, 1) && term[0] == 0 && lineage_count == 1 ->
+		printf("host 0 starts on an empty volume\n");
+		detached_lineage = lineage[0];
+		clear_volume(0)
+	}
+}
+
+inline attach_volume() {
+	d_step {
+		detached_lineage ->
+		printf("host 0 starts on its first volume\n");
+		clear_volume(0);
+		lineage[0] = detached_lineage;
+		ADD_HOSTS(named_hosts[detached_lineage], BIT(0));
+		detached_lineage = 0
 	}
 }
 
@@ -362,5 +417,13 @@ end:
 	FOR_EACH_HOST(start_campaign)
 	FOR_EACH_HOST(restart_host)
 	FOR_EACH_HOST(wipe_host)
+#ifdef OFFERS
+	:: offer_id(1)
+	:: offer_id(2)
+#endif
+#ifdef SECOND_VOLUME
+	:: detach_volume()
+	:: attach_volume()
+#endif
 	od
 }
