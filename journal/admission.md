@@ -94,3 +94,13 @@ suspect is the growth from 4 KiB, whose gain is small while other work delays a 
 At 2a98739, simulator seeds 117220 and 145035 refuse a call under planned handovers alone. In the first, two slow commits
 of a window that is still small span a quarter of the election timeout, which counts as a lasting backlog. A floor of 4 KiB
 for the queue fixed only the second.
+
+The cause of those refusals was a small window that took jitter above the base estimate for its own queueing. Of 1,500 seeds
+with only planned handovers, one group, and the highest load and network delay, this many refused a call:
+
+| Variant | Seeds |
+|---|--:|
+| No change | 18 |
+| Only a backlog that has exceeded the target latency is an overload | 17 |
+| A higher weight for every small window, which also changes the target for a slow `Apply` | 0 |
+| With at most 32 KiB in flight on the host, the commit latency counts as base, up to ET/4 (kept) | 0 |

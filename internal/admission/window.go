@@ -8,6 +8,8 @@ import (
 const (
 	// initialWindowBytes is about a dozen small proposals, because nothing is known about the cost of one.
 	initialWindowBytes = 4 << 10
+	// unqueuedBytes in flight on a host take a few packets and one write, so they do not cause their commit latency.
+	unqueuedBytes = 32 << 10
 	// maxGain bounds the growth of a window in one round trip.
 	maxGain = 64
 	// The queueing delay that a window aims for, and the duration from which a backlog is no longer taken for a burst,
@@ -108,6 +110,10 @@ func (w *Window) addBytes(size int) {
 
 // Complete sets the limit to the amount of work that would have finished at the target latency.
 func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
+	if c.Usage.HostBytes <= unqueuedBytes {
+		// Otherwise jitter above the estimate would keep the window at a few proposals, and their backlog would last.
+		c.BaseLatency = max(c.BaseLatency, min(c.CommitLatency, electionTimeout/burstDurationDivisor))
+	}
 	// A small window adds little to the queues that all groups share, so it tolerates a longer delay than a large one.
 	// With one target for all, the windows would keep their ratios, and small groups would starve.
 	usedBytes := float64(max(c.Usage.WindowBytes, 1))
