@@ -49,6 +49,8 @@ The first design forked in eight ways ([spec/README.md](../spec/README.md)). Tho
 | The recovery of a destroyed group replaced its successor in the catalog, and both committed | Its term came from a later clock reading. A recovery of a destroyed lineage no longer replaces a recorded group |
 | A survivor that missed a group's move also recovered an outdated catalog, which halted the running group | The recovered replica reported first. Discarding that catalog for a later one did not help, because that one had lost its majority too. A host's first report can now disprove a recovery, and the promoted replica awaits the fill |
 | The same, after the catalog had replaced the survivor; and an init of reimaged former voters | Neither side contacted the other. The catalog's leader now surveys its former members twice in each election timeout, until they are decommissioned. A wait of 1.5 election timeouts for that contact failed the first call after a restore; one suffices |
+| A group that was created again while a needless rebuild filled its catalog stayed pending | The request had raised the record's term, so the report of the group that the old catalog had just created looked like a predecessor's. With other voters, a second group would have formed. A request now has a term of its own |
+| A paused leader of a destroyed group filled the replicas that had enrolled for the successor, which then had no majority | The second deletion replaced their ids. An offered id now outlasts it. Raising the empty replicas' term instead would pass that term to the old leader, and terms are fencing tokens |
 | `recover` revived a destroyed group | The report had a higher term than the record. A recovery of a destroyed lineage is now rejected, and halts |
 | Lost hosts returned together, and created a group that the rebuilt catalog had too | They only logged the refusal. They now halt their replicas, including the catalog's |
 | Two inits committed (1 of 100,000 seeds) | The lowest host began a log, restarted without its volume, began another, and got its volume back. Both logs named the same ids of the other voters. A voter now offers each id to one replica of the coordinator. The models lack this fault and this rule |

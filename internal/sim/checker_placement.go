@@ -93,7 +93,12 @@ func (w *world) findUnsettledPlacement(content *catalogContent) string {
 	for i, record := range hosts {
 		// The learner of a group that has lost its majority never catches up.
 		isExcused := record.Availability == placement.Stalled && !isIntact
-		if record.Availability != placement.Live && !isExcused || record.IsLeaving && plan.ReplicaCounts[i] == 0 {
+		// Such a group cannot leave a host either, whatever the plan says.
+		isImmovable := func(g *groupRecord) bool {
+			return g.isLive() && g.membership.HasHost(record.ID) && !w.hasIntactMajority(g)
+		}
+		canLeave := record.IsLeaving && plan.ReplicaCounts[i] == 0 && !slices.ContainsFunc(w.groups, isImmovable)
+		if record.Availability != placement.Live && !isExcused || canLeave {
 			return fmt.Sprintf("host %d has %+v", record.ID, record.HostPlacement)
 		}
 	}
