@@ -71,7 +71,7 @@ func (t *Tracker) dispatchProposals() {
 		if t.raft.CheckAdmission(t.raft.GetTerm(), 0) != wire.RejectionRetry {
 			t.filterWithinWindow(func(item *pendingProposal) bool { return t.appendProposal(item.request) })
 		}
-	case t.raft.CanForward():
+	case t.raft.ShouldForward():
 		t.forwardProposals()
 	}
 	if p.urgent.GetLength() > 0 && !t.raft.IsLeader() {

@@ -9,6 +9,10 @@ func (r *Replica) isLeaderSuspected() bool {
 	return r.following.leader != nil && r.following.leader.Suspected
 }
 
+// ShouldForward reports whether a proposal is to be forwarded now. One that is sent to a suspected leader is lost if the
+// route changes, and its call then has no result before the deadline.
+func (r *Replica) ShouldForward() bool { return r.CanForward() && !r.isLeaderSuspected() }
+
 // HandleSuspicion reacts to a change of link.Suspected. It reports whether a Flush is due.
 func (r *Replica) HandleSuspicion(link *Link) bool {
 	switch {
@@ -31,6 +35,11 @@ func (r *Replica) HandleSuspicion(link *Link) bool {
 // handleFollowerSuspicion is HandleSuspicion for a leader.
 func (r *Replica) handleFollowerSuspicion(link *Link) bool {
 	f := r.leadership.findFollower(link.Host)
+	if t := &r.leadership.transfer; link.Suspected && t.target == link.Host && !t.pinned && !t.timeoutSent {
+		*t = transfer{}
+		r.YieldToBetterHost()
+		return true
+	}
 	switch {
 	case f == nil:
 		return false

@@ -237,14 +237,18 @@ func (r *Replica) selectSuccessor() (best *follower) {
 }
 
 // successorRank orders the followers lexicographically, the best first.
-type successorRank [4]int
+type successorRank [5]int
 
 func (r *Replica) rankSuccessor(f *follower) successorRank {
-	rank := successorRank{2: -int(f.link.Priority), 3: f.link.Load}
+	rank := successorRank{2: -int(f.link.Priority), 4: f.link.Load}
 	if f.jobsFaulty {
 		rank[0] = 1
 	}
-	if r.isLate(f) && r.environment.Priority != wire.PrioritySlow { // on a slow host, any follower looks late
+	switch {
+	case !r.isLate(f):
+	case r.environment.Priority == wire.PrioritySlow: // healthy followers look late too, so their priority comes first
+		rank[3] = 1
+	default:
 		rank[1] = 1
 	}
 	return rank

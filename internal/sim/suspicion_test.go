@@ -159,3 +159,26 @@ func TestBalancerMovesTheBusyGroupsFirst(t *testing.T) {
 		}), "an idle group has moved first")
 	})
 }
+
+func TestProposalWaitsWhileTheLeaderIsSuspected(t *testing.T) {
+	runScript(t, getScriptSettings(3), 5, func(s *script) {
+		s.runFor(electionTimeout / 5)
+		endAt := s.now + electionTimeout/5
+		s.holdFrames(func(m message) bool { return m.Kind == wire.KindForward && s.now < endAt })
+		s.getHost(2).process.suspectHost(s.getHost(1), endAt-s.now)
+		s.runFor(time.Millisecond)
+		s.waitForSuccess(s.getReplica(2).propose(0))
+	})
+}
+
+// The seed selects the time of the pause, relative to the start of the handovers.
+func TestSlowHostAbandonsASuccessorThatFallsSilent(t *testing.T) {
+	runScript(t, getBalancedSettings(30), 8, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id > 2 })
+		s.runFor(electionTimeout / 2)
+		s.delayRoutes(s.getHost(2), 3*electionTimeout)
+		s.runFor(time.Duration(s.seed) * electionTimeout / 40)
+		s.getHost(1).process.pause(3 * electionTimeout)
+		s.waitUntil(electionTimeout*6/10, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+	})
+}
