@@ -166,7 +166,11 @@ func TestDeferredRecordsAreLimitedByMemory(t *testing.T) {
 	settings.limits.MemoryBytes = 16 * largeEntryBytes
 	runBatchScript(t, settings, func(s *script) {
 		defer s.holdMessages(wire.KindCommitNotice, 1, 3).stop()
-		s.commitLargeEntries(4)
+		for range 4 {
+			s.commitLargeEntries(1)
+			s.runFor(commitDelay) // so that the report shares no frame with the next batch
+		}
+		s.require(s.getStreamedIndex(3) == s.getLastIndex(1), "host 3 lacks an entry")
 		count := s.getStreamedIndex(3) - s.getLastIndex(3)
 		s.require(count <= 2, "host 3 has deferred %d entries, expected at most 2", count)
 	})
@@ -217,6 +221,7 @@ func TestRebuildStopsBypass(t *testing.T) {
 	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, isReportLater bool) {
 		s.commitEntries(1, 1)
 		s.waitForSuccess(s.submitCall(1, request.KindSnapshot))
+		s.waitForApply(3, commitDelay)
 		reports := s.holdMessages(wire.KindCommitNotice, 1, 3)
 		s.commitEntries(1, 1)
 		s.runFor(commitDelay)

@@ -189,3 +189,12 @@ func TestBatchesExpireWithoutTheirReports(t *testing.T) {
 		})
 	})
 }
+
+func TestCommitReportIsPostponedOnlyWithoutCall(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		proposal := s.getReplica(3).propose(0)
+		s.waitUntil(commitDelay/3, "the forwarded proposal", proposal.isCommitted)
+		s.require(s.getApplied(2) < s.getLastIndex(1), "the report to host 2 was not postponed")
+		s.waitForApply(2, commitDelay)
+	})
+}
