@@ -73,7 +73,13 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 		group.handle.BackupCount.Add(1)
 		defer group.handle.BackupCount.Add(-1)
 	}
-	sources, err := h.planBackup(ctx, options)
+	sources, err := h.listBackupSources(options.Groups)
+	for _, source := range sources {
+		defer func() { h.engine.Storage.DiscardExport(source.export) }()
+	}
+	if err == nil {
+		sources, err = h.planBackup(ctx, sources, options)
+	}
 	if err == nil {
 		err = h.writeBackup(ctx, writer, sources, &info)
 	}
@@ -84,30 +90,17 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 }
 
 func (h *Host) writeBackup(ctx context.Context, writer io.Writer, sources []*backupSource, info *BackupInfo) error {
-	backup := storage.NewBackupWriter(contextWriter{ctx: ctx, writer: writer}, storage.BackupHeader{
+	backup := storage.NewBackupWriter(storage.ContextWriter{Context: ctx, Writer: writer}, storage.BackupHeader{
 		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
 	})
 	for _, source := range sources {
-		group, err := h.engine.Storage.BackUpGroup(ctx, backup, wire.GroupID(source.id), source.scope)
+		group, err := h.engine.Storage.BackUpGroup(ctx, backup, wire.GroupID(source.id), source.scope, source.export)
 		if err != nil {
 			return fmt.Errorf("group %d: %w", source.id, err)
 		}
 		info.Groups = append(info.Groups, describeBackupGroup(&group))
 	}
 	return backup.Finish()
-}
-
-// contextWriter fails once ctx is done.
-type contextWriter struct {
-	ctx    context.Context
-	writer io.Writer
-}
-
-func (w contextWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.writer.Write(data)
 }
 
 // VerifyBackup reads a whole backup, checks every checksum and describes it. See [ErrInvalidBackup].

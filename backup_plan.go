@@ -9,7 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -23,14 +25,13 @@ type backupSource struct {
 	scope     storage.BackupScope
 	isRemoved bool
 	haltErr   error
+	export    *storage.Export // nil unless a database has to replace the stored snapshot
 }
 
 // planBackup returns the groups to write, once the running ones have stored their snapshots.
-func (h *Host) planBackup(ctx context.Context, options BackupOptions) ([]*backupSource, error) {
-	sources, err := h.listBackupSources(options.Groups)
-	if err != nil {
-		return nil, err
-	}
+func (h *Host) planBackup(
+	ctx context.Context, sources []*backupSource, options BackupOptions,
+) (_ []*backupSource, err error) {
 	tasks, taskContext := errgroup.WithContext(ctx)
 	tasks.SetLimit(maxBackupConcurrency)
 	for _, source := range sources {
@@ -42,7 +43,10 @@ func (h *Host) planBackup(ctx context.Context, options BackupOptions) ([]*backup
 		return nil, err
 	}
 	for _, source := range sources {
-		if err = h.checkStoredLog(ctx, source, options); err != nil {
+		if err = h.checkStoredLog(ctx, source, options); err == nil {
+			err = h.exportDatabase(ctx, source)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("group %d: %w", source.id, err)
 		}
 	}
@@ -83,7 +87,9 @@ func (s *backupSource) storeSnapshot(ctx context.Context, allowStale bool) error
 		return nil
 	}
 	// Also a stale backup needs this, because an entry can be applied before it is on this disk.
-	if _, err := s.group.Snapshot(ctx); err != nil {
+	if _, err := s.group.Snapshot(ctx); allowStale && errors.Is(err, loop.ErrCommitUnknown) {
+		return nil
+	} else if err != nil {
 		return s.tolerateHalt("snapshot", err)
 	}
 	if !allowStale {
@@ -94,6 +100,13 @@ func (s *backupSource) storeSnapshot(ctx context.Context, allowStale bool) error
 
 // tolerateHalt accepts only a panic of Apply. After another halt the log may mix two conflicting histories.
 func (s *backupSource) tolerateHalt(operation string, err error) error {
+	switch status := s.group.Status(); {
+	case len(status.Members) == 0:
+		err = fmt.Errorf("%w: this host has none of its entries, so the group may never have been created; "+
+			"leave it out of BackupOptions.Groups (--group)", err)
+	case status.Err != nil && errors.Is(err, ErrTimeout):
+		err = fmt.Errorf("%w: %w", err, status.Err)
+	}
 	if !errors.Is(err, ErrHalted) || !errors.Is(err, guard.ErrPanic) {
 		return fmt.Errorf("%s of group %d: %w", operation, s.id, err)
 	}
@@ -127,6 +140,24 @@ func (h *Host) checkStoredLog(ctx context.Context, source *backupSource, options
 		return fmt.Errorf("it is stored but not running on host %d, %s", self.Host, remedy)
 	case source.group.Status().Leader == 0: // otherwise a halted replica still stores its leader's entries
 		return fmt.Errorf("%w; it has no leader, %s", source.haltErr, remedy)
+	}
+	return nil
+}
+
+// exportDatabase reads the database of a replica that could not store a snapshot, unless it has an earlier one.
+func (h *Host) exportDatabase(ctx context.Context, source *backupSource) error {
+	if source.scope == storage.ScopeSnapshot || source.isRemoved {
+		return nil
+	}
+	stored, _, err := h.engine.Storage.Log.ReadSnapshot(wire.GroupID(source.id))
+	switch {
+	case err != nil && !errors.Is(err, wal.ErrUnavailable):
+		return err
+	case !stored.HasState() && source.group != nil && source.group.handle.HasDatabase:
+		source.export, err = source.group.replica.ExportDatabase(ctx)
+		return err
+	case stored.IsCheckpoint:
+		return storage.ErrStateInDatabase
 	}
 	return nil
 }

@@ -63,6 +63,9 @@ type ReplicaReport struct {
 	SnapshotBytes uint64     `json:"snapshot_bytes"`
 	// SnapshotError says why the snapshot is unreadable.
 	SnapshotError string `json:"snapshot_error,omitempty"`
+	// DatabaseLost says that the host's last run found the database of a [PersistentStateMachine] empty, outdated or
+	// foreign, and has not restored it.
+	DatabaseLost bool `json:"database_lost,omitempty"`
 
 	// Voters, OutgoingVoters and Learners are the last membership in the log. OutgoingVoters is set during a change.
 	Voters         []MemberReport `json:"voters"`

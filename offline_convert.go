@@ -41,7 +41,7 @@ func describeReplica(source *offline.Replica) ReplicaReport {
 		Group: GroupID(source.Group), Lineage: source.Lineage, ReplicaID: uint64(state.Replica), Term: state.Term,
 		Removed: state.Removed, Tombstone: state.Tombstone, CommitIndex: source.CommitIndex,
 		Last: Position(source.Last), SnapshotIndex: source.Snapshot.Position.Index,
-		SnapshotBytes: source.Snapshot.Size, SnapshotError: source.SnapshotError,
+		SnapshotBytes: source.Snapshot.Size, SnapshotError: source.SnapshotError, DatabaseLost: source.DatabaseLost,
 		Voters: describeVoters(source.Voters), OutgoingVoters: describeVoters(source.Outgoing),
 	}
 	for _, start := range source.TermStarts {
@@ -118,7 +118,7 @@ func convertReplicaReport(source *ReplicaReport) offline.Replica {
 		},
 		State: wire.HardState{Replica: wire.ReplicaID(source.ReplicaID), Term: source.Term, Removed: source.Removed},
 		Group: wire.GroupID(source.Group), CommitIndex: source.CommitIndex, Last: wire.Position(source.Last),
-		SnapshotError: source.SnapshotError,
+		SnapshotError: source.SnapshotError, DatabaseLost: source.DatabaseLost,
 	}
 	for _, start := range source.TermStarts {
 		replica.TermStarts = append(replica.TermStarts, wire.Position(start))

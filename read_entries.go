@@ -17,9 +17,9 @@ var ErrCompacted = feed.ErrCompacted
 // [Group.ProposeOnce]. Indexes are the same on all replicas, so a reader can continue on another one. The caller owns
 // each Data.
 //
-// The sequence ends only with one error: that of ctx, [ErrClosed], [ErrHalted], a disk error or [ErrCompacted]. After
-// ErrCompacted, note [Status].AppliedIndex, then copy the state with the index of its last entry, and continue after the
-// higher of the two indexes.
+// The sequence ends only with one error: that of ctx, [ErrClosed], [ErrHalted], [ErrRemoved], a disk error or
+// [ErrCompacted]. After ErrCompacted, note [Status].AppliedIndex, then copy the state with the index of its last entry,
+// and continue after the higher of the two indexes.
 //
 // A slow reader delays no proposal and no Apply. It delays the compaction of the log, but only until that has grown by
 // 64 MiB and by eight times the size of the snapshot, or the disk is nearly full. The log is not kept between two calls.

@@ -24,8 +24,10 @@ type BatchApplier interface {
 // PersistentStateMachine is an optional interface of a [StateMachine] that keeps its state in a database of its own.
 // A restart then needs no Restore, and Snapshot is called only for another replica, a backup or [Group.Snapshot].
 //
-// Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. A snapshot
-// includes that index. A database that is empty, outdated or not from this log is restored from another replica.
+// Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. That
+// holds for a call that panics too, because a backup then calls LoadAppliedIndex and Snapshot. A snapshot includes the
+// index. A database that is empty, outdated or not from this log is restored from another replica; see also
+// [DatabaseLabeler].
 type PersistentStateMachine interface {
 	// LoadAppliedIndex returns the index of the last entry in the database. It is the first call of every run, and the
 	// host resumes after that index. Zero means that the database is empty, so one that a Restore has left unfinished
@@ -35,6 +37,18 @@ type PersistentStateMachine interface {
 	// loss. The log is compacted up to it. It may leave recent entries unsynced, but not a Restore. An error halts this
 	// replica.
 	SyncState() (uint64, error)
+}
+
+// DatabaseLabeler is an optional interface of a [PersistentStateMachine], and every one should have it: an applied index
+// alone cannot reveal the database of another group or cluster. The host stores a label before the first entry and after
+// each Restore. A database with the label of another group or cluster halts the replica, and is left untouched. One from
+// an earlier group with the same id is restored.
+type DatabaseLabeler interface {
+	// LoadLabel returns the stored label, or "" if there is none. An error halts this replica.
+	LoadLabel() (string, error)
+	// StoreLabel stores label in the database, outside the state that Snapshot and HashState cover. The host calls
+	// SyncState next, which must make it durable. An error halts this replica.
+	StoreLabel(label string) error
 }
 
 // StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
@@ -73,6 +87,9 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 		extensions.BatchApplier = batchAdapter{applier}
 	}
 	extensions.Database, _ = machine.(PersistentStateMachine)
+	if extensions.Database != nil {
+		extensions.Labeler, _ = machine.(DatabaseLabeler)
+	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions
 }

@@ -157,7 +157,8 @@ func (h *handler) serveBackup(writer http.ResponseWriter, request *http.Request)
 	_, err := h.host.Backup(request.Context(), download, options)
 	h.logChange(request, "backup", err)
 	if err != nil && download.hasStarted {
-		panic(http.ErrAbortHandler) // breaks the connection, so that the client cannot take the body for complete
+		_ = http.NewResponseController(writer).Flush() // without the status line, the host would seem to be down
+		panic(http.ErrAbortHandler)                    // breaks the connection, so that the client cannot take the body for complete
 	}
 	return err
 }

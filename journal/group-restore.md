@@ -37,4 +37,5 @@ commit in the ordinary way, and the catalog ignores the snapshot's membership, w
 - The old voters are the catalog's hint, which lags a membership change briefly.
 - A forced destruction of a restore that is still in progress is like that of any running group: its hosts can serve until
   they hear of it.
-- A backup without a snapshot cannot replace a non-empty database of a `PersistentStateMachine`.
+- A backup without a snapshot cannot replace a non-empty database of a `PersistentStateMachine`. Only that of a stopped
+  replica has none.

@@ -19,6 +19,35 @@ The first design cleared that limit whenever a database did not fit. A host that
 then have refused the real database for ever, and on all hosts at once that loses the group. Now only a `Restore` clears
 it, and a database that is ahead of the log only lowers it to the log's end.
 
+### Another group's database
+
+A bbolt service was restarted with the files of two groups swapped. Both indexes lay within the other log. It answered three
+linearizable reads with 3 instead of 5 before its hash check halted it. Without a hash it would not have stopped.
+
+| Option | Result |
+|---|---|
+| Require a command at the database's index | Rejected on paper. Nearly every entry is one |
+| Serve only after a hash check | Rejected on paper. It needs a hash, and passes if all hosts make the same mistake |
+| A random token for each replica | Rejected on paper. It refuses a copy from another member, which is the repair when a survivor has lost its database |
+| A label with the cluster, the group and the lineage | Chosen. The same swap gives no answer, and swapping back repairs it |
+
+The label is a separate interface, because a type that lacked a new method of `PersistentStateMachine` would silently run as
+a plain state machine. Another owner's database is not restored: with one wrong path on all hosts, that could overwrite
+every copy.
+
+### Recovery
+
+`recover` chose among equal logs by the group's id, and discarded the other survivors' checkpoints. If the chosen one had no
+database, the group was lost although a survivor had its state. The command cannot run a service's code, so each start stores
+whether the database fits. Treating that like a damaged snapshot was rejected on paper: one group without any database would
+block the recovery of all others.
+
+## Backing up a halted replica
+
+Its sessions include the batch that panicked, and its database does not. A snapshot at the next start was rejected on paper,
+because the start of a corrected version would pay for it too. The backup instead asks the database for its index and a view,
+and computes the sessions up to there from the checkpoint and the log. That also serves a restarted replica without a leader.
+
 ## Checkpoints
 
 A checkpoint is a snapshot whose payload has only the sessions, so the log, compaction and recovery treat it as one.
@@ -45,7 +74,7 @@ Its databases lose unsynced writes, sync with a lag, crash inside `Restore`, and
 data directories. All 12 planted defects are caught.
 
 - 3 of 1,500 seeds rolled a data directory back to a destroyed group, beside the database of its successor. No index can
-  reveal that. It is a documented limit, and the simulator leaves it out.
+  reveal that. A label does, so the simulator leaves it out only for databases without one.
 - 8 of 15,000 seeds removed a replica that waited for a snapshot or a commit index, and its calls stayed queued. They now end.
 
 ## Batches

@@ -64,6 +64,9 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 			return err
 		}
 		info, err = termraft.VerifyBackup(io.TeeReader(response.Body, file))
+		if errors.Is(err, termraft.ErrInvalidBackup) {
+			err = fmt.Errorf("%w; if the host has ended the download, its log has the cause", err)
+		}
 		return errors.Join(err, response.Body.Close())
 	}
 	if path == "-" {

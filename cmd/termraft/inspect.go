@@ -45,6 +45,8 @@ func runInspect(command *cobra.Command, flags *offlineFlags) error {
 		if replica := &report.Replicas[i]; replica.SnapshotError != "" {
 			groupName := formatGroupID(replica.Group)
 			return attentionError{fmt.Errorf("the snapshot of group %s is unreadable", groupName)}
+		} else if replica.DatabaseLost {
+			return attentionError{fmt.Errorf("group %d: %s", replica.Group, databaseLostText)}
 		}
 	}
 	return nil
@@ -79,6 +81,8 @@ func countStoredGroups(report *termraft.DataDirReport) int {
 
 func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) string {
 	switch {
+	case replica.DatabaseLost:
+		return databaseLostText
 	case replica.SnapshotError != "":
 		return replica.SnapshotError
 	case replica.Last.Index == 0 && replica.Tombstone:
@@ -96,3 +100,5 @@ func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) 
 	}
 	return "not a voter"
 }
+
+const databaseLostText = "its database is missing or outdated"

@@ -164,6 +164,9 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 					group.SourceLast.Index-group.SourceCommitIndex)
 			}
 		}
+		if group.Action == termraft.RecoveryPromote && replica.DatabaseLost {
+			consequence = fmt.Sprintf("host %d\tthe whole state: %s", group.Source, databaseLostText)
+		}
 		fmt.Fprintf(output, "%s\t%s\t%d\t%d\t%d\t%s\t%s\n",
 			formatGroupID(replica.Group), formatStoredMembers(replica.Voters),
 			replica.CommitIndex, replica.Last.Index, replica.Last.Term, group.Action, consequence)

@@ -46,6 +46,7 @@ func startNode(config termraft.Config, databaseFS pebblevfs.FS, groupCount int) 
 		state := newStore(n.database, index+1)
 		group, err := n.host.StartGroup(termraft.GroupConfig{
 			ID: index + 1, InitialVoters: slices.Sorted(maps.Keys(config.Peers)), StateMachine: state,
+			OnDeleted: state.deleteState,
 		})
 		if err != nil {
 			return nil, errors.Join(err, n.Close())

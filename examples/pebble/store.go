@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,10 +25,12 @@ func encodeCommand(operation byte, key string, value []byte) []byte {
 }
 
 // store is the state machine of one group. The groups of a host share one database, and so its syncs and its cache.
-// A group's id is the database key of its applied index, and with one more byte the prefix of its values.
+// A group's id is the database key of its applied index, and with one more byte the prefix of its values or
+// the key of its label.
 type store struct {
 	database                      *pebble.DB
 	indexKey, keyPrefix, keyLimit []byte
+	labelKey                      []byte
 
 	// restoreMutex keeps readers away from a half restored state.
 	restoreMutex sync.RWMutex
@@ -38,13 +41,16 @@ type store struct {
 var (
 	_ termraft.BatchApplier           = (*store)(nil)
 	_ termraft.PersistentStateMachine = (*store)(nil)
+	_ termraft.DatabaseLabeler        = (*store)(nil)
 )
 
 func newStore(database *pebble.DB, group termraft.GroupID) *store {
 	makeKey := func(suffix ...byte) []byte {
 		return append(binary.BigEndian.AppendUint64(nil, uint64(group)), suffix...)
 	}
-	return &store{database: database, indexKey: makeKey(), keyPrefix: makeKey(0), keyLimit: makeKey(1)}
+	return &store{
+		database: database, indexKey: makeKey(), keyPrefix: makeKey(0), keyLimit: makeKey(1), labelKey: makeKey(2),
+	}
 }
 
 // ApplyBatch writes entries and the last index atomically. It does not sync, because the log has the entries.
@@ -104,12 +110,32 @@ func (s *store) SyncState() (uint64, error) {
 	return s.LoadAppliedIndex()
 }
 
+func (s *store) LoadLabel() (string, error) {
+	label, err := s.readKey(s.labelKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return "", nil
+	}
+	return string(label), err
+}
+
+func (s *store) StoreLabel(label string) error {
+	return s.database.Set(s.labelKey, []byte(label), pebble.NoSync)
+}
+
+// deleteState deletes the index and the values, so that a later group with this id can start empty.
+func (s *store) deleteState() {
+	s.setPartial(true) // a read may have passed its barrier
+	if err := s.database.DeleteRange(s.indexKey, s.keyLimit, pebble.Sync); err != nil {
+		log.Printf("delete the state of a group: %v", err)
+	}
+}
+
 // readValue is linearizable after a ReadBarrier.
 func (s *store) readValue(key string) ([]byte, error) {
 	s.restoreMutex.RLock()
 	defer s.restoreMutex.RUnlock()
 	if s.isPartial {
-		return nil, errors.New("the replica is being restored")
+		return nil, errors.New("the replica is being restored, or was deleted")
 	}
 	return s.readKey(append(bytes.Clone(s.keyPrefix), key...))
 }

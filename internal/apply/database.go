@@ -26,6 +26,10 @@ func (m *Machine) loadDatabase(work *task.LoadDatabase) {
 		m.halt(fmt.Errorf("PersistentStateMachine.LoadAppliedIndex: %w", err))
 		return
 	}
+	if work.Lineage, err = m.loadLineage(); err != nil {
+		m.halt(err)
+		return
+	}
 	m.commandIndex = index
 	m.resumeIndex = index + 1
 	work.AppliedIndex = index
@@ -71,4 +75,20 @@ func (m *Machine) selectCheckpoint(snapshot *wire.Snapshot, durableIndex uint64)
 	earlier.snapshot.File = snapshot.File
 	*snapshot = earlier.snapshot
 	return earlier.header, nil
+}
+
+// openDatabaseView asks the database for its index, because a call that has halted the machine may have stored some of
+// its entries.
+func (m *Machine) openDatabaseView(work *task.OpenDatabaseView) {
+	var view task.DatabaseView
+	if view.AppliedIndex, view.Err = guard.CallForValue(m.Database.LoadAppliedIndex); view.Err == nil {
+		view.State, view.Err = m.openStateView(nil)
+	}
+	select {
+	case work.Result <- view:
+	case <-work.Cancelled:
+		if view.Err == nil {
+			_ = guard.Call(view.State.Close) // no caller is left to take the error
+		}
+	}
 }

@@ -28,6 +28,7 @@ type Extensions struct {
 	BatchApplier BatchApplier
 	Database     Database
 	Hasher       Hasher
+	Labeler      Labeler
 }
 
 // Hasher is a state machine whose replicas can be compared.
@@ -58,6 +59,7 @@ type Machine struct {
 	Storage    *storage.Storage
 	Sink       Sink
 	AppVersion uint64
+	ClusterID  string
 
 	sessions   session.Table
 	checkpoint *checkpoint // see selectCheckpoint
@@ -104,6 +106,12 @@ func (m *Machine) runWork(work task.Completion) {
 		m.capture(work)
 	case *task.LoadDatabase:
 		m.loadDatabase(work)
+	case *task.LabelDatabase:
+		if m.storeLabel(work.Lineage) == nil {
+			m.Sink.PostCompletion(work)
+		}
+	case *task.OpenDatabaseView:
+		m.openDatabaseView(work)
 	}
 }
 

@@ -53,15 +53,24 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 			return bytes.NewReader(header), err
 		}
 	}
+	view, err := m.openStateView(m.sessions.EncodeHeader())
+	if err != nil {
+		return nil, err
+	}
+	return view, nil
+}
+
+// openStateView returns a view that writes header, then the state.
+func (m *Machine) openStateView(header []byte) (countedView, error) {
 	state, err := guard.CallForValue(m.StateMachine.Snapshot)
 	if err != nil {
-		return nil, fmt.Errorf("StateMachine.Snapshot: %w", err)
+		return countedView{}, fmt.Errorf("StateMachine.Snapshot: %w", err)
 	}
 	if state == nil {
-		return nil, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
+		return countedView{}, errors.New("StateMachine.Snapshot returned a nil io.WriterTo")
 	}
 	m.openViews.Add(1)
-	return countedView{View: session.View{Header: m.sessions.EncodeHeader(), State: state}, open: &m.openViews}, nil
+	return countedView{View: session.View{Header: header, State: state}, open: &m.openViews}, nil
 }
 
 func (m *Machine) restore(work *task.Restore) {
@@ -100,6 +109,9 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 	err := guard.Call(func() error { return m.StateMachine.Restore(reader) })
 	if err == nil && m.Database != nil {
 		_, err = m.syncDatabase()
+	}
+	if err == nil {
+		err = m.storeLabel(work.Snapshot.Membership.Lineage)
 	}
 	return err
 }

@@ -226,14 +226,14 @@ func (s *State) disprovesRecovery(running, recovered *Members) bool {
 func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
 	return (r.Lineage == 0 || !areRelatedByRecovery(r.Lineage, lineage)) &&
 		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
-			return storage.IsLaterLineage(lineage, destroyed)
+			return wire.IsLaterLineage(lineage, destroyed)
 		})
 }
 
 // areRelatedByRecovery reports whether recoveries of one group may have produced both lineages.
 func areRelatedByRecovery(first, second uint64) bool {
 	return first>>wire.LineageCounterShift == second>>wire.LineageCounterShift ||
-		storage.IsLaterLineage(first, second) || storage.IsLaterLineage(second, first)
+		wire.IsLaterLineage(first, second) || wire.IsLaterLineage(second, first)
 }
 
 // drawLineage returns a lineage that cannot be taken for a recovery of the last destroyed group with this id.

@@ -65,8 +65,27 @@ func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	return err
 }
 
+// waitForNextEntry ends on a removed replica, which would otherwise look like a group without changes.
+func (r *EntryReader) waitForNextEntry(ctx context.Context) error {
+	handle := r.replica.Handle
+	call := r.replica.beginCall(request.KindWaitApplied, r.nextIndex)
+	for {
+		view := handle.GetView()
+		if view.Removed && handle.AppliedIndex.Load() < r.nextIndex {
+			call.request.Abort(request.ErrRemoved)
+		}
+		select {
+		case <-view.Superseded:
+			continue
+		case <-call.request.GetDoneChannel():
+		case <-ctx.Done():
+		}
+		return call.waitForResult(ctx).Err
+	}
+}
+
 func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
-	if err := r.replica.beginCall(request.KindWaitApplied, r.nextIndex).waitForResult(ctx).Err; err != nil {
+	if err := r.waitForNextEntry(ctx); err != nil {
 		return nil, err
 	}
 	handle := r.replica.Handle

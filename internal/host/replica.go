@@ -68,12 +68,13 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	r.onDeleted = config.OnDeleted
 	r.Handle.VoterCount = config.VoterCount
 	r.Handle.HasDatabase = config.Extensions.Database != nil
+	r.Handle.HasLabel = config.Extensions.Labeler != nil
 	r.Handle.HasHash = config.Extensions.Hasher != nil
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
 	r.mailbox.Machine = apply.Machine{
 		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions,
-		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion,
+		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion, ClusterID: h.config.ClusterID,
 	}
 	r.Supervisor = job.NewSupervisor(job.Config{
 		Jobs: config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),

@@ -79,6 +79,9 @@ func (r *replica) needsApplyProgress() bool {
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
 func (l *Loop) dispatchApply(r *replica) {
 	a := &r.applier
+	if a.dispatched == 0 {
+		l.labelDatabase(r)
+	}
 	commit := r.prepareDispatch()
 	if a.dispatched >= commit || a.isWaiting || a.isCapturing || a.haltErr != nil || l.environment.Now < a.retryAt {
 		return
@@ -171,6 +174,10 @@ func (l *Loop) handleRestored(work *task.Restore) {
 func (l *Loop) handleHalted(event task.Halted) {
 	if r := l.findRunning(event.Group); r != nil {
 		r.applier.haltErr = newHaltError(event.Err)
+		if r.applier.hasDatabase && !r.machine.database.isLoaded {
+			r.recordDatabaseLoss()
+			l.markDirty(r)
+		}
 		l.reportHalt(r, "state machine halted", event.Err)
 	}
 }

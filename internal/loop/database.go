@@ -15,6 +15,9 @@ type database struct {
 	isLoaded bool
 	// index is that of the last command that the database had at its load or restore, or invalidDatabaseIndex.
 	index uint64
+	// lineage is that of the database's label, or zero until it has one.
+	lineage    uint64
+	isLabeling bool
 	// replicatedIndex is the last index that every member is known to have stored.
 	replicatedIndex uint64
 }
@@ -32,17 +35,54 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	}
 	r.machine.database.isLoaded = true
 	r.machine.database.index = work.AppliedIndex
+	r.machine.database.lineage = work.Lineage
 	if work.AppliedIndex > work.LastIndex {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
 		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
 	}
+	r.recordDatabaseLoss()
 	l.markDirty(r)
 }
 
 // canResumeDatabase reports whether the database holds a state of this log that includes the stored snapshot's.
 func (r *replica) canResumeDatabase() bool {
 	d := &r.machine.database
-	return d.isLoaded && d.index <= r.raft.GetDatabaseLimit() && d.index >= r.raft.GetSnapshot().GetCommandIndex()
+	return r.isDatabaseOfLog() && d.index >= r.raft.GetSnapshot().GetCommandIndex()
+}
+
+func (r *replica) isDatabaseOfLog() bool {
+	d := &r.machine.database
+	limit := r.raft.GetDatabaseLimit()
+	lineage := r.raft.GetMembership().Lineage
+	// A recovery changes the lineage, and sets the limit up to which the earlier one has the same entries.
+	isInherited := limit != wire.NoDatabaseLimit && wire.IsLaterLineage(lineage, d.lineage)
+	return d.isLoaded && d.index <= limit && (d.index == 0 || d.lineage == 0 || d.lineage == lineage || isInherited)
+}
+
+// recordDatabaseLoss stores whether the database cannot continue the log, since a recovery cannot open it.
+func (r *replica) recordDatabaseLoss() {
+	r.raft.SetDatabaseLost(r.raft.GetSnapshot().IsCheckpoint && !r.canResumeDatabase())
+}
+
+// labelDatabase asks for the label of a database that fits the log. The limit is lifted only once that is durable.
+func (l *Loop) labelDatabase(r *replica) {
+	d := &r.machine.database
+	if !d.isLabeling && r.raft.GetCommit() > 0 && r.needsLabel() && r.canResumeDatabase() {
+		d.isLabeling = true
+		l.dispatchItem(r, task.ApplyItem{Work: &task.LabelDatabase{Group: r.group, Lineage: r.raft.GetMembership().Lineage}})
+	}
+}
+
+func (r *replica) needsLabel() bool {
+	return r.group.HasLabel && r.machine.database.lineage != r.raft.GetMembership().Lineage
+}
+
+func (l *Loop) handleDatabaseLabeled(work *task.LabelDatabase) {
+	if r := l.findRunning(work.Group); r != nil {
+		r.machine.database.isLabeling = false
+		r.machine.database.lineage = work.Lineage
+		l.markDirty(r)
+	}
 }
 
 // invalidateState keeps the state from being read or saved until a Restore has succeeded.
@@ -68,12 +108,15 @@ func (r *replica) prepareDispatch() uint64 {
 // a power loss, and only under a durable limit.
 func (r *replica) prepareDatabase() uint64 {
 	if r.applier.dispatched == 0 && r.raft.GetCommit() > 0 {
-		if r.canResumeDatabase() {
-			r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
-		} else if r.machine.database.isLoaded {
-			r.applier.isRestoreRequired = true
-		} else {
+		switch {
+		case !r.machine.database.isLoaded:
 			return 0
+		case !r.canResumeDatabase():
+			r.applier.isRestoreRequired = true
+		case r.needsLabel():
+			return 0
+		default:
+			r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
 		}
 	}
 	if r.raft.GetDurableID() == 0 {
@@ -92,7 +135,7 @@ func (l *Loop) maintainDatabase(r *replica) {
 	if !r.raft.IsLeader() {
 		return
 	}
-	if d.index <= r.raft.GetDatabaseLimit() {
+	if r.isDatabaseOfLog() {
 		// The stored commit index lags. The group may need a follower to advance it, and that follower a snapshot,
 		// which cannot be taken before the index of the database.
 		r.raft.RecallCommit(d.index)
@@ -129,4 +172,22 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	}
 	s.compactIndex = r.raft.GetSnapshot().Position.Index // the member needs a snapshot, and so none of these entries
 	return false
+}
+
+// OpenDatabaseView passes Work to the state machine of Group, or closes Refused if its database is not known to hold a
+// state of this log.
+type OpenDatabaseView struct {
+	Group   *task.Group
+	Work    *task.OpenDatabaseView
+	Refused chan struct{}
+}
+
+func (event OpenDatabaseView) handle(l *Loop) {
+	r := l.findRunning(event.Group)
+	if r == nil || !r.isDatabaseOfLog() || r.raft.GetHardState().Diverged || r.applier.assertionErr != nil {
+		close(event.Refused)
+		return
+	}
+	r.adoptBypassed()
+	l.dispatchItem(r, task.ApplyItem{Work: event.Work})
 }

@@ -41,7 +41,7 @@ func (r *replica) newMissingStateError() error {
 	switch commandIndex := r.raft.GetSnapshot().GetCommandIndex(); {
 	case !r.applier.hasDatabase:
 		return errors.New("the state is in a database, but the state machine is no PersistentStateMachine" + remedy)
-	case index < commandIndex:
+	case index < commandIndex && r.isDatabaseOfLog():
 		return fmt.Errorf("the database has applied index %d, but had synced index %d%s", index, commandIndex, remedy)
 	}
 	return fmt.Errorf("the database has applied index %d, which is not from this log%s; "+
@@ -52,6 +52,8 @@ func (r *replica) newMissingStateError() error {
 func (r *replica) finishRestore(work *task.Restore) {
 	if r.applier.hasDatabase && !work.KeepsState {
 		r.machine.database.index = work.Snapshot.GetCommandIndex()
+		r.machine.database.lineage = work.Snapshot.Membership.Lineage
+		r.raft.SetDatabaseLost(false)
 		r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
 	}
 	if r.machine.detector != nil {

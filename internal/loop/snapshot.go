@@ -236,7 +236,8 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	}
 }
 
-var errCommitUnknown = errors.New("the database is ahead of the stored commit index, and the replica has no leader")
+// ErrCommitUnknown ends a snapshot call that would have to wait for a leader.
+var ErrCommitUnknown = errors.New("the database is ahead of the stored commit index, and the replica has no leader")
 
 // ensureSnapshot reports whether group has a full snapshot at or after index. Otherwise it makes one due, unless one is
 // being saved or stored.
@@ -251,7 +252,7 @@ func (l *Loop) ensureSnapshot(group wire.GroupID, index uint64) (isStored bool, 
 	case current.IsCheckpoint && r.applier.err != nil:
 		return false, r.applier.err
 	case r.isDatabaseAhead() && (r.raft.IsLeaderOverdue() || r.raft.IsRemoved()):
-		return false, errCommitUnknown
+		return false, ErrCommitUnknown
 	case !isBusy:
 		r.snapshots.isRequested = true
 		l.scheduleSnapshot(r)

@@ -34,6 +34,8 @@ func (event Completed) handle(l *Loop) {
 		l.handleRestored(completion)
 	case *task.LoadDatabase:
 		l.handleDatabaseLoaded(completion)
+	case *task.LabelDatabase:
+		l.handleDatabaseLabeled(completion)
 	case task.StateHashed:
 		l.handleStateHashed(completion)
 	case task.Halted:

@@ -30,6 +30,7 @@ type Replica struct {
 	TermStarts      []wire.Position
 	Snapshot        wire.Snapshot
 	SnapshotError   string
+	DatabaseLost    bool
 }
 
 // Inspection is the result of InspectDirectory.
@@ -67,7 +68,7 @@ func describeReplica(group *wire.StoredGroup) Replica {
 	replica := Replica{
 		Membership: *storage.GetLatestMembership(group), Group: group.ID, State: group.HardState,
 		CommitIndex: group.CommitIndex, TermStarts: append([]wire.Position{group.Base}, group.TermStarts...),
-		Snapshot: group.Snapshot,
+		Snapshot: group.Snapshot, DatabaseLost: group.HardState.DatabaseLost && group.Snapshot.IsCheckpoint,
 	}
 	replica.Last = wire.Position{Index: group.LastIndex, Term: replica.getTerm(group.LastIndex)}
 	return replica

@@ -173,9 +173,26 @@ func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingRe
 		return cmp.Compare(a.CommitIndex, b.CommitIndex)
 	})
 	index := committed.CommitIndex
-	return selectNewest(slices.DeleteFunc(readable, func(r survivingReplica) bool {
+	return selectNewestWithState(slices.DeleteFunc(slices.Clone(readable), func(r survivingReplica) bool {
 		return r.Last.Index < index || r.getTerm(index) != committed.getTerm(index)
-	})), nil
+	}), readable)
+}
+
+// selectNewestWithState returns the newest of candidates. It refuses one that has lost its database while another of
+// survivors has the state, which the recovery would discard. If none has it, the other groups are still recovered.
+func selectNewestWithState(candidates, survivors []survivingReplica) (survivingReplica, error) {
+	newest := selectNewest(candidates)
+	complete := slices.DeleteFunc(survivors, func(r survivingReplica) bool { return r.DatabaseLost })
+	if !newest.DatabaseLost || len(complete) == 0 {
+		return newest, nil
+	}
+	other := selectNewest(complete)
+	if other.Last == newest.Last {
+		return other, nil
+	}
+	return newest, fmt.Errorf("host %d has the newest log, but not its database; start it once with that or a "+
+		"copy from host %d and inspect it again, or declare host %[1]d lost, which loses the entries after %[3]d",
+		newest.host.HostID, other.host.HostID, other.Last.Index)
 }
 
 // buildPromotion keeps the members of the newest membership, and any replacement that is in progress.

@@ -38,6 +38,12 @@ func (r *Replica) SetDatabaseLimit(index uint64) {
 	r.state.DatabaseLimit = index
 }
 
+// SetDatabaseLost sets wire.HardState.DatabaseLost.
+func (r *Replica) SetDatabaseLost(isLost bool) {
+	r.stateDirty = r.stateDirty || r.state.DatabaseLost != isLost
+	r.state.DatabaseLost = isLost
+}
+
 // SetDiverged sets wire.HardState.Diverged.
 func (r *Replica) SetDiverged(hasDiverged bool) {
 	r.stateDirty = r.stateDirty || r.state.Diverged != hasDiverged

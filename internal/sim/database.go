@@ -25,6 +25,7 @@ type databaseContent struct {
 	machineContent
 	lineage   *lineageRecord
 	isPartial bool
+	label     string
 }
 
 func (d *database) getContent() databaseContent { return d.versions[len(d.versions)-1] }
@@ -63,6 +64,10 @@ func (r *replica) addExtensions() {
 		r.machine.Database = r.state
 		r.machine.BatchApplier = r.state
 		r.handle.HasDatabase = true
+		if s.hasLabels {
+			r.machine.Labeler = r.state
+			r.handle.HasLabel = true
+		}
 	}
 	if s.hasHashes {
 		r.machine.Hasher = r.state
@@ -71,11 +76,11 @@ func (r *replica) addExtensions() {
 }
 
 // hasDatabaseAcrossDestruction reports whether the database is that of a destroyed group, which the program deletes,
-// or the data directory was rolled back to the predecessor of the database's group, which no index can reveal.
+// or the data directory was rolled back to the predecessor of the database's group, which only a label can reveal.
 func (r *replica) hasDatabaseAcrossDestruction() bool {
 	lineage := r.state.database.getContent().lineage
 	stored := r.record.getLineage(r.process.storedLogs[r.record.id].lineage)
-	return lineage != nil && (lineage.hasEnded() || stored.hasEnded())
+	return lineage != nil && (lineage.hasEnded() || stored.hasEnded() && !r.process.host.world.settings.hasLabels)
 }
 
 // emptyDestroyedDatabases restarts the replicas of a new group that were started with the database of its predecessor.
@@ -96,7 +101,8 @@ func (w *world) emptyDestroyedDatabases() {
 // writeDatabase does nothing once the host has crashed.
 func (m *stateMachine) writeDatabase(isPartial bool) {
 	if d := m.database; d != nil && m.replica.process.host.disk.crashImage == nil {
-		d.versions = append(d.versions, databaseContent{m.machineContent, m.replica.lineage, isPartial})
+		content := databaseContent{m.machineContent, m.replica.lineage, isPartial, d.getContent().label}
+		d.versions = append(d.versions, content)
 	}
 }
 
@@ -162,6 +168,21 @@ func (m *stateMachine) SyncState() (uint64, error) {
 	return d.versions[0].index, nil
 }
 
+// LoadLabel implements apply.Labeler.
+func (m *stateMachine) LoadLabel() (string, error) { return m.database.getContent().label, nil }
+
+// StoreLabel implements apply.Labeler.
+func (m *stateMachine) StoreLabel(label string) error {
+	if m.replica.process.host.disk.crashImage != nil {
+		return errInjected
+	}
+	content := m.database.getContent()
+	content.label = label
+	m.database.versions = append(m.database.versions, content)
+	m.hasUnsyncedRestore = true
+	return nil
+}
+
 // HashState implements apply.Hasher.
 func (m *stateMachine) HashState() uint64 { return uint64(1+m.deviation)<<32 | uint64(m.chain) }
 
@@ -202,7 +223,9 @@ func drawExtensionSettings(random *rand.Rand) settings {
 	s := drawSettings(random)
 	s.hasDatabases = random.IntN(4) > 0
 	s.hasHashes = !s.hasDatabases || random.IntN(2) == 0
-	s.syncsLazily = random.IntN(3) == 0
+	variant := random.IntN(6)
+	s.syncsLazily = variant < 2
+	s.hasLabels = variant%2 == 0
 	if s.isGraceful {
 		return s
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -255,5 +256,21 @@ func TestSnapshotFailsWhileNoLeaderCanConfirmTheDatabase(t *testing.T) {
 		snapshot := s.submitCall(3, request.KindSnapshot)
 		s.waitForResults(snapshot)
 		s.require(snapshot.getResult().Err != nil, "the snapshot has succeeded")
+	})
+}
+
+func TestDatabaseWithTheLabelOfAnotherLineageIsRestored(t *testing.T) {
+	settings := getDatabaseSettings()
+	settings.hasLabels = true
+	runScript(t, settings, 2, func(s *script) {
+		s.commitEntries(1, 5)
+		s.waitForCheckpoint(3)
+		content := s.getHost(3).getDatabase(s.group.id).getContent()
+		content.label = strings.TrimRight(content.label, "0123456789") + "7"
+		content.chain++
+		s.getReplica(3).replaceDatabase(content, 0)
+		s.commitEntries(1, 1)
+		s.waitForConvergence()
+		s.require(!s.getReplica(3).state.isLoaded, "host 3 has resumed the database")
 	})
 }

@@ -80,7 +80,8 @@ func TestGroupRestoreUnderCrashes(t *testing.T) {
 		expected := *s.getReplica(1).state
 		var backup bytes.Buffer
 		writer := storage.NewBackupWriter(&backup, storage.BackupHeader{})
-		_, err := s.getHost(1).process.storage.BackUpGroup(context.Background(), writer, s.group.id, storage.ScopeStaleLog)
+		_, err := s.getHost(1).process.storage.BackUpGroup(
+			context.Background(), writer, s.group.id, storage.ScopeStaleLog, nil)
 		s.require(errors.Join(err, writer.Finish()) == nil, "the backup fails: %v", err)
 		s.commitEntries(1, 5)
 		s.destroyGroup(s.group, pick(s.random, operationDestroy, operationForcedDestroy), nil)

@@ -34,10 +34,10 @@ type settings struct {
 	// auditRate is the probability that a vote or an acknowledgement is compared with what a power loss would leave.
 	auditRate float64
 
-	// hasDatabases and hasHashes select the state machines' optional interfaces. With syncsLazily, SyncState covers only
-	// the writes before its previous call. restoreCrashRate is the probability that the host crashes within a Restore.
-	hasDatabases, hasHashes, syncsLazily bool
-	restoreCrashRate                     float64
+	// hasDatabases, hasLabels and hasHashes select the state machines' optional interfaces. With syncsLazily, SyncState
+	// covers only the writes before its previous call. restoreCrashRate is the probability of a crash within a Restore.
+	hasDatabases, hasLabels, hasHashes, syncsLazily bool
+	restoreCrashRate                                float64
 
 	// These are the upper bounds of a healthy delay.
 	networkDelay, diskDelay, applyDelay time.Duration

@@ -19,10 +19,11 @@ const (
 )
 
 var (
-	errEmptyReplica    = errors.New("this host has none of its entries")
-	errLogChanged      = errors.New("its log was truncated while it was being written; repeat the backup")
-	errStateInDatabase = errors.New("its state is in the database of its PersistentStateMachine, " +
-		"which only a running replica that has not halted can read; back it up on another host")
+	errEmptyReplica = errors.New("this host has none of its entries")
+	errLogChanged   = errors.New("its log was truncated while it was being written; repeat the backup")
+	// ErrStateInDatabase says that a group has only a checkpoint, and no Export.
+	ErrStateInDatabase = errors.New("its state is in the database of its PersistentStateMachine, " +
+		"which only a running replica can read; start it, or back it up on another host")
 )
 
 // BackupScope says what a backup holds of one group.
@@ -41,14 +42,18 @@ type groupCapture struct {
 	log            *wal.Log
 	state          wal.GroupState
 	inline         []byte
+	export         *Export        // or nil
 	retainedChunks [][]wire.Entry // the first entries after the snapshot
 }
 
 // captureGroup starts over if a snapshot, a compaction or a truncation interferes.
-func (s *Storage) captureGroup(ctx context.Context, id wire.GroupID, scope BackupScope) (*groupCapture, error) {
+func (s *Storage) captureGroup(
+	ctx context.Context, id wire.GroupID, scope BackupScope, export *Export,
+) (*groupCapture, error) {
 	for ctx.Err() == nil {
 		c := &groupCapture{
 			BackupGroup: BackupGroup{ID: id, IsStale: scope == ScopeStaleLog}, log: s.Log, state: s.Log.GetGroupState(id),
+			export: export,
 		}
 		if scope == ScopeSnapshot {
 			c.state.LastIndex = 0
@@ -62,19 +67,35 @@ func (s *Storage) captureGroup(ctx context.Context, id wire.GroupID, scope Backu
 	return nil, ctx.Err()
 }
 
-func (c *groupCapture) scanLog(ctx context.Context) (err error) {
+// readSnapshot selects the later of the stored snapshot, if there is one, and the export.
+func (c *groupCapture) readSnapshot() (err error) {
 	if c.Snapshot, c.inline, err = c.log.ReadSnapshot(c.ID); err != nil && !errors.Is(err, wal.ErrUnavailable) {
 		return err
 	}
+	if c.export != nil && c.export.snapshot.Position.Index >= c.Snapshot.Position.Index {
+		c.Snapshot = c.export.snapshot
+		c.inline = c.export.inline
+	}
 	c.Last = c.Snapshot.Position
+	return nil
+}
+
+func (c *groupCapture) recordEntry(entry *wire.Entry) {
+	c.Last = entry.Position()
+	if entry.Kind == wire.EntryMembership {
+		c.Snapshot.Membership = wire.DecodeMembership(new(wire.NewDecoder(entry.Data)))
+	}
+}
+
+func (c *groupCapture) scanLog(ctx context.Context) error {
+	if err := c.readSnapshot(); err != nil {
+		return err
+	}
 	entryBytes := 0
-	err = c.visitEntries(c.Last.Index+1, func(entries []wire.Entry) error {
+	err := c.visitEntries(c.Last.Index+1, func(entries []wire.Entry) error {
 		for i := range entries {
 			entryBytes += entries[i].Size()
-			c.Last = entries[i].Position()
-			if entries[i].Kind == wire.EntryMembership {
-				c.Snapshot.Membership = wire.DecodeMembership(new(wire.NewDecoder(entries[i].Data)))
-			}
+			c.recordEntry(&entries[i])
 		}
 		if entryBytes <= maxRetainedEntryBytes {
 			c.retainedChunks = append(c.retainedChunks, entries)
@@ -121,7 +142,7 @@ func (c *groupCapture) writeGroup(backup *BackupWriter, payload io.Reader) error
 
 // ReadMembership returns the last durable membership of a group. An empty replica is an error.
 func (s *Storage) ReadMembership(ctx context.Context, id wire.GroupID) (*wire.Membership, error) {
-	capture, err := s.captureGroup(ctx, id, ScopeStaleLog)
+	capture, err := s.captureGroup(ctx, id, ScopeStaleLog, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -129,16 +150,17 @@ func (s *Storage) ReadMembership(ctx context.Context, id wire.GroupID) (*wire.Me
 }
 
 // BackUpGroup writes the durable data of a group, which may be running. It fails instead of writing damaged bytes.
+// export is nil, or replaces the stored snapshot.
 func (s *Storage) BackUpGroup(
-	ctx context.Context, backup *BackupWriter, id wire.GroupID, scope BackupScope,
+	ctx context.Context, backup *BackupWriter, id wire.GroupID, scope BackupScope, export *Export,
 ) (BackupGroup, error) {
 	for failedFile := uint64(0); ; {
-		capture, err := s.captureGroup(ctx, id, scope)
+		capture, err := s.captureGroup(ctx, id, scope, export)
 		if err != nil {
 			return BackupGroup{}, err
 		}
 		if capture.Snapshot.IsCheckpoint {
-			return BackupGroup{}, errStateInDatabase
+			return BackupGroup{}, ErrStateInDatabase
 		}
 		payload := io.NopCloser(bytes.NewReader(capture.inline))
 		if capture.Snapshot.File != 0 {

@@ -66,7 +66,7 @@ func newBackupFixture(t *testing.T, lastIndex uint64) *backupFixture {
 func (f *backupFixture) backUpAndRestore() wire.StoredGroup {
 	var content bytes.Buffer
 	backup := NewBackupWriter(&content, BackupHeader{ClusterID: "original", Host: 1})
-	_, err := f.storage.BackUpGroup(f.Context(), backup, 1, ScopeStaleLog)
+	_, err := f.storage.BackUpGroup(f.Context(), backup, 1, ScopeStaleLog, nil)
 	f.requireNoError(errors.Join(err, backup.Finish()))
 	options := newBackupOptions(vfs.NewMemory(), "restored")
 	_, err = Restore(options, nil, 0, []io.Reader{&content})

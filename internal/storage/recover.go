@@ -13,15 +13,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// maxRecoveryDistance is the greatest difference of two lineage counters that is not taken for chance.
-const maxRecoveryDistance = 64
-
-// IsLaterLineage reports whether lineage has been through more recoveries than earlier.
-func IsLaterLineage(lineage, earlier uint64) bool {
-	distance := uint16(lineage>>wire.LineageCounterShift - earlier>>wire.LineageCounterShift)
-	return distance > 0 && distance <= maxRecoveryDistance
-}
-
 // maxRecoveryBatchBytes is the size at which Recover starts another batch. No group is split between two batches.
 const maxRecoveryBatchBytes = 64 << 20
 
@@ -168,6 +159,7 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 		Replica: replica, Term: promotion.Term, Vote: replica,
 		// A database beyond this log has entries of the old lineage, at indexes that the new one uses again.
 		DatabaseLimit: min(group.HardState.DatabaseLimit, group.LastIndex),
+		DatabaseLost:  group.HardState.DatabaseLost,
 	})
 	w.batch.AppendEntries(group.ID, []wire.Entry{
 		{Index: next, Term: promotion.Term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)},

@@ -148,7 +148,7 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 
 // isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
 func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
-	isLater := g.sourceClusterID != other.sourceClusterID || IsLaterLineage(g.sourceLineage, other.sourceLineage)
+	isLater := g.sourceClusterID != other.sourceClusterID || wire.IsLaterLineage(g.sourceLineage, other.sourceLineage)
 	return g.sourceLineage == other.sourceLineage ||
 		isLater && HasTermJump(g.Last.Term, other.Last.Term)
 }

@@ -3,6 +3,8 @@ package storage
 import (
 	"fmt"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const (
@@ -40,5 +42,5 @@ func HasTermJump(term, earlier uint64) bool { return term >= earlier+RecoveryInc
 
 // IsRecoveryOf reports whether lineage and term differ from the earlier ones as a promotion makes them differ.
 func IsRecoveryOf(lineage, term, earlierLineage, earlierTerm uint64) bool {
-	return IsLaterLineage(lineage, earlierLineage) && HasTermJump(term, earlierTerm)
+	return wire.IsLaterLineage(lineage, earlierLineage) && HasTermJump(term, earlierTerm)
 }

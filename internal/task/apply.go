@@ -2,6 +2,7 @@ package task
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -40,7 +41,17 @@ type LoadDatabase struct {
 	AppliedIndex uint64
 	// LastIndex is that of the durable log at the replica's start. The worker leaves it alone.
 	LastIndex uint64
+	// Lineage is that of the database's label, or zero if it has none.
+	Lineage uint64
 }
+
+// LabelDatabase makes a database's label name Lineage. After an error, Halted is posted instead.
+type LabelDatabase struct {
+	Group   *Group
+	Lineage uint64
+}
+
+func (*LabelDatabase) isCompletion() {}
 
 // ErrDatabaseBehind is the result of a SaveSnapshot for a checkpoint whose commands the database has yet to sync.
 var ErrDatabaseBehind = errors.New("the database has not synced the commands of the checkpoint")
@@ -62,3 +73,23 @@ type Halted struct {
 
 // ViewCaptured reports that StateMachine.Snapshot has returned, so that the state machine can take entries again.
 type ViewCaptured struct{ Group *Group }
+
+// OpenDatabaseView asks a state machine, which may have halted, for a view of its database.
+type OpenDatabaseView struct {
+	// Result is unbuffered, so that the view has exactly one owner. The requester closes Cancelled when it stops waiting.
+	Result    chan DatabaseView
+	Cancelled chan struct{}
+}
+
+func (*OpenDatabaseView) isCompletion() {}
+
+// DatabaseView is the state after the command at AppliedIndex, without the sessions. Unless Err is set, its recipient
+// must close State.
+type DatabaseView struct {
+	State interface {
+		io.WriterTo
+		io.Closer
+	}
+	AppliedIndex uint64
+	Err          error
+}

@@ -38,8 +38,8 @@ type Group struct {
 	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
 	JobsFailingUntil atomic.Int64
 
-	// HasDatabase and HasHash describe the state machine. They are set before the start.
-	HasDatabase, HasHash bool
+	// HasDatabase, HasLabel and HasHash describe the state machine. They are set before the start.
+	HasDatabase, HasLabel, HasHash bool
 	// BackupCount is the number of backups in progress, during which no checkpoint replaces a full snapshot.
 	BackupCount atomic.Int32
 

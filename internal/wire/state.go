@@ -15,6 +15,8 @@ type HardState struct {
 	Removed bool
 	// Diverged records that the state machine's hash has differed from the majority's.
 	Diverged bool
+	// DatabaseLost records that the last run found a database that does not continue the checkpoint.
+	DatabaseLost bool
 	// DatabaseLimit is the highest applied index with which a state machine's own database holds a state of this log.
 	DatabaseLimit uint64
 }
@@ -28,6 +30,7 @@ const (
 	hardStateRemoved
 	hardStateDiverged
 	hardStateHasDatabaseLimit
+	hardStateDatabaseLost
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -39,6 +42,9 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	}
 	if s.Removed {
 		flags |= hardStateRemoved
+	}
+	if s.DatabaseLost {
+		flags |= hardStateDatabaseLost
 	}
 	if s.Diverged {
 		flags |= hardStateDiverged
@@ -59,6 +65,7 @@ func DecodeHardState(d *Decoder) HardState {
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.Removed = flags&hardStateRemoved != 0
+	state.DatabaseLost = flags&hardStateDatabaseLost != 0
 	state.Diverged = flags&hardStateDiverged != 0
 	if flags&hardStateHasDatabaseLimit != 0 {
 		state.DatabaseLimit = d.ReadUvarint()

@@ -171,6 +171,9 @@ func TestWaitingReaderEndsWithOneError(t *testing.T) {
 			c.GetStateMachine(3, 1).setHook(stepApply, func() error { return errInjected })
 			c.commit(1, 0)
 		}},
+		"removal": {termraft.ErrRemoved, func(c *fixture) {
+			requireNoError(c.t, c.getReplica(1).RemoveMember(c.t.Context(), 3))
+		}},
 		"snapshot installation": {termraft.ErrCompacted, func(c *fixture) {
 			c.IsolateHost(3)
 			time.Sleep(3 * electionTimeout)

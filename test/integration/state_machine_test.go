@@ -21,6 +21,20 @@ type databaseMachine struct {
 	machine
 	restoreCount atomic.Int32
 	syncErr      atomic.Pointer[error]
+	label        string
+}
+
+func (m *databaseMachine) LoadLabel() (string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.label, nil
+}
+
+func (m *databaseMachine) StoreLabel(label string) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.label = label
+	return nil
 }
 
 func (m *databaseMachine) LoadAppliedIndex() (uint64, error) { return m.getState().LastIndex, nil }
@@ -39,7 +53,11 @@ type databaseCluster struct {
 }
 
 func runDatabaseCluster(t *testing.T, test func(t *testing.T, c *databaseCluster)) {
-	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+	runDatabaseHosts(t, 3, test)
+}
+
+func runDatabaseHosts(t *testing.T, hostCount int, test func(t *testing.T, c *databaseCluster)) {
+	o := options{hostCount: hostCount, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
 	runCluster(t, o, func(t *testing.T, f *fixture) {
 		c := &databaseCluster{fixture: f, machines: map[hostID]*databaseMachine{}}
 		for _, host := range c.GetHostIDs() {
