@@ -4,7 +4,7 @@ When two hosts cannot reach each other, calls on one cannot reach leaders on the
 connection through a third host (`Config.EnableRelays`). A hello with lane 255, and the target's id after the greeting,
 requests the tunnel. After the relay's reply, the two ends run their own TLS and handshake over it.
 
-- A relay dials only a host to which it has a direct connection, so it never uses a further relay.
+- A relay dials the target by the route of its own connection. The hello lists the hosts passed so far, which rules out loops.
 - A completed handshake does not prove that the old connection is dead: a paused peer completes one when it resumes. So
   the acceptor sends a keepalive on the old connection, and the dialer switches only if none arrives.
 - After a refused dial, relays get 40 ms, once. That bounds the delay in reporting a killed process.
@@ -23,3 +23,29 @@ shorten that tail, and has not been measured under load.
 
 With relays, the audit reported calls that succeeded without a quorum (seed 969240227). Its hosts without groups are on
 neither side of a partition, so they could relay across it. They now set `DisableRelays`; the checks are unchanged.
+
+## Stars and chains
+
+At first a relay needed a direct connection to the target, so in a chain of five the ends never met. A star stalled for one ET.
+Generated seeds 2001 to 2100 on idle 8-core VMs, two runs at a time, before and after the changes below, which were not measured
+apart:
+
+| Shape | Before | After |
+|---|---|---|
+| Star with clients: longest gap, ms | 2143, 1177, 508, 568, 288 | 367, 211, 262, 364, 286 |
+| Chain with embedded load: p99 of seven runs, ms | 3572 to 4063 | 56 to 313 |
+
+- The search chose its relays once, while the centre was still suspected. It now adds a relay as soon as that answers, and a
+  relay holds a request until its own suspicion of the target ends. Polling was rejected on paper: it would cost over a hundred
+  TLS handshakes a second during a failover.
+- A dial that began during the cut sat in TCP's backoff. Probes to a suspected peer now follow each other after an eighth of
+  the silence.
+- Having found a route, the dialer waited for the old connection for as long as the whole search had taken. It now waits as
+  long as the handshake took. This is probably why restarting the search alone had helped only partly (gaps of 2097, 987, 750,
+  3178 and 376 ms against 2590, 2165, 2387, 2891 and 415 ms).
+
+Moving the leaders to the middle of a chain was not built: it serves chains of up to five hosts only.
+
+A change of route loses the proposals that were forwarded into the old connection, and their calls end `Unknown`. A follower
+therefore holds its proposals while it suspects the leader. Those of the first 60 ms are still lost. To resolve them, the leader
+would have to refuse attempts that arrive out of order, so that a later one proves their loss. That is not built.

@@ -46,3 +46,10 @@ holds proposals for half an election timeout.
   older than 1.5 intervals, the transfer waits for the answer to the next heartbeat, which the end of idleness sends at
   once. It costs one round trip, during which proposals are admitted.
 - The successor is chosen before that wait. Taking the first follower to answer would ignore the leader counts.
+
+## The transport's tick
+
+With the catalog and the health samples, an idle host used 6 to 30% more CPU time than at 7812fe8, on six VMs. A trace showed
+no additional frames. The transport's watchdog woke five times a second, more often than the heartbeats, and a build without it
+saved 7 to 26%. It now waits for the next heartbeats while only the control lanes are in use. That left between 4% less and 13%
+more than at 7812fe8. The price: a connection of an idle host that is cut off times out up to 0.3 election timeouts later.

@@ -12,7 +12,7 @@ An election fails no call, so leadership moves on little evidence. Hosts suspect
 A host that has failed is Recovering, and an outlier is Slow. The client sends second copies and avoids the hosts that lose
 to them. [faults.md](../docs/faults.md#degraded-networks) has the current figures.
 
-All figures here are from one 32-core VM that other work held at a load average of 60 to 115. The data was in memory, to
+Up to "Real machines", figures are from one 32-core VM that other work held at a load average of 60 to 115. The data was in memory, to
 keep the shared disk out of them. Differences under a factor of three in p99 are noise; the counts are reliable.
 
 ## What each mechanism gains
@@ -67,7 +67,7 @@ are in that state at 60,000/s too, where it stopped all balancing, and p99 in `s
   mean wait for the loop to its delay did not help. The penalty now lasts while the host's mean delay is an outlier.
 - **200 ms as an outlier proves that a host is slow.** When all simulated hosts slowed down together, one compared itself
   with reports from before that, and another drew four long writes in a row. The first period no longer counts, and the
-  evidence must last 50 times the peers' delay. Using the upper median of the peers changed nothing.
+  evidence had to last 50 times the peers' delay, until the sequential test replaced that rule. Using the upper median of the peers changed nothing.
 - **Lateness explains any delay.** On the busy machine its margin hid round trips of 30 ms for almost 3 s (generated seed 1008,
   p99 1,278 ms). It no longer applies to the least round trip.
 
@@ -82,14 +82,67 @@ no leader, the order of the replies says nothing about the hosts.
 
 Seeds below 100, and 1001 to 1100, were used for tuning. Eleven of the latter failed the leak check, 1 s after their faults
 had ended, because relays were still open. With a longer run the descriptors were released (170 before, 174 after), so
-the generator now appends an idle phase. Two results remain bad:
+the generator now appends an idle phase.
+[broken-links.md](broken-links.md) has the stars and chains.
 
-- **A star can stall for about one ET.** A search for a route that began while the centre was still suspected seems to run
-  until its timeout. Restarting it when a suspicion ends gave gaps of 2097, 987, 750, 3178 and 376 ms, against 2590, 2165,
-  2387, 2891 and 415 ms. So there is a second cause, and the change was not kept.
-- **In a chain, embedded calls can wait for the whole fault.** A route has one relay at most, and nothing moves leaders to the
-  middle.
+On the busy VM, 68 of the 80 minority runs among seeds 2001 to 2100 had a p99 of at most 25 ms. On idle VMs it was 76 before
+the changes below, and 76 after most of them, so that shortfall was mostly the machine. Later builds had 81 of 81 (seeds from
+3001), 73 of 80 (from 4001) and 77 of 81 (from 5001). Seed 4025 found a slow host that waited ET/2 for a successor that had
+paused; the fix cut its p99 from 650 to 165 ms. Every remaining miss has a host with a delay of 15 or 40 ms. In a run of 6 s, the
+0.3 to 0.8 s until it has handed over affect more than 1% of the calls. Sampling more often than the tick would shorten that
+at long election timeouts, and was not built.
 
 The simulator's new faults changed its seeds, and one of them found an unrelated bug. An empty replica took a restarted
 leader's commit index of 0 as proof that it was up to date, and forwarded a proposal. The group was destroyed and created
 again, the replica missed the entry in the new log, and proposed it a second time. An empty replica no longer forwards.
+
+## Real machines
+
+With two of five hosts losing 10% of their packets, 15 ms late, p99 was three to five times the calm one, and those hosts kept
+their groups. A trace showed why. Their least round trip was 18 ms, against 2.5 ms elsewhere. But the rule compared it with three
+times the peers' *mean* delay of 6 ms, plus 10 ms. Real TCP repairs a loss within a round trip, so suspicion hardly fired either.
+
+Hosts now compare like with like, least round trips and mean delays, each in a cumulative sum test whose unit is the peers'
+noise. That replaces the fixed duration of the evidence and its factor. On five 4-core VMs, one run each with only this change:
+
+| | Calm p99 | p99 from 6 s after the onset | Groups that the lossy hosts lead |
+|---|---|---|---|
+| Outlier rule | 36 | 147 | 127 |
+| Sequential test | 35 | 36 | 0, after 0.8 s |
+
+The gap after a pause or a cut was 273 to 417 ms on 2-core VMs. These changes were added in turn:
+
+| Change | 4 cores | 2 cores |
+|---|---|---|
+| A host's own past silences no longer raise its timeout, unless its peers report such silences too | 169, 167 | 195, 251 |
+| A refused pre-vote is granted once the voter suspects the leader; a pause counts as ET/2 of lateness at most | 150-179 (8 faults) | 161-237 |
+| A follower holds its proposals while it suspects the leader; replication had also changed by then | 127-185 (8 faults) | 171-295 |
+
+About 90 ms of it is the suspicion. The rest is several round trips of 5 to 10 ms, and the backlog. A lower floor than 60 ms was
+not tried: one of those VMs stalled for 100 ms by itself, and lost its groups.
+
+- **A slow host finds every follower late.** Lateness then hid their priorities, and it handed its groups to a flapping host,
+  which had the least load.
+- **Faster reconnects hid a leader whose entries do not pass.** Each new connection answered a probe, so its followers did not
+  suspect it for long enough. It now resigns when the same entry stalls twice.
+- **One early run of `lossy-and-flapping` collapsed,** with p99 3.4 s and 30 writes uncommitted. Its hosts had got 2.4 cores at a load
+  average of 54, where they use 4.3. Confined to two cores, the scenario has p99 4.8 s, and 0.6 s without its faults; every write
+  commits. Thirty runs on idle VMs had p99 16 to 49 ms. So a shortage of CPU time is the likely cause.
+- **Not settled:** `two-lossy-hosts` may have become slower. Alternating runs on a busy machine had p99 22, 29, 20 and 42 ms at
+  8fcf099; 26, 33, 28 and 39 ms at 1dc57a4, which has the faster route search and much else; and 30, 26, 35 and 31 ms at 29821a0.
+
+## The balancer
+
+It moved random groups, most of them cold, so closing one gap took dozens of elections. A follower also forgot a group's weight
+whenever it lagged, and a restarted host began at zero, so both understated their load. Now the heaviest group that fits moves
+first, the weight follows the leader's commit index without a bias, and a transfer aims for half the tolerance.
+
+| Leader changes of 300 groups, on idle 8-core VMs | Calm, 30 s | One core a host, 300,000/s, for each group and minute |
+|---|---|---|
+| Before | 34 | 1.2 |
+| Heaviest first, unbiased weights | 11 | 0.17 |
+| And half the tolerance, without the random wait | 6, 7, 8 | 0.55, 0.89, 0.50 |
+
+Ten calm minutes at 20,000/s had no suspicion and five leader changes, all in the first 30 s. The second row made a heavy group
+wait for a random tick, so that two hosts would not choose the same recipient. That delayed the return of leaders to a recovered
+host by a second, and was dropped.
