@@ -15,6 +15,8 @@ type Link struct {
 	period summary // of the round trips in the last period
 	// roundTrip is the base of the control lane, on which nothing queues.
 	roundTrip time.Duration
+	// latestRoundTrip is the least of that lane in the last period that had one.
+	latestRoundTrip time.Duration
 	// packetDelay is how far the control lane's round trips exceeded the data lane's shortest in the last period.
 	// The control lane has no queue of its own and is not paced, so this is the time that its packets wait behind the others.
 	packetDelay time.Duration
@@ -34,6 +36,9 @@ func convertToMicroseconds(duration time.Duration) uint64 {
 
 // GetRoundTrip returns the link's round trip without a queue.
 func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
+
+// GetLatestRoundTrip is GetRoundTrip, but follows a slower link at once.
+func (l *Link) GetLatestRoundTrip() time.Duration { return l.latestRoundTrip }
 
 // Stamp returns the Timing of a frame that leaves at now.
 func (l *Link) Stamp(now time.Duration, laneIndex wire.Lane) wire.Timing {
@@ -73,6 +78,9 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 	control, data := &l.lanes[wire.LaneControl].roundTrips, &l.lanes[wire.LaneData].roundTrips
 	l.period = control.summarize(0)
 	l.roundTrip = control.base
+	if l.period.count > 0 {
+		l.latestRoundTrip = l.period.least
+	}
 	l.packetDelay = 0
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
 		// The bound excludes loopback, where the delay is that of the scheduler, and fewer packets do not shorten it.

@@ -28,6 +28,8 @@ type Sample struct {
 	PeerCount int
 	// BaseRoundTrip, to a majority, and BaseWriteTime, on this host or the median peer, are those without a queue.
 	BaseRoundTrip, BaseWriteTime time.Duration
+	// LatestRoundTrip is BaseRoundTrip, but follows slower links at once.
+	LatestRoundTrip time.Duration
 	// SendInterval is the least time between two writes to a peer's data lane. It follows the time that packets wait
 	// behind each other: where they do not, they are cheap, and holding frames back would only add latency.
 	SendInterval time.Duration
@@ -117,6 +119,7 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	meanRoundTrip := m.computeMedian(links, func(l *Link) time.Duration { return l.period.mean })
 	s.RoundTrip = max(meanRoundTrip, previous.RoundTrip*3/4)
 	m.compareWithPeers(&s, links, meanRoundTrip, writes)
+	s.LatestRoundTrip = m.computeMedian(links, (*Link).GetLatestRoundTrip)
 	s.BaseRoundTrip = m.computeMedian(links, (*Link).GetRoundTrip)
 	peerWriteTime := m.computeMedian(links, func(l *Link) time.Duration { return l.Report.WriteTime })
 	// The bound is for a disk that is short of bandwidth, whose writes get longer with the work that is admitted.

@@ -105,9 +105,9 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	}
 	last := &applied[count-1]
 	sample := t.host.Monitor.GetSample()
-	networkTime := sample.BaseRoundTrip
+	networkTime := sample.LatestRoundTrip
 	if leader := t.raft.GetLeaderLink(); leader != nil {
-		networkTime += t.host.Peers.GetPeer(leader).Health.GetRoundTrip()
+		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip()
 	}
 	refusalCount := t.group.Quota.TakeRefusalCount()
 	// An entry can arrive just after a write has begun, so it waits for two.

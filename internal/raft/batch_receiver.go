@@ -110,7 +110,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	if canRetain {
 		if cap(b.data) < len(m.Records) { // a spare batch serves every size in turn, so it must grow in large steps
 			x.replaceBuffer(b, 1<<bits.Len(uint(len(m.Records))))
-			b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/4
+			b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/8
 		}
 		b.data = append(b.data, m.Records...)
 		x.retainedBytes += len(b.data)

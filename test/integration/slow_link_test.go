@@ -58,3 +58,33 @@ func TestFollowerWithLongRoundTripsRecoversFromADelay(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadThatStartsAtOnceOnLongLinksIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for name, v := range map[string]struct{ measurementTime, maxLatency time.Duration }{
+		"known links": {electionTimeout, electionTimeout / 4}, "new links": {0, electionTimeout / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const roundTrip, groupCount = 50 * time.Millisecond, 8
+			var delay atomic.Int64
+			runCluster(t, options{groupCount: groupCount, configure: delayFrames(&delay)}, func(_ *testing.T, c *fixture) {
+				for group := range groupID(groupCount) {
+					c.SetLeader(group+1, 1)
+				}
+				time.Sleep(2 * electionTimeout)
+				delay.Store(int64(roundTrip / 2))
+				time.Sleep(v.measurementTime)
+				l := c.newLoad()
+				for tick := range 2000 {
+					for group := 1; group <= groupCount; group++ {
+						if tick%group == 0 {
+							l.submit(c.GetGroup(2, groupID(group)).ProposeAsync, newPayload(100))
+						}
+					}
+					time.Sleep(time.Millisecond / 2)
+				}
+				l.finishWithoutErrors(2, v.maxLatency)
+			})
+		})
+	}
+}
