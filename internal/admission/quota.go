@@ -32,7 +32,7 @@ type GroupQuota struct {
 	// bytes includes fencedBytes. limitBytes, unless it is zero, limits each of the two.
 	bytes, fencedBytes, limitBytes atomic.Int64
 	hasFailedProposal              atomic.Bool
-	refusalCount                   atomic.Int32 // of proposals, since TakeRefusalCount
+	hasRefusedProposal             atomic.Bool
 }
 
 // SetLimit limits the bytes of the group's calls, or lifts the limit if limitBytes is zero. Only the loop calls it.
@@ -99,7 +99,7 @@ func (q *GroupQuota) countRefusal(kind request.Kind) {
 	q.Host.Refusals.Add(1)
 	if kind == request.KindPropose {
 		q.Host.Outcomes[request.NotLeader].Add(1)
-		q.refusalCount.Add(1)
+		q.hasRefusedProposal.Store(true)
 	}
 }
 
@@ -119,10 +119,7 @@ func (q *GroupQuota) Release(call *request.Request) {
 // may have been cancelled in a queue, where its data is no longer charged.
 func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false) }
 
-// TakeRefusalCount returns the number of proposals that have been refused since the previous call.
-func (q *GroupQuota) TakeRefusalCount() int {
-	if q.refusalCount.Load() == 0 { // a write would take the cache line from the callers
-		return 0
-	}
-	return int(q.refusalCount.Swap(0))
+// TakeRefusal reports whether a proposal has been refused since the previous call.
+func (q *GroupQuota) TakeRefusal() bool {
+	return q.hasRefusedProposal.Load() && q.hasRefusedProposal.Swap(false)
 }

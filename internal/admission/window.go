@@ -218,11 +218,6 @@ func (w *Window) GetQuotaLimit() int {
 	return max(w.usedBytes, w.getLimit()) + w.getLimit() + 1
 }
 
-// GetMaxQueueingDelay returns how long a proposal may wait for the window while new ones are being refused.
-func (w *Window) GetMaxQueueingDelay(electionTimeout time.Duration) time.Duration {
-	return 2*w.latency + electionTimeout/burstDurationDivisor
-}
-
 // GetExpectedLatency returns the time that a proposal of a backlog needs from its dispatch on. It is zero if there is
 // no backlog, or if the group is completing nothing.
 func (w *Window) GetExpectedLatency() time.Duration {

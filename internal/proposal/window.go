@@ -2,7 +2,6 @@ package proposal
 
 import (
 	"math"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -29,18 +28,14 @@ func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPendi
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.
 func (t *Tracker) refuseLateProposals() {
-	latency := t.proposals.window.GetExpectedLatency()
+	p := &t.proposals
+	latency := p.window.GetExpectedLatency()
 	if latency == 0 {
 		return
 	}
 	e := t.host.Environment
-	t.refusePendingUntil(t.getExpiryCutoff()+min(latency, e.ElectionTimeout/2)+e.ElectionTimeout/4, math.MaxInt)
-}
-
-// refusePendingUntil refuses up to maxCount pending proposals that started at or before cutoff.
-func (t *Tracker) refusePendingUntil(cutoff time.Duration, maxCount int) {
-	p := &t.proposals
-	for ; maxCount > 0 && p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff; maxCount-- {
+	cutoff := t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4
+	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
 		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
 		p.pending.Drop(1)
 	}
@@ -109,17 +104,14 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	if leader := t.raft.GetLeaderLink(); leader != nil {
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip()
 	}
-	refusalCount := t.group.Quota.TakeRefusalCount()
 	// An entry can arrive just after a write has begun, so it waits for two.
 	p.window.Complete(e.Now, e.ElectionTimeout, admission.Completion{
 		Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
-		IsUpperBound: isUpperBound, HasRefusal: refusalCount > 0,
+		IsUpperBound: isUpperBound, HasRefusal: t.group.Quota.TakeRefusal(),
 	})
 	p.committed.Drop(count)
-	// As far as new proposals could keep the window full, the backlog from before the refusals only adds delay.
-	t.refusePendingUntil(e.Now-p.window.GetMaxQueueingDelay(e.ElectionTimeout), refusalCount)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 }
 

@@ -109,6 +109,6 @@ func TestFewRefusalsDoNotDiscardABurstThatIsDraining(t *testing.T) {
 			l.submit(replica.ProposeAsync, newPayload(0))
 		}
 		count := l.finish(1)[termraft.Committed]
-		expectTrue(t, count >= burstCount-20, "%d proposals committed, expected about %d", count, burstCount)
+		expectTrue(t, count >= burstCount, "%d proposals committed, expected at least %d", count, burstCount)
 	})
 }
