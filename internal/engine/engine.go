@@ -46,6 +46,7 @@ type Engine struct {
 	throttle  throttle
 
 	maintenance maintenance
+	lateEvents  []loop.Event // scratch space of runSteps
 
 	// stopping is closed when Close is called, and loopDone when the loop has run its last step.
 	stopping, loopDone chan struct{}
@@ -118,7 +119,8 @@ const (
 	maxStepSubmissions = 256
 )
 
-// runSteps processes input in as many steps as its size requires.
+// runSteps processes input in as many steps as its size requires. Later events overtake its remainder, so that the
+// disk does not stay idle until all of it has been processed.
 func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
 	remaining := *input
 	for {
@@ -128,6 +130,8 @@ func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
 			return
 		}
 		now = e.GetTime()
+		e.lateEvents = e.inbox.takeEvents(e.lateEvents)
+		remaining.Events = e.lateEvents
 	}
 }
 

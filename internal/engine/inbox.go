@@ -88,6 +88,16 @@ func (b *inbox) take() (input *loop.Input, isOpen bool) {
 	return &taken.input, !b.isClosed
 }
 
+// takeEvents returns the events that have arrived since the last take, in exchange for the array of spare.
+func (b *inbox) takeEvents(spare []loop.Event) []loop.Event {
+	spare = loop.Reuse(spare)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	events := b.filling.input.Events
+	b.filling.input.Events = spare
+	return events
+}
+
 func (buffer *inputBuffer) reset() {
 	input := &buffer.input
 	input.Events, input.Applied = loop.Reuse(input.Events), loop.Reuse(input.Applied)

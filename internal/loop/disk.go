@@ -69,11 +69,15 @@ func (l *Loop) queueWrite(r *replica) {
 	}
 }
 
+func (l *Loop) isWriteDue() bool {
+	d := &l.disk
+	return d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested || l.environment.HasBatchWrite()
+}
+
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d := &l.disk
-	isDue := d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested || l.environment.HasBatchWrite()
-	if d.isWriting || !isDue {
+	if d.isWriting || !l.isWriteDue() {
 		return
 	}
 	d.isWriteRequested = false

@@ -4,16 +4,17 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
 const (
-	// housekeepingPerStep is the least number of replicas that one step serves.
+	// housekeepingPerStep is the number of replicas by which a step works ahead.
 	housekeepingPerStep = 32
 	// idleTickInterval is the number of heartbeat intervals between two housekeepings of an idle replica.
 	idleTickInterval = 8
 )
 
-// housekeeping spreads the replicas' periodic work over the steps in the first quarter of a tick. Done at once, it
+// housekeeping spreads the replicas' periodic work over the steps in the first three quarters of a tick. Done at once, it
 // would stall a host with thousands of groups for milliseconds.
 type housekeeping struct {
 	waiting    fifo.Queue[*replica]
@@ -46,14 +47,32 @@ func (l *Loop) restartHousekeeping() {
 	h.tickCount += uint64(l.timers.intervalCount)
 }
 
-// runHousekeeping serves the current step's share of the queue.
+// getHousekeepingDeadline returns the time at which the queue needs a step. The write in flight ends with one anyway.
+func (l *Loop) getHousekeepingDeadline() time.Duration {
+	e := &l.environment
+	switch {
+	case l.housekeeping.waiting.GetLength() == 0:
+		return raft.Never
+	case l.disk.isWriting:
+		return max(e.Now, l.housekeeping.startedAt+l.getHousekeepingDuration())
+	}
+	return e.Now
+}
+
+func (l *Loop) getHousekeepingDuration() time.Duration {
+	return l.environment.GetHeartbeatInterval() * 3 / 4
+}
+
+// runHousekeeping serves the current step's share of the queue. A host that has nothing to write works ahead.
 func (l *Loop) runHousekeeping() {
 	h := &l.housekeeping
-	e := &l.environment
 	if waitingCount := h.waiting.GetLength(); waitingCount > 0 {
-		elapsedShare := min(1, 4*float64(e.Now-h.startedAt)/float64(e.GetHeartbeatInterval()))
-		overdueCount := waitingCount - int(float64(h.totalCount)*(1-elapsedShare))
-		l.serveHousekeeping(min(waitingCount, max(housekeepingPerStep, overdueCount)))
+		elapsedShare := min(1, float64(l.environment.Now-h.startedAt)/float64(l.getHousekeepingDuration()))
+		count := waitingCount + housekeepingPerStep - int(float64(h.totalCount)*(1-elapsedShare))
+		if !l.disk.isWriting && !l.isWriteDue() {
+			count = max(count, housekeepingPerStep)
+		}
+		l.serveHousekeeping(min(waitingCount, max(count, 0)))
 	}
 }
 

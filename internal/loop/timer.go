@@ -36,13 +36,11 @@ const maxCommitNotices = 16
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
-	if l.housekeeping.waiting.GetLength() > 0 {
-		return l.environment.Now
-	}
+	deadline := min(t.tickAt, l.getHousekeepingDeadline())
 	if l.peers.IsVerifying() {
-		return t.tickAt
+		return deadline
 	}
-	return min(t.tickAt, t.electionAt, t.noticeAt, t.linkCheckAt)
+	return min(deadline, t.electionAt, t.noticeAt, t.linkCheckAt)
 }
 
 func (l *Loop) runTimers() {

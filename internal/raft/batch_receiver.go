@@ -70,6 +70,7 @@ type receivedRecord struct {
 	// batch is set while the record is deferred, and next is then the following deferred record of its group.
 	batch       *receivedBatch
 	next        *receivedRecord
+	group       wire.GroupID
 	term        uint64
 	first, last uint64
 	start, end  uint32 // in receivedBatch.data
@@ -99,9 +100,12 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		first := &record.Entries[0]
 		b.records = append(b.records, receivedRecord{
 			term: first.Term, first: first.Index, last: first.Index + uint64(len(record.Entries)) - 1,
-			start: uint32(start), end: uint32(len(m.Records) - d.Len()), slot: x.slots[record.Group],
+			start: uint32(start), end: uint32(len(m.Records) - d.Len()), group: record.Group,
 			hasOwnEntry: hasOrigin(record.Entries, e.Boot),
 		})
+	}
+	for i := range b.records { // in a loop of their own, the cache misses of the lookups overlap
+		b.records[i].slot = x.slots[b.records[i].group]
 	}
 	from.batchAt = e.Now
 	x.live.Push(b)
