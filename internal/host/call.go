@@ -53,6 +53,9 @@ func (r *Replica) beginCall(kind request.Kind, argument uint64) pendingCall {
 
 // waitForResult returns the call's result. It ends the call if ctx is done first.
 func (c pendingCall) waitForResult(ctx context.Context) *request.Result {
+	if c.request.IsDone() {
+		return c.request.GetResult()
+	}
 	select {
 	case <-c.request.GetDoneChannel():
 	case <-ctx.Done():

@@ -21,13 +21,13 @@ func (h *Host) WaitReady(ctx context.Context) error {
 	synchronization.Go(func() { h.synchronizeCatalog(ctx) })
 	defer synchronization.Wait()
 	var reason error
-	ready := make(map[*Replica]bool)
+	barriers := make(readinessBarriers)
 	err := h.WaitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
-		if reason = h.checkGroupsReady(ctx, ready); reason == nil {
+		if reason = h.checkGroupsReady(ctx, barriers); reason == nil {
 			synchronization.Wait()
 		}
 		if reason = cmp.Or(h.checkGroupsRunning(), reason); reason == nil {
-			reason = h.checkGroupsReady(ctx, ready) // groups may have started meanwhile
+			reason = h.checkGroupsReady(ctx, barriers) // groups may have started meanwhile
 		}
 		return reason == nil
 	})
@@ -52,16 +52,9 @@ func (h *Host) checkGroupsRunning() (err error) {
 	return err
 }
 
-// checkGroupsReady returns an error if a running group is not ready. It adds the others to ready, and skips those.
-func (h *Host) checkGroupsReady(ctx context.Context, ready map[*Replica]bool) error {
-	replicas := slices.DeleteFunc(h.listCheckedGroups(), func(replica *Replica) bool { return ready[replica] })
-	unready := filterUnready(ctx, replicas)
-	for _, replica := range replicas {
-		ready[replica] = true
-	}
-	for _, replica := range unready {
-		ready[replica] = false
-	}
+// checkGroupsReady returns an error if a running group is not ready.
+func (h *Host) checkGroupsReady(ctx context.Context, barriers readinessBarriers) error {
+	unready := barriers.filterUnready(ctx, h.listCheckedGroups())
 	if len(unready) == 0 {
 		return nil
 	}
@@ -83,23 +76,34 @@ func (r *Replica) hasFinalRole(view *task.View) bool {
 	return view.IsVoter || slices.Contains(view.Membership.NonVoters, r.host.config.HostID)
 }
 
-// filterUnready returns the groups that are not caught-up voters or non-voters.
-func filterUnready(ctx context.Context, replicas []*Replica) []*Replica {
-	var unready []*Replica
-	var barriers []pendingCall
+// readinessBarriers holds the latest read barrier of each replica. One that has succeeded is not repeated.
+type readinessBarriers map[*Replica]pendingCall
+
+// filterUnready returns the groups that are not caught-up voters or non-voters, those without a barrier first. It waits
+// for the barriers only if every group has one, so that a slow barrier does not delay the start of the others.
+func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []*Replica) (unready []*Replica) {
+	var started []pendingCall
 	for _, replica := range replicas {
+		barrier, isStarted := barriers[replica]
 		switch view := replica.Handle.GetView(); {
 		case view.Stopped || view.Removed:
+		case isStarted:
+			started = append(started, barrier)
 		case replica.hasFinalRole(view) && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
-			barriers = append(barriers, replica.beginCall(request.KindRead, 0))
+			barriers[replica] = replica.beginCall(request.KindRead, 0)
+			started = append(started, barriers[replica])
 		default:
 			unready = append(unready, replica)
 		}
 	}
-	for _, barrier := range barriers {
-		err := barrier.waitForResult(ctx).Err
-		if view := barrier.replica.Handle.GetView(); err != nil || !barrier.replica.hasFinalRole(view) {
-			unready = append(unready, barrier.replica)
+	shouldWait := len(unready) == 0
+	for _, barrier := range started {
+		replica := barrier.replica
+		if !shouldWait && !barrier.request.IsDone() {
+			unready = append(unready, replica)
+		} else if barrier.waitForResult(ctx).Err != nil || !replica.hasFinalRole(replica.Handle.GetView()) {
+			delete(barriers, replica)
+			unready = append(unready, replica)
 		}
 	}
 	return unready
