@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -23,7 +25,8 @@ type replica struct {
 	isIdle bool
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
 	// leaves calls alone, which saves most followers their cache misses.
-	hasCalls bool
+	hasCalls   bool
+	callsSince time.Duration // when hasCalls was set
 	// published and publishedCommit are the values that were last stored in group.
 	published       urgentState
 	publishedCommit uint64

@@ -24,6 +24,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 	l.markDirty(r)
 	if !r.hasCalls {
 		r.hasCalls = true
+		r.callsSince = l.environment.Now
 		r.calls.Resume()
 	}
 	a := &r.applier

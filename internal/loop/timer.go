@@ -181,8 +181,8 @@ func (l *Loop) tick() {
 				l.watchElection(r)
 			}
 		}
-		// Replicas that queue for their replay would otherwise fill the steps that the replay needs.
-		if isDue || !r.isIdle && !r.applier.isWaiting {
+		// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
+		if isDue || r.hasCalls && e.Now-r.callsSince >= e.ElectionTimeout/2 && !r.applier.isWaiting {
 			l.queueHousekeeping(r)
 		}
 	}
