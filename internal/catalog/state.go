@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -43,7 +45,7 @@ type stateContent struct {
 	RoundVersion       uint64                        `json:"round"`
 	MinProtocolVersion uint64                        `json:"min_protocol"`
 	Hosts              map[wire.HostID]HostRecord    `json:"hosts"`
-	Groups             map[wire.GroupID]*GroupRecord `json:"groups"`
+	Groups             map[wire.GroupID]*GroupRecord `json:"-"`
 	// PastMembers lists every host that has been a member of the catalog.
 	PastMembers []wire.HostID `json:"past_members,omitempty"`
 }
@@ -140,14 +142,27 @@ func (s *State) Snapshot() (io.WriterTo, error) {
 
 // WriteTo implements io.WriterTo.
 func (c *stateContent) WriteTo(writer io.Writer) (int64, error) {
-	return bytes.NewReader(encodeJSON(c)).WriteTo(writer)
+	groups := slices.SortedFunc(maps.Values(c.Groups), func(a, b *GroupRecord) int { return cmp.Compare(a.ID, b.ID) })
+	var buffer bytes.Buffer
+	if err := gob.NewEncoder(&buffer).Encode(snapshotContent{Header: encodeJSON(c), Groups: groups}); err != nil {
+		return 0, err
+	}
+	return buffer.WriteTo(writer)
 }
 
 // Restore implements apply.StateMachine.
 func (s *State) Restore(reader io.Reader) error {
 	var content stateContent
-	if err := json.NewDecoder(reader).Decode(&content); err != nil {
+	var snapshot snapshotContent
+	if err := gob.NewDecoder(reader).Decode(&snapshot); err != nil {
 		return fmt.Errorf("decode catalog snapshot: %w", err)
+	}
+	if err := json.Unmarshal(snapshot.Header, &content); err != nil {
+		return fmt.Errorf("decode the header of a catalog snapshot: %w", err)
+	}
+	content.Groups = make(map[wire.GroupID]*GroupRecord, len(snapshot.Groups))
+	for _, record := range snapshot.Groups {
+		content.Groups[record.ID] = record
 	}
 	defer s.onChange()
 	s.mutex.Lock()
@@ -170,4 +185,11 @@ func (s *State) replaceContent(content stateContent) {
 	for _, record := range s.Groups {
 		s.indexGroup(record)
 	}
+}
+
+// snapshotContent is encoded with gob, because a restart waits for it, and JSON takes 10 µs for each group. So the Go names
+// of GroupRecord's fields are part of the disk format.
+type snapshotContent struct {
+	Header []byte // stateContent as JSON, which unlike gob encodes maps deterministically
+	Groups []*GroupRecord
 }

@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"encoding/gob"
 	"encoding/json"
+	"errors"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -18,7 +20,7 @@ type catalogMachine struct {
 type catalogContent struct {
 	IsFilling bool                                 `json:"filling"`
 	Hosts     map[wire.HostID]catalog.HostRecord   `json:"hosts"`
-	Groups    map[wire.GroupID]catalog.GroupRecord `json:"groups"`
+	Groups    map[wire.GroupID]catalog.GroupRecord `json:"-"`
 }
 
 // Apply implements apply.StateMachine.
@@ -69,8 +71,17 @@ func (m *catalogMachine) encodeState() []byte {
 }
 
 func (m *catalogMachine) readContent() (content catalogContent) {
-	if err := json.Unmarshal(m.encodeState(), &content); err != nil {
+	var snapshot struct {
+		Header []byte
+		Groups []catalog.GroupRecord
+	}
+	err := gob.NewDecoder(bytes.NewReader(m.encodeState())).Decode(&snapshot)
+	if err = errors.Join(err, json.Unmarshal(snapshot.Header, &content)); err != nil {
 		m.replica.process.host.world.fail("catalog", "decode the state: %v", err)
+	}
+	content.Groups = map[wire.GroupID]catalog.GroupRecord{}
+	for _, record := range snapshot.Groups {
+		content.Groups[record.ID] = record
 	}
 	return content
 }
