@@ -22,8 +22,8 @@ type batchSender struct {
 	answered fifo.Queue[*sentBatch]
 	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
-	spare    []*sentBatch
-	excluded []byte // scratch space
+	spare     []*sentBatch
+	excluded  []byte // scratch space
 }
 
 type sentBatch struct {
