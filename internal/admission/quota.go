@@ -9,6 +9,7 @@ package admission
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/budget"
@@ -24,6 +25,18 @@ type HostQuota struct {
 	Refusals          atomic.Uint64
 	// Outcomes counts the proposals that have ended after their admission, or were refused it, by request.Outcome.
 	Outcomes [request.Committed + 1]atomic.Uint64
+
+	// While isIntakeLimited is set, intakeCount is the number of unfenced proposals that may still enter.
+	isIntakeLimited atomic.Bool
+	intakeCount     atomic.Int64
+}
+
+// SetIntakeLimit lets count more unfenced proposals enter, or any number if count is math.MaxInt. See Intake.
+func (h *HostQuota) SetIntakeLimit(count int) {
+	if isLimited := count < math.MaxInt; isLimited || h.isIntakeLimited.Load() {
+		h.intakeCount.Store(int64(count))
+		h.isIntakeLimited.Store(isLimited)
+	}
 }
 
 // GroupQuota is one group's part of a HostQuota. Any goroutine may use it.
@@ -54,6 +67,9 @@ func (q *GroupQuota) SetLimit(limitBytes int) {
 func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 	size := request.GetSize(call.Data)
 	isLimited := call.Kind == request.KindPropose && !isBatchTail && q.isAtLimit(call.Fence != 0)
+	if !isLimited && call.Kind == request.KindPropose && call.Fence == 0 && q.Host.isIntakeLimited.Load() {
+		isLimited = q.Host.intakeCount.Add(-1) < 0
+	}
 	totalBytes, groupBytes := q.addBytes(call, size)
 	if isLimited ||
 		!budget.Fits(q.Host.LimitBytes, int(q.Host.GroupCount.Load()), totalBytes-size, groupBytes-size, size) {
@@ -68,7 +84,8 @@ func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 // RefuseEarly reports whether an unfenced proposal of data is refused, before anything has been allocated for it.
 func (q *GroupQuota) RefuseEarly(data []byte) bool {
 	host := q.Host
-	if !q.isAtLimit(false) && budget.Fits(
+	hasIntake := !host.isIntakeLimited.Load() || host.intakeCount.Load() > 0
+	if hasIntake && !q.isAtLimit(false) && budget.Fits(
 		host.LimitBytes, int(host.GroupCount.Load()), int(host.Bytes.Load()), int(q.bytes.Load()),
 		request.GetSize(data),
 	) {

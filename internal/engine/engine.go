@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -23,6 +24,8 @@ type Config struct {
 	Storage   *storage.Storage
 	Stored    *wire.StoredHost
 	Logger    *slog.Logger
+	// Quota, if set, refuses proposals while the loop cannot keep up.
+	Quota *admission.HostQuota
 	// SnapshotBytesPerSecond limits the writing of snapshot files.
 	SnapshotBytesPerSecond int
 	// EnqueueApplies and Observe are called on the loop's goroutine, and must not block.
@@ -40,6 +43,7 @@ type Engine struct {
 	startedAt time.Time
 	loop      *loop.Loop
 	inbox     inbox
+	backlog   backlog
 	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
 	notices   chan loop.LogRecord
@@ -97,6 +101,7 @@ func (e *Engine) runLoop() {
 		var input *loop.Input
 		input, isOpen = e.inbox.take()
 		now := e.GetTime()
+		e.limitSubmissions(now, input, isOpen)
 		e.runSteps(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))

@@ -120,7 +120,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
 		},
-		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger,
+		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,
 	})
 	return err
