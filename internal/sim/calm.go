@@ -205,8 +205,7 @@ func (w *world) findUnsettled() string {
 		return ""
 	}
 	for _, h := range w.hosts {
-		// A decommissioned host stays cut off, so it may keep a suspended snapshot transfer until that expires.
-		if problem := h.process.findLeak(); problem != "" && !h.isDecommissioned {
+		if problem := h.process.findLeak(); problem != "" {
 			return fmt.Sprintf("host %d: %s", h.id, problem)
 		}
 	}
@@ -257,8 +256,10 @@ func (p *process) findLeak() string {
 		}
 	}
 	memoryBytes := stats.MemoryBytes.Load() - int64(uncommittedBytes)
+	// A decommissioned host stays cut off, so it may keep a suspended snapshot transfer until that expires.
+	hasLeakedWork := p.loop.CountBackgroundWork() != 0 && !p.host.isDecommissioned
 	if requestCount != 0 || memoryBytes != 0 || stats.InflightBytes.Load() != 0 || p.quota.Bytes.Load() != 0 ||
-		p.loop.GetAttemptBytes() != 0 || p.loop.CountBackgroundWork() != 0 {
+		p.loop.GetAttemptBytes() != 0 || hasLeakedWork {
 		return fmt.Sprintf("%d requests, %d entry bytes, %d bytes in flight, %d bytes admitted, %d bytes attempted, "+
 			"%d background tasks", requestCount, memoryBytes, stats.InflightBytes.Load(), p.quota.Bytes.Load(),
 			p.loop.GetAttemptBytes(), p.loop.CountBackgroundWork())

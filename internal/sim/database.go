@@ -57,7 +57,7 @@ func (r *replica) addExtensions() {
 	}
 	if s.hasDatabases {
 		r.state.database = h.getDatabase(r.record.id)
-		if r.hasDatabaseAcrossDestruction() {
+		if r.hasDatabaseAcrossDestruction() && !r.shouldKeepDestroyedDatabase() {
 			*r.state.database = database{}
 			r.state.database.replaceContent(databaseContent{})
 		}
@@ -81,6 +81,17 @@ func (r *replica) hasDatabaseAcrossDestruction() bool {
 	lineage := r.state.database.getContent().lineage
 	stored := r.record.getLineage(r.process.storedLogs[r.record.id].lineage)
 	return lineage != nil && (lineage.hasEnded() || stored.hasEnded() && !r.process.host.world.settings.hasLabels)
+}
+
+// shouldKeepDestroyedDatabase draws whether the program has failed to delete the database, as after a crash before
+// OnDeleted. A host that has lost no data must notice that, whatever the index of the database.
+func (r *replica) shouldKeepDestroyedDatabase() bool {
+	h := r.process.host
+	if !h.isIntact() || !h.world.canInjectFault() || h.world.drawChance(0.25) {
+		return false
+	}
+	h.world.count("destroyed database kept")
+	return true
 }
 
 // emptyDestroyedDatabases restarts the replicas of a new group that were started with the database of its predecessor.

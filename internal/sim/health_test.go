@@ -44,6 +44,6 @@ func TestReplacementWaitsForRestoreAndKeepsItsTarget(t *testing.T) {
 		s.requireAlways(3*electionTimeout, "host 3 is a member", hasOldVoter)
 		s.getReplica(4).state.failureCount = 0
 		s.requireAlways(2*electionTimeout, "host 3 is a member while host 4 proves stable", hasOldVoter)
-		s.waitUntil(2*electionTimeout, "the removal of host 3", func() bool { return !hasOldVoter() })
+		s.waitUntil(3*electionTimeout/2, "the removal of host 3", func() bool { return !hasOldVoter() })
 	})
 }

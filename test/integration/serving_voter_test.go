@@ -57,6 +57,8 @@ func TestLearnerThatAlwaysLagsIsPromotedUnderLoad(t *testing.T) {
 		startedAt := time.Now()
 		c.waitForVoters(1, 2, 4)
 		c.expectWithin("the promotion", startedAt, 3*electionTimeout) // two of them prove its stability
+		elapsed := time.Since(startedAt)
+		expectTrue(t, elapsed >= 2*electionTimeout, "the promotion took %v, expected two election timeouts", elapsed)
 	})
 }
 
