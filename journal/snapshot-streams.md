@@ -66,7 +66,50 @@ last write. A second group made 200 proposals a second through the receiver; alo
 
 The receiver's peak resident memory was 19 to 99 MiB, against 34 to 40, and did not grow with the snapshot.
 
+## Jitter
+
+The simulator delays each frame by up to 40 ms. `TestSnapshotStreamFillsTheLink` failed 16 of 30 seeds before `window.jitter`
+was added, and one afterwards. The window still shrank too far: with jitter, the least round trip stays proportional to the
+window after the link has begun to idle. The throughput is the window divided by the *mean*.
+
+| Change | Lowest utilization | Seeds |
+|---|---|---|
+| None | 0.69, and 9 seeds below 0.8 | 300 |
+| The jitter decays by an eighth, instead of being replaced | 0.77 | 300 |
+| A decrease must also lower the greatest round trip | 0.81 | 300 |
+| A decrease must also lower the mean | 0.82 | 300 |
+| The mean, without the allowance for jitter | 0.56 | 300 |
+| The mean and the decay; above a deep queue, either the least or the mean suffices | 0.75 | 200 |
+| The mean and the decay; above a deep queue, one failed decrease is ignored, or the steps are larger | 0.73, 0.77 | 200 |
+| The mean and the decay; above a deep queue, an increase needs the mean too (chosen) | 0.79, and 1 seed below 0.8 | 600 |
+
+Rows two to five also had a larger first step. Use of the link and its queue trade against each other. In the model at 120 MiB/s
+and 1 to 6 ms, the lowest utilization of 30 seeds rose from 0.78 to 0.86. The queue's p90 exceeds twice the jitter in 20 of
+them, against 18 before, and reaches 20 ms. The test's one seed is below that bound.
+
+## The start
+
+| Option, 300 MiB at 80 ms | Share of 256 MiB/s | Cost |
+|---|---|---|
+| Steps of up to 8 | 73, 75, 75% | |
+| Steps of up to 32 | 77, 70% | After a reconnect, a first step of 32 made the simulator send a quarter of the payload twice |
+| The same, with fewer chunks in the first windows | 74, 73, 72% | |
+| The same, with twice the estimated step | 83, 76% | A p90 queue of 81 ms instead of 16 at 12 MiB/s, and up to 548 ms with jitter |
+| A first step of 8, then up to the round trip divided by 2 ms (chosen) | 77, 74, 72% | At 12 MiB/s and 40 to 80 ms, one of 30 seeds has a p90 queue of 190 ms; the worst was 84 |
+
+The chosen start gains only on the link of 120 MiB/s: 84, 90 and 87% against 84, 85 and 84%, alternating. The wrong guess was
+that the limit on a step made the start slow. The first bursts of new processes move at only 40 to 160 MiB/s, so the estimate
+itself is low. Only overshooting it reached 80%, and that saves a tenth of a second by delaying other groups.
+
+## Slow syncs
+
+A writer synced every MiB, so 4 ms more for each sync gave 54, 54 and 54% of the limit. A larger fixed interval was rejected
+on paper: on a disk of 125 MiB/s the log's sync would wait 32 ms behind 4 MiB. The writer instead times one sync of its empty
+file, which shows the fixed cost alone, and syncs after up to 4 MiB only if that is high. The rate limit carries over 20 ms
+instead of 10, to cover such a sync. Together they give 74, 70 and 70%. The second group's slowest proposal rose from 18–33 ms
+to 43–63 ms.
+
 ## Open
 
-- The dial and the search cost about five round trips, so a transfer of less than 25 round trips stays below 80%.
-- The writer syncs every MiB in turn. Where a sync takes 5 ms, that limits a transfer to about 150 MiB/s.
+- The search costs about four round trips, so a transfer of less than 20 round trips stays below 80%.
+- A writer encodes, writes and syncs in turn. Overlapping them needs a second task for each file.

@@ -157,8 +157,8 @@ func (e *Engine) waitForBandwidth(byteCount int) {
 	e.wakeMaintenance() // the snapshot takes space from the log
 	t, now := &e.throttle, e.GetTime()
 	t.mutex.Lock()
-	// Up to 10 ms of unused bandwidth carries over, which absorbs the lateness of timers.
-	startAt := max(t.freeAt, now-10*time.Millisecond)
+	// Up to 20 ms of unused bandwidth carries over, which absorbs a sync and the lateness of timers.
+	startAt := max(t.freeAt, now-20*time.Millisecond)
 	t.freeAt = startAt + time.Duration(byteCount)*time.Second/time.Duration(e.config.SnapshotBytesPerSecond)
 	t.mutex.Unlock()
 	if startAt > now {

@@ -73,6 +73,7 @@ func Start(config Config) (*Engine, error) {
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth
+	e.Storage.SetPace(e.GetTime, e.config.SnapshotBytesPerSecond)
 	config.Transport.Deliver = e.inbox.postFrame
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
 	var err error

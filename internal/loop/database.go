@@ -46,8 +46,7 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 
 // canResumeDatabase reports whether the database holds a state of this log that includes the stored snapshot's.
 func (r *replica) canResumeDatabase() bool {
-	d := &r.machine.database
-	return r.isDatabaseOfLog() && d.index >= r.raft.GetSnapshot().GetCommandIndex()
+	return r.isDatabaseOfLog() && r.machine.database.index >= r.raft.GetSnapshot().GetCommandIndex()
 }
 
 func (r *replica) isDatabaseOfLog() bool {

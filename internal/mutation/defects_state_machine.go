@@ -8,7 +8,7 @@ var stateMachineDefects = []defect{
 	{"database ahead of the log is resumed", "loop/database.go",
 		"if work.AppliedIndex > work.LastIndex {", "if false {"},
 	{"database behind the checkpoint is resumed", "loop/database.go",
-		" && d.index >= r.raft.GetSnapshot().GetCommandIndex()", ""},
+		" && r.machine.database.index >= r.raft.GetSnapshot().GetCommandIndex()", ""},
 	{"database is restored under its old limit", "loop/database.go", "r.raft.SetDatabaseLimit(0)", ""},
 	{"database limit need not be durable", "loop/database.go", "if r.raft.GetDurableID() == 0 {", "if false {"},
 	{"database is not synced after a restore", "apply/snapshot.go",

@@ -40,7 +40,7 @@ func (s *script) startStream() (sentBytes *int) {
 func (s *script) hasReceivedStream() bool { return s.getStats(3).SnapshotsReceived.Load() > 0 }
 
 func TestSnapshotStreamFillsTheLink(t *testing.T) {
-	runScript(t, getStreamSettings(), 10, func(s *script) {
+	runScript(t, getStreamSettings(), 30, func(s *script) {
 		s.startStream()
 		s.waitUntil(streamBytes*time.Second/streamBytesPerSecond*10/8, "the snapshot", s.hasReceivedStream)
 	})

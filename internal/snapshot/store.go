@@ -35,6 +35,7 @@ type Store struct {
 	directory       string
 	reserve         *reserve.File
 	logReserveBytes atomic.Int64
+	pace            Pace
 
 	mutex        sync.Mutex
 	readerCounts map[string]int // by path

@@ -9,9 +9,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// syncIntervalBytes bounds a writer's dirty data, behind which a sync of the write-ahead log may have to wait.
-const syncIntervalBytes = 1 << 20
-
 var errWriterClosed = errors.New("snapshot writer is finished or aborted")
 
 // Payload describes what a Writer received.
@@ -24,17 +21,18 @@ type Payload struct {
 
 // Writer receives one payload. It is not safe for concurrent use. After an error all calls fail.
 type Writer struct {
-	store       *Store
-	group       wire.GroupID
-	file        uint64
-	inlineLimit int
-	payload     Payload
-	handle      vfs.File // nil while the payload is inline, and after Finish or Abort
-	buffer      []byte   // the encoded bytes that follow offset
-	offset      int64
-	blockStart  int // of the incomplete block in buffer
-	blockIndex  uint64
-	err         error
+	store         *Store
+	group         wire.GroupID
+	file          uint64
+	inlineLimit   int
+	payload       Payload
+	handle        vfs.File // nil while the payload is inline, and after Finish or Abort
+	buffer        []byte   // the encoded bytes that follow offset
+	offset        int64
+	blockStart    int // of the incomplete block in buffer
+	blockIndex    uint64
+	intervalBytes int // between two syncs; zero before measureSyncCost
+	err           error
 }
 
 // NewWriter returns a Writer that keeps a payload of up to inlineLimit bytes in memory, and stores a larger one under
@@ -94,7 +92,12 @@ func (w *Writer) appendBlocks(data []byte) error {
 		if len(w.buffer) < w.blockStart+blockPayloadBytes {
 			break
 		}
-		if w.endBlock(); len(w.buffer) >= syncIntervalBytes {
+		if w.endBlock(); len(w.buffer) >= syncIntervalBytes && w.intervalBytes == 0 {
+			if err := w.measureSyncCost(); err != nil {
+				return err
+			}
+		}
+		if len(w.buffer) >= max(w.intervalBytes, syncIntervalBytes) {
 			if err := w.flushBuffer(); err != nil {
 				return err
 			}
@@ -115,7 +118,7 @@ func (w *Writer) flushBuffer() error {
 		if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
 			return err
 		}
-		return w.handle.Sync()
+		return w.syncFile()
 	})
 	w.offset, w.buffer, w.blockStart = w.offset+int64(len(w.buffer)), w.buffer[:0], 0
 	return err

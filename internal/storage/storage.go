@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -58,6 +59,11 @@ func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
 		}
 	}
 	return log, stored, err
+}
+
+// SetPace tells the writers of snapshot files the rate that Throttle allows. It must precede Run.
+func (s *Storage) SetPace(getTime func() time.Duration, bytesPerSecond int) {
+	s.snapshots.SetPace(snapshot.Pace{GetTime: getTime, BytesPerSecond: bytesPerSecond})
 }
 
 // Run carries out work and fills in its result.

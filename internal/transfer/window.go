@@ -8,7 +8,7 @@ import (
 const (
 	minWindowBytes     = 8 << 10
 	initialWindowBytes = 32 << 10
-	// A window changes by a factor between minStep and maxStep.
+	// A window changes by a factor between minStep and maxStep, or more on a long link; see estimateStep.
 	minStep, maxStep = 1.2, 8
 	// A chunk takes about chunkDuration on the link, since a small entry may wait behind it. A window holds enough
 	// chunks to overlap their reads, and few enough that their overhead is small.
@@ -25,14 +25,17 @@ type window struct {
 	epoch                         uint64
 	step                          float64 // sizeBytes divided by that of the previous epoch
 	latestRoundTrip, maxRoundTrip time.Duration
-	// referenceRoundTrip is the least round trip before the epoch.
-	referenceRoundTrip time.Duration
-	// jitter is the range of the round trips in the last epoch that followed a decrease, less what that drained.
+	// referenceRoundTrip is the least round trip before the epoch, and previousMeanRoundTrip the mean of the previous one.
+	referenceRoundTrip, previousMeanRoundTrip time.Duration
+	// baseRoundTrip is the least of all epochs.
+	baseRoundTrip time.Duration
+	// jitter is the range of the round trips in the recent epochs that followed a decrease, less what that drained.
 	jitter time.Duration
 
 	// The remaining fields describe the chunks that filled the window in this epoch.
 	firstRoundTrip, leastRoundTrip, greatestRoundTrip time.Duration
-	sampledBytes                                      int
+	roundTripSum                                      time.Duration
+	sampledBytes, sampleCount                         int
 }
 
 func newWindow(maxBytes int, electionTimeout time.Duration) window {
@@ -53,7 +56,9 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 	w.latestRoundTrip = roundTrip
 	if w.referenceRoundTrip == 0 {
 		w.referenceRoundTrip = roundTrip
+		w.baseRoundTrip = roundTrip
 	}
+	w.baseRoundTrip = min(w.baseRoundTrip, roundTrip)
 	if fullEpoch != w.epoch {
 		return
 	}
@@ -65,15 +70,11 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 	w.greatestRoundTrip = max(w.greatestRoundTrip, roundTrip)
 	w.leastRoundTrip = min(w.leastRoundTrip, roundTrip)
 	w.sampledBytes += sizeBytes
-	// The exponent separates a constant round trip, 0, from a proportional one, 1. Jitter looks like a little of each.
-	limit := time.Duration(float64(w.referenceRoundTrip) * math.Pow(w.step, 2.0/3))
+	w.sampleCount++
+	w.roundTripSum += roundTrip
 	isRaised := w.step > 1
-	if isRaised { // a rise within the jitter shows no queue
-		limit = max(limit, w.referenceRoundTrip+w.jitter)
-	}
-	isShort := w.leastRoundTrip < limit
 	switch {
-	case isRaised && isShort:
+	case isRaised && w.hasGainedThroughput():
 		w.beginEpoch(w.estimateStep(), min(w.referenceRoundTrip, w.leastRoundTrip))
 	case w.sampledBytes <= w.sizeBytes: // only a queue that lasts for a whole window shows that the link is full
 	case isRaised:
@@ -81,31 +82,77 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 		// the range of this epoch's round trips.
 		growth := float64(w.leastRoundTrip) / float64(w.referenceRoundTrip+w.greatestRoundTrip-w.leastRoundTrip)
 		w.beginEpoch(1/max(min(growth, w.step)/minStep, minStep), w.leastRoundTrip)
-	case isShort:
+	case w.hasKeptThroughput():
 		w.beginEpoch(1/minStep, w.leastRoundTrip)
 	default:
 		w.beginEpoch(minStep, w.leastRoundTrip)
 	}
 }
 
+// hasKeptThroughput reports whether a decrease has only shortened the queue. The throughput is the window divided by
+// the mean round trip. With jitter, it already falls while the least round trip is still proportional to the window.
+func (w *window) hasKeptThroughput() bool {
+	return w.leastRoundTrip < w.scaleRoundTrip(w.referenceRoundTrip) && w.isMeanShort()
+}
+
+// hasGainedThroughput reports whether an increase has not only lengthened the queue. One short round trip shows that,
+// except above a queue that absorbs the jitter. There it may be chance, so the mean of a whole window decides.
+func (w *window) hasGainedThroughput() bool {
+	if w.jitter > 0 && w.getMeanRoundTrip() > w.baseRoundTrip*5/4+2*w.jitter {
+		return w.sampledBytes > w.sizeBytes && w.isMeanShort()
+	}
+	return w.leastRoundTrip < max(w.scaleRoundTrip(w.referenceRoundTrip), w.getJitterLimit())
+}
+
+func (w *window) isMeanShort() bool {
+	return w.getMeanRoundTrip() < w.scaleRoundTrip(w.previousMeanRoundTrip)
+}
+
+func (w *window) getMeanRoundTrip() time.Duration {
+	return w.roundTripSum / time.Duration(w.sampleCount)
+}
+
+// scaleRoundTrip returns the value that separates a round trip which the step has left at previous, the exponent 0,
+// from a proportional one, 1. Jitter looks like a little of each.
+func (w *window) scaleRoundTrip(previous time.Duration) time.Duration {
+	return time.Duration(float64(previous) * math.Pow(w.step, 2.0/3))
+}
+
+// getJitterLimit returns the round trip up to which a rise is taken for jitter, and not for a queue. A queue that
+// already absorbs the jitter gets no such allowance.
+func (w *window) getJitterLimit() time.Duration {
+	return max(min(w.referenceRoundTrip+w.jitter, w.baseRoundTrip+2*w.jitter), w.referenceRoundTrip)
+}
+
 // estimateStep returns the step that would fill the link. The previous one requested its additional bytes at once, so
 // the delay of the last of them gives the bandwidth.
 func (w *window) estimateStep() float64 {
-	delay := max(w.firstRoundTrip-w.referenceRoundTrip-max(w.jitter, 0), 0)
-	step := (1 - 1/w.step) * float64(w.referenceRoundTrip) / float64(delay)
-	// The estimate is far too high if chunks arrive in one frame. Heartbeats must pass even then.
-	safeStep := max(float64(w.maxRoundTrip)/float64(w.leastRoundTrip), 2)
-	return max(min(step, w.step*w.step, safeStep, maxStep), minStep)
+	delay := max(w.firstRoundTrip-w.getJitterLimit(), 0)
+	addedShare := 1 - 1/w.step
+	step := addedShare * float64(w.referenceRoundTrip) / float64(delay)
+	// The estimate is far too high if chunks arrive in one frame, or if jitter hides the delay. Heartbeats must pass even
+	// then. After the first epoch, most of the reference is known not to come from this window.
+	windowDuration := float64(w.leastRoundTrip)
+	stepLimit := float64(maxStep)
+	if w.epoch > 1 {
+		stepLimit = max(stepLimit, float64(w.baseRoundTrip/chunkDuration)) // a shorter delay cannot be measured
+		windowDuration = min(windowDuration, float64(delay+w.jitter+w.referenceRoundTrip/4)/addedShare)
+	}
+	safeStep := max(float64(w.maxRoundTrip)/windowDuration, 2)
+	return max(min(step, w.step*w.step, safeStep, stepLimit), minStep)
 }
 
 func (w *window) beginEpoch(step float64, referenceRoundTrip time.Duration) {
 	w.sizeBytes = min(max(int(float64(w.sizeBytes)*step), minWindowBytes), w.maxBytes)
 	if w.step < 1 {
-		w.jitter = time.Duration(float64(w.greatestRoundTrip)*w.step) - w.leastRoundTrip
+		w.jitter = max(time.Duration(float64(w.greatestRoundTrip)*w.step)-w.leastRoundTrip, w.jitter*7/8)
 	}
 	w.epoch++
 	w.step = step
 	w.referenceRoundTrip = referenceRoundTrip
 	w.firstRoundTrip = 0
+	w.previousMeanRoundTrip = w.getMeanRoundTrip()
 	w.sampledBytes = 0
+	w.sampleCount = 0
+	w.roundTripSum = 0
 }
