@@ -66,6 +66,47 @@ The TLS defect first failed no seed, because a round drew one of three kinds of 
 defect of the runs failed no seed of `reconfiguration`, which has few leader changes, with children that lasted up to
 ET/20. They now last up to ET/4.
 
+## Databases, placement and remote clients
+
+`RestoreGroup` forks a log while replicas of the destroyed group still run, so time cannot assign events to logs.
+
+| Option | Verdict |
+|---|---|
+| Wait until every host has deleted the old replica | It omits the overlap that the runbook has |
+| **Pass a `UsedTerm` far above the old terms, and assign each state machine by its highest term** | Chosen. A new group with low terms then breaks the old log's rules, so the check is not circular |
+
+Wrong guesses:
+
+- "Ordinary load reaches the followers' fast path." A waiting `ReadEntries` or `WaitApplied` keeps every entry from
+  bypassing its replica, and each replica had both. Two replicas in three now poll.
+- "Every status of a managed group lists three voters." All nine seeds failed: a follower with a part of a restored backup
+  lists one, by design. Only the leader's status counts.
+- "Two clusters can share the time of `go test`." On two busy cores, stalls of over 3 ET broke `P4 recovery`. The test runs one
+  of the three new stages instead.
+
+Each defect ran with three seeds, `-duration 24s` and an ET of 200 ms.
+
+| Defect | Stage | Seeds that fail | Rule |
+|---|---|---|---|
+| `ReadEntries` yields duplicates of `ProposeOnce` | `many-groups` | 3 | `change stream` |
+| Each caller gets the last value of its batch | `many-groups` | 3 | `P1 value` |
+| A bypassed record is dispatched again | `many-groups` | 3 | `P2 order`, `at most once` |
+| The apply pool starts no further worker | `many-groups` | 3 | `fairness` |
+| The hash depends on the kind of state machine | `many-groups` | 3 | `divergence` |
+| A batch is reused before its apply | `many-groups` | 0 | Left to the simulator |
+| A queued batch is acknowledged | `rounds` | 3 | `P5 false loss`, `P4 recovery` |
+| A database gets unsynced entries | `rounds` | 2 | `database` |
+| A database behind the checkpoint is resumed | `replicas` | 2 | `P2 order` |
+| The verdict of divergence is not stored | `replicas` | 1 | `divergence` |
+| The required version is ignored | `replicas` | 3 | `required version` |
+| A non-voter is added as a learner | `replicas` | 3 | `non-voter` |
+| A remote retry takes a new sequence number | `replicas` | 3 | `at most once` |
+| A remote request with an open attempt is `NotLeader` | `replicas` | 3 | `P1 not leader` |
+| A move removes before it adds | `placement` | 3 | `placement` |
+| A moved replica is not deleted | `placement` | 3 | `placement` |
+| A host is decommissioned while it is a member | `placement` | 1 | `decommission` |
+| The database of a deleted log is resumed | `placement` | 0 | Probably masked by the restored group's snapshot |
+
 ## Damaged backups
 
 Damaging a backup before every restore found one bug. No checksum covers the version field, so a flipped bit there was

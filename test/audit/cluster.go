@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/node"
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
 )
@@ -29,9 +30,14 @@ type votersByGroup = map[termraft.GroupID][]termraft.HostID
 type host struct {
 	id termraft.HostID
 	// faultMutex is held by a fault that stops, pauses or depends on the process.
-	faultMutex                   sync.Mutex
-	process                      atomic.Pointer[process]
-	dataDirectory, linkDirectory string
+	faultMutex                             sync.Mutex
+	process                                atomic.Pointer[process]
+	dataDirectory, linkDirectory           string
+	databaseDirectory, remoteAddress, zone string
+	// seedHost, if set, is the only other host in the address book.
+	seedHost termraft.HostID
+	// isDowngraded applies to the processes that start from now on.
+	isDowngraded atomic.Bool
 	// initialVoters has an element for each group that the host starts. It is guarded by cluster.mutex.
 	initialVoters votersByGroup
 }
@@ -48,6 +54,8 @@ type cluster struct {
 	hasLargeBook bool
 	// isReconfigured makes the hosts join groups on demand, and omits the session clients, which would be evicted.
 	isReconfigured bool
+	// hasRemoteClients adds clients of package remote to the session clients.
+	hasRemoteClients bool
 	// isUninitialized leaves the call of InitCluster to the scenario.
 	isUninitialized bool
 	// addressReleases end the reservations of the addresses that the hosts have had.
@@ -60,6 +68,7 @@ type cluster struct {
 	// quietMutex is shared by the calls of the session clients, and held exclusively in a quiet period.
 	quietMutex     sync.RWMutex
 	sessionClients sync.WaitGroup
+	remoteClients  sync.Map // termraft.GroupID to *remote.Client
 
 	// mutex orders the starts of processes with the changes of cuts, and guards the fields below.
 	mutex       sync.Mutex
@@ -111,16 +120,46 @@ func (c *cluster) sendCommand(h *host, command node.Command) (node.Reply, error)
 	return reply, err
 }
 
+// addHost adds a host that has an address, and does not start it. No fault may be running.
+func (c *cluster) addHost(id termraft.HostID) (*host, error) {
+	address, release, err := loopback.ReserveAddress()
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.addressReleases = append(c.addressReleases, release)
+	prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
+	h := &host{
+		id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links", databaseDirectory: prefix + "-database",
+		remoteAddress: address, initialVoters: maps.Clone(c.voters),
+	}
+	maps.DeleteFunc(h.initialVoters, func(_ termraft.GroupID, voters []termraft.HostID) bool {
+		return c.startsOnlyMembers && !slices.Contains(voters, id)
+	})
+	if c.IsManaged {
+		h.zone = fmt.Sprint("zone", id%zoneCount)
+	}
+	c.hosts = append(c.hosts, h)
+	return h, nil
+}
+
 // startHost returns when the host has started its groups or, with losePowerAtOpen, has lost power again.
 func (c *cluster) startHost(h *host, losePowerAtOpen bool) {
 	c.mutex.Lock()
 	c.lastBoot++
 	prefix := filepath.Join(c.directory, fmt.Sprintf("host%d-boot%03d", h.id, c.lastBoot))
 	c.writeEvent(record.Event{Kind: record.Launch, Host: uint64(h.id), Boot: c.lastBoot})
+	settings := c.Settings
+	if h.seedHost != 0 {
+		settings.Peers = map[termraft.HostID]string{h.id: c.Peers[h.id], h.seedHost: c.Peers[h.seedHost]}
+	}
 	p, err := startProcess(node.Config{
-		Settings: c.Settings, Host: h.id, Boot: c.lastBoot, Links: c.getLinks(h), LosePowerAtOpen: losePowerAtOpen,
+		Settings: settings, Host: h.id, Boot: c.lastBoot, Links: c.getLinks(h), LosePowerAtOpen: losePowerAtOpen,
 		DataDirectory: h.dataDirectory, LinkDirectory: h.linkDirectory, RecordPath: prefix + ".jsonl",
-		InitialVoters: h.initialVoters, IsQuiet: c.isQuiet, JoinsOnDemand: c.isReconfigured,
+		InitialVoters: h.initialVoters, IsQuiet: c.isQuiet, JoinsOnDemand: c.isReconfigured || c.IsManaged,
+		DatabaseDirectory: h.databaseDirectory, RemoteAddress: h.remoteAddress, Zone: h.zone,
+		IsDowngraded: h.isDowngraded.Load(),
 	}, prefix+".log", func(err error) { c.reportDefect("process", err) })
 	if p != nil {
 		h.process.Store(p)
@@ -209,6 +248,22 @@ func (c *cluster) retryUntilSuccess(rule string, attempt func() error) {
 			c.reportDefect(rule, fmt.Errorf("still failing after %v: %w", retryTimeout, err))
 		}
 	}
+}
+
+// sendUntilSuccess repeats command on random callers until it succeeds, or fails with one of acceptedErrors.
+func (c *cluster) sendUntilSuccess(
+	rule string, callers []*host, command node.Command, acceptedErrors ...error,
+) (reply node.Reply) {
+	c.retryUntilSuccess(rule, func() (err error) {
+		h := callers[rand.IntN(len(callers))]
+		reply, err = c.sendCommand(h, command)
+		isCause := func(cause error) bool { return checkRefusal(reply, cause) == nil }
+		if err == nil || slices.ContainsFunc(acceptedErrors, isCause) {
+			return nil
+		}
+		return fmt.Errorf("host %d, group %d, %s%s: %w", h.id, command.Group, command.Action, command.Operation, err)
+	})
+	return reply
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

@@ -31,6 +31,7 @@ type disasterScenario struct {
 
 type backup struct {
 	content []byte
+	term    uint64
 	// fork is the event that describes a restore of this backup.
 	fork record.Event
 }
@@ -66,14 +67,18 @@ func (s *disasterScenario) takeBackups() {
 	calls.Wait()
 }
 
-func (s *disasterScenario) takeBackup(h *host, group termraft.GroupID) (backup, error) {
-	start, path := record.GetTime(), filepath.Join(s.directory, fmt.Sprintf("group%d.backup", group))
-	reply, err := s.sendCommand(h, node.Command{Action: node.WriteBackup, Group: group, Path: path})
+func (c *cluster) getBackupPath(group termraft.GroupID) string {
+	return filepath.Join(c.directory, fmt.Sprintf("group%d.backup", group))
+}
+
+func (c *cluster) takeBackup(h *host, group termraft.GroupID) (backup, error) {
+	start, path := record.GetTime(), c.getBackupPath(group)
+	reply, err := c.sendCommand(h, node.Command{Action: node.WriteBackup, Group: group, Path: path})
 	if err != nil {
 		return backup{}, fmt.Errorf("host %d, group %d: %w", h.id, group, err)
 	}
 	content, err := os.ReadFile(path)
-	return backup{content: content, fork: record.Event{
+	return backup{content: content, term: reply.Backup.Term, fork: record.Event{
 		Kind: record.Fork, Text: record.ForkByRestore, Group: uint64(group), Start: start,
 		CommitIndex: reply.Backup.Index,
 	}}, err

@@ -29,6 +29,7 @@ var idleFaults = []fault{
 // transientFaults lose no synced data, so that any of them may overlap. A repeated one is drawn more often.
 var transientFaults = slices.Concat([]fault{(*cluster).restartHosts, (*cluster).restartHosts}, idleFaults, []fault{
 	(*cluster).failDisks,
+	(*cluster).rebuildHealthyReplica,
 	(*cluster).forceSnapshots,
 	(*cluster).runStepDownStorm,
 	(*cluster).runStepDownStorm,
@@ -74,7 +75,7 @@ func newTemporaryFault(action node.Action) fault {
 
 // drawHosts returns a minority of the hosts more often than a majority.
 func (c *cluster) drawHosts(random *rand.Rand) []*host {
-	return c.shuffleHosts(random)[:drawElement(random, 1, 1, 1, 2, 2, 3, hostCount)]
+	return c.shuffleHosts(random)[:drawElement(random, 1, 1, 1, 2, 2, 3, len(c.hosts))]
 }
 
 func (c *cluster) killHost(h *host) {
@@ -205,7 +206,15 @@ func (c *cluster) stallDisks(random *rand.Rand) {
 	if len(hosts) > hostCount/2 {
 		withoutQuorum = c.hosts
 	}
+	start := record.GetTime()
 	c.recordNoQuorum(random, "P2 sync", withoutQuorum)
+	for _, h := range hosts {
+		for _, group := range c.getGroups() {
+			if c.getSettings().IsPersistent(group) {
+				c.writeEvent(record.Event{Kind: record.Unsynced, Host: uint64(h.id), Group: uint64(group), Start: start})
+			}
+		}
+	}
 }
 
 // failDisks injects I/O errors. A power loss may follow, which drops the pages of the failed syncs.

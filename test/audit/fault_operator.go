@@ -19,10 +19,11 @@ func (c *cluster) moveLeader(random *rand.Rand, group termraft.GroupID) bool {
 	members := c.getMembers(group)
 	caller, target := drawElement(random, members...), drawElement(random, members...)
 	reply, _ := c.sendCommand(caller, node.Command{Action: node.GetStatus, Group: group})
-	if reply.Status.Leader == 0 {
+	leaders := c.getHosts([]termraft.HostID{reply.Status.Leader})
+	if len(leaders) == 0 {
 		return false
 	}
-	leader := c.hosts[reply.Status.Leader-1]
+	leader := leaders[0]
 	command := node.Command{Operation: record.Transfer, Group: group, Target: target.id}
 	if target == leader || random.IntN(2) == 0 {
 		caller, command.Operation = leader, record.StepDown

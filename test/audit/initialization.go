@@ -18,13 +18,7 @@ func newUninitializedCluster(random *rand.Rand) *cluster {
 
 // initializeCluster repeats InitCluster on h until it succeeds, or finds that another attempt has.
 func (c *cluster) initializeCluster(h *host) {
-	c.retryUntilSuccess("init", func() error {
-		reply, err := c.sendCommand(h, node.Command{Action: node.InitCluster})
-		if checkRefusal(reply, termraft.ErrClusterExists) == nil {
-			return nil
-		}
-		return err
-	})
+	c.sendUntilSuccess("init", []*host{h}, node.Command{Action: node.InitCluster}, termraft.ErrClusterExists)
 }
 
 // runInitializationScenario verifies that a cluster begins only through InitCluster, and only once.

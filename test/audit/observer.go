@@ -43,6 +43,11 @@ func (c *cluster) waitForObservers(h *host, group termraft.GroupID, members []*h
 	for rule, isSatisfied := range listObserverRules(getVersion) {
 		c.waitForObservation(h, group, rule, isSatisfied)
 	}
+	if reply, err := c.sendCommand(h, node.Command{Action: node.GetStatus, Group: group}); err == nil {
+		c.waitForObservation(h, group, "change stream", func(r node.Reply) bool {
+			return r.Observers.StreamedCount >= reply.Observers.Count
+		})
+	}
 }
 
 func (c *cluster) waitForObservation(h *host, group termraft.GroupID, rule string, isSatisfied func(node.Reply) bool) {

@@ -111,13 +111,7 @@ func (c *cluster) moveAddress(random *rand.Rand) {
 // must refuse the client, both for that entry and for a new one.
 func (c *cluster) evictClient(random *rand.Rand) {
 	c.recordFault("eviction of a client", c.hosts[0])
-	sendUntilSuccess := func(command node.Command) (reply node.Reply) {
-		c.retryUntilSuccess("session", func() (err error) {
-			reply, err = c.sendCommand(drawElement(random, c.hosts...), command)
-			return err
-		})
-		return reply
-	}
+	sendUntilSuccess := func(command node.Command) node.Reply { return c.sendUntilSuccess("session", c.hosts, command) }
 	register := node.Command{Operation: record.RegisterClient, Group: fullGroup}
 	// An id with the top bit set is none of a host's own.
 	first := node.Command{

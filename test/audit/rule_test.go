@@ -65,6 +65,22 @@ func TestRefusalRuleNeedsTheCause(t *testing.T) {
 	}
 }
 
+func TestLocationRuleNeedsAllVotersInAllZones(t *testing.T) {
+	hosts := []*host{{id: 1, zone: "a"}, {id: 2, zone: "b"}, {id: 3, zone: "c"}, {id: 4, zone: "c"}}
+	for name, test := range map[string]struct {
+		voters []*host
+		others []termraft.HostID
+	}{
+		"placed": {voters: hosts[:3]}, "missing voter": {voters: hosts[:2]}, "extra voter": {voters: hosts},
+		"unused zone": {voters: hosts[1:]}, "learner": {voters: hosts[:3], others: []termraft.HostID{4}},
+	} {
+		err := checkLocation(termraft.GroupLocation{ID: fullGroup + 1, Others: test.others}, test.voters, hosts)
+		if (err == nil) != (name == "placed") {
+			t.Errorf("%s: checkLocation returned %v", name, err)
+		}
+	}
+}
+
 func requireNoError(t *testing.T, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -37,6 +36,7 @@ func drawSettings(seed uint64, o options) node.Settings {
 	if random.IntN(2) == 0 {
 		settings.Authority = newAuthority(settings.ClusterID)
 	}
+	settings.PersistentGroups = random.Uint64()
 	return settings
 }
 
@@ -85,6 +85,24 @@ var stages = []stage{
 	{"disaster", newDefaultCluster, (*cluster).runDisasterScenario, 0.125, true},
 	{"reconfiguration", newReconfiguredCluster, (*cluster).runReconfigurationRound, 0.0625, false},
 	{"initialization", newUninitializedCluster, (*cluster).runInitializationScenario, 0.0625, true},
+	{"replicas", newRemoteCluster, (*cluster).runReplicaRound, 0.125, false},
+	{"many-groups", newManyGroupsCluster, (*cluster).runManyGroupsRound, 0.125, false},
+	{"placement", newManagedCluster, (*cluster).runPlacementScenario, 0.125, true},
+}
+
+// stagesWithoutDatabases create groups again, for which an operator must empty the databases of persistent groups.
+var stagesWithoutDatabases = []string{"formation", "large-book", "disaster"}
+
+// mergeSettings returns the settings of a seed with those that the stage's new cluster has.
+func (s stage) mergeSettings(settings, own node.Settings) node.Settings {
+	settings.MaxPendingBytes = cmp.Or(own.MaxPendingBytes, settings.MaxPendingBytes)
+	settings.CallInterval = max(own.CallInterval, settings.CallInterval)
+	settings.SnapshotPaddingBytes = cmp.Or(own.SnapshotPaddingBytes, settings.SnapshotPaddingBytes)
+	settings.IsManaged = own.IsManaged
+	if slices.Contains(stagesWithoutDatabases, s.name) {
+		settings.PersistentGroups = 0
+	}
+	return settings
 }
 
 func listStageNames() (names []string) {
@@ -108,9 +126,8 @@ func runSeed(seed uint64, settings node.Settings, o options, directory string) (
 			if s.isClusterPerRound {
 				roundsDuration = 0
 			}
-			maxPendingBytes := cmp.Or(c.MaxPendingBytes, settings.MaxPendingBytes)
-			c.Settings, c.directory = settings, filepath.Join(directory, fmt.Sprint(s.name, i))
-			c.MaxPendingBytes = maxPendingBytes
+			c.Settings = s.mergeSettings(settings, c.Settings)
+			c.directory = filepath.Join(directory, fmt.Sprint(s.name, i))
 			report, err := c.auditScenario(func() { c.repeatRound(random, s.runRound, roundsDuration) })
 			if total.AddReport(report); err != nil || len(total.Violations) > 0 {
 				return total, err
@@ -159,14 +176,9 @@ func (c *cluster) recordScenario(scenario func()) (err error) {
 		if id > hostCount {
 			continue
 		}
-		prefix := filepath.Join(c.directory, fmt.Sprintf("host%d", id))
-		groups := maps.Clone(c.voters)
-		maps.DeleteFunc(groups, func(_ termraft.GroupID, voters []termraft.HostID) bool {
-			return c.startsOnlyMembers && !slices.Contains(voters, id)
-		})
-		c.hosts = append(c.hosts, &host{
-			id: id, dataDirectory: prefix + "-data", linkDirectory: prefix + "-links", initialVoters: groups,
-		})
+		if _, err := c.addHost(id); err != nil {
+			return err
+		}
 	}
 	if c.hasLargeBook {
 		defer c.startBystanders()()
@@ -279,19 +291,29 @@ func (c *cluster) makeCall(h *host, operation record.Operation, group termraft.G
 // waitUntilSettled waits until every expected member writes, reads and reports the expected voters.
 func (c *cluster) waitUntilSettled() {
 	start := record.GetTime()
-	runConcurrently(c.getGroups(), func(group termraft.GroupID) {
-		members := c.getMembers(group)
-		runConcurrently(members, func(h *host) {
-			c.retryUntilSuccess("catch-up", func() error {
-				return errors.Join(c.makeCall(h, record.Propose, group), c.makeCall(h, record.ReadBarrier, group),
-					c.checkStatus(h, group, members))
-			})
-		})
-		runConcurrently(members, func(h *host) { c.waitForObservers(h, group, members) })
-	})
+	if c.IsManaged {
+		c.waitForPlacement()
+	} else {
+		runConcurrently(c.getGroups(), c.waitForMembers)
+	}
+	runConcurrently(c.getGroups(), c.waitForRemoteClient)
 	if c.ctx.Err() == nil {
 		c.writeEvent(record.Event{Kind: record.Settled, Start: start})
 	}
+}
+
+func (c *cluster) waitForMembers(group termraft.GroupID) {
+	members := c.getMembers(group)
+	runConcurrently(members, func(h *host) {
+		c.retryUntilSuccess("catch-up", func() error {
+			return errors.Join(c.checkServing(h, group), c.checkStatus(h, group, members))
+		})
+	})
+	runConcurrently(members, func(h *host) { c.waitForObservers(h, group, members) })
+}
+
+func (c *cluster) checkServing(h *host, group termraft.GroupID) error {
+	return errors.Join(c.makeCall(h, record.Propose, group), c.makeCall(h, record.ReadBarrier, group))
 }
 
 func (c *cluster) checkStatus(h *host, group termraft.GroupID, members []*host) error {

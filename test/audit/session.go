@@ -15,6 +15,9 @@ func (c *cluster) startSessionClients() {
 	if !c.isReconfigured {
 		runConcurrently(c.getGroups(), c.startSessionClient)
 	}
+	if c.hasRemoteClients {
+		runConcurrently(c.getGroups(), c.startRemoteClient)
+	}
 }
 
 // startSessionClient returns once the client is registered, so that every later backup includes it.

@@ -96,6 +96,12 @@ func Check(events []*record.Event, electionTimeout time.Duration) *Report {
 			g.checkChildren()
 			g.checkWatchedLeaders()
 			g.checkAppliedIndexes()
+			g.checkChangeStreams()
+			g.checkDivergence()
+			g.checkRequiredVersions()
+			g.checkUnsyncedEntries()
+			g.checkNonVoters()
+			g.checkVoterCounts()
 			g.checkRecovery()
 			g.checkLostMajority()
 			g.checkTermsAfterFork(earlier)
@@ -113,6 +119,9 @@ func (c *checker) countEvent(event *record.Event) {
 		if event.Entry != 0 {
 			c.Counts["proposal outcomes: "+event.Outcome]++
 		}
+		if isRemoteCall(event) && event.Text == "" {
+			c.Counts["successful remote calls"]++
+		}
 		if event.Class&record.ClassOverloaded != 0 {
 			c.Counts["calls refused with ErrOverloaded"]++
 		}
@@ -129,7 +138,8 @@ func (c *checker) countEvent(event *record.Event) {
 		c.Counts["logs begun by "+event.Text]++
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
 		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.StaleHost,
-		record.ChildEnd, record.Watched, record.Awaited, record.MinAppVersion:
+		record.ChildEnd, record.Watched, record.Awaited, record.MinAppVersion, record.Load, record.Streamed,
+		record.Corrupted, record.VersionRequired, record.Downgraded, record.NonVoter, record.Unsynced:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }
@@ -139,7 +149,18 @@ func isSuccessful(event *record.Event) bool {
 	return event.Kind == record.End && (event.Text == "" || event.Outcome == record.Committed)
 }
 
+func isRemoteCall(event *record.Event) bool {
+	return event.Operation == record.RemotePropose || event.Operation == record.RemoteRead
+}
+
+// replicaKey identifies one state machine.
+type replicaKey struct{ boot, replica uint64 }
+
+func getReplicaKey(event *record.Event) replicaKey { return replicaKey{event.Boot, event.Replica} }
+
 func isSuccessfulRead(event *record.Event) bool {
-	operations := []record.Operation{record.ReadBarrier, record.ReadBarrierAsync, record.TermBarrier, record.WaitReady}
+	operations := []record.Operation{
+		record.ReadBarrier, record.ReadBarrierAsync, record.TermBarrier, record.WaitReady, record.RemoteRead,
+	}
 	return isSuccessful(event) && slices.Contains(operations, event.Operation)
 }

@@ -167,11 +167,13 @@ func (h history) addObservations() {
 	h.addEvent("version", 80*ms, record.Event{Kind: record.MinAppVersion, Value: 7})
 }
 
-// falsifications change the correct record. An empty rule means that the record stays correct.
-var falsifications = []struct {
+// A falsification changes the correct record. An empty rule means that the record stays correct.
+type falsification struct {
 	name, rule string
 	change     func(h history)
-}{
+}
+
+var falsifications = []falsification{
 	{"unchanged", "", func(history) {}},
 	{"late call", "P1 bound", func(h history) { h["timeout"].Time++ }},
 	{"call that never returns", "P1 bound", func(h history) { delete(h, "timeout") }},
@@ -319,7 +321,7 @@ var falsifications = []struct {
 }
 
 func TestCheckReportsEachFalsification(t *testing.T) {
-	for _, test := range falsifications {
+	for _, test := range slices.Concat(falsifications, replicaFalsifications) {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHistory()
 			test.change(h)

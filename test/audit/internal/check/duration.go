@@ -82,7 +82,9 @@ func (c *checker) checkDurations() {
 	c.measureStarvation()
 	calls := map[uint64]*record.Event{}
 	for _, event := range slices.Concat(c.byKind[record.Begin], c.byKind[record.End]) {
-		calls[event.Call] = event
+		if !isRemoteCall(event) {
+			calls[event.Call] = event
+		}
 	}
 	for _, event := range calls {
 		// A call is judged only as far as the stalls of its process are known.

@@ -11,13 +11,15 @@ func splitAtForks(events []*record.Event) [][]*record.Event {
 	staleHosts := slices.DeleteFunc(slices.Clone(events), func(event *record.Event) bool {
 		return event.Kind != record.StaleHost
 	})
+	var restore *groupRestore
 	lists := [][]*record.Event{nil}
 	for _, event := range events {
 		if event.Kind == record.Fork {
 			lists = append(lists, nil)
+			restore = newGroupRestore(event, events)
 		}
 		index := len(lists) - 1
-		if slices.ContainsFunc(staleHosts, func(stale *record.Event) bool {
+		if restore.isOfDestroyedGroup(event) || slices.ContainsFunc(staleHosts, func(stale *record.Event) bool {
 			return event.Host == stale.Host && event.Time >= stale.Start && event.Time <= stale.Time
 		}) {
 			index = max(0, index-1)
@@ -25,6 +27,44 @@ func splitAtForks(events []*record.Event) [][]*record.Event {
 		lists[index] = append(lists[index], event)
 	}
 	return lists
+}
+
+// groupRestore assigns the events after a RestoreGroup to the destroyed or the restored log.
+type groupRestore struct {
+	fork         *record.Event
+	highestTerms map[replicaKey]uint64
+	// backupCount is the Count of the state in the backup.
+	backupCount uint64
+}
+
+// newGroupRestore returns nil for any other kind of fork.
+func newGroupRestore(fork *record.Event, events []*record.Event) *groupRestore {
+	if fork.Text != record.ForkByGroupRestore {
+		return nil
+	}
+	r := &groupRestore{fork: fork, highestTerms: map[replicaKey]uint64{}}
+	for _, event := range events {
+		r.highestTerms[getReplicaKey(event)] = max(r.highestTerms[getReplicaKey(event)], event.Term)
+		if event.Kind == record.Apply && event.Index <= fork.CommitIndex {
+			r.backupCount = max(r.backupCount, event.Count)
+		}
+	}
+	return r
+}
+
+// isOfDestroyedGroup reports whether event follows a RestoreGroup, but comes from a replica or a remote reply that has
+// no term above UsedTerm. If the restored group had such terms, its calls would violate the destroyed group's rules.
+func (r *groupRestore) isOfDestroyedGroup(event *record.Event) bool {
+	switch {
+	case r == nil:
+		return false
+	case event.Operation == record.RemotePropose:
+		return event.Outcome == record.Committed && event.Term <= r.fork.Value
+	case event.Operation == record.RemoteRead:
+		// The restored group has the backup's state, with its old term, until its first entry.
+		return isSuccessful(event) && event.Term <= r.fork.Value && event.Count != r.backupCount
+	}
+	return event.Replica != 0 && r.highestTerms[getReplicaKey(event)] <= r.fork.Value
 }
 
 // inheritLog begins the log with the entries that the fork says it keeps, and verifies that it keeps enough. A replica

@@ -34,18 +34,18 @@ func (c *checker) buildGroup(events []*record.Event, earlier []*group) *group {
 	if len(earlier) > 0 {
 		g.inheritLog(earlier)
 	}
-	counts := map[uint64]uint64{} // by boot
+	counts := map[replicaKey]uint64{}
 	for _, event := range events {
 		switch p := g.proposals[event.Entry]; {
 		case event.Kind == record.MajorityLost:
 			g.majorityLoss = event
-		case event.Kind == record.Restore:
-			counts[event.Boot] = event.Count
+		case event.Kind == record.Restore || event.Kind == record.Load:
+			counts[getReplicaKey(event)] = event.Count
 		case event.Kind == record.Apply:
-			if event.Count != counts[event.Boot]+1 {
+			if event.Count != counts[getReplicaKey(event)]+1 {
 				g.addViolation("record", "the record lacks an earlier Apply of this process", event)
 			}
-			counts[event.Boot] = event.Count
+			counts[getReplicaKey(event)] = event.Count
 			g.addApplied(event)
 		case event.Entry == 0:
 		case event.Kind == record.Begin && p == nil:
@@ -88,11 +88,19 @@ func (g *group) addApplied(event *record.Event) {
 	g.log, g.byEntry[event.Entry] = append(g.log, event), event
 }
 
-// checkStates verifies that every state that anyone observed is the state after a prefix of the log.
+// hasState reports whether the state of event is that after a prefix of the log.
+func (g *group) hasState(event *record.Event) bool {
+	applied := g.getApplied(event.Count)
+	return event.Count == 0 || applied != nil && applied.Digest == event.Digest
+}
+
+// checkStates verifies every state that anyone observed, except that of a database which has not served anything yet.
 func (g *group) checkStates() {
 	for _, event := range g.events {
-		if applied := g.getApplied(event.Count); event.Count > 0 && (applied == nil || applied.Digest != event.Digest) {
-			g.addViolation("P2 state", "this state is not that of a prefix of the log", event, applied)
+		isServed := event.Kind == record.JobStart || event.Kind == record.End && event.Entry != 0 && event.Text == "" ||
+			isSuccessfulRead(event)
+		if event.Kind != record.Streamed && (isServed || !event.IsUnverified) && !g.hasState(event) {
+			g.addViolation("P2 state", "this state is not that of a prefix of the log", event, g.getApplied(event.Count))
 		}
 	}
 }

@@ -8,26 +8,23 @@ import (
 
 // checkWatchedLeaders verifies that the terms of one Watch ascend, and that it names the host that led each of them.
 func (g *group) checkWatchedLeaders() {
-	jobs, latest := map[uint64]*record.Event{}, map[uint64]*record.Event{} // by term, and by boot
+	jobs, latest := map[uint64]*record.Event{}, map[replicaKey]*record.Event{} // jobs by term
 	for _, event := range g.events {
 		if event.Kind == record.JobStart {
 			jobs[event.Term] = event
 		}
 	}
 	for _, event := range g.events {
-		if event.Kind == record.Restore && event.Count == 0 {
-			delete(latest, event.Boot) // a restarted group has a new Watch
-		}
 		if event.Kind != record.Watched {
 			continue
 		}
 		if job := jobs[event.Term]; job != nil && event.Value != 0 && event.Value != job.Host {
 			g.addViolation("watch", "the status names another leader than the host that ran the term's job", job, event)
 		}
-		if previous := latest[event.Boot]; previous != nil && event.Term < previous.Term {
+		if previous := latest[getReplicaKey(event)]; previous != nil && event.Term < previous.Term {
 			g.addViolation("watch", "the term regresses", previous, event)
 		}
-		latest[event.Boot] = event
+		latest[getReplicaKey(event)] = event
 	}
 }
 

@@ -30,8 +30,10 @@ func (c *checker) checkErrors() {
 			c.addViolation("overload", "a proposal refused with ErrOverloaded is not a retryable NotLeader", call)
 		}
 		isConsistent := call.Text != "" || call.Outcome == record.Committed
-		// A batch has one error for all its results.
-		if call.Operation != record.TermProposeBatch {
+		if isRemoteCall(call) {
+			isConsistent = hasClass(record.ClassNotLeader) == (call.Outcome == record.NotLeader) &&
+				hasClass(record.ClassUnknown) == (call.Outcome == record.Unknown)
+		} else if call.Operation != record.TermProposeBatch { // a batch has one error for all its results
 			isConsistent = hasClass(record.ClassNotLeader) == (call.Outcome == record.NotLeader) &&
 				hasClass(record.ClassUnknown) == (call.Outcome == record.Unknown) &&
 				hasClass(record.ClassApplyTimeout|record.ClassValueUnavailable) ==
@@ -68,7 +70,7 @@ func (g *group) checkOutcomes() {
 			g.addViolation("P2 durability", "a committed entry is not in the log", call)
 		case applied.Index != call.Index || applied.Term != call.Term:
 			g.addViolation("P1 position", "the result names another position than the log", call, applied)
-		case call.Text == "" && (call.Value != applied.Count || call.Count < applied.Count):
+		case call.Text == "" && (call.Value != applied.Count || call.Count < applied.Count && !isRemoteCall(call)):
 			g.addViolation("P1 value", "the call succeeded without the local result of Apply", call, applied)
 		}
 	}

@@ -25,9 +25,10 @@ var errorClasses = map[error]record.ErrorClass{
 
 // beginCall records that a call is about to be made, and returns the event for endCall.
 func (r *replica) beginCall(call record.Event) record.Event {
-	call.Kind, call.Group, call.Call = record.Begin, uint64(r.groupID), r.node.lastID.Add(1)
+	call.Kind = record.Begin
+	call.Call = r.node.lastID.Add(1)
 	call.LocalTerm = r.group.Status().Term
-	r.node.writeEvent(call)
+	r.writeEvent(call)
 	call.Start = record.GetTime()
 	return call
 }
@@ -37,8 +38,14 @@ func (r *replica) endCall(call record.Event, result termraft.Result, err error) 
 	if call.Time == 0 {
 		call.Time = record.GetTime()
 	}
-	current := r.getState()
-	call.Kind, call.Count, call.Digest = record.End, current.Count, current.Digest
+	call = addResult(r.addState(call), result, err)
+	call.HasNewTerm = call.Class&record.ClassOverloaded != 0 && r.group.Status().Term > call.LocalTerm
+	r.writeEvent(call)
+}
+
+// addResult returns the End event of call.
+func addResult(call record.Event, result termraft.Result, err error) record.Event {
+	call.Kind = record.End
 	if call.Entry != 0 {
 		call.Outcome, call.Index, call.Term = result.Outcome.String(), result.Index, result.Term
 		call.Value, _ = result.Value.(uint64)
@@ -51,11 +58,10 @@ func (r *replica) endCall(call record.Event, result termraft.Result, err error) 
 			call.Class |= class
 		}
 	}
-	call.HasNewTerm = call.Class&record.ClassOverloaded != 0 && r.group.Status().Term > call.LocalTerm
 	if termraft.IsRetryable(err) {
 		call.Class |= record.ClassRetryable
 	}
-	r.node.writeEvent(call)
+	return call
 }
 
 // recordCall records a call that has only an error for a result.
@@ -68,7 +74,7 @@ func (r *replica) recordCall(call record.Event, run func() error) error {
 
 // recordProposal records a blocking proposal, and then overwrites the payload, which the library must have copied.
 func (r *replica) recordProposal(call record.Event, propose func([]byte) (termraft.Result, error)) error {
-	payload := newPayload(call.Entry, call.Bytes)
+	payload := NewPayload(call.Entry, call.Bytes)
 	call = r.beginCall(call)
 	result, err := propose(payload)
 	r.endCall(call, result, err)
@@ -118,6 +124,8 @@ func (r *replica) executeOperation(command Command, reply *Reply) error {
 			return err
 		case record.AddMember:
 			return r.group.AddMember(ctx, command.Target)
+		case record.AddNonVoter:
+			return r.group.AddNonVoter(ctx, command.Target)
 		case record.RemoveMember:
 			return r.group.RemoveMember(ctx, command.Target)
 		case record.ReplaceMember:

@@ -18,11 +18,11 @@ func TestMachineReportsDefects(t *testing.T) {
 	for name, misuse := range map[string]func(m *machine){
 		"corrupt entry": func(m *machine) { m.Apply(termraft.Entry{Data: make([]byte, 20)}) },
 		"modified entry": func(m *machine) {
-			payload := newPayload(1, 20)
+			payload := NewPayload(1, 20)
 			m.Apply(termraft.Entry{Data: payload})
 			payload[15]++
 			for range m.retained {
-				m.Apply(termraft.Entry{Data: newPayload(2, 20)})
+				m.Apply(termraft.Entry{Data: NewPayload(2, 20)})
 			}
 		},
 		"corrupt snapshot": func(m *machine) { _ = m.Restore(bytes.NewReader(append(m.encodeSnapshot(state{}), 0))) },

@@ -13,15 +13,15 @@ import (
 )
 
 func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
-	current := r.getState()
-	<-r.started
-	event := record.Event{
-		Kind: record.JobStart, Group: uint64(r.groupID), Call: r.node.lastID.Add(1), Term: term.Number(),
-		Count: current.Count, Digest: current.Digest,
+	event := r.addState(record.Event{Kind: record.JobStart, Call: r.node.lastID.Add(1), Term: term.Number()})
+	select {
+	case <-r.started:
+	case <-ctx.Done():
+		return nil
 	}
-	r.node.writeEvent(event)
+	r.writeEvent(event)
 	event.Kind = record.JobEnd
-	defer r.node.writeEvent(event)
+	defer r.writeEvent(event)
 	r.observers.jobTerm.Store(term.Number())
 	defer r.observers.jobTerm.Store(0)
 	if previous := r.previousTerm.Swap(term); previous != nil {
@@ -37,7 +37,7 @@ func (r *replica) runJob(ctx context.Context, term *termraft.Term) error {
 		case <-time.After(rand.N(2 * r.node.CallInterval)):
 		}
 		r.node.runUnlessQuiet(func() { r.makeJobCall(term) })
-		if latest := term.MinAppVersion(); latest != version && r.groupID == FullGroup {
+		if latest := term.MinAppVersion(); latest != version && r.isOnAllHosts() {
 			version = latest
 			r.node.writeEvent(record.Event{Kind: record.MinAppVersion, Value: version})
 		}
@@ -65,7 +65,7 @@ func (r *replica) runChild(ctx context.Context, term *termraft.Term, run record.
 	time.Sleep(rand.N(r.node.ElectionTimeout >> (2 + rand.IntN(4))))
 	r.node.runUnlessQuiet(func() { r.proposeFenced(context.Background(), term, 0) })
 	run.Kind = record.ChildEnd
-	r.node.writeEvent(run)
+	r.writeEvent(run)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"hash/fnv"
 	"io"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,8 @@ import (
 // payloadHeaderBytes is the size of a payload's checksum and id, which pseudorandom bytes follow.
 const payloadHeaderBytes = 12
 
-func newPayload(id uint64, size int) []byte {
+// NewPayload returns a command of size bytes, or of its header alone if that is larger.
+func NewPayload(id uint64, size int) []byte {
 	payload := make([]byte, max(size, payloadHeaderBytes))
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], id)
@@ -37,22 +39,54 @@ func getPayloadID(payload []byte) uint64 {
 	return binary.LittleEndian.Uint64(payload[4:])
 }
 
-type state struct{ Count, Digest uint64 }
+type state struct {
+	Count, Digest uint64
+	// Index and Term are those of the last entry.
+	Index, Term uint64
+	// Corruption is zero in a correct state. Only HashState and snapshots show it.
+	Corruption uint64
+}
+
+func (s state) addEntry(entry termraft.Entry) state {
+	hash, fields := fnv.New64a(), []uint64{s.Digest, getPayloadID(entry.Data), entry.Index, entry.Term}
+	_ = binary.Write(hash, binary.LittleEndian, fields) // never fails
+	return state{s.Count + 1, hash.Sum64(), entry.Index, entry.Term, s.Corruption}
+}
 
 // machine hashes the sequence of its entries, so that equal states prove equal histories.
 type machine struct {
 	node    *node
 	groupID termraft.GroupID
+	// replicaID is the Event.Replica of its events.
+	replicaID uint64
 	// exclusiveCalls counts the running calls of the StateMachine methods.
-	exclusiveCalls atomic.Int32
-	retained       [16][]byte
-	applyGate      gate
-	shouldPanic    atomic.Bool
-	// isRetired says that Apply has panicked or Group.Stop has returned, so that no method may be called again.
+	exclusiveCalls             atomic.Int32
+	retained                   [16][]byte
+	applyGate                  gate
+	shouldPanic, shouldDiverge atomic.Bool
+	// isRetired says that Apply has panicked or the replica has stopped, so that no method may be called again.
 	isRetired atomic.Bool
 
 	mutex sync.Mutex
 	state state
+	// isUnverified is that of record.Event.
+	isUnverified bool
+}
+
+func (m *machine) writeEvent(event record.Event) {
+	event.Group = uint64(m.groupID)
+	event.Replica = m.replicaID
+	m.node.writeEvent(event)
+}
+
+// addState returns event with the current state.
+func (m *machine) addState(event record.Event) record.Event {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	event.Count = m.state.Count
+	event.Digest = m.state.Digest
+	event.IsUnverified = m.isUnverified
+	return event
 }
 
 func (m *machine) getState() state {
@@ -63,15 +97,17 @@ func (m *machine) getState() state {
 
 // publishState records event before any reader can see next.
 func (m *machine) publishState(event record.Event, next state) {
-	event.Group, event.Count, event.Digest = uint64(m.groupID), next.Count, next.Digest
-	m.node.writeEvent(event)
+	event.Count = next.Count
+	event.Digest = next.Digest
+	m.writeEvent(event)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = next
+	m.isUnverified = event.IsUnverified
 }
 
 func (m *machine) reportDefect(text string) {
-	m.node.writeEvent(record.Event{Kind: record.Defect, Group: uint64(m.groupID), Rule: "state machine", Text: text})
+	m.writeEvent(record.Event{Kind: record.Defect, Rule: "state machine", Text: text})
 }
 
 func (m *machine) enterMethod() (leave func()) {
@@ -86,22 +122,33 @@ func (m *machine) enterMethod() (leave func()) {
 
 func (m *machine) Apply(entry termraft.Entry) any {
 	defer m.enterMethod()()
+	slot := &m.retained[entry.Index%uint64(len(m.retained))]
+	if *slot != nil && getPayloadID(*slot) == 0 {
+		m.reportDefect("Entry.Data of a retained entry fails its checksum")
+	}
+	*slot = entry.Data
+	return m.applyEntry(entry)
+}
+
+func (m *machine) applyEntry(entry termraft.Entry) (count uint64) {
 	m.node.applyGate.waitUntilOpen()
 	m.applyGate.waitUntilOpen()
 	if m.shouldPanic.Load() {
 		m.isRetired.Store(true)
 		panic("injected Apply panic")
 	}
-	current, id := m.getState(), getPayloadID(entry.Data)
-	slot := &m.retained[current.Count%uint64(len(m.retained))]
-	if id == 0 || *slot != nil && getPayloadID(*slot) == 0 {
-		m.reportDefect("Entry.Data of this or a retained entry fails its checksum")
+	next, id := m.getState().addEntry(entry), getPayloadID(entry.Data)
+	if id == 0 {
+		m.reportDefect("Entry.Data fails its checksum")
 	}
-	*slot = entry.Data
-	hash := fnv.New64a()
-	_ = binary.Write(hash, binary.LittleEndian, []uint64{current.Digest, id, entry.Index, entry.Term}) // never fails
-	next := state{Count: current.Count + 1, Digest: hash.Sum64()}
+	if m.shouldDiverge.Swap(false) {
+		next.Corruption++
+		m.writeEvent(record.Event{Kind: record.Corrupted})
+	}
 	m.publishState(record.Event{Kind: record.Apply, Entry: id, Index: entry.Index, Term: entry.Term}, next)
+	if rand.IntN(4) == 0 {
+		database{m}.writeState(next) // an unsynced write may survive a crash
+	}
 	return next.Count
 }
 
@@ -111,12 +158,13 @@ func (m *machine) Snapshot() (io.WriterTo, error) {
 }
 
 func (m *machine) encodeSnapshot(s state) []byte {
-	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.Count), s.Digest)
-	return append(header, newPayload(s.Digest^s.Count, m.node.SnapshotPaddingBytes)...)
+	header, _ := binary.Append(nil, binary.LittleEndian, s) // never fails
+	return append(header, NewPayload(s.Digest^s.Count, m.node.SnapshotPaddingBytes)...)
 }
 
 func (m *machine) Restore(reader io.Reader) error {
 	defer m.enterMethod()()
+	database{m}.writeState(state{Index: math.MaxUint64})
 	snapshot, err := io.ReadAll(reader)
 	if err != nil {
 		return err
@@ -126,6 +174,7 @@ func (m *machine) Restore(reader io.Reader) error {
 		!bytes.Equal(snapshot, m.encodeSnapshot(next)) {
 		m.reportDefect("Restore read bytes that no Snapshot wrote")
 	}
-	m.publishState(record.Event{Kind: record.Restore}, next)
+	m.publishState(record.Event{Kind: record.Restore, Term: next.Term}, next)
+	database{m}.writeState(next)
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
+	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
 )
 
@@ -103,8 +104,18 @@ func (n *node) openHost() (err error) {
 	if n.JoinsOnDemand {
 		onUnknownGroup = n.joinGroup
 	}
+	appVersion := n.Boot
+	if n.IsDowngraded {
+		appVersion = 0
+		n.writeEvent(record.Event{Kind: record.Downgraded})
+	}
+	if err := os.MkdirAll(n.DatabaseDirectory, 0o700); err != nil {
+		return err
+	}
 	n.host, err = termraft.Open(termraft.Config{
-		TLS: tlsConfig, AppVersion: n.Boot, OnUnknownGroup: onUnknownGroup,
+		TLS: tlsConfig, AppVersion: appVersion, OnUnknownGroup: onUnknownGroup,
+		Zone: n.Zone, DeadHostTimeout: n.getDeadHostTimeout(),
+		Metadata:  map[string]string{remote.AddressKey: n.RemoteAddress},
 		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
 		ElectionTimeout: n.ElectionTimeout, MaxEntryBytes: record.MaxEntryBytes, MaxPendingBytes: n.MaxPendingBytes,
 		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
@@ -128,7 +139,7 @@ func (n *node) openHost() (err error) {
 		}
 		n.writeEvent(record.Event{Kind: record.IdentityReset, Start: startTime})
 	}()
-	return nil
+	return n.startRemoteServer()
 }
 
 // schedulePowerLoss lets syncCount more syncs complete and blocks the rest. The process runs on for delay, in which it
@@ -169,6 +180,9 @@ func (n *node) runUnlessQuiet(makeCalls func()) {
 }
 
 func (n *node) executeCommand(command Command, reply *Reply) (err error) {
+	if isHandled, err := n.executeOperatorAction(command, reply); isHandled {
+		return err
+	}
 	n.replicaMutex.Lock()
 	r := n.replicas[command.Group]
 	n.replicaMutex.Unlock()
@@ -202,6 +216,10 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 		err = r.stopGroup()
 	case PanicInApply:
 		r.shouldPanic.Store(true)
+	case CorruptState:
+		r.shouldDiverge.Store(true)
+	case RequireAppVersion:
+		err = r.requireAppVersion(ctx)
 	case SetQuiet:
 		n.setQuiet(command.IsEnabled)
 	case StartGroup:

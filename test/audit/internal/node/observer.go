@@ -4,7 +4,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,22 +20,26 @@ type Observers struct {
 	WatchedLeader termraft.HostID
 	// AwaitedIndex is the argument of the WaitApplied in progress, or zero.
 	AwaitedIndex uint64
-	// RunningCount is the number of the loops over Watch and WaitApplied that have not ended.
+	// RunningCount is the number of the loops over Watch, WaitApplied and ReadEntries that have not ended.
 	RunningCount int32
 	// LedTerm is the number of Group.CurrentTerm, or zero. MinAppVersion is that term's.
 	LedTerm, MinAppVersion uint64
 	// JobTerm is the term in which the job runs, and ReportedJobTerm the one in which Group.Jobs says so, or zero.
 	JobTerm, ReportedJobTerm uint64
+	// Count and Corruption are those of the state. StreamedCount is the count that the change stream has reached.
+	Count, Corruption, StreamedCount uint64
 }
 
 type observerState struct {
-	watched               atomic.Pointer[termraft.Status]
-	awaitedIndex, jobTerm atomic.Uint64
-	runningCount          atomic.Int32
+	watched                              atomic.Pointer[termraft.Status]
+	awaitedIndex, jobTerm, streamedCount atomic.Uint64
+	runningCount                         atomic.Int32
 }
 
 func (r *replica) sampleObservers() Observers {
+	current := r.getState()
 	sample := Observers{
+		Count: current.Count, Corruption: current.Corruption, StreamedCount: r.observers.streamedCount.Load(),
 		AwaitedIndex: r.observers.awaitedIndex.Load(), RunningCount: r.observers.runningCount.Load(),
 		JobTerm: r.observers.jobTerm.Load(),
 	}
@@ -50,7 +56,7 @@ func (r *replica) sampleObservers() Observers {
 }
 
 func (r *replica) startObservers() {
-	for _, observe := range []func(){r.watchStatus, r.awaitIndexes} {
+	for _, observe := range []func(){r.watchStatus, r.awaitIndexes, r.readChangeStream} {
 		r.observers.runningCount.Add(1)
 		go func() {
 			defer r.observers.runningCount.Add(-1)
@@ -61,16 +67,16 @@ func (r *replica) startObservers() {
 
 // writeObservation records event with the local state after it.
 func (r *replica) writeObservation(event record.Event) {
-	current := r.getState()
-	event.Group, event.Count, event.Digest = uint64(r.groupID), current.Count, current.Digest
-	r.node.writeEvent(event)
+	r.writeEvent(r.addState(event))
 }
 
 // watchStatus is sometimes a slow consumer.
 func (r *replica) watchStatus() {
 	for status := range r.group.Watch(context.Background()) {
+		voters := slices.DeleteFunc(slices.Clone(status.Members), func(m termraft.Member) bool { return !m.Voter })
 		r.writeObservation(record.Event{
 			Kind: record.Watched, Term: status.Term, Value: uint64(status.Leader), Index: status.AppliedIndex,
+			VoterCount: len(voters), IsDiverged: errors.Is(status.Err, termraft.ErrDiverged),
 		})
 		r.observers.watched.Store(&status)
 		if rand.IntN(8) == 0 {
@@ -83,13 +89,17 @@ func (r *replica) watchStatus() {
 func (r *replica) awaitIndexes() {
 	for {
 		time.Sleep(rand.N(8 * r.node.CallInterval))
-		index := r.group.Status().CommitIndex + rand.Uint64N(4)
+		index := r.group.Status().CommitIndex
+		if !r.isPolling {
+			index += rand.Uint64N(4)
+		}
 		r.observers.awaitedIndex.Store(index)
 		err := r.group.WaitApplied(context.Background(), index)
 		r.observers.awaitedIndex.Store(0)
 		if err == nil {
 			r.writeObservation(record.Event{Kind: record.Awaited, Index: index})
-		} else if r.isStopped() {
+		}
+		if r.isStopped() {
 			return
 		}
 	}

@@ -26,6 +26,21 @@ type Settings struct {
 	Authority certs.KeyPair
 	// CallInterval is the mean pause of a client or a job between two calls.
 	CallInterval time.Duration
+	// PersistentGroups has the bit 1<<id set for each group with a PersistentStateMachine.
+	PersistentGroups uint64
+	// IsManaged says that the cluster places its groups, and that hosts join and leave.
+	IsManaged bool
+}
+
+// IsPersistent reports whether group has a PersistentStateMachine.
+func (s Settings) IsPersistent(group termraft.GroupID) bool { return s.PersistentGroups>>group&1 != 0 }
+
+// getDeadHostTimeout is so short in a managed cluster that some transient faults begin a repair.
+func (s Settings) getDeadHostTimeout() time.Duration {
+	if s.IsManaged {
+		return 5 * s.ElectionTimeout
+	}
+	return 0
 }
 
 // Config configures one process.
@@ -38,6 +53,9 @@ type Config struct {
 	// LinkDirectory is an empty directory on the filesystem of DataDirectory, for the power loss model.
 	DataDirectory, LinkDirectory, RecordPath string
 	Links                                    Links
+	DatabaseDirectory, RemoteAddress, Zone   string
+	// IsDowngraded sets the AppVersion to zero instead of Boot.
+	IsDowngraded bool
 	// LosePowerAtOpen makes the power fail during or just after termraft.Open.
 	LosePowerAtOpen bool
 	// IsQuiet is the initial state of SetQuiet.
@@ -77,20 +95,32 @@ const (
 	InitCluster     Action = "init cluster"
 	RebuildCatalog  Action = "rebuild catalog"
 	DeclareHostLost Action = "declare host lost" // Command.Target
+
+	CorruptState      Action = "corrupt state" // at the next entry of Command.Group
+	RebuildReplica    Action = "rebuild replica"
+	RequireAppVersion Action = "require app version"
+	CreateGroup       Action = "create managed group"
+	ManageGroup       Action = "manage group"
+	DestroyGroup      Action = "destroy group"
+	RestoreGroup      Action = "restore group" // from Command.Path, on Command.InitialVoters
+	Decommission      Action = "decommission"  // Command.Target
+	LocateGroup       Action = "locate group"
+	DescribePlacement Action = "describe placement"
+	ListGroups        Action = "list groups"
 )
 
 // Command is a request of the controller. It has either an Action or an Operation.
 type Command struct {
-	ID                  uint64
-	Action              Action
-	Operation           record.Operation
-	Group               termraft.GroupID
-	Target, Replacement termraft.HostID
-	InitialVoters       []termraft.HostID
-	Client              termraft.ClientID
-	Sequence, Entry     uint64
-	Bytes               int
-	Path, Address       string
+	ID                        uint64
+	Action                    Action
+	Operation                 record.Operation
+	Group                     termraft.GroupID
+	Target, Replacement       termraft.HostID
+	InitialVoters             []termraft.HostID
+	Client                    termraft.ClientID
+	Sequence, Entry, UsedTerm uint64
+	Bytes                     int
+	Path, Address             string
 	// IsFenced makes a membership call use the current Term, if the replica leads.
 	IsFenced         bool
 	IsSessionInvalid bool // see record.Event
@@ -101,13 +131,16 @@ type Command struct {
 
 // Reply answers the Command with the same ID.
 type Reply struct {
-	ID          uint64
-	Error       string
-	Client      termraft.ClientID
-	Status      termraft.Status // without Err, which is in StatusError
-	StatusError string
-	DiskError   string    // Stats.DiskErr
-	Observers   Observers // sampled after Status
-	Resources   record.Resources
-	Backup      termraft.BackupGroup
+	ID           uint64
+	Error        string
+	Client       termraft.ClientID
+	Status       termraft.Status // without Err, which is in StatusError
+	StatusError  string
+	DiskError    string    // Stats.DiskErr
+	Observers    Observers // sampled after Status
+	Resources    record.Resources
+	Backup       termraft.BackupGroup
+	Location     termraft.GroupLocation
+	Placement    termraft.PlacementStatus
+	StoredGroups []termraft.GroupID
 }

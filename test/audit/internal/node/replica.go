@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,12 +13,25 @@ import (
 )
 
 func (n *node) newReplica(id termraft.GroupID) *replica {
-	return &replica{machine: machine{node: n, groupID: id}, started: make(chan struct{})}
+	r := &replica{machine: machine{node: n, groupID: id, replicaID: n.lastID.Add(1)}, started: make(chan struct{})}
+	r.stateMachine = r.addExtensions()
+	r.isPolling = rand.IntN(3) > 0
+	return r
+}
+
+// handleDeletion is GroupConfig.OnDeleted. It sometimes leaves the database, as a crash before the call does.
+func (r *replica) handleDeletion() {
+	if rand.IntN(2) == 0 {
+		database{&r.machine}.writeState(state{})
+	}
+	r.isRetired.Store(true)
+	r.isStopping.Store(true)
+	r.isDeleted.Store(true)
 }
 
 func (r *replica) newGroupConfig(voters []termraft.HostID) termraft.GroupConfig {
 	return termraft.GroupConfig{
-		ID: r.groupID, InitialVoters: voters, StateMachine: &r.machine,
+		ID: r.groupID, InitialVoters: voters, StateMachine: r.stateMachine, OnDeleted: r.handleDeletion,
 		Jobs: []termraft.Job{{Name: "audit", Run: r.runJob}},
 	}
 }
@@ -25,11 +39,8 @@ func (r *replica) newGroupConfig(voters []termraft.HostID) termraft.GroupConfig 
 func (n *node) startReplica(id termraft.GroupID, voters []termraft.HostID) error {
 	n.replicaMutex.Lock()
 	defer n.replicaMutex.Unlock()
-	if previous := n.replicas[id]; previous != nil {
-		if !previous.isStopping.Load() {
-			return nil
-		}
-		n.writeEvent(record.Event{Kind: record.Restore, Group: uint64(id)}) // the new state machine is empty
+	if previous := n.replicas[id]; previous != nil && !previous.isStopping.Load() {
+		return nil
 	}
 	if !slices.Contains(voters, n.Host) {
 		voters = nil
@@ -86,10 +97,10 @@ func (n *node) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
 	time.Sleep(n.ElectionTimeout / 8)
 	n.replicaMutex.Lock()
 	defer n.replicaMutex.Unlock()
-	if n.joiningReplicas == nil || n.replicas[id] != nil {
+	if n.joiningReplicas == nil || n.replicas[id] != nil && !n.replicas[id].isDeleted.Load() {
 		return termraft.GroupConfig{}, false
 	}
-	if r := n.joiningReplicas[id]; r != nil {
+	if r := n.joiningReplicas[id]; r != nil && !r.isDeleted.Load() {
 		return r.newGroupConfig(nil), true
 	}
 	n.joiningReplicas[id] = n.newReplica(id)
@@ -99,8 +110,8 @@ func (n *node) joinGroup(id termraft.GroupID) (termraft.GroupConfig, bool) {
 
 // waitForStart starts the workload once the host has started the replica.
 func (r *replica) waitForStart() {
-	for ; ; time.Sleep(2 * time.Millisecond) {
-		if group, isRunning := r.node.host.Group(r.groupID); isRunning {
+	for ; !r.isDeleted.Load(); time.Sleep(2 * time.Millisecond) {
+		if group, isRunning := r.node.host.Group(r.groupID); isRunning && group.GetStateMachine() == r.stateMachine {
 			r.node.writeEvent(record.Event{Kind: record.Fault, Text: "start through OnUnknownGroup"})
 			r.node.replicaMutex.Lock()
 			defer r.node.replicaMutex.Unlock()

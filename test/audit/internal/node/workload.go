@@ -18,12 +18,14 @@ const (
 	floodCallCount, floodInterval = 16, 5 * time.Millisecond
 )
 
-// FullGroup has all hosts as voters throughout a run.
+// FullGroup has all hosts as members throughout a run, unless the cluster is managed.
 const FullGroup termraft.GroupID = 1
 
 // replica is one group's state machine, clients and leader job on this host.
 type replica struct {
 	machine
+	// stateMachine is machine with its optional interfaces.
+	stateMachine termraft.StateMachine
 	group        *termraft.Group
 	previousTerm atomic.Pointer[termraft.Term]
 	// started is closed once group is set.
@@ -31,9 +33,15 @@ type replica struct {
 	observers observerState
 	// isStopping says that Group.Stop has been called.
 	isStopping atomic.Bool
+	// isPolling keeps the observers from waiting for future entries. Any waiting call takes a follower off its fast path.
+	isPolling bool
+	// isDeleted says that GroupConfig.OnDeleted has been called.
+	isDeleted atomic.Bool
 	// floodVersion counts the calls of setFlood.
 	floodVersion atomic.Uint64
 }
+
+func (r *replica) isOnAllHosts() bool { return r.groupID == FullGroup && !r.node.IsManaged }
 
 // newProposal draws a size: mostly small, sometimes up to sizeLimit, and rarely just over MaxEntryBytes.
 func (r *replica) newProposal(operation record.Operation, sizeLimit int) record.Event {
@@ -86,7 +94,7 @@ func (r *replica) makeClientCall(sizeLimit int) {
 		if term, isLeader := r.group.CurrentTerm(); isLeader {
 			r.proposeFenced(ctx, term, sizeLimit)
 		}
-	case draw == 12 && r.groupID == FullGroup && rand.IntN(10) == 0:
+	case draw == 12 && r.isOnAllHosts() && rand.IntN(10) == 0:
 		// WaitReady is a read of every group of which this host is a member, and only its context bounds it.
 		ctx, cancel := context.WithTimeout(context.Background(), r.node.ElectionTimeout)
 		defer cancel()
@@ -150,7 +158,7 @@ func (r *replica) proposeAsyncCalls(term *termraft.Term, calls []record.Event) {
 				calls[i].Predecessor = calls[i-1].Entry
 			}
 		}
-		calls[i], payloads = r.beginCall(calls[i]), append(payloads, newPayload(calls[i].Entry, calls[i].Bytes))
+		calls[i], payloads = r.beginCall(calls[i]), append(payloads, NewPayload(calls[i].Entry, calls[i].Bytes))
 	}
 	queue := termraft.NewCompletionQueue[int]()
 	for i, payload := range payloads {
@@ -185,7 +193,7 @@ func (r *replica) proposeBatch(ctx context.Context, term *termraft.Term, sizeLim
 		if i > 0 {
 			calls[i].Predecessor = calls[i-1].Entry
 		}
-		calls[i], payloads = r.beginCall(calls[i]), append(payloads, newPayload(calls[i].Entry, calls[i].Bytes))
+		calls[i], payloads = r.beginCall(calls[i]), append(payloads, NewPayload(calls[i].Entry, calls[i].Bytes))
 	}
 	start := record.GetTime()
 	results, err := term.ProposeBatch(ctx, payloads)

@@ -18,7 +18,7 @@ const (
 	Begin         Kind = "begin"           // a call is about to be made
 	End           Kind = "end"             // a call that was made at Start has returned
 	Apply         Kind = "apply"           // the state machine has applied Entry
-	Restore       Kind = "restore"         // the state machine has loaded a snapshot, or a new one replaces it
+	Restore       Kind = "restore"         // the state machine has loaded a snapshot
 	JobStart      Kind = "job start"       // a job of Term has started
 	JobEnd        Kind = "job end"         // that job is about to return
 	Stall         Kind = "stall"           // the process or one of its threads did not run from Start to Time
@@ -28,6 +28,12 @@ const (
 	Watched       Kind = "watched"         // Watch has yielded Term, the leader in Value and the applied Index
 	Awaited       Kind = "awaited"         // WaitApplied has returned nil for Index
 	MinAppVersion Kind = "min app version" // Term.MinAppVersion of the group of all hosts has returned Value
+
+	Load            Kind = "load"             // LoadAppliedIndex has found this state in the database
+	Streamed        Kind = "streamed"         // the entries of ReadEntries lead to this state; the local Count is Value
+	Corrupted       Kind = "corrupted"        // HashState of this replica is wrong from now on
+	VersionRequired Kind = "version required" // RequireAppVersion has returned nil for Value
+	Downgraded      Kind = "downgraded"       // the AppVersion of this process is zero
 )
 
 // The kinds that the controller writes. A host writes Defect too.
@@ -55,6 +61,12 @@ const (
 	// keeps what was committed before Start, the entries up to CommitIndex, and those of Term up to Index. Value
 	// is the UsedTerm.
 	Fork Kind = "fork"
+	// NonVoter says that Host was a permanent non-voter of Group from some moment in Term until Time.
+	NonVoter Kind = "non-voter"
+	// Unsynced says that no sync of Host completed from Start to Time, and that Group is persistent.
+	Unsynced Kind = "unsynced"
+	// Managed says that the cluster places Group, with ManagedVoterCount voters.
+	Managed Kind = "managed"
 	// StaleHost says that Host ran from Start to Time on a disk that predates the last Fork of Group.
 	StaleHost Kind = "stale host"
 )
@@ -65,6 +77,8 @@ const (
 	ForkByRecovery   = "RecoverDataDir"
 	ForkByAcceptance = "AcceptDataLoss" // keeps nothing
 	ForkByRebuild    = "RebuildCatalog" // keeps nothing
+	// ForkByGroupRestore leaves the replicas of the earlier log running until their hosts delete them.
+	ForkByGroupRestore = "RestoreGroup"
 )
 
 // Operation is the library method of a call.
@@ -83,6 +97,7 @@ const (
 	ReadBarrierAsync  Operation = "ReadBarrierAsync"
 	RegisterClient    Operation = "RegisterClient"
 	AddMember         Operation = "AddMember"
+	AddNonVoter       Operation = "AddNonVoter"
 	RemoveMember      Operation = "RemoveMember"
 	ReplaceMember     Operation = "ReplaceMember"
 	TermAddMember     Operation = "Term.AddMember"
@@ -93,6 +108,10 @@ const (
 	Close             Operation = "Close"
 	WaitReady         Operation = "WaitReady"
 	CheckSafeToStop   Operation = "CheckSafeToStop"
+
+	// The controller makes these calls. Their state is that in the reply of a read, and not a local one.
+	RemotePropose Operation = "remote.Propose"
+	RemoteRead    Operation = "remote.Read"
 )
 
 // The values of Event.Outcome.
@@ -120,6 +139,9 @@ const (
 // MaxEntryBytes is the Config.MaxEntryBytes of every host.
 const MaxEntryBytes = 1 << 20
 
+// ManagedVoterCount is the Placement.VoterCount of every managed group.
+const ManagedVoterCount = 3
+
 // Resources is what a process uses.
 type Resources struct{ Goroutines, Threads, HeapBytes int }
 
@@ -130,6 +152,8 @@ type Event struct {
 	Start time.Duration `json:",omitzero"`
 	// Boot numbers the processes of a run, from 1.
 	Host, Boot, Group uint64 `json:",omitzero"`
+	// Replica identifies one state machine among all of a run.
+	Replica uint64 `json:",omitzero"`
 
 	Call      uint64    `json:",omitzero"`
 	Operation Operation `json:",omitzero"`
@@ -154,6 +178,11 @@ type Event struct {
 	CommitIndex        uint64 `json:",omitzero"`
 	// Count and Digest are the local state: the number of applied entries, and a hash of their sequence.
 	Count, Digest uint64 `json:",omitzero"`
+	// IsUnverified says that the state is still that of a Load. It may be from another log, and then must serve nothing.
+	IsUnverified bool `json:",omitzero"`
+	// VoterCount and IsDiverged describe the status of a Watched.
+	VoterCount int  `json:",omitzero"`
+	IsDiverged bool `json:",omitzero"`
 
 	Before, After Resources `json:",omitzero"`
 	Rule          string    `json:",omitzero"`

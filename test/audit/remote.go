@@ -1,0 +1,93 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
+	"github.com/lorimer-scheduling/termraft/remote"
+	"github.com/lorimer-scheduling/termraft/test/audit/internal/node"
+	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
+)
+
+// remoteCallerCount is the number of concurrent callers of one remote client. It exceeds a new session's window.
+const remoteCallerCount = 6
+
+// lastRemoteID numbers the remote calls, apart from the ids of the hosts and of the session clients.
+var lastRemoteID atomic.Uint64
+
+// startRemoteClient starts a client that discovers the hosts of group from three seeds.
+func (c *cluster) startRemoteClient(group termraft.GroupID) {
+	config := remote.ClientConfig{
+		ElectionTimeout: c.ElectionTimeout, Dial: c.dialRemoteServer, ReadFromAnyReplica: rand.IntN(2) == 0,
+	}
+	for _, index := range rand.Perm(len(c.hosts))[:3] {
+		config.Seeds = append(config.Seeds, c.hosts[index].remoteAddress)
+	}
+	client, err := remote.NewClient(config)
+	if err != nil {
+		c.abort(err)
+		return
+	}
+	c.remoteClients.Store(group, client)
+	context.AfterFunc(c.ctx, func() { _ = client.Close() }) // the error is always nil
+	for range remoteCallerCount {
+		c.sessionClients.Go(func() {
+			for ; c.ctx.Err() == nil; time.Sleep(rand.N(2 * c.CallInterval)) {
+				_ = c.makeRemoteCall(client, group, rand.IntN(3) == 0) // the checker reads the result
+			}
+		})
+	}
+}
+
+// dialRemoteServer returns a connection that fails after a random time, so that the client must retry. It is reset, or
+// it loses the replies, or it delivers the requests late.
+func (c *cluster) dialRemoteServer(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
+	links := []netfault.Link{{Inbound: netfault.CutReset}, {Inbound: netfault.CutDrop}, {Outbound: netfault.CutDelay}}
+	link, start := links[rand.IntN(len(links))], time.Now().Add(rand.N(20*c.ElectionTimeout))
+	duration := rand.N(5 * c.ElectionTimeout)
+	return netfault.DialWithCuts(ctx, address, func() netfault.Link {
+		if elapsed := time.Since(start); elapsed > 0 && elapsed < duration {
+			return link
+		}
+		return netfault.Link{}
+	})
+}
+
+// makeRemoteCall records one request, whose context sometimes ends during an attempt.
+func (c *cluster) makeRemoteCall(client *remote.Client, group termraft.GroupID, isRead bool) error {
+	id := 1<<62 | lastRemoteID.Add(1)
+	call := record.Event{Kind: record.Begin, Operation: record.RemoteRead, Group: uint64(group), Call: id}
+	request := remote.Request{Group: group, Operation: remote.OperationRead, Data: node.NewPayload(id, rand.IntN(200))}
+	if !isRead {
+		call.Operation = record.RemotePropose
+		call.Entry = id
+		request.Operation = remote.OperationPropose
+	}
+	timeout := 8 * c.ElectionTimeout
+	if rand.IntN(8) == 0 {
+		timeout = rand.N(c.ElectionTimeout >> rand.IntN(10))
+	}
+	c.writeEvent(call)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	call.Start = record.GetTime()
+	reply := client.Do(ctx, request).Reply
+	c.writeEvent(node.DescribeRemoteReply(call, reply))
+	return reply.Err
+}
+
+// waitForRemoteClient waits until the group's remote client, if it has one, has written and read.
+func (c *cluster) waitForRemoteClient(group termraft.GroupID) {
+	if client, exists := c.remoteClients.Load(group); exists {
+		for _, isRead := range []bool{false, true} {
+			c.retryUntilSuccess("remote", func() error { return c.makeRemoteCall(client.(*remote.Client), group, isRead) })
+		}
+	}
+}
