@@ -89,18 +89,62 @@ The VM's neighbours disturbed the first run of 7812fe8. The two commits also dif
 On one more VM, 775,000/s for 15 s got 1,631, 153 and 143 thousand refusals at 7812fe8, and 1,335, 2,337 and 1,266 thousand
 at 2de8bb5. The generator abandoned 941, 84 and 64 thousand requests, against 194, 442 and 134 thousand.
 
-Still open: a load that starts at once, near the capacity or on long links, gets refusals that the release avoided. The
-suspect is the growth from 4 KiB, whose gain is small while other work delays a group. It was not isolated.
-At 2a98739, simulator seeds 117220 and 145035 refuse a call under planned handovers alone. In the first, two slow commits
-of a window that is still small span a quarter of the election timeout, which counts as a lasting backlog. A floor of 4 KiB
-for the queue fixed only the second.
+That version refused a load that starts at once, near the capacity or on long links, and once broke P1.
 
-The cause of those refusals was a small window that took jitter above the base estimate for its own queueing. Of 1,500 seeds
-with only planned handovers, one group, and the highest load and network delay, this many refused a call:
+## Second round: many groups on one host
 
-| Variant | Seeds |
-|---|--:|
-| No change | 18 |
-| Only a backlog that has exceeded the target latency is an overload | 17 |
-| A higher weight for every small window, which also changes the target for a slow `Apply` | 0 |
-| With at most 32 KiB in flight on the host, the commit latency counts as base, up to ET/4 (kept) | 0 |
+"The planned host-wide window was not needed" was wrong. Probes in the loop and in the load generator showed why. The setup is
+`termraft fleet run` with five one-core hosts and 300 groups: 170,000/s, then 900,000/s for 3 or 4 s, then 170,000/s again.
+The other 20 cores of the machine had a load average of 30 to 200, and the capacity of one binary varied by a factor of two.
+Each variant ran once or twice, so only large differences mean anything.
+
+| Finding | Change |
+|---|---|
+| P1: the library had ended the late calls by 1,722 ms. Their results then waited up to 560 ms in the `CompletionQueue`, behind refusals | Immediate refusals have a queue of their own. That wait fell to 40 ms. The watchdog's lateness now adds to its margin |
+| The calls that took 1.5 s were those of small groups. All windows shrank by one factor, down to one proposal | A window below the host's mean tolerates up to four times the queueing delay |
+| The quota's limit emptied the backlog, which lifted the limit. A host held 30 to 46 MiB of calls, seconds of work | Refusals extend the limit. It holds 2 to 5 MiB after the onset |
+| Each window claimed the same spare capacity, and one that was not full ignored slow commits. 5 to 10 MiB were in flight at the onset | A window grows only while the host's total is within the measured gain. 2 to 3 MiB are in flight |
+| The loop took all waiting calls in one pass. With `GOMAXPROCS=1` beside a busy loop, groups lost their leaders, and commits did not resume | A pass takes 1,024 calls, and `Intake` limits the rest |
+| The base round trip rose by half at each tick, so new delay counted as queueing for a second | The window uses the control lane's latest round trip |
+
+| | 7812fe8 | Before the change that addresses it | After |
+|---|---|---|---|
+| Seconds with abandoned requests after the overload | 1 to 2 | 3 or more | 1 |
+| `GOMAXPROCS=1` and a busy loop, 600,000/s for 6 s: longest gap, s | 5.6 | 8.4, 14.8, 10.6 | 1.8, 1.7 |
+| Longest call there, s | 2.75 | 3.42, 3.01, 2.41 | 1.77, 2.45 |
+| 60,000/s and 25 ms of delay begin together: p99, ms | 144 | 561 | 195, 208 |
+| Refusals there | 0 | 66,723 | 0, 0 |
+| Commits at 260,000/s and at 900,000/s, thousands/s | 260, 258 | | 213, 221 |
+
+`peers` with two cores a host, at 1453ebf: 3,100,000/s commit 811,000 and 836,000/s, with no `Unknown` and 613 MiB resident,
+which includes the generator. At 775,000/s p99 was 112 and 7,504 ms. The second of these had a commit gap of 1.4 s and 1.9
+million refusals, and was not traced.
+
+| Tried and dropped | Result |
+|---|---|
+| A queueing delay of ET/8 or ET/4 | 40,000 and 260,000 `Unknown`, and P1 broken. With the limit on the host's total, ET/8 gained nothing and failed two tests |
+| ET/40 | No `Unknown`, but about a fifth fewer commits |
+| Limit every quota once all commits of the host have been late for ET/8 | A short stall then refused calls in all groups |
+| No queued window | No difference |
+| Refuse the old backlog while new proposals are refused, wholly or one for each | No measurable gain, and bursts that would have committed failed |
+| Forget a found capacity when the base latency rises | No difference on long links |
+
+Still open:
+
+- P1 can fail with one thread on half a core at ten times the capacity, as at 7812fe8.
+- Saturated one-core hosts commit 15 to 25% less than at 7812fe8. The profiles have the same shape, and the cause was not isolated.
+- An idle group's first round trip admits 4 KiB, so a load that starts at once waits one more round trip. A larger first window
+  was rejected by reasoning: it gives a slow `Apply` seconds of work.
+- 30,000 groups on two cores a host committed nothing for at least 4 s after the onset of 900,000/s, before `Intake` existed. A
+  repeat had not finished forming its groups after 45 s.
+
+## Memory at a `MaxPendingBytes` of 4 MiB
+
+Three processes, 300 groups, no snapshots, and 400 MiB of 4 KiB entries or 150 MiB of 128 bytes. The goal is 72 MiB resident.
+Spare batches held 33 MiB, and the log's buffers 14 MiB. Both now follow the limit.
+
+| Peak resident MiB | Before | After |
+|---|---|---|
+| Replay | 49 to 63 | 46 to 65 |
+| Catch-up | 79 to 90 | 60 to 63 |
+| Full load with one host down, follower | 97 to 111 | 61 to 80 |

@@ -54,6 +54,26 @@ average of 64 on 32 cores, gave 44,000 to 47,000 commits a second before and 41,
   answered were refused by its successor. They stay `Unknown`, as with `ErrOverloaded`. The first suspect was a follower
   that refuses its own forwarded entry. That is possible too, and was closed, but it was not the cause.
 - "The reserve holds whatever is unwritten when another program takes the rest." In about 1 of 170 runs of one test it did not,
-  and that batch blocked `DeleteGroup`. Doubling the reserve of a small volume caused early refusals. On a nearly full volume,
-  commands now wait for earlier writes. Elsewhere they do not, because that would limit every burst.
+  and that batch blocked `DeleteGroup`. Doubling the reserve of a small volume caused early refusals. Making commands wait
+  for earlier writes helped only on a nearly full volume. See below.
 - The heap stayed at 28 MiB after a deletion. Dropping the batch and frame buffers during the pass left 7 to 11 MiB.
+
+## Commands that no longer fit
+
+The writer repeated a failed batch for ever, so one batch beyond the reserve blocked every deletion. The loop now withdraws
+it, and writes each replica's changes only when its commands fit.
+
+| Option | Verdict |
+|---|---|
+| Keep the unwritten commands below the reserve | Built for nearly full volumes, and removed. Elsewhere it would limit every burst, and one entry can exceed the reserve |
+| Let only deletions bypass the batch | Not built. Compaction, the catalog and the votes of other groups would still wait |
+| Write a replica's hard state without its entries | Not built. It would create states on disk that no crash produces today |
+| Postpone a replica's whole write, except a snapshot and a base within its durable log | Chosen. Batches already leave out whole replicas |
+
+Three processes on 128 MiB tmpfs, or one of them on ext4, hold 30 MiB of log. Another program takes the free space, and a client
+proposes 24 MiB at once. Before, `DeleteGroup` timed out on the leader (one run). Now it takes 1 ms, and the other group commits
+1.1 s later (two runs). The write failed on tmpfs in each. In two runs on ext4 alone, no write failed.
+
+A start copied the last frame to a new segment, so a last frame above the reserve kept a full host from starting. Without the
+space, it is now overwritten in place with its own bytes. An empty frame after each large one was tried first, but a crash can
+fall between the two.

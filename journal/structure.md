@@ -43,6 +43,10 @@ counted. A controller is state with a rule that limits, delays or moves work. Th
 | Fitness; idle ticks and housekeeping; the election rate; snapshot saves; disk reads | The same five, in `loop` |
 | None | Disk space, in `loop` and `raft` |
 
+At 1453ebf, with batches, placement and persistent state machines, `loop` has 4,062 lines and 19 tuning constants. With the
+packages above, except `raft`, it has 7,843 and 59. `admission.Intake` is one more controller. The wiring and shutdown of a
+host have moved from the root package to `host`.
+
 ## Evidence that behaviour is unchanged
 
 Each of the five commits has the same `sim.Report` digest and counts as its base on seeds 1 to 200. A digest covers every
