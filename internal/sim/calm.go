@@ -37,6 +37,7 @@ func (w *world) runLivenessPhase() {
 	w.requireConvergence()
 	w.checkFinalHistory()
 	w.checkMajorities()
+	w.requireTransfersExpired()
 }
 
 // requireService checks that every voter of a converged group serves a read and a proposal.
@@ -244,7 +245,7 @@ func (p *process) findLeak() string {
 			count := p.loop.CountRequests(r.handle)
 			if g.id == wire.CatalogGroup && p.host.isDecommissioned {
 				// Decommissioned hosts reach only each other, so each one's agent may always have a request waiting here.
-				count = max(count-len(p.host.world.hosts), 0)
+				count = max(count-len(p.host.world.listDecommissionedHosts()), 0)
 			}
 			requestCount += count
 		}

@@ -99,8 +99,9 @@ func (p *process) trackLineage(g *groupRecord) {
 	p.storedLogs[g.id] = storedLog{lineage: membership.Lineage, replica: protocol.GetHardState().Replica}
 	if previous.lineage != 0 && previous.lineage != membership.Lineage {
 		p.checkDeletion(g.getLineage(previous.lineage), previous.replica)
-		if g.getLineage(previous.lineage).hasEnded() { // the replica may keep its id for the successor
-			delete(p.host.promises, g.id)
+		// The replica may keep its id for the successor. Only its promises about the deleted entries are void then.
+		if promised := p.host.promises[g.id]; promised != nil && g.getLineage(previous.lineage).hasEnded() {
+			*promised = promise{replica: promised.replica, term: promised.term, vote: promised.vote}
 		}
 	}
 	if state := protocol.GetHardState(); state.Tombstone && state.Replica != previous.replica {

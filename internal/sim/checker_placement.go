@@ -118,3 +118,21 @@ func (w *world) findUnsettledPlacement(content *catalogContent) string {
 	}
 	return ""
 }
+
+func (w *world) listDecommissionedHosts() []*host {
+	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return !h.isDecommissioned })
+}
+
+// transferExpiryTimeouts bounds, in election timeouts, the life of a suspended snapshot transfer.
+const transferExpiryTimeouts = 310
+
+// requireTransfersExpired completes findLeak for the decommissioned hosts. They stay disconnected, so a suspended
+// snapshot transfer ends only when it expires.
+func (w *world) requireTransfersExpired() {
+	for _, h := range w.listDecommissionedHosts() {
+		isIdle := func() bool { return h.process.loop.CountBackgroundWork() == 0 }
+		if !w.runUntil(transferExpiryTimeouts*w.settings.electionTimeout, isIdle) {
+			w.fail("P4", "decommissioned host %d keeps %d background tasks", h.id, h.process.loop.CountBackgroundWork())
+		}
+	}
+}
