@@ -81,20 +81,15 @@ func (t *Tracker) AbortRequests(cause error) {
 	})
 }
 
-// abortAfterRemoval ends the calls that need a leader. A forwarded proposal gets one tick for its rejection to arrive.
+// abortAfterRemoval ends the calls that need a leader. A forwarded proposal waits for its rejection until its
+// deadline, because it would end as Unknown now.
 func (t *Tracker) abortAfterRemoval() {
-	e := t.host.Environment
-	p := &t.proposals
 	abort := func(call *request.Request) bool {
 		call.Abort(request.ErrRemoved)
 		return false
 	}
-	p.filterWaiting(abort)
+	t.proposals.filterWaiting(abort)
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
-	t.filterAttempts(func(call *request.Request) bool {
-		mayBeRejected := e.Now-call.StartedAt < e.GetHeartbeatInterval()
-		return mayBeRejected || abort(call)
-	})
 }
 
 // filterReadsAndOperations drops the calls, other than proposals, for which keep returns false.

@@ -35,7 +35,7 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 	if from != nil {
 		origin = r.leadership.findFollower(from.Host)
 		isLeaving := r.leadership.committedMembership != r.membership && !r.membership.HasHost(from.Host)
-		if origin == nil || isLeaving {
+		if origin == nil || isLeaving || origin.isRemoved() {
 			return wire.RejectionRetry // a host that gets no entries could never see the result
 		}
 	}
@@ -48,6 +48,7 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 	}
 	if origin != nil {
 		origin.awaitedCommit = r.log.last
+		origin.forwarding.lastIndex = r.log.last
 	}
 	return wire.RejectionNone
 }

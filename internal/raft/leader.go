@@ -107,6 +107,10 @@ func (r *Replica) refreshFollowers() {
 	hosts := append(r.membership.ListHosts(), l.committedMembership.ListHosts()...)
 	l.followers = slices.DeleteFunc(l.followers, func(f *follower) bool {
 		if slices.Contains(hosts, f.link.Host) {
+			f.forwarding.releaseAt = 0
+			return false
+		}
+		if r.retainRemovedFollower(f) {
 			return false
 		}
 		r.clearInflight(f)
@@ -161,7 +165,7 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		now := r.environment.Now
 		*f = follower{
 			link: f.link, replica: actual, mode: modeMatchSearch, next: f.next, epoch: f.epoch,
-			contactAt: now, progressAt: now, firstBatch: r.environment.sender.nextNumber,
+			contactAt: now, progressAt: now, firstBatch: r.environment.sender.nextNumber, forwarding: f.forwarding,
 		}
 		r.refreshStreaming()
 		if m.Expected != 0 {
@@ -178,6 +182,7 @@ func (r *Replica) tickLeader() {
 		r.Resign()
 		return
 	}
+	r.releaseRemovedFollowers()
 	for _, f := range l.followers {
 		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
 			Commit: r.commit, Round: l.reads.round, Starts: r.listTermStarts(f, r.state.Term),

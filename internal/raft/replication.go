@@ -45,6 +45,8 @@ type follower struct {
 	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
 	isDamaged, canApply bool
 	jobsFaulty          bool // its Replica.jobsFaulty
+
+	forwarding forwarding
 }
 
 type inflightAppend struct {

@@ -1,0 +1,36 @@
+package raft
+
+import (
+	"slices"
+	"time"
+)
+
+// removalTimeouts is the time, in election timeouts, after which every call of a removed host has timed out.
+const removalTimeouts = 2
+
+// forwarding is what a leader needs to give a removed follower the results of the proposals that it has forwarded.
+type forwarding struct {
+	// lastIndex is the index of the last of their entries.
+	lastIndex uint64
+	// releaseAt is zero while the host is a member.
+	releaseAt time.Duration
+}
+
+// retainRemovedFollower reports whether f, whose removal has committed, must get more entries. It learns the outcome of
+// its calls only from them.
+func (r *Replica) retainRemovedFollower(f *follower) bool {
+	e := r.environment
+	if f.forwarding.releaseAt == 0 {
+		f.forwarding.releaseAt = e.Now + removalTimeouts*e.ElectionTimeout
+	}
+	return f.match < f.forwarding.lastIndex && e.Now < f.forwarding.releaseAt
+}
+
+func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }
+
+func (r *Replica) releaseRemovedFollowers() {
+	isReleasable := func(f *follower) bool { return f.isRemoved() && !r.retainRemovedFollower(f) }
+	if slices.ContainsFunc(r.leadership.followers, isReleasable) {
+		r.refreshFollowers()
+	}
+}
