@@ -41,6 +41,7 @@ func (h *Host) InitCluster(ctx context.Context) error {
 // one five election timeouts to answer, and fails if it does. The new one learns the groups from the hosts, and creates
 // none until every known host has reported or has been passed to [Host.DeclareHostLost]. A group of which no other host
 // has any data is forgotten, so a program that starts it with InitialVoters creates it again, empty.
+// Every group is pinned afterwards, until [Host.ManageGroup].
 func (h *Host) RebuildCatalog(ctx context.Context) error {
 	_, err := h.callAgent(ctx, (*catalog.Agent).RebuildCatalog)
 	return wrapError(err, "rebuild the catalog of cluster %q", h.config.ClusterID)

@@ -100,6 +100,7 @@ type HostPlacement struct {
 	ID   HostID `json:"id"`
 	Zone string `json:"zone,omitempty"`
 	// Availability is "live", "silent", "dead", or "stalled" if the host answers but catches up with no new replica.
+	// A host whose disk takes no writes counts as silent.
 	// The cluster watches its hosts only while it has a managed group or a move to make.
 	Availability string `json:"availability"`
 	// Leaving says that the host is being decommissioned.

@@ -91,6 +91,8 @@ func (s *ClusterStatus) addRecords(hosts []catalog.HostRecord, groups []*catalog
 type CatalogStatus struct {
 	// Initialized says that the host has joined its cluster.
 	Initialized bool
+	// Decommissioned says that the other hosts refuse this one permanently; see [Host.DecommissionHost].
+	Decommissioned bool
 	// Incarnation is as in [ClusterStatus].
 	Incarnation uint64
 	// Replica is the status of this host's replica of the catalog, or nil if it is no member.
@@ -108,6 +110,7 @@ func (h *Host) GetCatalogStatus() CatalogStatus {
 	var status CatalogStatus
 	h.agent.Use(func(agent *catalog.Agent) {
 		status.Initialized, status.Err = agent.GetHealth()
+		status.Decommissioned = agent.IsDecommissioned()
 		status.Incarnation = agent.GetIncarnation()
 		status.HasManagedReplicas = agent.HasManagedReplicas()
 		status.RepairPaused = agent.IsRepairPaused()

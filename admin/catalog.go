@@ -21,6 +21,9 @@ func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Dura
 	}
 	state := diagnosis.GetCatalogState(status)
 	catalog := Catalog{State: string(state), Voters: location.Voters, Incarnation: status.Incarnation}
+	if status.Decommissioned {
+		return catalog, []finding{{kind: ProblemDecommissioned, summary: "This host is decommissioned"}}
+	}
 	cause := cmp.Or(status.Err, readErr)
 	switch state {
 	case diagnosis.CatalogNotInitialized:

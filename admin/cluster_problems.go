@@ -156,5 +156,5 @@ func (m *clusterModel) listProblems() []Problem {
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return cmp.Compare(findProblemClass(a.Kind), findProblemClass(b.Kind))
 	})
-	return problems
+	return dropSymptomsOfDecommission(problems)
 }

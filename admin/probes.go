@@ -44,7 +44,11 @@ func NewProbeHandler(host *termraft.Host) http.Handler {
 // checkServing fails only for a cause that concerns the whole host. A group without a majority fails on all its
 // members alike, so moving their traffic elsewhere would only stop their other groups.
 func (h *handler) checkServing(context.Context) error {
-	if !h.host.GetCatalogStatus().Initialized {
+	catalog := h.host.GetCatalogStatus()
+	if catalog.Decommissioned {
+		return fmt.Errorf("host %d is decommissioned", h.host.ID())
+	}
+	if !catalog.Initialized {
 		return fmt.Errorf("host %d has not joined a cluster", h.host.ID())
 	}
 	if h.host.Stats().Draining {

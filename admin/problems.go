@@ -41,6 +41,7 @@ const (
 	ProblemOverloaded ProblemKind = "overloaded"
 	ProblemNoReport   ProblemKind = "no_report"
 
+	ProblemDecommissioned    ProblemKind = "decommissioned"
 	ProblemNotInitialized    ProblemKind = "not_initialized"
 	ProblemCatalogNoMajority ProblemKind = "catalog_no_majority"
 	ProblemCatalogFilling    ProblemKind = "catalog_filling"
@@ -55,6 +56,7 @@ type problemClass struct {
 
 // problemClasses is in the order of presentation.
 var problemClasses = []problemClass{
+	{ProblemDecommissioned, SeverityCritical, "Stop it and delete its data. It can rejoin only with a new id."},
 	{ProblemNoMajority, SeverityCritical, "These groups commit nothing and serve no linearizable read."},
 	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
 	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
@@ -203,6 +205,15 @@ func (s problemSet) listProblems() []Problem {
 	for _, class := range problemClasses {
 		slices.SortStableFunc(s[class.kind], func(a, b Problem) int { return cmp.Compare(b.GroupCount, a.GroupCount) })
 		problems = append(problems, s[class.kind]...)
+	}
+	return dropSymptomsOfDecommission(problems)
+}
+
+// dropSymptomsOfDecommission needs problems in the order of problemClasses. A decommissioned host finds no majority of
+// any group, and must not advise the recovery of a cluster that is healthy.
+func dropSymptomsOfDecommission(problems []Problem) []Problem {
+	if len(problems) > 0 && problems[0].Kind == ProblemDecommissioned {
+		return problems[:1]
 	}
 	return problems
 }

@@ -18,6 +18,7 @@ move begins at most once, however late or often its request arrives.
 | Who finds dead hosts | The catalog's leader probes them in turn, and commits only changes | Reports from group leaders need a timer on every host, and miss hosts without replicas. Knowledge in the leader's memory would not reach `--dry-run` on another host |
 | The pause in a mass failure | No host becomes dead, and the operator's answer marks the silent ones as dead | A stored flag, which needs rules for when it ends. Those hosts would also be repaired the instant that the others return |
 | A learner that never catches up | The host is stalled if none of its moves ends within a timeout, which doubles | A timeout for each move fails queued snapshots. A flag for each cause misses the unknown ones |
+| A host that answers while its disk has failed | Its answer says so, and counts as none | A state of its own would need the same timeout, and the same pause when shared storage fails |
 | A manual change of a managed group | The admin handler pins the group first | Letting the planner undo it would refill a host that the operator switches off next. Inferring it from reports would silently end a group's repair after a recovery |
 | `serve --join` without a zone | A spare, to which nothing is balanced | With replicas already on the new host, `members replace 3 4` leaves some groups with one voter fewer |
 | Deleting a replica that has moved | After a committed membership without the host, if the log has no newer one | `Removed` alone may be stale: the host may have become a voter again |
@@ -48,6 +49,18 @@ We guessed that the shared disk caused those, but they were worse without it. Th
 With the wait for stability, 16 moves at a time are seven a second, whatever a group's size. The bound therefore grows with
 the number of replicas: a fourth host beside three with 30,000 groups gets 77 replicas a second.
 
+## Unknown outcomes during planned moves
+
+One growth run had 10 `Unknown` calls without any fault. Two ways to get them were then reproduced in the simulator, both for
+proposals that the removed host had forwarded. Which of them occurred in that run is not known.
+
+| Cause | Fix | Rejected |
+|---|---|---|
+| The removed replica ended every forwarded call that was older than a heartbeat interval, although its rejection was on its way | Such a call waits until its usual deadline | A longer interval fails on a busier host |
+| The leader dropped the follower when the removal committed, even if its window had held back the entries of its own calls | The leader replicates until it has those, for at most two election timeouts | Delaying the removal itself would let a slow host hold up the next change |
+
+A change of leader in that time still leaves those calls `Unknown`.
+
 ## What the simulator found
 
 About 37,000 seeds with managed groups found no fork and no lost entry.
@@ -66,4 +79,3 @@ move onto a leaving host, and expected a decommissioned host to drop a suspended
 
 - A rebuilt or restored catalog forgets which groups were managed. The voter count would have to be in the group's own log.
 - Replicas count alike. The catalog knows neither their size nor their traffic.
-- A host that answers probes while its disk has failed is not replaced until it is stopped or decommissioned.

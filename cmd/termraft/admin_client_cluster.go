@@ -92,8 +92,8 @@ func classifyChangeError(err error) error {
 	return err
 }
 
-// selectClient returns the first host of --address, other than excluded, that answers. It prefers an initialized one.
-// It also returns the statuses of all hosts that answer.
+// selectClient returns the first host of --address, other than excluded, that answers. It prefers one that reaches the
+// catalog, and then an initialized one. It also returns the statuses of all hosts that answer.
 func (f *adminFlags) selectClient(
 	ctx context.Context, excluded termraft.HostID,
 ) (*adminClient, []*admin.Status, error) {
@@ -108,7 +108,7 @@ func (f *adminFlags) selectClient(
 		case status == nil:
 		case status.HostID == excluded:
 			errs[i] = fmt.Errorf("host %d cannot make this change to itself; add another host to --address", excluded)
-		case selected < 0 || isInitialized(status) && !isInitialized(statuses[selected]):
+		case selected < 0 || rankCatalogAccess(status) > rankCatalogAccess(statuses[selected]):
 			selected = i
 		}
 	}
@@ -117,6 +117,18 @@ func (f *adminFlags) selectClient(
 	}
 	statuses = slices.DeleteFunc(statuses, func(status *admin.Status) bool { return status == nil })
 	return clients[selected], statuses, checkSameCluster(statuses)
+}
+
+func rankCatalogAccess(status *admin.Status) int {
+	switch {
+	case len(status.Problems) > 0 && status.Problems[0].Kind == admin.ProblemDecommissioned:
+		return 0
+	case !isInitialized(status):
+		return 1
+	case status.Catalog.State == string(diagnosis.CatalogNoMajority):
+		return 2
+	}
+	return 3
 }
 
 func isInitialized(status *admin.Status) bool {

@@ -9,6 +9,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/admin"
 )
 
+// pinnedGroupsNotice follows each command that results in a new catalog.
+const pinnedGroupsNotice = `No group is balanced or repaired until "termraft groups manage --all-groups".`
+
 func newCatalogCommand() *cobra.Command {
 	var flags adminFlags
 	command := &cobra.Command{
@@ -20,8 +23,9 @@ shows its state, and "termraft hosts list" and "termraft groups list" its conten
 	flags.addTo(command, time.Minute)
 	addSubcommands(command, newCatalogChangeCommand(clusterChange{
 		flags: &flags, action: admin.ActionRebuildCatalog,
-		consequence: "replace the catalog, and forget the groups of which no remaining host has data",
-		successText: `A new catalog is filling. "termraft hosts list" shows the hosts that it awaits.`,
+		consequence: "replace the catalog, pin every group, and forget the groups of which no remaining host has data",
+		successText: `A new catalog is filling. "termraft hosts list" shows the hosts that it awaits.` + "\n" +
+			pinnedGroupsNotice,
 	}, &cobra.Command{
 		Use:   "rebuild [--confirm]",
 		Short: "Replace a catalog that has permanently lost its majority",

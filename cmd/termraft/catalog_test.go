@@ -34,6 +34,7 @@ func TestGroupsWorkWithoutTheCatalogMajority(t *testing.T) {
 	c.waitForTask(7, http.MethodPut, 99, "restart")
 
 	c.startHost(5)
+	c.runCommand(3, "pin every group", "catalog rebuild", 6)
 	c.runCommand(0, "is filling", "catalog rebuild --confirm", 6)
 	c.runCommand(0, "awaited", "hosts list", 6)
 	c.runCommand(3, "A new catalog is waiting", "status", 6)

@@ -95,6 +95,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 		printBackupGroups(output, groups)
 		fmt.Fprintf(output, "\nRestored %d groups into %s, as host %d of cluster %q.\n",
 			len(groups), flags.dataDirectory, flags.hostID, flags.clusterID)
+		fmt.Fprintln(output, pinnedGroupsNotice)
 	})
 }
 

@@ -52,8 +52,8 @@ type Agent struct {
 	postedRevision uint64
 	// givenUpHosts lists the hosts that a recovery of this directory has declared lost.
 	givenUpHosts []wire.HostID
-	// isDeclaredLost says that a peer has refused this host for that reason.
-	isDeclaredLost bool
+	// isDeclaredLost and isDecommissioned say that a peer has refused this host for that reason.
+	isDeclaredLost, isDecommissioned bool
 
 	now, startedAt, deadline time.Duration
 	host                     loop.HostSummary

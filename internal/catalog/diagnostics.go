@@ -32,3 +32,6 @@ func (a *Agent) ReadLocalReplica() (hosts []HostRecord, groups []*GroupRecord) {
 	}
 	return hosts, groups
 }
+
+// IsDecommissioned reports whether a peer has refused this host because its id is decommissioned.
+func (a *Agent) IsDecommissioned() bool { return a.isDecommissioned }

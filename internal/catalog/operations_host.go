@@ -57,6 +57,10 @@ func (a *Agent) RebuildCatalog() *Call {
 		},
 		advance: func(call *Call) {
 			switch {
+			case a.isDecommissioned: // no catalog answers such a host, so its silence proves nothing
+				call.finish(describeDecommission(a.self))
+			case a.isDeclaredLost:
+				call.finish(describeDeclaredLoss(a.self))
 			case !a.isInitialized():
 				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
 			case a.stored.Catalog.Lineage != lineage && hasBegun:

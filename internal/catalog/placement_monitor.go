@@ -59,10 +59,11 @@ func (m *hostMonitor) isSilent(id wire.HostID) bool {
 	return m.getHost(id).probeCount > silentProbeCount
 }
 
-// collectAnswer returns what is known of a host, after taking its answer into account.
+// collectAnswer returns what is known of a host, after taking its answer into account. An answer that reports a disk
+// fault does not count, because that host's replicas are part of no majority.
 func (a *Agent) collectAnswer(id wire.HostID) *monitoredHost {
 	h := a.placementJob.monitor.getHost(id)
-	if h.probeCount > 0 && a.getContact(id).answer.ID >= h.firstProbeID {
+	if answer := &a.getContact(id).answer; h.probeCount > 0 && answer.ID >= h.firstProbeID && !answer.HasDiskFault {
 		h.probeCount = 0
 		h.hasAnswered = true
 	}
@@ -137,7 +138,7 @@ func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost) placement.Availa
 }
 
 var availabilityMessages = map[placement.Availability]string{
-	placement.Silent:  "a host is silent; its replicas of managed groups are replaced after Config.DeadHostTimeout",
+	placement.Silent:  "a host is silent or cannot write; its managed replicas are replaced after DeadHostTimeout",
 	placement.Dead:    "a host is dead; its replicas of managed groups are replaced",
 	placement.Stalled: "a host catches up with no added replica, and gets none for now; check its disk and its log",
 }

@@ -47,11 +47,15 @@ func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
 			"it may have the only copy of its data, which backup --allow-stale (BackupOptions.AllowStale) saves",
 			host, r.config.Host, g.Incarnation, r.incarnation)
 	case peer.IsDecommissioned:
-		return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
+		return wire.RefusalError{Code: wire.RefusalDecommissioned, Text: describeDecommission(host).Error()}
 	case !g.IsNew && peer.LostAt.IsNewerThan(g.JoinedAt):
 		return wire.RefusalError{Code: wire.RefusalDeclaredLost, Text: describeDeclaredLoss(host).Error()}
 	}
 	return nil
+}
+
+func describeDecommission(host wire.HostID) error {
+	return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
 }
 
 func describeDeclaredLoss(host wire.HostID) error {

@@ -27,6 +27,7 @@ type surveyAnswer struct {
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
 	// CoordinatorID is that of the only replica that may name EmptyID in a first entry.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
+	HasDiskFault  bool           `json:"disk_fault,omitempty"`
 }
 
 // contact is the latest that the agent has heard from, or about, one host.
@@ -103,6 +104,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 		a.isDeclaredLost = true
 		a.replicas.reviewedPhase = clientPhase{}
 	}
+	a.isDecommissioned = a.isDecommissioned || refusal.Code == wire.RefusalDecommissioned
 	// The members of a group must find each other even while the catalog has no majority.
 	if len(a.registry.GetAddresses(host)) == 0 && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
 		c.addressRequestedAt = now
@@ -121,7 +123,7 @@ func (a *Agent) sendSurvey(host wire.HostID, request surveyRequest) {
 }
 
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
-	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID}}
+	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID, HasDiskFault: a.host.HasDiskFault}}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
 		a.offerCatalogReplica(from, request.CoordinatorID)
 	}

@@ -53,6 +53,8 @@ type HostSummary struct {
 	IdentityResets uint64
 	// DurableRevision is the Revision of the last StoreRegistry that is on disk.
 	DurableRevision uint64
+	// HasDiskFault says that writes fail or stall.
+	HasDiskFault bool
 }
 
 // ReplicaSummary is the state of a stored replica that the catalog agent acts on. Only the catalog's shows elections.
@@ -109,6 +111,7 @@ func (l *Loop) summarizeHost() {
 	summary := HostSummary{
 		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
 		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
+		HasDiskFault: l.environment.DiskFaulty,
 	}
 	if summary.Incarnation != 0 && !l.cluster.hasJoined {
 		l.cluster.hasJoined = true

@@ -25,6 +25,10 @@ var placementDefects = []defect{
 	},
 	{"placement deletes no replica", "catalog/client.go", "a.deleteMovedReplicas(received.Groups)", ""},
 	{"placement repairs a restarting host", "catalog/placement_monitor.go", "age >= a.config.DeadHostTimeout", "age > 0"},
+	{"placement keeps a host with a failed disk", "catalog/placement_monitor.go", " && !answer.HasDiskFault", ""},
+	{"removal drops a lagging follower", "raft/removal.go", "f.match < f.forwarding.lastIndex", "false"},
+	{"removal retains a follower without a bound", "raft/removal.go", " && e.Now < f.forwarding.releaseAt", ""},
+	{"removal accepts later forwards", "raft/commit.go", " || origin.isRemoved()", ""},
 	{"placement repairs a mass failure", "placement/layout.go", "silentCount > 1 &&", "silentCount > 100 &&"},
 	{
 		"placement keeps a stalled learner", "catalog/placement_monitor.go",

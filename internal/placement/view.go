@@ -15,7 +15,7 @@ type Availability string
 const (
 	Live    Availability = ""
 	Stalled Availability = "stalled" // it answers, but no replica that was added to it has caught up
-	Silent  Availability = "silent"  // it does not answer, and may be restarting
+	Silent  Availability = "silent"  // it does not answer, or its disk fails; it may be restarting
 	Dead    Availability = "dead"    // its replicas are replaced
 )
 

@@ -115,6 +115,16 @@ func TestPlacement_RepairWaitsForTheTimeout(t *testing.T) {
 	})
 }
 
+func TestPlacement_RepairReplacesAHostWithAFailedDisk(t *testing.T) {
+	runScript(t, getPlacementSettings(4, 3), 2, func(s *script) {
+		s.failWrites(3)
+		s.commitEntries(1, 1)
+		s.requireMembersFor(deadHostTimeout+2*electionTimeout, 1, 2, 3)
+		s.waitForMembers(10*electionTimeout, 1, 2, 4)
+		s.waitUntil(10*electionTimeout, "the catalog's move", func() bool { return !s.catalog.membership.HasHost(3) })
+	})
+}
+
 func TestPlacement_MassFailureWaitsForTheOperator(t *testing.T) {
 	runScript(t, getPlacementSettings(7, 5), 2, func(s *script) {
 		s.crashHosts(4, 5)

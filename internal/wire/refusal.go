@@ -10,9 +10,10 @@ type RefusalCode uint8
 
 // The codes. A dialer treats an unknown one as RefusalOther.
 const (
-	RefusalOther        RefusalCode = iota
-	RefusalWrongPeer                // the acceptor is another host or cluster than the hello names
-	RefusalDeclaredLost             // the dialer's data directory was declared lost
+	RefusalOther          RefusalCode = iota
+	RefusalWrongPeer                  // the acceptor is another host or cluster than the hello names
+	RefusalDeclaredLost               // the dialer's data directory was declared lost
+	RefusalDecommissioned             // the dialer's id is decommissioned
 )
 
 // RefusalError is the refusal of a handshake. Text is only for people, and is empty if nothing was refused.

@@ -3,6 +3,7 @@ package termraft_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -24,6 +25,26 @@ func (c *directoryCluster) requestBackupAs(caller hostID, authority *certs.Autho
 	response := httptest.NewRecorder()
 	admin.NewHandler(c.hosts[1], admin.Options{}).ServeHTTP(response, request)
 	return response.Code
+}
+
+func (c *directoryCluster) expectAwareOfDecommission(id hostID) {
+	sendRequest := func(handler http.Handler, path string) *httptest.ResponseRecorder {
+		request := httptest.NewRequestWithContext(c.Context(), http.MethodGet, "http://localhost"+path, nil)
+		request.RemoteAddr = "127.0.0.1:1"
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, request)
+		return response
+	}
+	probe := sendRequest(admin.NewProbeHandler(c.hosts[id]), "/serving")
+	expectEqual(c.T, "status of /serving", probe.Code, http.StatusServiceUnavailable)
+	for _, path := range []string{"/api/status", "/api/overview"} {
+		var report struct{ Problems []admin.Problem }
+		c.checkError(json.NewDecoder(sendRequest(admin.NewHandler(c.hosts[id], admin.Options{}), path).Body).Decode(&report))
+		if len(report.Problems) != 1 || report.Problems[0].Kind != admin.ProblemDecommissioned {
+			c.Fatalf("%s has the problems %+v, expected only the decommission", path, report.Problems)
+		}
+	}
+	expectMessage(c.T, c.hosts[id].RebuildCatalog(c.newContext()), "is decommissioned")
 }
 
 func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
@@ -62,6 +83,7 @@ func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
 			c.expectCommandsOn(listHosts(1, 3), 1, "first")
 			expectEqual(c.T, "status for host 4", c.requestBackupAs(4, authority), http.StatusForbidden)
 			expectEqual(c.T, "status for host 2", c.requestBackupAs(2, authority), http.StatusOK)
+			c.expectAwareOfDecommission(4)
 		}
 		expectMessage(c.T, c.hosts[4].WaitReady(c.newContext()), "host 4 is decommissioned")
 		expectError(c.T, c.getGroup(1, 1).AddMember(c.Context(), 4), termraft.ErrInvalidChange)
