@@ -22,6 +22,8 @@ type Registry struct {
 	revision uint64
 	// contacts caches ListContacts, and is nil if the address book has gained or lost a host since.
 	contacts []wire.HostID
+	// announcements holds what each peer's handshakes have said since the start.
+	announcements map[wire.HostID]announcement
 }
 
 // RegistryConfig holds the settings of a Registry.
@@ -33,6 +35,8 @@ type RegistryConfig struct {
 	Peers map[wire.HostID]string
 	// OnChange is called when there is something to store. It must not block.
 	OnChange func()
+	// OnDuplicateID, if set, is called once for a peer whose handshakes alternate between two addresses.
+	OnDuplicateID func(host wire.HostID, address, otherAddress string)
 }
 
 type registryContent struct {
@@ -92,7 +96,10 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 			content.Peers[host] = peer
 		}
 	}
-	return &Registry{config: config, content: content, incarnation: state.Incarnation, revision: 1}, err
+	return &Registry{
+		config: config, content: content, incarnation: state.Incarnation, revision: 1,
+		announcements: map[wire.HostID]announcement{},
+	}, err
 }
 
 // update calls change, and returns the revision that covers it.

@@ -33,8 +33,32 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	err := r.checkAdmission(host, &g)
 	if err == nil && g.Address != "" {
 		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })
+		if other, isDuplicate := r.recordAnnouncement(host, g.Address); isDuplicate && r.config.OnDuplicateID != nil {
+			r.config.OnDuplicateID(host, g.Address, other)
+		}
 	}
 	return err
+}
+
+// announcement holds the last two addresses that a peer has announced.
+type announcement struct {
+	current, previous string
+	isReported        bool
+}
+
+// recordAnnouncement reports whether host has returned to its previous address for the first time. A host that has
+// moved does not, whereas two processes with one id take turns.
+func (r *Registry) recordAnnouncement(host wire.HostID, address string) (otherAddress string, isDuplicate bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	known := r.announcements[host]
+	isDuplicate = address == known.previous && !known.isReported
+	if address != known.current {
+		r.announcements[host] = announcement{
+			current: address, previous: known.current, isReported: known.isReported || isDuplicate,
+		}
+	}
+	return known.current, isDuplicate
 }
 
 func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {

@@ -20,6 +20,10 @@ func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
 		OnChange: h.Agent.Wake,
+		OnDuplicateID: func(peer wire.HostID, address, otherAddress string) {
+			h.config.Logger.Error("a peer connects from two addresses; if two hosts have its id, stop the new one",
+				"peer", peer, "address", address, "other_address", otherAddress)
+		},
 	}, state)
 	if versions := h.GetProtocolVersions(); err == nil && versions.Min > versions.Max {
 		return fmt.Errorf("the cluster has finalized its upgrade to protocol version %d, but this build speaks at most %d",
