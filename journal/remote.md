@@ -57,3 +57,9 @@ The server's reader and writer take 9% of a host's CPU. The largest cost is the 
 process. The guess was that batching by the requests in flight would halve it. On tmpfs a connection has only about eight in
 flight, so neither rule batched much, and the second lowered the rate with 4,096 in flight (`BenchmarkRequests`) from
 725,000-749,000 to 655,000-688,000 a second. Neither has been measured with a disk's latency, where they would batch more.
+
+## An idle client
+
+When the replacement of a member began to take 3 s, a test's load ended before the last two of its three moves. The client
+then knew only retired hosts, and failed in 100 of 100 runs. It now looks up one group of a host whose connection ends. Looking
+up all of them was rejected on paper: one crash would cost thousands of lookups from every client.

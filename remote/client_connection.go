@@ -177,6 +177,9 @@ func (c *Client) detachConnection(connection *clientConnection, now time.Time) {
 	if connection.isCurrent() {
 		target := connection.endpoint
 		target.connection, target.isHealthy, target.nextContactAt = nil, false, now.Add(c.getMonitorInterval())
+		if connection.isEstablished {
+			c.locateSuccessor(target, now)
+		}
 	}
 }
 

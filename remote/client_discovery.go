@@ -71,6 +71,18 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 	})
 }
 
+// locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its
+// replacement while a known host is left to give it. One address is enough to find every group later.
+func (c *Client) locateSuccessor(departed *endpoint, now time.Time) {
+	isConnected := func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy }
+	for _, route := range c.routes {
+		if i := slices.IndexFunc(route.replicas, isConnected); i >= 0 && slices.Contains(route.replicas, departed) {
+			c.locateGroup(route, route.replicas[i], now)
+			return
+		}
+	}
+}
+
 // resolveHost asks for the address of target, unless it has done so recently.
 func (c *Client) resolveHost(target *endpoint, now time.Time) {
 	if now.Before(target.lookup.nextAt) {

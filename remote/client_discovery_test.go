@@ -35,6 +35,14 @@ func TestClientFindsAGroupThroughAHostOutsideIt(t *testing.T) {
 }
 
 func TestClientFollowsAGroupToOtherHostsUnderLoad(t *testing.T) {
+	checkClientFollowsMoves(t, 15*time.Millisecond)
+}
+
+func TestClientFollowsAGroupThatMovesOnAfterItsLoadHasEnded(t *testing.T) {
+	checkClientFollowsMoves(t, 5*time.Millisecond)
+}
+
+func checkClientFollowsMoves(t *testing.T, commandInterval time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const commandCount = 1000
 		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 6, VoterCount: 3})
@@ -43,7 +51,7 @@ func TestClientFollowsAGroupToOtherHostsUnderLoad(t *testing.T) {
 		var pending sync.WaitGroup
 		for index := range commandCount {
 			pending.Go(func() {
-				time.Sleep(time.Duration(index) * 5 * time.Millisecond)
+				time.Sleep(time.Duration(index) * commandInterval)
 				if _, err := client.Propose(t.Context(), testGroup, fmt.Append(nil, index)); err != nil {
 					t.Error(err)
 				}
