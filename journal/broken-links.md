@@ -46,6 +46,7 @@ apart:
 
 Moving the leaders to the middle of a chain was not built: it serves chains of up to five hosts only.
 
-A change of route loses the proposals that were forwarded into the old connection, and their calls end `Unknown`. A follower
-therefore holds its proposals while it suspects the leader. Those of the first 60 ms are still lost. To resolve them, the leader
-would have to refuse attempts that arrive out of order, so that a later one proves their loss. That is not built.
+A change of route loses the proposals that were forwarded into the old connection, and their calls used to end `Unknown`. A follower
+therefore holds its proposals while it suspects the leader. Those of the first 60 ms are still lost. The leader refuses
+attempts that arrive out of order, so the commit of a later one in the same group proves the loss, and the call ends as
+`NotLeader`. Proposing it again inside the library was rejected, because that would reorder `ProposeAsync` within one term.

@@ -44,7 +44,7 @@ func TestClientFollowsAGroupThatMovesOnAfterItsLoadHasEnded(t *testing.T) {
 
 func checkClientFollowsMoves(t *testing.T, commandInterval time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		const commandCount = 1000
+		const commandCount = 2400 // 12 s, which outlast the three replacements
 		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 6, VoterCount: 3})
 		c.delayDisks()
 		client := c.newClient(ClientConfig{Addresses: map[termraft.HostID]string{1: getServerAddress(1)}})

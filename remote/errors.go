@@ -39,6 +39,7 @@ var errorKinds = [...]struct {
 	{19, termraft.ErrClientEvicted},
 	{20, termraft.ErrValueUnavailable},
 	{21, termraft.ErrSkipped},
+	{22, termraft.ErrForwardLost},
 }
 
 func encodeCause(err error) uint64 {

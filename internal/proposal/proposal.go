@@ -190,7 +190,7 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 	for i := range m.Entries {
 		entry := &m.Entries[i]
 		reason := wire.RejectionRetry
-		if r != nil {
+		if h.recordForward(entry.Origin) && r != nil {
 			reason = r.CheckAdmission(envelope.Term, entry.Size())
 			if reason == wire.RejectionNone {
 				reason = r.CheckSpace(entry.Kind, entry.Size())
@@ -204,6 +204,19 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 			raft.Send(h.Environment, from, wire.LaneData, &wire.Envelope{Group: envelope.Group}, rejection)
 		}
 	}
+}
+
+// recordForward reports whether the attempt id follows all that this host has received from its boot. No other is
+// appended, which abortOvertaken relies on.
+func (h *Host) recordForward(id wire.AttemptID) (isInOrder bool) {
+	if h.lastForwards == nil {
+		h.lastForwards = make(map[wire.BootID]uint64)
+	}
+	if id.Sequence <= h.lastForwards[id.Boot] {
+		return false
+	}
+	h.lastForwards[id.Boot] = id.Sequence
+	return true
 }
 
 // HandleForwardRejection ends the call of the rejected attempt, or makes it pending again.
@@ -248,7 +261,7 @@ func (t *Tracker) ResolveAttempts() {
 		first = firstInMemory
 		p.markSkipped(t.raft.GetTermAt(min(firstInMemory-1, commit)))
 	}
-	var lastSequence uint64
+	var latest attempt
 	entries := t.raft.GetEntries(first)
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
 		a := t.findAttempt(entries[i].Origin)
@@ -259,7 +272,8 @@ func (t *Tracker) ResolveAttempts() {
 		if t.id != wire.CatalogGroup {
 			t.host.CommitLatency.Record(t.host.Environment.Now - a.request.StartedAt)
 		}
-		lastSequence = a.sequence
+		latest.sequence = a.sequence
+		latest.term = a.term
 		p.committed.Push(committedProposal{
 			indexWaiter: indexWaiter{request: a.request, index: entries[i].Index}, dispatch: a.dispatch,
 			committedAt: t.host.Environment.Now,
@@ -269,7 +283,7 @@ func (t *Tracker) ResolveAttempts() {
 			p.attempts.Drop(1) // so that findAttempt finds the next one without a search
 		}
 	}
-	p.releaseOvertaken(lastSequence)
+	t.abortOvertaken(&latest)
 	t.dropLostAttempts(commitTerm)
 }
 

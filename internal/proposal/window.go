@@ -66,12 +66,20 @@ func (t *Tracker) releaseAttempt(a *attempt) *request.Request {
 	return call
 }
 
-// releaseOvertaken frees the window of the attempts before the committed one with sequence. Their calls keep waiting.
-func (p *proposals) releaseOvertaken(sequence uint64) {
-	attempts := p.attempts.GetItems()
-	for i := 0; i < len(attempts) && attempts[i].sequence < sequence; i++ {
-		if a := &attempts[i]; a.request != nil {
-			p.window.Release(int(a.size))
+// abortOvertaken frees the window of the attempts before committed. A leader appends a host's attempts in order, so one of
+// the same term that is absent from the entries before it was lost with a connection, and its call ends as NotLeader.
+// Repeating it here would change the order of asynchronous proposals.
+func (t *Tracker) abortOvertaken(committed *attempt) {
+	attempts := t.proposals.attempts.GetItems()
+	for i := 0; i < len(attempts) && attempts[i].sequence < committed.sequence; i++ {
+		switch a := &attempts[i]; {
+		case a.request == nil:
+		case a.term == committed.term && !a.isSkipped:
+			call := t.releaseAttempt(a)
+			call.RejectAttempt()
+			call.Abort(request.ErrForwardLost)
+		default:
+			t.proposals.window.Release(int(a.size))
 			a.size = 0
 		}
 	}

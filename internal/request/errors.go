@@ -19,5 +19,6 @@ var (
 	ErrHalted        = errors.New("replica is halted")
 	ErrDiverged      = errors.New("its state differs from the majority's")
 	ErrAppVersion    = errors.New("application version is too old")
+	ErrForwardLost   = errors.New("the proposal was lost with the connection to the leader")
 	ErrSkipped       = errors.New("a snapshot replaced the entries that may hold the proposal")
 )
