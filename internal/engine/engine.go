@@ -44,6 +44,7 @@ type Engine struct {
 	loop      *loop.Loop
 	inbox     inbox
 	backlog   backlog
+	pacer     pacer
 	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
 	notices   chan loop.LogRecord
@@ -101,12 +102,14 @@ func (e *Engine) runLoop() {
 	for isOpen := true; isOpen; {
 		var input *loop.Input
 		input, isOpen = e.inbox.take()
-		now := e.GetTime()
+		now := e.inbox.takenAt
 		e.limitSubmissions(now, input, isOpen)
 		e.runSteps(now, input)
+		e.pacer.finishInput(now)
+		e.inbox.paceSubmissions(e.pacer.holdUntil)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))
-		if deadline := e.loop.GetDeadline(); deadline != timerDeadline || deadline <= now {
+		if deadline := e.pacer.limitDeadline(e.loop.GetDeadline()); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
 			if deadline > end {
 				timer.Reset(deadline - end)
@@ -129,10 +132,14 @@ const (
 // disk does not stay idle until all of it has been processed.
 func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
 	remaining := *input
+	isPaced := now < e.pacer.holdUntil
+	e.pacer.hasStartedWork = len(input.Submissions) > 0
 	for {
 		part := takeStepInput(&remaining)
+		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
+		part.HoldsBatches = isPaced || !isLast && e.pacer.isEnabled()
 		e.dispatch(e.loop.Step(now, &part))
-		if len(remaining.Frames) == 0 && len(remaining.Submissions) == 0 {
+		if isLast {
 			return
 		}
 		now = e.GetTime()
@@ -165,7 +172,8 @@ func (e *Engine) dispatch(output *loop.Output) {
 	if output.Write.Batch != nil {
 		e.writes <- output.Write // the loop has one write in flight
 	}
-	e.Transport.SetSendInterval(output.SendInterval)
+	e.pacer.interval = output.SendInterval
+	e.pacer.hasStartedWork = e.pacer.hasStartedWork || output.HasSentBatch
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -29,7 +30,10 @@ type inbox struct {
 	// They could not be stored any earlier, and then share their frames with the acknowledgements of that write, which
 	// halves the packets. Any later input releases overdue ones, so no timer is needed. See journal/pacing.md.
 	holdUntil time.Duration
-	getTime   func() time.Duration
+	// pacedUntil, if not zero, replaces holdUntil. The loop has a timer for it. Only the loop writes it and takenAt, which
+	// is the time of the last take.
+	pacedUntil, takenAt time.Duration
+	getTime             func() time.Duration
 }
 
 // maxHoldTime bounds how long submissions wait for a write. A disk that is slower than this holds none back.
@@ -78,7 +82,10 @@ func (b *inbox) take() (input *loop.Input, isOpen bool) {
 	defer b.mutex.Unlock()
 	taken := b.filling
 	b.filling, b.isSignaled = spare, b.isClosed
-	if b.holdUntil != 0 && !b.isClosed && b.getTime() < b.holdUntil {
+	b.takenAt = b.getTime()
+	if b.takenAt >= b.getHoldEnd() || b.isClosed {
+		b.pacedUntil = 0 // a call that began before that time may be submitted later, and must then wake the loop
+	} else {
 		// The held submissions move to the buffer that fills next, ahead of the later ones.
 		spare.input.Submissions, taken.input.Submissions = taken.input.Submissions, spare.input.Submissions
 	}
@@ -150,12 +157,22 @@ func (e *Engine) Submit(submission loop.Submission) bool {
 	}
 	input := &b.filling.input
 	input.Submissions = append(input.Submissions, submission)
-	if submission.Request.StartedAt < b.holdUntil {
-		b.mutex.Unlock() // the result of the write in flight wakes the loop
+	if submission.Request.StartedAt < b.getHoldEnd() {
+		b.mutex.Unlock() // the pacer's timer, or the result of the write in flight, wakes the loop
 	} else {
 		b.signalAndUnlock()
 	}
 	return true
+}
+
+func (b *inbox) getHoldEnd() time.Duration { return cmp.Or(b.pacedUntil, b.holdUntil) }
+
+func (b *inbox) paceSubmissions(until time.Duration) {
+	if until != b.pacedUntil {
+		b.mutex.Lock()
+		b.pacedUntil = until
+		b.mutex.Unlock()
+	}
 }
 
 // holdSubmissions sets holdUntil. Zero ends the hold, and the caller must then post an event to wake the loop.

@@ -25,8 +25,9 @@ func (l *Loop) handleBatchMessage(from *raft.Link) {
 	}
 }
 
-func (l *Loop) finishBatches() {
-	l.environment.FinishBatches()
+func (l *Loop) finishBatches(holdsBatches bool) {
+	l.environment.ReportCommits()
+	l.output.HasSentBatch = !holdsBatches && l.environment.SealBatches()
 	if l.environment.HasPostponedReports() {
 		l.scheduleCommitNotices()
 	}

@@ -84,6 +84,8 @@ type Input struct {
 	Applied     []*task.Group // whose AppliedIndex has advanced
 	Frames      []Frame
 	Submissions []Submission
+	// HoldsBatches lets new entries wait in their batches. The driver must soon run a step without it.
+	HoldsBatches bool
 }
 
 // Output is the work that a step has made due. It is valid until the next step, except for Write and Tasks, which are
@@ -101,6 +103,7 @@ type Output struct {
 	Suspicions   []Suspicion
 	// SendInterval is that of health.Sample.
 	SendInterval time.Duration
+	HasSentBatch bool
 }
 
 // Write is one batch for the write-ahead log.
@@ -213,7 +216,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.summarizeHost()
 	l.startTasks()
 	l.startWrite()
-	l.finishBatches()
+	l.finishBatches(input.HoldsBatches)
 	l.finishFrames()
 	l.advanceTickForWork()
 	l.publishStats()

@@ -185,13 +185,14 @@ func (e *Environment) sealBatch(s *stream) {
 	s.encoded = s.encoded[:0]
 }
 
-// FinishBatches sends the open batches and the commit reports that are due. It ends every step, after the flushes.
-func (e *Environment) FinishBatches() {
-	e.reportCommits()
+// SealBatches sends the open batches. It reports whether a batch has been opened since the previous call.
+func (e *Environment) SealBatches() (hadBatch bool) {
 	for _, s := range e.sender.opened {
 		e.sealBatch(s)
 	}
+	hadBatch = len(e.sender.opened) > 0
 	e.sender.opened = e.sender.opened[:0]
+	return hadBatch
 }
 
 // TickBatches drops the batches that have waited for a report for an election timeout, and frees unused memory.

@@ -132,7 +132,8 @@ func (b *sentBatch) isDecided() bool {
 		answerCount == b.quorumCount && !slices.ContainsFunc(b.records[b.committedCount:], isUnwritten)
 }
 
-func (e *Environment) reportCommits() {
+// ReportCommits sends the commit reports that are due. It follows the flushes of every step.
+func (e *Environment) ReportCommits() {
 	e.sender.answered.Filter(func(b **sentBatch) bool {
 		if !(*b).isDecided() {
 			return true

@@ -285,6 +285,11 @@ func (p *process) step() {
 	if w.now < p.saturatedUntil {
 		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
 	}
+	// As under the engine's pacer, entries sometimes wait in their batches while further input arrives.
+	p.stepInput.HoldsBatches = w.settings.pacingRate > 0 && w.drawChance(w.settings.pacingRate)
+	if p.stepInput.HoldsBatches {
+		p.schedule(w.drawDuration(w.settings.networkDelay), p.wake)
+	}
 	wasUninitialized := p.incarnation == 0
 	output := p.loop.Step(p.getTime(), &p.stepInput)
 	if p.host.disk.crashImage != nil {

@@ -229,7 +229,6 @@ func (s *sender) serveConnection(connection *outbound) error {
 		isUnused := s.replacement.Load() != nil || s.swapQueue(&batch)
 		switch {
 		case batch.frameCount > 0:
-			startedAt := time.Now()
 			if connection.encode != nil {
 				s.encodeBatch(&batch, connection.encode)
 			}
@@ -241,7 +240,6 @@ func (s *sender) serveConnection(connection *outbound) error {
 			}
 			batch.reset()
 			batch.frameCount = 0
-			s.waitForSendInterval(startedAt)
 		case !isClosing && !isUnused:
 			<-s.wake
 		case connection.hasUnconfirmedBytes():

@@ -66,8 +66,6 @@ type Transport struct {
 
 	// tunnelRequestCount counts the tunnels, including those whose target has not answered.
 	tunnelRequestCount atomic.Int32
-
-	sendInterval atomic.Int64 // a time.Duration
 }
 
 // New validates config and starts accepting connections. It dials nothing.

@@ -132,7 +132,7 @@ func TestLostForwardDoesNotBlockLaterProposals(t *testing.T) {
 		time.Sleep(electionTimeout / 50)
 		l := c.startLoad(2)
 		result, _ := lost.Wait()
-		expectEqual(t, "outcome of the lost proposal", result.Outcome, termraft.Unknown)
+		expectEqual(t, "outcome of the lost proposal", result.Outcome, termraft.NotLeader)
 		l.finishWithoutErrors(2, electionTimeout/2)
 	})
 }
