@@ -84,7 +84,7 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 	l.packetDelay = 0
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
 		// The bound excludes loopback, where the delay is that of the scheduler, and fewer packets do not shorten it.
-		l.packetDelay = min(max(l.period.mean-period.least, 0), period.least/2)
+		l.packetDelay = min(max(l.period.mean-period.least, 0), period.least*3/8)
 		l.period = period
 	}
 	l.peakSilence -= time.Duration(float64(l.peakSilence) * min(1, float64(elapsed)/float64(silenceMemory)))

@@ -100,7 +100,7 @@ func (m *Monitor) RecordWrite(duration time.Duration, size int) {
 func (m *Monitor) GetSyncTime() time.Duration { return m.syncTime }
 
 // maxSendInterval bounds what pacing costs where the delay has another cause than this host's packets.
-const maxSendInterval = 5 * time.Millisecond
+const maxSendInterval = 6 * time.Millisecond
 
 // TakeSample ends the measurement period. busyTime is the loop's total working time, writeAge the age of the write in
 // flight, and links holds the peers that count towards Sample.PeerCount.
@@ -130,7 +130,7 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	jitter := max(s.Lateness, s.RoundTrip-s.BaseRoundTrip)
 	s.SuspicionTimeout = min(max(minSuspicionTimeout, usualSilence*3/2)+4*jitter, m.electionTimeout)
 	packetDelay := m.computeMedian(links, func(l *Link) time.Duration { return l.packetDelay })
-	s.SendInterval = previous.SendInterval + (min(5*packetDelay, maxSendInterval)-previous.SendInterval)/8
+	s.SendInterval = previous.SendInterval + (min(8*packetDelay, maxSendInterval)-previous.SendInterval)/8
 
 	m.sample = s
 	m.sampledAt = now

@@ -16,7 +16,7 @@ func TestSendIntervalFollowsTheDelayOfPackets(t *testing.T) {
 		"loopback":         {delayedLinkCount: 4, controlDelay: millisecond},
 		"long link":        {roundTrip: 80 * millisecond},
 		"delayed minority": {roundTrip: 5 * millisecond, delayedLinkCount: 2, controlDelay: millisecond},
-		"delayed majority": {roundTrip: 5 * millisecond, delayedLinkCount: 3, controlDelay: millisecond / 5, expected: millisecond},
+		"delayed majority": {roundTrip: 5 * millisecond, delayedLinkCount: 3, controlDelay: millisecond / 8, expected: millisecond},
 		"pacing itself":    {roundTrip: 5 * millisecond, delayedLinkCount: 4, dataDelay: maxSendInterval},
 		"upper bound":      {roundTrip: 5 * millisecond, delayedLinkCount: 4, controlDelay: time.Second, expected: maxSendInterval},
 	} {

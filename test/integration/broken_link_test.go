@@ -29,7 +29,7 @@ func TestBrokenLinkIsRelayed(t *testing.T) {
 
 func TestEndsOfAChainReachEachOther(t *testing.T) {
 	const hostCount = 5
-	runCluster(t, options{hostCount: hostCount}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{hostCount: hostCount}, func(_ *testing.T, c *fixture) {
 		c.setLeader(1)
 		for host := hostID(1); host <= hostCount; host++ {
 			for peer := host + 2; peer <= hostCount; peer++ {
