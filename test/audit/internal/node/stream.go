@@ -26,7 +26,7 @@ type streamPosition struct {
 
 // readChangeStream follows docs/change-stream.md until the group stops. Some calls return to an earlier position.
 func (r *replica) readChangeStream() {
-	for s := (streamReader{replica: r}); !r.isStopped(); time.Sleep(rand.N(4 * r.node.CallInterval)) {
+	for s := (streamReader{replica: r}); !r.isStopped(); time.Sleep(rand.N(r.node.ElectionTimeout / 4)) {
 		switch err := s.readEntries(); {
 		case errors.Is(err, termraft.ErrCompacted):
 			s.copyState()
