@@ -204,8 +204,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 
 // canStoreSnapshot reports whether snapshot may replace the stored one now.
 func (r *replica) canStoreSnapshot(snapshot *wire.Snapshot) bool {
-	// A replica that was empty at the start of a transfer may have joined another lineage since.
-	isForeign := r.raft.GetLastIndex() > 0 && snapshot.Membership.Lineage != r.raft.GetMembership().Lineage
+	isForeign := r.raft.IsForeignSnapshot(snapshot)
 	return !isForeign && !r.stored.hasSnapshot() && snapshot.Position.Index >= r.raft.GetSnapshot().Position.Index
 }
 

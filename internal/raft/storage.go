@@ -132,6 +132,12 @@ func (r *Replica) InstallSnapshot(snapshot *wire.Snapshot) (discardedLog bool) {
 	return discardedLog
 }
 
+// IsForeignSnapshot reports whether snapshot belongs to another lineage than the log. A replica that was empty at the
+// start of a transfer may have joined one since.
+func (r *Replica) IsForeignSnapshot(snapshot *wire.Snapshot) bool {
+	return r.log.last > 0 && snapshot.Membership.Lineage != r.membership.Lineage
+}
+
 // CanCompact reports whether no follower that is making progress still needs the entries up to index.
 func (r *Replica) CanCompact(index uint64) bool {
 	if r.leadership != nil {

@@ -194,7 +194,7 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 	isSuspended := s.slots == 0 && !s.isQueued
 	isResumable := s.writer != nil && !s.replica.IsRemoved() && silence < expiryTimeouts*e.ElectionTimeout
 	switch {
-	case isObsolete || isSuspended && !isResumable:
+	case isObsolete || s.replica.IsForeignSnapshot(&s.snapshot) || isSuspended && !isResumable:
 		r.Abandon(group)
 	case s.missingCount == 0:
 	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeouts*e.ElectionTimeout+allowance):

@@ -25,7 +25,7 @@ func startTransfers(groupCount wire.GroupID, size uint64) *testReceiver {
 	e := &raft.Environment{Host: 1, ElectionTimeout: time.Second, Now: time.Hour, Random: rand.New(rand.NewPCG(1, 1))}
 	r := &testReceiver{source: e.GetLink(2)}
 	r.Receiver = NewReceiver(e, testChunkBytes, func(work task.Task) { r.tasks = append(r.tasks, work) })
-	offered := &wire.Snapshot{Position: wire.Position{Index: testIndex}, Size: size}
+	offered := &wire.Snapshot{Position: wire.Position{Index: testIndex}, Size: size, Membership: &wire.Membership{}}
 	for i := range groupCount {
 		r.Enqueue(i+1, raft.NewReplica(e, &wire.StoredGroup{ID: i + 1}), offered, r.source)
 	}
@@ -124,6 +124,11 @@ func TestUnusablePartialFileIsDiscarded(t *testing.T) {
 	other := &wire.Snapshot{Position: wire.Position{Index: testIndex}, Size: 3 * testChunkBytes, Checksum: 1}
 	for name, run := range map[string]func(*testReceiver){
 		"no offer": func(r *testReceiver) { r.maintainFor(expiryTimeouts * time.Second) },
+		"the replica has joined another lineage": func(r *testReceiver) {
+			first := wire.Position{Index: 1, Term: 1}
+			r.transfers[1].replica.InstallSnapshot(&wire.Snapshot{Position: first, Membership: &wire.Membership{Lineage: 2}})
+			r.maintainFor(time.Second)
+		},
 		"silent source, and another payload": func(r *testReceiver) {
 			for range 8 {
 				r.MergeOffer(1, other, r.environment.GetLink(3))
