@@ -30,6 +30,7 @@ func (s *script) removeLaggingHost() (proposals []*call, acknowledgements *hold)
 	proposals = s.proposeMany(2, 3)
 	s.runFor(electionTimeout / 50)
 	s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 2))
+	s.runFor(electionTimeout / 50) // until the joint membership has ended
 	return proposals, acknowledgements
 }
 
