@@ -13,6 +13,8 @@ type Link struct {
 	// The bulk lane is not measured.
 	lanes  [wire.LaneBulk]lane
 	period summary // of the round trips in the last period
+	// answeredRoundTrip is period.mean without the age of an unanswered probe, which must not extend its own timeout.
+	answeredRoundTrip time.Duration
 	// roundTrip is the base of the control lane, on which nothing queues.
 	roundTrip time.Duration
 	// latestRoundTrip is the least of that lane in the last period that had one.
@@ -82,10 +84,12 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 		l.latestRoundTrip = l.period.least
 	}
 	l.packetDelay = 0
+	l.answeredRoundTrip = l.period.mean
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
 		// The bound excludes loopback, where the delay is that of the scheduler, and fewer packets do not shorten it.
 		l.packetDelay = min(max(l.period.mean-period.least, 0), period.least*3/8)
 		l.period = period
+		l.answeredRoundTrip = data.lastMean
 	}
 	l.peakSilence -= time.Duration(float64(l.peakSilence) * min(1, float64(elapsed)/float64(silenceMemory)))
 }

@@ -54,6 +54,7 @@ type Monitor struct {
 	electionTimeout time.Duration
 	sample          Sample
 	sampledAt       time.Duration
+	peakRoundTrip   time.Duration // Sample.RoundTrip of answered frames only
 	busyTime        time.Duration // the loop's total at sampledAt
 	// totalLateness is the sum of the steps' lateness, and lateness its peak since the last sample.
 	totalLateness, lateness time.Duration
@@ -127,7 +128,9 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	// The medians ignore a faulty minority, whose silences must not become the norm, even if this host belongs to it.
 	s.Silence = m.computeMedian(links, func(l *Link) time.Duration { return l.peakSilence })
 	usualSilence := min(s.Silence, m.computeMedian(links, func(l *Link) time.Duration { return l.Report.Silence }))
-	jitter := max(s.Lateness, s.RoundTrip-s.BaseRoundTrip)
+	answeredRoundTrip := m.computeMedian(links, func(l *Link) time.Duration { return l.answeredRoundTrip })
+	m.peakRoundTrip = max(answeredRoundTrip, m.peakRoundTrip*3/4)
+	jitter := max(s.Lateness, m.peakRoundTrip-s.BaseRoundTrip)
 	s.SuspicionTimeout = min(max(minSuspicionTimeout, usualSilence*3/2)+4*jitter, m.electionTimeout)
 	packetDelay := m.computeMedian(links, func(l *Link) time.Duration { return l.packetDelay })
 	s.SendInterval = previous.SendInterval + (min(8*packetDelay, maxSendInterval)-previous.SendInterval)/8

@@ -66,6 +66,7 @@ func (r *Replica) becomeLeader() {
 }
 
 func (r *Replica) endLeadership() {
+	r.sealStream()
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
 	}

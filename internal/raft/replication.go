@@ -35,6 +35,8 @@ type follower struct {
 	repairIndex           uint64
 	// firstBatch is the number of the first batch that was meant for replica, and not for an earlier id on its host.
 	firstBatch uint64
+	// stallCount counts the suspicions of link since match last advanced, during which a commit has waited.
+	stallCount int
 
 	mode replicationMode
 	// paused suppresses match searches and offers until the next Tick. In modeReplicate it says that the group is in
@@ -240,6 +242,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 	r.leadership.recordStability(f, m.Stable)
 	if m.Match > f.match {
 		f.match = m.Match
+		f.stallCount = 0
 		f.progressAt = r.environment.Now
 	}
 	inflightBytes := f.inflightBytes

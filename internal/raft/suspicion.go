@@ -46,11 +46,10 @@ func (r *Replica) handleFollowerSuspicion(link *Link) bool {
 	case !link.Suspected && len(f.inflight) > 0:
 		f.behind = true // a change of route loses the appends in flight
 		r.tickReplication(f)
-	case link.Suspected && r.isStalledBy(link):
-		if r.timer.stalledIndex == r.commit+1 {
+	case link.Suspected && f.match <= r.commit && r.commit < r.log.last:
+		f.stallCount++
+		if f.hasStalledRepeatedly() && !r.hasQuorumWithoutStalls() {
 			r.resignToFollowers()
-		} else {
-			r.timer.stalledIndex = r.commit + 1
 		}
 	default:
 		return r.leadership.transfer.deadline != 0
@@ -58,16 +57,21 @@ func (r *Replica) handleFollowerSuspicion(link *Link) bool {
 	return true
 }
 
-// isStalledBy reports whether the leader's entries cannot commit now that link is suspected, and could without that.
-func (r *Replica) isStalledBy(link *Link) bool {
-	return r.commit < r.log.last && !r.canReachQuorum(0) && r.canReachQuorum(link.Host)
+func (f *follower) hasStalledRepeatedly() bool { return f.stallCount >= 2 }
+
+// hasQuorumWithoutStalls does not require that the stalls of different links overlap, since a reconnect ends each at once.
+func (r *Replica) hasQuorumWithoutStalls() bool {
+	return hasQuorum(r.membership, func(voter wire.Member) bool {
+		f := r.leadership.findVoter(voter)
+		return voter == r.getSelf() || f != nil && f.link.isAnswering() && !f.hasStalledRepeatedly()
+	})
 }
 
-// canReachQuorum reports whether this host, assumedHost and the hosts that answer are a quorum.
-func (r *Replica) canReachQuorum(assumedHost wire.HostID) bool {
+// canReachQuorum reports whether this host and the hosts that answer are a quorum.
+func (r *Replica) canReachQuorum() bool {
 	e := r.environment
 	return hasQuorum(r.membership, func(voter wire.Member) bool {
-		return voter.Host == e.Host || voter.Host == assumedHost || e.GetLink(voter.Host).isAnswering()
+		return voter.Host == e.Host || e.GetLink(voter.Host).isAnswering()
 	})
 }
 
@@ -103,7 +107,7 @@ func (r *Replica) scheduleChallenge() {
 func (r *Replica) challengeLeader() {
 	e := r.environment
 	r.campaign = nil
-	if r.canReachQuorum(0) && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
+	if r.canReachQuorum() && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
 		r.startPreVote()
 	}
 	r.timer.failedCampaigns++

@@ -21,8 +21,6 @@ type electionTimer struct {
 	// awaited is the candidate that got this replica's vote.
 	awaited *Link
 	refused *refusedPreVote // the latest
-	// stalledIndex is the first index that was uncommitted when this leader last came to suspect its quorum.
-	stalledIndex uint64
 	// resignedUntil delays the campaigns of a leader that has resigned because its entries did not arrive.
 	resignedUntil time.Duration
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.

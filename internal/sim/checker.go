@@ -155,6 +155,7 @@ func (r *replica) checkLeader() {
 	}
 	p, membership := r.process, r.getRaft().GetMembership()
 	w := p.host.world
+	r.recordLeaderView(membership)
 	if membership != r.checkedMembership && membership.Position.Term == r.leadingTerm && membership.Position.Index > 1 {
 		r.checkedMembership = membership
 		r.checkMembershipChange(membership)

@@ -21,6 +21,17 @@ func (r *sentRecord) getVoterID(host wire.HostID) wire.ReplicaID {
 	return 0
 }
 
+type leaderKey struct {
+	host  wire.HostID
+	group wire.GroupID
+	term  uint64
+}
+
+type leaderView struct {
+	replica    wire.ReplicaID
+	membership *wire.Membership
+}
+
 type messageVisitor func(*wire.Envelope, *wire.Decoder)
 
 func visitBody[B wire.Body](visit messageVisitor, envelope wire.Envelope, body B) {
@@ -70,20 +81,31 @@ func (w *world) expandBatch(from, to wire.HostID, batch wire.Batch, visit messag
 	w.network.batches[batch.Number] = records
 }
 
+// recordLeaderView keeps what the records of r's open batches stand for. Its log may be replaced before they are sent.
+func (r *replica) recordLeaderView(membership *wire.Membership) {
+	views := r.process.host.world.network.leaderViews
+	key := leaderKey{r.process.host.id, r.record.id, r.leadingTerm}
+	if known := views[key]; len(known) == 0 || known[len(known)-1].membership != membership {
+		views[key] = append(known, leaderView{replica: r.getRaft().GetHardState().Replica, membership: membership})
+	}
+}
+
 func (w *world) describeRecord(from wire.HostID, m *wire.Record, previous wire.Position) sentRecord {
-	protocol := w.hosts[from-1].process.loop.GetReplica(m.Group)
-	before := protocol.DescribeSnapshot(previous.Index)
-	if before.Position != previous {
-		w.fail("expansion", "group %d: host %d sends a record of term %d after %v",
-			m.Group, from, previous.Term, before.Position)
+	record := sentRecord{
+		envelope: wire.Envelope{Group: m.Group, Term: previous.Term}, last: previous.Index + uint64(len(m.Entries)),
 	}
-	return sentRecord{
-		envelope: wire.Envelope{
-			Group: m.Group, Term: previous.Term, From: protocol.GetHardState().Replica,
-			Lineage: before.Membership.Lineage,
-		},
-		voters: before.Membership.Voters, last: previous.Index + uint64(len(m.Entries)),
+	for _, view := range w.network.leaderViews[leaderKey{from, m.Group, previous.Term}] {
+		if view.membership.Position.Index <= previous.Index {
+			record.envelope.From = view.replica
+			record.envelope.Lineage = view.membership.Lineage
+			record.voters = view.membership.Voters
+		}
 	}
+	lineage := w.hosts[from-1].cluster.getGroup(m.Group).getLineage(record.envelope.Lineage)
+	if _, wasSent := lineage.entries[previous]; !wasSent {
+		w.fail("expansion", "group %d: host %d sends a record after %v, which it has not sent", m.Group, from, previous)
+	}
+	return record
 }
 
 func (w *world) listIncluded(report wire.BatchReport, name string) (included []sentRecord) {

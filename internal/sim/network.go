@@ -15,9 +15,10 @@ type network struct {
 	hostCount int
 	routes    []*route // created on first use
 	// intercept, if set, sees each frame before it is sent, and returns false to take it out of the network.
-	intercept func(from wire.HostID, frame loop.Frame) bool
-	parser    frameParser
-	batches   map[uint64][]sentRecord // by wire.Batch.Number
+	intercept   func(from wire.HostID, frame loop.Frame) bool
+	parser      frameParser
+	batches     map[uint64][]sentRecord // by wire.Batch.Number
+	leaderViews map[leaderKey][]leaderView
 	// dropsCatalogMessages takes the messages of the catalog and of the agents out of every frame.
 	dropsCatalogMessages bool
 }
@@ -37,6 +38,7 @@ type route struct {
 func newNetwork(hostCount int) network {
 	return network{
 		hostCount: hostCount, routes: make([]*route, hostCount*hostCount), batches: map[uint64][]sentRecord{},
+		leaderViews: map[leaderKey][]leaderView{},
 	}
 }
 

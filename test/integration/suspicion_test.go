@@ -51,13 +51,19 @@ func TestSilentLeaderUnderLoadLeavesAShortGap(t *testing.T) {
 }
 
 func TestLeaderWhoseHeartbeatsPassButWhoseEntriesDoNotIsReplaced(t *testing.T) {
+	for phase := time.Duration(0); phase < electionTimeout/10; phase += electionTimeout / 50 {
+		t.Run(phase.String(), func(t *testing.T) { checkLeaderWithoutEntriesIsReplaced(t, phase) })
+	}
+}
+
+func checkLeaderWithoutEntriesIsReplaced(t *testing.T, phase time.Duration) {
 	var isActive atomic.Bool
 	configure := wrapConnections(func(conn net.Conn, from, _ hostID) net.Conn { // a path with too small an MTU
 		return netfault.DropWrites(conn, func(data []byte) bool { return from == 1 && isActive.Load() && len(data) > 1400 })
 	})
 	runCluster(t, options{hostCount: 5, configure: configure}, func(t *testing.T, c *fixture) {
 		replica := c.setLeader(1)
-		time.Sleep(electionTimeout)
+		time.Sleep(electionTimeout + phase)
 		isActive.Store(true)
 		replica.ProposeAsync(newPayload(4 << 10)) // no follower has a call
 		c.waitWithin(2*maxSilentGap, "another host leads", func() bool { return c.getStatus(2).Leader > 1 })
