@@ -85,10 +85,16 @@ func (w *world) dropUnknownCatalog() {
 }
 
 func (w *world) isCatalogLost() bool {
+	hasLostHost := slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isLost })
 	if w.catalog.lineage == 0 { // no minority founds one by itself
-		return slices.ContainsFunc(w.hosts, func(h *host) bool { return h.isLost })
+		return hasLostHost
 	}
-	return !w.hasIntactMajority(w.catalog)
+	// A crash before the first sync undoes a founding, and leaves the hosts without a catalog again.
+	isUndone := w.catalog.isFoundedCatalog() && w.catalog.getCommit() == 0 &&
+		!slices.ContainsFunc(w.hosts, func(h *host) bool {
+			return h.process != nil && h.process.storedLogs[wire.CatalogGroup].lineage == w.catalog.lineage
+		})
+	return isUndone && hasLostHost || !w.hasIntactMajority(w.catalog)
 }
 
 // deleteOrphanedReplicas deletes what is left of destroyed groups, if the record of that may be lost with a catalog.
