@@ -39,7 +39,7 @@ but the evidence is mixed. Setting `maxHoldTime` to zero gives option 1.
 
 ## An interval between writes to a peer
 
-On five 2-core VMs, packets cost more CPU time in the network than the hosts use. Each data lane now waits between two writes
+On five 2-core VMs, packets cost more CPU time in the network than the hosts use. Each data lane first waited between two writes
 for twice the time by which the control lane's round trips exceed the link's shortest. That is the median over the peers,
 smoothed, and at most twice the shortest round trip, or 4 ms. Below 1 ms it is off. Four alternating runs of 8 s at 60,000/s:
 
@@ -47,7 +47,7 @@ smoothed, and at most twice the shortest round trip, or 4 ms. Below 1 ms it is o
 |---|---|---|---|
 | None | 11.1-12.6 | 36, 34, 35, 48 | 3.5 |
 | Once the delay | 8.1-8.8 | 20, 25, 25, 26 | 2.7 |
-| Twice the delay (chosen) | 8.3-9.3 | 17, 20, 24, 33 | 2.4 |
+| Twice the delay | 8.3-9.3 | 17, 20, 24, 33 | 2.4 |
 | Always 3 ms | 8.5-9.3 | 20, 20, 23, 19 | 2.5 |
 | etcd/raft | 11.4-11.8 | 43, 39, 35, 37 | 3.0 |
 
@@ -60,6 +60,36 @@ machines, but it would be most of the latency on a fast network.
   was mostly zero, and p99 did not improve.
 - **Without the bound by the round trip, loopback was paced too** when five hosts shared eight cores: p50 rose from 2.5 to
   3.9 ms, and p99 from 8.3 to 9.0 ms.
+
+## An interval between batches
+
+With [one answer for each batch](streams.md), pacing the answers only adds latency. So the host now starts new work once in each
+interval: calls wait in the inbox, and forwarded entries in their batch. Three sets of five 2-core VMs, two alternating runs of 6 s on
+each, at 60,000/s. Medians of the six, in ms; only rows of one block ran together.
+
+| Variant | p50 | p99 | Cores outside the hosts |
+|---|---|---|---|
+| Each lane paced, as above (`53a6e26`) | 8.4 | 18.7 | 2.5 |
+| Calls and all frames wait for one clock of 2 ms; 3 ms | 7.5; 7.7 | 19.4; 16.2 | 2.9; 2.1 |
+| Only calls wait, for 3.5 ms; **5 ms** | 6.9; 6.8 | 17.8; 13.6 | 2.8; 2.3 |
+| etcd/raft | 11.9 | 34.2 | 3.1 |
+| | | | |
+| Each lane paced | 9.2 | 18.9 | 2.6 |
+| Only calls wait, for 5 ms; 7 ms | 7.6; 8.6 | 15.2; 17.6 | 2.4; 1.9 |
+| Calls wait 5 ms, and lanes 2 ms | 9.7 | 19.7 | 2.4 |
+| `Propose` on any replica: each lane paced; only calls wait 5 ms | 16.5; 17.0 | 37; 45 | 2.4; 3.3 |
+| | | | |
+| Each lane paced | 8.8 | 17.8 | 2.6 |
+| Calls and forwarded entries wait, about 4 ms | 7.5 | 16.3 | 2.8 |
+| `Propose` on any replica: the same two | 16.0; 15.7 | 38; 43 | 2.4; 2.9 |
+| | | | |
+| Each lane paced; no pacing | 8.4; 11.8 | 21.6; 34.6 | 2.6; 3.6 |
+
+The interval is eight times the packets' delay, and at most three round trips or 6 ms. It saves 0.3 of the hosts' 3.7 cores. It gains
+nothing for forwarded calls, which wait twice, and their p99 is about a tenth higher than with paced lanes.
+
+At 240,000/s, p99 was 39-75 ms, 35-47 ms with `GOGC=800`, and 27-38 ms on a tmpfs (three runs each). Of two earlier runs with
+`GOGC=800`, one had 532 ms.
 
 ## Wrong guess
 

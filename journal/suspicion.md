@@ -146,3 +146,12 @@ first, the weight follows the leader's commit index without a bias, and a transf
 Ten calm minutes at 20,000/s had no suspicion and five leader changes, all in the first 30 s. The second row made a heavy group
 wait for a random tick, so that two hosts would not choose the same recipient. That delayed the return of leaders to a recovered
 host by a second, and was dropped.
+
+## Two timeouts that fed on their own silence
+
+- **An unanswered probe counted as jitter.** If a tick fell within the wait, a leader whose entries did not pass raised its own
+  timeout from 60 to 170, 570 and 1,000 ms, and kept its groups for a second. The test passed in 999 of 1,000 runs only because
+  of its phase. We first blamed stalls that did not overlap, and counted them for each follower; that changed nothing (5 of 4,800
+  runs failed either way). Jitter now comes from answered frames alone, and the test covers five phases.
+- **A round trip that spanned a pause set the interval between pre-votes.** In one of 96,000 simulator seeds, the only replica
+  that could win waited for 67 s. The interval is now at most one election timeout.

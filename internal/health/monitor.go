@@ -30,6 +30,8 @@ type Sample struct {
 	BaseRoundTrip, BaseWriteTime time.Duration
 	// LatestRoundTrip is BaseRoundTrip, but follows slower links at once.
 	LatestRoundTrip time.Duration
+	// RetryInterval is that of raft.Environment.
+	RetryInterval time.Duration
 	// SendInterval is the least time between two writes to a peer's data lane. It follows the time that packets wait
 	// behind each other: where they do not, they are cheap, and holding frames back would only add latency.
 	SendInterval time.Duration
@@ -132,6 +134,8 @@ func (m *Monitor) TakeSample(now, busyTime, writeAge time.Duration, links []*Lin
 	m.peakRoundTrip = max(answeredRoundTrip, m.peakRoundTrip*3/4)
 	jitter := max(s.Lateness, m.peakRoundTrip-s.BaseRoundTrip)
 	s.SuspicionTimeout = min(max(minSuspicionTimeout, usualSilence*3/2)+4*jitter, m.electionTimeout)
+	// The bound is for a round trip that spans a pause, which would postpone every campaign by twice that pause.
+	s.RetryInterval = min(s.SuspicionTimeout/4+2*s.RoundTrip, m.electionTimeout)
 	packetDelay := m.computeMedian(links, func(l *Link) time.Duration { return l.packetDelay })
 	s.SendInterval = previous.SendInterval + (min(8*packetDelay, maxSendInterval)-previous.SendInterval)/8
 

@@ -39,3 +39,12 @@ func TestSendIntervalFollowsTheDelayOfPackets(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundTripAcrossAPauseDelaysNoCampaignBeyondTheElectionTimeout(t *testing.T) {
+	monitor := NewMonitor(0, time.Second)
+	var link Link
+	link.lanes[wire.LaneData].roundTrips.add(time.Minute)
+	if interval := monitor.TakeSample(time.Hour, 0, 0, []*Link{&link}).RetryInterval; interval != time.Second {
+		t.Errorf("RetryInterval is %v, expected 1s", interval)
+	}
+}

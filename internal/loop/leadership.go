@@ -24,7 +24,7 @@ func (l *Loop) tickLeadership() {
 		writeAge = e.Now - l.disk.startedAt
 	}
 	sample := l.monitor.TakeSample(e.Now, time.Duration(l.stats.BusyNanoseconds.Load()), writeAge, l.activeLinks)
-	e.RetryInterval = sample.SuspicionTimeout/4 + 2*sample.RoundTrip
+	e.RetryInterval = sample.RetryInterval
 	l.standing.Update(e.Now, sample)
 	l.updatePriority()
 }
