@@ -1,10 +1,19 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
 )
+
+// mayLackSession reports whether call is a remote one that ended after a RestoreGroup. A remote client registers again
+// when its window grows, so its session may be newer than the backup.
+func (c *checker) mayLackSession(call *record.Event) bool {
+	return isRemoteCall(call) && slices.ContainsFunc(c.byKind[record.Fork], func(fork *record.Event) bool {
+		return fork.Text == record.ForkByGroupRestore && fork.Group == call.Group && fork.Time < call.Time
+	})
+}
 
 // checkErrors verifies that each call's error agrees with its outcome and its arguments.
 func (c *checker) checkErrors() {
@@ -17,7 +26,7 @@ func (c *checker) checkErrors() {
 			}
 			c.addViolation(rule, "a call made after its context was done is not NotLeader", call)
 		}
-		if hasClass(record.ClassSessionLost) && !call.IsSessionInvalid {
+		if hasClass(record.ClassSessionLost) && !call.IsSessionInvalid && !c.mayLackSession(call) {
 			c.addViolation("session", "a registered client, or its repeated data, was refused", call)
 		}
 		if call.Entry == 0 {

@@ -82,6 +82,15 @@ func (h history) addReadAcrossRestore(count uint64) {
 	})
 }
 
+// addEvictionNearRestore adds a RestoreGroup at 7 s, and a call that is refused for its session at end.
+func (h history) addEvictionNearRestore(operation record.Operation, end time.Duration) {
+	h.addGroupRestore(3, "removed")
+	h.addCall("evicted", end-ms, end, record.Event{
+		Operation: operation, Entry: 93, Outcome: record.Unknown, Class: record.ClassUnknown | record.ClassSessionLost,
+		Text: "evicted",
+	})
+}
+
 var replicaFalsifications = []falsification{
 	{"change stream", "", func(h history) { h.addStreamed(3, 3) }},
 	{"stream with another entry", "change stream", func(h history) { h.addStreamed(4, 3) }},
@@ -110,6 +119,9 @@ var replicaFalsifications = []falsification{
 	{"remote read of the destroyed group", "", func(h history) { h.addReadAcrossRestore(5) }},
 	{"remote read of the restored group", "", func(h history) { h.addReadAcrossRestore(3) }},
 	{"remote read of neither group", "P6 stale read", func(h history) { h.addReadAcrossRestore(4) }},
+	{"remote eviction by a restore", "", func(h history) { h.addEvictionNearRestore(record.RemotePropose, 7100*ms) }},
+	{"earlier remote eviction", "session", func(h history) { h.addEvictionNearRestore(record.RemotePropose, 6900*ms) }},
+	{"restore loses a client", "session", func(h history) { h.addEvictionNearRestore(record.ProposeOnce, 7100*ms) }},
 	{"destroyed replica refuses", "", func(h history) { h.addGroupRestore(3, "removed") }},
 	{"destroyed replica serves", "P5 lost majority", func(h history) { h.addGroupRestore(3, "") }},
 	{"destroyed replica joins its successor", "P2 state", func(h history) { h.addGroupRestore(4, "timeout") }},
