@@ -256,8 +256,16 @@ func (w *world) runCatalogOutagePhase() {
 
 func (w *world) requireMembershipChange(g *groupRecord, change wire.MembershipChange) {
 	var attempt *call
+	// A catalog with one voter needs no traffic. It finds the other hosts silent, and removes them from the groups that
+	// its own host leads.
+	revertsAttempt := func(move catalog.RecordedMove) bool {
+		return attempt != nil && attempt.isCommitted() && move.Lineage == g.lineage && move.Remove == change.Host &&
+			move.Index >= attempt.request.GetResult().Index
+	}
 	if !w.runUntil(w.getConvergenceBound(), func() bool {
-		if g.membership.HasHost(change.Host) == (change.Kind == wire.ChangeAdd) && w.findUnsettledMember(g) == "" {
+		isAddition := change.Kind == wire.ChangeAdd
+		isReverted := isAddition && slices.ContainsFunc(g.moves, revertsAttempt)
+		if (g.membership.HasHost(change.Host) == isAddition || isReverted) && w.findUnsettledMember(g) == "" {
 			return true
 		}
 		if leader := w.findLeader(g); leader != nil && (attempt == nil || attempt.request.IsDone() && !attempt.isCommitted()) {
