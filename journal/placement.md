@@ -21,7 +21,7 @@ move begins at most once, however late or often its request arrives.
 | A host that answers while its disk has failed | Its answer says so, and counts as none | A state of its own would need the same timeout, and the same pause when shared storage fails |
 | A manual change of a managed group | The admin handler pins the group first | Letting the planner undo it would refill a host that the operator switches off next. Inferring it from reports would silently end a group's repair after a recovery |
 | `serve --join` without a zone | A spare, to which nothing is balanced | With replicas already on the new host, `members replace 3 4` leaves some groups with one voter fewer |
-| Deleting a replica that has moved | After a committed membership without the host, if the log has no newer one | `Removed` alone may be stale: the host may have become a voter again |
+| Deleting a replica that has moved | After a committed membership without the host, if the log has no newer one, or only an uncommitted one that a notice of the removal supersedes | `Removed` alone may be stale: the host may have become a voter again |
 
 These were decided by reasoning. Only the `--join` row was seen to fail: the replacement covered 15 of 20 groups.
 
@@ -69,6 +69,8 @@ About 37,000 seeds with managed groups found no fork and no lost entry.
 |---|---|
 | A removed leader kept its data | Its uncommitted membership had a higher index than the one that a later leader committed. The deletion now compares terms first |
 | The same | It still led when the agent asked for the deletion, and an unchanged record is not sent again. Each change of the replica now causes a lookup |
+| The same, or a host whose addition was overwritten | Its uncommitted membership was newer than the group's last one, so it ignored every notice. A notice now has the position of the commit index, not that of the membership |
+| A catalog with one voter canceled an addition in the simulated catalog outage | The check was wrong: dropped messages do not stop such a catalog, and it finds the learner silent. The check accepts a recorded move that reverts the committed change |
 | An empty replica started and stopped for ever | The vote requests of an outdated member started it. It is now stopped once for each version of the record |
 | A decommissioned host became dead | A decision of the job committed after the decommission. It is now ignored |
 

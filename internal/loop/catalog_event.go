@@ -99,7 +99,7 @@ type DiscardGroup struct {
 	IsAbandoned bool
 	// IsUnused restricts it to a replica that is not running.
 	IsUnused bool
-	// RemovedAt, if set, restricts it to a log that has no newer membership, and to a replica that does not lead.
+	// RemovedAt, if set, restricts it to a replica that has not rejoined since that position, and does not lead.
 	RemovedAt *wire.Position
 	// KeptIDs lists the replica ids that survive the deletion, because they belong to the group's successor.
 	KeptIDs []wire.ReplicaID
@@ -110,7 +110,7 @@ func (event DiscardGroup) handle(l *Loop) {
 	if r == nil || r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
 		return
 	}
-	if event.RemovedAt != nil && (r.raft.GetMembership().Position.IsNewerThan(*event.RemovedAt) || r.raft.IsLeader()) {
+	if event.RemovedAt != nil && (r.raft.MayHaveRejoined(*event.RemovedAt) || r.raft.IsLeader()) {
 		return
 	}
 	if r.group != nil {

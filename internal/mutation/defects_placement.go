@@ -21,7 +21,12 @@ var placementDefects = []defect{
 	{"placement decommissions a member", "catalog/state_hosts.go", "case s.isHostNeeded(id):", "case false:"},
 	{
 		"placement deletes a replica that has returned", "loop/catalog_event.go",
-		"r.raft.GetMembership().Position.IsNewerThan(*event.RemovedAt) || ", "",
+		"r.raft.MayHaveRejoined(*event.RemovedAt) || ", "",
+	},
+	{"placement keeps an overwritten membership", "raft/discovery.go", ":= r.state.Removed &&", ":= false &&"},
+	{
+		"placement sends a notice older than an overwritten membership", "raft/discovery.go",
+		"wire.Position{Index: r.commit, Term: r.log.findTerm(r.commit)}", "committed.Position",
 	},
 	{"placement deletes no replica", "catalog/client.go", "a.deleteMovedReplicas(received.Groups)", ""},
 	{"placement repairs a restarting host", "catalog/placement_monitor.go", "age >= a.config.DeadHostTimeout", "age > 0"},

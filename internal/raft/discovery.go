@@ -100,7 +100,8 @@ func (r *Replica) HandleMemberQuery(from *Link, envelope *wire.Envelope) {
 	// An empty replica has no membership to compare the answer with, so it gets none that may be outdated.
 	isComparable := envelope.Lineage != 0 || r.leadership != nil || r.CanForward()
 	if isComparable && !committed.HasHost(from.Host) && !r.membership.HasHost(from.Host) {
-		response.RemovedAt = committed.Position
+		// The position of committed would not supersede a later membership that the sender has, and that was overwritten.
+		response.RemovedAt = wire.Position{Index: r.commit, Term: r.log.findTerm(r.commit)}
 	}
 	SendTo(r, from, envelope.From, wire.LaneControl, response)
 }
@@ -132,10 +133,19 @@ func (r *Replica) handleRemoval(removedAt wire.Position) {
 	r.following.leader = nil
 }
 
+// MayHaveRejoined reports whether the group may have added this host again after the committed position removedAt.
+func (r *Replica) MayHaveRejoined(removedAt wire.Position) bool {
+	// A leader's message clears state.Removed before it appends, so the notice that set it supersedes every uncommitted
+	// membership of the log. A committed one may have come in a snapshot since.
+	isSuperseded := r.state.Removed && r.membership.Position.Index > r.commit
+	return r.membership.Position.IsNewerThan(removedAt) && !isSuperseded
+}
+
 func (r *Replica) markEmptyAsRemoved() {
 	r.stateDirty = r.stateDirty || !r.state.Tombstone
 	r.state.Tombstone = true
 	r.setRemoved(true)
+	r.following.leader = nil // so that its next message clears state.Removed
 }
 
 func (r *Replica) setRemoved(isRemoved bool) {

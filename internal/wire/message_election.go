@@ -125,7 +125,7 @@ func (MemberQuery) AppendTo(buffer []byte) []byte { return buffer }
 // MemberQueryResponse answers a MemberQuery. A leader also sends it to a host whose removal has committed.
 type MemberQueryResponse struct {
 	HoldsGroup bool     // the sender has entries
-	RemovedAt  Position // a committed membership that lacks the recipient, or zero
+	RemovedAt  Position // a committed entry at which the membership lacks the recipient, or zero
 }
 
 // Kind implements Body.
