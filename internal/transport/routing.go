@@ -108,7 +108,13 @@ func (s *sender) dialRoutes(isFirstDial bool) (*outbound, []error) {
 	if relayed == nil && isFirstDial && slices.ContainsFunc(failures, isDisconnect) {
 		relayCtx, cancelRelays := context.WithTimeout(t.ctx, maxPeerDownDelay)
 		defer cancelRelays()
-		relayed = s.dialRelays(relayCtx)
+		if relayed = s.dialRelays(relayCtx); relayed != nil {
+			// The peer may have started to listen between the two dials.
+			if direct, _ = s.dialPeer(relayCtx); direct != nil {
+				relayed.discardConnection()
+				return direct, nil
+			}
+		}
 	}
 	return relayed, failures
 }
