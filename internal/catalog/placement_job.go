@@ -23,7 +23,10 @@ type placementJob struct {
 	command        *jobCommand // nil unless one is in progress
 	commandVersion uint64      // of the state after the last command
 	monitor        hostMonitor
-	sentMoves      map[wire.GroupID]sentMove
+	// groupCount is the number of created groups at grownAt, when that had last risen by a tenth.
+	groupCount int
+	grownAt    time.Duration
+	sentMoves  map[wire.GroupID]sentMove
 	// notifiedGenerations holds the generation of each pending group whose initial voters have been notified.
 	notifiedGenerations map[wire.GroupID]uint64
 }
@@ -79,6 +82,7 @@ func (a *Agent) maintainPlacement() {
 func (a *Agent) refreshPlan() {
 	j := &a.placementJob
 	j.records = j.state.copyRecords()
+	j.recordGrowth(a.now)
 	j.isActive = j.records.needPlacement()
 	j.plan = placement.Plan{}
 	if j.isActive {
@@ -88,6 +92,24 @@ func (a *Agent) refreshPlan() {
 		j.tickAt = 0
 	}
 	j.planAt = a.now + time.Duration(len(j.records.groups)+len(j.plan.Moves))*planDelayPerItem
+}
+
+func (j *placementJob) recordGrowth(now time.Duration) {
+	count := 0
+	for _, record := range j.records.groups {
+		if record.State == GroupCreated {
+			count++
+		}
+	}
+	if count > j.groupCount+j.groupCount/10 {
+		j.groupCount = count
+		j.grownAt = now
+	}
+}
+
+// isCreatingGroups reports whether an imbalance may be that of the first groups of many, which the others will remove.
+func (a *Agent) isCreatingGroups() bool {
+	return a.now < a.placementJob.grownAt+a.config.ElectionTimeout
 }
 
 // listJobActions requests the recorded moves, and returns the next decisions. A change of a host's availability

@@ -100,7 +100,8 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	for _, move := range j.plan.Moves {
 		isFirst := !isConsidered[move.Group]
 		isConsidered[move.Group] = true
-		if !isFirst || !a.hasCapacityFor(move, counts, limit) {
+		isPremature := move.Reason == placement.ReasonBalance && a.isCreatingGroups()
+		if !isFirst || isPremature || !a.hasCapacityFor(move, counts, limit) {
 			continue
 		}
 		record := findGroup(j.records.groups, move.Group)
