@@ -73,7 +73,7 @@ var manualScenarios = map[string][]string{
 	},
 	"backup": {
 		beginLoss, "Backup", "$ for m in alpha beta gamma; do ssh $m systemctl kill termraft; done", endLoss, "Restore",
-		"Add a read replica", "$ termraft members list --group 1 | grep -F '4 (non-voter)'",
+		"Add a read replica", "$ termraft members list --group 1 | grep -E '4 \\(non-voter[,)]'",
 	},
 }
 

@@ -48,11 +48,15 @@ func (c *fixture) startLoad(hosts ...hostID) *load {
 
 // addClient proposes size bytes at each interval while host runs, without waiting for earlier results.
 func (l *load) addClient(host hostID, group groupID, interval time.Duration, size int) {
+	propose := func() {
+		if replica := l.fixture.GetGroup(host, group); replica != nil {
+			l.submit(replica.ProposeAsync, newPayload(size))
+		}
+	}
+	propose() // the caller may cancel the load before a goroutine has run
 	l.goroutines.Go(func() {
-		for ; l.context.Err() == nil; time.Sleep(interval) {
-			if replica := l.fixture.GetGroup(host, group); replica != nil {
-				l.submit(replica.ProposeAsync, newPayload(size))
-			}
+		for time.Sleep(interval); l.context.Err() == nil; time.Sleep(interval) {
+			propose()
 		}
 	})
 }
