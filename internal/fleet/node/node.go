@@ -194,6 +194,9 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 	case step == StepSettle && n.host != nil:
 		return n.host.settle(ctx)
 	case step == StepSampleAfter:
+		if n.host != nil {
+			n.host.waitForDirectRoutes(ctx)
+		}
 		n.sendSample(report.StageAfter)
 	}
 	return nil

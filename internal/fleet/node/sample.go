@@ -76,6 +76,20 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	return sample
 }
 
+// waitForDirectRoutes lets the parallel dials and the tunnels of a fault that has just ended close. That takes up to three
+// election timeouts, so any socket that remains afterwards counts as a leak.
+func (h *host) waitForDirectRoutes(ctx context.Context) {
+	electionTimeout := h.Scenario.ElectionTimeout.Duration()
+	ctx, cancel := context.WithTimeout(ctx, 3*electionTimeout)
+	defer cancel()
+	for {
+		_, socketCount := countDescriptors()
+		if socketCount <= h.countPlannedSockets() || !sleepFor(ctx, electionTimeout/10) {
+			return
+		}
+	}
+}
+
 // countPlannedSockets counts the control and data lanes to and from each peer, the listeners, and one connection from
 // each machine that sends load to the host's groups.
 func (h *host) countPlannedSockets() int64 {
