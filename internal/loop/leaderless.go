@@ -23,6 +23,8 @@ var leaderlessErrors = [...]error{
 	raft.LeaderlessHaltedVoters: errors.New("the group has no majority without its halted voters, " +
 		"whose status gives the cause; save their data, " +
 		"and recover the group from the hosts whose data you choose to keep"),
+	raft.LeaderlessNotVoter: errors.New("this replica does not vote, and no leader has contacted it; " +
+		"the status of the voters says whether the group has lost its majority"),
 }
 
 // getLeaderlessError returns why r cannot get a leader, or nil.

@@ -89,8 +89,10 @@ func (l *Loop) advanceRebuild(r *replica) {
 		a.haltErr = nil
 		a.err = nil
 		a.dispatched = min(r.raft.GetApplied(), r.raft.GetSnapshot().Position.Index-1)
-	case b.stage == rebuildRestoring && (!a.isRestoreRequired || cmp.Or(a.haltErr, a.err) != nil):
+	case b.stage == rebuildRestoring && cmp.Or(a.haltErr, a.err) != nil:
 		l.endRebuild(r, cmp.Or(a.haltErr, a.err))
+	case b.stage == rebuildRestoring && !a.isRestoreRequired && r.raft.IsStateDurable():
+		l.endRebuild(r, nil) // before the sync, a restart would find Diverged and halt the replica again
 	}
 }
 

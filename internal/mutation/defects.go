@@ -16,8 +16,8 @@ var protocolDefects = []defect{
 		"min(max(f.verified, r.commit), r.log.durable)", "max(f.verified, r.commit)",
 	},
 	{"leader counts its unsynced copy", "raft/commit.go", "return r.log.durable", "return r.log.last"},
-	{"vote before sync", "raft/follower.go", "if !r.isStateDurable() {", "if false {"},
-	{"lead before the own vote is synced", "raft/candidate.go", "r.isStateDurable() && r.hasWon()", "r.hasWon()"},
+	{"vote before sync", "raft/follower.go", "if !r.IsStateDurable() {", "if false {"},
+	{"lead before the own vote is synced", "raft/candidate.go", "r.IsStateDurable() && r.hasWon()", "r.hasWon()"},
 	{
 		"truncation keeps the durable index", "raft/log.go",
 		"min(l.durable, last)", "min(l.durable, last+1)",

@@ -142,7 +142,7 @@ func (r *Replica) advanceCampaign() {
 	if r.campaign.request.PreVote && r.hasWon() {
 		r.startVote(false)
 	}
-	if !r.campaign.request.PreVote && r.isStateDurable() && r.hasWon() {
+	if !r.campaign.request.PreVote && r.IsStateDurable() && r.hasWon() {
 		r.becomeLeader()
 	}
 }

@@ -91,7 +91,7 @@ func (r *Replica) EnterFastPath(canBypass bool) {
 
 func (r *Replica) canEnterFastPath() bool {
 	// Deferred records are written and acknowledged without the replica, so nothing of it may have to precede them.
-	hasNothingToWrite := r.log.submitted == r.log.last && r.isStateDurable()
+	hasNothingToWrite := r.log.submitted == r.log.last && r.IsStateDurable()
 	return r.canStayOnFastPath() && hasNothingToWrite && r.log.lastTerm == r.state.Term && r.campaign == nil &&
 		r.following.refusedBytes == 0 && r.IsVoter()
 }

@@ -279,7 +279,7 @@ func (r *Replica) tickFollower() {
 
 // flushFollower sends the votes and acknowledgements that have become durable.
 func (r *Replica) flushFollower() {
-	if !r.isStateDurable() {
+	if !r.IsStateDurable() {
 		return
 	}
 	r.sendGrant()

@@ -217,7 +217,8 @@ func (r *Replica) becomeFollower() {
 	r.campaign = nil
 }
 
-func (r *Replica) isStateDurable() bool { return !r.stateDirty && !r.stateWriting }
+// IsStateDurable reports whether every change of the hard state has been synced.
+func (r *Replica) IsStateDurable() bool { return !r.stateDirty && !r.stateWriting }
 
 func (r *Replica) getSelf() wire.Member {
 	return wire.Member{Host: r.environment.Host, Replica: r.state.Replica}

@@ -55,7 +55,7 @@ func (r *Replica) GetCommittedMembership() *wire.Membership { return r.log.getMe
 
 // GetDurableID returns the replica's id, or zero while its hard state is being written.
 func (r *Replica) GetDurableID() wire.ReplicaID {
-	if !r.isStateDurable() {
+	if !r.IsStateDurable() {
 		return 0
 	}
 	return r.state.Replica
@@ -130,6 +130,7 @@ const (
 	LeaderlessForeignLeader
 	LeaderlessLostGroup    // no member has any entry
 	LeaderlessHaltedVoters // the voters that have neither halted nor lost their data are no quorum
+	LeaderlessNotVoter     // a learner or non-voter cannot campaign, and so cannot find out why there is no leader
 )
 
 // GetLeaderlessReason returns what keeps a leaderless replica from getting a leader, if waiting will not remove it.
@@ -153,6 +154,8 @@ func (r *Replica) GetLeaderlessReason() LeaderlessReason {
 		return LeaderlessUnaccepted
 	case r.log.last == 0 && isOverdue && r.discovery.foundGroup:
 		return LeaderlessEmpty
+	case r.log.last > 0 && isOverdue && r.membership.HasHost(r.environment.Host) && !r.IsVoter():
+		return LeaderlessNotVoter
 	}
 	return LeaderlessNone
 }

@@ -97,3 +97,19 @@ func TestStateIsCheckedAfterARestartInAnIdleGroup(t *testing.T) {
 		s.rebuildReplica(3)
 	})
 }
+
+func TestFinishedRebuildSurvivesPowerLoss(t *testing.T) {
+	runHashScripts(t, 3, func(s *script) {
+		s.injectDeviation(3)
+		s.commitEntries(1, 3)
+		s.waitUntil(12*electionTimeout, "the divergence", func() bool { return s.hasDiverged(3) })
+		call := s.getReplica(3).startRebuild(time.Hour)
+		disk := &s.getHost(3).disk
+		disk.slowUntil, disk.slowDelay = s.now+time.Hour, electionTimeout/2
+		s.waitUntil(50*electionTimeout, "the rebuild", call.IsDone)
+		disk.slowUntil = 0
+		s.require(call.GetResult().Err == nil, "the rebuild failed: %v", call.GetResult().Err)
+		s.restartAfterPowerLoss(3)
+		s.requireAlways(2*electionTimeout, "no divergence after the restart", func() bool { return !s.hasDiverged(3) })
+	})
+}
