@@ -112,6 +112,8 @@ func TestHostAddsAnotherAndRemovesItself(t *testing.T) {
 func TestMissingAddressIsReportedUntilItIsSet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := diagnosistest.StartCluster(t, 3, 1)
+		// Hosts exchange their address books while they start.
+		time.Sleep(10 * cluster.GetHost(1).Info().ElectionTimeout)
 		const target = "set-peer-address?host=9&address=host9.invalid:1"
 		expectSuccess(t, cluster.GetHost(1), target, "[]")
 		expectSuccess(t, cluster.GetHost(1), "add-member?groups=1&host=9", "[1]")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -260,7 +261,8 @@ func (w *world) requireMembershipChange(g *groupRecord, change wire.MembershipCh
 	// its own host leads.
 	revertsAttempt := func(move catalog.RecordedMove) bool {
 		return attempt != nil && attempt.isCommitted() && move.Lineage == g.lineage && move.Remove == change.Host &&
-			move.Index >= attempt.request.GetResult().Index
+			move.Index >= attempt.request.GetResult().Index &&
+			w.network.dropsCatalogMessages && move.Reason == placement.ReasonCancel
 	}
 	if !w.runUntil(w.getConvergenceBound(), func() bool {
 		isAddition := change.Kind == wire.ChangeAdd

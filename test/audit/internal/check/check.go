@@ -125,7 +125,7 @@ func (c *checker) countEvent(event *record.Event) {
 		if event.Class&record.ClassOverloaded != 0 {
 			c.Counts["calls refused with ErrOverloaded"]++
 		}
-		if event.Class&record.ClassSessionLost != 0 {
+		if event.Class&(record.ClassClientEvicted|record.ClassSequenceReused) != 0 {
 			c.Counts["calls refused for their client or sequence"]++
 		}
 		if event.Fence != 0 && event.IsExpired {

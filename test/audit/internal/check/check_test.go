@@ -208,7 +208,7 @@ var falsifications = []falsification{
 	{"read of a future state", "P2 state", func(h history) { h["read"].Count++ }},
 	{"invented entry", "P2 validity", func(h history) { delete(h, "first begin") }},
 	{"duplicate", "at most once", func(h history) { h["async 2 apply"].Entry = 1 }},
-	{"evicted client", "session", func(h history) { h["timeout"].Class |= record.ClassSessionLost }},
+	{"evicted client", "session", func(h history) { h["timeout"].Class |= record.ClassClientEvicted }},
 	{"incomplete record", "record", func(h history) { delete(h, "first follower apply") }},
 	{"commit in another term", "P3 fence", func(h history) { h["async 1 begin"].Fence = 1 }},
 	{"ended term accepts", "P3 ended term", func(h history) { h["async 1"].IsExpired = true }},
@@ -312,7 +312,7 @@ var falsifications = []falsification{
 	{"version too high", "app version", func(h history) { h.addObservations(); h["version"].Value++ }},
 	{"version before the upgrade", "app version", func(h history) { h.addObservations(); h["upgrade"].Time = 99 * ms }},
 	{"expected eviction", "", func(h history) {
-		h["timeout"].Class, h["timeout"].IsSessionInvalid = record.ClassUnknown|record.ClassSessionLost, true
+		h["timeout"].Class, h["timeout"].IsSessionInvalid = record.ClassUnknown|record.ClassClientEvicted, true
 	}},
 	{"evicted client's entry applies", "eviction", func(h history) { h["first begin"].IsSessionInvalid = true }},
 	{"direct observation", "process", func(h history) {

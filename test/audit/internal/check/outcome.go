@@ -7,11 +7,16 @@ import (
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
 )
 
-// mayLackSession reports whether call is a remote one that ended after a RestoreGroup. A remote client registers again
-// when its window grows, so its session may be newer than the backup.
+// mayLackSession reports whether call is a remote one that ended after a RestoreGroup, and began before the group's
+// remote client had committed again. The client registers again when its window grows, so its session may be newer
+// than the backup.
 func (c *checker) mayLackSession(call *record.Event) bool {
 	return isRemoteCall(call) && slices.ContainsFunc(c.byKind[record.Fork], func(fork *record.Event) bool {
-		return fork.Text == record.ForkByGroupRestore && fork.Group == call.Group && fork.Time < call.Time
+		return fork.Text == record.ForkByGroupRestore && fork.Group == call.Group && fork.Time < call.Time &&
+			!slices.ContainsFunc(c.byKind[record.End], func(other *record.Event) bool {
+				return other.Operation == record.RemotePropose && other.Outcome == record.Committed &&
+					other.Group == call.Group && other.Start > fork.Time && other.Time < call.Start
+			})
 	})
 }
 
@@ -26,7 +31,8 @@ func (c *checker) checkErrors() {
 			}
 			c.addViolation(rule, "a call made after its context was done is not NotLeader", call)
 		}
-		if hasClass(record.ClassSessionLost) && !call.IsSessionInvalid && !c.mayLackSession(call) {
+		isRefused := hasClass(record.ClassSequenceReused) || hasClass(record.ClassClientEvicted) && !c.mayLackSession(call)
+		if isRefused && !call.IsSessionInvalid {
 			c.addViolation("session", "a registered client, or its repeated data, was refused", call)
 		}
 		if call.Entry == 0 {

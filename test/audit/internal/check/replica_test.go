@@ -86,7 +86,7 @@ func (h history) addReadAcrossRestore(count uint64) {
 func (h history) addEvictionNearRestore(operation record.Operation, end time.Duration) {
 	h.addGroupRestore(3, "removed")
 	h.addCall("evicted", end-ms, end, record.Event{
-		Operation: operation, Entry: 93, Outcome: record.Unknown, Class: record.ClassUnknown | record.ClassSessionLost,
+		Operation: operation, Entry: 93, Outcome: record.Unknown, Class: record.ClassUnknown | record.ClassClientEvicted,
 		Text: "evicted",
 	})
 }

@@ -19,8 +19,8 @@ var errorClasses = map[error]record.ErrorClass{
 	termraft.ErrValueUnavailable: record.ClassValueUnavailable,
 	termraft.ErrTooLarge:         record.ClassTooLarge,
 	termraft.ErrOverloaded:       record.ClassOverloaded,
-	termraft.ErrClientEvicted:    record.ClassSessionLost,
-	termraft.ErrSequenceReused:   record.ClassSessionLost,
+	termraft.ErrClientEvicted:    record.ClassClientEvicted,
+	termraft.ErrSequenceReused:   record.ClassSequenceReused,
 }
 
 // beginCall records that a call is about to be made, and returns the event for endCall.

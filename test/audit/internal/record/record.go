@@ -122,7 +122,7 @@ const (
 )
 
 // ErrorClass is the set of the library's sentinel errors that an error wraps.
-type ErrorClass uint8
+type ErrorClass uint16
 
 // The error classes.
 const (
@@ -132,8 +132,9 @@ const (
 	ClassValueUnavailable
 	ClassTooLarge
 	ClassOverloaded
-	ClassSessionLost // ErrClientEvicted or ErrSequenceReused
-	ClassRetryable   // IsRetryable returned true
+	ClassClientEvicted
+	ClassSequenceReused
+	ClassRetryable // IsRetryable returned true
 )
 
 // MaxEntryBytes is the Config.MaxEntryBytes of every host.
