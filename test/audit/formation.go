@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +31,9 @@ type formationScenario struct {
 	backups map[*host]diskfault.Image
 	// erasedGroup is the group that loses every copy.
 	erasedGroup termraft.GroupID
+	// hasDamagedSurvivor says that a file was damaged on a host that is no victim. That can turn its empty replica of
+	// erasedGroup into a tombstone, which tells a rebuilt catalog that the group has existed.
+	hasDamagedSurvivor bool
 }
 
 func (c *cluster) runFormationScenario(random *rand.Rand) {
@@ -77,6 +81,7 @@ func (s *formationScenario) createGroups() {
 		// Only victims[0] is a sole voter.
 		victim, name := drawElement(s.random, excludeHosts(s.hosts, s.victims[0])...), drawDataLoss(s.random)
 		faults[0] = s.prepareDataLoss(s.random, victim, name)
+		s.hasDamagedSurvivor = name == damagedFile && !slices.Contains(s.victims, victim)
 	}
 	for _, group := range s.listGroups() {
 		s.recordFault("group creation", s.initialVoters[group][0])
@@ -178,14 +183,33 @@ func (s *formationScenario) removeLostGroups() map[termraft.GroupID][]*host {
 
 // recreateErasedGroup creates erasedGroup again. That must not revive the groups of which a copy is left.
 func (s *formationScenario) recreateErasedGroup() {
-	if 2*len(s.victims) > hostCount { // every host is a voter of the catalog
+	isCatalogLost := 2*len(s.victims) > hostCount // every host is a voter of the catalog
+	if isCatalogLost {
 		s.rebuildCatalog()
 	} else {
 		s.acceptDataLoss(s.victims[0])
 	}
 	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
-	s.waitForNewGroup(s.erasedGroup, s.victims)
+	if !isCatalogLost || !s.hasDamagedSurvivor || s.waitForFormationOrLoss() {
+		s.waitForNewGroup(s.erasedGroup, s.victims)
+	}
 	time.Sleep(4 * s.ElectionTimeout)
+}
+
+// waitForFormationOrLoss waits until erasedGroup commits, or reports that its data is lost.
+func (s *formationScenario) waitForFormationOrLoss() (hasFormed bool) {
+	s.retryUntilSuccess("formation", func() error {
+		callErr := s.makeCall(s.victims[0], record.Propose, s.erasedGroup)
+		if hasFormed = callErr == nil; hasFormed {
+			return nil
+		}
+		reply, err := s.sendCommand(s.victims[0], node.Command{Action: node.GetStatus, Group: s.erasedGroup})
+		if strings.Contains(reply.StatusError, "none of its members has any of its data") {
+			return nil
+		}
+		return errors.Join(callErr, err)
+	})
+	return hasFormed
 }
 
 func (s *formationScenario) acceptDataLoss(h *host) {
