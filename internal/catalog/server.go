@@ -73,6 +73,12 @@ func (a *Agent) maintainCatalogReplica() {
 	case isMember || s.summary.Latest != nil:
 		a.startCatalogReplica()
 	}
+	// The log may end in a later membership that never committed. The loop decides whether the removal supersedes it.
+	if known := &a.stored.Catalog; !isMember && !isUnused && s.summary.IsRemoved && known.Index > 0 &&
+		known.Lineage == latest.Lineage {
+		removedAt := &wire.Position{Index: known.Index, Term: known.Term}
+		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage, RemovedAt: removedAt})
+	}
 	// Otherwise lost hosts that reach each other would create groups that the cluster has too.
 	if a.isDeclaredLost && s.group != nil && s.group != s.haltedGroup {
 		s.haltedGroup = s.group

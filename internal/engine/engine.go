@@ -104,6 +104,9 @@ func (e *Engine) runLoop() {
 		input, isOpen = e.inbox.take()
 		now := e.inbox.takenAt
 		e.limitSubmissions(now, input, isOpen)
+		if !isOpen {
+			e.pacer.holdUntil = 0 // no later step would send the open batches
+		}
 		e.runSteps(now, input)
 		e.pacer.finishInput(now)
 		e.inbox.paceSubmissions(e.pacer.holdUntil)
