@@ -118,3 +118,8 @@ used 12 cores of a machine with a load average of 40 to 90, so only the cells of
 We had guessed that the benchmark restarts before the catalog's first snapshot, and had dropped that guess when a wait of 6 s
 changed nothing. There was no snapshot to wait for. We then blamed JSON and the fetch of all records, and changed neither: they
 run beside the loop. What remains is the loop's own work, 1.6 s of processor time in a profiled restart of 2.1 s.
+
+On a quiet machine the guess about JSON proved right after all: decoding took 10 µs for each group, and the restart waits for it.
+The snapshot's group records are now in `encoding/gob`. At 49ac90c, 30,000 groups are ready after 1.04 s (worst 1.55) against 0.69 s
+at 7812fe8, and 300 groups after 62 ms (worst 188) against 110 ms. The fetch of the records and the read barriers each take about
+0.55 s.

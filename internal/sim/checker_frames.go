@@ -8,10 +8,11 @@ import (
 // checkFrame checks the messages of an outgoing frame, and notes its watermarks.
 func (p *process) checkFrame(frame loop.Frame) {
 	w := p.host.world
+	visit := p.checkMessage
 	if w.trace != nil {
-		w.traceFrame(p.host.id, frame)
+		visit = w.traceMessages(p.host.id, frame.Peer, visit)
 	}
-	info := w.forEachRaftMessage(p.host.id, frame, p.checkMessage)
+	info := w.forEachRaftMessage(p.host.id, frame, visit)
 	w.countRecords(frame)
 	p.echoes[frame.Peer-1] = info.Echo
 	if info.Watermark.Boot != 0 {

@@ -181,13 +181,16 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	},
 }
 
-func (w *world) traceFrame(from wire.HostID, frame loop.Frame) {
-	w.forEachRaftMessage(from, frame, func(envelope *wire.Envelope, body *wire.Decoder) {
+// traceMessages returns a visitor that logs each message before visit gets it. A separate pass would expand a batch's
+// later records before the checker had seen the earlier ones.
+func (w *world) traceMessages(from, to wire.HostID, visit messageVisitor) messageVisitor {
+	return func(envelope *wire.Envelope, body *wire.Decoder) {
 		text := fmt.Sprintf("kind %d", envelope.Kind)
 		if describe := bodyDescribers[envelope.Kind]; describe != nil {
-			text = describe(body)
+			text = describe(new(*body))
 		}
-		w.log("h%d>h%d g%d t%d %04x>%04x %s", from, frame.Peer, envelope.Group, envelope.Term,
+		w.log("h%d>h%d g%d t%d %04x>%04x %s", from, to, envelope.Group, envelope.Term,
 			uint16(envelope.From), uint16(envelope.To), text)
-	})
+		visit(envelope, body)
+	}
 }
