@@ -49,6 +49,8 @@ func (c *directoryCluster) expectAwareOfDecommission(id hostID) {
 
 func TestDecommissionedHostIsRefusedDespiteItsCertificate(t *testing.T) {
 	runEmptyDeployment(t, 4, func(c *directoryCluster) {
+		// The process matches certificates by cluster id, and parallel tests decommission hosts of the default one.
+		c.clusterID = "decommission"
 		authority, err := certs.NewAuthority(c.clusterID, 0)
 		c.checkError(err)
 		c.configure = func(config *termraft.Config) {
