@@ -32,8 +32,12 @@ func (l *Loop) getLeaderlessError(r *replica) error {
 	if r.raft.GetLeader() != 0 {
 		return nil
 	}
-	if r.raft.GetLastIndex() > 0 {
-		return cmp.Or(leaderlessErrors[r.raft.GetLeaderlessReason()], l.cluster.err)
+	reason := r.raft.GetLeaderlessReason()
+	if reason == raft.LeaderlessNotVoter { // it names no cause, so an error of this host comes first
+		return cmp.Or(l.cluster.err, l.getDiskError(r), leaderlessErrors[reason])
 	}
-	return cmp.Or(leaderlessErrors[r.raft.GetLeaderlessReason()], l.cluster.err, r.creationErr)
+	if r.raft.GetLastIndex() > 0 {
+		return cmp.Or(leaderlessErrors[reason], l.cluster.err)
+	}
+	return cmp.Or(leaderlessErrors[reason], l.cluster.err, r.creationErr)
 }

@@ -192,6 +192,8 @@ func (s *formationScenario) recreateErasedGroup() {
 	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
 	if !isCatalogLost || !s.hasDamagedSurvivor || s.waitForFormationOrLoss() {
 		s.waitForNewGroup(s.erasedGroup, s.victims)
+	} else {
+		s.waitUntilSettled()
 	}
 	time.Sleep(4 * s.ElectionTimeout)
 }
