@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -45,41 +44,6 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 
 // FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum.
 func (a *Agent) FinalizeUpgrade() *Call { return a.startAction(&action{Kind: actionFinalizeUpgrade}) }
-
-// RebuildCatalog begins the replacement of a catalog that has lost its majority. It fails if that catalog answers.
-func (a *Agent) RebuildCatalog() *Call {
-	var hosts survey
-	lineage := a.stored.Catalog.Lineage
-	hasBegun := false
-	return a.startCall(&Call{
-		handleAnswer: func(call *Call, _ *answer) {
-			call.finish(fmt.Errorf("the catalog on hosts %v has a majority", a.stored.Catalog.Voters))
-		},
-		advance: func(call *Call) {
-			switch {
-			case a.isDecommissioned: // no catalog answers such a host, so its silence proves nothing
-				call.finish(describeDecommission(a.self))
-			case a.isDeclaredLost:
-				call.finish(describeDeclaredLoss(a.self))
-			case !a.isInitialized():
-				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
-			case a.stored.Catalog.Lineage != lineage && hasBegun:
-				call.finish(nil)
-			case a.stored.Catalog.Lineage != lineage:
-				lineage = a.stored.Catalog.Lineage
-				hosts = survey{}
-				a.scheduleStep(0)
-			default:
-				a.advanceSurvey(&hosts, a.listKnownHosts(), surveyRequest{})
-				// Each member gets an attempt to answer, and the catalog the time for an election.
-				if a.isDue(hosts.startedAt + maxVoterCount*a.config.ElectionTimeout) {
-					hasBegun = true
-					a.foundCatalog()
-				}
-			}
-		},
-	})
-}
 
 // WaitUntilStored begins a call that ends once revision of the registry is durable.
 func (a *Agent) WaitUntilStored(revision uint64) *Call {
