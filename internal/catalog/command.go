@@ -15,6 +15,7 @@ type command struct {
 	CatalogLineage uint64        `json:"catalog_lineage"`
 	CatalogHosts   []wire.HostID `json:"catalog_hosts"`
 	Random         uint64        `json:"random"`
+	versioning
 
 	Reports      []report      `json:"reports,omitempty"`
 	Registration *registration `json:"registration,omitempty"`
@@ -31,6 +32,7 @@ func (a *Agent) prepareProposal(call *request.Request, c command) {
 	c.CatalogLineage = a.stored.Catalog.Lineage
 	c.CatalogHosts = a.listCatalogHosts()
 	c.Random = a.config.Random.Uint64()
+	c.versioning = a.getVersioning()
 	call.Kind = request.KindPropose
 	call.Data = encodeJSON(&c)
 }

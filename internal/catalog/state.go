@@ -66,6 +66,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Version++
+	s.selectRules(&c)
 	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
 	if c.CatalogLineage > s.Lineage {
 		s.beginLineage(&c)

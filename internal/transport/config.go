@@ -59,7 +59,7 @@ type Config struct {
 	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
 	// error refuses the connection. Calls may overlap, and a connection that passes may remain unused. It is optional.
 	CheckGreeting func(peer wire.HostID, greeting []byte) error
-	// GetVersions returns the protocol versions that this host offers in a handshake. Nil means only ProtocolVersion.
+	// GetVersions returns the protocol versions that this host offers in a handshake. Nil means all that it speaks.
 	GetVersions func() VersionRange
 	// Codecs transforms the frames of each connection whose negotiated version has an entry.
 	Codecs map[uint64]Codec
@@ -143,7 +143,7 @@ func (c *Config) setDefaults() {
 		c.CheckGreeting = func(wire.HostID, []byte) error { return nil }
 	}
 	if c.GetVersions == nil {
-		c.GetVersions = func() VersionRange { return VersionRange{ProtocolVersion, ProtocolVersion} }
+		c.GetVersions = func() VersionRange { return VersionRange{OldestProtocolVersion, ProtocolVersion} }
 	}
 }
 

@@ -39,12 +39,12 @@ func TestEitherSideMayRefuseGreeting(t *testing.T) {
 }
 
 func TestGreetingIsCheckedLast(t *testing.T) {
-	for _, cause := range []string{"expected termraft://host/test/1", "protocol version 5"} {
+	for _, cause := range []string{"expected termraft://host/test/1", "protocol version 6"} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			authority := makeAuthority(testClusterID)
 			fault := withCertificateHooks(issueHost(authority, 3))
-			if cause == "protocol version 5" {
-				fault = withVersions(5, 5)
+			if cause == "protocol version 6" {
+				fault = withVersions(6, 6)
 			}
 			source := startHost(t, network, 1, withTLS(authority, 1), fault)
 			target := startHost(t, network, 2, withTLS(authority, 2), func(c *Config) {
@@ -172,7 +172,7 @@ func TestDisjointVersionsAreRefusedWithBothRanges(t *testing.T) {
 
 func TestVersion3DialerCanDecodeRefusal(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		const cause = "the dialer has protocol version 3, but the acceptor has version 4"
+		const cause = "the dialer has protocol version 3, but the acceptor has versions 4 to 5"
 		target := startHost(t, network, 2)
 		conn := dialRaw(t, network)
 		requireValue(conn.Write(appendFrame([]byte("TRFT"), []byte("\x03\x04test\x01\x02\x00"))))
@@ -184,13 +184,13 @@ func TestVersion3DialerCanDecodeRefusal(t *testing.T) {
 
 func TestVersion3AcceptorCanExplainRefusal(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		const cause = "the dialer has protocol version 4, expected 3"
+		const cause = "the dialer has protocol version 5, expected 3"
 		listener := requireValue(network.Listen(peerAddress))
 		source := startHost(t, network, 1)
 		source.sendText(2, "frame")
 		conn := requireValue(listener.Accept())
 		request := requireValue(readHandshakeMessage(conn))
-		expectEqual(t, "first field of the hello", request.ReadUvarint(), 4)
+		expectEqual(t, "first field of the hello", request.ReadUvarint(), ProtocolVersion)
 		requireValue(conn.Write(appendFrame([]byte("TRFT"), append(wire.AppendBytes(nil, []byte(cause)), 0))))
 		source.expectRefusals(t, cause)
 		source.expectOneWarning(t, cause)

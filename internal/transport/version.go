@@ -5,8 +5,12 @@ import (
 	"net"
 )
 
-// ProtocolVersion is the version of the wire format that this code writes.
-const ProtocolVersion = 4
+const (
+	// ProtocolVersion is the newest version of the wire format that this code speaks.
+	ProtocolVersion = 5
+	// OldestProtocolVersion is that of the previous release, which takes part until the upgrade is finalized.
+	OldestProtocolVersion = 4
+)
 
 // VersionRange is an inclusive range of protocol versions.
 type VersionRange struct{ Min, Max uint64 }
