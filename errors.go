@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
@@ -19,7 +20,8 @@ var (
 	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host")
 )
 
-// The causes. A call that ends through its context wraps the context's error instead.
+// The causes. A call that ends through its context wraps the context's error instead. [ErrOverloaded], [ErrDiskFull] and
+// [ErrForwardLost] never go with [ErrOutcomeUnknown].
 var (
 	// ErrTimeout says that the call reached its deadline, which is early enough for it to return within two election
 	// timeouts.
@@ -47,6 +49,8 @@ var (
 	// ErrDiverged goes with [ErrHalted]: this replica's [StateHasher] has differed from a majority's. It stays halted,
 	// also after a restart, until [Host.RebuildReplica].
 	ErrDiverged = request.ErrDiverged
+	// ErrRebuilding says that [Host.RebuildReplica] is replacing this replica's state. The replica serves again afterwards.
+	ErrRebuilding = request.ErrRebuilding
 	// ErrAppVersion says that a host's [Config].AppVersion is below that of [Term.RequireAppVersion].
 	ErrAppVersion = request.ErrAppVersion
 	// ErrSkipped says that this replica has caught up by a snapshot, and so has not seen the entries that may hold the
@@ -60,6 +64,9 @@ var permanentCauses = [...]error{
 	ErrTermEnded, ErrTooLarge, ErrClosed, ErrRemoved, ErrInvalidChange, ErrHalted, ErrInvalidSession,
 	context.Canceled, context.DeadlineExceeded,
 }
+
+// refusalCauses tell the caller to repeat the call.
+var refusalCauses = [...]error{ErrOverloaded, ErrDiskFull, ErrForwardLost}
 
 // IsRetryable reports whether the call was never appended, and whether the same call, on the same handle and with the
 // same context, can succeed later. Any [ErrNotLeader] is safe to retry on another host.
@@ -89,6 +96,12 @@ var (
 )
 
 func joinOutcomeAndCause(outcome request.Outcome, cause error) error {
+	isCause := func(target error) bool { return errors.Is(cause, target) }
+	if outcome == request.Unknown && slices.ContainsFunc(refusalCauses[:], isCause) {
+		// The refusal concerns only the last attempt of a call that was attempted again, so the error does not wrap it.
+		return fmt.Errorf("%w: an earlier attempt may have been appended, and the last one failed: %s",
+			ErrOutcomeUnknown, cause.Error())
+	}
 	return fmt.Errorf("%w: %w", outcomeErrors[outcome], cause)
 }
 

@@ -206,5 +206,5 @@ func (l *Loop) reportHalt(r *replica, message string, cause error) {
 	r.raft.SetApplyFaulty(true)
 	l.addLogRecord(LogRecord{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
 	l.publishView(r, true)
-	r.calls.AbortRequests(newHaltError(cause))
+	r.calls.AbortRequests(r.getCallError(newHaltError(cause)))
 }

@@ -32,8 +32,6 @@ type rebuild struct {
 	requests []*request.Request
 }
 
-var errRebuilding = errors.New("the replica is being rebuilt")
-
 func (event RebuildReplica) handle(l *Loop) {
 	r := l.findRunning(event.Group)
 	isOtherVoter := func(voter wire.Member) bool { return voter.Host != l.environment.Host }
@@ -50,11 +48,20 @@ func (event RebuildReplica) handle(l *Loop) {
 		r.machine.rebuild = &rebuild{index: max(r.raft.GetCommit(), 1), requests: []*request.Request{event.Request}}
 		r.snapshots.isSaveObsolete = true
 		if r.applier.haltErr == nil {
-			r.applier.haltErr = newHaltError(errRebuilding)
-			l.reportHalt(r, "replica halted for a rebuild", errRebuilding)
+			r.applier.haltErr = newHaltError(request.ErrRebuilding)
+			l.reportHalt(r, "replica halted for a rebuild", request.ErrRebuilding)
 		}
 		l.advanceRebuild(r)
 	}
+}
+
+// getCallError returns the cause with which calls end for haltErr, which may be nil. A rebuild that has yet to restore
+// its snapshot ends the halt, so calls do not get the permanent request.ErrHalted meanwhile.
+func (r *replica) getCallError(haltErr error) error {
+	if b := r.machine.rebuild; b != nil && b.stage != rebuildRestoring && r.applier.assertionErr == nil {
+		return request.ErrRebuilding
+	}
+	return haltErr
 }
 
 func (r *replica) acceptsSnapshots() bool {
@@ -78,7 +85,7 @@ func (l *Loop) advanceRebuild(r *replica) {
 		r.raft.SetRepairIndex(b.index)
 	case b.stage == rebuildFetching:
 		r.raft.SetRepairIndex(0)
-		if errors.Is(a.haltErr, errRebuilding) {
+		if errors.Is(a.haltErr, request.ErrRebuilding) {
 			a.haltErr = nil
 		}
 		l.endRebuild(r, a.assertionErr)

@@ -29,6 +29,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 	}
 	a := &r.applier
 	r.calls.Submit(call, &proposal.Faults{
-		HaltErr: a.haltErr, AssertionErr: a.assertionErr, DiskErr: l.disk.err, IsStatePartial: a.isRestoreRequired,
+		HaltErr: r.getCallError(a.haltErr), AssertionErr: a.assertionErr, DiskErr: l.disk.err,
+		IsStatePartial: a.isRestoreRequired,
 	})
 }

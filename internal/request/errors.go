@@ -17,6 +17,7 @@ var (
 	ErrRemoved       = errors.New("this host is not a member of the group")
 	ErrInvalidChange = errors.New("invalid membership or leadership change")
 	ErrHalted        = errors.New("replica is halted")
+	ErrRebuilding    = errors.New("the replica is being rebuilt")
 	ErrDiverged      = errors.New("its state differs from the majority's")
 	ErrAppVersion    = errors.New("application version is too old")
 	ErrForwardLost   = errors.New("the proposal was lost with the connection to the leader")

@@ -235,6 +235,23 @@ func TestInterruptedRebuildLeavesTheReplicaServing(t *testing.T) {
 	})
 }
 
+func TestCallsDuringARebuildAreRetryable(t *testing.T) {
+	runDatabaseCluster(t, func(t *testing.T, c *databaseCluster) {
+		c.IsolateHost(3)
+		result := make(chan error)
+		go func() { result <- c.GetHost(3).RebuildReplica(t.Context(), databaseGroup) }()
+		time.Sleep(electionTimeout)
+		_, proposeErr := c.GetGroup(3, databaseGroup).Propose(t.Context(), newPayload(0))
+		readErr := c.GetGroup(3, databaseGroup).ReadBarrier(t.Context())
+		c.HealNetwork()
+		requireNoError(t, <-result)
+		for _, err := range []error{proposeErr, readErr} {
+			expectError(t, err, termraft.ErrRebuilding)
+			expectTrue(t, termraft.IsRetryable(err), "%v is not retryable", err)
+		}
+	})
+}
+
 func TestOlderHostNeitherAppliesNorJoinsAfterRequireAppVersion(t *testing.T) {
 	versions := map[hostID]uint64{1: 2, 2: 2, 3: 1, 4: 1}
 	o := options{hostCount: 4, voterCount: 3, configure: func(config *termraft.Config) {
