@@ -2,9 +2,11 @@ package termraft
 
 import (
 	"crypto/x509"
+	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // CertificateIdentity is what [Config].IdentifyCertificate grants a certificate in the host's cluster. The zero value
@@ -14,6 +16,19 @@ type CertificateIdentity struct {
 	HostID HostID
 	// Roles holds the holder's rights on the client ports.
 	Roles []certs.Role
+}
+
+// ListCertificateRoles returns the roles of a verified certificate in the host's cluster, from its URI names or from
+// [Config].IdentifyCertificate. It returns an error if the certificate names a decommissioned host.
+func (h *Host) ListCertificateRoles(certificate *x509.Certificate) ([]certs.Role, error) {
+	cluster := h.core.GetTrustedCluster()
+	certificate = cluster.AddHookIdentities(certificate)
+	for _, hostID := range cluster.ListHosts(certificate) {
+		if h.registry.IsDecommissioned(wire.HostID(hostID)) {
+			return nil, fmt.Errorf("host %d is decommissioned", hostID)
+		}
+	}
+	return certs.ListRoles(certificate, cluster.ID), nil
 }
 
 // adaptIdentityHook returns IdentifyCertificate in the form of package trust, or nil if it is not set.

@@ -1,10 +1,9 @@
 // Package access is the default authorization of client-facing ports.
 //
 // A caller that presents a client certificate, which the listener's TLS configuration has verified, is judged by that
-// certificate alone. Under a [Policy], such as those of the admin handler and the scheduler, it needs the policy's role
-// in the policy's cluster. Elsewhere it needs any role in a cluster of which this process has opened a host. A process
-// that has never opened a host knows no cluster, and without a Policy accepts every verified certificate. Roles come
-// from the certificate's URI names, or from the IdentifyCertificate of an open host's configuration.
+// certificate alone. It needs a [Policy]'s role in that policy's cluster, and is refused where no Policy applies. The
+// admin handler, the scheduler and package remote have their own. Roles come from the certificate's URI names, or from
+// the IdentifyCertificate of the host's configuration.
 //
 // A caller without such a certificate must connect from a loopback address. HTTP requests are also protected against
 // cross-site requests and DNS rebinding, through which a web page could use the loopback address or the certificate of
@@ -81,7 +80,8 @@ func CheckOrigin(request *http.Request) error {
 	return nil
 }
 
-// Protect answers 403 to the requests that CheckRequest refuses, and passes the others to next.
+// Protect answers 403 to the requests that CheckRequest refuses, and passes the others to next. Outside a [Policy] it
+// accepts only loopback callers without a certificate.
 func Protect(next http.Handler) http.Handler { return ProtectWith(CheckRequest, next) }
 
 // ProtectWith answers 403 to the requests for which authorize returns an error, and passes the others to next.

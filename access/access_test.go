@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/access"
@@ -17,9 +19,13 @@ import (
 // remoteAddress is a documentation address. It only labels in-memory requests and pipes.
 const remoteAddress = "192.0.2.1:5000"
 
+var workerPolicy = access.Policy{ClusterID: "test", Role: certs.RoleWorker}
+
 func TestProtect(t *testing.T) {
 	const loopback = "127.0.0.1:5000"
-	verified := &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{}}}}
+	verified := &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{
+		URIs: []*url.URL{{Scheme: "termraft", Host: "worker", Path: "/test/worker-1"}},
+	}}}}
 	unverified := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}
 	for _, test := range []struct {
 		name, remote, host, header, value string
@@ -51,7 +57,7 @@ func TestProtect(t *testing.T) {
 				request.Header.Set(test.header, test.value)
 			}
 			recorder, wasCalled := httptest.NewRecorder(), false
-			access.Protect(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wasCalled = true })).
+			workerPolicy.Protect(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wasCalled = true })).
 				ServeHTTP(recorder, request)
 			if wasCalled != test.isAllowed || (recorder.Code == http.StatusForbidden) == test.isAllowed {
 				t.Fatalf("handler called = %v, status %d %q; expected allowed = %v",
@@ -70,12 +76,15 @@ func (c addressedConn) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.remote))
 }
 
-func newTLSConfig(t *testing.T) *tls.Config {
+func newTLSConfig(t *testing.T, isHost bool) *tls.Config {
 	authority, err := certs.NewAuthority("test", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	keyPair, err := authority.IssueHost(1, certs.Options{})
+	keyPair, err := authority.IssueClientWithRoles("worker-1", 0, certs.RoleWorker)
+	if isHost {
+		keyPair, err = authority.IssueHost(1, certs.Options{})
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,40 +92,40 @@ func newTLSConfig(t *testing.T) *tls.Config {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config.ServerName = "localhost"
 	return config
 }
 
 func TestCheckConnection(t *testing.T) {
+	checkWorker := workerPolicy.WrapConnectionCheck(access.CheckConnection)
 	for _, test := range []struct {
 		name, remote      string
 		usesTLS           bool
 		clientAuth        tls.ClientAuthType
+		isHost            bool
+		check             func(context.Context, net.Conn) error
 		expectedForbidden bool
 	}{
-		{"loopback", "127.0.0.1:5000", false, 0, false},
-		{"remote plaintext", remoteAddress, false, 0, true},
-		{"remote verified certificate", remoteAddress, true, tls.RequireAndVerifyClientCert, false},
-		{"remote unverified certificate", remoteAddress, true, tls.RequireAnyClientCert, true},
-		{"remote without certificate", remoteAddress, true, tls.NoClientCert, true},
+		{"loopback", "127.0.0.1:5000", false, 0, false, access.CheckConnection, false},
+		{"remote plaintext", remoteAddress, false, 0, false, checkWorker, true},
+		{"remote verified certificate", remoteAddress, true, tls.RequireAndVerifyClientCert, false, checkWorker, false},
+		{"remote unverified certificate", remoteAddress, true, tls.RequireAnyClientCert, false, checkWorker, true},
+		{"remote without certificate", remoteAddress, true, tls.NoClientCert, false, checkWorker, true},
+		{"no policy", remoteAddress, true, tls.RequireAndVerifyClientCert, false, access.CheckConnection, true},
+		{"host certificate, no Policy.Host", remoteAddress, true, tls.RequireAndVerifyClientCert, true, checkWorker, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			clientEnd, serverEnd := net.Pipe()
 			defer func() { _ = clientEnd.Close() }()
 			var conn net.Conn = addressedConn{serverEnd, test.remote}
 			if test.usesTLS {
-				config := newTLSConfig(t)
+				config := newTLSConfig(t, test.isHost)
+				config.InsecureSkipVerify = true // both ends share the certificate, and a client's has no server name
 				config.ClientAuth = test.clientAuth
 				go func() { _, _ = tls.Client(clientEnd, config).Read(make([]byte, 1)) }()
 				conn = tls.Server(conn, config)
 			}
-			if err := access.CheckConnection(
-				t.Context(),
-				conn,
-			); errors.Is(
-				err,
-				access.ErrForbidden,
-			) != test.expectedForbidden {
+			err := test.check(t.Context(), conn)
+			if errors.Is(err, access.ErrForbidden) != test.expectedForbidden {
 				t.Fatalf("error is %v, expected forbidden = %v", err, test.expectedForbidden)
 			}
 		})

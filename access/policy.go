@@ -4,17 +4,26 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
+// AnyRole is the [Policy].Role that every role satisfies.
+const AnyRole certs.Role = "*"
+
 // Policy is the role that a client certificate must have in a cluster. An operator satisfies every role.
 type Policy struct {
+	// Host names the cluster. It also knows the decommissioned hosts and the IdentifyCertificate of its configuration.
+	Host *termraft.Host
+	// ClusterID names the cluster in a program without a Host. Such a policy refuses the certificates of hosts, because
+	// it cannot tell which of them are decommissioned.
 	ClusterID string
 	Role      certs.Role
 }
@@ -60,46 +69,57 @@ func (p Policy) CheckCertificate(request *http.Request) error {
 	return nil
 }
 
-func (p Policy) checkRole(leaf *x509.Certificate) error {
+func (p Policy) getClusterID() string {
+	if p.Host != nil {
+		return p.Host.Info().ClusterID
+	}
+	return p.ClusterID
+}
+
+func (p Policy) listRoles(leaf *x509.Certificate) ([]certs.Role, error) {
+	var err error
 	roles := certs.ListRoles(leaf, p.ClusterID)
-	if slices.Contains(roles, p.Role) || slices.Contains(roles, certs.RoleOperator) {
-		return refuseDecommissioned(leaf)
+	switch {
+	case p.Host != nil:
+		roles, err = p.Host.ListCertificateRoles(leaf)
+	case p.ClusterID == "":
+		err = errors.New("no access.Policy names the cluster in which it needs a role")
+	case len(trust.Cluster{ID: p.ClusterID}.ListHosts(leaf)) > 0:
+		err = errors.New("it names a host, which only an access.Policy with a Host accepts")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: certificate %q: %w", ErrForbidden, leaf.Subject, err)
+	}
+	return roles, nil
+}
+
+func (p Policy) checkRole(leaf *x509.Certificate) error {
+	roles, err := p.listRoles(leaf)
+	isSufficient := func(role certs.Role) bool { return role == p.Role || role == certs.RoleOperator || p.Role == AnyRole }
+	if err != nil || slices.ContainsFunc(roles, isSufficient) {
+		return err
 	}
 	return fmt.Errorf("%w: certificate %q has URI names %v, expected role %s in cluster %q",
-		ErrForbidden, leaf.Subject, leaf.URIs, p.Role, p.ClusterID)
+		ErrForbidden, leaf.Subject, leaf.URIs, p.Role, p.getClusterID())
 }
 
+// refuseOtherCluster refuses a certificate that names only other clusters, or a decommissioned host. leaf may be nil.
 func (p Policy) refuseOtherCluster(leaf *x509.Certificate) error {
-	if leaf == nil || len(trust.ListIdentities(leaf)) == 0 {
+	switch {
+	case leaf == nil:
 		return nil
+	case len(trust.ListIdentities(leaf)) == 0:
+		_, err := p.listRoles(leaf)
+		return err
 	}
-	return checkAnyRole(leaf, []string{p.ClusterID})
+	p.Role = AnyRole
+	return p.checkRole(leaf)
 }
 
-// checkLeaf authorizes a verified certificate by the Policy in ctx, or else by the clusters of this process.
+// checkLeaf authorizes a verified certificate by the Policy in ctx. The zero Policy refuses every certificate.
 func checkLeaf(ctx context.Context, leaf *x509.Certificate) error {
-	if policy, hasPolicy := ctx.Value(policyKey{}).(Policy); hasPolicy {
-		return policy.checkRole(leaf)
-	}
-	if clusterIDs := trust.ListClusters(); len(clusterIDs) > 0 {
-		return checkAnyRole(leaf, clusterIDs)
-	}
-	return nil
-}
-
-func checkAnyRole(leaf *x509.Certificate, clusterIDs []string) error {
-	if slices.ContainsFunc(clusterIDs, func(id string) bool { return len(certs.ListRoles(leaf, id)) > 0 }) {
-		return refuseDecommissioned(leaf)
-	}
-	return fmt.Errorf("%w: certificate %q has URI names %v, expected a role in a cluster of %q",
-		ErrForbidden, leaf.Subject, leaf.URIs, clusterIDs)
-}
-
-func refuseDecommissioned(leaf *x509.Certificate) error {
-	if err := trust.RefuseDecommissioned(leaf); err != nil {
-		return fmt.Errorf("%w: %w", ErrForbidden, err)
-	}
-	return nil
+	policy, _ := ctx.Value(policyKey{}).(Policy)
+	return policy.checkRole(leaf)
 }
 
 // completeHandshake returns the verified client certificate of conn, or nil if it has none.
@@ -114,10 +134,9 @@ func completeHandshake(ctx context.Context, conn net.Conn) (*x509.Certificate, e
 	return getVerifiedLeaf(new(tlsConn.ConnectionState())), nil
 }
 
-// getVerifiedLeaf includes the identities that termraft.Config.IdentifyCertificate grants.
 func getVerifiedLeaf(state *tls.ConnectionState) *x509.Certificate {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return nil
 	}
-	return trust.AddHookIdentities(state.VerifiedChains[0][0])
+	return state.VerifiedChains[0][0]
 }

@@ -63,7 +63,7 @@ func NewHandler(host *termraft.Host, options Options) http.Handler {
 	for action := range parametersByAction {
 		mux.Handle("POST /api/"+string(action), h.newChangeHandler(action))
 	}
-	protected := protectRoutes(mux, host.Info().ClusterID, options)
+	protected := protectRoutes(mux, host, options)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
 		header.Set("Cache-Control", "no-store")

@@ -3,6 +3,7 @@ package admin
 import (
 	"net/http"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
 )
@@ -15,15 +16,15 @@ var monitorPatterns = map[string]bool{
 }
 
 // protectRoutes guards the whole of mux, so that a route requires an operator unless monitorPatterns lists it.
-func protectRoutes(mux *http.ServeMux, clusterID string, options Options) http.Handler {
+func protectRoutes(mux *http.ServeMux, host *termraft.Host, options Options) http.Handler {
 	if options.Authorize == nil {
 		options.Authorize = access.CheckRequest
 	}
 	if options.AuthorizeRead == nil {
 		options.AuthorizeRead = options.Authorize
 	}
-	monitorPolicy := access.Policy{ClusterID: clusterID, Role: certs.RoleMonitor}
-	operatorPolicy := access.Policy{ClusterID: clusterID, Role: certs.RoleOperator}
+	monitorPolicy := access.Policy{Host: host, Role: certs.RoleMonitor}
+	operatorPolicy := access.Policy{Host: host, Role: certs.RoleOperator}
 	monitorHandler := monitorPolicy.ProtectWith(options.AuthorizeRead, mux)
 	operatorHandler := access.ProtectWith(access.CheckOrigin, operatorPolicy.ProtectWith(options.Authorize, mux))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

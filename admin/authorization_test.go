@@ -40,14 +40,19 @@ func TestClusterAndRoleAreCheckedWithoutConfiguration(t *testing.T) {
 		issueClientLeaf(t, clusterID, "operator"), issueClientLeaf(t, clusterID, "worker-1"),
 		{DNSNames: []string{"proxy.example.com"}}, issueClientLeaf(t, "prod", "operator"),
 	}
+	anyRole := access.Policy{Host: host, Role: access.AnyRole}
+	emptyHandler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	for name, test := range map[string]struct {
 		handler       http.Handler
 		acceptedCount int
 	}{
 		"default":               {NewHandler(host, Options{}), 1},
-		"inside Protect":        {access.Protect(NewHandler(host, Options{})), 1},
+		"inside Protect":        {anyRole.Protect(NewHandler(host, Options{})), 1},
 		"explicit CheckRequest": {NewHandler(host, Options{Authorize: access.CheckRequest}), 1},
-		"own handler":           {access.Protect(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})), 2},
+		"own handler":           {anyRole.Protect(emptyHandler), 2},
+		"no policy":             {access.Protect(emptyHandler), 0},
+		"zero policy":           {access.Policy{}.Protect(emptyHandler), 0},
+		"policy without a host": {access.Policy{ClusterID: clusterID, Role: certs.RoleWorker}.Protect(emptyHandler), 2},
 		"own Authorize":         {NewHandler(host, Options{Authorize: func(*http.Request) error { return nil }}), 3},
 	} {
 		for i, leaf := range leaves {
@@ -65,9 +70,10 @@ func TestClusterAndRoleAreCheckedWithoutConfiguration(t *testing.T) {
 }
 
 func TestUnlistedRouteRequiresOperator(t *testing.T) {
+	host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test"}, 1)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /api/entries", func(http.ResponseWriter, *http.Request) {})
-	handler := protectRoutes(mux, "test", Options{AuthorizeRead: func(*http.Request) error { return nil }})
+	handler := protectRoutes(mux, host, Options{AuthorizeRead: func(*http.Request) error { return nil }})
 	for name, expectedCode := range map[string]int{"operator": http.StatusOK, "scraper": http.StatusForbidden} {
 		response := httptest.NewRecorder()
 		leaf := issueClientLeaf(t, "test", name)

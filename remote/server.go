@@ -73,7 +73,7 @@ func NewServer(host *termraft.Host, options ServerOptions) *Server {
 	if options.Authorize == nil {
 		options.Authorize = access.CheckConnection
 	}
-	options.Authorize = access.Policy{ClusterID: clusterID, Role: certs.RoleWorker}.WrapConnectionCheck(options.Authorize)
+	options.Authorize = access.Policy{Host: host, Role: certs.RoleWorker}.WrapConnectionCheck(options.Authorize)
 	if options.FindReplica == nil {
 		options.FindReplica = func(id termraft.GroupID) (Replica, bool) { return findRunningReplica(host, id) }
 	}

@@ -22,7 +22,7 @@ const (
 )
 
 // NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It refuses a verified client certificate
-// that lacks certs.RoleWorker in the host's cluster. It accepts callers without one: wrap it in access.Protect.
+// that lacks certs.RoleWorker in the host's cluster. It accepts callers without one: wrap it in an access.Policy.
 func (s *Service) NewHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]func(*httpCall) error{

@@ -38,5 +38,5 @@ func (s *Service) findReplica(id termraft.GroupID) (remote.Replica, bool) {
 }
 
 func (s *Service) getAccessPolicy() access.Policy {
-	return access.Policy{ClusterID: s.host.Info().ClusterID, Role: certs.RoleWorker}
+	return access.Policy{Host: s.host, Role: certs.RoleWorker}
 }

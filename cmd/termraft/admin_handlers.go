@@ -16,7 +16,7 @@ import (
 // mountAdminHandlers adds the status page and the metrics. The caller authorizes reads without a certificate for the
 // whole mux. Changes keep the default check, so --insecure-remote-clients does not open them.
 func (s *servedHost) mountAdminHandlers(mux *http.ServeMux) {
-	checkMonitor := access.Policy{ClusterID: s.host.Info().ClusterID, Role: certs.RoleMonitor}.CheckCertificate
+	checkMonitor := access.Policy{Host: s.host, Role: certs.RoleMonitor}.CheckCertificate
 	options := admin.Options{AuthorizeRead: checkMonitor, Logger: s.logger}
 	mux.Handle(adminPath+"/", http.StripPrefix(adminPath, admin.NewHandler(s.host, options)))
 	mux.Handle("GET /{$}", http.RedirectHandler(adminPath+"/", http.StatusFound))

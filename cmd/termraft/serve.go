@@ -99,7 +99,7 @@ func (s *servedHost) newHTTPHandler() http.Handler {
 	if s.flags.insecureRemoteClients {
 		return access.ProtectWith(access.CheckOrigin, mux)
 	}
-	return access.Protect(mux)
+	return access.Policy{Host: s.host, Role: access.AnyRole}.Protect(mux)
 }
 
 func (s *servedHost) newHTTPServer(handler http.Handler) *http.Server {

@@ -56,8 +56,6 @@ type Host struct {
 	// stored holds the groups that have data here. The value says that Replica.Stop was the last call on the group.
 	stored       map[wire.GroupID]bool
 	usedMachines map[wire.GroupID]usedMachine
-
-	unregisterFromAccess func()
 }
 
 // Open recovers or creates the data directory, and starts the engine. The caller must then call Start.

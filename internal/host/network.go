@@ -8,7 +8,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func listenForPeers(config *Config) (listener net.Listener, err error) {
@@ -53,18 +52,18 @@ func IsDialable(address string) bool {
 	return host != "" && port != "0" && !net.ParseIP(host).IsUnspecified()
 }
 
-// startCertificateChecks makes package access check clients against the cluster, and monitors the own certificate.
+// GetTrustedCluster returns how certificates name the hosts and the clients of the host's cluster.
+func (h *Host) GetTrustedCluster() trust.Cluster {
+	return trust.Cluster{ID: h.config.ClusterID, Identify: h.config.IdentifyCertificate}
+}
+
+// startCertificateChecks monitors the host's own certificate.
 func (h *Host) startCertificateChecks() {
-	cluster := trust.Cluster{ID: h.config.ClusterID, Identify: h.config.IdentifyCertificate}
-	h.unregisterFromAccess = trust.RegisterHost(&trust.LocalHost{
-		Cluster:          cluster,
-		IsDecommissioned: func(hostID uint64) bool { return h.Registry.IsDecommissioned(wire.HostID(hostID)) },
-	})
 	if h.config.TLS == nil {
 		return
 	}
 	h.Certificate = &transport.CertificateMonitor{
-		TLS: h.config.TLS.Clone(), Cluster: cluster, HostID: h.config.HostID,
+		TLS: h.config.TLS.Clone(), Cluster: h.GetTrustedCluster(), HostID: h.config.HostID,
 		Logger: h.config.Logger,
 	}
 	h.Certificate.Start(h.closed)

@@ -52,7 +52,6 @@ func (h *Host) shutDown() error {
 		}
 	})
 	h.Agent.Wait()
-	h.unregisterFromAccess()
 	close(h.closed)
 	h.pool.Close()
 	deadline := time.After(grace)

@@ -57,7 +57,7 @@ func (a spiffeAuthority) newTLSConfig(uris ...string) *tls.Config {
 }
 
 func (a spiffeAuthority) configureHost(config *termraft.Config) {
-	config.ClusterID = "spiffe" // hosts of one process share their decommissions by cluster id
+	config.ClusterID = "spiffe"
 	config.InsecurePlaintext = false
 	config.TLS = a.newTLSConfig(formatSPIFFEHost(config.HostID))
 	config.IdentifyCertificate = identifySPIFFE
@@ -93,10 +93,10 @@ func TestIdentityHookGrantsOnlyTheRolesThatItNames(t *testing.T) {
 			expectAccess := func(name string, handler http.Handler, expected bool) {
 				expectEqual(c.T, fmt.Sprint(name, " for ", test.uris), authority.isAuthorized(handler, test.uris...), expected)
 			}
-			workerPolicy := access.Policy{ClusterID: "spiffe", Role: certs.RoleWorker}
+			workerPolicy := access.Policy{Host: c.hosts[1], Role: certs.RoleWorker}
 			expectAccess("the backup", admin.NewHandler(c.hosts[1], admin.Options{}), test.isOperator)
 			expectAccess("a worker's handler", workerPolicy.Protect(http.NotFoundHandler()), test.isWorker)
-			expectAccess("a handler without a policy", access.Protect(http.NotFoundHandler()), test.isWorker)
+			expectAccess("a handler without a policy", access.Protect(http.NotFoundHandler()), false)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
@@ -23,6 +24,28 @@ func (c Cluster) listHookIdentities(certificate *x509.Certificate) ([]Identity, 
 		return nil, nil
 	}
 	return guard.CallForValue(func() ([]Identity, error) { return c.Identify(certificate), nil })
+}
+
+// AddHookIdentities returns certificate, or a copy that also has the URIs of the identities which the hook grants it.
+// Every later check then treats both kinds of certificates alike. A hook that panics grants nothing.
+func (c Cluster) AddHookIdentities(certificate *x509.Certificate) *x509.Certificate {
+	identities, _ := c.listHookIdentities(certificate)
+	for _, identity := range identities {
+		certificate = new(*certificate)
+		certificate.URIs = append(slices.Clip(certificate.URIs), identity.MakeURI())
+	}
+	return certificate
+}
+
+// ListHosts returns the hosts of the cluster that certificate names in its URIs.
+func (c Cluster) ListHosts(certificate *x509.Certificate) (hostIDs []uint64) {
+	for _, identity := range ListIdentities(certificate) {
+		hostID, err := strconv.ParseUint(identity.Name, 10, 64)
+		if err == nil && identity.Kind == KindHost && identity.ClusterID == c.ID {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	return hostIDs
 }
 
 // CheckHostIdentity returns an error unless certificate names the host. It does not verify the certificate's chain.
