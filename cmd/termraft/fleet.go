@@ -115,7 +115,7 @@ func newFleetRunCommand() *cobra.Command {
 func newFleetMachineCommand() *cobra.Command {
 	var options fleet.Options
 	var membership fleet.Membership
-	var startAt string
+	var startAt, faultTimesPath string
 	command := &cobra.Command{
 		Use:   "machine SCENARIO.json --machines a,b,c --index I --start-at TIME --data DIR --output DIR",
 		Short: "Run one machine's share of a scenario",
@@ -130,9 +130,18 @@ func newFleetMachineCommand() *cobra.Command {
 			if err := completeFleetOptions(command, &options, arguments); err != nil {
 				return err
 			}
+			if faultTimesPath != "" {
+				if membership.FaultTimes, err = fleet.ReadFaultTimes(faultTimesPath); err != nil {
+					return err
+				}
+			}
 			summary, err := fleet.RunMachine(command.Context(), options, membership)
 			if err != nil {
 				return err
+			}
+			if membership.DefersCheck {
+				command.Println("the run has ended; repeat the command with --fault-times in place of --defer-check")
+				return nil
 			}
 			if len(summary.Violations) > 0 || slices.ContainsFunc(summary.Findings[:], hasFleetFailure) {
 				return errFleetFailed
@@ -148,6 +157,9 @@ func newFleetMachineCommand() *cobra.Command {
 	flags.Var(newDecimalValue(&membership.BasePort, 7400), "base-port",
 		"lowest TCP port; each host uses two, all below 16384")
 	flags.StringVar(&startAt, "start-at", "", "time 0, in RFC 3339 format or as Unix seconds")
+	flags.BoolVar(&membership.DefersCheck, "defer-check", false, "keep the history, and check it when the command is repeated")
+	flags.StringVar(&faultTimesPath, "fault-times", "", "JSON file with the real times of the external faults")
+	command.MarkFlagsMutuallyExclusive("defer-check", "fault-times")
 	for _, name := range []string{"machines", "index", "start-at"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}

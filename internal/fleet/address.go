@@ -90,7 +90,10 @@ const initialHostCount = 5
 // listSeedHosts returns the hosts that host needs to join the cluster, even if it shares no group with them. The
 // initial hosts must know each other. Any other host gets one of them, so that they share the connections.
 func (m *machine) listSeedHosts(host int) (seeds []int) {
-	count := min(initialHostCount, m.placement.CountHosts())
+	if m.Scenario.IsManaged && host >= m.Scenario.Hosts {
+		return []int{m.Scenario.FindOperatorHost() % m.Scenario.Hosts} // the others may be retired by then
+	}
+	count := min(initialHostCount, m.Scenario.Hosts)
 	for seed := range count {
 		if host < count || seed == (host+1)%count {
 			seeds = append(seeds, seed)

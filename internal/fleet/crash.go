@@ -24,7 +24,7 @@ func (o *observations) observeProcessRecord(r *record) {
 func (m *machine) addCrashes(run *report.Run) {
 	for _, crash := range m.journal.crashes {
 		if crash.End == 0 {
-			crash.End = max(m.end, crash.Start)
+			crash.End = max(m.journal.end, crash.Start)
 			run.CrashedHosts = append(run.CrashedHosts, crash.Host)
 		}
 		run.Faults = append(run.Faults, report.Fault{

@@ -42,6 +42,10 @@ type Membership struct {
 	BasePort int
 	// StartAt is time 0.
 	StartAt time.Time
+	// DefersCheck keeps the history unchecked, so that a later call can give FaultTimes.
+	DefersCheck bool
+	// FaultTimes replaces the declared times of external faults.
+	FaultTimes []FaultTime
 }
 
 // RunLocal runs the whole scenario on loopback. Time 0 is when the workers are registered. The data and the history are
@@ -63,11 +67,14 @@ func RunLocal(ctx context.Context, options Options) (_ *report.Summary, err erro
 	}
 	defer func() { err = errors.Join(err, cleanup.finish()) }()
 	m.livenessPipe = cleanup.pipe
-	return m.run(ctx, time.Time{})
+	if err := m.run(ctx, time.Time{}); err != nil {
+		return nil, err
+	}
+	return m.checkHistory(ctx)
 }
 
 // RunMachine runs one machine's share of the scenario. If it is interrupted it keeps the data and the history, and a
-// second call with the same arguments resumes the run.
+// second call with the same arguments resumes the run. With DefersCheck, the summary is nil.
 func RunMachine(ctx context.Context, options Options, membership Membership) (*report.Summary, error) {
 	if membership.Index < 0 || membership.Index >= len(membership.Machines) {
 		return nil, fmt.Errorf("index is %d: must be from 0 to %d, for %d machines",
@@ -81,12 +88,21 @@ func RunMachine(ctx context.Context, options Options, membership Membership) (*r
 		return nil, err
 	}
 	m.nameRun(fmt.Sprintf("%d-%d", membership.BasePort, membership.StartAt.UnixMilli()))
-	summary, err := m.run(ctx, membership.StartAt)
-	if err != nil {
+	if err := m.run(ctx, membership.StartAt); err != nil {
 		if ctx.Err() != nil {
 			err = fmt.Errorf("%w; repeat the command to resume, or delete %s and %s", err, m.dataDirectory,
 				m.historyDirectory)
 		}
+		return nil, err
+	}
+	if membership.DefersCheck {
+		return nil, nil
+	}
+	if err := applyFaultTimes(m.Scenario, membership.FaultTimes, membership.StartAt); err != nil {
+		return nil, err
+	}
+	summary, err := m.checkHistory(ctx)
+	if err != nil {
 		return nil, err
 	}
 	// The history is the only source of the summary, so it is deleted after the summary is stored.

@@ -99,7 +99,8 @@ func TestUnaskedExitFailsTheRun(t *testing.T) {
 			m.supervisors[1].process.SendSignal(syscall.SIGABRT)
 		}
 	})
-	summary, err := m.run(t.Context(), time.Time{})
+	require.NoError(t, m.run(t.Context(), time.Time{}))
+	summary, err := m.checkHistory(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -144,7 +145,7 @@ func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
 	t.Parallel()
 	const machineCount = 3
 	text := formatScenario(5, `"hosts": 6, "groups": 6, "election_timeout_ms": 500, "faults": [
-		{"at_s": 1, "kind": "kill", "hosts": [1, 4], "duration_s": 2, "external": true},
+		{"at_s": 4, "kind": "kill", "hosts": [1, 4], "duration_s": 0.5, "external": true},
 		{"at_s": 3.5, "kind": "wipe", "hosts": [2]}]`)
 	directory := t.TempDir()
 	basePort, startAt := reservePorts(t, 4*machineCount), time.Now().Add(8*time.Second).Unix()
@@ -161,8 +162,15 @@ func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
 	machines[1] = startMachine(1)
 	machines[1].waitForLine(t, "resuming the run")
 	for index, machine := range machines {
-		machine.waitForLine(t, "checking the history")
-		if err := machine.command.Wait(); err != nil || len(listRunDirectories(t, getOutput(index))) > 0 {
+		for machine.progress.Scan() {
+			t.Log(machine.progress.Text())
+		}
+		require.NoError(t, machine.command.Wait())
+		_, err := RunMachine(t.Context(), newOptions(parseScenario(t, text), getOutput(index), t.Output()), Membership{
+			Machines: slices.Repeat([]string{"127.0.0.1"}, machineCount), Index: index, BasePort: basePort,
+			StartAt: time.Unix(startAt, 0), FaultTimes: []FaultTime{{Start: float64(startAt + 1), End: float64(startAt + 3)}},
+		})
+		if err != nil || len(listRunDirectories(t, getOutput(index))) > 0 {
 			t.Errorf("machine %d returned %v and left %v", index, err, listRunDirectories(t, getOutput(index)))
 		}
 		defer printLogsOnFailure(t, getOutput(index))
@@ -171,8 +179,12 @@ func TestMachinesRunWithoutACoordinatorAndResume(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result := mergeSummaries(t, summaries...); !result.Passed || result.Committed == 0 || result.MachineCount != 3 {
+	result := mergeSummaries(t, summaries...)
+	if !result.Passed || result.Committed == 0 || result.MachineCount != 3 {
 		t.Error("expected a passed run of 3 machines")
+	}
+	if kill := result.Faults[0]; kill.Kind != "kill" || kill.AtSeconds != 1 || kill.DurationSeconds != 2 {
+		t.Errorf("the first fault is %+v, expected the kill at its real time", kill)
 	}
 	if result := mergeSummaries(t, summaries[:2]...); result.Passed || !slices.Equal(result.MissingMachines, []int{2}) {
 		t.Errorf("the missing machines are %v, expected [2] and a failed run", result.MissingMachines)

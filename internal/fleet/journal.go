@@ -19,8 +19,11 @@ import (
 type record struct {
 	node.Message
 	Time history.Time
-	// Start is time 0.
-	Start            history.Time    `json:",omitempty"`
+	// Start is time 0, FaultsEnd the time at which a local fault had ended, and End that of the last request.
+	Start, FaultsEnd, End history.Time `json:",omitempty"`
+	// IsFinished says that only the check of the history remains.
+	IsFinished       bool            `json:",omitempty"`
+	Extra            *report.Extra   `json:",omitempty"`
 	IncarnationCount int             `json:",omitempty"`
 	IsInitialized    bool            `json:",omitempty"`
 	Outage           *history.Outage `json:",omitempty"`
@@ -31,16 +34,18 @@ type record struct {
 
 // observations are what a machine has seen of its processes, apart from their recorded history.
 type observations struct {
-	start, lastRecordTime history.Time
-	incarnationCount      int
-	isInitialized         bool                  // this machine has initialized the cluster
-	progress              map[int]node.Progress // by incarnation
-	samples               []report.Sample
-	outages               []history.Outage
-	crashes               []history.Outage        // End is zero while the host stays down
-	stalls                map[int][]history.Stall // by host
-	violations            []history.Violation
-	finalGroups           map[int][]int // by host
+	start, faultsEnd, end, lastRecordTime history.Time
+	isFinished                            bool
+	extras                                []report.Extra
+	incarnationCount                      int
+	isInitialized                         bool                  // this machine has initialized the cluster
+	progress                              map[int]node.Progress // by incarnation
+	samples                               []report.Sample
+	outages                               []history.Outage
+	crashes                               []history.Outage        // End is zero while the host stays down
+	stalls                                map[int][]history.Stall // by host
+	violations                            []history.Violation
+	finalGroups                           map[int][]int // by host
 }
 
 // journal keeps the observations in a file, so that they outlive the parent process.
@@ -81,12 +86,17 @@ func openJournal(path string) (*journal, error) {
 
 func (o *observations) applyRecord(r record) {
 	o.start, o.lastRecordTime = max(o.start, r.Start), r.Time
+	o.faultsEnd, o.end = max(o.faultsEnd, r.FaultsEnd), max(o.end, r.End)
+	o.isFinished = o.isFinished || r.IsFinished
 	o.incarnationCount = max(o.incarnationCount, r.IncarnationCount)
 	o.isInitialized = o.isInitialized || r.IsInitialized
 	maps.Copy(o.finalGroups, r.FinalGroups)
 	o.observeProcessRecord(&r)
 	if r.Progress != nil {
 		o.progress[r.Progress.Incarnation] = *r.Progress
+	}
+	if r.Extra != nil {
+		o.extras = append(o.extras, *r.Extra)
 	}
 	if r.Sample != nil {
 		o.samples = append(o.samples, *r.Sample)

@@ -28,6 +28,11 @@ const (
 	renewalLead, sampleLead = 2 * time.Second, time.Second
 )
 
+// setupExtraNames names the time from the start of a machine's processes to the end of each step of the setup.
+var setupExtraNames = map[node.Step]string{
+	node.StepInitialize: "initialized_ms", node.StepForm: "formed_ms", node.StepPrepare: "prepared_ms",
+}
+
 // machine runs one machine's share of a scenario.
 type machine struct {
 	Options
@@ -44,11 +49,11 @@ type machine struct {
 
 	journal     *journal
 	supervisors []*supervisor
-	// start is time 0, faultsEnd the time at which the last local fault had ended, and end that of the last request.
-	start, faultsEnd, end history.Time
-	hasBegun              atomic.Bool
-	isResumed             bool
-	progressMutex         sync.Mutex
+	// start is time 0.
+	start         history.Time
+	hasBegun      atomic.Bool
+	isResumed     bool
+	progressMutex sync.Mutex
 }
 
 func newMachine(options Options, index, count int) (*machine, error) {
@@ -64,8 +69,8 @@ func newMachine(options Options, index, count int) (*machine, error) {
 	return m, err
 }
 
-// run runs the scenario and checks its history. If startAt is zero, time 0 is the end of the setup.
-func (m *machine) run(ctx context.Context, startAt time.Time) (_ *report.Summary, err error) {
+// run runs the scenario, unless an earlier process has finished it. If startAt is zero, time 0 is the end of the setup.
+func (m *machine) run(ctx context.Context, startAt time.Time) (err error) {
 	directories := []string{
 		m.dataDirectory, filepath.Join(m.historyDirectory, "records"), filepath.Join(m.historyDirectory, "logs"),
 		filepath.Join(m.OutputDirectory, "logs"),
@@ -75,11 +80,15 @@ func (m *machine) run(ctx context.Context, startAt time.Time) (_ *report.Summary
 	}
 	for _, directory := range directories {
 		if err := os.MkdirAll(directory, 0o750); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if m.journal, err = openJournal(filepath.Join(m.historyDirectory, "journal.jsonl")); err != nil {
-		return nil, err
+		return err
+	}
+	if m.journal.isFinished {
+		m.start = m.journal.start
+		return m.journal.close()
 	}
 	m.createSupervisors()
 	err = m.runProcesses(ctx, startAt)
@@ -91,9 +100,12 @@ func (m *machine) run(ctx context.Context, startAt time.Time) (_ *report.Summary
 	if ctx.Err() != nil {
 		err = fmt.Errorf("the run was interrupted: %w", context.Cause(ctx))
 	}
-	if err = errors.Join(err, m.saveLogs(), m.journal.close()); err != nil {
-		return nil, err
-	}
+	m.journal.appendRecord(record{IsFinished: err == nil})
+	return errors.Join(err, m.saveLogs(), m.journal.close())
+}
+
+// checkHistory checks and summarizes the finished run.
+func (m *machine) checkHistory(ctx context.Context) (*report.Summary, error) {
 	m.printProgress("checking the history")
 	return report.Summarize(ctx, m.describeRun())
 }
@@ -183,8 +195,12 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 	if slices.Contains(m.hosts, 0) && !m.journal.hasInitialized() {
 		steps = slices.Insert(steps, 0, node.StepInitialize)
 	}
+	launchedAt := history.Now()
 	for _, step := range steps {
 		err := m.runStep(ctx, step, deadline, "setup")
+		m.journal.appendRecord(record{Extra: &report.Extra{
+			Name: setupExtraNames[step], Value: report.ToMilliseconds(history.Now().Sub(launchedAt)), Merge: report.MergeMax,
+		}})
 		if err == nil && step == node.StepInitialize {
 			m.journal.appendRecord(record{IsInitialized: true})
 		}
@@ -213,14 +229,11 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 // runLoad applies the process faults until the load and all faults have ended.
 func (m *machine) runLoad(ctx context.Context) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	var mutex sync.Mutex
 	for _, supervisor := range m.supervisors {
 		group.Go(func() error {
 			err := supervisor.runEvents(groupCtx)
 			if len(supervisor.events) > 0 {
-				mutex.Lock()
-				defer mutex.Unlock()
-				m.faultsEnd = history.Now()
+				m.journal.appendRecord(record{FaultsEnd: history.Now()})
 			}
 			return err
 		})
@@ -242,11 +255,12 @@ func (m *machine) finishRun(ctx context.Context) error {
 	}
 	// A slow answer is for the checker to judge, so the deadlines of the steps only bound the run.
 	_ = m.runStep(ctx, node.StepFinish, max(requestsEnd, history.Now()).Add(localStepTimeout), "fleet")
-	m.end = history.Now()
+	m.journal.appendRecord(record{End: history.Now()})
 	waitForFleet(requestsEnd)
 	if m.count == 1 {
 		settleEnd = history.Now().Add(localStepTimeout / 2)
 	}
+	_ = m.runStep(ctx, node.StepAwaitMoves, settleEnd, "P4")
 	_ = m.runStep(ctx, node.StepSettle, settleEnd, "P4")
 	_ = m.runStep(ctx, node.StepSampleAfter, settleEnd, "fleet")
 	waitForFleet(settleEnd)

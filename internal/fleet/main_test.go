@@ -60,7 +60,7 @@ func runSubcommandInChild(subcommand string, arguments []string) error {
 	}
 	_, err = RunMachine(ctx, options, Membership{
 		Machines: strings.Fields(strings.Repeat("127.0.0.1 ", numbers[0])), Index: numbers[1], BasePort: numbers[2],
-		StartAt: time.Unix(int64(numbers[3]), 0),
+		StartAt: time.Unix(int64(numbers[3]), 0), DefersCheck: true,
 	})
 	return err
 }

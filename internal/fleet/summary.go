@@ -21,14 +21,14 @@ func (m *machine) describeRun() report.Run {
 	run := report.Run{
 		Options: history.Options{
 			Directory: filepath.Join(m.historyDirectory, "records"), ElectionTimeout: s.ElectionTimeout.Duration(),
-			Start: m.start, End: m.end, FinalReplicas: map[uint64][]int{},
+			Start: m.start, End: observed.end, FinalReplicas: map[uint64][]int{},
 			Outages: append(m.listScheduledOutages(), observed.outages...), Stalls: observed.stalls,
 		},
-		Name: s.Name, Machine: m.index, MachineCount: m.count,
+		Name: s.Name, Machine: m.index, MachineCount: m.count, ReplicaCount: s.Replicas,
 		Samples: observed.samples, Violations: observed.violations,
 	}
 	if len(s.Faults) > 0 {
-		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), m.faultsEnd)
+		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), observed.faultsEnd)
 	}
 	for _, group := range m.drivenGroups {
 		run.DrivenGroups = append(run.DrivenGroups, uint64(workload.GetGroupID(group)))
@@ -57,6 +57,7 @@ func (m *machine) describeRun() report.Run {
 	for _, progress := range observed.progress {
 		run.Extras = append(run.Extras, progress.Extras...)
 	}
+	run.Extras = append(run.Extras, observed.extras...)
 	m.addCrashes(&run)
 	return run
 }
@@ -66,20 +67,16 @@ func (m *machine) isLocalHost(host int) bool { return m.placement.GetMachine(hos
 // listScheduledOutages derives from the schedule the outages that this machine has not timed itself: those of other
 // machines' hosts, those of external faults, and the losses of a disk.
 func (m *machine) listScheduledOutages() []history.Outage {
-	hosts := m.buildAddressBook(m.drivenGroups)
-	for _, host := range m.hosts {
-		hosts[host] = m.getAddresses(host)
-	}
 	var outages []history.Outage
 	for _, window := range m.Scenario.ListWindows() {
-		for host := range hosts {
-			kind, isOutage := getOutageKind(window.Fault)
+		kind, isOutage := getOutageKind(window.Fault)
+		// An external fault hits a whole machine, whose clients then get no answer from any host.
+		affectsClients := window.Fault.IsExternal && kind != history.OutageDiskLoss &&
+			slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost)
+		for host := range m.placement.CountHosts() {
 			isTimed := m.isLocalHost(host) && !window.Fault.IsExternal && kind != history.OutageDiskLoss &&
 				window.Fault.Kind != scenario.HostLoss
-			// An external fault hits a whole machine, whose clients then get no answer from any host.
-			isAffected := window.Fault.AffectsHost(host) || (window.Fault.IsExternal &&
-				kind != history.OutageDiskLoss && slices.ContainsFunc(window.Fault.Hosts, m.isLocalHost))
-			if !isOutage || isTimed || !isAffected {
+			if !isOutage || isTimed || !affectsClients && !window.Fault.AffectsHost(host) {
 				continue
 			}
 			outage := history.Outage{Host: host, Kind: kind}

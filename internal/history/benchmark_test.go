@@ -93,7 +93,7 @@ func BenchmarkCheck(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		CompareMachines([][]GroupSummary{result.Groups}, &result.Findings)
+		CompareMachines([][]GroupSummary{result.Groups}, 0, &result.Findings)
 		expectFindings(b, &result.Findings, nil, nil)
 	}
 }

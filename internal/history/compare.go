@@ -48,7 +48,8 @@ type Duplicate struct {
 }
 
 // CompareMachines completes the checks with the summaries of all machines, each of which is a [Result.Groups].
-func CompareMachines(machines [][]GroupSummary, findings *Findings) {
+// A group with fewer than replicaCount final replicas is unverified.
+func CompareMachines(machines [][]GroupSummary, replicaCount int, findings *Findings) {
 	byGroup := make(map[uint64][]GroupSummary)
 	for _, summaries := range machines {
 		for _, summary := range summaries {
@@ -65,7 +66,7 @@ func CompareMachines(machines [][]GroupSummary, findings *Findings) {
 			merged.SkippedRanges = append(merged.SkippedRanges, summary.SkippedRanges...)
 			merged.Duplicates = append(merged.Duplicates, summary.Duplicates...)
 		}
-		merged.checkDurability(findings)
+		merged.checkDurability(replicaCount, findings)
 		merged.checkSkippedRanges(findings)
 	}
 }
@@ -110,9 +111,10 @@ func compareReplicaPair(a, b ReplicaSummary) (agree, isComparable bool) {
 	return agree, isComparable
 }
 
-func (s *GroupSummary) checkDurability(findings *Findings) {
-	if len(s.Replicas) == 0 && s.LastAcknowledged > 0 {
-		findings.AddUnverified(RuleDurability, 1, "group %d: no machine reported a final replica", s.Group)
+func (s *GroupSummary) checkDurability(replicaCount int, findings *Findings) {
+	if expected := max(replicaCount, 1); len(s.Replicas) < expected && s.LastAcknowledged > 0 {
+		findings.AddUnverified(RuleDurability, 1, "group %d: the machines reported %d final replicas, expected %d",
+			s.Group, len(s.Replicas), expected)
 	}
 	for _, replica := range s.Replicas {
 		rule := RuleDurability

@@ -172,7 +172,7 @@ func (f *fixture) checkHistory() *Result {
 		merged.MaxCall, merged.Recovery = max(merged.MaxCall, result.MaxCall), max(merged.Recovery, result.Recovery)
 		groups = append(groups, result.Groups)
 	}
-	CompareMachines(groups, &merged.Findings)
+	CompareMachines(groups, 0, &merged.Findings)
 	return merged
 }
 

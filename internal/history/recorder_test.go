@@ -60,7 +60,7 @@ func checkDirectory(t *testing.T, directory string, start Time, groups ...uint64
 	if err != nil {
 		t.Fatal(err)
 	}
-	CompareMachines([][]GroupSummary{result.Groups}, &result.Findings)
+	CompareMachines([][]GroupSummary{result.Groups}, 0, &result.Findings)
 	return &result.Findings
 }
 

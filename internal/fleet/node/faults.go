@@ -20,7 +20,7 @@ func (h *host) startFaults(ctx context.Context) {
 			}
 		}()
 	}
-	if h.Scenario.IsManaged && h.Host == h.Scenario.FindOperatorHost() {
+	if h.isOperator() && h.Scenario.HasPlacementFaults() {
 		h.startOperator(ctx)
 	}
 	if len(h.Scenario.ListReplacements()) > 0 {

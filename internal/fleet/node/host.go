@@ -32,12 +32,10 @@ const pollInterval = 20 * time.Millisecond
 // host is a termraft host with the reference scheduler.
 type host struct {
 	*node
-	logger  *slog.Logger
-	raft    *termraft.Host
-	service *scheduler.Service
-	server  *scheduler.Server
-	// groups are the indexes of the groups of which this host holds a replica at some time.
-	groups        []int
+	logger        *slog.Logger
+	raft          *termraft.Host
+	service       *scheduler.Service
+	server        *scheduler.Server
 	initialShards map[termraft.GroupID]*scheduler.Shard
 	// isOpen is closed when the groups have started, and hasRejoined when a restarted host has caught up.
 	isOpen, hasRejoined chan struct{}
@@ -49,7 +47,7 @@ type host struct {
 func openHost(ctx context.Context, n *node) (*host, error) {
 	startedAt := time.Now()
 	h := &host{
-		node: n, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), groups: n.placement.ListGroups(n.Host),
+		node: n, logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		initialShards: map[termraft.GroupID]*scheduler.Shard{},
 		isOpen:        make(chan struct{}), hasRejoined: make(chan struct{}),
 	}
@@ -145,8 +143,13 @@ func (h *host) sendViolation(promise, detail string) {
 func (h *host) isSpare() bool { return h.Host >= h.Scenario.Hosts }
 
 func (h *host) startGroups() error {
+	groups := h.placement.ListGroups(h.Host)
 	storedGroups := h.raft.StoredGroups()
-	for _, group := range h.groups {
+	for _, id := range storedGroups { // the cluster may have moved them here
+		groups = append(groups, workload.GetGroupIndex(id))
+	}
+	slices.Sort(groups)
+	for _, group := range slices.Compact(groups) {
 		id := workload.GetGroupID(group)
 		var voters []termraft.HostID
 		if replicas := h.placement.ListReplicas(group); slices.Contains(replicas, h.Host) {

@@ -95,7 +95,13 @@ func (h *host) getRanking(now time.Duration) *ranking {
 	if cached := h.ranking.Load(); cached != nil && cached.id == epoch.Ranking {
 		return cached
 	}
-	r := &ranking{id: epoch.Ranking, ranks: h.Scenario.RankGroups(epoch), localGroups: slices.Clone(h.groups)}
+	r := &ranking{id: epoch.Ranking, ranks: h.Scenario.RankGroups(epoch), localGroups: h.placement.ListGroups(h.Host)}
+	if h.Scenario.IsManaged { // any group may move here
+		r.localGroups = make([]int, h.Scenario.Groups)
+		for group := range r.localGroups {
+			r.localGroups[group] = group
+		}
+	}
 	slices.SortFunc(r.localGroups, func(a, b int) int { return r.ranks[a] - r.ranks[b] })
 	h.ranking.Store(r)
 	return r

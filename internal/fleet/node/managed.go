@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,28 +12,33 @@ import (
 	"github.com/lorimer-scheduling/termraft/remote"
 )
 
-// configureManagedHost leaves the addresses of added hosts for the cluster and its clients to find. An added host knows
-// only the operator's host.
 func (h *host) configureManagedHost(config *termraft.Config) {
-	s := h.Scenario
 	config.OnUnknownGroup = h.joinGroup
-	config.DeadHostTimeout = s.DeadHostTimeout.Duration()
+	config.DeadHostTimeout = h.Scenario.DeadHostTimeout.Duration()
 	config.Metadata = map[string]string{remote.AddressKey: h.AddressBook[h.Host].Client}
-	seed := s.FindOperatorHost() % s.Hosts
-	maps.DeleteFunc(config.Peers, func(id termraft.HostID, _ string) bool {
-		peer := workload.GetHostIndex(id)
-		return peer != h.Host && (peer >= s.Hosts || h.isSpare() && peer != seed)
-	})
 }
 
-// waitForGroups waits until the host is ready, and the groups of a managed scenario have reached their zones.
+// isOperator reports whether this is the one host that reads the placement of the whole cluster.
+func (h *host) isOperator() bool {
+	return h.Scenario.IsManaged && h.Host == h.Scenario.FindOperatorHost()
+}
+
+// waitForGroups waits until the host is ready. The operator's host also waits until the groups have reached their zones.
 func (h *host) waitForGroups(ctx context.Context) error {
-	if h.Scenario.IsManaged {
-		if _, err := h.waitForPlacement(ctx, false); err != nil {
-			return err
-		}
+	if err := h.raft.WaitReady(ctx); err != nil || !h.isOperator() {
+		return err
 	}
-	return h.raft.WaitReady(ctx)
+	_, err := h.waitForPlacement(ctx, false)
+	return err
+}
+
+// waitForMoves waits until the cluster has answered every fault.
+func (h *host) waitForMoves(ctx context.Context) error {
+	status, err := h.waitForPlacement(ctx, true)
+	if err == nil {
+		h.recordBalance(&status)
+	}
+	return err
 }
 
 // waitForPlacement returns the placement once it has every expected host, and no move is left.
@@ -44,7 +48,7 @@ func (h *host) waitForPlacement(ctx context.Context, isFinal bool) (termraft.Pla
 		if err == nil {
 			err = h.checkPlacement(&status, isFinal)
 		}
-		if err == nil || !sleepFor(ctx, h.Scenario.ElectionTimeout.Duration()/4) {
+		if err == nil || !sleepFor(ctx, h.Scenario.ElectionTimeout.Duration()) {
 			return status, err
 		}
 	}
@@ -78,25 +82,17 @@ func findHostPlacement(status *termraft.PlacementStatus, index int) termraft.Hos
 	return termraft.HostPlacement{}
 }
 
-// listFinalGroups returns the groups of which this host must be a voter at the end, and tells the checker about them.
+// listFinalGroups returns the groups of which this host is a voter at the end, and tells the checker about them. The
+// merged report counts each group's final replicas, and so notices a host that lacks one.
 func (h *host) listFinalGroups(ctx context.Context) (groups []int, err error) {
 	if !h.Scenario.IsManaged {
-		return slices.Clone(h.groups), nil
+		return h.placement.ListGroups(h.Host), nil
 	}
-	status, err := h.waitForPlacement(ctx, true)
-	if err != nil {
-		return nil, err
-	}
-	if h.Host == h.Scenario.FindOperatorHost() {
-		h.recordBalance(&status)
-	}
-	cluster, err := h.raft.DescribeCluster(ctx)
-	for err == nil && cluster.PartialReason != "" {
-		cluster, err = h.raft.DescribeCluster(ctx)
-	}
-	for _, location := range cluster.Groups {
-		if slices.Contains(location.Voters, h.raft.ID()) {
-			groups = append(groups, workload.GetGroupIndex(location.ID))
+	err = h.raft.WaitReady(ctx)
+	for _, group := range h.raft.Groups() {
+		isOwnVoter := func(member termraft.Member) bool { return member.HostID == h.raft.ID() && member.Voter }
+		if status := group.Status(); !status.Removed && slices.ContainsFunc(status.Members, isOwnVoter) {
+			groups = append(groups, workload.GetGroupIndex(group.ID()))
 		}
 	}
 	h.sendMessage(Message{FinalGroups: map[int][]int{h.Host: groups}})

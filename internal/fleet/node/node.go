@@ -103,20 +103,14 @@ func (n *node) open(ctx context.Context) (err error) {
 }
 
 func (n *node) openClient(driverConfig workload.Config) (err error) {
-	listHosts := n.placement.ListMembers
-	if n.Scenario.IsManaged { // the client must follow the moves, and find the added hosts
-		listHosts = n.placement.ListReplicas
-	}
 	config := scheduler.ClientConfig{
 		Addresses: map[termraft.HostID]string{},
 		Placement: func(id termraft.GroupID) []termraft.HostID {
-			return workload.GetHostIDs(listHosts(workload.GetGroupIndex(id)))
+			return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
 		},
 	}
 	for host, addresses := range n.AddressBook {
-		if host < n.Scenario.Hosts || !n.Scenario.IsManaged {
-			config.Addresses[workload.GetHostID(host)] = addresses.Client
-		}
+		config.Addresses[workload.GetHostID(host)] = addresses.Client
 	}
 	if config.TLS, err = newTLSConfig(n.Config); err == nil {
 		n.driver, err = workload.NewClientDriver(driverConfig, config)
@@ -191,6 +185,8 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 		return n.beginLoad(processCtx, command.Start)
 	case step == StepFinish:
 		return n.finishLoad(ctx)
+	case step == StepAwaitMoves && n.host != nil && n.host.isOperator():
+		return n.host.waitForMoves(ctx)
 	case step == StepSettle && n.host != nil:
 		return n.host.settle(ctx)
 	case step == StepSampleAfter:

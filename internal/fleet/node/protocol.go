@@ -64,6 +64,8 @@ const (
 	StepBegin Step = "begin load"
 	// StepFinish waits for the end of the load and of its requests.
 	StepFinish Step = "finish load"
+	// StepAwaitMoves waits, on one host of a managed scenario, until no move is left.
+	StepAwaitMoves Step = "finish moves"
 	// StepSettle waits until the host's replicas are caught-up voters.
 	StepSettle Step = "catch up"
 	// StepSampleAfter samples the idle process.

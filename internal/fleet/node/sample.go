@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 )
 
@@ -90,15 +91,25 @@ func (h *host) waitForDirectRoutes(ctx context.Context) {
 	}
 }
 
-// countPlannedSockets counts the control and data lanes to and from each peer, the listeners, and one connection from
-// each machine that sends load to the host's groups.
+// countPlannedSockets counts the listeners, the control and data lanes to and from each host that shares a group, and
+// one connection from each machine that sends load to the host's groups.
 func (h *host) countPlannedSockets() int64 {
-	count := 4*(len(h.AddressBook)-1) + 1
-	if h.server != nil {
-		drivers := map[int]bool{}
-		for _, group := range h.groups {
-			drivers[h.placement.GetDriver(group)] = true
+	peers, drivers := map[termraft.HostID]bool{}, map[int]bool{}
+	addPeers := func(members []termraft.Member) {
+		for _, member := range members {
+			peers[member.HostID] = true
 		}
+	}
+	for _, group := range h.raft.Groups() {
+		addPeers(group.Status().Members)
+		drivers[h.placement.GetDriver(workload.GetGroupIndex(group.ID()))] = true
+	}
+	if catalog := h.raft.GetCatalogStatus().Replica; catalog != nil {
+		addPeers(catalog.Members)
+	}
+	delete(peers, h.raft.ID())
+	count := 4*len(peers) + 1
+	if h.server != nil {
 		count += 1 + len(drivers)
 	}
 	return int64(count)

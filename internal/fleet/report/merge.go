@@ -31,7 +31,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 		}
 		present[summary.Machine], groups = true, append(groups, summary.Groups)
 	}
-	history.CompareMachines(groups, &merged.Findings)
+	history.CompareMachines(groups, first.ReplicaCount, &merged.Findings)
 	report := merged.buildReport()
 	for machine := range merged.MachineCount {
 		if !present[machine] {

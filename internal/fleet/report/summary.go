@@ -17,6 +17,7 @@ type Run struct {
 	history.Options
 	Name                  string
 	Machine, MachineCount int
+	ReplicaCount          int     // of each group at the end, on all machines
 	Phases                []Phase // consecutive, from Options.Start
 	Faults                []Fault // for the charts; Merge removes duplicates
 	Samples               []Sample
@@ -68,6 +69,7 @@ type Summary struct {
 	Name         string `json:"name"`
 	Machine      int    `json:"machine"`
 	MachineCount int    `json:"machine_count"`
+	ReplicaCount int    `json:"replica_count"`
 
 	Findings   history.Findings       `json:"findings"`
 	Violations []history.Violation    `json:"violations,omitempty"`
@@ -134,7 +136,7 @@ func Summarize(ctx context.Context, run Run) (*Summary, error) {
 	}
 	s := summarizer{run: &run, Summary: &Summary{
 		Version: summaryVersion, Name: run.Name, Machine: run.Machine, MachineCount: run.MachineCount,
-		Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
+		ReplicaCount: run.ReplicaCount, Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
 		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)),
 	}}
 	s.isFaultyHost = map[int]bool{}

@@ -27,6 +27,11 @@ func (s *Scenario) CountManagedHosts() int {
 	return count
 }
 
+// HasPlacementFaults reports whether the cluster must answer a fault by moving replicas, or by refusing to.
+func (s *Scenario) HasPlacementFaults() bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return slices.Contains(managedKinds, fault.Kind) })
+}
+
 // IsRetired reports whether a fault takes host out of a managed cluster for good.
 func (s *Scenario) IsRetired(host int) bool {
 	return slices.ContainsFunc(s.Faults, func(fault Fault) bool {

@@ -34,6 +34,8 @@ type Placement struct {
 	hostMachineCount int
 	// hasExternalFault is indexed by machine.
 	hasExternalFault []bool
+	// replicas is indexed by group.
+	replicas [][]int
 }
 
 // NewPlacement places the scenario on machineCount machines. With more than one machine, it refuses a scenario in
@@ -58,6 +60,7 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 			p.hasExternalFault[p.GetMachine(host)] = p.hasExternalFault[p.GetMachine(host)] || fault.IsExternal
 		}
 	}
+	p.replicas = p.layOutGroups()
 	for group := range scenario.Groups {
 		if len(p.ListReplicas(group)) < scenario.Replicas {
 			return nil, fmt.Errorf("hosts is %d: two replicas of group %d would share a machine; use a multiple of "+
@@ -95,36 +98,8 @@ func (p *Placement) ListHosts(machine int) []int {
 	return selectIndexes(p.CountHosts(), func(host int) bool { return p.GetMachine(host) == machine })
 }
 
-// ListReplicas returns the hosts of the initial replicas of group. The first is host group mod Hosts.
-func (p *Placement) ListReplicas(group int) []int {
-	s := p.scenario
-	// Replicas at most span apart give each host at most 2*span peers.
-	span := min(max(s.ScatterWidth/2, s.Replicas-1), s.Hosts-1)
-	if s.ScatterWidth >= s.Hosts-1 {
-		span = s.Hosts - 1
-	}
-	offsets := make([]int, span)
-	for index := range offsets {
-		offsets[index] = index + 1
-	}
-	var random *rand.Rand
-	if span >= s.Replicas {
-		random = s.NewRandom(streamPlacement, uint64(group))
-	}
-	replicas := append(make([]int, 0, s.Replicas), group%s.Hosts)
-	for index := 0; index < span && len(replicas) < s.Replicas; index++ {
-		if random != nil {
-			drawn := index + random.IntN(span-index)
-			offsets[index], offsets[drawn] = offsets[drawn], offsets[index]
-		}
-		host := (group + offsets[index]) % s.Hosts
-		sharesMachine := func(other int) bool { return p.GetMachine(other) == p.GetMachine(host) }
-		if p.machineCount == 1 || !slices.ContainsFunc(replicas, sharesMachine) {
-			replicas = append(replicas, host)
-		}
-	}
-	return replicas
-}
+// ListReplicas returns the hosts of the initial replicas of group.
+func (p *Placement) ListReplicas(group int) []int { return slices.Clone(p.replicas[group]) }
 
 // ListReplacements returns the replacements that change the members of group.
 func (p *Placement) ListReplacements(group int) []Replacement {
@@ -137,12 +112,9 @@ func (p *Placement) ListReplacements(group int) []Replacement {
 	return replacements
 }
 
-// ListMembers returns every host that holds a replica of group at some time: the initial replicas, then spare hosts.
-// In a managed scenario, that may be any host.
+// ListMembers returns the hosts that the scenario gives a replica of group: the initial replicas, then spare hosts.
+// The cluster may move a managed group to any other host.
 func (p *Placement) ListMembers(group int) []int {
-	if p.scenario.IsManaged {
-		return selectIndexes(p.CountHosts(), func(int) bool { return true })
-	}
 	members := p.ListReplicas(group)
 	for _, replacement := range p.ListReplacements(group) {
 		members = append(members, replacement.Spare)
@@ -150,11 +122,9 @@ func (p *Placement) ListMembers(group int) []int {
 	return members
 }
 
-// ListGroups returns the groups of which host holds a replica at some time.
+// ListGroups returns the groups whose ListMembers include host.
 func (p *Placement) ListGroups(host int) []int {
-	return selectIndexes(p.scenario.Groups, func(group int) bool {
-		return p.scenario.IsManaged || slices.Contains(p.ListMembers(group), host)
-	})
+	return selectIndexes(p.scenario.Groups, func(group int) bool { return slices.Contains(p.ListMembers(group), host) })
 }
 
 // GetDriver returns the only machine that sends operations to group, and that therefore has its whole history.

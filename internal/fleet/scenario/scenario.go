@@ -58,6 +58,7 @@ type Scenario struct {
 	Workers            int          `json:"workers"`
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
+	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
 	IsManaged          bool         `json:"managed,omitzero"`
 	Zones              int          `json:"zones,omitzero"`

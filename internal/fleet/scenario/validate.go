@@ -60,7 +60,10 @@ func (s *Scenario) validate() error {
 	requireRange(v, "workers", s.Workers, 0, maxWorkers)
 	requireRange(v, "election_timeout_ms", s.ElectionTimeout, 50, 60_000)
 	requireOneOf(v, "load", s.Load, LoadClient, LoadEmbedded)
+	v.require(slices.Contains([]Layout{"", LayoutRing, LayoutPlanner}, s.Layout), "layout", s.Layout,
+		`must be "ring" or "planner"`)
 	if s.ScatterWidth != 0 {
+		v.require(s.Layout != LayoutPlanner, "scatter_width", s.ScatterWidth, `needs the layout "ring"`)
 		requireRange(v, "scatter_width", s.ScatterWidth, max(s.Replicas-1, 1), maxHosts)
 	}
 	s.validateManagedFields(v)
