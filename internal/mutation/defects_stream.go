@@ -41,6 +41,7 @@ var streamDefects = []defect{
 
 	// The follower's batches.
 	{"record of another term is deferred", "raft/fast_path.go", " && h.term == record.term", ""},
+	{"record of any host is the leader's", "raft/fast_path.go", "f.leaderHost == link.Host", "true"},
 	{"record after a gap is deferred", "raft/fast_path.go", "h.last+1 == record.first", "h.last < record.first"},
 	{"record is deferred for a new id", "raft/fast_path.go", "== 0 && r.IsVoter()", "== 0"},
 	{"record is written before earlier entries", "raft/fast_path.go", "r.log.submitted == r.log.last && ", ""},

@@ -196,18 +196,34 @@ func (r *Replica) leaveFastPath() {
 // intended voter of a leader that it knows drops the record, like a lost message.
 func (r *Replica) handleRecord(from *Link, term uint64, encoded []byte) {
 	f := &r.following
-	if term != r.state.Term || f.leaderID == 0 || !r.IsVoter() {
+	sender := r.getRecordSender(from)
+	if term != r.state.Term || sender == 0 || !r.IsVoter() {
 		return
 	}
 	r.leaveFastPath()
 	r.requestFlush()
-	if r.acceptLeader(from, &wire.Envelope{Term: term, From: f.leaderID, Lineage: f.lineage}) {
+	if r.acceptLeader(from, &wire.Envelope{Term: term, From: sender, Lineage: f.lineage}) {
 		record := r.environment.receiver.decodeRecord(encoded)
 		r.handleAppend(&wire.Append{
 			Epoch: f.epoch, Previous: wire.Position{Index: record.Entries[0].Index - 1, Term: term},
 			Commit: record.Commit, Entries: record.Entries,
 		})
 	}
+}
+
+// getRecordSender returns the replica id that a record of the current term from the host of link stands for, or zero
+// if that is unknown. Another host than the leader's is thus a second leader, as it is in an Append.
+func (r *Replica) getRecordSender(link *Link) wire.ReplicaID {
+	f := &r.following
+	if f.leaderID == 0 || f.leaderHost == link.Host {
+		return f.leaderID
+	}
+	for _, voter := range r.membership.Voters {
+		if voter.Host == link.Host {
+			return voter.Replica
+		}
+	}
+	return 0
 }
 
 func (r *Replica) handleRecordCommit(from *Link, record *receivedRecord) {

@@ -10,6 +10,7 @@ import (
 type following struct {
 	leader        *Link // nil while no leader is known, or while it is suspected
 	leaderID      wire.ReplicaID
+	leaderHost    wire.HostID // of leaderID; unlike leader, it outlasts a suspicion
 	contactAt     time.Duration
 	frameSequence uint64 // of the latest frame in which the leader asserted this leadership
 	epoch         uint64 // of the latest Append, which a record does not repeat
@@ -55,6 +56,7 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		}
 		f.lineage = envelope.Lineage
 		f.leader = from
+		f.leaderHost = from.Host
 		r.stability.recordLeader(envelope.Term)
 		f.frameSequence = 0
 		r.campaign = nil
