@@ -6,6 +6,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // monitorPatterns holds the routes that Options.AuthorizeRead guards. They change nothing and reveal no group's data.
@@ -27,11 +28,11 @@ func protectRoutes(mux *http.ServeMux, host *termraft.Host, options Options) htt
 	operatorPolicy := access.Policy{Host: host, Role: certs.RoleOperator}
 	monitorHandler := monitorPolicy.ProtectWith(options.AuthorizeRead, mux)
 	operatorHandler := access.ProtectWith(access.CheckOrigin, operatorPolicy.ProtectWith(options.Authorize, mux))
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return listen.CloseExcessConnections(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if _, pattern := mux.Handler(request); monitorPatterns[pattern] {
 			monitorHandler.ServeHTTP(writer, request)
 		} else {
 			operatorHandler.ServeHTTP(writer, request)
 		}
-	})
+	}))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // acceptRetryDelay is the delay after an accept error, such as a lack of file descriptors.
@@ -116,7 +117,11 @@ func (s *Server) findReplica(id termraft.GroupID) (Replica, error) {
 
 // Serve accepts connections until Shutdown, which closes listener and makes Serve return nil. For TLS, pass the result
 // of tls.NewListener.
+//
+// Clients cannot take the file descriptors that the log and the peers need. Beyond that limit, they are refused with
+// [termraft.ErrOverloaded].
 func (s *Server) Serve(listener net.Listener) error {
+	listener = listen.Limit(listener, listen.TierPipelined, s.options.Logger, writeHandshakeRefusal)
 	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
 	for {
 		conn, err := listener.Accept()

@@ -97,6 +97,13 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) error {
 	return errors.Join(refusal, c.conn.SetDeadline(time.Time{}))
 }
 
+// writeHandshakeRefusal answers the handshake of a client that the listener has not admitted.
+func writeHandshakeRefusal(conn net.Conn, reason error) {
+	if _, err := io.ReadFull(conn, make([]byte, handshakeBytes)); err == nil {
+		_, _ = conn.Write(appendReply(nil, &wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, reason)}))
+	}
+}
+
 // writeControlReply closes the connection if the write fails or times out, which ends the reader.
 func (c *serverConnection) writeControlReply(reply *wireReply) {
 	closeConnection := func() { _ = c.conn.Close() }

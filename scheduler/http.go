@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 const (
@@ -48,7 +49,7 @@ func (s *Service) NewHTTPHandler() http.Handler {
 			}
 		})
 	}
-	return access.ProtectWith(s.getAccessPolicy().CheckCertificate, mux)
+	return listen.CloseExcessConnections(access.ProtectWith(s.getAccessPolicy().CheckCertificate, mux))
 }
 
 // httpCall is one HTTP request with its parsed path.

@@ -20,6 +20,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
@@ -120,6 +121,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 		return errors.Join(fmt.Errorf("--client-address: %w", err), httpListener.Close())
 	}
 	s.logger.Info("listening for clients", "http_address", httpListener.Addr(), "client_address", clientListener.Addr())
+	httpListener = listen.LimitHTTP(httpListener, listen.TierHTTP, s.logger)
 	httpServer := s.newHTTPServer(s.newHTTPHandler())
 	var options scheduler.ServerOptions
 	if s.flags.insecureRemoteClients {

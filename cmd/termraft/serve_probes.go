@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // startProbeServer serves the probes in plaintext until ctx is done, so that they fail as soon as a shutdown begins.
@@ -20,7 +21,7 @@ func (s *servedHost) startProbeServer(ctx context.Context) error {
 	server := s.newHTTPServer(admin.NewProbeHandler(s.host))
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	go func() {
-		if err := server.Serve(listener); ctx.Err() == nil {
+		if err := server.Serve(listen.LimitHTTP(listener, listen.TierProbe, s.logger)); ctx.Err() == nil {
 			s.logger.Error("the probe port has failed", "error", err)
 		}
 	}()

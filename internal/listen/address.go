@@ -1,4 +1,5 @@
-// Package listen chooses the address on which a server listens, given the address by which other machines call it.
+// Package listen chooses the address on which a server listens, and keeps the descriptors that a host needs from its
+// clients.
 package listen
 
 import (
