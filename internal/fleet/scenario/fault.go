@@ -56,6 +56,7 @@ type Fault struct {
 	At          Seconds      `json:"at_s"`
 	Kind        Kind         `json:"kind"`
 	Hosts       []int        `json:"hosts"`
+	HostStep    int          `json:"host_step,omitzero"`
 	Duration    Seconds      `json:"duration_s"`
 	RepeatEvery Seconds      `json:"repeat_every_s,omitzero"`
 	Until       Seconds      `json:"until_s,omitzero"`
@@ -89,6 +90,14 @@ func (f *Fault) applyDefaults(scenario *Scenario) {
 	case StuckJob, StepDown:
 		f.Groups = cmp.Or(f.Groups, scenario.Groups)
 	}
+}
+
+// extendByHostStep adds every HostStep-th host after each listed one.
+func (f *Fault) extendByHostStep(s *Scenario) {
+	listed := f.Hosts
+	f.Hosts = selectIndexes(s.Hosts, func(host int) bool {
+		return slices.ContainsFunc(listed, func(first int) bool { return host >= first && (host-first)%f.HostStep == 0 })
+	})
 }
 
 // isPermanent reports whether the fault changes the set of hosts, and so has no end.

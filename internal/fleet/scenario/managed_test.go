@@ -29,6 +29,13 @@ func TestManagedScenarioErrorsNameTheField(t *testing.T) {
 	}
 }
 
+func TestHostStepExtendsTheListedHosts(t *testing.T) {
+	s, err := parseWithFaults(`"seed": 1`, `{"kind": "kill", "hosts": [2], "host_step": 2}`)
+	if err != nil || !slices.Equal(s.Faults[0].Hosts, []int{2, 4}) {
+		t.Errorf("the scenario is %+v with the error %v, expected the hosts [2 4]", s, err)
+	}
+}
+
 func TestZoneLossIncludesAddedHosts(t *testing.T) {
 	s, err := parseWithFaults(`"managed": true, "zones": 3`,
 		`{"kind": "add_hosts", "hosts": [5, 6]}, {"at_s": 5, "kind": "zone_loss", "hosts": [0]}`)

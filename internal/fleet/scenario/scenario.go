@@ -124,7 +124,11 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, err
 	}
 	for index := range scenario.Faults {
-		if fault := &scenario.Faults[index]; fault.Kind == ZoneLoss {
+		fault := &scenario.Faults[index]
+		if fault.HostStep > 0 {
+			fault.extendByHostStep(scenario)
+		}
+		if fault.Kind == ZoneLoss {
 			fault.extendToZones(scenario)
 		}
 	}

@@ -158,6 +158,9 @@ func (f *Fault) validateParameters(v *validator, scenario *Scenario) {
 	requireIndexes(v, "hosts", f.Hosts, scenario.CountManagedHosts())
 	v.require(len(f.Hosts) > 0 || f.Kind == StepDown || f.Kind == RollingRestart, "hosts", "empty",
 		"must list at least one host index")
+	requireRange(v, "host_step", f.HostStep, 0, maxHosts)
+	v.require(f.HostStep == 0 || len(f.Hosts) > 0 && slices.Max(f.Hosts) < scenario.Hosts && !f.isPermanent(),
+		"host_step", f.HostStep, "needs initial hosts, and a fault that ends")
 	requireRange(v, "delay_ms", f.Delay, 0, maxSeconds*1000)
 	requireRange(v, "loss", f.Loss, 0, 1)
 	requireRange(v, "groups", f.Groups, 0, scenario.Groups)
