@@ -103,11 +103,11 @@ var catalogDefects = []defect{
 	{"report omits the deleted replica's table", "catalog/agent.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"founder omits its replica's table", "catalog/rebuild.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"report omits all earlier catalogs", "catalog/client_hosts.go", "if host != a.self", "if false"},
-	{"founded catalog binds before its commit", "catalog/server.go", " && isEstablished", " && (isEstablished || true)"},
+	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},
 
 	// The catalog's members.
 	{"catalog does not grow", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "i >= 0"},
 	{"catalog grows without limit", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "true"},
 	{"new leader's agent is not woken", "loop/observation.go", "p.IsServingLeader()", "false"},
-	{"removed catalog replica never asks", "catalog/server.go", "a.isDue(s.lookupAt)", "false"},
+	{"removed catalog replica never asks", "catalog/catalog_replica.go", "a.isDue(s.lookupAt)", "false"},
 }
