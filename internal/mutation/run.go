@@ -8,12 +8,23 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // defect replaces the only occurrence of original in file, which is relative to the directory internal.
 type defect struct{ name, file, original, replacement string }
+
+const simulatorPackage = "internal/sim"
+
+// getTestPackage returns the directory of the tests that must catch the defect.
+func (d *defect) getTestPackage() string {
+	if slices.Contains(unitDefects, *d) {
+		return filepath.Join("internal", filepath.Dir(d.file))
+	}
+	return simulatorPackage
+}
 
 // apply returns the source of the defect's file with the defect in it.
 func (d *defect) apply(source string) (string, error) {
@@ -71,14 +82,29 @@ func parseFailure(output string) *failure {
 	return &failure{test: test + ", " + match[2], rule: match[3], detail: match[4]}
 }
 
-// runTests builds the simulator's tests, with d if that is not nil, and runs stages until one reports a violation.
-func runTests(d *defect, stages [][]string, threadCount int) (result *failure, err error) {
+var assertionPattern = regexp.MustCompile(`--- FAIL: Test(\S+).*\n(?:\s*--- FAIL.*\n)*\s*\w+\.go:\d+: (.*)`)
+
+// parseAssertionFailure returns nil unless output reports a failed assertion.
+func parseAssertionFailure(output string) *failure {
+	match := assertionPattern.FindStringSubmatch(output)
+	if match == nil {
+		return nil
+	}
+	return &failure{test: match[1], rule: "assertion", detail: match[2]}
+}
+
+// runTests builds the tests of testPackage, with d if that is not nil, and runs them until one reports a violation.
+func (o *options) runTests(testPackage string, d *defect, threadCount int) (result *failure, err error) {
+	stages, parseOutput := [][]string{nil}, parseAssertionFailure
+	if testPackage == simulatorPackage {
+		stages, parseOutput = o.simulatorStages, parseFailure
+	}
 	directory, err := os.MkdirTemp("", "termraft-mutation-")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	binary := filepath.Join(directory, "sim.test")
+	binary := filepath.Join(directory, "mutated.test")
 	arguments := []string{"test", "-c", "-vet=off", "-ldflags=-s -w", "-o", binary}
 	if d != nil {
 		overlay, err := d.writeOverlay(directory)
@@ -87,14 +113,15 @@ func runTests(d *defect, stages [][]string, threadCount int) (result *failure, e
 		}
 		arguments = append(arguments, "-overlay", overlay)
 	}
-	if output, err := exec.Command("go", append(arguments, "./internal/sim")...).CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", append(arguments, "./"+testPackage)...).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("build: %w\n%s", err, output)
 	}
 	for _, stage := range stages {
 		command := exec.Command(binary, append([]string{"-test.failfast", "-test.timeout=10m"}, stage...)...)
+		command.Dir = testPackage
 		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
 		if output, err := command.CombinedOutput(); err != nil {
-			if result = parseFailure(string(output)); result == nil {
+			if result = parseOutput(string(output)); result == nil {
 				return nil, fmt.Errorf("tests failed without a violation: %w\n%.2000s", err, output)
 			}
 			break

@@ -7,7 +7,12 @@ import (
 )
 
 func TestEveryDefectMatchesItsSource(t *testing.T) {
-	for _, d := range defects {
+	names := map[string]bool{}
+	for _, d := range listDefects() {
+		if names[d.name] {
+			t.Errorf("two defects have the name %q", d.name)
+		}
+		names[d.name] = true
 		source, err := os.ReadFile(filepath.Join("..", d.file))
 		if err == nil {
 			_, err = d.apply(string(source))
@@ -34,5 +39,19 @@ func TestParseFailure(t *testing.T) {
 	}
 	if actual := parseFailure("panic: test timed out after 10m0s\n"); actual != nil {
 		t.Errorf("parseFailure of a timeout = %+v, expected nil", actual)
+	}
+}
+
+func TestChangedSelectsTheDefectsWhoseFingerprintIsNotRecorded(t *testing.T) {
+	t.Chdir("../..")
+	o := options{isChangedOnly: true}
+	all, fingerprints, err := o.selectDefects(record{})
+	if err != nil || len(all) != len(listDefects()) {
+		t.Fatalf("an empty record selects %d of %d defects: %v", len(all), len(listDefects()), err)
+	}
+	caught := parseRecord(fingerprints.format(all))
+	caught[all[0].name] = "outdated"
+	if selected, _, err := o.selectDefects(caught); err != nil || len(selected) != 1 || selected[0] != all[0] {
+		t.Errorf("selected %v with the error %v, expected only %q", selected, err, all[0].name)
 	}
 }

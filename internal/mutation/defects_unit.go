@@ -1,0 +1,7 @@
+package main
+
+import "slices"
+
+// unitDefects are in code that the simulator replaces, or that affects only speed. The tests of the defect's own
+// package must catch each.
+var unitDefects = slices.Concat(admissionDefects)
