@@ -20,7 +20,7 @@ var (
 	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host")
 )
 
-// The causes. A call that ends through its context wraps the context's error instead. [ErrOverloaded], [ErrDiskFull] and
+// The causes. A call that ends through its context wraps the context's error instead. [ErrOverloaded] and
 // [ErrForwardLost] never go with [ErrOutcomeUnknown].
 var (
 	// ErrTimeout says that the call reached its deadline, which is early enough for it to return within two election
@@ -32,8 +32,8 @@ var (
 	// the host cannot keep up. Retry after a backoff.
 	ErrOverloaded = request.ErrOverloaded
 	// ErrDiskFull says that the volume of this host, or those of a majority of the group, have no space left for
-	// commands. The hosts then compact their logs, so retry after a backoff. If it persists, delete a group or add space.
-	// It wraps syscall.ENOSPC.
+	// commands. The hosts then compact their logs, so a call that [IsRetryable] may succeed after a backoff. If it
+	// persists, delete a group or add space. It wraps syscall.ENOSPC.
 	ErrDiskFull = request.ErrDiskFull
 	// ErrTooLarge says that the proposal exceeds [Config].MaxEntryBytes.
 	ErrTooLarge = request.ErrTooLarge
@@ -66,7 +66,7 @@ var permanentCauses = [...]error{
 }
 
 // refusalCauses tell the caller to repeat the call.
-var refusalCauses = [...]error{ErrOverloaded, ErrDiskFull, ErrForwardLost}
+var refusalCauses = [...]error{ErrOverloaded, ErrForwardLost}
 
 // IsRetryable reports whether the call was never appended, and whether the same call, on the same handle and with the
 // same context, can succeed later. Any [ErrNotLeader] is safe to retry on another host.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestRefusalOfARepeatedAttemptDoesNotAdviseARetry(t *testing.T) {
-	for _, cause := range []error{ErrForwardLost, ErrOverloaded, ErrDiskFull} {
+	for _, cause := range []error{ErrForwardLost, ErrOverloaded} {
 		for attemptCount, expectedErr := range map[int]error{1: ErrNotLeader, 2: ErrOutcomeUnknown} {
 			call := &request.Request{}
 			for range attemptCount {
