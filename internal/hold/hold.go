@@ -1,0 +1,42 @@
+// Package hold has the one rule by which a sender delays work, so that several calls share a round: its packets,
+// wake-ups and sync. Hosts and clients use it alike. It is pure: the caller supplies the time and the timer.
+//
+// Rounds begin at least an interval apart. So nothing waits while they are rarer than that, and each call that is in
+// flight beside the first adds to the interval, up to twice the cost of a round. See journal/rounds.md.
+package hold
+
+import "time"
+
+const (
+	// MaxInterval bounds the interval where a round is slow because of distance, which uses no CPU time.
+	MaxInterval = 3 * time.Millisecond
+	// TimerResolution is the shortest sleep of an idle Go process. A timer would overshoot a shorter interval.
+	TimerResolution = time.Millisecond
+	// fullCallCount is the number of other calls in flight at which the interval is longest.
+	fullCallCount = 8
+)
+
+// ComputeInterval returns the least time from the start of a round to that of the next. It is zero for a lone call.
+//
+// callCount is the number of calls in flight, with those of the round. roundCost is the least duration of a round, not
+// a mean: queueing and jitter must not lengthen the interval.
+func ComputeInterval(callCount int, roundCost time.Duration) time.Duration {
+	otherCount := min(max(callCount-1, 0), fullCallCount)
+	return min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
+}
+
+// Pacer applies ComputeInterval to the writes of one connection. The zero value is ready for use.
+type Pacer struct{ writtenAt time.Duration }
+
+// GetDelay returns how long the next write must wait after the monotonic time now. callCount and roundCost are those
+// of ComputeInterval.
+func (p *Pacer) GetDelay(now time.Duration, callCount int, roundCost time.Duration) time.Duration {
+	interval := ComputeInterval(callCount, roundCost)
+	if interval < TimerResolution || p.writtenAt == 0 {
+		return 0
+	}
+	return max(p.writtenAt+interval-now, 0)
+}
+
+// RecordWrite notes a write at now.
+func (p *Pacer) RecordWrite(now time.Duration) { p.writtenAt = now }

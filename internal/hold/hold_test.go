@@ -1,0 +1,49 @@
+package hold
+
+import (
+	"testing"
+	"time"
+)
+
+const millisecond = time.Millisecond
+
+func TestIntervalFollowsCallsInFlightAndCost(t *testing.T) {
+	for name, test := range map[string]struct {
+		callCount           int
+		roundCost, expected time.Duration
+	}{
+		"no call":            {0, millisecond, 0},
+		"lone call":          {1, time.Second, 0},
+		"two calls":          {2, millisecond, millisecond / 4},
+		"many calls":         {1000, millisecond, 2 * millisecond},
+		"cheap round":        {1000, millisecond / 10, millisecond / 5},
+		"distant peers":      {1000, 30 * millisecond, MaxInterval},
+		"few calls, distant": {3, 30 * millisecond, MaxInterval / 4},
+	} {
+		if actual := ComputeInterval(test.callCount, test.roundCost); actual != test.expected {
+			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestPacerDelaysOnlyFrequentWritesOfConcurrentCalls(t *testing.T) {
+	const writtenAt = time.Second
+	var p Pacer
+	if delay := p.GetDelay(millisecond, 100, millisecond); delay != 0 {
+		t.Errorf("the first write has a delay of %v", delay)
+	}
+	p.RecordWrite(writtenAt)
+	for name, test := range map[string]struct {
+		callCount                    int
+		elapsed, roundCost, expected time.Duration
+	}{
+		"within the interval":   {100, millisecond / 2, millisecond, 3 * millisecond / 2},
+		"after the interval":    {100, 5 * millisecond, millisecond, 0},
+		"lone call":             {1, 0, millisecond, 0},
+		"too short for a timer": {100, 0, TimerResolution / 4, 0},
+	} {
+		if actual := p.GetDelay(writtenAt+test.elapsed, test.callCount, test.roundCost); actual != test.expected {
+			t.Errorf("%s: the delay is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
