@@ -121,7 +121,17 @@ func (a *Authority) IssueClient(name string, validity time.Duration) (KeyPair, e
 }
 
 // IssueClientWithRoles issues a client certificate with one or more roles. A validity of 0 means DefaultValidity.
+// If the only role is RoleWorker, the certificate names the worker with the ID name; see [FindWorkerID].
 func (a *Authority) IssueClientWithRoles(name string, validity time.Duration, roles ...Role) (KeyPair, error) {
+	return a.issueClient(name, validity, roles, slices.Equal(roles, []Role{RoleWorker}))
+}
+
+// IssueFrontend issues a certificate with RoleWorker that names no worker, for a client that acts for many.
+func (a *Authority) IssueFrontend(name string, validity time.Duration) (KeyPair, error) {
+	return a.issueClient(name, validity, []Role{RoleWorker}, false)
+}
+
+func (a *Authority) issueClient(name string, validity time.Duration, roles []Role, namesWorker bool) (KeyPair, error) {
 	if name == "" {
 		return KeyPair{}, errors.New("client name is empty")
 	}
@@ -134,6 +144,10 @@ func (a *Authority) IssueClientWithRoles(name string, validity time.Duration, ro
 			return KeyPair{}, fmt.Errorf("role is %q, expected one of %v", role, validRoles)
 		}
 		identity := trust.Identity{Kind: string(role), ClusterID: a.ClusterID(), Name: name}
+		template.URIs = append(template.URIs, identity.MakeURI())
+	}
+	if namesWorker {
+		identity := trust.Identity{Kind: kindWorkerID, ClusterID: a.ClusterID(), Name: name}
 		template.URIs = append(template.URIs, identity.MakeURI())
 	}
 	return issueCertificate(a, validity, DefaultValidity, template)

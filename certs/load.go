@@ -22,7 +22,7 @@ import (
 // The files are read again for each new connection, so replacing them takes effect without a restart. While they are
 // invalid, for example between the replacement of the certificate and of its key, the last valid contents stay in use
 // and the cause is logged once to slog.Default(). One limit comes from crypto/tls: a client other than termraft's own
-// transport keeps trusting the CA bundle of the time of this call.
+// transport and package remote keeps trusting the CA bundle of the time of this call.
 //
 // An HTTPS server reads its settings from the returned value, so modify that rather than a clone.
 func LoadTLSConfig(files Files) (*tls.Config, error) {

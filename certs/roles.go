@@ -40,3 +40,17 @@ func ListRoles(certificate *x509.Certificate, clusterID string) []Role {
 	}
 	return roles
 }
+
+// kindWorkerID is apart from the role, because the name in a role's URI is a label that several clients may share.
+const kindWorkerID = "worker-id"
+
+// FindWorkerID returns the ID in the certificate's URI name termraft://worker-id/CLUSTER/ID, or "" if it has none. The
+// holder may act only as that worker. It does not verify the certificate's chain.
+func FindWorkerID(certificate *x509.Certificate, clusterID string) string {
+	for _, identity := range trust.ListIdentities(certificate) {
+		if identity.Kind == kindWorkerID && identity.ClusterID == clusterID {
+			return identity.Name
+		}
+	}
+	return ""
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 // clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
@@ -103,8 +104,10 @@ func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error
 		return conn, nil
 	}
 	var err error
+	config = config.Clone()
+	// crypto/tls has no hook through which certs.LoadTLSConfig could supply the current CA bundle.
+	config.RootCAs = trust.RefreshPool(config.RootCAs)
 	if config.ServerName == "" {
-		config = config.Clone()
 		config.ServerName, _, err = net.SplitHostPort(address)
 	}
 	return tls.Client(conn, config), err

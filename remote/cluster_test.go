@@ -28,7 +28,8 @@ import (
 const (
 	testGroup = termraft.GroupID(1)
 	// clientAddress is the address of all clients on a testCluster's network.
-	clientAddress = "client"
+	clientAddress     = "client"
+	slowQueryDuration = 100 * time.Millisecond
 )
 
 var testHostIDs = []termraft.HostID{1, 2, 3}
@@ -56,6 +57,9 @@ func (l *commandList) Apply(entry termraft.Entry) any {
 
 // Query returns the length, with the length of query as its code.
 func (l *commandList) Query(query []byte) (Value, error) {
+	if string(query) == "slow" {
+		time.Sleep(slowQueryDuration)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch string(query) {
@@ -133,6 +137,12 @@ func (c *testCluster) startServer(host termraft.HostID) {
 		require.NoError(c.t, <-result)
 	})
 	c.t.Cleanup(c.serverStoppers[host])
+}
+
+// restartServer applies a change of c.options to host.
+func (c *testCluster) restartServer(host termraft.HostID) {
+	c.serverStoppers[host]()
+	c.startServer(host)
 }
 
 func (c *testCluster) crashProcess(host termraft.HostID) {

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
@@ -19,6 +20,9 @@ var (
 	ErrClientClosed = errors.New("the client is closed")
 )
 
+// errRequestForbidden is the refusal of a request, which every host would repeat. That of a connection may be one host's.
+var errRequestForbidden = fmt.Errorf("%w request", access.ErrForbidden)
+
 // errorKinds gives each cause its number in the protocol, where 0 is any other cause. The first match counts.
 var errorKinds = [...]struct {
 	number uint64
@@ -26,6 +30,7 @@ var errorKinds = [...]struct {
 }{
 	{18, ErrApplication}, // it may wrap any other cause
 	{1, ErrInvalidRequest},
+	{24, errRequestForbidden},
 	{2, access.ErrForbidden},
 	{3, ErrGroupNotFound},
 	{4, termraft.ErrTooLarge},
@@ -40,6 +45,7 @@ var errorKinds = [...]struct {
 	{20, termraft.ErrValueUnavailable},
 	{21, termraft.ErrSkipped},
 	{22, termraft.ErrForwardLost},
+	{23, termraft.ErrRebuilding},
 }
 
 func encodeCause(err error) uint64 {
@@ -64,7 +70,8 @@ func decodeError(outcome termraft.Outcome, number uint64, message string) error 
 
 // isPermanent reports whether a request that failed with err would fail on every replica and on every retry.
 func isPermanent(err error) bool {
-	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, termraft.ErrTooLarge) || errors.Is(err, ErrApplication)
+	return errors.Is(err, ErrInvalidRequest) || errors.Is(err, termraft.ErrTooLarge) ||
+		errors.Is(err, ErrApplication) || errors.Is(err, errRequestForbidden)
 }
 
 // isMisrouted reports whether err says that the host has no running replica that is a member of the group.
@@ -89,6 +96,9 @@ func (e *requestError) Is(target error) bool {
 		return e.outcome == termraft.NotLeader
 	case termraft.ErrOutcomeUnknown:
 		return e.outcome == termraft.Unknown
+	case termraft.ErrOverloaded, termraft.ErrDiskFull, termraft.ErrForwardLost:
+		// These tell the caller to repeat the request, and concern only the last attempt of one that may have committed.
+		return e.outcome != termraft.Unknown && errors.Is(e.cause, target)
 	default:
 		return errors.Is(e.cause, target)
 	}

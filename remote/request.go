@@ -25,6 +25,9 @@ const (
 	OperationProposeIdempotent
 	// OperationRead passes a query to a replica's [Querier], after a read barrier.
 	OperationRead
+	// OperationRegisterSession is what the client sends by itself before its first OperationPropose in a group. It can
+	// evict other clients' sessions. Only [ServerOptions].AuthorizeRequest sees it.
+	OperationRegisterSession
 )
 
 // Request is one command or read.

@@ -23,9 +23,9 @@ const acceptRetryDelay = 100 * time.Millisecond
 
 // Querier answers reads. It is usually the state machine.
 type Querier interface {
-	// Query runs after a read barrier, concurrently with Apply and with other queries. It delays the replies on its
-	// connection, so it must not block. The value's Data must not be modified afterwards. An error reaches the client
-	// as [ErrApplication].
+	// Query runs after a read barrier, concurrently with Apply and with other queries. A slow one delays no other
+	// request, unless 64 run for one connection. The value's Data must not be modified afterwards. An error reaches the
+	// client as [ErrApplication].
 	Query(query []byte) (Value, error)
 }
 
@@ -36,7 +36,7 @@ type Replica struct {
 	Querier Querier
 }
 
-// ServerOptions configures a Server. Its functions are called concurrently.
+// ServerOptions configures a Server. Its functions are called concurrently, and delay the requests of their connection.
 type ServerOptions struct {
 	// Authorize is called for each connection before any request is read. The default is access.CheckConnection,
 	// which here requires certs.RoleWorker in the host's cluster. Certificates of other clusters are always refused.
@@ -47,6 +47,10 @@ type ServerOptions struct {
 	// Validate, if set, sees each command and query first, and must not retain data. Its error reaches the client as
 	// [ErrInvalidRequest].
 	Validate func(operation Operation, data []byte) error
+	// AuthorizeRequest, if set, sees each command and query that Validate has accepted, and each
+	// [OperationRegisterSession]. It must not retain request.Data. Its error reaches the client as access.ErrForbidden,
+	// and is not retried.
+	AuthorizeRequest func(caller *Caller, request Request) error
 	// EncodeResult converts the value of Apply. The default accepts nil, a [Value], a []byte, a string and an error,
 	// none of which may be modified afterwards. An error reaches the client as [ErrApplication].
 	EncodeResult func(termraft.Result) (Value, error)
@@ -54,23 +58,27 @@ type ServerOptions struct {
 	Logger *slog.Logger
 }
 
-// Server serves the groups of one host, with two goroutines for each connection and none for each command or read.
+// Server serves the groups of one host. A connection that is idle, or waits for results, holds no buffer. On Linux it
+// holds no goroutine either, if it is a *net.TCPConn or a *net.UnixConn, with or without TLS.
 type Server struct {
-	host         *termraft.Host
-	clusterID    string
-	options      ServerOptions
-	controlSlots *semaphore.Weighted
+	host            *termraft.Host
+	clusterID       string
+	electionTimeout time.Duration
+	options         ServerOptions
+	controlSlots    *semaphore.Weighted
+	groupLocations  lookupCache[termraft.GroupID]
+	hostAddresses   lookupCache[termraft.HostID]
 
 	// draining is done once Shutdown is called, and closed once its grace period has ended.
 	draining, closed         context.Context
 	startDraining, forceStop context.CancelFunc
-	mutex                    sync.Mutex // orders connections.Go before connections.Wait
-	connections              sync.WaitGroup
+	mutex                    sync.Mutex // orders the first goroutines.Go before goroutines.Wait
+	goroutines               sync.WaitGroup
 }
 
 // NewServer returns a Server for the groups of host.
 func NewServer(host *termraft.Host, options ServerOptions) *Server {
-	clusterID := host.Info().ClusterID
+	info := host.Info()
 	if options.Authorize == nil {
 		options.Authorize = access.CheckConnection
 	}
@@ -83,8 +91,11 @@ func NewServer(host *termraft.Host, options ServerOptions) *Server {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	server := &Server{
-		host: host, clusterID: clusterID, options: options, controlSlots: semaphore.NewWeighted(maxControlRequests),
+		host: host, clusterID: info.ClusterID, electionTimeout: info.ElectionTimeout, options: options,
+		controlSlots: semaphore.NewWeighted(maxControlRequests),
 	}
+	server.groupLocations = lookupCache[termraft.GroupID]{server: server, fetch: server.fetchVoters}
+	server.hostAddresses = lookupCache[termraft.HostID]{server: server, fetch: server.fetchAddress}
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.closed, server.forceStop = context.WithCancel(context.Background())
 	return server
@@ -123,11 +134,17 @@ func (s *Server) findReplica(id termraft.GroupID) (Replica, error) {
 func (s *Server) Serve(listener net.Listener) error {
 	listener = listen.Limit(listener, listen.TierPipelined, s.options.Logger, writeHandshakeRefusal)
 	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	set := s.startConnectionSet()
+	if set == nil {
+		_ = listener.Close()
+		return nil
+	}
+	defer set.users.Done()
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(conn)
+			set.startConnection(conn)
 		case s.draining.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -139,20 +156,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(conn net.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.draining.Err() != nil {
-		_ = conn.Close()
-		return
-	}
-	s.connections.Go(func() {
-		if err := s.serveConnection(conn); err != nil {
-			s.options.Logger.Debug("client connection ended", "remote", conn.RemoteAddr(), "error", err)
-		}
-	})
-}
-
 // Shutdown stops accepting connections and notifies the clients, which send new requests to other hosts and disconnect
 // once they have their replies. If ctx ends first, Shutdown closes the remaining connections and returns ctx's error.
 // Call it before closing the host.
@@ -162,7 +165,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Unlock()
 	defer s.forceStop()
 	cancelForceStop := context.AfterFunc(ctx, s.forceStop)
-	s.connections.Wait()
+	s.goroutines.Wait()
 	if !cancelForceStop() {
 		return ctx.Err()
 	}

@@ -22,7 +22,7 @@ var errControlOverloaded = fmt.Errorf("%w: the host has %d registrations and loo
 	termraft.ErrOverloaded, maxControlRequests)
 
 // startControlRequest runs a registration or a lookup on a goroutine, because their library calls block.
-func (c *serverConnection) startControlRequest(ctx context.Context, request *wireRequest) error {
+func (c *serverConnection) startControlRequest(request *wireRequest) error {
 	run, err := c.server.parseControlRequest(request)
 	if err != nil {
 		return err
@@ -31,9 +31,9 @@ func (c *serverConnection) startControlRequest(ctx context.Context, request *wir
 		return errControlOverloaded
 	}
 	reply := wireReply{id: request.id, opcode: request.opcode}
-	c.goroutines.Go(func() {
+	c.set.users.Go(func() {
 		defer c.server.controlSlots.Release(1)
-		if data, err := run(ctx); err != nil {
+		if data, err := run(c.ctx); err != nil {
 			reply.Reply = newFailure(termraft.NotLeader, err)
 		} else {
 			reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: data}}
@@ -54,7 +54,8 @@ func (s *Server) parseControlRequest(request *wireRequest) (func(context.Context
 		return nil, fmt.Errorf("%w: operation %d has no argument", ErrInvalidRequest, request.opcode)
 	}
 	if request.opcode == opcodeResolveHost {
-		return func(ctx context.Context) ([]byte, error) { return s.resolveHost(ctx, termraft.HostID(argument)) }, nil
+		host := termraft.HostID(argument)
+		return func(ctx context.Context) ([]byte, error) { return s.hostAddresses.getAnswer(ctx, host) }, nil
 	}
 	replica, err := s.findReplica(group)
 	return func(ctx context.Context) ([]byte, error) {
@@ -65,41 +66,53 @@ func (s *Server) parseControlRequest(request *wireRequest) (func(context.Context
 
 // locateGroup returns the ids of the group's voters. A local replica that has a leader knows them without the catalog.
 // Any other may have missed its own removal, and is used only if the catalog does not answer.
-func (s *Server) locateGroup(ctx context.Context, id termraft.GroupID) (encoded []byte, err error) {
+func (s *Server) locateGroup(ctx context.Context, id termraft.GroupID) ([]byte, error) {
 	var status termraft.Status
 	if group, isRunning := s.host.Group(id); isRunning {
 		status = group.Status()
 	}
-	var voters []termraft.HostID
+	var voters []byte
 	for _, member := range status.Members {
 		if member.Voter {
-			voters = append(voters, member.HostID)
+			voters = binary.AppendUvarint(voters, uint64(member.HostID))
 		}
 	}
 	if len(voters) == 0 || status.Leader == 0 || status.Removed {
-		switch location, err := s.host.LocateGroup(ctx, id); {
-		case err == nil:
-			voters = location.Voters
-		case errors.Is(err, termraft.ErrGroupNotFound):
-			return nil, fmt.Errorf("%w: %w", ErrGroupNotFound, err)
-		case len(voters) == 0:
-			return nil, err
+		if recorded, err := s.groupLocations.getAnswer(ctx, id); len(voters) == 0 || !isCatalogSilent(err) {
+			return recorded, err
 		}
 	}
-	for _, voter := range voters {
-		encoded = binary.AppendUvarint(encoded, uint64(voter))
-	}
-	return encoded, nil
+	return voters, nil
 }
 
-// resolveHost returns the address that host id has published.
-func (s *Server) resolveHost(ctx context.Context, id termraft.HostID) ([]byte, error) {
+// fetchVoters asks the catalog for the voters of a group.
+func (s *Server) fetchVoters(ctx context.Context, id termraft.GroupID) (voters []byte, err error) {
+	location, err := s.host.LocateGroup(ctx, id)
+	if errors.Is(err, termraft.ErrGroupNotFound) {
+		return nil, fmt.Errorf("%w: %w", ErrGroupNotFound, err)
+	}
+	for _, voter := range location.Voters {
+		voters = binary.AppendUvarint(voters, uint64(voter))
+	}
+	return voters, err
+}
+
+// fetchAddress asks the catalog for the address that host id has published.
+func (s *Server) fetchAddress(ctx context.Context, id termraft.HostID) ([]byte, error) {
 	record, err := s.host.DescribeHost(ctx, id)
 	if err != nil {
 		return nil, err
 	}
 	address, err := getPublishedAddress(&record)
-	return []byte(address), err
+	if err != nil {
+		return nil, err
+	}
+	return []byte(address), nil
+}
+
+// isCatalogSilent reports whether a lookup has failed without showing that an earlier answer is wrong.
+func isCatalogSilent(err error) bool {
+	return err != nil && !errors.Is(err, ErrGroupNotFound) && !errors.Is(err, termraft.ErrHostNotFound)
 }
 
 func getPublishedAddress(record *termraft.ClusterHost) (string, error) {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
@@ -24,8 +26,9 @@ const (
 
 // NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It refuses a verified client certificate
 // that lacks certs.RoleWorker in the host's cluster. It accepts callers without one: wrap it in an access.Policy.
+// A certificate that names a worker can act only as that worker.
 func (s *Service) NewHTTPHandler() http.Handler {
-	mux := http.NewServeMux()
+	mux, clusterID := http.NewServeMux(), s.host.Info().ClusterID
 	for pattern, handle := range map[string]func(*httpCall) error{
 		"GET /v1/groups/{group}":                         (*httpCall).getGroup,
 		"PUT /v1/groups/{group}/workers/{worker}":        (*httpCall).registerWorker,
@@ -40,6 +43,9 @@ func (s *Service) NewHTTPHandler() http.Handler {
 			writer.Header().Set("X-Content-Type-Options", "nosniff")
 			writer.Header().Set("Cache-Control", "no-store")
 			call := &httpCall{writer: writer, request: request}
+			if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
+				call.callerID = certs.FindWorkerID(request.TLS.VerifiedChains[0][0], clusterID)
+			}
 			err := call.parsePath(s)
 			if err == nil {
 				err = handle(call)
@@ -58,6 +64,7 @@ type httpCall struct {
 	request      *http.Request
 	shard        *Shard
 	worker, task string
+	callerID     string // the worker that the client's certificate names, if any
 	outcome      string // empty until a command has been proposed
 }
 
@@ -71,11 +78,15 @@ func (c *httpCall) parsePath(service *Service) error {
 		return err
 	}
 	if c.worker, c.task = c.request.PathValue("worker"), c.request.PathValue("task"); c.worker != "" {
-		return validateID("worker", c.worker)
+		return c.checkWorker(c.worker)
 	} else if c.task != "" {
 		return validateID("task", c.task)
 	}
 	return nil
+}
+
+func (c *httpCall) checkWorker(worker string) error {
+	return cmp.Or(validateID("worker", worker), authorizeWorker(c.callerID, worker))
 }
 
 func (c *httpCall) registerWorker() error {
@@ -106,7 +117,7 @@ func (c *httpCall) finishTask() error {
 	if err := decodeBody(c, &body); err != nil {
 		return err
 	}
-	if err := validateID("worker", body.Worker); err != nil {
+	if err := c.checkWorker(body.Worker); err != nil {
 		return err
 	}
 	return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))

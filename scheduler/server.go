@@ -24,7 +24,7 @@ type Server = remote.Server
 func (s *Service) NewServer(options ServerOptions) *Server {
 	return remote.NewServer(s.host, remote.ServerOptions{
 		Authorize: options.Authorize, FindReplica: s.findReplica, Validate: validateRequest, EncodeResult: encodeResult,
-		Logger: s.options.Logger,
+		AuthorizeRequest: authorizeRequest, Logger: s.options.Logger,
 	})
 }
 

@@ -40,7 +40,7 @@ the status and the metrics.`,
 	issuers := []*cobra.Command{
 		newCertsCreateCommand(&f), newCertsAddHostCommand(&f), newCertsRenewCommand(&f),
 		newCertsAddClientCommand(&f, certs.RoleOperator, "on-call", "change the cluster and download its backups"),
-		newCertsAddClientCommand(&f, certs.RoleWorker, "worker-17", "only call the scheduler"),
+		newCertsAddClientCommand(&f, certs.RoleWorker, "worker-17", "only call the scheduler, as the worker NAME"),
 		newCertsAddClientCommand(&f, certs.RoleMonitor, "prometheus", "only read the status and the metrics"),
 	}
 	for _, issuer := range issuers {
@@ -109,15 +109,21 @@ func newCertsAddHostCommand(flags *certsFlags) *cobra.Command {
 }
 
 func newCertsAddClientCommand(flags *certsFlags, role certs.Role, exampleName, rights string) *cobra.Command {
-	return &cobra.Command{
+	subject := newClientSubject("", role)
+	command := &cobra.Command{
 		Use:     fmt.Sprintf("add-%s NAME", role),
 		Short:   "Issue a client certificate that can " + rights,
 		Example: fmt.Sprintf("  termraft certs add-%s %s --validity 90d", role, exampleName),
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, names []string) error {
-			return flags.addSubject(command, newClientSubject(names[0], role))
+			subject.Name = names[0]
+			return flags.addSubject(command, subject)
 		},
 	}
+	if role == certs.RoleWorker {
+		command.Flags().BoolVar(&subject.IsFrontend, "frontend", false, "allow acting as any worker, not only as NAME")
+	}
+	return command
 }
 
 func newCertsRenewCommand(flags *certsFlags) *cobra.Command {

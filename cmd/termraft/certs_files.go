@@ -23,6 +23,8 @@ type certificateSubject struct {
 	HostID *uint64 `json:"host_id,omitempty"`
 	// Roles is empty for the authority.
 	Roles []certs.Role `json:"roles,omitempty"`
+	// IsFrontend says that a certificate with only the role worker names no worker.
+	IsFrontend bool `json:"frontend,omitempty"`
 	// DNSNames also holds IP addresses, and omits the loopback names that every host certificate has.
 	DNSNames  []string  `json:"names,omitempty"`
 	Path      string    `json:"path"`
@@ -66,6 +68,8 @@ func issueKeyPairs(
 			keyPairs[i].KeyPair, err = authority.IssueHost(*subject.HostID, options)
 		case !clientNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
 			err = errors.New(`expected a client name of letters, digits and _.@-, other than "ca" and "host-ID"`)
+		case subject.IsFrontend:
+			keyPairs[i].KeyPair, err = authority.IssueFrontend(subject.Name, validity)
 		default:
 			keyPairs[i].KeyPair, err = authority.IssueClientWithRoles(subject.Name, validity, subject.Roles...)
 		}
@@ -128,6 +132,8 @@ func (s *certificateSubject) readCertificate() error {
 	s.ClusterID = strings.Join(certificate.Subject.OrganizationalUnit, ",")
 	s.ExpiresAt = certificate.NotAfter
 	s.Roles = certs.ListRoles(certificate, s.ClusterID)
+	s.IsFrontend = slices.Equal(s.Roles, []certs.Role{certs.RoleWorker}) &&
+		certs.FindWorkerID(certificate, s.ClusterID) == ""
 	s.DNSNames = certificate.DNSNames
 	for _, address := range certificate.IPAddresses {
 		s.DNSNames = append(s.DNSNames, address.String())

@@ -109,6 +109,23 @@ func TestCertsFlagsAcceptDecimalIDsListsAndDays(t *testing.T) {
 	}
 }
 
+func TestCertsRenewKeepsTheWorkerID(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	directoryFlag := "--dir=" + directory
+	runOfflineCommand(t, 0, "", "certs", "create", directoryFlag, "--cluster-id=test", "--hosts=1")
+	runOfflineCommand(t, 0, "", "certs", "add-worker", directoryFlag, "worker-1")
+	runOfflineCommand(t, 0, "", "certs", "add-worker", directoryFlag, "gateway", "--frontend")
+	runOfflineCommand(t, 0, "", "certs", "renew", directoryFlag)
+	for name, expected := range map[string]string{"worker-1": "worker-1", "gateway": ""} {
+		chain, err := certs.ReadCertificates(certs.LocateFiles(directory, name).Certificate)
+		require.NoError(t, err)
+		if id := certs.FindWorkerID(chain[0], "test"); id != expected {
+			t.Errorf("certificate %q names the worker %q, expected %q", name, id, expected)
+		}
+	}
+}
+
 func TestCertsRenewKeepsRoles(t *testing.T) {
 	t.Parallel()
 	directoryFlag := "--dir=" + t.TempDir()

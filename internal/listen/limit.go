@@ -93,8 +93,8 @@ type limitedListener struct {
 	closed       context.Context
 	markClosed   context.CancelFunc
 
-	mutex    sync.Mutex
-	warnedAt time.Time
+	mutex                     sync.Mutex
+	warnedAt, lastHandshakeAt time.Time
 }
 
 // Limit returns a listener whose Accept skips the connections that would take a reserved descriptor. It calls
@@ -118,6 +118,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		conn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
+		}
+		if !l.waitForHandshakeTurn(conn) {
+			CloseSocket(conn)
+			continue
 		}
 		reason := l.tier.checkDescriptor(getDescriptor(conn))
 		if reason == nil {

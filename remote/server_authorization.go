@@ -1,0 +1,82 @@
+package remote
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/certs"
+)
+
+// Caller is the client of a connection that [ServerOptions].Authorize has accepted.
+type Caller struct {
+	Address net.Addr
+	// Certificate is the client's verified certificate, or nil.
+	Certificate *x509.Certificate
+	// WorkerID is the one worker that Certificate names, or empty. See [certs.FindWorkerID].
+	WorkerID string
+}
+
+func (s *Server) identifyCaller(conn net.Conn) Caller {
+	caller := Caller{Address: conn.RemoteAddr()}
+	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+		if chains := tlsConn.ConnectionState().VerifiedChains; len(chains) > 0 {
+			caller.Certificate = chains[0][0]
+			caller.WorkerID = certs.FindWorkerID(caller.Certificate, s.clusterID)
+		}
+	}
+	return caller
+}
+
+// checkRequest returns why request is refused, or nil. Probes and lookups need no right: they reveal no group's data.
+func (s *Server) checkRequest(caller *Caller, request *wireRequest) error {
+	checked := Request{Group: request.group, Data: request.data}
+	switch {
+	case request.opcode == opcodeProposeIdempotent:
+		checked.Operation = OperationProposeIdempotent
+	case request.opcode == opcodeProposeOnce:
+		checked.Operation = OperationPropose
+	case request.opcode.isRead():
+		checked.Operation = OperationRead
+	case request.opcode == opcodeRegisterSession:
+		return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationRegisterSession})
+	case request.opcode.isLookup(), request.opcode == opcodeProbe && len(request.data) == 0:
+		return nil
+	default:
+		return fmt.Errorf("%w: unknown operation %d with a body of %d bytes",
+			ErrInvalidRequest, request.opcode, len(request.data))
+	}
+	if err := validateRequestSize(request.data); err != nil {
+		return err
+	}
+	if err := s.validateRequest(&checked); errors.Is(err, ErrInvalidRequest) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return s.authorizeRequest(caller, checked)
+}
+
+func (s *Server) validateRequest(request *Request) (err error) {
+	if s.options.Validate == nil {
+		return nil
+	}
+	defer s.recoverPanic(&err)
+	return s.options.Validate(request.Operation, request.Data)
+}
+
+func (s *Server) authorizeRequest(caller *Caller, request Request) (err error) {
+	if s.options.AuthorizeRequest == nil {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			err = &requestError{outcome: termraft.NotLeader, cause: errRequestForbidden, message: err.Error()}
+		}
+	}()
+	defer s.recoverPanic(&err)
+	return s.options.AuthorizeRequest(caller, request)
+}

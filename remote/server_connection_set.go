@@ -1,0 +1,87 @@
+package remote
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
+)
+
+// connectionSet is what the connections of one listener share, so that an idle one needs no goroutine: the wait for
+// input, and the wait for the results of library calls.
+type connectionSet struct {
+	server      *Server
+	completions *termraft.CompletionQueue[serverCall]
+	// getPoller starts the poller for the first connection that has a socket. It returns nil if that has failed.
+	getPoller func() *listen.Poller
+	// users counts the accept loop, the open connections and their goroutines.
+	users sync.WaitGroup
+}
+
+// startConnectionSet returns a set with one user, or nil after Shutdown. Its goroutines end with its last user.
+func (s *Server) startConnectionSet() *connectionSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.draining.Err() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	set := &connectionSet{server: s, completions: termraft.NewCompletionQueue[serverCall]()}
+	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
+	set.users.Add(1)
+	s.goroutines.Go(func() { set.dispatchCompletions(ctx) })
+	s.goroutines.Go(func() {
+		defer cancel()
+		set.users.Wait()
+	})
+	return set
+}
+
+func (s *Server) startPoller(ctx context.Context) *listen.Poller {
+	poller, err := listen.NewPoller()
+	if err != nil {
+		s.options.Logger.Warn("each idle client connection will hold a goroutine", "error", err)
+		return nil
+	}
+	context.AfterFunc(ctx, poller.Close)
+	s.goroutines.Go(poller.Run)
+	return poller
+}
+
+// startConnection serves conn until it is closed.
+func (s *connectionSet) startConnection(conn net.Conn) {
+	c := &serverConnection{set: s, server: s.server, conn: conn}
+	if c.socket = listen.GetSocket(conn); c.socket != nil {
+		c.poller = s.getPoller()
+	}
+	c.ctx, c.cancel = context.WithCancel(s.server.closed)
+	s.users.Add(1)
+	context.AfterFunc(c.ctx, c.releaseSocket)
+	s.users.Go(c.runHandshake)
+}
+
+// dispatchCompletions passes results to their connections. It runs none of the service's code and writes to no socket,
+// because either may block. Writers start after the whole batch, so that each connection needs one write for it.
+func (s *connectionSet) dispatchCompletions(ctx context.Context) {
+	var completions []termraft.Completion[serverCall]
+	var connections []*serverConnection
+	for {
+		var err error
+		if completions, err = s.completions.Receive(ctx, completions); err != nil {
+			return
+		}
+		for index := range completions {
+			if c := completions[index].Tag.connection; c.addCompletion(&completions[index]) {
+				connections = append(connections, c)
+			}
+		}
+		for _, c := range connections {
+			c.startOutput()
+		}
+		clear(completions)
+		clear(connections)
+		connections = connections[:0]
+	}
+}

@@ -1,0 +1,144 @@
+package remote
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// maxInFlightPerConnection exceeds what one stalled group accumulates before its calls time out, so that it does not
+// cause refusals for the other groups on the connection. The host's MaxPendingBytes bounds the commands' bytes.
+const maxInFlightPerConnection = 1 << 16
+
+var errConnectionOverloaded = fmt.Errorf("%w: the connection has %d requests in flight",
+	termraft.ErrOverloaded, maxInFlightPerConnection)
+
+var frameReaderPool = sync.Pool{New: func() any { return newFrameReader(nil) }}
+
+// serverCall is a request that waits for its future.
+type serverCall struct {
+	connection *serverConnection
+	id         uint64
+	opcode     opcode
+	querier    Querier
+	query      []byte
+}
+
+func (c *serverConnection) startReader() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isReleased {
+		c.set.users.Go(func() { c.serveInput(nil, true) })
+	}
+}
+
+// serveInput handles requests until the connection fails, or until the poller takes over the wait for more. prefix has
+// been read from the connection already.
+func (c *serverConnection) serveInput(prefix []byte, isReadable bool) {
+	err := c.readRequests(prefix, isReadable)
+	for err == nil && !c.watchSocket() {
+		prefix = make([]byte, 1)
+		if _, err = io.ReadFull(c.conn, prefix); err == nil {
+			err = c.readRequests(prefix, true)
+		}
+	}
+	if err != nil {
+		c.closeWithError(err)
+	}
+}
+
+// watchSocket reports whether the poller will call onInput.
+func (c *serverConnection) watchSocket() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.poller != nil && !c.isReleased && c.poller.Watch(c.socket, c.onInput)
+}
+
+// readRequests returns when all further input is in the kernel. It writes refusals itself, so a client that does not
+// read its replies blocks instead of growing a queue.
+func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err error) {
+	var input io.Reader = c.conn
+	if len(prefix) > 0 {
+		input = io.MultiReader(bytes.NewReader(prefix), input)
+	}
+	frames, _ := frameReaderPool.Get().(frameReader)
+	frames.input.Reset(input)
+	defer func() {
+		frames.input.Reset(nil)
+		frameReaderPool.Put(frames)
+	}()
+	for refusals := []byte(nil); ; isReadable = frames.input.Buffered() > 0 {
+		if !isReadable {
+			if isReadable, err = c.takeDecryptedInput(frames); !isReadable {
+				return err
+			}
+		}
+		request, err := frames.readRequest()
+		if err != nil {
+			return err
+		}
+		if err := c.startRequest(&request); err != nil {
+			refusals = appendReply(refusals, &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, err)})
+		}
+		if len(refusals) > 0 && (len(refusals) >= flushBytes || !frames.hasBufferedFrame()) {
+			if refusals, err = flushBuffer(c.conn, refusals); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// takeDecryptedInput reports whether package tls had records that it has already taken from the socket, for which the
+// poller would report nothing. A read after the deadline returns those, and makes no system call.
+func (c *serverConnection) takeDecryptedInput(frames frameReader) (bool, error) {
+	if _, isTLS := c.conn.(*tls.Conn); !isTLS || c.poller == nil {
+		return false, nil
+	}
+	if err := c.conn.SetReadDeadline(time.Unix(1, 0)); err != nil {
+		return false, err
+	}
+	_, err := frames.input.Peek(1)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return false, err
+	}
+	return err == nil, c.conn.SetReadDeadline(time.Time{})
+}
+
+func (c *serverConnection) startRequest(request *wireRequest) error {
+	if err := c.server.checkRequest(&c.caller, request); err != nil {
+		return err
+	}
+	if request.opcode.isLookup() || request.opcode == opcodeRegisterSession {
+		return c.startControlRequest(request)
+	}
+	replica, err := c.server.findReplica(request.group)
+	switch {
+	case err != nil:
+		return err
+	case request.opcode.isRead() && replica.Querier == nil:
+		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, request.group)
+	case c.inFlightCount.Load() >= maxInFlightPerConnection:
+		return errConnectionOverloaded
+	}
+	c.inFlightCount.Add(1)
+	call := serverCall{connection: c, id: request.id, opcode: request.opcode}
+	switch request.opcode {
+	case opcodeProposeIdempotent:
+		c.set.completions.Add(replica.Group.ProposeAsync(request.data), call)
+	case opcodeProposeOnce:
+		c.set.completions.Add(replica.Group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
+	default:
+		call.querier = replica.Querier
+		call.query = slices.Clone(request.data)
+		c.set.completions.Add(replica.Group.ReadBarrierAsync(), call)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package remote
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// lookupRefreshesPerElectionTimeout bounds a host's catalog reads for one group or host, however many clients ask.
+	lookupRefreshesPerElectionTimeout = 2
+	// maxCachedLookups bounds the memory that clients can take by asking for arbitrary ids.
+	maxCachedLookups = 1 << 16
+)
+
+// lookupCache holds the catalog's latest answers to one kind of question. An answer only chooses whom a client asks, and
+// the client repeats a lookup that has not helped. So an old answer is returned at once, while a new one is fetched.
+type lookupCache[ID comparable] struct {
+	server *Server
+	fetch  func(context.Context, ID) ([]byte, error)
+
+	mutex   sync.Mutex
+	entries map[ID]*lookupEntry
+}
+
+type lookupEntry struct {
+	data []byte
+	err  error
+	// isFetched is nil, or closed at the end of the fetch in progress.
+	isFetched chan struct{}
+	refreshAt time.Time
+}
+
+// getAnswer waits only if the cache has no answer, or an outdated error.
+func (c *lookupCache[ID]) getAnswer(ctx context.Context, id ID) ([]byte, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[id]
+	if entry == nil {
+		if c.entries == nil || len(c.entries) == maxCachedLookups {
+			c.entries = map[ID]*lookupEntry{}
+		}
+		entry = &lookupEntry{}
+		c.entries[id] = entry
+	}
+	if entry.isFetched == nil && !time.Now().Before(entry.refreshAt) {
+		// A fetch outlives the request, and so needs a slot of its own.
+		if !c.server.controlSlots.TryAcquire(1) {
+			return nil, errControlOverloaded
+		}
+		entry.isFetched = make(chan struct{})
+		go c.refreshEntry(entry, id)
+	}
+	if isFetched := entry.isFetched; isFetched != nil && entry.data == nil {
+		c.mutex.Unlock()
+		select {
+		case <-isFetched:
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return entry.data, entry.err
+}
+
+func (c *lookupCache[ID]) refreshEntry(entry *lookupEntry, id ID) {
+	defer c.server.controlSlots.Release(1)
+	data, err := c.fetch(c.server.closed, id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry.data == nil || !isCatalogSilent(err) {
+		entry.data, entry.err = data, err
+	}
+	close(entry.isFetched)
+	entry.isFetched = nil
+	entry.refreshAt = time.Now().Add(c.server.electionTimeout / lookupRefreshesPerElectionTimeout)
+}

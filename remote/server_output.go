@@ -1,0 +1,161 @@
+package remote
+
+import (
+	"sync"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// maxQueryWorkers is the number of one connection's queries that may run at a time.
+	maxQueryWorkers = 64
+	// maxPooledReplies keeps the pool from retaining the arrays of a backlog.
+	maxPooledReplies = 4096
+)
+
+// output is the work between the completion of a connection's library calls and the write of their replies.
+type output struct {
+	// batch is nil if no reply waits for the writer.
+	batch     *replyBatch
+	isWriting bool
+	// isListed says that the dispatcher is about to call startOutput.
+	isListed bool
+	// queries have passed their read barriers.
+	queries          []termraft.Completion[serverCall]
+	queryWorkerCount int
+	// hasSpareQueryWorker says that one of the workers has been started, and has not run yet.
+	hasSpareQueryWorker bool
+}
+
+// replyBatch is the content of a write.
+type replyBatch struct {
+	completions    []termraft.Completion[serverCall]
+	queryReplies   []wireReply
+	queryDataBytes int
+	buffer         []byte
+}
+
+var replyBatchPool = sync.Pool{New: func() any { return new(replyBatch) }}
+
+func (o *output) getBatch() *replyBatch {
+	if o.batch == nil {
+		o.batch, _ = replyBatchPool.Get().(*replyBatch)
+	}
+	return o.batch
+}
+
+// canRunQuery is false while results wait for the writer, so that they do not pile up for a client that does not read.
+func (o *output) canRunQuery() bool {
+	return len(o.queries) > 0 && (o.batch == nil || o.batch.queryDataBytes < flushBytes)
+}
+
+// addCompletion queues the result of a library call, and reports whether the caller must call startOutput.
+func (c *serverConnection) addCompletion(completion *termraft.Completion[serverCall]) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	o := &c.output
+	switch {
+	case c.isReleased:
+		return false
+	case completion.Err == nil && completion.Tag.opcode.isRead():
+		o.queries = append(o.queries, *completion)
+	default:
+		batch := o.getBatch()
+		batch.completions = append(batch.completions, *completion)
+	}
+	wasListed := o.isListed
+	o.isListed = true
+	return !wasListed
+}
+
+func (c *serverConnection) startOutput() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.isListed = false
+	c.startOutputWorkers()
+}
+
+// startOutputWorkers starts the writer if replies wait, and a spare worker if queries wait. The caller holds c.mutex.
+//
+// While a query runs, a spare worker is thus runnable for the next one. If the query is slow, the Go scheduler runs the
+// spare. If all are quick, the first worker takes the whole queue and the spare finds nothing.
+func (c *serverConnection) startOutputWorkers() {
+	o := &c.output
+	if c.isReleased {
+		return
+	}
+	if o.batch != nil && !o.isWriting {
+		o.isWriting = true
+		c.set.users.Go(c.writeReplies)
+	}
+	if o.canRunQuery() && !o.hasSpareQueryWorker && o.queryWorkerCount < maxQueryWorkers {
+		o.hasSpareQueryWorker = true
+		o.queryWorkerCount++
+		c.set.users.Go(c.runQueries)
+	}
+}
+
+func (c *serverConnection) runQueries() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	o := &c.output
+	o.hasSpareQueryWorker = false
+	for o.canRunQuery() {
+		completion := o.queries[0]
+		o.queries[0] = termraft.Completion[serverCall]{}
+		if o.queries = o.queries[1:]; len(o.queries) == 0 {
+			o.queries = nil
+		}
+		c.startOutputWorkers()
+		c.mutex.Unlock()
+		reply := c.server.buildReply(&completion)
+		c.mutex.Lock()
+		batch := o.getBatch()
+		batch.queryReplies = append(batch.queryReplies, reply)
+		batch.queryDataBytes += len(reply.Value.Data)
+	}
+	o.queryWorkerCount--
+	c.startOutputWorkers()
+}
+
+func (c *serverConnection) writeReplies() {
+	for batch := c.takeReplyBatch(); batch != nil; batch = c.takeReplyBatch() {
+		if err := c.writeReplyBatch(batch); err != nil {
+			c.closeWithError(err)
+			return
+		}
+		if max(cap(batch.completions), cap(batch.queryReplies)) <= maxPooledReplies {
+			clear(batch.completions)
+			clear(batch.queryReplies)
+			*batch = replyBatch{completions: batch.completions[:0], queryReplies: batch.queryReplies[:0], buffer: batch.buffer}
+			replyBatchPool.Put(batch)
+		}
+	}
+}
+
+// takeReplyBatch returns the waiting replies, or nil if the writer must end.
+func (c *serverConnection) takeReplyBatch() *replyBatch {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	batch := c.output.batch
+	c.output.batch, c.output.isWriting = nil, batch != nil
+	c.startOutputWorkers()
+	return batch
+}
+
+func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
+	count := len(batch.queryReplies) + len(batch.completions)
+	c.inFlightCount.Add(-int64(count))
+	for index := 0; index < count && err == nil; index++ {
+		var reply wireReply
+		if index < len(batch.completions) {
+			reply = c.server.buildReply(&batch.completions[index])
+		} else {
+			reply = batch.queryReplies[index-len(batch.completions)]
+		}
+		if batch.buffer = appendReply(batch.buffer, &reply); len(batch.buffer) >= flushBytes || index == count-1 {
+			batch.buffer, err = flushBuffer(c.conn, batch.buffer)
+		}
+	}
+	return err
+}

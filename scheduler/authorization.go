@@ -1,0 +1,34 @@
+package scheduler
+
+import (
+	"fmt"
+
+	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/remote"
+)
+
+// authorizeWorker refuses a request for worker from a caller whose certificate names another. Either may be empty.
+func authorizeWorker[T string | []byte](callerID string, worker T) error {
+	if callerID == "" || len(worker) == 0 || callerID == string(worker) {
+		return nil
+	}
+	return fmt.Errorf("%w: the request is for worker %q, but the client's certificate names worker %q",
+		access.ErrForbidden, string(worker), callerID)
+}
+
+// authorizeRequest checks a request that validateRequest has accepted.
+func authorizeRequest(caller *remote.Caller, request remote.Request) error {
+	switch {
+	case caller.WorkerID == "", request.Operation == remote.OperationRegisterSession:
+		return nil
+	case request.Operation != remote.OperationRead:
+		command, err := DecodeCommand(request.Data)
+		if err != nil {
+			return err
+		}
+		return authorizeWorker(caller.WorkerID, command.Worker)
+	case Operation(request.Data[0]) == OperationGetWorker:
+		return authorizeWorker(caller.WorkerID, request.Data[1:])
+	}
+	return nil
+}
