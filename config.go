@@ -235,9 +235,12 @@ type GroupConfig struct {
 	// A [PersistentStateMachine] resumes from its database instead.
 	StateMachine StateMachine
 	Jobs         []Job
-	// OnDeleted, if set, is called when the host has stopped this replica to delete it, because it has moved away or
-	// its group was destroyed. The state machine and the jobs have returned, so the program can release their
+	// OnDeleted, if set, is called when the host has deleted this replica: it has moved away, its group was destroyed,
+	// or [Host.DeleteGroup] was called. The state machine and the jobs have returned, so the program can release their
 	// resources. The group does not start here again before the call has returned.
+	//
+	// A deletion stays recorded until then, also across a crash, which may repeat the call. If the group has not run
+	// since [Open], the host asks [Config].OnUnknownGroup for it. Otherwise its next run stops at once, and makes the call.
 	OnDeleted func()
 }
 

@@ -68,6 +68,8 @@ func (h *Host) StoredGroups() []GroupID {
 // group counts it as a lost disk. [Host.DestroyGroup] deletes a group on all hosts.
 // If the group is started again, its status is Removed once a member confirms that, and until then it is not ready.
 //
+// The call returns after [GroupConfig].OnDeleted has, so the caller must hold no lock which that takes.
+//
 // If ctx ends after the deletion has begun, the error wraps [ErrOutcomeUnknown]. After any other error the data is kept.
 func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 	if err := cmp.Or(ctx.Err(), checkGroupID(id)); err != nil {

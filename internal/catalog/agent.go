@@ -66,7 +66,6 @@ type Agent struct {
 	planner        planner
 	placementJob   placementJob
 	sightings      map[wire.HostID]sighting
-	removals       removals
 	initialization initialization
 	offer          offer
 	founding       survey
@@ -81,7 +80,6 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
 		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
-		removals: newRemovals(),
 	}
 	for _, peer := range stored.Peers {
 		if peer.Watermark.IsRevocation() {
@@ -101,10 +99,9 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	for i := range observations.Replicas {
 		a.observeReplica(&observations.Replicas[i])
-		a.observeRemoval(&observations.Replicas[i])
 	}
-	for _, id := range observations.ContactedGroups {
-		a.handleContactedGroup(id)
+	for _, contact := range observations.Contacts {
+		a.handleContactedGroup(contact)
 	}
 	a.maintainCatalogReplica()
 	for _, received := range observations.Messages {

@@ -24,28 +24,12 @@ func (a *Agent) maintainCatalogReplica() {
 		s.state = nil
 	}
 	latest := cmp.Or(s.summary.Latest, tombstoneMembership)
-	isAbandoned := a.isInitialized() && !needsFill(latest.Lineage) && latest.Lineage != a.host.Incarnation
 	// A crash can lose the first entry of a founded catalog, so no host is bound to it before that has committed.
 	isEstablished := s.summary.Committed != nil || latest.Lineage == a.stored.Catalog.Lineage
-	if s.summary.Latest != nil && a.isInitialized() && !isAbandoned && isEstablished {
+	if s.summary.Latest != nil && a.isInitialized() && !a.isAbandonedCatalog(latest.Lineage) && isEstablished {
 		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
 	}
-	isMember := a.stored.Catalog.hasHost(a.self)
-	isOutdated := s.summary.Latest != nil && (isAbandoned || latest.Lineage < a.stored.Catalog.Lineage)
-	isUnused := !isMember && (s.summary.IsRemoved || s.summary.IsLeaderOverdue) && len(a.stored.Catalog.Voters) > 0 &&
-		a.stored.Catalog.Index >= latest.Position.Index
-	switch {
-	case isOutdated || isUnused && (s.group != nil || s.summary.Latest != nil):
-		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage})
-	case isMember || s.summary.Latest != nil:
-		a.startCatalogReplica()
-	}
-	// The log may end in a later membership that never committed. The loop decides whether the removal supersedes it.
-	if known := &a.stored.Catalog; !isMember && !isUnused && s.summary.IsRemoved && known.Index > 0 &&
-		known.Lineage == latest.Lineage {
-		removedAt := &wire.Position{Index: known.Index, Term: known.Term}
-		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: latest.Lineage, RemovedAt: removedAt})
-	}
+	a.reconcileCatalogReplica(loop.NoContact)
 	// Otherwise lost hosts that reach each other would create groups that the cluster has too.
 	if a.isDeclaredLost && s.group != nil && s.group != s.haltedGroup {
 		s.haltedGroup = s.group
@@ -60,4 +44,43 @@ func (a *Agent) maintainCatalogReplica() {
 		stamp, _ := s.state.getProgress()
 		a.client.isSyncDue = a.client.isSyncDue || stamp.Lineage == a.stored.Catalog.Lineage && stamp.Epoch > a.stored.Epoch
 	}
+}
+
+// reconcileCatalogReplica is reconcileReplica for the catalog. Every message refreshes what stands for its record, and its
+// replica has no clients to redirect, so that record needs no confirmation.
+func (a *Agent) reconcileCatalogReplica(contact loop.ContactKind) {
+	facts := replicaFacts{
+		self: a.self, summary: &a.server.summary, isStored: true, record: a.buildCatalogRecord(), isRecordConfirmed: true,
+		contact: contact,
+	}
+	switch action := decideReplicaAction(&facts); action {
+	case replicaDeleteDestroyed, replicaDeleteMoved, replicaStop:
+		a.environment.PostEvent(facts.buildDiscardEvent(action))
+	case replicaStart:
+		a.startCatalogReplica()
+	default:
+	}
+}
+
+// buildCatalogRecord returns what this host knows of the catalog, as the record of a group that the cluster places.
+func (a *Agent) buildCatalogRecord() *GroupRecord {
+	record := &GroupRecord{Members: a.stored.Catalog, GroupPlacement: GroupPlacement{Departed: []wire.HostID{a.self}}}
+	if latest := a.server.summary.Latest; latest != nil && a.isCatalogLogObsolete(latest.Lineage) {
+		record.DestroyedLineages = []uint64{latest.Lineage}
+	}
+	return record
+}
+
+// isCatalogLogObsolete reports whether this host's log of the catalog, which has lineage, is of no further use: another
+// catalog has superseded it, or it was founded here and cannot commit its first entry.
+func (a *Agent) isCatalogLogObsolete(lineage uint64) bool {
+	known := &a.stored.Catalog
+	hasFailedToCommit := lineage > known.Lineage && a.server.summary.IsLeaderOverdue && known.Index > 0 &&
+		!known.hasHost(a.self)
+	return a.isAbandonedCatalog(lineage) || lineage < known.Lineage || hasFailedToCommit
+}
+
+// isAbandonedCatalog reports whether lineage is that of an initialization other than the cluster's.
+func (a *Agent) isAbandonedCatalog(lineage uint64) bool {
+	return a.isInitialized() && !needsFill(lineage) && lineage != a.host.Incarnation
 }

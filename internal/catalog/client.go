@@ -185,7 +185,6 @@ func (a *Agent) handleResponse(from wire.HostID, lineage uint64, response *excha
 	c.destinationCount = received.DestinationCount
 	a.storeHosts(received, e.request.Command.Registration != nil)
 	a.storeRecords(received, e)
-	a.deleteMovedReplicas(received.Groups)
 	for _, call := range e.calls {
 		if !call.isDone {
 			call.handleAnswer(call, received)

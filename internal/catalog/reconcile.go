@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -18,26 +19,32 @@ func (a *Agent) reconcileReplica(r *replica) {
 	if !a.host.IsVerified {
 		return // the disk may have been rolled back
 	}
-	summary, record := &r.summary, cmp.Or(r.record, &absentRecord)
-	switch {
-	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage):
-		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, Lineage: summary.Latest.Lineage, KeptIDs: a.listOfferedIDs(r)})
+	facts := a.collectFacts(r)
+	summary, record := facts.summary, facts.record
+	action := decideReplicaAction(&facts)
+	switch action {
+	case replicaDeleteDestroyed, replicaDeleteMoved, replicaStop:
+		event := facts.buildDiscardEvent(action)
+		event.KeptIDs = append(event.KeptIDs, a.listOfferedIDs(r)...)
+		a.environment.PostEvent(event)
 		return
-	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
+	case replicaStoreFirstEntry:
 		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
 		return
-	case summary.EmptyID != 0 && summary.Group == nil && !summary.IsTombstone && record.hasWithdrawnFrom(a.self):
-		a.environment.PostEvent(loop.DiscardGroup{ID: r.id, IsUnused: true})
-	case len(a.listCreationVoters(r)) > 0:
-		a.replicas.hasUnsettled = true
-		if !r.isStored {
-			a.environment.PostEvent(loop.CreateReplica{ID: r.id})
+	case replicaCreate:
+		a.environment.PostEvent(loop.CreateReplica{ID: r.id})
+	case replicaStart:
+		if !a.isProgramStarting() {
+			a.environment.RequestStart(r.id)
 		}
+	case replicaConfirmRecord, replicaKeep:
 	}
-	isMissing := summary.Group == nil && r.shouldRun(a.self)
-	if isMissing && !a.isProgramStarting() {
-		a.environment.RequestStart(r.id)
+	// The record of a removed replica is not sent before the next change that concerns all hosts.
+	if action == replicaConfirmRecord || a.countRemovedLog(summary) > 0 || summary.IsRemoved {
+		a.scheduleConfirmation(r)
 	}
+	isMissing := action == replicaStart
+	a.replicas.hasUnsettled = a.replicas.hasUnsettled || len(facts.listCreationVoters()) > 0
 	// Either may be the result of a removal of which this host has not heard.
 	needsLookup := summary.IsLeaderOverdue || isMissing && summary.Latest == nil
 	a.replicas.hasUnsettled = a.replicas.hasUnsettled || isMissing || needsLookup
@@ -51,8 +58,47 @@ func (a *Agent) reconcileReplica(r *replica) {
 		a.queueReplica(r)
 	}
 	if summary.Group != nil {
-		a.updateHint(r, record)
+		a.updateHint(r, &facts)
 		a.recreateIfAccepted(r, record)
+	}
+}
+
+func (a *Agent) collectFacts(r *replica) replicaFacts {
+	return replicaFacts{
+		self: a.self, summary: &r.summary, isStored: r.isStored, record: cmp.Or(r.record, &absentRecord),
+		isRecordConfirmed: r.leftAt != 0 && r.recordAt >= a.getConfirmationTime(r),
+	}
+}
+
+// removalTimeouts is the time, in election timeouts, for which a removed replica finishes its calls and redirects its
+// clients before it is deleted.
+const removalTimeouts = 2
+
+func (a *Agent) getConfirmationTime(r *replica) time.Duration {
+	return r.leftAt + removalTimeouts*a.config.ElectionTimeout
+}
+
+// scheduleConfirmation makes the agent fetch the record of r at its confirmation time, unless that has been done.
+func (a *Agent) scheduleConfirmation(r *replica) {
+	if r.leftAt != 0 && !r.isConfirmationQueued && r.recordAt < a.getConfirmationTime(r) {
+		r.isConfirmationQueued = true
+		a.replicas.confirmations.Push(r)
+	}
+}
+
+// lookUpRemovedReplicas queues the lookups of scheduleConfirmation that are due.
+func (a *Agent) lookUpRemovedReplicas() {
+	confirmations := &a.replicas.confirmations
+	for confirmations.GetLength() > 0 {
+		r := confirmations.GetItems()[0]
+		if r.leftAt != 0 && !a.isDue(a.getConfirmationTime(r)) {
+			return
+		}
+		confirmations.Drop(1)
+		r.isConfirmationQueued = false
+		if r.leftAt != 0 {
+			a.queueReplica(r)
+		}
 	}
 }
 
@@ -106,17 +152,9 @@ func (r *replica) buildReport(membership *wire.Membership) report {
 	}
 }
 
-// listCreationVoters returns the initial voters if this host is one of them, and the group may not exist yet.
 func (a *Agent) listCreationVoters(r *replica) []wire.HostID {
-	record := cmp.Or(r.record, &absentRecord)
-	voters := record.RequestedVoters
-	if voters == nil && r.summary.Group != nil {
-		voters = r.summary.Group.InitialVoters
-	}
-	if record.State != GroupPending || r.summary.Latest != nil || !slices.Contains(voters, a.self) {
-		return nil
-	}
-	return voters
+	facts := a.collectFacts(r)
+	return facts.listCreationVoters()
 }
 
 // findMissingEnrollment returns the enrollment of r if the catalog needs it, and nil otherwise.
@@ -146,13 +184,11 @@ var errGroupDestroyed = errors.New("the group was destroyed; " +
 	"only `termraft groups create` (Host.CreateGroup) uses its id again")
 
 // updateHint tells a running replica whom to ask about its group, and why the group does not exist.
-func (a *Agent) updateHint(r *replica, record *GroupRecord) {
-	summary := &r.summary
+func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
+	summary, record := facts.summary, facts.record
 	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed, IsHostLost: a.isDeclaredLost}
 	// A host that is waiting to be added must not be told that it is no member.
-	isJoining := summary.Latest == nil && !summary.IsTombstone && !record.hasHost(a.self) &&
-		!slices.Contains(summary.Group.InitialVoters, a.self)
-	if record.State == GroupCreated && !isJoining && (summary.Latest == nil || summary.IsLeaderOverdue) {
+	if record.State == GroupCreated && !facts.isWaitingToJoin() && (summary.Latest == nil || summary.IsLeaderOverdue) {
 		hint.Exists = true
 		hint.Hosts = record.ListHosts()
 	}

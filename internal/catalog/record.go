@@ -156,6 +156,8 @@ func describeMembership(membership *wire.Membership, isCommitted bool) Members {
 // ListHosts returns the voters, then the other members.
 func (m *Members) ListHosts() []wire.HostID { return slices.Concat(m.Voters, m.Others) }
 
+func (m *Members) getPosition() wire.Position { return wire.Position{Index: m.Index, Term: m.Term} }
+
 func (m *Members) hasHost(host wire.HostID) bool {
 	return slices.Contains(m.Voters, host) || slices.Contains(m.Others, host)
 }

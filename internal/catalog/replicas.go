@@ -22,7 +22,10 @@ type replica struct {
 	// current exchange.
 	reported, sent *wire.Membership
 	sentEnrollment *Enrollment // the last one that the current catalog has been sent
-	isQueued       bool
+	// These say that the replica is in replicas.queue, and in replicas.confirmations.
+	isQueued, isConfirmationQueued bool
+	// leftAt is when hasLeftGroup became true for summary, or zero. recordAt is when record arrived.
+	leftAt, recordAt time.Duration
 	// startedAt is when the agent saw the current run of the replica begin.
 	startedAt time.Duration
 	// lookupAt is the earliest time at which a replica without a leader asks for its record again.
@@ -40,6 +43,8 @@ type replicas struct {
 	list []*replica
 	// queue holds the replicas for the next exchanges.
 	queue fifo.Queue[*replica]
+	// confirmations holds the replicas that join queue at their confirmation time.
+	confirmations fifo.Queue[*replica]
 	// hasUnsettled says that some replica needs attention at reviewAt, even if nothing changes.
 	hasUnsettled bool
 	reviewAt     time.Duration
@@ -91,6 +96,12 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.record = nil // the deleted log knew better
 	}
 	a.replicas.removedCount += a.countRemovedLog(summary) - a.countRemovedLog(&r.summary)
+	if !hasLeftGroup(summary) {
+		r.leftAt = 0
+	} else if r.leftAt == 0 || summary.Group != r.summary.Group || summary.Latest != r.summary.Latest ||
+		summary.IsRemoved != r.summary.IsRemoved {
+		r.leftAt = a.now
+	}
 	r.summary = *summary
 	r.isStored = true
 	a.reconcileReplica(r)
@@ -108,14 +119,18 @@ func (a *Agent) countRemovedLog(summary *loop.ReplicaSummary) int {
 // group was destroyed. Such a host may share no group with any other, so that no frame brings it the catalog's stamp.
 const removedSyncTimeouts = 60
 
-func (a *Agent) handleContactedGroup(id wire.GroupID) {
-	r := a.replicas.byID[id]
-	isDestroyed := r != nil && r.record != nil && r.record.State == GroupDestroyed
-	if id == wire.CatalogGroup {
-		a.startCatalogReplica()
-	} else if !isDestroyed {
-		a.environment.RequestStart(id)
-	} else if a.now >= r.lookupAt { // the id may have been created again, on other hosts
+func (a *Agent) handleContactedGroup(contact loop.Contact) {
+	if contact.Group == wire.CatalogGroup {
+		a.reconcileCatalogReplica(contact.Kind)
+		return
+	}
+	r := cmp.Or(a.replicas.byID[contact.Group], &replica{id: contact.Group})
+	facts := a.collectFacts(r)
+	facts.contact = contact.Kind
+	switch action := decideReplicaAction(&facts); {
+	case action == replicaStart:
+		a.environment.RequestStart(r.id)
+	case action == replicaConfirmRecord && a.now >= r.lookupAt:
 		r.lookupAt = a.now + a.config.ElectionTimeout
 		a.queueReplica(r)
 	}
@@ -169,14 +184,6 @@ func (a *Agent) reviewReplicas() {
 
 func (r *replica) isListed(host wire.HostID) bool { return r.record != nil && r.record.hasHost(host) }
 
-// shouldRun reports whether host is a member of the group. The log decides that, and the catalog if there is no log.
-func (r *replica) shouldRun(host wire.HostID) bool {
-	if r.summary.Latest != nil {
-		return !r.summary.IsRemoved && r.summary.Latest.HasHost(host)
-	}
-	return r.isListed(host)
-}
-
 // ListMissingGroups returns the groups that have this host as a member and do not run here. It fails if the host has
 // lost data, and the catalog has not said which groups it had.
 func (a *Agent) ListMissingGroups() (ids []wire.GroupID, err error) {
@@ -184,7 +191,7 @@ func (a *Agent) ListMissingGroups() (ids []wire.GroupID, err error) {
 		return nil, cmp.Or(a.describeUnavailability(), errors.New("this host has not reached the catalog yet"))
 	}
 	for _, r := range a.replicas.list {
-		if r.summary.Group == nil && r.shouldRun(a.self) {
+		if facts := a.collectFacts(r); r.summary.Group == nil && facts.shouldRun() && !facts.hasMovedAway() {
 			ids = append(ids, r.id)
 		}
 	}
@@ -220,12 +227,14 @@ func (a *Agent) addReplicas(e *exchange) {
 func (a *Agent) storeRecords(received *answer, e *exchange) {
 	for _, r := range e.replicas {
 		r.reported = cmp.Or(r.sent, r.reported)
+		r.recordAt = a.now // also if the catalog has no record
 	}
 	for _, record := range received.Groups {
 		isRequested := record.State == GroupPending && slices.Contains(record.RequestedVoters, a.self)
 		if a.replicas.byID[record.ID] != nil || record.hasHost(a.self) || isRequested {
 			r := a.ensureReplica(record.ID)
 			r.record = record
+			r.recordAt = a.now
 			a.reconcileReplica(r)
 		}
 	}

@@ -80,26 +80,7 @@ func (h *Host) CallAgent(ctx context.Context, begin AgentCall) ([]*catalog.Group
 type agentEnvironment Host
 
 // PostEvent implements catalog.Environment.
-func (e *agentEnvironment) PostEvent(event loop.Event) {
-	if create, isCreation := event.(loop.StoreFirstEntry); isCreation && create.ID != wire.CatalogGroup {
-		e.mutex.Lock()
-		e.stored[create.ID] = false
-		e.mutex.Unlock()
-	}
-	if discard, isDiscard := event.(loop.DiscardGroup); isDiscard {
-		e.mutex.Lock()
-		replica := e.replicas[discard.ID]
-		if replica != nil {
-			replica.isDeletionRequested.Store(true)
-		}
-		// The loop may keep a running replica that the event restricts.
-		if replica == nil || !discard.IsUnused && discard.RemovedAt == nil {
-			delete(e.stored, discard.ID)
-		}
-		e.mutex.Unlock()
-	}
-	e.Engine.PostEvent(event)
-}
+func (e *agentEnvironment) PostEvent(event loop.Event) { e.Engine.PostEvent(event) }
 
 // Submit implements catalog.Environment.
 func (e *agentEnvironment) Submit(handle *task.Group, call *request.Request) {

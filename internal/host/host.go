@@ -49,13 +49,12 @@ type Host struct {
 	closed        chan struct{}
 	unknownGroups unknownGroups
 
-	mutex    sync.RWMutex
-	replicas map[wire.GroupID]*Replica
+	mutex  sync.RWMutex
+	groups groupTable
 	// catalogRuns holds the runs of the catalog's replica that have not finished stopping. The last may be running.
 	catalogRuns []*Replica
-	// stored holds the groups that have data here. The value says that Replica.Stop was the last call on the group.
-	stored       map[wire.GroupID]bool
-	usedMachines map[wire.GroupID]usedMachine
+	// isStarted says that the host may call the functions in its Config that create replicas.
+	isStarted bool
 }
 
 // Open recovers or creates the data directory, and starts the engine. The caller must then call Start.
@@ -88,16 +87,9 @@ func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
 		Agent: engine.NewAgentRunner(), Quota: admission.HostQuota{LimitBytes: config.MaxPendingBytes},
 		config: *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
-		replicas: make(map[wire.GroupID]*Replica), stored: make(map[wire.GroupID]bool),
-		usedMachines: make(map[wire.GroupID]usedMachine),
+		groups: newGroupTable(stored),
 	}
 	h.close = sync.OnceValue(h.shutDown)
-	for i := range stored.Groups {
-		group := &stored.Groups[i]
-		if group.ID != wire.CatalogGroup && (group.LastIndex > 0 || !group.HardState.Tombstone) {
-			h.stored[group.ID] = false
-		}
-	}
 	return h
 }
 
@@ -129,6 +121,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 func (h *Host) Start() {
 	h.startAgent(h.recovered)
 	h.recovered = nil
+	h.reportRecoveredDeletions()
 	h.startCertificateChecks()
 	address := h.config.Listener.Addr().String()
 	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "listening for peers on " + address})

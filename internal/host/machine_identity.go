@@ -5,12 +5,6 @@ import (
 	"weak"
 )
 
-// usedMachine is the state machine of a stopped group. Only the restore of a snapshot makes it fit for another run.
-type usedMachine struct {
-	machine     MachineIdentity
-	hasSnapshot bool
-}
-
 // MachineIdentity identifies a state machine without keeping it in memory. It is zero unless that is a pointer
 // to state.
 type MachineIdentity weak.Pointer[byte]
@@ -26,3 +20,6 @@ func IdentifyMachine(value reflect.Value) MachineIdentity {
 func (m MachineIdentity) isSameAs(other MachineIdentity) bool {
 	return m == other && m != MachineIdentity{}
 }
+
+// getPointer returns nil once the state machine has been collected, and for the zero identity.
+func (m MachineIdentity) getPointer() *byte { return weak.Pointer[byte](m).Value() }

@@ -50,9 +50,7 @@ type Replica struct {
 	isFromCallback atomic.Bool
 	// isStopRequested says that the program has stopped the replica, and hasSnapshot that it had a snapshot then.
 	isStopRequested, hasSnapshot atomic.Bool
-	// isDeletionRequested says that the loop may stop the replica to delete it.
-	isDeletionRequested atomic.Bool
-	onDeleted           func()
+	onDeleted                    func()
 
 	stopOnce sync.Once
 	// machineDone is closed when the stopped group's state machine has returned, and done when its jobs have too.
@@ -123,7 +121,6 @@ func (r *Replica) StopAndWait(ctx context.Context) error {
 
 func (r *Replica) beginStop() {
 	r.stopOnce.Do(func() {
-		isDeleted := r.Handle.IsStopped.Load() && r.isDeletionRequested.Load()
 		stop := &request.Request{Kind: request.KindStop, StartedAt: r.host.Engine.GetTime()}
 		r.Post(stop)
 		go func() {
@@ -132,9 +129,6 @@ func (r *Replica) beginStop() {
 			close(r.machineDone)
 			r.Supervisor.Refresh()
 			r.Supervisor.Wait()
-			if isDeleted {
-				r.host.finishDeletion(r)
-			}
 			r.host.unregisterReplica(r)
 			close(r.done)
 		}()

@@ -2,13 +2,9 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -41,104 +37,74 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 	id := replica.Handle.ID
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	_, isStored := h.stored[id]
-	used := h.usedMachines[id]
-	willRestore := used.hasSnapshot && isStored
+	entry := cmp.Or(h.groups[id], &groupEntry{})
+	willRestore := entry.previous.hasSnapshot && entry.isStored
 	switch {
 	case h.isClosed.Load():
 		return nil, request.ErrClosed
-	case h.replicas[id] != nil:
-		return h.replicas[id], ErrGroupRunning
-	case used.machine.isSameAs(replica.machine) && !willRestore && !replica.Handle.HasDatabase:
+	case entry.isBusy():
+		return entry.run, ErrGroupRunning
+	case entry.previous.machine.isSameAs(replica.machine) && !willRestore && !replica.Handle.HasDatabase:
 		return nil, errMachineUsed
 	}
-	delete(h.usedMachines, id)
-	h.replicas[id] = replica
-	h.stored[id] = false
+	reportsDeletion := entry.isOfferedForDeletion || replica.onDeleted != nil && !entry.isDeletedByProgram
+	*entry = groupEntry{run: replica, isStored: entry.isStored, deletion: entry.deletion}
+	h.groups[id] = entry
 	h.Quota.GroupCount.Add(1)
-	h.Engine.PostEvent(loop.StartGroup{Group: replica.Handle})
+	h.Engine.PostEvent(loop.StartGroup{Group: replica.Handle, ReportsDeletion: reportsDeletion})
 	return nil, nil
 }
 
-// finishDeletion tells the program that the loop has deleted replica, which is still registered.
-func (h *Host) finishDeletion(replica *Replica) {
-	h.mutex.Lock()
-	delete(h.stored, replica.Handle.ID)
-	h.mutex.Unlock()
-	if replica.onDeleted == nil {
-		return
-	}
-	err := guard.Call(func() error {
-		replica.onDeleted()
-		return nil
-	})
-	if err != nil {
-		(*replicaDriver)(replica).HandleFailure("GroupConfig.OnDeleted failed", err)
-	}
-}
-
+// unregisterReplica ends the run of replica, whose state machine and jobs have returned. It first reports a deletion.
 func (h *Host) unregisterReplica(replica *Replica) {
+	id := replica.Handle.ID
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if replica.Handle.ID == wire.CatalogGroup {
+	if id == wire.CatalogGroup {
 		h.catalogRuns = slices.DeleteFunc(h.catalogRuns, func(run *Replica) bool { return run == replica })
 		return
 	}
-	delete(h.replicas, replica.Handle.ID)
-	h.Quota.GroupCount.Add(-1)
-	if _, isStored := h.stored[replica.Handle.ID]; isStored && replica.isStopRequested.Load() {
-		h.stored[replica.Handle.ID] = true
+	entry := h.groups[id]
+	entry.isStoppedByProgram = replica.isStopRequested.Load()
+	entry.previous = previousRun{
+		canReport: true, onDeleted: replica.onDeleted, hasSnapshot: replica.hasSnapshot.Load(),
 	}
 	if replica.Handle.AppliedIndex.Load() > 0 {
-		h.usedMachines[replica.Handle.ID] = usedMachine{machine: replica.machine, hasSnapshot: replica.hasSnapshot.Load()}
+		entry.previous.machine = replica.machine
 	}
+	if entry.deletion == deletionUnreported {
+		entry.deletion = deletionReporting
+		h.reportDeletion(id, entry)
+	}
+	entry.run = nil
+	h.Quota.GroupCount.Add(-1)
+	h.advanceEntry(id, entry)
 }
 
 // GetReplica returns the running replica of group id, or nil.
 func (h *Host) GetReplica(id wire.GroupID) *Replica {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.replicas[id]
+	if entry := h.groups[id]; entry != nil {
+		return entry.run
+	}
+	return nil
 }
 
 // ListReplicas returns the running replicas, without the catalog's, in ascending order of id.
-func (h *Host) ListReplicas() []*Replica {
+func (h *Host) ListReplicas() (replicas []*Replica) {
 	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	compareIDs := func(a, b *Replica) int { return cmp.Compare(a.Handle.ID, b.Handle.ID) }
-	return slices.SortedFunc(maps.Values(h.replicas), compareIDs)
+	for _, entry := range h.groups {
+		if entry.run != nil {
+			replicas = append(replicas, entry.run)
+		}
+	}
+	h.mutex.RUnlock() // before the sort, because the loop's goroutine takes the mutex too
+	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.Handle.ID, b.Handle.ID) })
+	return replicas
 }
 
 // ListStoredGroups returns, in ascending order, the groups that have data on this host, running or not.
 func (h *Host) ListStoredGroups() []wire.GroupID {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	return slices.Sorted(maps.Keys(h.stored))
-}
-
-// DeleteGroup deletes the data of group id, which must not be running. If it fails, isOutcomeUnknown says that the
-// deletion has begun.
-func (h *Host) DeleteGroup(ctx context.Context, id wire.GroupID) (isOutcomeUnknown bool, err error) {
-	call := &request.Request{}
-	h.mutex.Lock()
-	switch {
-	case h.replicas[id] != nil:
-		call.Abort(fmt.Errorf("group %d was started again", id))
-	case h.isClosed.Load() || !h.Engine.PostCommand(loop.DeleteGroup{ID: id, Request: call}):
-		call.Abort(request.ErrClosed)
-	default:
-		delete(h.stored, id)
-	}
-	h.mutex.Unlock()
-	select {
-	case <-call.GetDoneChannel():
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-h.closed:
-		err = request.ErrClosed
-	}
-	if !call.IsDone() {
-		return true, err
-	}
-	return false, call.GetResult().Err
+	return h.listGroups(func(entry *groupEntry) bool { return entry.isStored || entry.run != nil })
 }

@@ -85,9 +85,6 @@ func (h *Host) storeRestoredLog(staged *storage.StagedGroup, membership *wire.Me
 		return fmt.Errorf("%w: this host has already restored it, or has lost the replica that the catalog names; "+
 			"if the group has no leader, destroy it by force", catalog.ErrGroupExists)
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.stored[staged.ID] = false
 	return nil
 }
 

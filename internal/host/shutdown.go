@@ -55,6 +55,7 @@ func (h *Host) shutDown() error {
 	close(h.closed)
 	h.pool.Close()
 	deadline := time.After(grace)
+	err = errors.Join(err, h.waitForDeletionReports(grace))
 	for _, replica := range replicas {
 		select {
 		case <-replica.done:

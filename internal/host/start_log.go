@@ -13,7 +13,7 @@ func (h *Host) logStart(stored *wire.StoredHost, recoveryTime time.Duration) {
 	c := &h.config
 	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "this host has started", Attributes: []slog.Attr{
 		slog.String("cluster", c.ClusterID), slog.String("data_dir", c.DataDir),
-		slog.Bool("initialized", stored.State.Incarnation != 0), slog.Int("stored_groups", len(h.stored)),
+		slog.Bool("initialized", stored.State.Incarnation != 0), slog.Int("stored_groups", len(h.ListStoredGroups())),
 		slog.Int64("log_bytes", h.Engine.Storage.Log.DiskBytes()), slog.Duration("recovery_time", recoveryTime),
 		slog.Duration("election_timeout", c.ElectionTimeout), slog.Bool("tls", c.TLS != nil),
 		slog.String("zone", c.Zone), slog.Uint64("app_version", c.AppVersion),

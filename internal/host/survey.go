@@ -21,13 +21,15 @@ func (h *Host) StartSurveys(buildReport func() []byte) *survey.Service {
 	return service
 }
 
-// routeObservations passes the surveys' messages to their service, and everything else to the catalog agent.
+// routeObservations passes the surveys' messages to their service, and everything else to the table of groups
+// and the catalog agent.
 func (h *Host) routeObservations(observations *loop.Observations) {
 	if service := h.surveys.Load(); service != nil {
 		observations.Messages = slices.DeleteFunc(observations.Messages, func(message loop.CatalogMessage) bool {
 			return service.HandleMessage(message.Peer, message.Data)
 		})
 	}
+	h.observeReplicas(observations.Replicas)
 	h.Agent.Observe(observations)
 }
 

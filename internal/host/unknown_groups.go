@@ -20,9 +20,13 @@ type unknownGroups struct {
 }
 
 func (h *Host) queueUnknownGroup(id wire.GroupID) {
-	if h.config.NewUnknownReplica == nil || h.isStartedOrStopped(id) {
-		return
+	if h.config.NewUnknownReplica != nil && !h.isStartedOrStopped(id) {
+		h.offerGroup(id)
 	}
+}
+
+// offerGroup schedules a call of Config.NewUnknownReplica.
+func (h *Host) offerGroup(id wire.GroupID) {
 	u := &h.unknownGroups
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -49,6 +53,7 @@ func (h *Host) startUnknownGroups() {
 	for ids := h.unknownGroups.takeWaiting(); len(ids) > 0; ids = h.unknownGroups.takeWaiting() {
 		for _, id := range ids {
 			err := guard.Call(func() error { return h.startUnknownGroup(id) })
+			h.endOffer(id)
 			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
 				h.Engine.Log(loop.LogRecord{
 					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: id, Err: err,
@@ -62,7 +67,8 @@ func (h *Host) startUnknownGroups() {
 func (h *Host) isStartedOrStopped(id wire.GroupID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.replicas[id] != nil || h.stored[id]
+	entry := h.groups[id]
+	return entry != nil && (entry.isBusy() || entry.isStoppedByProgram)
 }
 
 func (h *Host) startUnknownGroup(id wire.GroupID) error {

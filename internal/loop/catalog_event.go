@@ -2,11 +2,9 @@ package loop
 
 import (
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -88,40 +86,5 @@ func (event SetHint) handle(l *Loop) {
 		r.raft.SetHint(event.Hint)
 		r.creationErr = event.Err
 		l.markDirty(r)
-	}
-}
-
-// DiscardGroup stops and deletes a replica, if it exists and its log has Lineage.
-type DiscardGroup struct {
-	ID      wire.GroupID
-	Lineage uint64
-	// IsAbandoned restricts the event to a log of which no entry is known to be committed.
-	IsAbandoned bool
-	// IsUnused restricts it to a replica that is not running.
-	IsUnused bool
-	// RemovedAt, if set, restricts it to a replica that has not rejoined since that position, and does not lead.
-	RemovedAt *wire.Position
-	// KeptIDs lists the replica ids that survive the deletion, because they belong to the group's successor.
-	KeptIDs []wire.ReplicaID
-}
-
-func (event DiscardGroup) handle(l *Loop) {
-	r := l.replicas[event.ID]
-	if r == nil || r.raft.GetMembership().Lineage != event.Lineage || event.IsAbandoned && r.raft.GetCommit() > 0 {
-		return
-	}
-	if event.RemovedAt != nil && (r.raft.MayHaveRejoined(*event.RemovedAt) || r.raft.IsLeader()) {
-		return
-	}
-	if r.group != nil {
-		if event.IsUnused {
-			return
-		}
-		l.stopReplica(r)
-	}
-	state := r.raft.GetHardState()
-	l.deleteData(r, &request.Request{})
-	if slices.Contains(event.KeptIDs, state.Replica) {
-		r.raft.RestoreID(&state)
 	}
 }

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -19,11 +20,83 @@ func (event DeleteGroup) handle(l *Loop) {
 		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
 		return
 	}
-	l.deleteData(r, event.Request)
+	l.deleteReplica(r, event.Request)
 }
 
-// deleteData turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
-func (l *Loop) deleteData(r *replica, call *request.Request) {
+// DiscardGroup stops and deletes a replica, if it exists and its log has Lineage. The agent has decided that from a
+// summary that may be stale, so the event carries the conditions, which the loop checks against the current log.
+type DiscardGroup struct {
+	ID      wire.GroupID
+	Lineage uint64
+	// IsAbandoned restricts the event to a log of which no entry is known to be committed.
+	IsAbandoned bool
+	// IsUnused restricts it to a replica that is not running.
+	IsUnused bool
+	// RemovedAt, if set, restricts it to a replica that has not rejoined since that position, and has no leader.
+	RemovedAt *wire.Position
+	// KeptIDs lists the replica ids that survive the deletion, because they may belong to the group's successor.
+	KeptIDs []wire.ReplicaID
+}
+
+func (event DiscardGroup) handle(l *Loop) {
+	r := l.replicas[event.ID]
+	if r == nil || r.isTombstone() || !event.appliesTo(r) {
+		return
+	}
+	if r.group != nil {
+		l.stopReplica(r)
+	}
+	state := r.raft.GetHardState()
+	l.deleteReplica(r, &request.Request{})
+	if slices.Contains(event.KeptIDs, state.Replica) {
+		r.raft.RestoreID(&state)
+	}
+}
+
+func (event *DiscardGroup) appliesTo(r *replica) bool {
+	switch {
+	case r.raft.GetMembership().Lineage != event.Lineage:
+		return false
+	case event.IsAbandoned && r.raft.GetCommit() > 0, event.IsUnused && r.group != nil:
+		return false
+	}
+	return event.RemovedAt == nil || !r.raft.MayHaveRejoined(*event.RemovedAt) && r.raft.GetLeader() == 0
+}
+
+// isTombstone reports whether nothing is left of r to stop or to delete.
+func (r *replica) isTombstone() bool {
+	return r.group == nil && r.raft.GetLastIndex() == 0 && r.raft.GetHardState().Tombstone
+}
+
+// deleteReplica deletes the stopped replica r, and records in the same write that the program has yet to be told.
+func (l *Loop) deleteReplica(r *replica, call *request.Request) {
+	l.deleteLog(r, call)
+	r.raft.SetDeletionUnreported(r.id != wire.CatalogGroup)
+}
+
+// ConfirmDeletion says that the program has been told of the deletion of its replica of a group.
+type ConfirmDeletion struct{ ID wire.GroupID }
+
+func (event ConfirmDeletion) handle(l *Loop) {
+	r := l.ensureReplica(event.ID)
+	r.raft.SetDeletionUnreported(false)
+	l.summarizeReplica(r) // a deletion later in this step would hide the change
+	l.markDirty(r)
+}
+
+// admitRun reports whether the run of event may begin. A run that can report an earlier deletion ends at once, as if
+// the deletion had followed its start: its state machine may hold the state of the deleted log.
+func (l *Loop) admitRun(r *replica, event StartGroup) bool {
+	if !r.raft.GetHardState().DeletionUnreported || !event.ReportsDeletion {
+		r.raft.SetDeletionUnreported(false)
+		return true
+	}
+	l.publishStop(r, event.Group)
+	return false
+}
+
+// deleteLog turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
+func (l *Loop) deleteLog(r *replica, call *request.Request) {
 	l.receiver.Abandon(r.id)
 	s := &r.stored
 	files := []uint64{r.raft.GetSnapshot().File}

@@ -38,7 +38,7 @@ func TestEmptyReplicasDelayNoElectionAndBecomeIdle(t *testing.T) {
 	storedStart := h.input.Events[lastIndex]
 	h.input.Events = h.input.Events[:lastIndex]
 	for id := range wire.GroupID(emptyCount) {
-		h.input.Events = append(h.input.Events, StartGroup{task.NewGroup(id+2, nil)})
+		h.input.Events = append(h.input.Events, StartGroup{Group: task.NewGroup(id+2, nil)})
 	}
 	h.runStep(nil, nil)
 	h.input.Events = append(h.input.Events, storedStart)

@@ -153,7 +153,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind == wire.KindMemberQueryResponse && isForeign && r.raft.GetCommit() > 0:
 		l.reportForeignGroup(r, from)
 	case envelope.Kind == wire.KindVoteRequest && !isForeign && (r == nil || r.group == nil):
-		l.reportUnknownGroup(envelope.Group)
+		l.reportContact(envelope.Group, CandidateContact)
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
 	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.peers.IsVerifying():
 		// A creation that never committed has left its first entry here, and the group has since been created again.
@@ -161,13 +161,13 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 && envelope.Term >= r.raft.GetMembership().Position.Term {
 			r.calls.AbortRequests(request.ErrSkipped)
 			r.raft.Stop()
-			l.deleteData(r, &request.Request{})
+			l.deleteLog(r, &request.Request{})
 			r.raft.Start()
 		}
 	case isForeign:
 		l.reportForeignGroup(r, from)
 	case r == nil || r.group == nil:
-		l.reportUnknownGroup(envelope.Group)
+		l.reportContact(envelope.Group, LeaderContact)
 	}
 }
 
@@ -179,6 +179,6 @@ func (l *Loop) reportForeignGroup(r *replica, from *raft.Link) {
 	})
 }
 
-func (l *Loop) reportUnknownGroup(id wire.GroupID) {
-	l.output.Observations.ContactedGroups = append(l.output.Observations.ContactedGroups, id)
+func (l *Loop) reportContact(id wire.GroupID, kind ContactKind) {
+	l.output.Observations.Contacts = append(l.output.Observations.Contacts, Contact{Group: id, Kind: kind})
 }

@@ -19,14 +19,30 @@ type Observations struct {
 	Messages []CatalogMessage
 	// NewerPeer is a host that knows more of the catalog than this one, or zero.
 	NewerPeer wire.HostID
-	// ContactedGroups lists the groups that are not running here and that a leader or a candidate has contacted.
-	ContactedGroups []wire.GroupID
+	// Contacts lists the messages for groups that are not running here.
+	Contacts []Contact
+}
+
+// ContactKind is the role of a peer that has sent a message for a group.
+type ContactKind uint8
+
+// The kinds of a Contact.
+const (
+	NoContact ContactKind = iota
+	CandidateContact
+	LeaderContact
+)
+
+// Contact is a message for a group that is not running here.
+type Contact struct {
+	Group wire.GroupID
+	Kind  ContactKind
 }
 
 // IsEmpty reports whether o holds nothing.
 func (o *Observations) IsEmpty() bool {
 	return len(o.Replicas) == 0 && o.Host == nil && len(o.Messages) == 0 && o.NewerPeer == 0 &&
-		len(o.ContactedGroups) == 0
+		len(o.Contacts) == 0
 }
 
 // Merge adds the later observations to o.
@@ -35,7 +51,7 @@ func (o *Observations) Merge(later *Observations) {
 	o.Host = cmp.Or(later.Host, o.Host)
 	o.Messages = append(o.Messages, later.Messages...)
 	o.NewerPeer = cmp.Or(later.NewerPeer, o.NewerPeer)
-	o.ContactedGroups = append(o.ContactedGroups, later.ContactedGroups...)
+	o.Contacts = append(o.Contacts, later.Contacts...)
 }
 
 // CatalogMessage is a message from the agent of Peer, which has Incarnation.
@@ -72,6 +88,8 @@ type ReplicaSummary struct {
 	HasFoundGroup bool
 	// ServesCatalog wakes the agent of a new leader of the catalog, which maintains its voters.
 	ServesCatalog bool
+	// IsDeletionUnreported says that the program must be told of a deletion; see ConfirmDeletion.
+	IsDeletionUnreported bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -79,7 +97,9 @@ type ReplicaSummary struct {
 // summarizeReplica outputs the summary of r if it has changed.
 func (l *Loop) summarizeReplica(r *replica) {
 	p := &r.raft
-	summary := ReplicaSummary{ID: r.id, Group: r.group, IsRemoved: p.IsRemoved()}
+	summary := ReplicaSummary{
+		ID: r.id, Group: r.group, IsRemoved: p.IsRemoved(), IsDeletionUnreported: p.GetHardState().DeletionUnreported,
+	}
 	if p.GetLastIndex() == 0 {
 		summary.EmptyID = p.GetDurableID()
 		summary.IsTombstone = p.GetHardState().Tombstone

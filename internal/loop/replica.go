@@ -68,11 +68,18 @@ func (l *Loop) findRunning(group *task.Group) *replica {
 }
 
 // StartGroup starts the replica of Group, which must not be running, and creates it if it is not stored.
-type StartGroup struct{ Group *task.Group }
+type StartGroup struct {
+	Group *task.Group
+	// ReportsDeletion says that the driver tells the program when this run has ended in a deletion.
+	ReportsDeletion bool
+}
 
 func (event StartGroup) handle(l *Loop) {
 	group := event.Group
 	r := l.ensureReplica(group.ID)
+	if !l.admitRun(r, event) {
+		return
+	}
 	r.group = group
 	r.publishedCommit = 0
 	r.applier = applier{}
@@ -113,6 +120,10 @@ func (l *Loop) stopReplica(r *replica) {
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount--
 	}
+	l.publishStop(r, group)
+}
+
+func (l *Loop) publishStop(r *replica, group *task.Group) {
 	group.IsStopped.Store(true)
 	l.replaceView(group, task.State{
 		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,

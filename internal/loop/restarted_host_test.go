@@ -28,7 +28,7 @@ func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *resta
 	for i := range groupCount {
 		group := task.NewGroup(wire.GroupID(i+1), nil)
 		h.groups = append(h.groups, group)
-		h.input.Events = append(h.input.Events, StartGroup{group})
+		h.input.Events = append(h.input.Events, StartGroup{Group: group})
 		stored.Groups = append(stored.Groups, wire.StoredGroup{
 			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex,
 			TermStarts: []wire.Position{first}, Memberships: []*wire.Membership{membership},

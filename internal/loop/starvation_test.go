@@ -48,7 +48,7 @@ func TestStarvationIsNotAStalledDisk(t *testing.T) {
 func TestStarvationIsNotAStuckStateMachine(t *testing.T) {
 	for lateness, expected := range detectionTimes {
 		h, group := newEmptyLoop(), task.NewGroup(1, []wire.HostID{1, 2, 3})
-		h.Step(h.environment.Now, &Input{Events: []Event{StartGroup{group}}})
+		h.Step(h.environment.Now, &Input{Events: []Event{StartGroup{Group: group}}})
 		r := h.replicas[group.ID]
 		h.updateFitness(r)
 		r.applier.lagIndex = 1 // never applied

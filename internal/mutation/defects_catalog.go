@@ -51,7 +51,7 @@ var catalogDefects = []defect{
 		" && r.summary.Latest.Lineage == destroy.Lineage", "",
 	},
 	{"creation is unconditional", "catalog/state_groups.go", "!a.matches(&previous)", "false"},
-	{"offered id is deleted with a destroyed log", "catalog/reconcile.go", ", KeptIDs: a.listOfferedIDs(r)", ""},
+	{"offered id is deleted with a destroyed log", "catalog/reconcile.go", ", a.listOfferedIDs(r)...", ""},
 	{"action ignores the generation", "catalog/state_groups.go", "a.Generation == record.Generation && ", ""},
 	{
 		"terms restart with the id", "catalog/state_groups.go",
@@ -59,16 +59,16 @@ var catalogDefects = []defect{
 		"min(previous.Term, storage.RecoveryIncrement)",
 	},
 	{
-		"destruction deletes later lineages", "catalog/reconcile.go",
+		"destruction deletes later lineages", "catalog/lifecycle.go",
 		"slices.Contains(record.DestroyedLineages, summary.Latest.Lineage)", "len(record.DestroyedLineages) > 0",
 	},
 	{
-		"absence from the catalog deletes a log", "catalog/reconcile.go",
+		"absence from the catalog deletes a log", "catalog/lifecycle.go",
 		"slices.Contains(record.DestroyedLineages, summary.Latest.Lineage)",
 		"a.client.version != 0 && record.Lineage != summary.Latest.Lineage",
 	},
 	{
-		"destroyed replica stays", "catalog/reconcile.go",
+		"destroyed replica stays", "catalog/lifecycle.go",
 		"slices.Contains(record.DestroyedLineages, summary.Latest.Lineage)", "false",
 	},
 	{
@@ -76,7 +76,7 @@ var catalogDefects = []defect{
 		" && envelope.Term >= r.raft.GetMembership().Position.Term", "",
 	},
 	{"removed replica never asks", "catalog/replicas.go", "s.removedCount > 0", "false"},
-	{"destroyed record is never refreshed", "catalog/replicas.go", "else if a.now >= r.lookupAt", "else if false"},
+	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
 	{"stored group waits for the catalog", "catalog/replicas.go", "if !isPeriodic && ",
 		"if !phase.hasAnswer || !isPeriodic && "},
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},

@@ -20,15 +20,15 @@ var placementDefects = []defect{
 	},
 	{"placement decommissions a member", "catalog/state_hosts.go", "case s.isHostNeeded(id):", "case false:"},
 	{
-		"placement deletes a replica that has returned", "loop/catalog_event.go",
-		"r.raft.MayHaveRejoined(*event.RemovedAt) || ", "",
+		"placement deletes a replica that has returned", "loop/delete.go",
+		"event.RemovedAt == nil || ", "true || ",
 	},
 	{"placement keeps an overwritten membership", "raft/discovery.go", ":= r.state.Removed &&", ":= false &&"},
 	{
 		"placement sends a notice older than an overwritten membership", "raft/discovery.go",
 		"wire.Position{Index: r.commit, Term: r.log.findTerm(r.commit)}", "committed.Position",
 	},
-	{"placement deletes no replica", "catalog/client.go", "a.deleteMovedReplicas(received.Groups)", ""},
+	{"placement deletes no replica", "catalog/lifecycle.go", "return replicaDeleteMoved", "return replicaKeep"},
 	{"placement repairs a restarting host", "catalog/placement_monitor.go", "age >= a.config.DeadHostTimeout", "age > 0"},
 	{"placement keeps a host with a failed disk", "catalog/placement_monitor.go", " && !answer.HasDiskFault", ""},
 	{"removal drops a lagging follower", "raft/removal.go", "f.match < f.forwarding.lastIndex", "false"},

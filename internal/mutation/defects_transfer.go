@@ -5,6 +5,6 @@ var transferDefects = []defect{
 	{"silent source is not probed", "transfer/receiver.go", "s.sendProbe(e.Now)", ""},
 	{"suspension leaks the window", "transfer/stream.go", "s.source.inflightBytes -= c.sizeBytes", ""},
 	{"resumption skips the dropped chunks", "transfer/stream.go", "s.requestOffset = s.writeOffset", ""},
-	{"restored group begins empty", "catalog/reconcile.go", " && record.RestoringHost == 0", ""},
+	{"restored group begins empty", "catalog/lifecycle.go", " && record.RestoringHost == 0", ""},
 	{"restored group is reported before it is durable", "catalog/state_groups.go", "reported.Term < r.Term:", "false:"},
 }

@@ -34,3 +34,9 @@ func (r *Replica) releaseRemovedFollowers() {
 		r.refreshFollowers()
 	}
 }
+
+// SetDeletionUnreported sets wire.HardState.DeletionUnreported.
+func (r *Replica) SetDeletionUnreported(isUnreported bool) {
+	r.stateDirty = r.stateDirty || r.state.DeletionUnreported != isUnreported
+	r.state.DeletionUnreported = isUnreported
+}

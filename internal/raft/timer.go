@@ -54,9 +54,7 @@ func (r *Replica) attemptElection() {
 	if r.campaign != nil {
 		r.timer.failedCampaigns++
 	}
-	// A removed voter can yield every campaign to another removed one, so that none of its own expires.
-	hasFailed := r.campaign != nil || r.timer.yielded && r.IsLeaderOverdue()
-	if !r.state.Removed && (hasFailed || !r.IsVoter()) {
+	if !r.state.Removed && (r.campaign != nil || r.IsLeaderOverdue() || !r.IsVoter()) {
 		r.sendMemberQueries()
 	}
 	isUnable := e.DiskFaulty || e.Now < max(r.abstainUntil, r.timer.resignedUntil) || r.isRecoveryUnconfirmed()

@@ -11,6 +11,9 @@ type HardState struct {
 	Vote            ReplicaID
 	// Tombstone records that this host has deleted or lost the group's data, or was never a member.
 	Tombstone bool
+	// DeletionUnreported records that the program has not been told of the last deletion. Releases that lack the flag
+	// ignore it.
+	DeletionUnreported bool
 	// Removed records that the host is no longer a member, so that its log is outdated.
 	Removed bool
 	// Diverged records that the state machine's hash has differed from the majority's.
@@ -31,6 +34,7 @@ const (
 	hardStateDiverged
 	hardStateHasDatabaseLimit
 	hardStateDatabaseLost
+	hardStateDeletionUnreported
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -39,6 +43,9 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	var flags byte
 	if s.Tombstone {
 		flags |= hardStateTombstone
+	}
+	if s.DeletionUnreported {
+		flags |= hardStateDeletionUnreported
 	}
 	if s.Removed {
 		flags |= hardStateRemoved
@@ -64,6 +71,7 @@ func DecodeHardState(d *Decoder) HardState {
 	}
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
+	state.DeletionUnreported = flags&hardStateDeletionUnreported != 0
 	state.Removed = flags&hardStateRemoved != 0
 	state.DatabaseLost = flags&hardStateDatabaseLost != 0
 	state.Diverged = flags&hardStateDiverged != 0

@@ -1,0 +1,173 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+	"weak"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// deletionState follows wire.HardState.DeletionUnreported through the call of ReplicaConfig.OnDeleted.
+type deletionState uint8
+
+const (
+	deletionNone deletionState = iota
+	deletionUnreported
+	deletionReporting
+	// deletionConfirmed lasts until the loop has handled loop.ConfirmDeletion. Its summaries are stale until then.
+	deletionConfirmed
+)
+
+// observeDeletion takes the flag from a summary, and reports whether that shows a new deletion.
+func (e *groupEntry) observeDeletion(isUnreported bool) (isNew bool) {
+	isNew = isUnreported && e.deletion == deletionNone
+	if isNew {
+		e.deletion = deletionUnreported
+		e.isStoppedByProgram = false
+	} else if !isUnreported && e.deletion != deletionReporting {
+		e.deletion = deletionNone
+	}
+	return isNew
+}
+
+// beginDeletionReport tells the program of the deletion of a stopped group, through its last run or else through a new
+// one, which the loop stops at once. The caller holds the mutex.
+func (h *Host) beginDeletionReport(id wire.GroupID, entry *groupEntry) {
+	if entry.previous.canReport {
+		entry.deletion = deletionReporting
+		go func() {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.reportDeletion(id, entry)
+		}()
+	} else if h.isStarted && h.config.NewUnknownReplica != nil {
+		entry.isOfferedForDeletion = true
+		h.offerGroup(id)
+	}
+}
+
+func (h *Host) endOffer(id wire.GroupID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if entry := h.groups[id]; entry != nil {
+		entry.isOfferedForDeletion = false
+	}
+}
+
+func (h *Host) reportRecoveredDeletions() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isStarted = true
+	for id, entry := range h.groups {
+		h.advanceEntry(id, entry)
+	}
+}
+
+// reportDeletion calls the OnDeleted of the previous run. The caller holds the mutex, which is released during the call.
+func (h *Host) reportDeletion(id wire.GroupID, entry *groupEntry) {
+	if onDeleted := entry.previous.onDeleted; onDeleted != nil {
+		h.mutex.Unlock()
+		err := guard.Call(func() error {
+			onDeleted()
+			return nil
+		})
+		if err != nil {
+			h.Engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "GroupConfig.OnDeleted failed", Group: id, Err: err})
+		}
+		h.mutex.Lock()
+	}
+	*entry = groupEntry{
+		run: entry.run, isStored: entry.isStored, deletion: deletionConfirmed,
+		previous: previousRun{machine: entry.previous.machine},
+	}
+	h.Engine.PostEvent(loop.ConfirmDeletion{ID: id})
+	if machine := entry.previous.machine.getPointer(); machine != nil {
+		runtime.AddCleanup(machine, dropUnusedEntry, entryReference{host: weak.Make(h), id: id})
+	}
+}
+
+// entryReference names an entry without keeping its host, and so the program's state machines, in memory.
+type entryReference struct {
+	host weak.Pointer[Host]
+	id   wire.GroupID
+}
+
+// dropUnusedEntry runs once a deleted replica's state machine has been collected, so that no run can reuse it.
+func dropUnusedEntry(reference entryReference) {
+	h := reference.host.Value()
+	if h == nil {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if entry := h.groups[reference.id]; entry != nil && entry.isEmpty() {
+		delete(h.groups, reference.id)
+	}
+}
+
+// isReportInProgress reports whether the program is being told of a deletion of group id.
+func (h *Host) isReportInProgress(id wire.GroupID) bool {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	entry := h.groups[id]
+	return entry != nil && (entry.isOfferedForDeletion || entry.deletion == deletionReporting ||
+		entry.deletion == deletionUnreported && entry.run != nil)
+}
+
+// waitForDeletionReports lets a closing host wait for the calls of OnDeleted that belong to no registered run.
+func (h *Host) waitForDeletionReports(timeout time.Duration) error {
+	isReporting := func(entry *groupEntry) bool { return entry.run == nil && entry.deletion == deletionReporting }
+	for deadline := time.Now().Add(timeout); ; time.Sleep(time.Millisecond) {
+		ids := h.listGroups(isReporting)
+		if len(ids) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("GroupConfig.OnDeleted of group %d has not returned", ids[0])
+		}
+	}
+}
+
+// DeleteGroup deletes the data of group id, which must not be running, and waits until the program has been told. If it
+// fails, isOutcomeUnknown says that the deletion has begun.
+func (h *Host) DeleteGroup(ctx context.Context, id wire.GroupID) (isOutcomeUnknown bool, err error) {
+	call := h.postDeletion(id)
+	select {
+	case <-call.GetDoneChannel():
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-h.closed:
+		err = request.ErrClosed
+	}
+	if !call.IsDone() {
+		return true, err
+	}
+	if err = call.GetResult().Err; err != nil {
+		return false, err
+	}
+	err = h.WaitUntil(ctx, time.Millisecond, func() bool { return !h.isReportInProgress(id) })
+	return err != nil, err
+}
+
+func (h *Host) postDeletion(id wire.GroupID) *request.Request {
+	call := &request.Request{}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch entry := cmp.Or(h.groups[id], &groupEntry{}); {
+	case entry.run != nil:
+		call.Abort(fmt.Errorf("group %d was started again", id))
+	case h.isClosed.Load() || !h.Engine.PostCommand(loop.DeleteGroup{ID: id, Request: call}):
+		call.Abort(request.ErrClosed)
+	default:
+		entry.isDeletedByProgram = true
+	}
+	return call
+}
