@@ -117,7 +117,7 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 		case r.State != GroupPending || r.VoterCount == 0:
 			continue
 		case r.RequestedVoters != nil && !slices.ContainsFunc(r.RequestedVoters, isUnfit):
-			group = placement.Group{ID: r.ID, Voters: r.RequestedVoters}
+			group = placement.Group{ID: r.ID, Voters: r.RequestedVoters, VoterCount: r.VoterCount, IsForming: true}
 		}
 		view.Groups = append(view.Groups, group)
 	}

@@ -18,19 +18,10 @@ func (l *layout) balanceLoads() {
 				if source.load < maxLoad {
 					return false
 				}
-				isExhausted := !l.moveOneReplica(source, exceedsTolerance)
+				isExhausted := !l.moveOneReplica(source)
 				hasMoved = hasMoved || !isExhausted
 				return isExhausted
 			})
-		}
-	}
-}
-
-// reduceLoadsToQuotas takes the whole excess of one host at a time, so that it goes to few other hosts.
-func (l *layout) reduceLoadsToQuotas() {
-	for _, source := range l.hosts {
-		for hasMoved := true; hasMoved && source.load > source.quota; {
-			hasMoved = l.moveOneReplica(source, isImprovement)
 		}
 	}
 }
@@ -39,10 +30,8 @@ func exceedsTolerance(sourceLoad, destinationLoad int) bool {
 	return sourceLoad > destinationLoad+getTolerance(destinationLoad)
 }
 
-func isImprovement(sourceLoad, destinationLoad int) bool { return sourceLoad > destinationLoad+1 }
-
 // moveOneReplica plans a move off source that keeps its group's spread over zones, if the loads justify any.
-func (l *layout) moveOneReplica(source *host, isJustified func(sourceLoad, destinationLoad int) bool) bool {
+func (l *layout) moveOneReplica(source *host) bool {
 	for range source.groups {
 		source.groupCursor = (source.groupCursor + 1) % len(source.groups)
 		g := source.groups[source.groupCursor]
@@ -51,10 +40,10 @@ func (l *layout) moveOneReplica(source *host, isJustified func(sourceLoad, desti
 		}
 		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source)}
 		destination := l.findLeastLoaded(o)
-		if destination == nil || !isJustified(source.load, destination.load) {
+		if destination == nil || !exceedsTolerance(source.load, destination.load) {
 			continue
 		}
-		if peer := l.findClosestPeer(o, destination); isImprovement(source.load, peer.load) {
+		if peer := l.findClosestHost(o, destination); exceedsTolerance(source.load, peer.load) {
 			destination = peer
 		}
 		l.addMove(g, source, destination, ReasonBalance)
@@ -62,3 +51,34 @@ func (l *layout) moveOneReplica(source *host, isJustified func(sourceLoad, desti
 	}
 	return false
 }
+
+// moveThroughThirdHost moves a voter off source, to a host that then gives up another one. That helps if the zones keep
+// source's groups from the least loaded hosts. It records no move for the first step, so it serves only for shares.
+func (l *layout) moveThroughThirdHost(source *host) bool {
+	if len(l.zones) == 0 || !exceedsTolerance(source.load, l.zones[0].load) {
+		return false
+	}
+	attemptCount := 0
+	for _, g := range slices.Clone(source.groups) {
+		if !g.isMovable || !slices.Contains(g.voters, source) {
+			continue
+		}
+		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source)}
+		for _, third := range l.hosts {
+			if third.load >= source.load || !g.canAdd(third) || !o.allowsZone(third.zone) {
+				continue
+			}
+			if l.replaceVoter(g, source, third); third.load <= source.load || l.moveOneReplica(third) {
+				return true
+			}
+			l.replaceVoter(g, third, source)
+			if attemptCount++; attemptCount == maxThirdHostCount {
+				return false
+			}
+		}
+	}
+	return false
+}
+
+// maxThirdHostCount bounds the work of moveThroughThirdHost.
+const maxThirdHostCount = 64

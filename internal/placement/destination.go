@@ -18,87 +18,69 @@ func (o opening) allowsZone(z *zone) bool {
 }
 
 // getTolerance returns by how many replicas a host may exceed one that has load. It keeps the creation of a few groups
-// from causing moves, and lets the peers of a dead host take all its replicas.
+// from causing moves.
 func getTolerance(load int) int { return max(1, load/16) }
 
 // chooseDestination returns a host for a replica of g in a zone with the fewest other voters, or nil.
 func (l *layout) chooseDestination(g *group, replaced *host) *host {
 	for o := (opening{group: g, replaced: replaced}); o.maxZoneCount <= len(g.voters); o.maxZoneCount++ {
 		if leastLoaded := l.findLeastLoaded(o); leastLoaded != nil {
-			return l.findClosestPeer(o, leastLoaded)
+			return l.findClosestHost(o, leastLoaded)
 		}
 	}
 	return nil
 }
 
-// findLeastLoaded returns the least loaded destination for o, or nil. It visits at most one zone without a member.
+// maxTieCount bounds the equally loaded zones that findLeastLoaded compares.
+const maxTieCount = 32
+
+// findLeastLoaded returns the least loaded destination for o, or nil. Of equal ones it takes that whose zone has the
+// most, so that no zone runs out of them before the others.
 func (l *layout) findLeastLoaded(o opening) (best *host) {
+	tieCount := 0
 	for _, z := range l.zones {
-		if best != nil && z.load >= best.load {
+		if best != nil && (z.load > best.load || best.Zone == "" && z.load == best.load || tieCount >= maxTieCount) {
 			break
 		}
-		if !o.allowsZone(z) {
+		i := -1
+		if o.allowsZone(z) {
+			i = slices.IndexFunc(z.destinations, o.group.canAdd)
+		}
+		if i < 0 {
 			continue
 		}
-		i := slices.IndexFunc(z.destinations, func(h *host) bool { return !o.group.hasMember(h) })
-		if i >= 0 && (best == nil || z.destinations[i].load < best.load) {
-			best = z.destinations[i]
+		h := z.destinations[i]
+		if best != nil && h.load == best.load {
+			tieCount++
+		}
+		if best == nil || h.load < best.load ||
+			h.load == best.load && z.destinations.countUpTo(h.load) > best.zone.destinations.countUpTo(h.load) {
+			best = h
 		}
 	}
 	return best
 }
 
-// findClosestPeer returns the destination for o, with capacity, that is a peer of most of the group's other voters. If
-// there is none, it returns leastLoaded.
-func (l *layout) findClosestPeer(o opening, leastLoaded *host) *host {
-	if !l.tracksPeers {
+// findClosestHost returns the destination for o that adds the fewest voter sets. leastLoaded is one destination for o.
+func (l *layout) findClosestHost(o opening, leastLoaded *host) *host {
+	isAllowed := func(h *host) bool { return o.group.canAdd(h) && o.allowsZone(h.zone) }
+	if i := slices.IndexFunc(o.group.voterSet, isAllowed); i >= 0 {
+		return o.group.voterSet[i]
+	}
+	if l.peerLoadLimit == 0 {
 		return leastLoaded
 	}
-	loadLimit := leastLoaded.load + getTolerance(leastLoaded.load)
-	candidates := append(make([]*host, 0, 256), leastLoaded)
+	best, bestCount := leastLoaded, 0
 	for _, voter := range o.group.voters {
-		if voter == o.replaced {
-			continue
-		}
-		for _, peer := range voter.peers {
-			if peer.load < max(loadLimit, peer.quota) {
-				if peer.affinity++; peer.affinity == 1 {
-					candidates = append(candidates, peer)
+		// Only the latest groups count, which bounds the work for a host that its zone puts into most groups.
+		for _, other := range voter.groups[max(len(voter.groups)-2*maxSetsPerHost, 0):] {
+			sharedCount := countHosts(other.voters, func(h *host) bool { return h != o.replaced && o.group.hasMember(h) })
+			for _, h := range other.voters {
+				if cmp.Or(sharedCount-bestCount, best.load-h.load) > 0 && h.load < l.peerLoadLimit && isAllowed(h) {
+					best, bestCount = h, sharedCount
 				}
 			}
 		}
 	}
-	best := leastLoaded
-	for _, h := range candidates {
-		isCloser := cmp.Or(h.affinity-best.affinity, best.load-h.load) > 0
-		if isCloser && h.IsDestination() && !o.group.hasMember(h) && o.allowsZone(h.zone) {
-			best = h
-		}
-	}
-	for _, h := range candidates {
-		h.affinity = 0
-	}
 	return best
-}
-
-// trackPeers makes later moves prefer peers, up to the loads of balanced.
-func (l *layout) trackPeers(balanced *layout) {
-	l.tracksPeers = true
-	for _, h := range l.hosts {
-		h.quota = balanced.getHost(h.ID).load
-	}
-	for _, g := range l.groups {
-		for i, voter := range g.voters {
-			connectPeers(voter, g.voters[:i])
-		}
-	}
-}
-
-func connectPeers(h *host, peers []*host) {
-	for _, peer := range peers {
-		if !slices.Contains(h.peers, peer) {
-			h.peers = append(h.peers, peer)
-			peer.peers = append(peer.peers, h)
-		}
-	}
 }

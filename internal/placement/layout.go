@@ -14,8 +14,8 @@ type layout struct {
 	zones  ranking[*zone]
 	groups []group
 	plan   Plan
-	// tracksPeers says that each host has its peers and its quota.
-	tracksPeers bool
+	// peerLoadLimit, if positive, is the load below which a peer of a group's voters is preferred to the least loaded host.
+	peerLoadLimit int
 }
 
 // host is a Host, whose load is its number of replicas.
@@ -23,14 +23,11 @@ type host struct {
 	Host
 	rank
 	zone *zone
+	// position is the host's index in layout.hosts.
+	position int
 	// groups holds the groups in which the host votes or has voted. The search for a move continues at groupCursor.
 	groups      []*group
 	groupCursor int
-	// peers holds the hosts with which it shares or has shared a group, and quota is its load in a balanced layout.
-	peers []*host
-	quota int
-	// affinity is scratch space of findClosestPeer.
-	affinity int
 }
 
 // zone is a failure domain, whose load is that of its least loaded destination.
@@ -42,14 +39,17 @@ type zone struct {
 type group struct {
 	*Group
 	voters []*host
+	// voterSet, which is nil in a small cluster, holds the hosts that the group should have.
+	voterSet []*host
 	// hasMajority says that the group can commit a move.
 	hasMajority bool
 	// isMovable says that the group is managed, and that all its voters are reachable and stay.
 	isMovable bool
 }
 
-// newLayout returns the layout in which every learner has been promoted or, with a move, removed.
-func newLayout(view *View) *layout {
+// newLayout returns the layout in which every learner has been promoted or, with a move, removed. baseLoads is nil,
+// or holds for each host of view a load that no group of view accounts for.
+func newLayout(view *View, baseLoads []int) *layout {
 	l := &layout{hostsByID: make(map[wire.HostID]*host, len(view.Hosts)), groups: make([]group, len(view.Groups))}
 	zones := map[string]*zone{}
 	for _, described := range view.Hosts {
@@ -60,6 +60,9 @@ func newLayout(view *View) *layout {
 		}
 		h.zone = zones[h.Zone]
 	}
+	for i, load := range baseLoads {
+		l.hosts[i].load = load
+	}
 	for i := range view.Groups {
 		l.groups[i].Group = &view.Groups[i]
 		l.addGroup(&l.groups[i])
@@ -69,6 +72,7 @@ func newLayout(view *View) *layout {
 		h.groupCursor = len(h.groups) * (i * 5 % 8) / 8
 	}
 	l.rankDestinations()
+	l.plan.IsMassFailure = l.hasMassFailure()
 	for i := range l.groups {
 		l.resolveLearners(&l.groups[i])
 	}
@@ -78,7 +82,7 @@ func newLayout(view *View) *layout {
 func (l *layout) getHost(id wire.HostID) *host {
 	h := l.hostsByID[id]
 	if h == nil {
-		h = &host{Host: Host{ID: id}, zone: &zone{}}
+		h = &host{Host: Host{ID: id}, zone: &zone{}, position: len(l.hosts)}
 		l.hostsByID[id] = h
 		l.hosts = append(l.hosts, h)
 	}
@@ -103,7 +107,7 @@ func (l *layout) addGroup(g *group) {
 func (l *layout) hasMassFailure() bool {
 	isGone := func(h *host) bool { return h.IsLeaving || h.Availability == Dead }
 	staying := slices.DeleteFunc(slices.Clone(l.hosts), isGone)
-	silentCount := countHosts(staying, func(h *host) bool { return h.Availability == Silent && h.load > 0 })
+	silentCount := countHosts(staying, func(h *host) bool { return !h.Availability.IsReachable() && h.load > 0 })
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
@@ -152,13 +156,11 @@ func (l *layout) replaceVoter(g *group, removed, added *host) {
 	if added == nil {
 		return
 	}
-	if l.tracksPeers {
-		connectPeers(added, g.voters)
-	}
 	g.voters = append(g.voters, added)
 	added.groups = append(added.groups, g)
 	if !slices.Contains(g.NonVoters, added.ID) {
 		l.changeLoad(added, 1)
+		added.SpareBytes -= g.ReplicaBytes // a removal frees nothing, because the host deletes its replica later
 	}
 }
 
@@ -174,6 +176,24 @@ func (h *host) getID() wire.HostID {
 		return 0
 	}
 	return h.ID
+}
+
+// isStaying reports whether the host may keep its voters of managed groups.
+func (h *host) isStaying() bool {
+	return !h.IsLeaving && (h.Availability == Live || h.Availability == Stalled || h.Availability == Silent)
+}
+
+// hasSpaceFor counts a replica twice, because it can compact its log only if its next snapshot fits beside it.
+func (h *host) hasSpaceFor(g *group) bool {
+	return !h.HasSpaceLimit || h.SpareBytes >= 2*g.ReplicaBytes || slices.Contains(g.NonVoters, h.ID)
+}
+
+// canAdd reports whether the planner may choose h as a further voter of g.
+func (g *group) canAdd(h *host) bool { return h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g) }
+
+// isWorkingOn reports whether the replica of g on h counts towards a majority.
+func (g *group) isWorkingOn(h *host) bool {
+	return h.Availability.IsReachable() && !slices.Contains(g.Halted, h.ID)
 }
 
 func (g *group) hasMember(h *host) bool {

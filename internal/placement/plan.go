@@ -7,22 +7,23 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// maxMeshHostCount is the number of hosts up to which it costs little if all of them share groups with each other.
+// maxMeshHostCount is the number of hosts up to which it costs little if all of them share groups with each other. So
+// few hosts have too few voter sets to get even loads from those, and their replicas are placed one by one.
 const maxMeshHostCount = 16
 
 // MakePlan returns the moves after which view needs no more. It does not modify view, and equal views give equal plans.
 func MakePlan(view *View) Plan {
-	l := newLayout(view)
-	l.addRequiredMoves()
-	l.balanceLoads()
-	// A host's share depends on the zones and on the groups that cannot move, so the first plan only finds the shares.
-	if len(l.plan.Moves) > 0 && len(view.Hosts) > maxMeshHostCount {
-		balanced := l
-		l = newLayout(view)
-		l.trackPeers(balanced)
+	l := newLayout(view, nil)
+	if countHosts(l.hosts, (*host).isStaying) <= maxMeshHostCount {
 		l.addRequiredMoves()
-		l.reduceLoadsToQuotas()
 		l.balanceLoads()
+	} else {
+		setLimits := l.assignVoterSets()
+		l.addRequiredMoves()
+		// Each accepted round lowers the cost, so this ends. The last round is what the next plan would begin with.
+		for hasMoved := l.approachVoterSets(setLimits) || len(l.plan.Moves) > 0; hasMoved; {
+			hasMoved = l.approachVoterSets(l.assignVoterSets())
+		}
 	}
 	for _, h := range l.hosts[:len(view.Hosts)] {
 		l.plan.ReplicaCounts = append(l.plan.ReplicaCounts, h.load)
@@ -32,7 +33,7 @@ func MakePlan(view *View) Plan {
 
 // resolveLearners removes the learners that cannot catch up, and counts the others as voters.
 func (l *layout) resolveLearners(g *group) {
-	reachableCount := countHosts(g.voters, func(h *host) bool { return h.Availability.IsReachable() })
+	reachableCount := countHosts(g.voters, g.isWorkingOn)
 	g.hasMajority = reachableCount > len(g.voters)/2 || len(g.voters) == 0
 	isLeaving := func(id wire.HostID) bool { return l.getHost(id).IsLeaving }
 	var failed []*host
@@ -74,18 +75,35 @@ func (l *layout) blockGroup(g *group, need Reason) {
 	blocked := BlockedGroup{Group: g.ID, Need: need, Cause: CauseNoDestination}
 	if !g.hasMajority {
 		blocked.Cause = CauseNoMajority
+	} else if l.isBlockedBySpace(g) {
+		blocked.Cause = CauseNoSpace
 	}
 	if count := len(l.plan.Blocked); count == 0 || l.plan.Blocked[count-1] != blocked {
 		l.plan.Blocked = append(l.plan.Blocked, blocked)
 	}
 }
 
+// isBlockedBySpace reports whether a host that could get a replica of g lacks only the space.
+func (l *layout) isBlockedBySpace(g *group) bool {
+	if g.Target != nil {
+		return slices.ContainsFunc(g.Target, func(id wire.HostID) bool {
+			h := l.getHost(id)
+			return !slices.Contains(g.voters, h) && !h.hasSpaceFor(g)
+		})
+	}
+	return slices.ContainsFunc(l.hosts, func(h *host) bool {
+		return (h.IsDestination() || h.Availability == Full) && !g.hasMember(h)
+	})
+}
+
 // getRemovalPriority orders the voters of a group that has too many.
-func (h *host) getRemovalPriority() int {
+func (g *group) getRemovalPriority(h *host) int {
 	switch {
 	case h.Availability == Dead:
+		return 4
+	case !g.isWorkingOn(h):
 		return 3
-	case h.Availability == Silent:
+	case h.Availability == Full:
 		return 2
 	case h.IsLeaving:
 		return 1
@@ -93,11 +111,27 @@ func (h *host) getRemovalPriority() int {
 	return 0
 }
 
+// compareSurplus orders two voters by how much better the spread over zones, the voter sets and the loads get if that
+// one leaves.
+func (g *group) compareSurplus(x, y *host) int {
+	return cmp.Or(g.countVotersInZone(x.zone, nil)-g.countVotersInZone(y.zone, nil),
+		compareBooleans(slices.Contains(g.voterSet, y), slices.Contains(g.voterSet, x)), x.load-y.load)
+}
+
+func compareBooleans(x, y bool) int {
+	switch {
+	case x == y:
+		return 0
+	case x:
+		return 1
+	}
+	return -1
+}
+
 func (l *layout) removeExcessVoters(g *group) {
 	for g.hasMajority && g.VoterCount > 0 && len(g.voters) > g.VoterCount {
 		l.addMove(g, slices.MaxFunc(g.voters, func(x, y *host) int {
-			return cmp.Or(x.getRemovalPriority()-y.getRemovalPriority(),
-				g.countVotersInZone(x.zone, nil)-g.countVotersInZone(y.zone, nil), x.load-y.load)
+			return cmp.Or(g.getRemovalPriority(x)-g.getRemovalPriority(y), g.compareSurplus(x, y))
 		}), nil, ReasonVoterCount)
 	}
 }
@@ -108,13 +142,13 @@ func (l *layout) approachTarget(g *group) {
 		return
 	}
 	excess := slices.DeleteFunc(slices.Clone(g.voters), func(h *host) bool { return slices.Contains(g.Target, h.ID) })
-	slices.SortStableFunc(excess, func(x, y *host) int { return y.getRemovalPriority() - x.getRemovalPriority() })
+	slices.SortStableFunc(excess, func(x, y *host) int { return g.getRemovalPriority(y) - g.getRemovalPriority(x) })
 	isComplete := g.hasMajority
 	for _, id := range g.Target {
 		switch h := l.getHost(id); {
 		case slices.Contains(g.voters, h):
-			isComplete = isComplete && h.Availability.IsReachable()
-		case !g.hasMajority || h.Availability != Live || h.IsLeaving:
+			isComplete = isComplete && g.isWorkingOn(h)
+		case !g.hasMajority || h.Availability != Live || h.IsLeaving || !h.hasSpaceFor(g):
 			isComplete = false
 		case len(excess) > 0:
 			l.addMove(g, excess[0], h, ReasonTarget)
@@ -132,14 +166,18 @@ func (l *layout) approachTarget(g *group) {
 	}
 }
 
-// replaceVoters moves g off the dead hosts, and then off the leaving ones.
+func (l *layout) needsRepair(h *host) bool {
+	return h.Availability == Dead || h.Availability == Full || h.Availability == Crashing && !l.plan.IsMassFailure
+}
+
+// replaceVoters moves g off the failed hosts, and then off the leaving ones.
 func (l *layout) replaceVoters(g *group) {
 	replaceAll := func(reason Reason, isReplaced func(*host) bool) {
 		for i := slices.IndexFunc(g.voters, isReplaced); i >= 0 && l.addVoter(g, g.voters[i], reason); {
 			i = slices.IndexFunc(g.voters, isReplaced)
 		}
 	}
-	replaceAll(ReasonRepair, func(h *host) bool { return h.Availability == Dead && g.VoterCount > 0 })
+	replaceAll(ReasonRepair, func(h *host) bool { return l.needsRepair(h) && g.VoterCount > 0 })
 	replaceAll(ReasonDecommission, func(h *host) bool { return h.IsLeaving })
 	for _, id := range g.NonVoters {
 		if h := l.getHost(id); h.IsLeaving && g.hasMajority {
@@ -170,12 +208,10 @@ func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
 
 // spreadOverZones moves voters until no zone with a destination has two voters fewer than another.
 func (l *layout) spreadOverZones(g *group) {
-	isUnsettled := func(h *host) bool { return !h.Availability.IsReachable() || h.IsLeaving }
-	g.isMovable = g.VoterCount > 0 && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
+	isUnsettled := func(h *host) bool { return !g.isWorkingOn(h) || !h.isStaying() }
+	g.isMovable = g.VoterCount > 0 && !g.IsForming && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
 	for g.isMovable && len(g.voters) > 1 {
-		source := slices.MaxFunc(g.voters, func(x, y *host) int {
-			return cmp.Or(g.countVotersInZone(x.zone, nil)-g.countVotersInZone(y.zone, nil), x.load-y.load)
-		})
+		source := slices.MaxFunc(g.voters, g.compareSurplus)
 		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source) - 1}
 		if o.maxZoneCount < 0 || l.findLeastLoaded(o) == nil {
 			return

@@ -40,13 +40,14 @@ func TestGrowthIsEvenAndMovesOnlyToNewHosts(t *testing.T) {
 	}
 }
 
-// The catalog starts only some of a plan's moves, and then plans again.
+// The catalog's leader may change after any part of a plan's moves, and the next one plans again. A group that is half
+// way to another voter set may then get a third one, so a large cluster loses more work.
 func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
-	for _, hostCount := range []int{9, 60} {
+	for hostCount, extraPercent := range map[int]int{9: 10, 60: 25} {
 		random := rand.New(rand.NewPCG(1, 0))
 		view := newRingView(hostCount, hostCount/2+1, 3, 30*hostCount, 5)
 		moves := MakePlan(view).Moves
-		for remainingCount := len(moves) * 11 / 10; len(moves) > 0; moves = MakePlan(view).Moves {
+		for remainingCount := len(moves) * (100 + extraPercent) / 100; len(moves) > 0; moves = MakePlan(view).Moves {
 			isSeen := map[wire.GroupID]bool{}
 			moves = slices.DeleteFunc(moves, func(move Move) bool {
 				isFirst := !isSeen[move.Group]
@@ -55,7 +56,7 @@ func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
 			})
 			applyMoves(t, view, moves)
 			if remainingCount -= len(moves); remainingCount < 0 {
-				t.Fatalf("%d hosts need over 10%% more moves than the first plan has", hostCount)
+				t.Fatalf("%d hosts need over %d%% more moves than the first plan has", hostCount, extraPercent)
 			}
 		}
 		requireEvenCounts(t, MakePlan(view).ReplicaCounts)
@@ -163,15 +164,21 @@ func TestMovesOfOneGroup(t *testing.T) {
 }
 
 // newLargeViews returns clusters of hostCount hosts and ten times as many groups, by name.
-func newLargeViews(hostCount int) map[string]*View {
+func newLargeViews(t testing.TB, hostCount int) map[string]*View {
 	views := map[string]*View{
-		"settled":    newRingView(hostCount, hostCount, 3, 10*hostCount, 5),
+		"settled":    newRingView(hostCount, 0, 3, 10*hostCount, 5),
+		"ring":       newRingView(hostCount, hostCount, 3, 10*hostCount, 5),
 		"creation":   newRingView(hostCount, 0, 3, 10*hostCount, 5),
-		"doubling":   newRingView(hostCount, hostCount/2, 3, 10*hostCount, 5),
-		"tenth more": newRingView(hostCount, hostCount/10*9, 0, 10*hostCount, 5),
-		"dead hosts": newRingView(hostCount, hostCount, 3, 10*hostCount, 5),
+		"doubling":   newRingView(hostCount/2, 0, 3, 10*hostCount, 5),
+		"tenth more": newRingView(hostCount/10*9, 0, 0, 10*hostCount, 5),
+		"dead hosts": newRingView(hostCount, 0, 3, 10*hostCount, 5),
 		"new zones":  newRingView(hostCount, hostCount, 0, 10*hostCount, 5),
 	}
+	for _, name := range []string{"settled", "doubling", "tenth more", "dead hosts"} {
+		settleView(t, views[name])
+	}
+	views["doubling"].Hosts = newRingView(hostCount, 0, 3, 0, 0).Hosts
+	views["tenth more"].Hosts = newRingView(hostCount, 0, 0, 0, 0).Hosts
 	for i := range hostCount {
 		if i%50 == 0 {
 			views["dead hosts"].Hosts[i].Availability = Dead
@@ -182,18 +189,16 @@ func newLargeViews(hostCount int) map[string]*View {
 }
 
 func TestHostsOfALargeClusterKeepFewPeers(t *testing.T) {
-	for name, view := range newLargeViews(300) {
-		plan := settleView(t, view)
-		requireEvenCounts(t, slices.DeleteFunc(plan.ReplicaCounts, func(count int) bool { return count == 0 }))
-		// Replicas on random hosts would give about 145.
-		if peerCount := computeMeanPeerCount(view); peerCount > 30 {
-			t.Errorf("%s: a host has %.1f peers on average, expected at most 30", name, peerCount)
-		}
+	for name, view := range newLargeViews(t, 300) {
+		t.Run(name, func(t *testing.T) {
+			requireLoadsNearMean(t, view, settleView(t, view).ReplicaCounts)
+			requireFewSets(t, view)
+		})
 	}
 }
 
 func BenchmarkMakePlan(b *testing.B) {
-	for name, view := range newLargeViews(3000) {
+	for name, view := range newLargeViews(b, 10_000) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				MakePlan(view)

@@ -17,12 +17,17 @@ func (r ranking[T]) sortByLoad() {
 	}
 }
 
+// countUpTo returns the number of elements with at most load.
+func (r ranking[T]) countUpTo(load int) int {
+	return sort.Search(len(r), func(i int) bool { return r[i].getRank().load > load })
+}
+
 // setLoad changes the load of an element by at most one, so that one swap restores the order.
 func (r ranking[T]) setLoad(changed *rank, load int) {
 	if load == changed.load {
 		return
 	}
-	index := sort.Search(len(r), func(i int) bool { return r[i].getRank().load >= max(load, changed.load) })
+	index := r.countUpTo(max(load, changed.load) - 1)
 	if load > changed.load {
 		index--
 	}

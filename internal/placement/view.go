@@ -17,13 +17,17 @@ const (
 	Stalled Availability = "stalled" // it answers, but no replica that was added to it has caught up
 	Silent  Availability = "silent"  // it does not answer, or its disk fails; it may be restarting
 	Dead    Availability = "dead"    // its replicas are replaced
+	// The replicas of these are replaced too. A crashing host is part of no majority, so a group whose own data crashes
+	// its hosts does not move on to others.
+	Full     Availability = "full"
+	Crashing Availability = "crashing"
 )
 
 // String implements fmt.Stringer.
 func (a Availability) String() string { return cmp.Or(string(a), "live") }
 
 // IsReachable reports whether the host's voters count towards a majority.
-func (a Availability) IsReachable() bool { return a == Live || a == Stalled }
+func (a Availability) IsReachable() bool { return a == Live || a == Stalled || a == Full }
 
 // Host is one host of a View.
 type Host struct {
@@ -37,6 +41,9 @@ type Host struct {
 	IsSpare bool
 	// IsLeaving says that the host must lose all its replicas, also those of groups without a VoterCount.
 	IsLeaving bool
+	// SpareBytes, which may be negative, is the disk space that added replicas may take, if HasSpaceLimit is set.
+	HasSpaceLimit bool
+	SpareBytes    int64
 }
 
 // IsDestination reports whether the planner may add a replica to the host.
@@ -53,6 +60,12 @@ type Group struct {
 	// moves only off leaving hosts.
 	VoterCount int
 	Target     []wire.HostID
+	// IsForming says that Voters have been chosen, but have not created the group, so that it cannot move yet.
+	IsForming bool
+	// Halted lists the hosts whose replica has halted or is stopped.
+	Halted []wire.HostID
+	// ReplicaBytes estimates the disk space of one replica.
+	ReplicaBytes int64
 }
 
 // View is the input of MakePlan. Its slices ascend by id.
@@ -73,6 +86,7 @@ const (
 	ReasonVoterCount   Reason = "voter count"
 	ReasonZones        Reason = "zones"
 	ReasonBalance      Reason = "balance"
+	ReasonRegroup      Reason = "regroup" // a host is in too many voter sets
 )
 
 // Move is one membership change. If both hosts are set, Remove leaves in the change that makes Add a voter.
@@ -91,6 +105,7 @@ const (
 	CauseNoMajority    Cause = "no majority of its voters answers; start them, or recover or destroy the group"
 	CauseNoDestination Cause = "no other host can take a replica; start one that has Config.OnUnknownGroup, " +
 		"or give the group fewer voters"
+	CauseNoSpace Cause = "no other host has the disk space for a replica; add a host, or free space"
 )
 
 // BlockedGroup is a group that the moves of a Plan leave with a need.

@@ -1,0 +1,131 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// layoutCost orders layouts, by excessSetCount first.
+type layoutCost struct {
+	// excessSetCount sums, over the hosts, the voter sets beyond their limits.
+	excessSetCount int
+	squaredLoads   int
+}
+
+// approachVoterSets moves the groups to their voter sets, and reports true, if that lowers the cost of the layout.
+// setLimits is the result of assignVoterSets.
+func (l *layout) approachVoterSets(setLimits []int) bool {
+	moving := l.listMovingGroups()
+	if len(moving) == 0 {
+		return false
+	}
+	before, after := l.computeCost(nil, setLimits), l.computeCost(moving, setLimits)
+	if cmp.Or(after.excessSetCount-before.excessSetCount, after.squaredLoads-before.squaredLoads) >= 0 {
+		return false
+	}
+	loads := make([]int, len(l.hosts))
+	for i, h := range l.hosts {
+		loads[i] = h.load
+	}
+	for i := range l.groups {
+		if g := &l.groups[i]; moving[g] {
+			l.moveToVoterSet(g, loads)
+		}
+	}
+	return true
+}
+
+// listMovingGroups returns the groups that are outside their voter sets, and for which those have the space.
+func (l *layout) listMovingGroups() map[*group]bool {
+	moving := map[*group]bool{}
+	takenBytes := make([]int64, len(l.hosts))
+	for i := range l.groups {
+		g := &l.groups[i]
+		if !g.isMovable || len(g.voters) != len(g.voterSet) {
+			continue
+		}
+		added := listMissingHosts(g.voterSet, g.voters)
+		isUnfit := func(h *host) bool {
+			return !g.canAdd(h) || h.HasSpaceLimit && takenBytes[h.position]+2*g.ReplicaBytes > h.SpareBytes
+		}
+		if len(added) == 0 || slices.ContainsFunc(added, isUnfit) || g.wouldConcentrateVoters() {
+			continue
+		}
+		moving[g] = true
+		for _, h := range added {
+			takenBytes[h.position] += g.ReplicaBytes
+		}
+	}
+	return moving
+}
+
+// wouldConcentrateVoters reports whether g's voter set has a worse spread over zones than its voters. That happens if a
+// zone has space for g, but not for a group of the mean size.
+func (g *group) wouldConcentrateVoters() bool {
+	countPairs := func(hosts []*host) (count int) {
+		for i, h := range hosts {
+			count += countHosts(hosts[:i], func(other *host) bool { return other.zone == h.zone })
+		}
+		return count
+	}
+	return countPairs(g.voterSet) > countPairs(g.voters)
+}
+
+// listMissingHosts returns the elements of hosts that present lacks.
+func listMissingHosts(hosts, present []*host) (missing []*host) {
+	for _, h := range hosts {
+		if !slices.Contains(present, h) {
+			missing = append(missing, h)
+		}
+	}
+	return missing
+}
+
+// computeCost returns the cost of the layout in which the groups of moving have reached their voter sets.
+func (l *layout) computeCost(moving map[*group]bool, setLimits []int) (cost layoutCost) {
+	var index setIndex
+	loadChanges, setCounts := make([]int, len(l.hosts)), make([]int, len(l.hosts))
+	for i := range l.groups {
+		if g := &l.groups[i]; moving[g] {
+			index.getSet(g.VoterCount, g.voterSet)
+			for j := range g.voters {
+				loadChanges[g.voters[j].position]--
+				loadChanges[g.voterSet[j].position]++
+			}
+		} else if g.isInVoterSets() {
+			index.getSet(g.VoterCount, g.voters)
+		}
+	}
+	for _, set := range index.sets {
+		for _, h := range set.hosts {
+			setCounts[h.position]++
+		}
+	}
+	for i, h := range l.hosts {
+		cost.excessSetCount += max(setCounts[i]-setLimits[i], 0)
+		cost.squaredLoads += (h.load + loadChanges[i]) * (h.load + loadChanges[i])
+	}
+	return cost
+}
+
+// moveToVoterSet replaces voters within their zones first, so that g keeps its spread after every move. loads holds
+// the loads before this round, which tell the moves that balance from those that only regroup.
+func (l *layout) moveToVoterSet(g *group, loads []int) {
+	added, removed := listMissingHosts(g.voterSet, g.voters), listMissingHosts(g.voters, g.voterSet)
+	compareLoads := func(x, y *host) int { return loads[x.position] - loads[y.position] }
+	reason := ReasonRegroup
+	if exceedsTolerance(loads[slices.MaxFunc(removed, compareLoads).position],
+		loads[slices.MinFunc(added, compareLoads).position]) {
+		reason = ReasonBalance
+	}
+	for _, needsSameZone := range []bool{true, false} {
+		added = slices.DeleteFunc(added, func(h *host) bool {
+			i := slices.IndexFunc(removed, func(other *host) bool { return !needsSameZone || other.zone == h.zone })
+			if i >= 0 {
+				l.addMove(g, removed[i], h, reason)
+				removed = slices.Delete(removed, i, i+1)
+			}
+			return i >= 0
+		})
+	}
+}
