@@ -264,7 +264,7 @@ func (c *GroupConfig) validate() error {
 			return fmt.Errorf("GroupConfig.Jobs[%d].Run of job %q is nil", i, job.Name)
 		}
 	}
-	return nil
+	return checkExtensions(c.StateMachine)
 }
 
 func checkVoters(name string, voters []HostID) error {

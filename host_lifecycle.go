@@ -8,6 +8,9 @@ import (
 // voter, and has applied everything that was committed before the call. Groups that the program has stopped are left
 // out. So is the catalog while it has no leader. A rolling restart waits for WaitReady before it stops the next host.
 //
+// A replica with a [StateHasher] is ready only once a majority of the voters has confirmed its hash, unless too few of
+// them compute one.
+//
 // A host that has lost data learns its groups from the catalog, so it is not ready before the catalog has answered.
 func (h *Host) WaitReady(ctx context.Context) error {
 	return h.core.WaitReady(ctx)

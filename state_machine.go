@@ -26,9 +26,9 @@ type BatchApplier interface {
 //
 // Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. That
 // holds for a call that panics too, because a backup then calls LoadAppliedIndex and Snapshot. A snapshot includes the
-// index. A database that is empty, outdated or not from this log is restored from another replica; see also
-// [DatabaseLabeler].
+// index. A database that is empty, outdated or not from this log is restored from another replica.
 type PersistentStateMachine interface {
+	DatabaseLabeler
 	// LoadAppliedIndex returns the index of the last entry in the database. It is the first call of every run, and the
 	// host resumes after that index. Zero means that the database is empty, so one that a Restore has left unfinished
 	// must return another value, best math.MaxUint64. An error halts this replica.
@@ -39,8 +39,8 @@ type PersistentStateMachine interface {
 	SyncState() (uint64, error)
 }
 
-// DatabaseLabeler is an optional interface of a [PersistentStateMachine], and every one should have it: an applied index
-// alone cannot reveal the database of another group or cluster. The host stores a label before the first entry and after
+// DatabaseLabeler is the part of a [PersistentStateMachine] that says whose database it is: an applied index alone cannot
+// reveal the database of another group or cluster. The host stores a label before the first entry and after
 // each Restore. A database with the label of another group or cluster halts the replica, and is left untouched. One from
 // an earlier group with the same id is restored.
 type DatabaseLabeler interface {
@@ -81,14 +81,24 @@ func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
 	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data})
 }
 
+// checkExtensions refuses a database without a label. It would otherwise run as a plain state machine, and get the
+// entries that it already holds again.
+func checkExtensions(machine StateMachine) error {
+	_, hasDatabase := machine.(apply.Database)
+	if _, isPersistent := machine.(PersistentStateMachine); hasDatabase && !isPersistent {
+		return fmt.Errorf("GroupConfig.StateMachine, of type %T, has LoadAppliedIndex and SyncState, but lacks "+
+			"LoadLabel or StoreLabel, which a PersistentStateMachine needs too", machine)
+	}
+	return nil
+}
+
 // findExtensions returns the optional interfaces that machine implements.
 func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 	if applier, isApplier := machine.(BatchApplier); isApplier {
 		extensions.BatchApplier = batchAdapter{applier}
 	}
-	extensions.Database, _ = machine.(PersistentStateMachine)
-	if extensions.Database != nil {
-		extensions.Labeler, _ = machine.(DatabaseLabeler)
+	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
+		extensions.Database, extensions.Labeler = database, database
 	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions

@@ -130,15 +130,15 @@ func _(config *termraft.Config) (err error) {
 }
 
 // docs/change-stream.md
-func _(ctx context.Context, group *termraft.Group, lastIndex uint64, publish func([]byte)) error {
-	for entry, err := range group.ReadEntries(ctx, lastIndex) {
+func _(ctx context.Context, group *termraft.Group, position termraft.Position, publish func([]byte)) error {
+	for entry, err := range group.ReadEntries(ctx, position) {
 		if err != nil {
 			return err
 		}
 		publish(entry.Data)
-		lastIndex = entry.Index
+		position = entry.Position()
 	}
-	return fmt.Errorf("the sequence has ended at index %d without an error", lastIndex)
+	return fmt.Errorf("the sequence has ended at index %d without an error", position.Index)
 }
 
 // security.md

@@ -31,7 +31,16 @@ func (m *Machine) storeLabel(lineage uint64) error {
 		m.halt(fmt.Errorf("DatabaseLabeler.StoreLabel: %w", err))
 		return m.haltErr
 	}
-	_, err := m.syncDatabase()
+	if _, err := m.syncDatabase(); err != nil {
+		return err
+	}
+	storedLineage, err := m.loadLineage()
+	if err == nil && storedLineage != lineage {
+		err = fmt.Errorf("DatabaseLabeler.LoadLabel does not return the label %q that StoreLabel has stored", label)
+	}
+	if err != nil {
+		m.halt(err)
+	}
 	return err
 }
 

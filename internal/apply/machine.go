@@ -86,7 +86,7 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 		case m.haltErr != nil:
 		case item.Entry.Index < m.resumeIndex:
 			m.replayEntry(&item.Entry)
-		case m.isHashCheck(item):
+		case item.Entry.IsHashCheck():
 			m.hashState(item)
 		default:
 			count = m.applyEntries(items, memory)
@@ -115,13 +115,17 @@ func (m *Machine) runWork(work task.Completion) {
 	}
 }
 
-func (m *Machine) isHashCheck(item *task.ApplyItem) bool {
-	return item.Entry.IsHashCheck() && m.Hasher != nil
+// computeHash returns zero without a Hasher, so that the replicas which have one do not wait for this one's hash.
+func (m *Machine) computeHash() (uint64, error) {
+	if m.Hasher == nil {
+		return 0, nil
+	}
+	return m.Hasher.HashState(), nil
 }
 
 func (m *Machine) hashState(item *task.ApplyItem) {
 	index := item.Entry.Index
-	hash, err := guard.CallForValue(func() (uint64, error) { return m.Hasher.HashState(), nil })
+	hash, err := guard.CallForValue(m.computeHash)
 	if err != nil {
 		m.halt(fmt.Errorf("StateHasher.HashState at index %d: %w", index, err))
 		return
@@ -137,7 +141,7 @@ func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count i
 	if m.BatchApplier == nil {
 		maxCount = min(maxCount, maxUnreportedCalls)
 	}
-	for count < maxCount && items[count].Work == nil && !m.isHashCheck(&items[count]) {
+	for count < maxCount && items[count].Work == nil && !items[count].Entry.IsHashCheck() {
 		count++
 	}
 	guard.Run(func() error {

@@ -25,6 +25,16 @@ const (
 	VerdictDisputed                 // no hash has a majority, and another has as many voters as this replica's
 )
 
+// Confirmation says whether the voters have confirmed a replica's state since its start or its last restore.
+type Confirmation uint32
+
+// The confirmations.
+const (
+	ConfirmationPending    Confirmation = iota
+	ConfirmationUnanswered              // for a whole check interval, too few voters have answered, and none has objected
+	ConfirmationComplete                // a majority has the replica's hash, or too few voters compute one
+)
+
 type report struct {
 	host wire.HostID
 	wire.StateHash
@@ -44,9 +54,11 @@ type Detector struct {
 	// isRequested says that a check is due at once. requestedAt is the time of this replica's last request for one.
 	isRequested bool
 	requestedAt time.Duration
-	// isRestored says that the state has come from a disk or a peer, and no check after restoredIndex has covered it.
-	isRestored    bool
-	restoredIndex uint64
+	// isUnconfirmed says that the state has come from a disk or a peer, and that no check has settled it since.
+	// requestCount counts the requests for such a check, the first of which was at firstRequestedAt.
+	isUnconfirmed    bool
+	requestCount     int
+	firstRequestedAt time.Duration
 
 	isDisputed bool
 	// Snapshots up to releasedIndex may be offered. The one at neededIndex has been needed since neededSince.
@@ -62,7 +74,7 @@ func NewDetector(host wire.HostID, electionTimeout, now time.Duration) *Detector
 // HandleRestore forgets the earlier state, and makes a check of the new one due.
 func (d *Detector) HandleRestore() {
 	*d = Detector{
-		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, reports: d.reports, isRestored: true,
+		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, reports: d.reports, isUnconfirmed: true,
 	}
 }
 
@@ -77,12 +89,21 @@ func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Du
 		d.hashedAt = now
 		d.isOpen = hash.Hash != 0
 		d.isAwaited = d.isOpen
-		d.isRestored = d.isRestored && (d.restoredIndex == 0 || hash.Index <= d.restoredIndex)
+		d.isUnconfirmed = d.isUnconfirmed && d.isOpen
 	}
 	d.reports = slices.DeleteFunc(d.reports, func(r report) bool { return r.host == host || r.Index < d.own.Index })
-	if hash.Hash != 0 {
-		d.reports = append(d.reports, report{host: host, StateHash: hash})
+	d.reports = append(d.reports, report{host: host, StateHash: hash})
+}
+
+// GetConfirmation reports how far the replica's state is confirmed.
+func (d *Detector) GetConfirmation(now time.Duration) Confirmation {
+	switch {
+	case !d.isUnconfirmed:
+		return ConfirmationComplete
+	case !d.isDisputed && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
+		return ConfirmationUnanswered
 	}
+	return ConfirmationPending
 }
 
 // TakeVerdict returns a new verdict on the replica's latest hash. A dispute is reported after half an election timeout,
@@ -94,13 +115,18 @@ func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict
 	ownCount := d.countVoters(voters, d.own)
 	otherCount := 0
 	for _, other := range d.reports {
-		if other.Index == d.own.Index && other.Hash != d.own.Hash {
+		if other.Index == d.own.Index && other.Hash != d.own.Hash && other.Hash != 0 {
 			otherCount = max(otherCount, d.countVoters(voters, other.StateHash))
 		}
+	}
+	hashingCount := len(voters) - d.countVoters(voters, wire.StateHash{Index: d.own.Index})
+	if 2*hashingCount <= len(voters) && otherCount == 0 {
+		d.isUnconfirmed = false // no hash can have a majority
 	}
 	switch {
 	case 2*ownCount > len(voters):
 		verdict = VerdictConfirmed
+		d.isUnconfirmed = false
 		d.releasedIndex = max(d.releasedIndex, d.own.Index)
 	case 2*otherCount > len(voters):
 		verdict = VerdictDiverged
@@ -128,7 +154,9 @@ func (d *Detector) countVoters(voters []wire.Member, hash wire.StateHash) (count
 // leader, or else ask its leader for one.
 func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time.Duration) bool {
 	interval := checkInterval * d.electionTimeout
-	isDue := d.isRestored && (d.restoredIndex == 0 || now-d.requestedAt >= interval)
+	// A request, or the check itself, is lost with its leader. The backoff bounds the checks while voters are down.
+	backoff := min(d.electionTimeout<<min(d.requestCount, checkInterval)/2, interval)
+	isDue := d.isUnconfirmed && (d.requestCount == 0 || now-d.requestedAt >= backoff)
 	if isLeader && now-d.requestedAt >= d.electionTimeout {
 		isDue = isDue || d.isRequested || appliedIndex > d.own.Index && now-d.hashedAt >= interval
 	}
@@ -137,7 +165,10 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	}
 	d.isRequested = false
 	d.requestedAt = now
-	d.restoredIndex = appliedIndex
+	if d.requestCount == 0 {
+		d.firstRequestedAt = now
+	}
+	d.requestCount++
 	return true
 }
 

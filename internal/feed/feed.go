@@ -14,6 +14,9 @@ import (
 // ErrCompacted says that a replica can no longer supply an entry.
 var ErrCompacted = errors.New("a snapshot has replaced the entry")
 
+// ErrUnknownPosition says that a replica's log does not hold a reader's last entry, and never will.
+var ErrUnknownPosition = errors.New("the entry is not in this group's history")
+
 // Cursor is the position of one reader.
 type Cursor struct {
 	// NextIndex is the first entry that the reader has not fetched.

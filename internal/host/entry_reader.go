@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/internal/feed"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -19,21 +20,22 @@ const entryBatchBytes = 256 << 10
 type EntryReader struct {
 	replica *Replica
 	cursor  *feed.Cursor
-	// nextIndex is that of the first entry of batch, if that has any.
-	nextIndex uint64
-	batch     []wire.Entry
+	// position is that of the last entry that ReadCommand has passed, which precedes batch.
+	position           wire.Position
+	isPositionVerified bool
+	batch              []wire.Entry
 }
 
-// OpenEntryReader returns a reader that begins at nextIndex. Until its Close, it delays the compaction of the log.
-func (r *Replica) OpenEntryReader(nextIndex uint64) *EntryReader {
-	return &EntryReader{replica: r, cursor: r.Handle.Feed.OpenCursor(nextIndex), nextIndex: nextIndex}
+// OpenEntryReader returns a reader that begins after position. Until its Close, it delays the compaction of the log.
+func (r *Replica) OpenEntryReader(position wire.Position) *EntryReader {
+	return &EntryReader{replica: r, cursor: r.Handle.Feed.OpenCursor(position.Index + 1), position: position}
 }
 
 // Close releases the log.
 func (r *EntryReader) Close() { r.replica.Handle.Feed.CloseCursor(r.cursor) }
 
-// GetNextIndex returns the first index that ReadCommand has not passed.
-func (r *EntryReader) GetNextIndex() uint64 { return r.nextIndex }
+// GetPosition returns the position of the last entry that ReadCommand has passed.
+func (r *EntryReader) GetPosition() wire.Position { return r.position }
 
 // ReadCommand waits for the next entry that has reached the state machine. Its Data is a copy of the command.
 func (r *EntryReader) ReadCommand(ctx context.Context) (wire.Entry, error) {
@@ -47,7 +49,7 @@ func (r *EntryReader) ReadCommand(ctx context.Context) (wire.Entry, error) {
 			return wire.Entry{}, err
 		}
 		r.batch = r.batch[1:]
-		r.nextIndex++
+		r.position = entry.Position()
 		if isCommand {
 			return entry, nil
 		}
@@ -57,7 +59,7 @@ func (r *EntryReader) ReadCommand(ctx context.Context) (wire.Entry, error) {
 func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	if err = ctx.Err(); err == nil && len(r.batch) == 0 {
 		r.batch, err = r.fetchBatch(ctx)
-		r.cursor.NextIndex.Store(r.nextIndex + uint64(len(r.batch)))
+		r.cursor.NextIndex.Store(r.position.Index + 1 + uint64(len(r.batch)))
 	}
 	if r.replica.Handle.IsStopped.Load() {
 		return request.ErrClosed // checked last, because the disk may hold another group with this id by now
@@ -65,13 +67,13 @@ func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	return err
 }
 
-// waitForNextEntry ends on a removed replica, which would otherwise look like a group without changes.
-func (r *EntryReader) waitForNextEntry(ctx context.Context) error {
-	handle := r.replica.Handle
-	call := r.replica.beginCall(request.KindWaitApplied, r.nextIndex)
+// waitForApplied ends on a removed replica, which would otherwise look like a group without changes.
+func (r *Replica) waitForApplied(ctx context.Context, index uint64) error {
+	handle := r.Handle
+	call := r.beginCall(request.KindWaitApplied, index)
 	for {
 		view := handle.GetView()
-		if view.Removed && handle.AppliedIndex.Load() < r.nextIndex {
+		if view.Removed && handle.AppliedIndex.Load() < index {
 			call.request.Abort(request.ErrRemoved)
 		}
 		select {
@@ -84,27 +86,77 @@ func (r *EntryReader) waitForNextEntry(ctx context.Context) error {
 	}
 }
 
-func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
-	if err := r.waitForNextEntry(ctx); err != nil {
-		return nil, err
-	}
-	handle := r.replica.Handle
-	engine := r.replica.host.Engine
-	appliedIndex := max(handle.AppliedIndex.Load(), r.nextIndex) // a rebuild can lower it
-	lookup := &loop.LookUpEntries{Group: handle, First: r.nextIndex, MaxBytes: entryBatchBytes, Done: make(chan struct{})}
-	if !engine.PostCommand(lookup) {
+func (r *Replica) lookUpEntries(afterIndex uint64, maxBytes int) (*loop.LookUpEntries, error) {
+	lookup := &loop.LookUpEntries{Group: r.Handle, AfterIndex: afterIndex, MaxBytes: maxBytes, Done: make(chan struct{})}
+	if !r.host.Engine.PostCommand(lookup) {
 		return nil, request.ErrClosed
 	}
 	<-lookup.Done
-	if lookup.Err != nil {
-		return nil, lookup.Err
+	return lookup, lookup.Err
+}
+
+// GetPosition waits until the entry at index is applied, and returns its position.
+func (r *Replica) GetPosition(ctx context.Context, index uint64) (wire.Position, error) {
+	if err := r.waitForApplied(ctx, index); err != nil {
+		return wire.Position{}, err
 	}
-	if count := min(uint64(len(lookup.Entries)), appliedIndex+1-r.nextIndex); count > 0 {
+	lookup, err := r.lookUpEntries(index, 0)
+	if err != nil {
+		return wire.Position{}, err
+	}
+	return wire.Position{Index: index, Term: lookup.AfterTerm}, nil
+}
+
+// waitForPosition returns once the entry at the reader's index is applied. Terms ascend along a log, so an earlier entry
+// with a higher term already proves that the position will never be reached.
+func (r *EntryReader) waitForPosition(ctx context.Context) error {
+	for {
+		appliedIndex := min(r.replica.Handle.AppliedIndex.Load(), r.position.Index)
+		applied, err := r.replica.GetPosition(ctx, appliedIndex)
+		isReached := appliedIndex == r.position.Index
+		switch {
+		case errors.Is(err, feed.ErrCompacted) && !isReached: // a snapshot is about to be restored
+		case err != nil || applied == r.position:
+			return err
+		case isReached || applied.Term > r.position.Term:
+			return newUnknownPositionError(applied)
+		}
+		if err = r.replica.waitForApplied(ctx, appliedIndex+1); err != nil {
+			return err
+		}
+	}
+}
+
+func newUnknownPositionError(actual wire.Position) error {
+	return fmt.Errorf("%w, whose entry %d has term %d", feed.ErrUnknownPosition, actual.Index, actual.Term)
+}
+
+func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
+	if !r.isPositionVerified {
+		if err := r.waitForPosition(ctx); err != nil {
+			return nil, err
+		}
+		r.isPositionVerified = true
+	}
+	if err := r.replica.waitForApplied(ctx, r.position.Index+1); err != nil {
+		return nil, err
+	}
+	handle := r.replica.Handle
+	nextIndex := r.position.Index + 1
+	appliedIndex := max(handle.AppliedIndex.Load(), nextIndex) // a rebuild can lower it
+	lookup, err := r.replica.lookUpEntries(r.position.Index, entryBatchBytes)
+	if err != nil {
+		return nil, err
+	}
+	if lookup.AfterTerm != r.position.Term {
+		return nil, newUnknownPositionError(wire.Position{Index: r.position.Index, Term: lookup.AfterTerm})
+	}
+	if count := min(uint64(len(lookup.Entries)), appliedIndex+1-nextIndex); count > 0 {
 		wire.CloneData(lookup.Entries[:count])
 		return lookup.Entries[:count], nil
 	}
 	lastIndex := min(appliedIndex, lookup.LastOnDisk)
-	entries, err := engine.Storage.Log.ReadEntries(handle.ID, r.nextIndex, lastIndex, entryBatchBytes)
+	entries, err := r.replica.host.Engine.Storage.Log.ReadEntries(handle.ID, nextIndex, lastIndex, entryBatchBytes)
 	if errors.Is(err, wal.ErrUnavailable) {
 		return nil, feed.ErrCompacted
 	}

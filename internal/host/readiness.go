@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/divergence"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -62,6 +63,9 @@ func (h *Host) checkGroupsReady(ctx context.Context, barriers readinessBarriers)
 	if cause := unready[0].Handle.GetView().Err; cause != nil {
 		return fmt.Errorf("%w: %w", err, cause)
 	}
+	if !unready[0].isStateConfirmed() {
+		return fmt.Errorf("%w, whose state hash no majority of the voters has confirmed", err)
+	}
 	return err
 }
 
@@ -74,6 +78,14 @@ func (h *Host) listCheckedGroups() []*Replica {
 // hasFinalRole reports whether the replica awaits no promotion in view.
 func (r *Replica) hasFinalRole(view *task.View) bool {
 	return view.IsVoter || slices.Contains(view.Membership.NonVoters, r.host.config.HostID)
+}
+
+// isStateConfirmed reports whether the replica's hash needs no further verdict. A host of the previous protocol version
+// does not say that it computes no hash, so until the upgrade is finalized a long silence counts as that answer.
+func (r *Replica) isStateConfirmed() bool {
+	confirmation := divergence.Confirmation(r.Handle.HashConfirmation.Load())
+	return !r.Handle.HasHash || confirmation == divergence.ConfirmationComplete ||
+		confirmation == divergence.ConfirmationUnanswered && !r.host.Registry.IsUpgradeFinalized()
 }
 
 // readinessBarriers holds the latest read barrier of each replica. One that has succeeded is not repeated.
@@ -103,6 +115,8 @@ func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []
 			unready = append(unready, replica)
 		} else if barrier.waitForResult(ctx).Err != nil || !replica.hasFinalRole(replica.Handle.GetView()) {
 			delete(barriers, replica)
+			unready = append(unready, replica)
+		} else if !replica.isStateConfirmed() {
 			unready = append(unready, replica)
 		}
 	}

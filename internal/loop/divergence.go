@@ -19,9 +19,7 @@ func (l *Loop) startHashChecks(r *replica) {
 	if r.group.HasHash {
 		r.machine.detector = divergence.NewDetector(e.Host, e.ElectionTimeout, e.Now)
 		r.raft.WithholdSnapshots(1)
-		if r.raft.GetCommit() > 0 {
-			r.machine.detector.HandleRestore()
-		}
+		r.machine.detector.HandleRestore()
 	}
 	if r.raft.GetHardState().Diverged {
 		l.haltDiverged(r, "in an earlier run")
@@ -63,13 +61,26 @@ func (l *Loop) handleStateHashed(event task.StateHashed) {
 }
 
 func (l *Loop) recordHash(r *replica, host wire.HostID, hash wire.StateHash) {
+	if e := &l.environment; r.machine.detector == nil && hash.Index == 0 {
+		// This leader computes no hash, but must append the check for which a follower's readiness waits.
+		r.machine.detector = divergence.NewDetector(e.Host, e.ElectionTimeout, e.Now)
+	}
 	if r.machine.detector != nil {
 		r.machine.detector.RecordHash(host, hash, l.environment.Now)
 		l.judgeState(r)
 	}
 }
 
+func (l *Loop) publishConfirmation(r *replica) {
+	confirmation := divergence.ConfirmationPending
+	if r.hasValidState() {
+		confirmation = r.machine.detector.GetConfirmation(l.environment.Now)
+	}
+	r.group.HashConfirmation.Store(uint32(confirmation))
+}
+
 func (l *Loop) judgeState(r *replica) {
+	defer l.publishConfirmation(r)
 	switch verdict, index := r.machine.detector.TakeVerdict(r.raft.GetMembership().Voters, l.environment.Now); {
 	case !r.hasValidState():
 	case verdict == divergence.VerdictDiverged:

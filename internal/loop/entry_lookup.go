@@ -9,33 +9,41 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// LookUpEntries fetches committed entries from memory, beginning with the applied one at First. An applied entry need
-// not be on this host's disk yet, which may still hold another entry at its index.
+// LookUpEntries fetches the term of the applied entry at AfterIndex and, if MaxBytes is positive, the committed entries
+// that follow it in memory. An applied entry need not be on this host's disk yet, which may still hold another entry at
+// its index.
 type LookUpEntries struct {
-	Group    *task.Group
-	First    uint64
-	MaxBytes int
+	Group      *task.Group
+	AfterIndex uint64
+	MaxBytes   int
 
-	// Done is closed once the result is set. Without Entries and Err, the entry at First is in the write-ahead log.
-	Done    chan struct{}
-	Entries []wire.Entry
+	// Done is closed once the result is set. Without Entries and Err, the next entry is in the write-ahead log.
+	Done      chan struct{}
+	AfterTerm uint64
+	Entries   []wire.Entry
 	// LastOnDisk is the last index up to which the write-ahead log may be read then.
 	LastOnDisk uint64
 	Err        error
 }
 
 func (event *LookUpEntries) handle(l *Loop) {
-	switch r := l.findRunning(event.Group); {
+	defer close(event.Done)
+	r := l.findRunning(event.Group)
+	lastNeeded := event.AfterIndex + uint64(min(event.MaxBytes, 1))
+	switch {
 	case r == nil:
 		event.Err = request.ErrClosed
-	case event.First <= r.raft.GetBase().Index || event.First > r.raft.GetCommit():
+		return
+	case event.AfterIndex < r.raft.GetBase().Index || lastNeeded > r.raft.GetCommit():
 		event.Err = feed.ErrCompacted // a leader's commit index can lag a snapshot that it has restored
-	case event.First >= r.raft.GetFirstInMemory():
-		event.Entries = slices.Clone(r.raft.GetCommittedEntries(event.First, event.MaxBytes))
+		return
+	case event.MaxBytes == 0:
+	case lastNeeded >= r.raft.GetFirstInMemory():
+		event.Entries = slices.Clone(r.raft.GetCommittedEntries(lastNeeded, event.MaxBytes))
 	default:
 		event.LastOnDisk = r.raft.GetFirstInMemory() - 1
 	}
-	close(event.Done)
+	event.AfterTerm = r.raft.GetTermAt(event.AfterIndex)
 }
 
 // canCompact reports whether neither a follower nor a reader of the change stream needs the entries up to index.

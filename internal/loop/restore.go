@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/divergence"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -14,6 +15,7 @@ func (l *Loop) startRestore(r *replica) {
 	a := &r.applier
 	snapshot := r.raft.GetSnapshot()
 	a.isRestoreRequired = true
+	r.group.HashConfirmation.Store(uint32(divergence.ConfirmationPending)) // before a read can see the new state
 	switch keepsState := r.canResumeDatabase(); {
 	case !keepsState && !snapshot.HasState():
 		a.isWaiting = false

@@ -40,6 +40,8 @@ type Group struct {
 
 	// HasDatabase, HasLabel and HasHash describe the state machine. They are set before the start.
 	HasDatabase, HasLabel, HasHash bool
+	// HashConfirmation is a divergence.Confirmation, which the loop writes if HasHash is set.
+	HashConfirmation atomic.Uint32
 	// BackupCount is the number of backups in progress, during which no checkpoint replaces a full snapshot.
 	BackupCount atomic.Int32
 

@@ -205,3 +205,28 @@ func TestRecoverRefusesToDiscardTheOnlyDatabase(t *testing.T) {
 			"the recovery gave %v", err)
 	})
 }
+
+// unlabeledDatabase has only the methods that a PersistentStateMachine needed before labels were required.
+type unlabeledDatabase struct{ termraft.StateMachine }
+
+func (unlabeledDatabase) LoadAppliedIndex() (uint64, error) { return 0, nil }
+func (unlabeledDatabase) SyncState() (uint64, error)        { return 0, nil }
+
+type labelDiscardingDatabase struct{ unlabeledDatabase }
+
+func (labelDiscardingDatabase) LoadLabel() (string, error) { return "", nil }
+func (labelDiscardingDatabase) StoreLabel(string) error    { return nil }
+
+func TestDatabaseThatStoresNoLabelIsRefused(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		database := unlabeledDatabase{&machine{}}
+		config := termraft.GroupConfig{ID: databaseGroup, InitialVoters: []hostID{1}, StateMachine: database}
+		_, err := c.GetHost(1).StartGroup(config)
+		expectMessage(t, err, "lacks LoadLabel or StoreLabel")
+
+		config.StateMachine = labelDiscardingDatabase{database}
+		_, err = c.GetHost(1).StartGroup(config)
+		requireNoError(t, err)
+		c.waitForError(1, databaseGroup, termraft.ErrHalted)
+	})
+}

@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -18,7 +19,13 @@ type entryReader struct {
 }
 
 func (c *fixture) openEntryReader(ctx context.Context, host hostID, afterIndex uint64) *entryReader {
-	next, stop := iter.Pull2(c.getReplica(host).ReadEntries(ctx, afterIndex))
+	var position termraft.Position
+	if afterIndex > 0 {
+		var err error
+		position, err = c.getReplica(host).GetPosition(ctx, afterIndex)
+		requireNoError(c.t, err)
+	}
+	next, stop := iter.Pull2(c.getReplica(host).ReadEntries(ctx, position))
 	c.t.Cleanup(stop)
 	return &entryReader{machine: &machine{ledger: &c.ledger}, next: next}
 }
@@ -189,5 +196,54 @@ func TestWaitingReaderEndsWithOneError(t *testing.T) {
 		time.Sleep(5 * electionTimeout)
 		v.run(c)
 		expectError(t, <-result, v.expected)
+	})
+}
+
+// readNextEntry returns the first result of ReadEntries on group 1.
+func (c *restoreFixture) readNextEntry(host hostID, after termraft.Position) (termraft.Entry, error) {
+	group, _ := c.hosts[host].Group(1)
+	next, stop := iter.Pull2(group.ReadEntries(newTimeout(c.T, recoveryBound), after))
+	defer stop()
+	entry, err, _ := next()
+	return entry, err
+}
+
+func TestReadEntriesRefusesThePositionOfALostEntry(t *testing.T) {
+	for name, createGroup := range map[string]func(*restoreFixture){
+		"restore":  func(c *restoreFixture) { c.checkError(c.restoreGroup(1)) },
+		"creation": func(c *restoreFixture) { c.createGroup(1, 1, c.voters...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGroupRestoreTest(t, 3, func(c *restoreFixture) {
+				for range 10 {
+					c.commitCommand(1, 1, "lost")
+				}
+				group, _ := c.hosts[1].Group(1)
+				position, err := group.GetPosition(c.newContext(), group.Status().AppliedIndex)
+				c.checkError(err)
+				c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+				createGroup(c)
+				for _, commandCount := range []int{1, 30} { // the log ends before the position, then after it
+					for range commandCount {
+						c.commitCommand(1, 1, "new")
+					}
+					_, err = c.readNextEntry(1, position)
+					expectError(c.T, err, termraft.ErrUnknownPosition)
+				}
+			})
+		})
+	}
+}
+
+func TestReadEntriesResumesAtThePositionOfARestoredBackup(t *testing.T) {
+	runGroupRestoreTest(t, 3, func(c *restoreFixture) {
+		info, err := termraft.VerifyBackup(bytes.NewReader(c.backup))
+		c.checkError(err)
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		c.checkError(c.restoreGroup(1))
+		c.commitCommand(1, 1, "new")
+		entry, err := c.readNextEntry(1, termraft.Position{Index: info.Groups[0].Index, Term: info.Groups[0].Term})
+		c.checkError(err)
+		expectEqual(c.T, "the next command", string(entry.Data), "new")
 	})
 }

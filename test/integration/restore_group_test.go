@@ -283,7 +283,10 @@ func TestHaltedGroupIsRestoredWithoutItsLastEntries(t *testing.T) {
 }
 
 // persistentList is a commandList whose state outlasts its replica, like a database. The index is its last command.
-type persistentList struct{ *commandList }
+type persistentList struct {
+	*commandList
+	*labelStore
+}
 
 func (l persistentList) Apply(entry termraft.Entry) any {
 	entry.Data = fmt.Append(nil, entry.Index)
@@ -297,13 +300,14 @@ func (l persistentList) LoadAppliedIndex() (uint64, error) {
 
 func (l persistentList) SyncState() (uint64, error) { return l.LoadAppliedIndex() }
 
+// Each run starts without a label, like the database of a release that did not require one.
 func TestRestoreGroupReplacesTheDatabasesOfTheOldGroup(t *testing.T) {
 	runEmptyDeployment(t, 3, func(cluster *directoryCluster) {
 		c := &restoreFixture{directoryCluster: cluster}
 		c.configure = func(config *termraft.Config) {
 			config.OnUnknownGroup = func(id groupID) (termraft.GroupConfig, bool) {
 				database, _ := c.callbackMachines.LoadOrStore(replicaKey{config.HostID, id}, newCommandList())
-				return termraft.GroupConfig{ID: id, StateMachine: persistentList{database.(*commandList)}}, true
+				return termraft.GroupConfig{ID: id, StateMachine: persistentList{database.(*commandList), new(labelStore)}}, true
 			}
 		}
 		c.deployGroups(nil)

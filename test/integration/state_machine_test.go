@@ -21,19 +21,15 @@ type databaseMachine struct {
 	machine
 	restoreCount atomic.Int32
 	syncErr      atomic.Pointer[error]
-	label        string
+	labelStore
 }
 
-func (m *databaseMachine) LoadLabel() (string, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.label, nil
-}
+type labelStore struct{ label string }
 
-func (m *databaseMachine) StoreLabel(label string) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.label = label
+func (s *labelStore) LoadLabel() (string, error) { return s.label, nil }
+
+func (s *labelStore) StoreLabel(label string) error {
+	s.label = label
 	return nil
 }
 

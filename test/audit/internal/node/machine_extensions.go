@@ -122,3 +122,15 @@ func (d database) SyncState() (uint64, error) {
 	stored, err := d.readState()
 	return stored.Index, err
 }
+
+func (d database) LoadLabel() (string, error) {
+	label, err := os.ReadFile(d.getPath() + ".label")
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return string(label), err
+}
+
+func (d database) StoreLabel(label string) error {
+	return os.WriteFile(d.getPath()+".label", []byte(label), 0o600)
+}

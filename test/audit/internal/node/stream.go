@@ -20,8 +20,8 @@ type streamReader struct {
 }
 
 type streamPosition struct {
-	state      state
-	afterIndex uint64
+	state state
+	after termraft.Position
 }
 
 // readChangeStream follows docs/change-stream.md until the group stops. Some calls return to an earlier position.
@@ -30,6 +30,9 @@ func (r *replica) readChangeStream() {
 		switch err := s.readEntries(); {
 		case errors.Is(err, termraft.ErrCompacted):
 			s.copyState()
+		case errors.Is(err, termraft.ErrUnknownPosition):
+			s.writeEvent(record.Event{Kind: record.Defect, Rule: "change stream", Text: err.Error()})
+			return
 		case err == nil && rand.IntN(8) == 0:
 			s.position = s.savedPosition
 		case rand.IntN(2) == 0:
@@ -41,9 +44,13 @@ func (r *replica) readChangeStream() {
 func (s *streamReader) copyState() {
 	appliedIndex := s.group.Status().AppliedIndex
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isUnverified {
-		s.position = streamPosition{s.state, max(appliedIndex, s.state.Index)}
+	copied, isUnverified := s.state, s.isUnverified
+	s.mutex.Unlock()
+	if isUnverified {
+		return
+	}
+	if position, err := s.group.GetPosition(context.Background(), max(appliedIndex, copied.Index)); err == nil {
+		s.position = streamPosition{copied, position}
 	}
 }
 
@@ -53,15 +60,15 @@ func (s *streamReader) readEntries() error {
 	if s.isPolling {
 		lastIndex = s.getState().Index
 	}
-	if s.position.afterIndex >= lastIndex {
+	if s.position.after.Index >= lastIndex {
 		return nil
 	}
-	for entry, err := range s.group.ReadEntries(context.Background(), s.position.afterIndex) {
+	for entry, err := range s.group.ReadEntries(context.Background(), s.position.after) {
 		if err != nil {
 			return err
 		}
 		next, appliedCount := s.position.state.addEntry(entry), s.getState().Count
-		s.position = streamPosition{next, entry.Index}
+		s.position = streamPosition{next, entry.Position()}
 		s.observers.streamedCount.Store(next.Count)
 		clear(entry.Data) // the caller owns it
 		if next.Count > appliedCount || rand.IntN(8) == 0 {
