@@ -19,7 +19,7 @@ import (
 // Config configures an Engine.
 type Config struct {
 	Loop loop.Config
-	// Transport lacks Deliver and PeerDown, which the engine sets.
+	// Transport lacks Deliver, PeerDown and PeerProgress, which the engine sets.
 	Transport transport.Config
 	Storage   *storage.Storage
 	Stored    *wire.StoredHost
@@ -77,6 +77,7 @@ func Start(config Config) (*Engine, error) {
 	e.Storage.SetPace(e.GetTime, e.config.SnapshotBytesPerSecond)
 	config.Transport.Deliver = e.inbox.postFrame
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
+	config.Transport.PeerProgress = func(peer wire.HostID) { e.PostEvent(loop.PeerProgress{Peer: peer}) }
 	var err error
 	if e.Transport, err = transport.New(config.Transport); err != nil {
 		return nil, err
@@ -179,6 +180,9 @@ func (e *Engine) dispatch(output *loop.Output) {
 	e.pacer.hasStartedWork = e.pacer.hasStartedWork || output.HasSentBatch
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
+	}
+	for _, peer := range output.GroupPeers {
+		e.Transport.SetSharedGroup(peer.Peer, peer.Members)
 	}
 	for _, suspicion := range output.Suspicions {
 		e.Transport.SetSuspected(suspicion.Peer, suspicion.IsSuspected)

@@ -17,6 +17,8 @@ import (
 //  3. After the rest of the timeout, without any new echo, the peer is suspected.
 //  4. The suspicion ends with an echo that is not itself overdue.
 //
+// Bytes that arrive are progress, and start the wait anew: the probe or its answer may be behind them.
+//
 // See journal/suspicion.md.
 
 // silenceMemory is the time constant with which a link forgets a silence that ended by itself.
@@ -32,7 +34,8 @@ type suspicion struct {
 	// lastSentAt is the wire.Timing.SentAt of the last frame that needs an answer.
 	lastSentAt uint64
 	// silentSince is the start of the wait for an answer, or zero if none is due.
-	silentSince time.Duration
+	// Progress advances it, but not unansweredSince.
+	silentSince, unansweredSince time.Duration
 	// awaitedAt is the last time that something waited for the peer.
 	awaitedAt time.Duration
 	// probedAt is the time of the first unanswered probe, or zero, and probedAtRunning the same by Monitor.GetRunningTime.
@@ -58,7 +61,7 @@ func (l *Link) getProbeAge(now time.Duration) time.Duration {
 func (m *Monitor) ExpectAnswer(l *Link, now time.Duration, isAwaited bool) (checkAt time.Duration) {
 	// Silence that was not worth a probe is no evidence.
 	if l.silentSince == 0 || l.probedAt == 0 && now-l.silentSince > m.getProbeDelay(l, true) && !m.isAwaited(l) && isAwaited {
-		l.silentSince = now
+		l.silentSince, l.unansweredSince = now, now
 	}
 	l.lastSentAt = convertToMicroseconds(now)
 	if isAwaited {
@@ -110,8 +113,26 @@ func (m *Monitor) RecordAnswer(l *Link, now time.Duration) {
 	}
 	l.EndProbes()
 	if echo < l.lastSentAt {
-		l.silentSince = now
+		l.silentSince, l.unansweredSince = now, now
 	}
+}
+
+// RecordProgress notes that a part of a frame has passed the link, in either direction. It ends no suspicion.
+func (m *Monitor) RecordProgress(l *Link, now time.Duration) {
+	if l.silentSince == 0 || l.isSuspected {
+		return
+	}
+	if m.isAwaited(l) {
+		l.awaitedAt = now
+	}
+	l.silentSince, l.probedAt = now, 0
+}
+
+// PrecedesAnswer reports whether a frame of the data lane with timing left the peer before the frame that it has to
+// answer left this host. Such a frame is progress: it has waited in the queue that the answer must pass too. A later
+// frame without a new echo is not, since it shows that only the direction from the peer works.
+func (l *Link) PrecedesAnswer(timing wire.Timing) bool {
+	return timing.Echo != 0 && timing.Echo+timing.Held < convertToMicroseconds(l.unansweredSince)
 }
 
 // GetCheckTime returns a time at or before that of the link's next Check.

@@ -38,6 +38,7 @@ func (l *Loop) tickPeers() {
 		if l.isShared(link) {
 			l.peers.RequestHeartbeat(l.peers.GetPeer(link))
 		}
+		l.publishGroupPeer(l.peers.GetPeer(link))
 	}
 	l.peers.ShrinkBuffers()
 }

@@ -101,6 +101,7 @@ type Output struct {
 	LogRecords   []LogRecord
 	Observations Observations
 	Suspicions   []Suspicion
+	GroupPeers   []GroupPeer
 	// SendInterval is that of health.Sample.
 	SendInterval time.Duration
 	HasSentBatch bool
@@ -245,6 +246,7 @@ func (l *Loop) beginStep(now time.Duration) {
 	o.Write = Write{}
 	o.Observations = Observations{}
 	o.Suspicions = o.Suspicions[:0]
+	o.GroupPeers = o.GroupPeers[:0]
 	clear(l.applyItems)
 	l.peakApplyItems = max(l.peakApplyItems, len(l.applyItems))
 	l.applyItems = l.applyItems[:0]

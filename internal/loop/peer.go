@@ -1,7 +1,10 @@
 package loop
 
 import (
+	"slices"
+
 	"github.com/lorimer-scheduling/termraft/internal/peer"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -22,4 +25,27 @@ func (l *Loop) handlePeerTermination(p *peer.Peer) {
 		r.raft.HandleHostTermination(p.Link)
 		l.markDirty(r)
 	}
+}
+
+// GroupPeer says whether a running replica has Peer in its membership. Members lists the other hosts of one such
+// membership, Peer included, and is never modified. It is empty if there is none.
+type GroupPeer struct {
+	Peer    wire.HostID
+	Members []wire.HostID
+}
+
+// publishGroupPeer outputs the GroupPeer of p if it has changed.
+func (l *Loop) publishGroupPeer(p *peer.Peer) {
+	if !l.isShared(p.Link) {
+		p.Link.SharedLinks = nil
+	}
+	hasHost := func(link *raft.Link, host wire.HostID) bool { return link.Host == host }
+	if slices.EqualFunc(p.Link.SharedLinks, p.PublishedMembers, hasHost) {
+		return
+	}
+	p.PublishedMembers = nil
+	for _, link := range p.Link.SharedLinks {
+		p.PublishedMembers = append(p.PublishedMembers, link.Host)
+	}
+	l.output.GroupPeers = append(l.output.GroupPeers, GroupPeer{Peer: p.Link.Host, Members: p.PublishedMembers})
 }

@@ -54,11 +54,29 @@ func (l *Loop) recordFailure() {
 // handleTiming measures the link to p by one of its frames.
 func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 	now := l.environment.Now
-	if p.Health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing) && frame.Lane == wire.LaneData {
+	isAnswer := p.Health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing)
+	switch {
+	case frame.Lane != wire.LaneData:
+	case isAnswer:
 		l.monitor.RecordAnswer(&p.Health, now)
 		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, now))
 		l.publishSuspicion(p)
+	case p.Health.PrecedesAnswer(timing):
+		l.recordProgress(p)
 	}
+}
+
+// PeerProgress reports that a part of a frame from or to Peer has arrived.
+type PeerProgress struct{ Peer wire.HostID }
+
+func (event PeerProgress) handle(l *Loop) {
+	l.recordProgress(l.peers.GetPeer(l.environment.GetLink(event.Peer)))
+}
+
+func (l *Loop) recordProgress(p *peer.Peer) {
+	now := l.environment.Now
+	l.monitor.RecordProgress(&p.Health, now)
+	l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, now))
 }
 
 // publishSuspicion tells the replicas, the peer and the transport if the suspicion of p has begun or ended.

@@ -1,7 +1,7 @@
 package main
 
 var suspicionDefects = []defect{
-	{"heartbeats count as answers", "loop/suspicion.go", " && frame.Lane == wire.LaneData {", " {"},
+	{"heartbeats count as answers", "loop/suspicion.go", "case frame.Lane != wire.LaneData:", "case false:"},
 	{"suspected leader stays sticky", "raft/voter.go", " && !r.following.leader.Suspected &&", " &&"},
 	{"suspicion starts no challenge", "raft/suspicion.go", "case link.Suspected:", "case false:"},
 	{"refused pre-vote is forgotten", "raft/suspicion.go", "r.reconsiderPreVote()", ""},

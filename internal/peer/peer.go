@@ -23,6 +23,8 @@ type Peer struct {
 	contactAt   time.Duration // of the latest frame
 	refusedAt   time.Duration
 	Health      health.Link
+	// PublishedMembers is what the transport was last told: the other hosts of a group that has this peer, or nil.
+	PublishedMembers []wire.HostID
 	// peakFrameBytes is the size of each lane's largest frame since the last tick.
 	peakFrameBytes [wire.LaneCount]int
 	// isChecked says that this boot has compared the peer's echo with its stored boots.

@@ -128,7 +128,9 @@ type Link struct {
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
-	SharedAt time.Duration
+	// SharedLinks holds the links of the largest such membership, this one included.
+	SharedAt    time.Duration
+	SharedLinks []*Link
 	// BrokenAt is when one end of the link last suspected the other, or zero.
 	BrokenAt time.Duration
 

@@ -156,7 +156,9 @@ func (r *Replica) ReplaceID(adoptable bool) {
 // Tick runs once per round of heartbeats. It reports whether a Flush is due.
 func (r *Replica) Tick() bool {
 	for _, link := range r.links {
-		link.SharedAt = r.environment.Now
+		if link.SharedAt != r.environment.Now || len(r.links) > len(link.SharedLinks) {
+			link.SharedAt, link.SharedLinks = r.environment.Now, r.links
+		}
 	}
 	if r.leadership != nil {
 		r.tickLeader()

@@ -18,14 +18,15 @@ const maxDrainBytes = 64 << 10
 var errTLSRequired = errors.New("the acceptor requires TLS, but the dialer sent plaintext")
 
 func (t *Transport) acceptConnections() {
-	for sequence := uint64(1); ; sequence++ {
+	for {
 		conn, err := guard.CallForValue(t.config.Listener.Accept)
 		switch {
 		case err == nil && t.isClosing(): // Accept may keep succeeding after Listener.Close
 			_ = conn.Close()
 			return
 		case err == nil:
-			t.otherWait.Go(func() { t.serveInbound(&socket{Conn: conn}, sequence) })
+			sequence := t.lastSequence.Add(1)
+			t.goroutines.Go(func() { t.serveInbound(&socket{Conn: conn}, sequence) })
 		case t.isClosing():
 			return
 		default:
@@ -82,20 +83,19 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 	if !sendReply() {
 		return
 	}
-	if t.config.EnableRelays {
-		t.requestKeepalives(route{request.from, request.lane})
+	// Disconnect closes the socket only from here on, after the reply, or the dialer would report this host as down.
+	c := &connection{
+		socket: conn, stream: stream, ctx: ctx, cancel: unregister, sequence: sequence, version: response.version,
 	}
-	// Disconnect closes the socket only after the reply, or the dialer would report this host as down.
-	context.AfterFunc(ctx, conn.abort)
-	t.Redial(request.from)
-	r := &receiver{
-		route: route{request.from, request.lane}, transport: t, socket: conn, stream: stream, sequence: sequence,
-		cancel: cancel, keepaliveDue: make(chan struct{}, 1), done: make(chan struct{}),
-		decode: t.config.Codecs[response.version].Decode,
+	t.mutex.Lock()
+	l := &t.getPeer(request.from).lanes[request.lane]
+	l.requestKeepalives()
+	l.addConnection(c)
+	t.mutex.Unlock()
+	if c.isVersion4() { // which may send nothing for long
+		t.Redial(request.from)
 	}
-	if err := r.receiveFrames(ctx); ctx.Err() == nil && !isDisconnect(err) {
-		t.warnings.logWarning("closed an inbound connection", r.peer, "lane", r.lane, "error", err)
-	}
+	c.serveConnection()
 }
 
 // receiveHello authenticates the dialer. On failure, the stream that it returns is the one on which to send a refusal.

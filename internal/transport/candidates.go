@@ -13,7 +13,7 @@ import (
 // maxFallbackDelay caps the time for which a silent candidate delays the next one.
 const maxFallbackDelay = 250 * time.Millisecond
 
-// candidate is the state of one address during a dial. Only the sender's goroutine uses isDialing and err.
+// candidate is the state of one address during a dial. Only the dial loop uses isDialing and err.
 type candidate struct {
 	addressDialer
 	isDialing bool
@@ -25,13 +25,12 @@ type candidateResult struct {
 	candidate *candidate
 }
 
-// getCandidates returns the peer's distinct valid addresses, in order of preference.
-func (s *sender) getCandidates() []string {
-	t := s.transport
+// getCandidates returns the distinct valid addresses of host id, in order of preference.
+func (t *Transport) getCandidates(id wire.HostID) []string {
 	var addresses []string
-	for _, address := range t.config.GetAddresses(s.peer) {
+	for _, address := range t.config.GetAddresses(id) {
 		if err := CheckAddress(address, t.config.isLoopbackOnly()); err != nil {
-			t.warnings.logWarning("skipped an invalid address", s.peer, "error", err)
+			t.warnings.logWarning("skipped an invalid address", id, "error", err)
 		} else if !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
@@ -39,14 +38,14 @@ func (s *sender) getCandidates() []string {
 	return addresses
 }
 
-// dialPeer returns a connection, or else one error for each candidate address.
-func (s *sender) dialPeer(ctx context.Context) (*outbound, []error) {
+// dialDirectly returns a connection, or else one error for each candidate address.
+func (p *peer) dialDirectly(ctx context.Context, lane wire.Lane) (*connection, []error) {
 	for {
 		select {
-		case <-s.redial: // this dial satisfies the request
+		case <-p.dials.redial: // this dial satisfies the request
 		default:
 		}
-		if connection, failures, isOutdated := s.dialCandidates(ctx, s.getCandidates()); !isOutdated {
+		if connection, failures, isOutdated := p.dialCandidates(ctx, lane, p.transport.getCandidates(p.id)); !isOutdated {
 			return connection, failures
 		}
 	}
@@ -54,10 +53,10 @@ func (s *sender) dialPeer(ctx context.Context) (*outbound, []error) {
 
 // dialCandidates starts the next of addresses whenever one fails or the fallback delay passes. It ends when one has
 // connected, when each has failed, or when a redial request finds that addresses is outdated.
-func (s *sender) dialCandidates(
-	ctx context.Context, addresses []string,
-) (connection *outbound, failures []error, isOutdated bool) {
-	t := s.transport
+func (p *peer) dialCandidates(
+	ctx context.Context, lane wire.Lane, addresses []string,
+) (_ *connection, failures []error, isOutdated bool) {
+	t := p.transport
 	if len(addresses) == 0 {
 		return nil, nil, false
 	}
@@ -71,7 +70,8 @@ func (s *sender) dialCandidates(
 	startNextCandidate := func() {
 		if len(candidates) < len(addresses) {
 			dialer := addressDialer{
-				route: s.route, transport: t, address: addresses[len(candidates)], redial: make(chan struct{}, 1),
+				route: route{p.id, lane}, transport: t, address: addresses[len(candidates)],
+				redial: make(chan struct{}, 1),
 			}
 			next := &candidate{addressDialer: dialer}
 			candidates = append(candidates, next)
@@ -95,8 +95,8 @@ func (s *sender) dialCandidates(
 		case <-timer.C:
 			timer.Reset(fallbackDelay)
 			startNextCandidate()
-		case <-s.redial:
-			if !slices.Equal(addresses, s.getCandidates()) {
+		case <-p.dials.redial:
+			if !slices.Equal(addresses, p.transport.getCandidates(p.id)) {
 				return nil, nil, true
 			}
 			for _, c := range candidates {
@@ -113,7 +113,7 @@ func (s *sender) dialCandidates(
 	for _, c := range candidates {
 		failures = append(failures, c.err)
 		if len(c.redial) > 0 { // the failure may precede the request
-			signal(s.redial)
+			signal(p.dials.redial)
 		}
 	}
 	return nil, failures, false
@@ -122,21 +122,19 @@ func (s *sender) dialCandidates(
 // startAttempt dials c in the background, and sends the outcome to results unless ctx is done.
 func (c *candidate) startAttempt(ctx context.Context, results chan<- candidateResult) {
 	c.isDialing = true
-	c.transport.otherWait.Go(func() {
+	c.transport.goroutines.Go(func() {
 		result := c.dialWithProbes(ctx)
 		select {
 		case results <- candidateResult{result, c}:
 		case <-ctx.Done():
-			if result.connection != nil {
-				result.connection.discardConnection()
-			}
+			result.connection.discardConnection()
 		}
 	})
 }
 
 // reportDialFailures passes a failed dial to the callbacks and the log. failures has one error for each candidate.
-func (s *sender) reportDialFailures(failures []error, downtime time.Duration) {
-	t := s.transport
+func (p *peer) reportDialFailures(failures []error, downtime time.Duration) {
+	t := p.transport
 	if t.isClosing() {
 		return
 	}
@@ -149,18 +147,18 @@ func (s *sender) reportDialFailures(failures []error, downtime time.Duration) {
 	}
 	switch err := errors.Join(failures...); {
 	case len(failures) == 0:
-		t.warnings.logWarning("dropped frames to a peer that has no address", s.peer)
+		t.warnings.logWarning("dropped frames to a peer that has no address", p.id)
 	case isDown:
-		t.config.PeerDown(s.peer)
+		t.config.PeerDown(p.id)
 		if downtime >= 3*t.config.Timeout { // hosts that start or restart together are briefly down for each other
-			t.warnings.logWarning("peer is down", s.peer, "error", err)
+			t.warnings.logWarning("peer is down", p.id, "error", err)
 		}
 	case isDNSError(err):
-		t.warnings.logWarning("cannot connect to peer: DNS lookup failed", s.peer, "error", err)
+		t.warnings.logWarning("cannot connect to peer: DNS lookup failed", p.id, "error", err)
 	case errors.Is(err, context.DeadlineExceeded):
-		t.warnings.logWarning("peer does not answer", s.peer, "error", err)
+		t.warnings.logWarning("peer does not answer", p.id, "error", err)
 	default:
-		t.warnings.logWarning("cannot connect to peer", s.peer, "error", err)
+		t.warnings.logWarning("cannot connect to peer", p.id, "error", err)
 	}
-	t.config.PeerUnreachable(s.peer, firstRefusal)
+	t.config.PeerUnreachable(p.id, firstRefusal)
 }

@@ -139,7 +139,7 @@ func TestCallbacksMayCallRedialAndDisconnect(t *testing.T) {
 			c.PeerDown = func(peer wire.HostID) { source.Disconnect(peer) }
 			c.PeerUnreachable = func(peer wire.HostID, _ wire.RefusalError) { source.Redial(peer) }
 		})
-		source.sendText(2, "dropped")
+		source.SetSharedGroup(2, []wire.HostID{2})
 		time.Sleep(10 * minRedialDelay)
 		synctest.Wait()
 		expectEqual(t, "dial count", source.getDialCount(), 11)

@@ -54,6 +54,9 @@ type Config struct {
 	// PeerUnreachable, which must not block, is called after every failed dial, also if peer has no address. refusal is
 	// the one with which peer or this host's CheckGreeting refused the handshake, or else zero. It is optional.
 	PeerUnreachable func(peer wire.HostID, refusal wire.RefusalError)
+	// PeerProgress, which must not block, is called about every 10 ms while a frame from or to peer is arriving slowly,
+	// on another lane than the control lane. It is optional.
+	PeerProgress func(peer wire.HostID)
 	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
 	GetGreeting func() []byte
 	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
@@ -129,6 +132,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.PeerDown == nil {
 		c.PeerDown = func(wire.HostID) {}
+	}
+	if c.PeerProgress == nil {
+		c.PeerProgress = func(wire.HostID) {}
 	}
 	if c.PeerUnreachable == nil {
 		c.PeerUnreachable = func(wire.HostID, wire.RefusalError) {}

@@ -22,17 +22,22 @@ const minProbeTimeout = 250 * time.Millisecond
 // getProbeTimeout bounds one attempt to find a route, including its handshake.
 func (c *Config) getProbeTimeout() time.Duration { return max(c.Timeout, minProbeTimeout) }
 
+type route struct {
+	peer wire.HostID
+	lane wire.Lane
+}
+
 type dialResult struct {
-	connection *outbound
+	connection *connection
 	err        error
 }
 
-// addressDialer connects a sender to one candidate address.
+// addressDialer connects to one candidate address.
 type addressDialer struct {
 	route
 	transport *Transport
 	address   string
-	redial    chan struct{} // receives the sender's redial requests
+	redial    chan struct{} // receives the peer's redial requests
 	relay     wire.HostID   // the host at address that tunnels to peer, or 0
 	path      []wire.HostID // the hosts from which a relayed connection has come to this one, its dialer first
 	target    wire.HostID   // of the tunnel, on laneTunnel
@@ -40,7 +45,8 @@ type addressDialer struct {
 
 // dialWithProbes returns the first connection to complete its handshake. The first attempt has a long timeout, for a
 // slow link or a busy machine. But if the network was cut, that attempt sits in TCP's retransmission backoff, so a
-// series of short attempts, the probes, runs beside it.
+// series of short attempts, the probes, runs beside it. Only a group peer gets those: any other host that answers
+// slowly may be a catalog member for which a thousand hosts wait.
 func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 	t := d.transport
 	ctx, cancel := context.WithTimeout(ctx, t.config.getHandshakeTimeout())
@@ -51,18 +57,19 @@ func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 	submitResult := func(result dialResult) {
 		if !hasResult.Swap(true) {
 			first <- result
-		} else if result.connection != nil {
+		} else {
 			result.connection.discardConnection()
 		}
 	}
-	t.otherWait.Go(func() {
-		select {
-		case <-time.After(min(t.config.Timeout/2, t.getConnectTimeout(d.peer))):
-			submitResult(d.runProbes(ctx))
-		case <-ctx.Done():
+	t.goroutines.Go(func() {
+		for waitForTimer(ctx, min(t.config.Timeout/2, t.getConnectTimeout(d.peer))) {
+			if t.isGroupPeer(d.peer) {
+				submitResult(d.runProbes(ctx))
+				return
+			}
 		}
 	})
-	t.otherWait.Go(func() { submitResult(d.dialOnce(ctx, ctx)) })
+	t.goroutines.Go(func() { submitResult(d.dialOnce(ctx, ctx)) })
 	return <-first
 }
 
@@ -85,9 +92,6 @@ func (d *addressDialer) runProbes(ctx context.Context) dialResult {
 		result := d.dialOnce(probeCtx, connectCtx)
 		cancel()
 		requestWait.Wait()
-		if result.err == nil {
-			result.connection.isProbe = true
-		}
 		isInterrupted := errors.Is(result.err, context.DeadlineExceeded) || errors.Is(result.err, context.Canceled)
 		if !isInterrupted || ctx.Err() != nil {
 			return result
@@ -111,7 +115,9 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 		}
 		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}
 	}
-	connection := &outbound{socket: &socket{Conn: conn}, address: d.address, relay: d.relay}
+	connection := &connection{
+		socket: &socket{Conn: conn}, sequence: t.lastSequence.Add(1), isDialed: true, address: d.address, relay: d.relay,
+	}
 	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
 	stopAbort := context.AfterFunc(ctx, connection.socket.abort)
 	if err = ctx.Err(); err == nil {
@@ -130,7 +136,7 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 }
 
 // startTLS runs the TLS handshake. Its error wraps errWrongPeer if the certificate names another host or cluster.
-func (d *addressDialer) startTLS(ctx context.Context, connection *outbound) error {
+func (d *addressDialer) startTLS(ctx context.Context, connection *connection) error {
 	config := &d.transport.config
 	tlsConfig := makeClientTLSConfig(config.TLS, config.getCluster(), d.peer)
 	verifyConnection := tlsConfig.VerifyConnection
@@ -147,7 +153,7 @@ func (d *addressDialer) startTLS(ctx context.Context, connection *outbound) erro
 }
 
 // sendHello runs the dialer's side of the handshake, and completes the fields of connection.
-func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) error {
+func (d *addressDialer) sendHello(ctx context.Context, connection *connection) error {
 	config := &d.transport.config
 	connection.stream = connection.socket
 	if config.TLS != nil {
@@ -169,9 +175,24 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *outbound) err
 	if err := config.CheckGreeting(d.peer, []byte(response.greeting)); err != nil {
 		return wire.RefusalError{Text: wire.NewRefusal(err).Text} // its code would be about the acceptor
 	}
-	connection.encode = config.Codecs[response.version].Encode
-	connection.confirmedBytes.Store(connection.socket.writtenBytes.Load())
-	connection.minSilenceTimeout = max(config.Timeout, response.timeout)
-	connection.silenceTimeout = connection.minSilenceTimeout
+	connection.version, connection.minSilenceTimeout = response.version, response.timeout
 	return nil
+}
+
+func (t *Transport) isGroupPeer(id wire.HostID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[id]
+	return p != nil && p.isGroupPeer
+}
+
+// getConnectTimeout returns the time after which a probe that has not connected to host id is replaced. For a suspected
+// peer it grows with the silence, so the end of a cut is noticed within an eighth of its duration.
+func (t *Transport) getConnectTimeout(id wire.HostID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.peers[id]; p != nil && p.isSuspected() {
+		return min(max(time.Since(p.suspectedAt)/8, minKeepaliveWait), t.config.Timeout)
+	}
+	return t.config.Timeout
 }

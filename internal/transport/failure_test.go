@@ -21,7 +21,7 @@ func TestResetOfIdleConnectionReportsPeerDownAtOnce(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, target := startHost(t, network, 1), startHost(t, network, 2)
 		source.sendText(2, "frame")
-		time.Sleep(10 * testTimeout)
+		time.Sleep(3 * testTimeout)
 		network.Reset(formatAddress(2))
 		synctest.Wait()
 		expectEqual(t, "PeerDown count while the peer listens", source.getPeerDownCount(), 0)
@@ -57,12 +57,15 @@ func TestDisconnectDuringHandshakeReportsPeerDown(t *testing.T) {
 func TestRedialBackoffIsCappedAndEndsWhenPeerConnects(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source := startHost(t, network, 1)
-		for range 5000 {
-			source.sendText(2, "dropped")
-			time.Sleep(time.Millisecond)
+		source.SetSharedGroup(2, []wire.HostID{2})
+		for range 1000 {
+			for lane := range wire.LaneCount {
+				source.Send(2, lane, []byte("dropped"))
+			}
+			time.Sleep(testTimeout / 100)
 		}
-		if dialCount := source.getDialCount(); dialCount < 50 || dialCount > 60 {
-			t.Fatalf("%d dials in 5 timeouts, expected 50 to 60", dialCount)
+		if dialCount := source.getDialCount(); dialCount < 10 || dialCount > 20+backoffDoublingCount {
+			t.Fatalf("%d dials in 10 timeouts, expected one or two in each", dialCount)
 		}
 		source.expectOneWarning(t, "peer is down")
 		target := startHost(t, network, 2)
@@ -80,12 +83,13 @@ func TestTrafficResumesWithinTimeoutOfHeal(t *testing.T) {
 			runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 				source := startHost(t, network, 1, withTimeout(timeout))
 				target := startHost(t, network, 2, withTimeout(timeout))
+				shareGroup(source, target)
 				for round := range 8 {
 					source.sendHeartbeats(timeout, "before")
 					network.Cut(formatAddress(cut[0]), formatAddress(cut[1]))
 					network.Stall(formatAddress(cut[0]), formatAddress(cut[1]))
 					source.sendHeartbeats(timeout*14/10, "during")
-					expectEqual(t, "ConnectedPeers", source.Stats().ConnectedPeers, 0)
+					expectEqual(t, "connection", source.getSender(2, wire.LaneData), nil)
 					source.sendHeartbeats(60*timeout+time.Duration(round)*timeout/3, "during")
 					network.HealAll()
 					source.sendHeartbeats(timeout*11/10, strconv.Itoa(round))
@@ -148,6 +152,7 @@ func TestLinkWithLongStallsEventuallyCarriesLargeFrame(t *testing.T) {
 		const timeout = 50 * time.Millisecond
 		source := startHost(t, network, 1, withTimeout(timeout), withSlowLink(1000, 10*timeout))
 		target := startHost(t, network, 2, withTimeout(timeout))
+		shareGroup(source, target)
 		for attempt := 0; len(target.getFrames()) == 0; attempt++ {
 			if attempt > 3 {
 				t.Fatalf("no frame arrived in %d attempts", attempt)
@@ -213,12 +218,14 @@ func TestInboundConnectionsDoNotRestartAHandshake(t *testing.T) {
 		}
 		source, target := startHost(t, network, 1, delayHello, blockFirstDial), startHost(t, network, 2)
 		source.sendText(2, "frame")
+		synctest.Wait()
+		source.SetSharedGroup(2, []wire.HostID{2})
 		time.Sleep(testTimeout * 6 / 10) // the first probe has connected
-		for lane := range wire.LaneCount {
+		for _, lane := range []wire.Lane{wire.LaneControl, wire.LaneBulk} {
 			target.Send(1, lane, []byte("opens a connection"))
 			time.Sleep(testTimeout / 10)
 		}
-		time.Sleep(testTimeout / 5)
+		time.Sleep(testTimeout * 3 / 10)
 		target.expectFrames(t, "frame")
 	})
 }
@@ -259,30 +266,38 @@ func TestFramesStayOrderedAndUniqueAcrossReconnects(t *testing.T) {
 }
 
 func TestLateFramesOfAnOlderConnectionAreDropped(t *testing.T) {
-	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		target := startHost(t, network, 2)
-		older, newer := openRawConnection(t, network), openRawConnection(t, network)
-		abandoned := openRawConnection(t, network)
-		requireValue(newer.Write(appendFrame(nil, []byte("newer"))))
-		synctest.Wait()
-		expectEqual(t, "error", abandoned.Close(), nil)
-		requireValue(older.Write(appendFrame(nil, []byte("older"))))
-		synctest.Wait()
-		requireValue(newer.Write(appendFrame(nil, []byte("still open"))))
-		target.expectFrames(t, "newer", "still open")
-	})
+	for _, version := range []uint64{4, 5} {
+		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+			target := startHost(t, network, 2)
+			older, newer := openRawConnection(t, network, version), openRawConnection(t, network, version)
+			abandoned := openRawConnection(t, network, version)
+			var olderStart, newerStart []byte
+			if version == 5 { // the generation decides, not the order of the dials
+				older, newer = newer, older
+				olderStart, newerStart = startSignal{boot: 1, generation: 1}.encode(), startSignal{boot: 1, generation: 2}.encode()
+			}
+			requireValue(newer.Write(appendFrame(newerStart, []byte("newer"))))
+			synctest.Wait()
+			expectEqual(t, "error", abandoned.Close(), nil)
+			requireValue(older.Write(appendFrame(olderStart, []byte("older"))))
+			synctest.Wait()
+			requireValue(newer.Write(appendFrame(nil, []byte("still open"))))
+			target.expectFrames(t, "newer", "still open")
+		})
+	}
 }
 
 func TestAbandonedInboundConnectionsAreClosed(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		target := startHost(t, network, 2)
-		established := openRawConnection(t, network)
+		established, ofVersion4 := openRawConnection(t, network, 5), openRawConnection(t, network, 4)
 		silent := dialRaw(t, network)
 		start := time.Now()
 		requireValue(io.ReadAll(silent))
 		expectEqual(t, "lifetime without a hello", time.Since(start), target.config.getHandshakeTimeout())
-		keepalives := requireValue(io.ReadAll(established))
-		expectEqual(t, "lifetime without a frame", time.Since(start).Truncate(time.Minute), 2*idleTimeout)
-		expectEqual(t, "keepalive bytes of an idle connection", len(keepalives), frameHeaderBytes+keepaliveBytes)
+		requireValue(io.ReadAll(established))
+		expectEqual(t, "lifetime without a start signal", time.Since(start), target.config.getHandshakeTimeout())
+		expectEqual(t, "bytes sent on an idle connection", len(requireValue(io.ReadAll(ofVersion4))), 0)
+		expectEqual(t, "lifetime in version 4", time.Since(start).Truncate(time.Minute), version4AbandonedTimeout)
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,10 +14,11 @@ import (
 // many bytes had arrived.
 const (
 	frameHeaderBytes = 12
-	// endOfStreamLength in a header asks the receiver to close the connection, which confirms that it has read all.
-	endOfStreamLength = math.MaxUint32
-	minReadBytes      = 256
-	maxReadBytes      = 256 << 10 // keeps a read and the checksum pass over it within the CPU cache
+	// signalLengthBit in the length marks a signal. maxSignalBytes covers all that follow one batch, with their headers.
+	signalLengthBit = 1 << 31
+	maxSignalBytes  = 64
+	minReadBytes    = 256
+	maxReadBytes    = 256 << 10 // keeps a read and the checksum pass over it within the CPU cache
 )
 
 var errBadFrame = errors.New("bad frame")
@@ -42,19 +42,22 @@ type frameReader struct {
 }
 
 // readFrame returns the next payload, which is valid until the next call. It returns io.EOF at the end of the stream.
-func (r *frameReader) readFrame() ([]byte, error) {
+func (r *frameReader) readFrame() (payload []byte, isSignal bool, err error) {
 	for {
-		payload, size, err := parseFrame(r.input.data[r.offset:], r.maxFrameBytes)
+		input := r.input.data[r.offset:]
+		payload, size, err := parseFrame(input, r.maxFrameBytes)
 		if size > 0 || err != nil {
 			r.offset += size
-			return payload, err
+			return payload, size > 0 && binary.LittleEndian.Uint32(input)&signalLengthBit != 0, err
 		}
 		if r.err != nil {
-			return nil, r.err
+			return nil, false, r.err
 		}
 		r.fillBuffer()
 	}
 }
+
+func (r *frameReader) hasPartialFrame() bool { return r.offset < len(r.input.data) }
 
 // fillBuffer discards the consumed bytes and reads once.
 func (r *frameReader) fillBuffer() {
@@ -83,11 +86,15 @@ func parseFrame(input []byte, maxFrameBytes int) (payload []byte, size int, err 
 	if len(input) < frameHeaderBytes {
 		return nil, 0, nil
 	}
-	length := binary.LittleEndian.Uint32(input)
+	lengthField := binary.LittleEndian.Uint32(input)
+	length := lengthField &^ signalLengthBit
+	if length != lengthField {
+		maxFrameBytes = maxSignalBytes
+	}
 	switch {
 	case binary.LittleEndian.Uint32(input[8:]) != wire.UpdateChecksum(0, input[:8]):
 		return nil, 0, fmt.Errorf("%w: header checksum mismatch", errBadFrame)
-	case length == endOfStreamLength:
+	case lengthField == version4EndLength:
 		return nil, 0, io.EOF
 	case length > uint32(maxFrameBytes):
 		return nil, 0, fmt.Errorf("%w: length %d exceeds the limit of %d bytes", errBadFrame, length, maxFrameBytes)

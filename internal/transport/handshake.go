@@ -159,6 +159,6 @@ func readHandshakeMessage(source io.Reader) (wire.Decoder, error) {
 	}
 	limited.N = int64(binary.LittleEndian.Uint32(header))
 	reader := frameReader{source: limited, maxFrameBytes: maxHandshakeBytes, input: buffer{data: header}}
-	body, err := reader.readFrame()
+	body, _, err := reader.readFrame()
 	return wire.NewDecoder(body), err
 }

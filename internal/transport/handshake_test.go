@@ -126,7 +126,7 @@ func TestEachHandshakeNegotiatesHighestCommonVersion(t *testing.T) {
 		var maxVersion atomic.Uint64
 		source := startHost(t, network, 1, withVersions(4, 5), withPrefixCodec,
 			withWriteHook(func(conn net.Conn, data []byte) (int, error) {
-				isEncoded.Store(bytes.Contains(data, []byte("v5:")))
+				isEncoded.CompareAndSwap(false, bytes.Contains(data, []byte("v5:")))
 				return conn.Write(data)
 			}))
 		target := startHost(t, network, 2, withPrefixCodec, func(c *Config) {
@@ -135,6 +135,7 @@ func TestEachHandshakeNegotiatesHighestCommonVersion(t *testing.T) {
 		var expected []string
 		for _, version := range []uint64{4, 5, 6, 4} {
 			maxVersion.Store(version)
+			isEncoded.Store(false)
 			source.Disconnect(2)
 			source.sendText(2, "first")
 			source.sendText(2, "second")

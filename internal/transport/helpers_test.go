@@ -169,6 +169,9 @@ func withWriteHook(write netfault.WriteFunc) func(*Config) {
 			conn, err := dial(ctx, peer, address)
 			return netfault.HookWrites(conn, write), err
 		}
+		config.Listener = netfault.HookAccepts(config.Listener, func(conn net.Conn) net.Conn {
+			return netfault.HookWrites(conn, write)
+		})
 	}
 }
 
@@ -193,4 +196,33 @@ func (h *testHost) sendHeartbeats(duration time.Duration, text string) {
 		h.sendText(2, text)
 	}
 	synctest.Wait()
+}
+
+// shareGroup tells each of hosts that they are the members of one group.
+func shareGroup(hosts ...*testHost) {
+	for _, host := range hosts {
+		var members []wire.HostID
+		for _, other := range hosts {
+			if other != host {
+				members = append(members, other.config.HostID)
+			}
+		}
+		for _, member := range members {
+			host.SetSharedGroup(member, members)
+		}
+		synctest.Wait() // so that the host with the lower id dials
+	}
+}
+
+// getSender returns the connection on which h sends the frames of lane to peer, or nil.
+func (h *testHost) getSender(peer wire.HostID, lane wire.Lane) *connection {
+	synctest.Wait()
+	h.Transport.mutex.Lock()
+	defer h.Transport.mutex.Unlock()
+	return h.getPeer(peer).lanes[lane].sender
+}
+
+func (h *testHost) isRelayed(peer wire.HostID) bool {
+	sender := h.getSender(peer, wire.LaneData)
+	return sender != nil && sender.relay != 0
 }

@@ -27,10 +27,11 @@ func dialRaw(t *testing.T, network *memnet.Network) net.Conn {
 }
 
 // openRawConnection completes a plaintext handshake with host 2.
-func openRawConnection(t *testing.T, network *memnet.Network) net.Conn {
-	conn := dialRaw(t, network)
-	requireValue(conn.Write(validHello.encode()))
-	expectEqual(t, "reply", requireValue(readReply(conn)), reply{timeout: testTimeout, version: ProtocolVersion})
+func openRawConnection(t *testing.T, network *memnet.Network, version uint64) net.Conn {
+	conn, request := dialRaw(t, network), validHello
+	request.versions = VersionRange{version, version}
+	requireValue(conn.Write(request.encode()))
+	expectEqual(t, "reply", requireValue(readReply(conn)), reply{timeout: testTimeout, version: version})
 	return conn
 }
 
@@ -75,11 +76,15 @@ func TestBadFrameClosesConnectionWithCause(t *testing.T) {
 		"header checksum mismatch":       flipBit(1),
 		"checksum mismatch in a payload": flipBit(frameHeaderBytes),
 		"exceeds the limit":              appendFrameHeader(nil, 1<<30, 0),
+		"invalid signal 63":              appendSignal(nil, 99, nil),
+		"invalid signal 01":              appendSignal(nil, signalKeepalive, nil),
+		"invalid signal 02":              startSignal{}.encode(),
 	} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			target := startHost(t, network, 2)
-			conn, start := openRawConnection(t, network), time.Now()
-			requireValue(conn.Write(slices.Concat(appendFrame(nil, []byte("before")), frame, appendFrame(nil, nil))))
+			conn, start := openRawConnection(t, network, ProtocolVersion), time.Now()
+			before := appendFrame(startSignal{}.encode(), []byte("before"))
+			requireValue(conn.Write(slices.Concat(before, frame, appendFrame(nil, nil))))
 			requireValue(io.ReadAll(conn))
 			expectEqual(t, "time until the close", time.Since(start), 0)
 			target.expectFrames(t, "before")
@@ -91,13 +96,14 @@ func TestBadFrameClosesConnectionWithCause(t *testing.T) {
 func TestReaderMemoryFollowsArrivedBytes(t *testing.T) {
 	truncated := append(appendFrameHeader(nil, 1<<30, 0), 1, 2, 3)
 	reader := frameReader{source: bytes.NewReader(truncated), maxFrameBytes: 1 << 30}
-	_, err := reader.readFrame()
+	_, _, err := reader.readFrame()
 	expectEqual(t, "error", err, io.EOF)
 	expectEqual(t, "capacity after a header", cap(reader.input.data), minReadBytes)
 
 	reader = frameReader{source: bytes.NewReader(appendFrame(nil, make([]byte, 1<<20))), maxFrameBytes: 1 << 20}
-	expectEqual(t, "frame length", len(requireValue(reader.readFrame())), 1<<20)
-	_, err = reader.readFrame()
+	frame, _, _ := reader.readFrame()
+	expectEqual(t, "frame length", len(frame), 1<<20)
+	_, _, err = reader.readFrame()
 	expectEqual(t, "error", err, io.EOF)
 	if capacity := cap(reader.input.data); capacity > 2*smallBufferBytes {
 		t.Fatalf("a drained reader holds %d bytes", capacity)
@@ -150,7 +156,8 @@ func TestCheckAddress(t *testing.T) {
 // FuzzFrameReader checks that the accepted frames re-encode to a prefix of the input, however the input is split.
 func FuzzFrameReader(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, []byte("frame")), nil), uint16(0))
-	f.Add(appendFrameHeader(nil, endOfStreamLength, 0), uint16(9000))
+	f.Add(appendFrameHeader(nil, version4EndLength, 0), uint16(9000))
+	f.Add(startSignal{}.encode(), uint16(1))
 	f.Add(appendFrameHeader(nil, 1<<20, 0), uint16(minReadBytes-frameHeaderBytes))
 	f.Fuzz(func(t *testing.T, tail []byte, firstFrameBytes uint16) {
 		input := append(appendFrame(nil, bytes.Repeat([]byte{7}, int(firstFrameBytes))), tail...)
@@ -159,8 +166,12 @@ func FuzzFrameReader(f *testing.F) {
 		for _, wrap := range wrappers {
 			reader := frameReader{source: wrap(bytes.NewReader(input)), maxFrameBytes: 1 << 20}
 			var encoded []byte
-			for frame, err := reader.readFrame(); err == nil; frame, err = reader.readFrame() {
-				encoded = appendFrame(encoded, frame)
+			for frame, isSignal, err := reader.readFrame(); err == nil; frame, isSignal, err = reader.readFrame() {
+				length := uint32(len(frame))
+				if isSignal {
+					length |= signalLengthBit
+				}
+				encoded = append(appendFrameHeader(encoded, length, wire.UpdateChecksum(0, frame)), frame...)
 			}
 			results = append(results, encoded)
 			if !bytes.HasPrefix(input, encoded) || len(encoded) < len(input)-len(tail) ||

@@ -7,11 +7,11 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// connectionRegistry holds the connections that Disconnect must close. Unlike the senders and receivers, it includes
+// connectionRegistry holds the connections that Disconnect must close. Unlike the lanes, it includes
 // those in a handshake, whose greeting may have passed a check that is already outdated.
 type connectionRegistry struct {
 	mutex sync.Mutex
-	peers map[*context.CancelCauseFunc]wire.HostID
+	peers map[wire.HostID]map[*context.CancelCauseFunc]struct{}
 }
 
 // registerConnection returns the context of a new connection to or from peer, which is registered until it is done.
@@ -22,13 +22,18 @@ func (r *connectionRegistry) registerConnection(
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.peers == nil {
-		r.peers = map[*context.CancelCauseFunc]wire.HostID{}
+		r.peers = map[wire.HostID]map[*context.CancelCauseFunc]struct{}{}
 	}
-	r.peers[&cancel] = peer
+	if r.peers[peer] == nil {
+		r.peers[peer] = map[*context.CancelCauseFunc]struct{}{}
+	}
+	r.peers[peer][&cancel] = struct{}{}
 	context.AfterFunc(ctx, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		delete(r.peers, &cancel)
+		if delete(r.peers[peer], &cancel); len(r.peers[peer]) == 0 {
+			delete(r.peers, peer)
+		}
 	})
 	return ctx, cancel
 }
@@ -36,9 +41,7 @@ func (r *connectionRegistry) registerConnection(
 func (r *connectionRegistry) cancelConnections(peer wire.HostID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for cancel, connectionPeer := range r.peers {
-		if connectionPeer == peer {
-			(*cancel)(nil)
-		}
+	for cancel := range r.peers[peer] {
+		(*cancel)(nil)
 	}
 }

@@ -2,94 +2,146 @@ package transport
 
 import (
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-const maxRelayAttempts = 3 // concurrent, for one sender
+const (
+	// maxPeerDownDelay limits the time for which a silent relay delays the report of a killed peer.
+	maxPeerDownDelay = 40 * time.Millisecond
+	// minRelayDelay is the head start of the direct route to a peer that has just become suspected.
+	minRelayDelay = 5 * time.Millisecond
+	// minRelayTimeout is the least time that one relay gets before the next is asked.
+	minRelayTimeout = 50 * time.Millisecond
+)
 
-// getConnections returns one connection to each unsuspected peer. It prefers a relayed one, which shows that the direct
-// connections of the other lanes are about to be replaced.
-func (t *Transport) getConnections() map[wire.HostID]*outbound {
+// isRelayed reports whether a sender that is not ending uses a relay. The caller holds Transport.mutex.
+func (p *peer) isRelayed() bool {
+	for sender := range p.listSenders {
+		if sender.relay != 0 && !sender.isEnding.Load() {
+			return true
+		}
+	}
+	return false
+}
+
+// findRoute returns the address at which this host reaches a group peer that it hears, and the relay at that address or
+// 0. The address is "" for any other host.
+func (t *Transport) findRoute(id wire.HostID) (address string, relay wire.HostID) {
+	isHeard := false
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	connections := map[wire.HostID]*outbound{}
-	for key, s := range t.senders {
-		connection := s.connection.Load()
-		if connection != nil && !t.suspected.hasPeer(key.peer) &&
-			(connections[key.peer] == nil || connection.relay != 0) {
-			connections[key.peer] = connection
-		}
-	}
-	return connections
-}
-
-// listRelays returns a dialer through each host to which this one has a direct connection, in random order.
-func (s *sender) listRelays() (dialers []addressDialer) {
-	connections := s.transport.getConnections()
-	hosts := slices.Collect(maps.Keys(connections))
-	for _, index := range rand.Perm(len(hosts)) {
-		if relay := hosts[index]; relay != s.peer && connections[relay].relay == 0 {
-			dialers = append(dialers, addressDialer{
-				route: s.route, transport: s.transport, address: connections[relay].address, relay: relay,
-			})
-		}
-	}
-	return dialers
-}
-
-type relayResult struct {
-	relay         wire.HostID
-	connection    *outbound
-	isInterrupted bool // by a suspicion of relay
-}
-
-// dialRelays returns the first connection through a relay, or nil. It asks each relay once. While the peer is suspected
-// it also waits for further relays, because a host that answers again may be the only one.
-func (s *sender) dialRelays(ctx context.Context) *outbound {
-	t := s.transport
-	ctx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
-	defer cancel()
-	results := make(chan relayResult)
-	isAsked := map[wire.HostID]bool{}
-	for pendingCount := 0; ; {
-		isSuspected, changed := t.watchSuspicion(s.peer)
-		for _, dialer := range s.listRelays() {
-			if pendingCount < maxRelayAttempts && !isAsked[dialer.relay] {
-				isAsked[dialer.relay] = true
-				pendingCount++
-				t.otherWait.Go(func() { dialer.askRelay(ctx, results) })
+	if p := t.peers[id]; p != nil && p.isGroupPeer && !p.isSuspected() {
+		address = p.dialedAddress
+		for sender := range p.listSenders {
+			isHeard = true
+			if sender.relay != 0 {
+				address, relay = sender.address, sender.relay
 			}
 		}
-		if pendingCount == 0 && !isSuspected {
-			return nil
-		}
+	}
+	t.mutex.Unlock()
+	if !isHeard {
+		return "", 0
+	}
+	if relay != 0 {
+		return address, relay
+	}
+	if candidates := t.getCandidates(id); len(candidates) > 0 {
+		return candidates[max(slices.Index(candidates, address), 0)], 0
+	}
+	return "", 0
+}
+
+// dialRoutes dials the peer directly, and through one relay at a time once that is slow or has been refused. It returns
+// a connection, or else one error for each address of the peer.
+func (p *peer) dialRoutes(ctx context.Context, lane wire.Lane) (*connection, []error) {
+	t := p.transport
+	if !t.config.EnableRelays {
+		return p.dialDirectly(ctx, lane)
+	}
+	raceCtx, cancel := context.WithCancel(ctx)
+	result := make(chan *connection, 1)
+	t.goroutines.Go(func() {
+		defer cancel()
+		result <- p.searchRelays(raceCtx, lane)
+	})
+	direct, failures := p.dialDirectly(raceCtx, lane)
+	cancel()
+	relayed := <-result
+	if direct != nil {
+		relayed.discardConnection()
+		return direct, nil
+	}
+	if relayed == nil && slices.ContainsFunc(failures, isDisconnect) { // as from a firewall, not only from a dead peer
+		relayed = p.dialNextRelay(ctx, lane, maxPeerDownDelay)
+	}
+	return relayed, failures
+}
+
+// searchRelays asks one relay after another until one connects or ctx is done.
+func (p *peer) searchRelays(ctx context.Context, lane wire.Lane) *connection {
+	for isFirst := true; ; {
+		delay, timeout := p.getRelayTiming(isFirst)
 		select {
-		case result := <-results:
-			if result.connection != nil {
-				return result.connection
-			}
-			pendingCount--
-			isAsked[result.relay] = !result.isInterrupted
-		case <-changed:
 		case <-ctx.Done():
 			return nil
+		case <-p.dials.suspicion:
+			continue
+		case <-time.After(delay):
+		}
+		isFirst = false
+		if relayed := p.dialNextRelay(ctx, lane, timeout); relayed != nil {
+			return relayed
 		}
 	}
 }
 
-// askRelay dials through d.relay, and sends the outcome to results unless ctx is done.
-func (d *addressDialer) askRelay(ctx context.Context, results chan<- relayResult) {
-	dialCtx, cancel := d.transport.cancelOnSuspicion(ctx, d.relay)
-	defer cancel()
-	connection := d.dialOnce(dialCtx, dialCtx).connection
-	isInterrupted := dialCtx.Err() != nil && ctx.Err() == nil
-	select {
-	case results <- relayResult{relay: d.relay, connection: connection, isInterrupted: isInterrupted}:
-	case <-ctx.Done():
-		connection.discardConnection()
+// getRelayTiming returns the wait before the next attempt through a relay, and that attempt's timeout. Both grow with
+// the peer's silence, up to Config.Timeout. Without a sign that the direct route is dead, it gets a long head start.
+func (p *peer) getRelayTiming(isFirst bool) (delay, timeout time.Duration) {
+	t := p.transport
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	silence := time.Since(p.dials.failingSince)
+	delay = max(silence, maxFallbackDelay)
+	hasTunnel := p.isRelayed()
+	for index := range p.lanes {
+		hasTunnel = hasTunnel || p.lanes[index].receiver != nil && p.lanes[index].latestStart.isRelayed
 	}
+	switch {
+	case hasTunnel && isFirst && !p.isSuspected():
+		return minKeepaliveWait, t.config.getProbeTimeout()
+	case p.isSuspected():
+		silence = time.Since(p.suspectedAt)
+		delay = max(silence/4, minKeepaliveWait)
+		if isFirst && p.dials.failureCount == 0 {
+			delay = max(silence/4, minRelayDelay)
+		}
+	}
+	return min(delay, t.config.Timeout), min(max(silence+delay, minRelayTimeout), t.config.getProbeTimeout())
+}
+
+// dialNextRelay dials through the next relay to which this host has a direct connection. It returns nil on failure.
+func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.Duration) *connection {
+	t, d := p.transport, &p.dials
+	t.mutex.Lock()
+	relays := p.members
+	t.mutex.Unlock()
+	for range relays {
+		relay := relays[d.relayCursor%len(relays)]
+		if address, firstHop := t.findRoute(relay); relay != p.id && address != "" && firstHop == 0 && ctx.Err() == nil {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			dialer := addressDialer{route: route{p.id, lane}, transport: t, address: address, relay: relay}
+			relayed := dialer.dialOnce(ctx, ctx).connection
+			cancel()
+			if relayed == nil {
+				d.relayCursor++
+			}
+			return relayed
+		}
+		d.relayCursor++
+	}
+	return nil
 }

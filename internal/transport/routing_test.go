@@ -21,6 +21,7 @@ func startRelayHosts(
 	source = startHost(t, network, 1, options...)
 	target = startHost(t, network, 2, options...)
 	relay = startHost(t, network, 3, options...)
+	shareGroup(source, target, relay)
 	source.sendText(2, "first")
 	source.sendText(3, "first")
 	relay.sendText(2, "first")
@@ -42,9 +43,10 @@ func TestRelayCarriesFramesUntilDirectRouteIsStable(t *testing.T) {
 			source.sendText(2, "relayed")
 			target.expectFrames(t, "first", "first", "relayed")
 			source.SetSuspected(2, false)
+			time.Sleep(testTimeout / 10) // for the tunnels of the other lane and of the target
 			network.HealAll()
 			time.Sleep(2 * testTimeout)
-			expectEqual(t, "tunnel count", len(relay.ListTunnels()), 1)
+			expectEqual(t, "a tunnel exists", slices.Contains(relay.ListTunnels(), Tunnel{1, 2}), true)
 			time.Sleep(2 * testTimeout)
 			expectEqual(t, "tunnel count", len(relay.ListTunnels()), 0)
 			source.sendText(2, "direct")
@@ -68,11 +70,10 @@ func TestSilenceTimeoutSelectsRelay(t *testing.T) {
 func TestFalseSuspicionKeepsConnection(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, _, relay := startRelayHosts(t, network)
-		dataSender := source.senders[route{2, wire.LaneData}]
-		expected := dataSender.connection.Load()
+		expected := source.getSender(2, wire.LaneData)
 		source.SetSuspected(2, true)
 		time.Sleep(testTimeout / 2)
-		expectEqual(t, "connection", dataSender.connection.Load(), expected)
+		expectEqual(t, "connection", source.getSender(2, wire.LaneData), expected)
 		expectEqual(t, "tunnel count", len(relay.ListTunnels()), 0)
 	})
 }
@@ -87,7 +88,7 @@ func TestSilentRelayDoesNotHideDeadPeer(t *testing.T) {
 	})
 }
 
-func TestSearchFindsARelayAsSoonAsItAnswersAgain(t *testing.T) {
+func TestSearchFindsARelayWithinAQuarterOfTheSilence(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, target, relay := startRelayHosts(t, network)
 		network.Cut(formatAddress(2), formatAddress(1))
@@ -98,7 +99,7 @@ func TestSearchFindsARelayAsSoonAsItAnswersAgain(t *testing.T) {
 		source.SetSuspected(3, false)
 		time.Sleep(testTimeout / 10)
 		relay.SetSuspected(2, false)
-		time.Sleep(2 * minKeepaliveWait)
+		time.Sleep(testTimeout/5/4 + minKeepaliveWait)
 		source.sendText(2, "relayed")
 		target.expectFrames(t, "first", "first", "relayed")
 		expectEqual(t, "isRelayed", source.isRelayed(2), true)
@@ -114,11 +115,10 @@ func TestEndOfACutIsNoticedWithinAnEighthOfItsDuration(t *testing.T) {
 			source.sendText(2, "lost")
 			source.SetSuspected(2, true)
 			time.Sleep(duration)
-			connection := &source.senders[route{2, wire.LaneData}].connection
-			expectEqual(t, "connection during the cut", connection.Load(), nil)
+			expectEqual(t, "connection during the cut", source.getSender(2, wire.LaneData), nil)
 			network.HealAll()
 			time.Sleep(duration / 8)
-			expectEqual(t, "a connection exists after the cut", connection.Load() != nil, true)
+			expectEqual(t, "a connection exists after the cut", source.getSender(2, wire.LaneData) != nil, true)
 		})
 	}
 }
@@ -129,6 +129,7 @@ func startChain(t *testing.T, network *memnet.Network) (hosts []*testHost) {
 	for id := range wire.HostID(4) {
 		hosts = append(hosts, startHost(t, network, id+1, func(config *Config) { config.EnableRelays = true }))
 	}
+	shareGroup(hosts...)
 	for _, host := range hosts[:3] {
 		host.sendText(host.config.HostID+1, "first")
 		host.sendText(4, "first")
@@ -136,10 +137,11 @@ func startChain(t *testing.T, network *memnet.Network) (hosts []*testHost) {
 	synctest.Wait()
 	for _, host := range hosts[:2] {
 		network.Cut(formatAddress(4), formatAddress(host.config.HostID))
+		host.SetSharedGroup(4, []wire.HostID{host.config.HostID + 1, 4})
 		host.SetSuspected(4, true)
 	}
 	for _, host := range []*testHost{hosts[1], hosts[0]} {
-		time.Sleep(2 * minKeepaliveWait)
+		time.Sleep(testTimeout / 5) // the relays are asked in turn
 		expectEqual(t, "isRelayed", host.isRelayed(4), true)
 		host.SetSuspected(4, false)
 	}

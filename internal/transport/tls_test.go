@@ -218,7 +218,7 @@ func TestReplacedFilesTakeEffectInBothDirections(t *testing.T) {
 		outdated := startHost(t, network, 3, withTLS(newAuthority, 3), withCertificateHooks(issueHost(oldAuthority, 3)))
 		for _, peer := range []*testHost{current, outdated} {
 			reloading.sendText(peer.config.HostID, "outbound")
-			peer.sendText(1, "inbound")
+			peer.Send(1, wire.LaneBulk, []byte("inbound")) // on a connection of its own
 		}
 		current.expectFrames(t, "outbound")
 		outdated.expectFrames(t)

@@ -1,13 +1,16 @@
 // Package transport carries frames between the hosts of a cluster, in order and at most once.
 //
-// Each peer and lane has one connection in each direction, which the sender dials on demand. The acceptor writes only
-// its handshake reply and keepalives. One watchdog goroutine does all periodic work, so the hot path has no timer.
+// Each peer and lane has one connection for both directions, which either host dials. Hosts that share a group keep
+// theirs; any other closes soon after its last frame. One loop makes all dials to a peer (dial_loop.go), and one watchdog
+// goroutine does all periodic work, so the hot path has no timer.
 package transport
 
 import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +21,6 @@ import (
 
 const (
 	ticksPerTimeout = 5
-	idleTimeout     = 2 * time.Minute // after which a sender closes an unused connection
-	bulkIdleTimeout = 5 * time.Second // the same on the bulk lane
 	flushTimeout    = 250 * time.Millisecond
 	exitTimeout     = 500 * time.Millisecond // for which Close waits for goroutines, beyond the flush
 )
@@ -29,13 +30,8 @@ type Stats struct {
 	BytesSent, BytesReceived uint64
 	// FramesDropped counts frames that were never written, or whose write failed.
 	FramesDropped uint64
-	// ConnectedPeers counts the peers to which this host has at least one established outbound connection.
+	// ConnectedPeers counts the peers to which this host has at least one connection on which it can send.
 	ConnectedPeers int
-}
-
-type route struct {
-	peer wire.HostID
-	lane wire.Lane
 }
 
 // Transport sends and receives frames.
@@ -44,25 +40,25 @@ type Transport struct {
 	serverTLS   *tls.Config
 	warnings    *warningLog
 	connections connectionRegistry
+	boot        uint64 // see startSignal
 
 	closing    chan struct{}   // closed when the flush begins
 	ctx        context.Context // done when the flush has ended
 	cancel     context.CancelFunc
 	closeOnce  sync.Once
-	senderWait sync.WaitGroup
-	otherWait  sync.WaitGroup
+	goroutines sync.WaitGroup
 
 	bytesSent, bytesReceived, framesDropped atomic.Uint64
+	lastSequence                            atomic.Uint64 // see connection.sequence
 
 	watchdog watchdog
 
-	mutex     sync.Mutex // taken before any sender's mutex
-	senders   map[route]*sender
-	suspected suspicions
-	tunnels   []Tunnel
-	receivers map[*receiver]struct{}
-	// latestReceivers holds, for each route, the newest receiver that has read a frame.
-	latestReceivers map[route]*receiver
+	mutex          sync.Mutex
+	peers          map[wire.HostID]*peer
+	tunnels        []Tunnel
+	lastGeneration uint64
+	// flushingCount counts the dial loops and the senders, for which Close waits.
+	flushingCount int
 
 	// tunnelRequestCount counts the tunnels, including those whose target has not answered.
 	tunnelRequestCount atomic.Int32
@@ -79,8 +75,7 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		senders: map[route]*sender{}, suspected: newSuspicions(), watchdog: watchdog{wake: make(chan struct{}, 1)},
-		receivers: map[*receiver]struct{}{}, latestReceivers: map[route]*receiver{},
+		boot: rand.Uint64() | 1, peers: map[wire.HostID]*peer{}, watchdog: watchdog{wake: make(chan struct{}, 1)},
 	}
 	if config.Dial == nil {
 		t.config.Dial = t.dialTCP
@@ -90,33 +85,39 @@ func New(config Config) (*Transport, error) {
 		t.serverTLS = makeServerTLSConfig(t.config.TLS)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.otherWait.Go(t.acceptConnections)
-	t.otherWait.Go(t.runWatchdog)
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runWatchdog)
 	return t, nil
 }
 
-// Send queues a copy of frame, or drops it. It never blocks, and does no I/O or logging.
+// Send queues a copy of frame, or drops it. It never blocks, and does no I/O.
 func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
+	if len(frame) > t.config.MaxFrameBytes {
+		t.framesDropped.Add(1)
+		t.warnings.logWarning("dropped an oversize frame", peer, "bytes", len(frame), "limit", t.config.MaxFrameBytes)
+		return
+	}
 	t.mutex.Lock()
 	if t.isClosing() {
 		t.mutex.Unlock()
 		t.framesDropped.Add(1)
 		return
 	}
-	key := route{peer, lane}
-	s := t.senders[key]
-	if s == nil {
-		s = &sender{transport: t, route: key, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
-		s.suspicion = make(chan struct{}, 1)
-		t.senders[key] = s
-		t.senderWait.Go(s.runConnections)
+	p := t.getPeer(peer)
+	p.idleTime = 0
+	l := &p.lanes[lane]
+	l.queueMutex.Lock() // before t.mutex is released, so that whoever takes that next sees the frame
+	sender, isFirst := l.sender, l.queue.frameCount == 0
+	if sender == nil && isFirst {
+		p.startDials()
 	}
-	s.mutex.Lock() // before t.mutex is released, so that the sender cannot retire in between
 	t.mutex.Unlock()
-	needsWake := s.enqueueFrame(frame)
-	s.mutex.Unlock()
-	if needsWake {
-		signal(s.wake)
+	isQueued := l.enqueueFrame(frame)
+	l.queueMutex.Unlock()
+	if !isQueued {
+		t.framesDropped.Add(1)
+	} else if sender != nil && isFirst {
+		signal(sender.wake)
 	}
 }
 
@@ -124,34 +125,35 @@ func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
 // connection passes Config.CheckGreeting anew. It never blocks, and may be called from a callback.
 func (t *Transport) Disconnect(peer wire.HostID) { t.connections.cancelConnections(peer) }
 
-// Redial makes the disconnected senders to peer dial at once, and closes the outbound connections whose address is no
-// longer a candidate. It calls Config.GetAddresses. It never blocks, and may be called from any other callback.
+// Redial ends the backoff of the dials to peer, and closes the dialed connections whose address is no longer a
+// candidate. It calls Config.GetAddresses. It never blocks, and may be called from any other callback.
 func (t *Transport) Redial(peer wire.HostID) {
-	for lane := range wire.LaneCount {
-		t.mutex.Lock()
-		s := t.senders[route{peer, lane}]
-		t.mutex.Unlock()
-		if s != nil {
-			signal(s.redial)
-			s.closeOutdatedConnection()
-		}
+	var senders []*connection
+	t.mutex.Lock()
+	if p := t.peers[peer]; p != nil {
+		senders = slices.Collect(p.listSenders)
+		p.endBackoff()
+		signal(p.dials.redial)
+		signal(p.dials.wake)
 	}
+	t.mutex.Unlock()
+	t.closeOutdatedConnections(peer, senders)
 }
 
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
-	connected := map[wire.HostID]bool{}
+	stats := Stats{
+		BytesSent: t.bytesSent.Load(), BytesReceived: t.bytesReceived.Load(), FramesDropped: t.framesDropped.Load(),
+	}
 	t.mutex.Lock()
-	for key, s := range t.senders {
-		if s.connection.Load() != nil {
-			connected[key.peer] = true
+	defer t.mutex.Unlock()
+	for _, p := range t.peers {
+		for range p.listSenders {
+			stats.ConnectedPeers++
+			break
 		}
 	}
-	t.mutex.Unlock()
-	return Stats{
-		BytesSent: t.bytesSent.Load(), BytesReceived: t.bytesReceived.Load(),
-		FramesDropped: t.framesDropped.Load(), ConnectedPeers: len(connected),
-	}
+	return stats
 }
 
 // Close closes the listener, flushes queued frames for at most 250 ms or one Timeout, closes every connection, and
@@ -162,8 +164,12 @@ func (t *Transport) Close() { t.closeOnce.Do(t.stopGoroutines) }
 func (t *Transport) stopGoroutines() {
 	t.mutex.Lock()
 	close(t.closing)
-	for _, s := range t.senders {
-		signal(s.wake)
+	t.flushingCount++ // until the listener is closed, or a peer that dials after the flush would not be refused
+	for _, p := range t.peers {
+		for sender := range p.listSenders {
+			sender.endGracefully()
+		}
+		p.updateDials()
 	}
 	t.mutex.Unlock()
 	flushTime := min(flushTimeout, t.config.Timeout)
@@ -172,9 +178,10 @@ func (t *Transport) stopGoroutines() {
 	go func() {
 		defer close(done)
 		_ = guard.Call(t.config.Listener.Close)
-		t.senderWait.Wait()
-		t.cancel()
-		t.otherWait.Wait()
+		t.mutex.Lock()
+		t.finishFlushing()
+		t.mutex.Unlock()
+		t.goroutines.Wait()
 	}()
 	select {
 	case <-done:
@@ -192,4 +199,18 @@ func (t *Transport) isClosing() bool {
 	default:
 		return false
 	}
+}
+
+// finishFlushing undoes one increment of t.flushingCount. The caller holds t.mutex.
+func (t *Transport) finishFlushing() {
+	if t.flushingCount--; t.flushingCount == 0 && t.isClosing() {
+		t.cancel()
+	}
+}
+
+// runUnlocked calls run without t.mutex, which the caller holds.
+func (t *Transport) runUnlocked(run func()) {
+	t.mutex.Unlock()
+	defer t.mutex.Lock()
+	run()
 }

@@ -28,7 +28,7 @@ func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 		}
 		target.expectFrames(t, expected...)
 		expectEqual(t, "source stats", source.Stats(), Stats{BytesSent: totalBytes, ConnectedPeers: 1})
-		expectEqual(t, "target stats", target.Stats(), Stats{BytesReceived: totalBytes})
+		expectEqual(t, "target stats", target.Stats(), Stats{BytesReceived: totalBytes, ConnectedPeers: 1})
 	})
 }
 
@@ -38,13 +38,15 @@ func TestConnectionsFollowUseRatherThanAddressBook(t *testing.T) {
 		target := startHost(t, network, 2)
 		source.sendText(2, "first")
 		source.sendText(3, "to a peer that is down")
-		time.Sleep(idleTimeout - testTimeout)
+		time.Sleep(source.config.getIdleTimeout() - testTimeout)
 		expectEqual(t, "dial count", source.getDialCount(), 2)
 		expectEqual(t, "endpoint count", network.CountEndpoints(), 2)
 		time.Sleep(2 * testTimeout)
 		synctest.Wait()
 		expectEqual(t, "endpoint count when idle", network.CountEndpoints(), 0)
-		expectEqual(t, "sender count when idle", len(source.senders), 0)
+		time.Sleep(source.config.getIdleTimeout())
+		synctest.Wait()
+		expectEqual(t, "peer count when idle", len(source.peers)+len(target.peers), 0)
 		source.sendText(2, "second")
 		target.expectFrames(t, "first", "second")
 	})
@@ -108,6 +110,7 @@ func TestRedialFollowsChangedAddress(t *testing.T) {
 		original := startHost(t, network, 2)
 		moved := startHost(t, network, 9, func(c *Config) { c.HostID = 2 })
 		source.sendHeartbeats(testTimeout, "no address")
+		time.Sleep(testTimeout) // the last backoff
 		source.expectOneWarning(t, "has no address")
 		expectEqual(t, "FramesDropped", source.Stats().FramesDropped, 10)
 		for id, target := range map[wire.HostID]*testHost{2: original, 9: moved} {

@@ -46,7 +46,7 @@ func (t *Transport) removeTunnel(tunnel Tunnel) {
 // tunnelConn is the dialer's end of a tunnel: the socket to the relay, used through the stream over it.
 type tunnelConn struct {
 	net.Conn
-	outer *outbound
+	outer *connection
 }
 
 func (c tunnelConn) Read(output []byte) (int, error) { return c.outer.stream.Read(output) }
@@ -75,28 +75,21 @@ func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
 
 var errNoRoute = errors.New("the relay has no route")
 
-// dialTarget connects a relay to target by the route of its own connection to that host, which may have further relays.
-// path holds the hosts that the tunnel has passed. While the relay suspects target, it waits for its own search.
+// dialTarget connects a relay to target, if that is a group peer that it hears, by the route of its own connections,
+// which may have further relays. path holds the hosts that the tunnel has passed.
 func (t *Transport) dialTarget(ctx context.Context, path []wire.HostID, target wire.HostID) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
 	defer cancel()
-	for {
-		t.waitForSuspicion(ctx, target, false)
-		own := t.getConnections()[target]
-		if own == nil || slices.Contains(path, own.relay) || ctx.Err() != nil {
-			return nil, fmt.Errorf("%w to host %d", errNoRoute, target)
-		}
-		dialer := addressDialer{
-			route: route{peer: target}, transport: t, address: own.address, relay: own.relay, path: path,
-		}
-		dialCtx, cancelDial := t.cancelOnSuspicion(ctx, target)
-		conn, err := guard.CallForValue(func() (net.Conn, error) { return dialer.openConnection(dialCtx) })
-		isInterrupted := err != nil && dialCtx.Err() != nil
-		cancelDial()
-		if !isInterrupted {
-			return conn, err
-		}
+	address, relay := t.findRoute(target)
+	if address == "" || slices.Contains(path, relay) {
+		return nil, fmt.Errorf("%w to host %d", errNoRoute, target)
 	}
+	dialer := addressDialer{route: route{peer: target}, transport: t, address: address, relay: relay, path: path}
+	conn, err := guard.CallForValue(func() (net.Conn, error) { return dialer.openConnection(ctx) })
+	if err != nil {
+		return nil, fmt.Errorf("%w to host %d: %w", errNoRoute, target, err)
+	}
+	return conn, nil
 }
 
 // serveTunnel answers an admitted peer's request for a tunnel, and copies bytes until either end closes or ctx is done.
@@ -124,7 +117,7 @@ func (t *Transport) serveTunnel(
 		_ = targetConn.Close()
 	})
 	if sendReply() {
-		t.otherWait.Go(func() {
+		t.goroutines.Go(func() {
 			defer cancel(nil)
 			if _, err := io.CopyN(stream, targetConn, 1); err == nil {
 				t.addTunnel(tunnel)

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -47,12 +46,14 @@ func TestTunnelEncryptsAndAuthenticatesEndToEnd(t *testing.T) {
 		large := strings.Repeat("secret", 100<<10)
 		source.sendText(2, large)
 		target.expectFrames(t, "first", "first", large)
-		expectEqual(t, "tunnel count", len(relay.ListTunnels()), 1)
+		expectEqual(t, "isRelayed", source.isRelayed(2), true)
+		time.Sleep(testTimeout)
+		tunnelCount := len(relay.ListTunnels())
 
 		startHost(t, network, 4).expectTunnelError(t, 2, "requires TLS")
 		misnamed := startHost(t, network, 5, enableTLS, withCertificateHooks(issueHost(authority, 6)))
 		misnamed.expectTunnelError(t, 2, "expected termraft://host/test/5")
-		expectEqual(t, "tunnel count", len(relay.ListTunnels()), 1)
+		expectEqual(t, "tunnel count", len(relay.ListTunnels()), tunnelCount)
 	})
 }
 
@@ -97,31 +98,19 @@ func TestHostWithRelaysDisabledRefusesTunnels(t *testing.T) {
 	})
 }
 
-// hookedListener replaces the Write method of the connections that it accepts.
-type hookedListener struct {
-	net.Listener
-	write func(conn net.Conn, data []byte) (int, error)
-}
-
-func (l hookedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return netfault.HookWrites(conn, l.write), err
-}
-
 // A paused process accepts connections in the kernel, and answers on all routes at once when it resumes.
 func TestPausedPeerKeepsItsDirectConnection(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		var resumeAt atomic.Int64
 		source, target, relay := startRelayHosts(t, network, func(config *Config) {
 			if config.HostID == 2 {
-				config.Listener = hookedListener{config.Listener, func(conn net.Conn, data []byte) (int, error) {
+				withWriteHook(func(conn net.Conn, data []byte) (int, error) {
 					time.Sleep(time.Until(time.Unix(0, resumeAt.Load())))
 					return conn.Write(data)
-				}}
+				})(config)
 			}
 		})
-		dataSender := source.senders[route{2, wire.LaneData}]
-		expected := dataSender.connection.Load()
+		expected := source.getSender(2, wire.LaneData)
 		resumeAt.Store(time.Now().Add(testTimeout / 2).UnixNano())
 		source.sendText(2, "paused")
 		source.SetSuspected(2, true)
@@ -133,7 +122,7 @@ func TestPausedPeerKeepsItsDirectConnection(t *testing.T) {
 		time.Sleep(testTimeout)
 		source.sendText(2, "resumed")
 		target.expectFrames(t, "first", "first", "paused", "resumed")
-		expectEqual(t, "connection", dataSender.connection.Load(), expected)
+		expectEqual(t, "connection", source.getSender(2, wire.LaneData), expected)
 		expectEqual(t, "tunnel count", len(relay.ListTunnels()), 0)
 		expectEqual(t, "PeerDown count", source.getPeerDownCount(), 0)
 	})

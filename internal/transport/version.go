@@ -57,8 +57,8 @@ func negotiateVersion(dialer, acceptor VersionRange) (uint64, error) {
 
 // encodeBatch replaces each frame of batch by its encoding. Send cannot do that: it queues frames before the
 // connection that will carry them has a version.
-func (s *sender) encodeBatch(batch *frameQueue, encode func(frame []byte) ([]byte, error)) {
-	t := s.transport
+func (p *peer) encodeBatch(batch *frameQueue, encode func(frame []byte) ([]byte, error)) {
+	t := p.transport
 	var encoded frameQueue
 	input := batch.data
 	for range batch.frameCount {
@@ -72,7 +72,7 @@ func (s *sender) encodeBatch(batch *frameQueue, encode func(frame []byte) ([]byt
 		}
 		if err != nil {
 			t.framesDropped.Add(1)
-			t.warnings.logWarning("dropped a frame that cannot be encoded", s.peer, "error", err)
+			t.warnings.logWarning("dropped a frame that cannot be encoded", p.id, "error", err)
 			continue
 		}
 		encoded.data = appendFrame(encoded.data, frame)

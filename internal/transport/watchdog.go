@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +24,7 @@ func (w *watchdog) handleControlFrame(now time.Time) {
 	}
 }
 
-// runWatchdog ticks every sender and receiver. They measure time in ticks, and a pause of this process is one tick, so
+// runWatchdog ticks every connection. They measure time in ticks, and a pause of this process is one tick, so
 // a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
 func (t *Transport) runWatchdog() {
 	w := &t.watchdog
@@ -53,29 +51,14 @@ func (t *Transport) runWatchdog() {
 // tickConnections reports whether only the control lanes are in use, and none of them is silent.
 func (t *Transport) tickConnections(interval time.Duration) (isIdle bool) {
 	t.mutex.Lock()
-	for r := range t.receivers {
-		r.handleTick(interval)
-	}
-	senders := slices.Collect(maps.Values(t.senders))
-	t.mutex.Unlock()
+	defer t.mutex.Unlock()
 	isIdle = true
-	for _, s := range senders {
-		s.handleTick(interval)
-		if connection := s.connection.Load(); connection != nil {
+	for _, p := range t.peers {
+		p.handleTick(interval)
+		for c := range p.listConnections {
 			// A keepalive that coincides with the ticks may fall on either side of one.
-			isIdle = isIdle && connection.silentTime <= interval &&
-				(s.lane == wire.LaneControl || !connection.hasUnconfirmedBytes())
+			isIdle = isIdle && c.silentTime <= interval && (c.lane.index == wire.LaneControl || c.idleTime > 0)
 		}
 	}
 	return isIdle
-}
-
-// handleControlRead does the periodic work that is due, while the host is awake anyway.
-func (r *receiver) handleControlRead() {
-	now := time.Now()
-	r.transport.watchdog.handleControlFrame(now)
-	if now.Sub(r.confirmedAt) >= r.transport.config.Timeout/ticksPerTimeout {
-		r.confirmedAt = now
-		r.requestKeepalive()
-	}
 }

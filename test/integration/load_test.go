@@ -117,8 +117,8 @@ func (l *load) finishWithoutErrors(host hostID, maxLatency time.Duration) {
 	}
 }
 
-// wrapConnections returns a configuration step that applies wrap to each dialed connection. Frames take the direction
-// of its writes.
+// wrapConnections returns a configuration step that applies wrap to each connection of a host. Its frames take the
+// direction of the writes. to is 0 for an accepted socket, whose address names no host.
 func wrapConnections(wrap func(conn net.Conn, from, to hostID) net.Conn) func(*termraft.Config) {
 	return func(config *termraft.Config) {
 		dial := config.Dial
@@ -130,10 +130,18 @@ func wrapConnections(wrap func(conn net.Conn, from, to hostID) net.Conn) func(*t
 			}
 			return wrap(conn, from, to), nil
 		}
+		config.Listener = netfault.HookAccepts(config.Listener, func(conn net.Conn) net.Conn {
+			for to, address := range config.Peers {
+				if address == conn.RemoteAddr().String() {
+					return wrap(conn, from, to)
+				}
+			}
+			return wrap(conn, from, 0)
+		})
 	}
 }
 
-// interceptWrites returns a configuration step that calls beforeWrite ahead of each segment of a dialed connection.
+// interceptWrites returns a configuration step that calls beforeWrite ahead of each segment that a host writes.
 // Segments let connections share a limited link as they do under TCP.
 func interceptWrites(beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
 	return wrapConnections(func(conn net.Conn, _, to hostID) net.Conn {

@@ -31,3 +31,21 @@ func DropWrites(conn net.Conn, isLost func(data []byte) bool) net.Conn {
 		return conn.Write(data)
 	})
 }
+
+type hookedListener struct {
+	net.Listener
+	wrap func(net.Conn) net.Conn
+}
+
+func (l hookedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.wrap(conn), nil
+}
+
+// HookAccepts returns a listener that applies wrap to each connection that listener accepts.
+func HookAccepts(listener net.Listener, wrap func(net.Conn) net.Conn) net.Listener {
+	return hookedListener{listener, wrap}
+}

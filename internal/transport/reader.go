@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// progressInterval is the time between two reports of a frame that arrives slowly. It is well below the 40 ms for which
+// a host waits at least for the answer to a probe.
+const progressInterval = 10 * time.Millisecond
+
+// readerState belongs to a connection's reader.
+type readerState struct {
+	frames frameReader
+	// isReceiving says that the connection has been its lane's receiver.
+	isReceiving bool
+	// progressAt is when the incomplete frame was first waited for or last reported, or zero.
+	progressAt time.Time
+}
+
+// readFrames delivers frames and processes signals until the connection fails or is closed.
+func (c *connection) readFrames() error {
+	c.frames = frameReader{source: c, maxFrameBytes: c.lane.peer.transport.config.MaxFrameBytes}
+	for {
+		frame, isSignal, err := c.frames.readFrame()
+		c.progressAt = time.Time{}
+		switch {
+		case err != nil:
+		case c.ctx.Err() != nil:
+			return nil
+		case c.isVersion4():
+			err = c.handleVersion4Frame(frame, isSignal)
+		case isSignal:
+			err = c.handleSignal(frame)
+		case !c.isReceiving:
+			err = fmt.Errorf("%w: frame before the start signal", errBadFrame)
+		default:
+			err = c.deliverFrame(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *connection) deliverFrame(frame []byte) (err error) {
+	p := c.lane.peer
+	t := p.transport
+	c.hasUnreportedFrame.Store(true)
+	t.bytesReceived.Add(uint64(frameHeaderBytes + len(frame)))
+	if decode := t.config.Codecs[c.version].Decode; decode != nil {
+		if frame, err = decode(frame); err != nil {
+			// Not wrapped: io.ErrUnexpectedEOF from a decoder is no disconnect.
+			return fmt.Errorf("%w: decode: %s", errBadFrame, err.Error())
+		}
+	}
+	t.config.Deliver(p.id, c.lane.index, frame)
+	return nil
+}
+
+// Read reads from the stream. All time outside it counts as time in Deliver.
+func (c *connection) Read(output []byte) (int, error) {
+	isInFrame := c.frames.hasPartialFrame()
+	if isInFrame && c.progressAt.IsZero() {
+		c.progressAt = time.Now()
+	}
+	c.isDelivering.Store(false)
+	size, err := c.stream.Read(output)
+	c.isDelivering.Store(true)
+	if size == 0 {
+		return 0, err
+	}
+	if c.isProbed.Load() && c.isProbed.Swap(false) {
+		c.requestKeepalive(keepaliveActive)
+	}
+	switch {
+	case c.lane.index == wire.LaneControl:
+		c.lane.peer.transport.watchdog.handleControlFrame(time.Now())
+	case isInFrame && time.Since(c.progressAt) >= progressInterval:
+		c.progressAt = time.Now()
+		c.requestKeepalive(keepaliveProgress)
+		c.reportProgress()
+	}
+	return size, err
+}
+
+func (c *connection) reportProgress() {
+	c.isActive.Store(true)
+	c.lane.peer.transport.config.PeerProgress(c.lane.peer.id)
+}
+
+func (c *connection) handleKeepalive(value keepalive) {
+	c.confirmedBytes.Store(uint64(value &^ keepaliveFlags))
+	if value&keepaliveActive != 0 {
+		c.isActive.Store(true)
+	}
+	if value&keepaliveProgress != 0 {
+		c.reportProgress()
+	}
+	if value&keepaliveAfterFrames != 0 {
+		c.hasUnreportedFrame.Store(true)
+	} else {
+		c.reportedBytes.Store(c.socket.readBytes.Load()) // or each keepalive would cause another
+	}
+}
+
+// startReceiving makes c the only connection of its lane that delivers, unless the peer has since started a later one.
+func (c *connection) startReceiving(start startSignal) error {
+	p := c.lane.peer
+	t := p.transport
+	c.hasUnreportedFrame.Store(true)
+	t.mutex.Lock()
+	previous, isLatest := c.lane.replaceReceiver(c, start)
+	t.mutex.Unlock()
+	if !isLatest {
+		return errReplaced
+	}
+	c.isReceiving = true
+	t.Redial(p.id) // the peer runs, and its greeting may have had a new address
+	if previous != nil {
+		<-previous.readerDone
+	}
+	return nil
+}
