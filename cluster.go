@@ -18,7 +18,7 @@ const CatalogGroupID = GroupID(wire.CatalogGroup)
 var (
 	// ErrClusterExists says that this host, or one that it reaches, has been initialized.
 	ErrClusterExists = catalog.ErrClusterExists
-	// ErrCatalogUnavailable says that the call has ended while the catalog had no majority, or did not exist.
+	// ErrCatalogUnavailable says that the call has ended while the catalog had no majority, was overloaded, or did not exist.
 	ErrCatalogUnavailable = catalog.ErrCatalogUnavailable
 	// ErrGroupExists says that the catalog has a group with that id.
 	ErrGroupExists = catalog.ErrGroupExists

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -35,9 +36,11 @@ type Config struct {
 	Settings        HostSettings
 	ElectionTimeout time.Duration
 	DeadHostTimeout time.Duration
-	Random          *rand.Rand
-	Registry        *Registry
-	Environment     Environment
+	// Fanout is that of the tree of hosts. Zero stands for DefaultFanout.
+	Fanout      int
+	Random      *rand.Rand
+	Registry    *Registry
+	Environment Environment
 }
 
 // Agent keeps one host and the catalog in agreement. Calls of its methods must not overlap.
@@ -56,6 +59,7 @@ type Agent struct {
 	isDeclaredLost, isDecommissioned bool
 
 	now, startedAt, deadline time.Duration
+	isIdle                   bool
 	host                     loop.HostSummary
 	ownMessages              []*message // sent to this host
 
@@ -63,6 +67,9 @@ type Agent struct {
 	surveys        surveys
 	client         client
 	server         server
+	callers        callers
+	tree           treeCache
+	poller         poller
 	planner        planner
 	placementJob   placementJob
 	sightings      map[wire.HostID]sighting
@@ -75,10 +82,12 @@ type Agent struct {
 
 // NewAgent returns the agent of a host that has recovered stored. now is the loop's monotonic time.
 func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent {
+	config.Fanout = cmp.Or(config.Fanout, DefaultFanout)
 	a := &Agent{
 		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
+		poller: poller{received: map[wire.HostID]receivedPresence{}, missingTickCounts: map[wire.HostID]int{}},
 		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
 	}
 	for _, peer := range stored.Peers {
@@ -109,29 +118,33 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	a.receiveOwnMessages()
 	if observations.NewerPeer != 0 {
-		a.sendSurvey(observations.NewerPeer, surveyRequest{})
-		a.client.isSyncDue = true
+		a.fetchNews(observations.NewerPeer)
 	}
-	a.finishServedRequests()
+	a.answerCallers()
 	a.advanceLocalCalls()
 	if a.host.IsVerified {
 		a.discoverCatalog()
 		a.advanceInitialization()
 		a.reviewReplicas()
 		a.lookUpRemovedReplicas()
-		a.advanceExchange()
+		a.advanceUplink()
 		a.maintainCatalogVoters()
 		a.maintainPlacement()
 	}
 	a.publishClusterError()
+	a.isIdle = a.deadline == raft.Never
+	a.advancePoll()
 	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {
 		a.postedRevision = event.Revision
 		a.environment.PostEvent(event)
 	}
 }
 
-// GetDeadline returns the time at which Step must run, even without input. A settled agent has none.
+// GetDeadline returns the time at which Step must run, even without input.
 func (a *Agent) GetDeadline() time.Duration { return a.deadline }
+
+// IsIdle reports whether the agent's next step is only for its poll.
+func (a *Agent) IsIdle() bool { return a.isIdle }
 
 // isDue reports whether time has come. If not, it schedules a step for then.
 func (a *Agent) isDue(time time.Duration) bool {
@@ -152,6 +165,9 @@ func (a *Agent) isInitialized() bool { return a.host.Incarnation != 0 }
 func (a *Agent) observeHost(host loop.HostSummary) {
 	previous := a.host
 	a.host = host
+	if host.HasDiskFault != previous.HasDiskFault {
+		a.expeditePoll()
+	}
 	if host.IdentityResets != previous.IdentityResets {
 		a.registry.update(func(content *registryContent) { content.MayLackGroups = true })
 		a.abandonExchange() // it may offer ids that are void now

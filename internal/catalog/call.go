@@ -57,7 +57,7 @@ func (a *Agent) Cancel(call *Call, cause error) {
 	}
 	reason := call.Err
 	if call.handleAnswer != nil {
-		reason = cmp.Or(a.describeUnavailability(), reason)
+		reason = cmp.Or(a.describeUnavailability(), reason, a.describeOverload())
 	}
 	if reason != nil {
 		cause = fmt.Errorf("%w: %w", cause, reason)

@@ -1,11 +1,6 @@
 package catalog
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"time"
-
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,11 +9,16 @@ type exchangeRequest struct {
 	ID      uint64  `json:"id"`
 	Command command `json:"command"`
 	Query   query   `json:"query"`
+	// IsNew and JoinedAt are those of the host's greeting, which the member has not seen if the request is forwarded.
+	IsNew    bool              `json:"new,omitempty"`
+	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 }
 
 type exchangeResponse struct {
 	ID     uint64  `json:"id"`
 	Answer *answer `json:"answer,omitempty"` // nil if the member could not serve the request
+	// IsRefused says that the failure is due to the request, so that a forwarder does not repeat it.
+	IsRefused bool `json:"refused,omitempty"`
 }
 
 // exchange is one request with all its attempts. An agent has at most one, which carries everything that is due.
@@ -26,17 +26,15 @@ type exchange struct {
 	request  exchangeRequest
 	replicas []*replica
 	calls    []*Call
-	server   wire.HostID // of the last attempt, or zero once that has failed
-	resendAt time.Duration
 }
 
 // client is the agent's side of the exchanges with the catalog.
 type client struct {
+	uplink
 	current *exchange
+	newsLog newsLog
 	// isSyncDue says that the catalog may have news.
 	isSyncDue bool
-	// failureCount counts the attempts since the last answer, and serverOffset selects the member to ask.
-	failureCount, serverOffset int
 	// requiredRevision must be durable before the next exchange. It binds the host to the catalog, so that it never
 	// returns to an earlier one, and during a fill it covers the exclusions.
 	requiredRevision uint64
@@ -61,6 +59,7 @@ const maxExchangeReplicas = 1024
 func (a *Agent) restartClient(revision uint64) {
 	a.abandonExchange()
 	a.client = client{requiredRevision: revision, hosts: map[wire.HostID]HostRecord{}}
+	a.callers.forwarded = nil
 	a.forgetRecords()
 }
 
@@ -74,55 +73,11 @@ func (a *Agent) abandonExchange() {
 	}
 }
 
-// listServers returns the hosts that may serve a request. An uninitialized host believes any peer for that purpose.
-func (a *Agent) listServers() []wire.HostID {
-	if a.isInitialized() {
-		return a.stored.Catalog.Voters
-	}
-	var servers []wire.HostID
-	for _, host := range a.listInitializedHosts() {
-		servers = append(servers, a.getContact(host).catalog.Voters...)
-	}
-	return slices.DeleteFunc(sortHosts(servers), func(host wire.HostID) bool { return host == a.self })
-}
-
-// advanceExchange starts an exchange if anything is due, and repeats an attempt that has failed or is overdue.
-func (a *Agent) advanceExchange() {
-	c, servers := &a.client, a.listServers()
-	if len(servers) == 0 || a.host.DurableRevision < c.requiredRevision {
-		return
-	}
-	if c.current == nil {
-		if c.current = a.buildExchange(); c.current == nil {
-			return
-		}
-	} else if a.isDue(c.current.resendAt) {
-		c.failureCount++
-		c.serverOffset++
-	} else {
-		return
-	}
-	first := slices.Index(servers, a.self)
-	if first < 0 {
-		first = int(uint64(a.self) % uint64(len(servers)))
-	}
-	c.current.server = servers[(first+c.serverOffset)%len(servers)]
-	c.current.resendAt = a.scheduleStep(a.config.ElectionTimeout/2 + a.drawBackoff())
-	a.send(c.current.server, &message{Request: &c.current.request})
-}
-
-// drawBackoff returns a delay that grows with the failures, to at most one election timeout. A server without a leader
-// holds a request for longer than the time between two attempts, so one is waiting when the catalog has recovered.
-func (a *Agent) drawBackoff() time.Duration {
-	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 5)
-	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
-}
-
-func (a *Agent) handleServerFailure(host wire.HostID) {
-	if current := a.client.current; current != nil && current.server == host {
-		current.server = 0
-		// The next server may work, so all of them are tried within one backoff.
-		current.resendAt = min(current.resendAt, a.now+a.drawBackoff()/maxVoterCount)
+// resolveHosts asks the catalog for the records of hosts.
+func (a *Agent) resolveHosts(hosts []wire.HostID) {
+	if c := &a.client; len(hosts) > 0 {
+		c.isSyncDue = true
+		c.unresolvedHosts = sortHosts(append(c.unresolvedHosts, hosts...))
 	}
 }
 
@@ -146,6 +101,8 @@ func (a *Agent) buildExchange() *exchange {
 	c.unresolvedHosts = nil
 	c.isSyncDue = false
 	e.request.ID = a.config.Random.Uint64()
+	e.request.IsNew = a.stored.IsNew
+	e.request.JoinedAt = a.stored.JoinedAt
 	return e
 }
 
@@ -169,17 +126,11 @@ func (a *Agent) addCalls(e *exchange) {
 	}
 }
 
-func (a *Agent) handleResponse(from wire.HostID, lineage uint64, response *exchangeResponse) {
-	c, e, received := &a.client, a.client.current, response.Answer
-	if e == nil || response.ID != e.request.ID {
-		return
-	}
-	if received == nil || !a.isInitialized() || lineage != a.stored.Catalog.Lineage {
-		a.handleServerFailure(from)
-		return
-	}
+// handleAnswer ends the current exchange.
+func (a *Agent) handleAnswer(received *answer) {
+	c, e := &a.client, a.client.current
 	c.current = nil
-	c.failureCount = 0
+	a.logNews(&e.request.Query, received)
 	c.version = received.Version
 	c.isFilling = received.IsFilling
 	c.destinationCount = received.DestinationCount
@@ -190,22 +141,4 @@ func (a *Agent) handleResponse(from wire.HostID, lineage uint64, response *excha
 			call.handleAnswer(call, received)
 		}
 	}
-}
-
-// ErrCatalogUnavailable says that no member of the catalog answers for a majority.
-var ErrCatalogUnavailable = errors.New("the catalog is unavailable")
-
-// describeUnavailability returns why the catalog does not answer, or nil if the last attempt has not failed.
-func (a *Agent) describeUnavailability() error {
-	switch voters := a.stored.Catalog.Voters; {
-	case a.describeIsolation() != nil:
-		return fmt.Errorf("%w: %w", ErrCatalogUnavailable, a.describeIsolation())
-	case len(voters) == 0:
-		return fmt.Errorf("%w: this host has not found it; after an upgrade or a restore it forms once a majority of "+
-			"the hosts runs, or through `termraft catalog rebuild` (Host.RebuildCatalog)", ErrCatalogUnavailable)
-	case a.client.failureCount > 0:
-		return fmt.Errorf("%w: no majority of hosts %v answers; if their data is lost for good, "+
-			"run `termraft catalog rebuild` (Host.RebuildCatalog)", ErrCatalogUnavailable, voters)
-	}
-	return nil
 }

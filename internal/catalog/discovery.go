@@ -8,10 +8,26 @@ func (a *Agent) discoverCatalog() {
 		a.surveys.discovery = survey{}
 		return
 	}
-	hosts := sortHosts(append(a.registry.ListContacts(), a.listMemberHosts()...))
-	if a.advanceSurvey(&a.surveys.discovery, hosts, surveyRequest{}) {
+	hosts := append(a.registry.ListContacts(), a.listMemberHosts()...)
+	if !a.isInitialized() {
+		hosts = append(hosts, a.findFirstParent()...)
+	}
+	if a.advanceSurvey(&a.surveys.discovery, sortHosts(hosts), surveyRequest{}) {
 		a.bootstrapInheritedCatalog()
 	}
+}
+
+// findFirstParent returns the host, if any, through which this one will reach the catalog of a new cluster. A host
+// tells those that have asked it when it is initialized, so that news takes the same route as their first requests.
+func (a *Agent) findFirstParent() []wire.HostID {
+	if forwarders := a.listOwnForwarders(); len(forwarders) > 0 {
+		return forwarders[:1]
+	}
+	tree := a.getTree()
+	if voter := tree.configuredHosts.getHost(int(uint64(a.self) % maxVoterCount)); voter != 0 && voter != a.self {
+		return []wire.HostID{voter}
+	}
+	return nil
 }
 
 func (a *Agent) listInitializedHosts() []wire.HostID {

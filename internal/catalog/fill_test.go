@@ -73,8 +73,7 @@ func (f *fillFixture) runExchanges(hosts ...wire.HostID) {
 		agent.client.current = agent.buildExchange()
 		sent := &agent.client.current.request
 		f.applyCommand(&sent.Command)
-		response := &exchangeResponse{ID: sent.ID, Answer: f.state.answerQuery(host, &sent.Query)}
-		agent.handleResponse(host, f.state.Lineage, response)
+		agent.handleAnswer(f.state.answerQuery(host, &sent.Query))
 	}
 }
 

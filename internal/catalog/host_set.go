@@ -44,3 +44,61 @@ func (s hostSet) listHosts() (hosts []wire.HostID) {
 	}
 	return hosts
 }
+
+func (r hostRange) countHosts() int { return int(r[1]-r[0]) + 1 }
+
+func (s hostSet) countHosts() (count int) {
+	for _, r := range s {
+		count += r.countHosts()
+	}
+	return count
+}
+
+func (s hostSet) hasHost(host wire.HostID) bool {
+	i, _ := slices.BinarySearchFunc(s, host, func(r hostRange, host wire.HostID) int { return cmp.Compare(r[1], host) })
+	return i < len(s) && s[i][0] <= host
+}
+
+// findRank returns the number of lower ids than host.
+func (s hostSet) findRank(host wire.HostID) (rank int, isListed bool) {
+	for _, r := range s {
+		if r[0] <= host && host <= r[1] {
+			return rank + int(host-r[0]), true
+		}
+		rank += r.countHosts()
+	}
+	return 0, false
+}
+
+// getHost is the inverse of findRank. It returns zero if s has too few hosts.
+func (s hostSet) getHost(rank int) wire.HostID {
+	for _, r := range s {
+		if rank < r.countHosts() {
+			return r[0] + wire.HostID(rank)
+		}
+		rank -= r.countHosts()
+	}
+	return 0
+}
+
+// subtract returns the hosts of s that removed lacks.
+func (s hostSet) subtract(removed hostSet) (rest hostSet) {
+	for _, r := range s {
+		for len(removed) > 0 && removed[0][1] < r[1] {
+			if next := removed[0]; next[1] >= r[0] {
+				if next[0] > r[0] {
+					rest = append(rest, hostRange{r[0], next[0] - 1})
+				}
+				r[0] = next[1] + 1
+			}
+			removed = removed[1:]
+		}
+		if len(removed) > 0 {
+			r[1] = min(r[1], removed[0][0]-1)
+		}
+		if r[0] <= r[1] {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}

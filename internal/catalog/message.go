@@ -15,11 +15,23 @@ type message struct {
 	Catalog   Members                `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
 
-	// At most one of the remaining fields is set.
-	Survey       *surveyRequest    `json:"survey,omitempty"`
-	SurveyAnswer *surveyAnswer     `json:"survey_answer,omitempty"`
-	Request      *exchangeRequest  `json:"request,omitempty"`
-	Response     *exchangeResponse `json:"response,omitempty"`
+	// Relayed holds messages that the receiver passes on.
+	Relayed map[wire.HostID]*message `json:"relayed,omitempty"`
+
+	// Request is the sender's own exchange, and Forwarded holds those of its callers. MayForward asks a receiver that is
+	// no member of the catalog to pass them on.
+	Request    *exchangeRequest    `json:"request,omitempty"`
+	Forwarded  []*forwardedRequest `json:"forwarded,omitempty"`
+	MayForward bool                `json:"may_forward,omitempty"`
+	// Response and ForwardedResponses answer them. IsForwarder says that a failure is not that of the sender.
+	Response           *exchangeResponse   `json:"response,omitempty"`
+	ForwardedResponses []*exchangeResponse `json:"forwarded_responses,omitempty"`
+	IsForwarder        bool                `json:"forwarder,omitempty"`
+
+	// At most one of the remaining fields is set, and only without requests and responses.
+	Wait         *waitNotice    `json:"wait,omitempty"`
+	Survey       *surveyRequest `json:"survey,omitempty"`
+	SurveyAnswer *surveyAnswer  `json:"survey_answer,omitempty"`
 	// IsNotice says that the catalog has news for the recipient.
 	IsNotice      bool            `json:"notice,omitempty"`
 	IsInitRequest bool            `json:"init,omitempty"`
@@ -36,24 +48,56 @@ func (a *Agent) send(host wire.HostID, m *message) {
 		return
 	}
 	a.addAddresses(m, m.Catalog.Voters)
-	lane := wire.LaneControl
-	if m.Request != nil || m.Response != nil {
+	lane, responses := wire.LaneControl, m.listResponses()
+	if m.hasRequests() || len(responses) > 0 || m.Wait != nil {
 		lane = wire.LaneBulk // they can be large, and the lane's connection closes soon after its last use
 	}
+	hasAnswer := slices.ContainsFunc(responses, func(response *exchangeResponse) bool { return response.Answer != nil })
 	a.environment.PostEvent(loop.SendCatalogMessage{Peer: host, Lane: lane, Message: wire.CatalogMessage{
-		IsConfirmed: m.Response != nil && m.Response.Answer != nil, Data: encodeJSON(m),
+		IsConfirmed: hasAnswer, Data: encodeJSON(m),
 	}})
 }
 
 func (a *Agent) addAddresses(m *message, hosts []wire.HostID) {
+	for _, host := range hosts {
+		m.addAddress(host, a.registry.getSharedAddress(host))
+	}
+}
+
+func (m *message) addAddress(host wire.HostID, address string) {
 	if m.Addresses == nil {
 		m.Addresses = map[wire.HostID]string{}
 	}
-	for _, host := range hosts {
-		if address := a.registry.getSharedAddress(host); address != "" {
-			m.Addresses[host] = address
+	if address != "" {
+		m.Addresses[host] = address
+	}
+}
+
+func (m *message) hasRequests() bool { return m.Request != nil || len(m.Forwarded) > 0 }
+
+func (m *message) listRequests(sender wire.HostID) (requests []forwardedRequest) {
+	if m.Request != nil {
+		requests = append(requests, forwardedRequest{Host: sender, Lineage: m.Catalog.Lineage, Request: m.Request})
+	}
+	for _, forwarded := range m.Forwarded {
+		if forwarded != nil && forwarded.Request != nil {
+			requests = append(requests, *forwarded)
 		}
 	}
+	return requests
+}
+
+func (m *message) addResponse(response *exchangeResponse, isForReceiver bool) {
+	if isForReceiver {
+		m.Response = response
+	} else {
+		m.ForwardedResponses = append(m.ForwardedResponses, response)
+	}
+}
+
+func (m *message) listResponses() []*exchangeResponse {
+	responses := append([]*exchangeResponse{m.Response}, m.ForwardedResponses...)
+	return slices.DeleteFunc(responses, func(response *exchangeResponse) bool { return response == nil })
 }
 
 func (a *Agent) receiveMessage(received loop.CatalogMessage) {
@@ -84,13 +128,18 @@ func (a *Agent) receiveOwnMessages() {
 
 func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) {
 	a.recordContact(from, incarnation, m)
+	a.relayMessages(m)
 	switch {
 	case m.Survey != nil:
 		a.answerSurvey(from, m.Survey)
-	case m.Request != nil:
-		a.serveRequest(from, m.Catalog.Lineage, m.Request)
-	case m.Response != nil:
-		a.handleResponse(from, m.Catalog.Lineage, m.Response)
+	case m.SurveyAnswer != nil && m.SurveyAnswer.News != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:
+		a.storeNews(m.SurveyAnswer.News)
+	case m.hasRequests():
+		a.acceptRequests(from, m)
+	case m.Response != nil || len(m.ForwardedResponses) > 0:
+		a.handleResponses(from, m)
+	case m.Wait != nil:
+		a.handleWaitNotice(from, m.Wait)
 	case m.IsNotice:
 		a.client.isSyncDue = true
 	case m.IsInitRequest:

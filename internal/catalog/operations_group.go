@@ -72,7 +72,7 @@ func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount in
 		default:
 			call.Err = cmp.Or(a.describeFill(), record.describeWait(record.RequestedVoters))
 			for _, host := range record.RequestedVoters {
-				if record.findEnrollment(host) == nil {
+				if record.findEnrollment(host) == nil && voterCount == 0 { // the placement job notifies those that it chose
 					a.send(host, &message{IsNotice: true})
 				}
 			}

@@ -177,12 +177,6 @@ func (a *Agent) notifyInitialVoters(shouldRepeat bool) {
 	a.sendNotices(sortHosts(hosts))
 }
 
-func (a *Agent) sendNotices(hosts []wire.HostID) {
-	for _, host := range hosts {
-		a.send(host, &message{IsNotice: true})
-	}
-}
-
 // submitJobCommand drops actions while the plan lacks the previous command, because they would repeat it.
 func (a *Agent) submitJobCommand(actions []action) {
 	j := &a.placementJob

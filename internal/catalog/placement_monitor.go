@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// probesPerTick is the number of hosts that the job asks in turn, so that its work does not grow with the cluster.
-	probesPerTick = 64
+	// probesPerTick bounds the hosts that the job begins to probe in one tick.
+	probesPerTick = 32
+	// missingPollCount is the time, in intervals of the poll, that a host gets to find another forwarder. Without it,
+	// the failure of one forwarder would make the leader dial its whole subtree.
+	missingPollCount = 2
 	// silentProbeCount is the number of unanswered probes, one in each tick, that make a host silent. Unlike a timeout,
 	// a count does not run out while the leader itself is paused.
 	silentProbeCount = 6
@@ -21,8 +24,9 @@ const (
 
 // hostMonitor is what the placement job has found out about the hosts in its term.
 type hostMonitor struct {
-	hosts  map[wire.HostID]*monitoredHost
-	cursor int
+	hosts map[wire.HostID]*monitoredHost
+	// tickedAt is the time of the previous probeHosts.
+	tickedAt time.Duration
 	// hasSurveyed says that each host of the first probes has answered or is silent. No move begins earlier.
 	hasSurveyed          bool
 	hasLoggedMassFailure bool
@@ -32,7 +36,12 @@ type monitoredHost struct {
 	// probeCount counts the probes since the last answer, of which the first had the survey id firstProbeID.
 	probeCount   int
 	firstProbeID uint64
-	hasAnswered  bool
+	// hasAnswered says that the host has answered a probe or has polled, and isPresent that it polls unsuspected.
+	hasAnswered, isPresent bool
+	// probedAt is the time of the last probe, and streakCount counts the unanswered ones in consecutive ticks up to it.
+	// The host is probed again after probeDelay, unless it is present and live.
+	probedAt, probeDelay time.Duration
+	streakCount          int
 	// progressAt is when the host last finished a move, or had none. stallCount counts its stalls.
 	progressAt time.Duration
 	stallCount int
@@ -65,31 +74,81 @@ func (a *Agent) collectAnswer(id wire.HostID) *monitoredHost {
 	h := a.placementJob.monitor.getHost(id)
 	if answer := &a.getContact(id).answer; h.probeCount > 0 && answer.ID >= h.firstProbeID && !answer.HasDiskFault {
 		h.probeCount = 0
+		h.streakCount = 0
 		h.hasAnswered = true
 	}
 	return h
 }
 
-// probeHosts asks the hosts whose turn it is, and those whose answer is missing but that are not silent yet. A round
-// takes at most a quarter of DeadHostTimeout, so that a mass failure is known before its first host is dead.
+// probeHosts asks the hosts that a peer reports as silent, that have stopped polling, or that may have returned. All
+// hosts can be probed within a quarter of DeadHostTimeout, so that a mass failure is known before its first host is dead.
 func (a *Agent) probeHosts() {
-	m, hosts := &a.placementJob.monitor, a.placementJob.records.hosts
-	turnCount := max(probesPerTick, int(2*time.Duration(len(hosts))*a.config.ElectionTimeout/a.config.DeadHostTimeout))
+	hosts, timeout := a.placementJob.records.hosts, a.config.ElectionTimeout
+	known := a.collectPresence(true)
+	budget := max(probesPerTick, int(2*time.Duration(len(hosts))*timeout/a.config.DeadHostTimeout))
+	graceTickCount := int(missingPollCount * a.getPollInterval() / (timeout / 2))
+	if a.countMissingHosts(known) <= a.config.Fanout {
+		graceTickCount = 0 // these probes cost no more connections than a host's children do
+	}
 	for i := range hosts {
-		record := &hosts[(m.cursor+i)%len(hosts)]
-		h := a.collectAnswer(record.ID)
-		if record.IsDecommissioned || i >= turnCount && (h.probeCount == 0 || m.isSilent(record.ID)) {
+		record := &hosts[i]
+		if record.IsDecommissioned {
 			continue
 		}
-		if len(a.registry.GetAddresses(record.ID)) == 0 {
-			a.registry.updatePeer(record.ID, func(peer *peerRecord) { peer.Registered = record.Address })
+		h := a.collectAnswer(record.ID)
+		isPresent := known.Heard.hasHost(record.ID) && !known.Silent.hasHost(record.ID)
+		if isPresent != h.isPresent {
+			h.isPresent = isPresent
+			h.probeDelay = 0
 		}
-		a.sendSurvey(record.ID, surveyRequest{})
-		if h.probeCount++; h.probeCount == 1 {
-			h.firstProbeID = a.surveys.lastID
+		isLive := record.Availability.IsReachable() && h.probeCount == 0
+		h.hasAnswered = h.hasAnswered || isPresent && isLive
+		isSuspected := !isLive || known.Silent.hasHost(record.ID) || a.poller.missingTickCounts[record.ID] > graceTickCount
+		switch {
+		case h.probeCount > 0 && h.probeCount <= silentProbeCount || a.isAlmostDead(record):
+			a.probeHost(record.ID, h)
+		case isSuspected && budget > 0 && a.now >= h.probedAt+h.probeDelay:
+			budget--
+			h.probeDelay = min(max(2*h.probeDelay, timeout/2), a.config.DeadHostTimeout/4)
+			a.probeHost(record.ID, h)
 		}
 	}
-	m.cursor = (m.cursor + turnCount) % max(len(hosts), 1)
+	a.placementJob.monitor.tickedAt = a.now
+}
+
+// countMissingHosts returns the number of reachable hosts that known lacks, and counts this tick for each of them.
+func (a *Agent) countMissingHosts(known *presence) (count int) {
+	for i := range a.placementJob.records.hosts {
+		record := &a.placementJob.records.hosts[i]
+		if known.Heard.hasHost(record.ID) || record.IsDecommissioned || !record.Availability.IsReachable() {
+			delete(a.poller.missingTickCounts, record.ID)
+		} else {
+			a.poller.missingTickCounts[record.ID]++
+			count++
+		}
+	}
+	return count
+}
+
+// isAlmostDead reports whether the probes are due that must fail before a silent host is dead.
+func (a *Agent) isAlmostDead(record *HostRecord) bool {
+	seen := a.sightings[record.ID]
+	probingTime := (silentProbeCount + 1) * a.config.ElectionTimeout / 2
+	return record.Availability == placement.Silent && seen.version == record.AvailabilityVersion &&
+		a.now+probingTime >= seen.seenAt+a.config.DeadHostTimeout
+}
+
+func (a *Agent) probeHost(id wire.HostID, h *monitoredHost) {
+	a.ensureAddress(id)
+	a.sendSurvey(id, surveyRequest{})
+	if h.probeCount++; h.probeCount == 1 {
+		h.firstProbeID = a.surveys.lastID
+	}
+	if h.probedAt != a.placementJob.monitor.tickedAt {
+		h.streakCount = 0
+	}
+	h.streakCount++
+	h.probedAt = a.now
 }
 
 // judgeHosts returns the changes of the hosts' availabilities.
@@ -127,7 +186,7 @@ func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost) placement.Availa
 	switch isSilent := j.monitor.isSilent(record.ID); {
 	case isSilent && record.Availability.IsReachable():
 		return placement.Silent
-	case isSilent && age >= a.config.DeadHostTimeout:
+	case isSilent && age >= a.config.DeadHostTimeout && h.streakCount > silentProbeCount:
 		return placement.Dead
 	case isSilent || !h.hasAnswered || record.Availability == placement.Stalled && age < stallTimeout:
 		return record.Availability

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -57,9 +56,7 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 			j.monitor.getHost(sent.Add).progressAt = a.now
 		}
 	}
-	for _, host := range slices.Sorted(maps.Keys(messages)) {
-		a.send(host, messages[host])
-	}
+	a.sendToHosts(messages)
 }
 
 func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *GroupRecord) {
@@ -68,7 +65,7 @@ func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *GroupR
 			messages[host] = &message{}
 		}
 		messages[host].Moves = append(messages[host].Moves, *record.Move)
-		a.addAddresses(messages[host], []wire.HostID{record.Move.Add})
+		messages[host].addAddress(record.Move.Add, a.findRegisteredAddress(record.Move.Add))
 	}
 }
 

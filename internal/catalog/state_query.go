@@ -145,6 +145,13 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 	return candidates
 }
 
+// getHost returns the record of id, or the zero value.
+func (s *State) getHost(id wire.HostID) HostRecord {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.Hosts[id]
+}
+
 func (s *State) listHosts() []wire.HostID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -18,6 +18,10 @@ type surveyRequest struct {
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	// AddressOf asks for the address of a host.
 	AddressOf wire.HostID `json:"address_of,omitempty"`
+	// NewsSince asks for the news after that epoch.
+	NewsSince *uint64 `json:"news_since,omitempty"`
+	// Presence makes the request a poll.
+	Presence *presence `json:"presence,omitempty"`
 }
 
 type surveyAnswer struct {
@@ -28,6 +32,7 @@ type surveyAnswer struct {
 	// CoordinatorID is that of the only replica that may name EmptyID in a first entry.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	HasDiskFault  bool           `json:"disk_fault,omitempty"`
+	News          *news          `json:"news,omitempty"`
 }
 
 // contact is the latest that the agent has heard from, or about, one host.
@@ -87,6 +92,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.refusal = ""
 	if answer := m.SurveyAnswer; answer != nil && answer.ID > c.answer.ID && answer.ID <= a.surveys.lastID {
 		c.answer = *answer
+		c.answer.News = nil
 	}
 }
 
@@ -94,9 +100,12 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal wire.RefusalError) {
 	a.now = now
 	c := a.getContact(host)
+	if !a.isRecentlyUnreachable(c) && slices.Contains(a.listMemberHosts(), host) {
+		a.expeditePoll()
+	}
 	c.unreachableAt = now
 	c.refusal = refusal.Text
-	a.handleServerFailure(host)
+	a.handleServerFailure(host, false)
 	if refusal.Text != "" {
 		a.environment.PostEvent(loop.PeerDown{Peer: host})
 	}
@@ -106,10 +115,9 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	}
 	a.isDecommissioned = a.isDecommissioned || refusal.Code == wire.RefusalDecommissioned
 	// The members of a group must find each other even while the catalog has no majority.
-	if len(a.registry.GetAddresses(host)) == 0 && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
+	if !a.hasAddress(host) && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
 		c.addressRequestedAt = now
-		a.client.isSyncDue = true
-		a.client.unresolvedHosts = sortHosts(append(a.client.unresolvedHosts, host))
+		a.resolveHosts([]wire.HostID{host})
 		for _, peer := range a.listMemberHosts() {
 			a.sendSurvey(peer, surveyRequest{AddressOf: host})
 		}
@@ -132,6 +140,12 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
 		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()
+	}
+	if request.NewsSince != nil {
+		m.SurveyAnswer.News = a.buildNews(*request.NewsSince)
+	}
+	if request.Presence != nil {
+		a.storePresence(from, request.Presence)
 	}
 	a.addAddresses(m, []wire.HostID{request.AddressOf})
 	a.send(from, m)

@@ -89,7 +89,7 @@ var catalogDefects = []defect{
 	},
 	{"declaration covers a later directory", "catalog/state.go", "s.Hosts[a.Host].Version == a.Generation", "true"},
 	{"lost host is accepted", "catalog/registry_greeting.go", "!g.IsNew &&", "false &&"},
-	{"report precedes the durable binding", "catalog/client.go", " || a.host.DurableRevision < c.requiredRevision", ""},
+	{"report precedes the durable binding", "catalog/uplink.go", " && a.host.DurableRevision >= c.requiredRevision", ""},
 	{
 		"host returns to a lesser catalog", "catalog/agent.go",
 		"members.Lineage > known.Lineage", "members.Lineage != known.Lineage && members.Lineage != 0",

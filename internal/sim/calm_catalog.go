@@ -7,7 +7,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -206,7 +205,7 @@ func (w *world) findUnsettledCatalog() string {
 	return w.findUnsettledPlacement(&content)
 }
 
-// findUnsettledAgent allows a timer only on the catalog's leader, and for a replica that is leaderless or keeps
+// findUnsettledAgent allows a timer other than that of the poll only on the catalog's leader, and for a replica that is leaderless or keeps
 // its log after a removal.
 func (h *host) findUnsettledAgent() string {
 	w := h.world
@@ -226,7 +225,7 @@ func (h *host) findUnsettledAgent() string {
 	if h.getReplica(w.catalog) != nil && !w.catalog.membership.HasHost(h.id) {
 		return "it runs a replica of the catalog without being a member"
 	}
-	if !needsTimer && h.process.runner.agent.GetDeadline() != raft.Never {
+	if !needsTimer && !h.process.runner.agent.IsIdle() {
 		return "its agent is not idle"
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,7 +23,9 @@ func getManyGroupsSettings(hostCount, groupCount int) settings {
 func (s *script) countFrames(duration time.Duration) map[[2]wire.HostID]int {
 	counts := map[[2]wire.HostID]int{}
 	s.network.intercept = func(from wire.HostID, frame loop.Frame) bool {
-		counts[[2]wire.HostID{from, frame.Peer}]++
+		if !hasMessage(frame.Data, wire.KindCatalog) { // test/scale bounds the polls
+			counts[[2]wire.HostID{from, frame.Peer}]++
+		}
 		return true
 	}
 	s.runFor(duration)
@@ -120,10 +123,10 @@ func TestScale_TrafficFollowsSharedGroups(t *testing.T) {
 					linkCount++
 				}
 			}
-			// A host asks those at doubling distances, its predecessor and the catalog's voters, and is asked likewise.
+			// A host asks those at doubling distances, its predecessor and its forwarder, and is asked likewise. The
+			// catalog's voters also talk to the top of the tree.
 			contactCount := bits.Len(uint(*fleetHostCount)) + 1
-			isServer := s.catalog.membership.HasHost(h.id)
-			s.require(isServer || linkCount <= sharedCount+2*contactCount+maxCatalogVoterCount,
+			s.require(linkCount <= sharedCount+2*contactCount+maxCatalogVoterCount+2*catalog.DefaultFanout,
 				"host %d has %d links for %d peers",
 				h.id, linkCount, sharedCount)
 		}

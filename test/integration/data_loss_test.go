@@ -227,7 +227,7 @@ func TestInitialVotersThatAreWipedTogetherDoNotFormTheGroupAgain(t *testing.T) {
 			for _, host := range voters {
 				group := c.GetGroup(host, 2)
 				expectTrue(t, group.ReadBarrier(t.Context()) != nil, "host %d serves a read from an empty state", host)
-				expectMessage(t, group.Status().Err, "catalog is unavailable", "catalog rebuild")
+				expectMessage(t, group.Status().Err, "catalog is unavailable", "no majority of hosts")
 			}
 		}
 	})

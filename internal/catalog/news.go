@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A host that sees a newer stamp in a frame fetches the changes from the peer that sent it. It asks the catalog only
+// if a change concerns itself, so a change for all hosts costs the catalog nothing for each of them.
+
+// news holds the changes that concern all hosts, from the epoch Since to Epoch.
+type news struct {
+	Since              uint64       `json:"since"`
+	Epoch              uint64       `json:"epoch"` // zero if the peer cannot tell
+	MinProtocolVersion uint64       `json:"min_protocol,omitempty"`
+	KnownHosts         hostSet      `json:"known_hosts,omitempty"`
+	Hosts              []HostRecord `json:"hosts,omitempty"`
+	// DestroyedGroups holds the version of each record that names a destroyed lineage.
+	DestroyedGroups map[wire.GroupID]uint64 `json:"destroyed,omitempty"`
+}
+
+// newsLog is what the host needs, besides its registry and its host records, to tell the news after the epoch since.
+type newsLog struct {
+	since           uint64
+	destroyedGroups map[wire.GroupID]uint64
+}
+
+func (l *newsLog) addDestroyedGroup(id wire.GroupID, version uint64) {
+	if version > l.since {
+		l.destroyedGroups[id] = max(l.destroyedGroups[id], version)
+	}
+}
+
+// logNews keeps the part of an answer that other hosts may ask for.
+func (a *Agent) logNews(q *query, received *answer) {
+	log := &a.client.newsLog
+	if q.Since == 0 {
+		*log = newsLog{since: q.HostsSince, destroyedGroups: map[wire.GroupID]uint64{}}
+	}
+	for _, record := range received.Groups {
+		if len(record.DestroyedLineages) > 0 {
+			log.addDestroyedGroup(record.ID, record.Version)
+		}
+	}
+}
+
+// hasCompleteNews reports whether the host has everything up to its epoch. During a fill, hosts need their own answers.
+func (a *Agent) hasCompleteNews() bool { return a.client.version != 0 && !a.client.isFilling }
+
+// fetchNews asks peer, whose stamp is newer. Its answer also carries the catalog's members.
+func (a *Agent) fetchNews(peer wire.HostID) {
+	request := surveyRequest{}
+	if a.hasCompleteNews() && a.registry.IsUpgradeFinalized() {
+		request.NewsSince = new(a.stored.Epoch)
+	} else {
+		a.client.isSyncDue = true
+	}
+	a.sendSurvey(peer, request)
+}
+
+func (a *Agent) buildNews(since uint64) *news {
+	c := &a.client
+	if !a.hasCompleteNews() || since < c.newsLog.since {
+		return &news{}
+	}
+	n := &news{
+		Since: since, Epoch: a.stored.Epoch, MinProtocolVersion: a.stored.MinProtocolVersion,
+		KnownHosts: a.stored.KnownHosts, DestroyedGroups: maps.Clone(c.newsLog.destroyedGroups),
+	}
+	maps.DeleteFunc(n.DestroyedGroups, func(_ wire.GroupID, version uint64) bool { return version <= since })
+	for _, record := range c.hosts {
+		if record.BroadcastVersion > since {
+			n.Hosts = append(n.Hosts, record)
+		}
+	}
+	slices.SortFunc(n.Hosts, func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
+	return n
+}
+
+// storeNews takes the news of a peer that is bound to this host's catalog.
+func (a *Agent) storeNews(n *news) {
+	c := &a.client
+	if n.Epoch != 0 && n.Epoch <= a.stored.Epoch {
+		return
+	}
+	concernsHost := slices.ContainsFunc(n.Hosts, func(record HostRecord) bool { return record.ID == a.self })
+	for id := range n.DestroyedGroups {
+		concernsHost = concernsHost || a.replicas.byID[id] != nil
+	}
+	// The answer to an exchange in progress may be older than the news, and would replace it.
+	if n.Epoch == 0 || n.Since > a.stored.Epoch || !a.hasCompleteNews() || c.current != nil || concernsHost {
+		c.isSyncDue = true
+		return
+	}
+	for _, record := range n.Hosts {
+		if record.Version >= c.hosts[record.ID].Version {
+			c.hosts[record.ID] = record
+			a.storePeer(&record)
+		}
+	}
+	for id, version := range n.DestroyedGroups {
+		c.newsLog.addDestroyedGroup(id, version)
+	}
+	a.resolveNewContacts(n.KnownHosts)
+	a.registry.update(func(content *registryContent) {
+		content.Epoch = n.Epoch
+		content.MinProtocolVersion = max(content.MinProtocolVersion, n.MinProtocolVersion)
+	})
+}
+
+// resolveNewContacts remembers hosts, and fetches the records of the new ones among this host's contacts, so that each
+// address is stored on several hosts. The id of a member of the catalog is known before it has a record.
+func (a *Agent) resolveNewContacts(hosts hostSet) {
+	previous, peers := a.stored.KnownHosts, a.registry.getPeers()
+	a.rememberHostSet(hosts)
+	contacts := selectContacts(a.stored.KnownHosts.listHosts(), a.self)
+	a.resolveHosts(slices.DeleteFunc(contacts, func(host wire.HostID) bool {
+		return peers[host].State != "" || previous.hasHost(host) && !a.stored.Catalog.hasHost(host)
+	}))
+}

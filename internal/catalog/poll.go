@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Each host polls its forwarder, and each member the catalog's leader. A poll says which hosts are running, and the
+// frame of its answer carries the catalog's stamp, so it also brings news to hosts that share no group.
+
+// presence is what a host and the hosts that poll it know about running hosts.
+type presence struct {
+	// Heard holds the hosts that poll, and Silent those that a peer cannot reach or whose disks fail.
+	Heard  hostSet `json:"heard,omitempty"`
+	Silent hostSet `json:"silent,omitempty"`
+	// IsForLeader says that the receiver must not pass the presence on. Members that take turns at leading would
+	// otherwise keep reporting a dead host to each other.
+	IsForLeader bool `json:"for_leader,omitempty"`
+}
+
+func (p *presence) isEqualTo(other *presence) bool {
+	return slices.Equal(p.Heard, other.Heard) && slices.Equal(p.Silent, other.Silent)
+}
+
+type receivedPresence struct {
+	presence
+	receivedAt time.Duration
+}
+
+type poller struct {
+	received map[wire.HostID]receivedPresence
+	// missingTickCounts counts the ticks of the placement job in which each host was not heard. It outlasts a term, so
+	// that frequent elections do not hide a dead host.
+	missingTickCounts map[wire.HostID]int
+	pollState
+}
+
+type pollState struct {
+	// server was sent the last poll at sentAt. surveyID is that poll's, or zero once it has been answered or has failed.
+	server         wire.HostID
+	surveyID       uint64
+	sentAt, nextAt time.Duration
+	failureCount   int
+}
+
+const (
+	// pollsPerDeadHostTimeout gives the interval of the polls. A host that no peer reports is probed within five
+	// intervals: two until its presence expires, one until that is passed on, and missingPollCount.
+	pollsPerDeadHostTimeout = 20
+	// presencePollCount is the lifetime of a presence, in intervals. It outlasts one lost poll.
+	presencePollCount = 2
+	// unreachableTimeouts is the time, in election timeouts, for which a failed dial counts. The next one ends earlier.
+	unreachableTimeouts = 5
+)
+
+func (a *Agent) getPollInterval() time.Duration {
+	return max(a.config.DeadHostTimeout/pollsPerDeadHostTimeout, a.config.ElectionTimeout)
+}
+
+// expeditePoll passes a change on soon, but combines those of half an election timeout.
+func (a *Agent) expeditePoll() {
+	if p := &a.poller; p.failureCount == 0 {
+		p.nextAt = min(p.nextAt, p.sentAt+a.config.ElectionTimeout/2)
+	}
+}
+
+func (a *Agent) storePresence(from wire.HostID, received *presence) {
+	if previous := a.poller.received[from]; !received.IsForLeader && !previous.isEqualTo(received) {
+		a.expeditePoll()
+	}
+	a.poller.received[from] = receivedPresence{*received, a.now}
+}
+
+// collectPresence returns the union of this host's own presence and of those that have not expired.
+func (a *Agent) collectPresence(isLeader bool) *presence {
+	silentPeers := slices.DeleteFunc(slices.Clone(a.listMemberHosts()), func(host wire.HostID) bool {
+		return a.surveys.contacts[host] == nil || !a.isRecentlyUnreachable(a.surveys.contacts[host])
+	})
+	if a.host.HasDiskFault {
+		silentPeers = append(silentPeers, a.self)
+	}
+	heard, silent := []hostRange{{a.self, a.self}}, []hostRange(newHostSet(silentPeers))
+	for host, received := range a.poller.received {
+		if a.now > received.receivedAt+presencePollCount*a.getPollInterval() {
+			delete(a.poller.received, host)
+		} else if isLeader || !received.IsForLeader {
+			heard = append(heard, received.Heard...)
+			silent = append(silent, received.Silent...)
+		}
+	}
+	return &presence{Heard: mergeRanges(heard), Silent: mergeRanges(silent)}
+}
+
+func (a *Agent) isRecentlyUnreachable(c *contact) bool {
+	return c.unreachableAt > c.heardAt && a.now-c.unreachableAt < unreachableTimeouts*a.config.ElectionTimeout
+}
+
+// advancePoll polls when that is due. The first poll follows the first answer.
+func (a *Agent) advancePoll() {
+	p, timeout := &a.poller, a.config.ElectionTimeout
+	if a.client.version == 0 || a.isDeclaredLost || a.isDecommissioned {
+		return
+	}
+	var leader wire.HostID
+	if a.server.group != nil && slices.Contains(a.stored.Catalog.Voters, a.self) {
+		if leader = a.server.group.GetView().Leader; leader == 0 || leader == a.self {
+			p.pollState = pollState{}
+			return
+		}
+		if leader != p.server {
+			p.pollState = pollState{}
+		}
+	}
+	if p.surveyID != 0 && !a.finishPoll() || !a.isDue(p.nextAt) {
+		return
+	}
+	report := a.collectPresence(false)
+	p.server = leader
+	report.IsForLeader = leader != 0
+	if leader == 0 {
+		a.preferParent()
+		p.server, _ = a.selectServer()
+	}
+	interval := a.getPollInterval()
+	p.sentAt = a.now
+	p.nextAt = a.scheduleStep(interval - time.Duration(a.config.Random.Int64N(int64(interval/4))))
+	if p.server != 0 {
+		a.sendSurvey(p.server, surveyRequest{Presence: report})
+		p.surveyID = a.surveys.lastID
+		a.scheduleStep(pollTimeouts * timeout)
+	}
+}
+
+// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
+const pollTimeouts = 3
+
+// finishPoll reports whether the last poll has been answered or has failed. After a failure the next server is due.
+func (a *Agent) finishPoll() bool {
+	p, timeout := &a.poller, a.config.ElectionTimeout
+	switch c := a.getContact(p.server); {
+	case c.answer.ID >= p.surveyID:
+		p.failureCount = 0
+	case c.unreachableAt > p.sentAt || a.isDue(p.sentAt+pollTimeouts*timeout):
+		if !a.hasAttempt() { // an attempt judges its server itself
+			a.avoidServer(p.server, false)
+		}
+		p.nextAt = min(p.nextAt, a.now+timeout/8<<min(p.failureCount, 8))
+		p.failureCount++
+	default:
+		return false
+	}
+	p.surveyID = 0
+	return true
+}

@@ -1,0 +1,244 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// uplink sends this host's exchange, and those that it forwards, towards the catalog. It has one attempt at a time, so
+// the slower the catalog is, the more requests an attempt combines.
+type uplink struct {
+	// routeIndex selects the server among the forwarders and the members. It last changed at routeChangedAt.
+	routeIndex     int
+	routeChangedAt time.Duration
+	// server has the last attempt, and is zero once that has failed. The next one is due at resendAt.
+	server   wire.HostID
+	resendAt time.Duration
+	// wait is the last waitNotice of server, if any. The attempt is then repeated there.
+	wait *waitNotice
+	// failureCount counts the attempts that have failed since the last answer.
+	failureCount int
+	// progressAt is the time of the last sign that the catalog serves.
+	progressAt time.Duration
+}
+
+// waitNotice says that a server has queued a request, or has had no room for it. The caller repeats the request after
+// Delay, unless it has the response or another notice by then. Without a Delay it asks another server.
+type waitNotice struct {
+	Delay time.Duration `json:"delay"`
+	// IsFailing says that the server's own attempts fail.
+	IsFailing bool `json:"failing,omitempty"`
+}
+
+const (
+	// maxCombinedRequests bounds the forwarded requests of one attempt.
+	maxCombinedRequests = 512
+	// substituteTimeouts is the time, in election timeouts, after which a host tries its parent again.
+	substituteTimeouts = 16
+)
+
+// listMembers returns the voters of the catalog. An uninitialized host believes any peer for that purpose.
+func (a *Agent) listMembers() []wire.HostID {
+	if a.isInitialized() {
+		return a.stored.Catalog.Voters
+	}
+	var members []wire.HostID
+	for _, host := range a.listInitializedHosts() {
+		members = append(members, a.getContact(host).catalog.Voters...)
+	}
+	return slices.DeleteFunc(sortHosts(members), func(host wire.HostID) bool { return host == a.self })
+}
+
+// selectServer returns the host to ask, or zero if this host knows of no catalog.
+func (a *Agent) selectServer() (server wire.HostID, isForwarder bool) {
+	members := a.listMembers()
+	if len(members) == 0 {
+		return 0, false
+	}
+	forwarders := a.listOwnForwarders()
+	index := a.client.routeIndex % (len(forwarders) + len(members))
+	if index < len(forwarders) {
+		return forwarders[index], true
+	}
+	first := slices.Index(members, a.self)
+	if first < 0 {
+		first = int(uint64(a.self) % uint64(len(members)))
+	}
+	return members[(first+index-len(forwarders))%len(members)], false
+}
+
+// avoidServer selects the next server, unless another one than host is selected already. If host is a working forwarder,
+// the catalog itself is probably down. The choice then stays among the nearest forwarders, because otherwise every host
+// would be calling the members when they return.
+func (a *Agent) avoidServer(host wire.HostID, isWorkingForwarder bool) {
+	if server, _ := a.selectServer(); server != host {
+		return
+	}
+	u := &a.client.uplink
+	u.routeIndex++
+	u.routeChangedAt = a.now
+	if isWorkingForwarder {
+		u.routeIndex %= 1 + substituteCount
+	}
+}
+
+// preferParent returns to the first forwarder, so that substitutes do not accumulate callers.
+func (a *Agent) preferParent() {
+	u := &a.client.uplink
+	if u.routeIndex > 0 && a.now >= u.routeChangedAt+substituteTimeouts*a.config.ElectionTimeout &&
+		u.failureCount == 0 && len(a.listOwnForwarders()) > 0 {
+		u.routeIndex = 0
+	}
+}
+
+// hasAttempt reports whether a request that has been sent is unanswered.
+func (a *Agent) hasAttempt() bool { return a.client.current != nil || len(a.callers.forwarded) > 0 }
+
+// advanceUplink starts an attempt if anything is due, and repeats one that has failed or is overdue.
+func (a *Agent) advanceUplink() {
+	c, u := &a.client, &a.client.uplink
+	if a.hasAttempt() {
+		if !a.isDue(u.resendAt) {
+			return
+		}
+		if u.server != 0 && u.wait == nil {
+			a.failAttempt(false)
+		}
+	}
+	if len(a.listMembers()) == 0 {
+		return
+	}
+	if c.current == nil && a.host.DurableRevision >= c.requiredRevision {
+		c.current = a.buildExchange()
+	}
+	m := &message{Forwarded: a.collectForwarded()}
+	if c.current != nil {
+		m.Request = &c.current.request
+	} else if len(m.Forwarded) == 0 {
+		return
+	}
+	u.server, m.MayForward = a.selectServer()
+	u.wait = nil
+	u.resendAt = a.scheduleStep(a.getAttemptTimeout(m.MayForward) + a.drawBackoff())
+	a.send(u.server, m)
+}
+
+// getAttemptTimeout returns the time for a server's response or its first waitNotice. Passing over a forwarder opens
+// connections nearer to the catalog, so it gets more time, and more after each failure.
+func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
+	if isForwarder {
+		return a.config.ElectionTimeout << min(a.client.failureCount, 2)
+	}
+	return a.config.ElectionTimeout / 2
+}
+
+// drawBackoff returns a delay that grows with the failures, to at most one election timeout. A server without a leader
+// holds a request for longer than the time between two attempts, so one is waiting when the catalog has recovered.
+func (a *Agent) drawBackoff() time.Duration {
+	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 5)
+	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
+}
+
+func (a *Agent) failAttempt(isWorkingForwarder bool) {
+	u := &a.client.uplink
+	a.avoidServer(u.server, isWorkingForwarder)
+	u.server = 0
+	u.wait = nil
+	u.failureCount++
+}
+
+// handleServerFailure ends the attempt, if host has it.
+func (a *Agent) handleServerFailure(host wire.HostID, isWorkingForwarder bool) {
+	u := &a.client.uplink
+	if !a.hasAttempt() || u.server != host {
+		return
+	}
+	a.failAttempt(isWorkingForwarder)
+	delay := a.drawBackoff()
+	if len(a.listOwnForwarders()) == 0 {
+		delay /= maxVoterCount // the next member may work, so all of them are tried within one backoff
+	}
+	u.resendAt = min(u.resendAt, a.now+delay)
+}
+
+func (a *Agent) handleWaitNotice(from wire.HostID, wait *waitNotice) {
+	if u := &a.client.uplink; wait.Delay == 0 {
+		a.handleServerFailure(from, false)
+	} else if a.hasAttempt() && u.server == from {
+		u.wait = wait
+		u.resendAt = a.now + wait.Delay + a.drawBackoff()
+		if !wait.IsFailing {
+			u.progressAt = a.now
+		}
+	}
+}
+
+// handleResponses also takes the answers to earlier attempts, so a slow catalog makes progress whatever the timeouts.
+func (a *Agent) handleResponses(from wire.HostID, m *message) {
+	isValid := a.isInitialized() && m.Catalog.Lineage == a.stored.Catalog.Lineage
+	hasAnswer, hasFailure, isWorkingForwarder := false, false, m.IsForwarder
+	final := map[uint64]*exchangeResponse{}
+	for _, response := range m.listResponses() {
+		isAnswer := isValid && response.Answer != nil
+		isOwn := a.client.current != nil && a.client.current.request.ID == response.ID
+		if !isOwn && a.callers.forwarded[response.ID] == nil {
+			continue
+		}
+		if isAnswer || response.IsRefused {
+			final[response.ID] = response
+		}
+		if isAnswer && isOwn {
+			a.handleAnswer(response.Answer)
+		}
+		hasAnswer = hasAnswer || isAnswer
+		hasFailure = hasFailure || !isAnswer && (isOwn || !response.IsRefused)
+		isWorkingForwarder = isWorkingForwarder && (!isOwn || !response.IsRefused)
+	}
+	a.finishForwarded(final)
+	if u := &a.client.uplink; hasAnswer {
+		u.failureCount = 0
+		u.wait = nil
+		u.progressAt = a.now
+	}
+	if hasFailure {
+		a.handleServerFailure(from, isWorkingForwarder)
+	}
+}
+
+func (a *Agent) isUplinkFailing() bool {
+	if wait := a.client.wait; wait != nil {
+		return wait.IsFailing
+	}
+	return a.client.failureCount > 0
+}
+
+// ErrCatalogUnavailable says that no member of the catalog answers for a majority in time.
+var ErrCatalogUnavailable = errors.New("the catalog is unavailable")
+
+// describeUnavailability returns why the catalog does not answer, or nil if the last attempt has not failed. A timeout
+// does not tell a lost catalog from a slow one, so the error advises nothing destructive.
+func (a *Agent) describeUnavailability() error {
+	switch voters := a.stored.Catalog.Voters; {
+	case a.describeIsolation() != nil:
+		return fmt.Errorf("%w: %w", ErrCatalogUnavailable, a.describeIsolation())
+	case len(voters) == 0:
+		return fmt.Errorf("%w: this host has not found it; after an upgrade or a restore it forms once a majority of "+
+			"the hosts runs", ErrCatalogUnavailable)
+	case a.isUplinkFailing():
+		return fmt.Errorf("%w: no majority of hosts %v answers; check that they run and reach each other", ErrCatalogUnavailable, voters)
+	}
+	return nil
+}
+
+// describeOverload returns an error while a server keeps this host's request waiting.
+func (a *Agent) describeOverload() error {
+	if a.client.wait == nil || !a.hasAttempt() {
+		return nil
+	}
+	return fmt.Errorf("%w: it is busy or is losing its leader; the request waits at host %d",
+		ErrCatalogUnavailable, a.client.server)
+}
