@@ -240,21 +240,22 @@ func (a *Agent) expireForwarded(c *caller) {
 // sendWaitNotice keeps c from taking a slow catalog for a failed server. A member without a leader does not keep callers
 // that can ask another member.
 func (a *Agent) sendWaitNotice(c *caller) {
-	if !a.isDue(c.noticeAt) {
-		return
-	}
-	timeout := a.config.ElectionTimeout
-	interval := min(max(timeout/2, a.now-c.receivedAt), maxWaitTimeouts*timeout/2)
-	c.noticeAt = a.scheduleStep(interval)
 	isFailing := a.isUplinkFailing()
 	if group := a.server.group; group != nil && c.requests[0].served != nil {
 		isFailing = group.GetView().Leader == 0
 	}
-	if c.mayForward || !isFailing {
+	if isFailing && !c.mayForward {
+		if c.isWaiting {
+			c.isWaiting = false
+			a.send(c.host, &message{Wait: &waitNotice{IsFailing: true}})
+		}
+		return
+	}
+	if a.isDue(c.noticeAt) {
+		timeout := a.config.ElectionTimeout
+		interval := min(max(timeout/2, a.now-c.receivedAt), maxWaitTimeouts*timeout/2)
+		c.noticeAt = a.scheduleStep(interval)
 		c.isWaiting = true
 		a.send(c.host, &message{Wait: &waitNotice{Delay: 2 * interval, IsFailing: isFailing}})
-	} else if c.isWaiting {
-		c.isWaiting = false
-		a.send(c.host, &message{Wait: &waitNotice{IsFailing: true}})
 	}
 }
