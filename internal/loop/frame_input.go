@@ -21,7 +21,9 @@ func (l *Loop) handleFrame(frame *Frame) {
 	}
 	if err == nil {
 		l.handleFrameInfo(p, frame, &info)
-		err = l.handleMessages(p, messages)
+		if !l.peers.MayHideRollback(&info) {
+			err = l.handleMessages(p, messages)
+		}
 	}
 	if err != nil {
 		l.addLogRecord(LogRecord{
@@ -55,7 +57,7 @@ func (l *Loop) handleFrameInfo(p *peer.Peer, frame *Frame, info *wire.FrameInfo)
 		e.Await(link) // only the followers can replace a leader whose entries do not arrive
 	}
 	l.handleTiming(p, frame, info.Timing)
-	if l.peers.DetectRollback(p, info.Echo) {
+	if l.peers.DetectRollback(p, info) {
 		l.replaceIDs(false, link.Host, "a peer has seen data that this disk lacks; replicas rejoin as new members")
 	}
 	if !l.peers.SharesIncarnation(p) {

@@ -52,7 +52,7 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 		Replicas: make([]Replica, len(stored.Groups)),
 	}
 	for _, peer := range stored.Peers {
-		report.PeerGenerations[peer.Host] = peer.Watermark.Generation
+		report.PeerGenerations[peer.Host] = peer.GetMaxGeneration()
 	}
 	snapshotErrors := storage.VerifySnapshotFiles(filesystem, path, stored.Groups)
 	for i := range stored.Groups {

@@ -44,6 +44,7 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 	}
 	e.FrameSequence = info.Sequence
 	p.incarnation = info.Incarnation
+	p.directory = info.Directory
 	p.contactAt = e.Now
 	return hasNewPriority
 }

@@ -39,7 +39,11 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo) []Fra
 	info.Boot = t.boot
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
-	info.Echo = p.state.Watermark
+	info.Echo = p.state.FindWatermark(p.directory)
+	info.Directory = t.identity.directory
+	if p.state.Directory != 0 {
+		info.EchoDirectory = p.directory
+	}
 	for lane := range wire.LaneCount {
 		frames = t.appendLane(frames, p, lane, info)
 	}

@@ -18,9 +18,10 @@ type Peer struct {
 	isStateDirty bool
 
 	boot        wire.BootID
-	sequence    uint64        // of the latest frame
-	incarnation uint64        // of the latest frame
-	contactAt   time.Duration // of the latest frame
+	sequence    uint64           // of the latest frame
+	incarnation uint64           // of the latest frame
+	directory   wire.DirectoryID // of the latest frame
+	contactAt   time.Duration    // of the latest frame
 	refusedAt   time.Duration
 	Health      health.Link
 	// PublishedMembers is what the transport was last told: the other hosts of a group that has this peer, or nil.

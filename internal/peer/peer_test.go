@@ -34,10 +34,10 @@ func TestEchoBeyondTheStoredBootsIsOneRollback(t *testing.T) {
 		{Generation: 1, Boot: previousBoot}: true,
 	} {
 		table, second, third := newTestTable(testIncarnation)
-		if actual := table.DetectRollback(second, echo); actual != expected {
+		if actual := table.DetectRollback(second, &wire.FrameInfo{Echo: echo}); actual != expected {
 			t.Errorf("DetectRollback(%+v) is %t, expected %t", echo, actual, expected)
 		}
-		if table.DetectRollback(third, echo) {
+		if table.DetectRollback(third, &wire.FrameInfo{Echo: echo}) {
 			t.Errorf("a second witness of %+v replaces the ids again", echo)
 		}
 	}
@@ -45,7 +45,7 @@ func TestEchoBeyondTheStoredBootsIsOneRollback(t *testing.T) {
 
 func TestVerificationWaitsForEveryContact(t *testing.T) {
 	table, second, third := newTestTable(testIncarnation)
-	if table.DetectRollback(second, wire.Watermark{}); !table.IsVerifying() {
+	if table.DetectRollback(second, &wire.FrameInfo{}); !table.IsVerifying() {
 		t.Error("the verification has ended without host 3")
 	}
 	if table.RecordRefusal(third); table.IsVerifying() {
@@ -63,7 +63,7 @@ func TestTrailerHasAWatermarkOnlyOnceCheckedAndDurable(t *testing.T) {
 			t.Errorf("the watermark is %+v with error %v, expected %+v", info.Watermark, err, expected)
 		}
 	}
-	table.DetectRollback(second, wire.Watermark{})
+	table.DetectRollback(second, &wire.FrameInfo{})
 	var batch wal.Batch
 	batch.Reset()
 	table.EncodeWrite(&batch)
@@ -76,8 +76,8 @@ func TestTrailerHasAWatermarkOnlyOnceCheckedAndDurable(t *testing.T) {
 func TestEmptyHostTakesNoIncarnationWhilePeersDisagree(t *testing.T) {
 	table, second, third := newTestTable(0)
 	table.RecordTrailer(third, wire.LaneControl, &wire.FrameInfo{Incarnation: testIncarnation + 1})
-	table.DetectRollback(second, wire.Watermark{})
-	table.DetectRollback(third, wire.Watermark{})
+	table.DetectRollback(second, &wire.FrameInfo{})
+	table.DetectRollback(third, &wire.FrameInfo{})
 	if table.ConsiderIncarnation(second); table.GetIncarnation() != 0 {
 		t.Fatal("the host has taken an incarnation that host 3 contradicts")
 	}

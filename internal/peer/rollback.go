@@ -12,9 +12,11 @@ import (
 const maxStoredBoots = 256
 
 // identity detects that the host's disk has lost data. Each frame carries the sender's durable watermark. Peers store
-// it and echo it, and a host that is echoed a watermark which none of its boots reached was rolled back.
+// it and echo it, and a host that is echoed a watermark which none of its boots reached was rolled back. They keep one
+// for each directory of the host, so that a run on an empty one does not outdate the real one.
 type identity struct {
 	state              wire.HostState
+	directory          wire.DirectoryID
 	isDirty, isWriting bool
 	// The revisions are those of state.Registry, of the one in the batch in flight, and of the one on disk.
 	revision, submittedRevision, durableRevision uint64
@@ -48,19 +50,25 @@ func NewTable(
 	t := &Table{environment: environment, boot: boot}
 	own := &t.identity
 	e := t.environment
-	boots := stored.State.Boots[max(0, len(stored.State.Boots)+1-maxStoredBoots):]
+	boots := slices.Clone(stored.State.Boots)
+	if len(boots) >= maxStoredBoots { // the first one identifies the directory
+		boots = slices.Delete(boots, 1, len(boots)+2-maxStoredBoots)
+	}
 	*own = identity{
 		state: stored.State, isDirty: true, submitted: stored.Sequence, durable: stored.Sequence,
 		hasNewIDs: len(stored.Groups) == 0, isAwaitingContact: isSoleVoter,
 	}
-	own.state.Boots = append(slices.Clone(boots), wire.Boot{ID: t.boot, StartSequence: stored.Sequence})
+	own.state.Boots = append(boots, wire.Boot{ID: t.boot, StartSequence: stored.Sequence})
+	own.directory = own.state.GetDirectoryID()
 	t.beginVerification(contacts)
 	for _, state := range stored.Peers {
 		p := t.GetPeer(e.GetLink(state.Host))
 		p.state = state
 		if own.state.Incarnation == 0 {
-			t.setPeerState(p, wire.PeerState{Host: state.Host}) // it may concern another cluster
+			p.state = wire.PeerState{Host: state.Host} // it may concern another cluster
+			t.markStateDirty(p)
 		}
+		p.directory = p.state.Directory
 	}
 	switch stored.Loss {
 	case wire.LossCopied:
@@ -88,14 +96,29 @@ func (t *Table) beginVerification(contacts []wire.HostID) {
 	}
 }
 
-// DetectRollback compares echo, the watermark that p holds for this host, with the stored boots. It reports whether the
-// caller must replace every replica id, before the next EncodeWrite.
-func (t *Table) DetectRollback(p *Peer, echo wire.Watermark) (needsNewIDs bool) {
+// isEchoMisdirected reports whether the sender of info has not heard yet that this host runs on another directory.
+func (t *Table) isEchoMisdirected(info *wire.FrameInfo) bool {
+	return info.EchoDirectory != 0 && info.EchoDirectory != t.identity.directory
+}
+
+// MayHideRollback reports whether the messages of a frame with info must be dropped, because its sender may know that
+// this directory was rolled back, and has not said so.
+func (t *Table) MayHideRollback(info *wire.FrameInfo) bool {
+	return t.isEchoMisdirected(info) && !t.identity.hasNewIDs
+}
+
+// DetectRollback compares the watermark that p echoes in info with the stored boots. It reports whether the caller must
+// replace every replica id, before the next EncodeWrite.
+func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool) {
 	if p.incarnation == 0 {
 		t.markVerified(p) // it holds no watermarks
 		return false
 	}
-	own := &t.identity
+	if t.isEchoMisdirected(info) {
+		t.RequestHello(p, wire.LaneControl)
+		return false
+	}
+	own, echo := &t.identity, info.Echo
 	if !own.includes(echo) {
 		if !own.hasNewIDs || echo.Boot == t.boot {
 			needsNewIDs = true
@@ -124,7 +147,8 @@ func (own *identity) includes(watermark wire.Watermark) bool {
 		}
 		end = boot.StartSequence
 	}
-	return len(own.state.Boots) == maxStoredBoots && watermark.Sequence <= end
+	// The boots between the first and the second are forgotten.
+	return len(own.state.Boots) == maxStoredBoots && watermark.Sequence <= own.state.Boots[1].StartSequence
 }
 
 func (t *Table) markVerified(p *Peer) {
@@ -168,23 +192,21 @@ func (t *Table) getWatermark(p *Peer) wire.Watermark {
 
 // RecordPeerState keeps the latest watermark and application version of a peer.
 func (t *Table) RecordPeerState(p *Peer, info *wire.FrameInfo) {
-	state := p.state
-	state.AppVersion = info.AppVersion
-	next := info.Watermark
-	last := state.Watermark
-	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
-	if next.Boot != 0 && !isOlder {
-		state.Watermark = next
+	if p.state.AppVersion != info.AppVersion {
+		p.state.AppVersion = info.AppVersion
+		t.markStateDirty(p)
 	}
-	t.setPeerState(p, state)
+	next, last := info.Watermark, p.state.FindWatermark(info.Directory)
+	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
+	if next.Boot != 0 && !isOlder && (next != last || info.Directory != p.state.Directory) {
+		p.state.SetWatermark(info.Directory, next)
+		t.markStateDirty(p)
+	}
 }
 
-func (t *Table) setPeerState(p *Peer, state wire.PeerState) {
-	if state != p.state {
-		p.state = state
-		if !p.isStateDirty {
-			p.isStateDirty = true
-			t.identity.dirtyPeers = append(t.identity.dirtyPeers, p)
-		}
+func (t *Table) markStateDirty(p *Peer) {
+	if !p.isStateDirty {
+		p.isStateDirty = true
+		t.identity.dirtyPeers = append(t.identity.dirtyPeers, p)
 	}
 }

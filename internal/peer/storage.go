@@ -2,7 +2,6 @@ package peer
 
 import (
 	"github.com/lorimer-scheduling/termraft/internal/wal"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // SetRegistry makes the next write store data as wire.HostState.Registry.
@@ -61,9 +60,8 @@ func (t *Table) WithdrawWrite() {
 	own := &t.identity
 	own.isRegistryDirty = true
 	for _, p := range t.ListPeers() {
-		if !p.isStateDirty && p.state != (wire.PeerState{Host: p.state.Host}) {
-			p.isStateDirty = true
-			own.dirtyPeers = append(own.dirtyPeers, p)
+		if p.state.Watermark.Boot != 0 || p.state.AppVersion != 0 {
+			t.markStateDirty(p)
 		}
 	}
 }

@@ -14,7 +14,7 @@ func (p *process) checkFrame(frame loop.Frame) {
 	}
 	info := w.forEachRaftMessage(p.host.id, frame, visit)
 	w.countRecords(frame)
-	p.echoes[frame.Peer-1] = info.Echo
+	p.echoes[frame.Peer-1] = echo{Directory: info.EchoDirectory, Watermark: info.Echo}
 	if info.Watermark.Boot != 0 {
 		p.watermark, p.isWatermarkCurrent = info.Watermark, !p.loop.GetStats().IsWriting.Load()
 	}

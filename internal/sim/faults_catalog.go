@@ -123,7 +123,7 @@ func injectClusterRestore(h *host, downtime time.Duration) {
 
 // restartWithoutCatalog does nothing unless all disks work and are intact, and every group is in its first life.
 func (w *world) restartWithoutCatalog(downtime time.Duration, encodeState func(*wal.Batch, *wire.StoredHost)) {
-	isFaulty := func(h *host) bool { return h.hasForgotten || h.detached != nil || h.disk.isFaulty(w.now) }
+	isFaulty := func(h *host) bool { return !h.isIntact() || h.detached != nil || h.disk.isFaulty(w.now) }
 	isChanging := func(g *groupRecord) bool {
 		return !g.isLive() || slices.ContainsFunc(g.lineages, (*lineageRecord).hasEnded)
 	}

@@ -126,12 +126,19 @@ func (h *host) hasWitness(image *vfs.Memory, isLost func(stored *wire.StoredHost
 		for _, id := range storage.GetLatestMembership(&stored.Groups[i]).ListHosts() {
 			peer := h.world.hosts[id-1]
 			if p := peer.process; p != nil && id != h.id && peer.detached == nil && !peer.isLost &&
-				isLost(&stored, p.echoes[h.id-1]) {
+				p.echoes[h.id-1].covers(&stored.State) && isLost(&stored, p.echoes[h.id-1].Watermark) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// echo is a watermark that a process has sent back, with the directory that it is about.
+type echo wire.DirectoryWatermark
+
+func (e echo) covers(state *wire.HostState) bool {
+	return e.Directory == 0 || len(state.Boots) > 0 && e.Directory == state.GetDirectoryID()
 }
 
 // suspendFaults makes every peer reachable for long enough to be asked. It reports false if a pause prevents that.

@@ -16,6 +16,8 @@ type volume struct {
 	isInitialized bool
 	// hasForgotten says that the disk has been wiped, restored or damaged, so that new replica ids are justified.
 	hasForgotten bool
+	// wasUnmounted says that the host has run on another directory, whose replicas may have replaced these as voters.
+	wasUnmounted bool
 	// hasFlippedBit says that stored data may be unreadable.
 	hasFlippedBit bool
 
@@ -47,7 +49,9 @@ func (h *host) getOwnVolume() *volume {
 	return h.volume
 }
 
-func (h *host) isIntact() bool { return !h.getOwnVolume().hasForgotten }
+func (h *host) isIntact() bool {
+	return !h.getOwnVolume().hasForgotten && !h.getOwnVolume().wasUnmounted
+}
 
 // substituteVolume restarts the host on memory, which substitute describes, and on its own volume after duration.
 func (h *host) substituteVolume(substitute *volume, memory *vfs.Memory, duration time.Duration) {
@@ -73,8 +77,9 @@ func (h *host) reattachVolume() {
 }
 
 // injectMissingVolume lets the host join with an empty directory, whose content is lost when the volume returns.
+// The volume itself loses nothing, so it must keep its replica ids.
 func injectMissingVolume(h *host, duration time.Duration) {
-	h.hasForgotten = true
+	h.wasUnmounted = true
 	h.substituteVolume(newVolume(h.cluster, h.groups), nil, duration)
 	h.hasForgotten = true
 }

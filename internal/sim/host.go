@@ -77,7 +77,7 @@ type process struct {
 
 	isMaintaining bool
 	// echoes holds, by HostID - 1, the watermark that this process last echoed. watermark is the last one of its own.
-	echoes    []wire.Watermark
+	echoes    []echo
 	watermark wire.Watermark
 	// isWatermarkCurrent says that no write has been started since watermark was sent.
 	isWatermarkCurrent bool
@@ -153,7 +153,7 @@ func (h *host) start() {
 	p := &process{
 		host: h, storage: store, replicas: make([]*replica, s.groupCount+1),
 		stoppedGroups: map[wire.GroupID]bool{}, storedLogs: make([]storedLog, s.groupCount+1),
-		echoes: make([]wire.Watermark, s.hostCount), receivedAt: make([]time.Duration, s.hostCount),
+		echoes: make([]echo, s.hostCount), receivedAt: make([]time.Duration, s.hostCount),
 		quota: admission.HostQuota{LimitBytes: s.limits.MemoryBytes}, clockOffset: w.drawDuration(time.Hour),
 	}
 	p.quota.GroupCount.Store(int64(len(h.groups) - 1))

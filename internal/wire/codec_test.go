@@ -27,7 +27,7 @@ func newCodec[T encodable](decode func(*Decoder) T) codec {
 var codecs = []codec{
 	newCodec(DecodeAttemptID), newCodec(DecodePosition), newCodec(DecodeMembership), newCodec(DecodeMembershipChange),
 	newCodec(DecodeHardState), newCodec(DecodeSnapshot), newCodec(DecodeWatermark), newCodec(DecodeCatalogMessage),
-	newCodec(DecodePeerState), newCodec(DecodeVoteRequest), newCodec(DecodeVoteResponse), newCodec(DecodeTimeoutNow),
+	newCodec(DecodeVoteRequest), newCodec(DecodeVoteResponse), newCodec(DecodeTimeoutNow),
 	newCodec(DecodeTransferRequest), newCodec(DecodeIdentity), newCodec(DecodeMemberQueryResponse), newCodec(DecodeAppend),
 	newCodec(DecodeAppendResponse), newCodec(DecodeAppendRejection), newCodec(DecodeHeartbeat),
 	newCodec(DecodeHeartbeatResponse), newCodec(DecodeCommitNotice), newCodec(DecodeSnapshotOffer),

@@ -16,8 +16,10 @@ type FrameInfo struct {
 	// Watermark is the sender's own. It is zero until the sender has checked the recipient's Echo.
 	Watermark Watermark
 	// Echo is the latest watermark that the sender holds for the recipient.
-	Echo       Watermark
-	AppVersion uint64
+	Echo Watermark
+	// Directory is the sender's own. EchoDirectory is the one that Echo is about, or zero if it is about any.
+	Directory, EchoDirectory DirectoryID
+	AppVersion               uint64
 	// Heartbeat marks a frame that completes the list of the groups that the sender leads and the recipient is in.
 	Heartbeat bool
 	// RoundSteps is how far before Sequence that list began.
@@ -41,6 +43,7 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = AppendUvarint(frame, info.RoundSteps)
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Suspects)
 	frame = info.Timing.appendTo(info.Report.appendTo(AppendBool(frame, info.DiskFull)))
+	frame = info.EchoDirectory.appendTo(info.Directory.appendTo(frame))
 	return append(frame, byte(len(frame)-len(messages)))
 }
 
@@ -59,6 +62,10 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 		AppVersion: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
 		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Suspects: d.ReadBool(), DiskFull: d.ReadBool(),
 		Report: decodeHostReport(&d), Timing: decodeTiming(&d),
+	}
+	if d.Len() > 0 { // protocol version 4 neither writes nor reads these
+		info.Directory = decodeDirectoryID(&d)
+		info.EchoDirectory = decodeDirectoryID(&d)
 	}
 	return info, frame[:start], d.Err()
 }

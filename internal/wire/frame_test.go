@@ -55,6 +55,7 @@ func TestLargestFrameInfo(t *testing.T) {
 	expected := FrameInfo{
 		Boot: largest, Sequence: largest, Watermark: watermark, Echo: watermark, AppVersion: largest,
 		Incarnation: largest, Catalog: CatalogStamp{Lineage: largest, Epoch: largest}, RoundSteps: largest,
+		Directory: 1<<32 - 1, EchoDirectory: 1<<32 - 1,
 		Timing: Timing{SentAt: largest, Echo: largest, Held: largest},
 		Report: HostReport{Priority: PriorityIneligible, Load: 1<<31 - 1, RoundTrip: 30 * time.Minute, WriteTime: 30 * time.Minute},
 	}

@@ -207,23 +207,6 @@ func DecodeHostState(d *Decoder) HostState {
 	return s
 }
 
-// PeerState is what a host stores about one peer.
-type PeerState struct {
-	Host       HostID
-	Watermark  Watermark
-	AppVersion uint64
-}
-
-// AppendTo appends the encoding of s to buffer.
-func (s PeerState) AppendTo(buffer []byte) []byte {
-	return AppendUvarint(s.Watermark.AppendTo(AppendUvarint(buffer, s.Host)), s.AppVersion)
-}
-
-// DecodePeerState reads a PeerState.
-func DecodePeerState(d *Decoder) PeerState {
-	return PeerState{Host: HostID(d.ReadUvarint()), Watermark: DecodeWatermark(d), AppVersion: d.ReadUvarint()}
-}
-
 // StoredGroup is what recovery finds for one group. Entry payloads stay on disk.
 type StoredGroup struct {
 	ID        GroupID

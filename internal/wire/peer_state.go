@@ -1,0 +1,109 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// DirectoryID tells the data directories of one host apart. A copy or an image of a directory has the same id.
+// Zero stands for all of them.
+type DirectoryID uint32
+
+// GetDirectoryID derives the id from the first boot, so that an image from before an upgrade has it too.
+func (s *HostState) GetDirectoryID() DirectoryID { return DirectoryID(s.Boots[0].ID) | 1 }
+
+func (id DirectoryID) appendTo(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, uint32(id))
+}
+
+func decodeDirectoryID(d *Decoder) DirectoryID { return DirectoryID(d.ReadFixed32()) }
+
+// DirectoryWatermark is the latest watermark of one data directory.
+type DirectoryWatermark struct {
+	Directory DirectoryID
+	Watermark Watermark
+}
+
+// PeerState is what a host stores about one peer.
+type PeerState struct {
+	Host HostID
+	// Watermark is the latest one, of Directory. That is zero for a recovery's fence and for protocol version 4.
+	Watermark  Watermark
+	Directory  DirectoryID
+	AppVersion uint64
+	// Earlier holds the watermarks of the peer's other directories. It is replaced, never modified.
+	Earlier []DirectoryWatermark
+}
+
+// maxEarlierDirectories bounds PeerState.Earlier, which a host that restarts without its volume would keep extending.
+const maxEarlierDirectories = 8
+
+// FindWatermark returns the watermark of directory, or else the one that covers all directories, or else zero.
+func (s *PeerState) FindWatermark(directory DirectoryID) (watermark Watermark) {
+	if directory == s.Directory || directory == 0 || s.Directory == 0 {
+		return s.Watermark
+	}
+	for _, earlier := range s.Earlier {
+		if earlier.Directory == directory {
+			return earlier.Watermark
+		} else if earlier.Directory == 0 {
+			watermark = earlier.Watermark
+		}
+	}
+	return watermark
+}
+
+// SetWatermark makes watermark the latest one, and keeps those of the other directories.
+func (s *PeerState) SetWatermark(directory DirectoryID, watermark Watermark) {
+	if directory == 0 {
+		s.Earlier = nil
+	} else if directory != s.Directory && s.Watermark.Boot != 0 {
+		s.Earlier = slices.DeleteFunc(append(slices.Clone(s.Earlier), DirectoryWatermark{s.Directory, s.Watermark}),
+			func(earlier DirectoryWatermark) bool { return earlier.Directory == directory })
+		// The directory that has written least is dropped, so that no series of empty runs displaces a real disk.
+		slices.SortStableFunc(s.Earlier, func(x, y DirectoryWatermark) int {
+			return cmp.Or(cmp.Compare(min(x.Directory, 1), min(y.Directory, 1)),
+				cmp.Compare(y.Watermark.Sequence, x.Watermark.Sequence))
+		})
+		s.Earlier = s.Earlier[:min(len(s.Earlier), maxEarlierDirectories)]
+	}
+	s.Directory = directory
+	s.Watermark = watermark
+}
+
+// GetMaxGeneration returns the highest generation of any of the peer's directories.
+func (s *PeerState) GetMaxGeneration() uint64 {
+	generation := s.Watermark.Generation
+	for _, earlier := range s.Earlier {
+		generation = max(generation, earlier.Watermark.Generation)
+	}
+	return generation
+}
+
+// AppendTo appends the encoding of s to buffer. A release with protocol version 4 ignores what follows AppVersion.
+func (s PeerState) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(s.Watermark.AppendTo(AppendUvarint(buffer, s.Host)), s.AppVersion)
+	if s.Directory == 0 {
+		return buffer
+	}
+	buffer = AppendUvarint(s.Directory.appendTo(buffer), uint64(len(s.Earlier)))
+	for _, earlier := range s.Earlier {
+		buffer = earlier.Watermark.AppendTo(earlier.Directory.appendTo(buffer))
+	}
+	return buffer
+}
+
+// DecodePeerState reads a PeerState, which extends to the end of the input.
+func DecodePeerState(d *Decoder) PeerState {
+	s := PeerState{Host: HostID(d.ReadUvarint()), Watermark: DecodeWatermark(d), AppVersion: d.ReadUvarint()}
+	if d.Len() == 0 {
+		return s
+	}
+	s.Directory = decodeDirectoryID(d)
+	const minEarlierBytes = 14
+	for range d.ReadCount(minEarlierBytes) {
+		s.Earlier = append(s.Earlier, DirectoryWatermark{decodeDirectoryID(d), DecodeWatermark(d)})
+	}
+	return s
+}
