@@ -132,6 +132,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainPlacement()
 	}
 	a.publishClusterError()
+	a.registry.catalogState.Store(a.server.state)
 	a.isIdle = a.deadline == raft.Never
 	a.advancePoll()
 	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,8 +23,16 @@ type Registry struct {
 	revision uint64
 	// contacts caches ListContacts, and is nil if the address book has gained or lost a host since.
 	contacts []wire.HostID
-	// announcements holds what each peer's handshakes have said since the start.
-	announcements map[wire.HostID]announcement
+	// processes holds the one of each peer that was last admitted.
+	processes map[wire.HostID]process
+	// hasMetOriginal says that this run has admitted a host that is neither empty nor a copy.
+	hasMetOriginal bool
+
+	hasNewAddress bool
+	// reportedDuplicate is the last other process with this host's id that was passed to OnDuplicateID.
+	reportedDuplicate atomic.Uint64
+	// catalogState is that of this host's replica of the catalog, or nil.
+	catalogState atomic.Pointer[State]
 }
 
 // RegistryConfig holds the settings of a Registry.
@@ -35,8 +44,13 @@ type RegistryConfig struct {
 	Peers map[wire.HostID]string
 	// OnChange is called when there is something to store. It must not block.
 	OnChange func()
-	// OnDuplicateID, if set, is called once for a peer whose handshakes alternate between two addresses.
-	OnDuplicateID func(host wire.HostID, address, otherAddress string)
+	// Process is random, and not zero.
+	Process uint64
+	// FetchGreetings, if set, sends greeting to host at each of addresses, and returns the greetings of those that
+	// answer within half an election timeout.
+	FetchGreetings func(host wire.HostID, addresses []string, greeting []byte) [][]byte
+	// OnDuplicateID, if set, is called when a peer has met another process with this host's id.
+	OnDuplicateID func(error)
 }
 
 type registryContent struct {
@@ -49,6 +63,10 @@ type registryContent struct {
 	// IsNew says that the directory began empty and has not reached the catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// Address is the one that the last run announced.
+	Address string `json:"address,omitempty"`
+	// IsCopy says that the host may be part of a copy of its cluster, so that the stored addresses lead to the original.
+	IsCopy bool `json:"copy,omitempty"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
@@ -62,6 +80,8 @@ type peerRecord struct {
 	Override          string `json:"override,omitempty"`
 	OverriddenAddress string `json:"overridden,omitempty"`
 	IsRemoved         bool   `json:"removed,omitempty"`
+	// IsOverrideCopied says that Override was set before the host became a copy.
+	IsOverrideCopied bool `json:"override_copied,omitempty"`
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`
@@ -96,9 +116,14 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 			content.Peers[host] = peer
 		}
 	}
+	hasNewAddress := content.hasNewAddress(&config)
+	if content.isProbablyCopied(&config) {
+		content.markAsCopy()
+	}
+	content.Address = config.Address
 	return &Registry{
 		config: config, content: content, incarnation: state.Incarnation, revision: 1,
-		announcements: map[wire.HostID]announcement{},
+		processes: map[wire.HostID]process{}, hasNewAddress: hasNewAddress,
 	}, err
 }
 

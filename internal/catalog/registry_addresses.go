@@ -10,7 +10,7 @@ import (
 
 // getLocalAddress returns the address that this host was given for host. The caller holds the mutex.
 func (r *Registry) getLocalAddress(host wire.HostID) string {
-	peer := r.content.Peers[host]
+	peer := r.getUsablePeer(host)
 	if peer.IsRemoved {
 		return ""
 	}
@@ -19,10 +19,15 @@ func (r *Registry) getLocalAddress(host wire.HostID) string {
 
 // GetAddresses returns the addresses at which to dial host. The local one comes first, because hosts may reach one peer
 // by different routes.
-func (r *Registry) GetAddresses(host wire.HostID) (addresses []string) {
+func (r *Registry) GetAddresses(host wire.HostID) []string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peer := r.content.Peers[host]
+	return r.listAddresses(host)
+}
+
+// listAddresses is GetAddresses for a caller that holds the mutex.
+func (r *Registry) listAddresses(host wire.HostID) (addresses []string) {
+	peer := r.getUsablePeer(host)
 	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered} {
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
@@ -38,14 +43,14 @@ func (r *Registry) getSharedAddress(host wire.HostID) string {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peer := r.content.Peers[host]
+	peer := r.getUsablePeer(host)
 	return cmp.Or(peer.Announced, peer.Registered, r.getLocalAddress(host))
 }
 
 // getBookAddress returns the preferred address of host, unless it was removed or decommissioned. The caller holds the
 // mutex.
 func (r *Registry) getBookAddress(host wire.HostID) string {
-	peer := r.content.Peers[host]
+	peer := r.getUsablePeer(host)
 	if peer.IsRemoved || peer.IsDecommissioned {
 		return ""
 	}
@@ -90,6 +95,7 @@ func (r *Registry) SetAddress(host wire.HostID, address string) uint64 {
 	revision, _ := r.updatePeer(host, func(peer *peerRecord) {
 		peer.Override = address
 		peer.OverriddenAddress = r.config.Peers[host]
+		peer.IsOverrideCopied = false
 		peer.IsRemoved = address == ""
 	})
 	return revision

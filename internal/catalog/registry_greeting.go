@@ -13,6 +13,12 @@ type greeting struct {
 	Address     string            `json:"address,omitempty"`
 	IsNew       bool              `json:"new,omitempty"`
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
+	// Process is random for each run of the host. Protocol version 4 has none.
+	Process uint64 `json:"process,omitempty"`
+	// IsCopy is registryContent.IsCopy.
+	IsCopy bool `json:"copy,omitempty"`
+	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
+	Newcomer *process `json:"newcomer,omitempty"`
 }
 
 // GetGreeting returns this host's part of a handshake.
@@ -21,44 +27,32 @@ func (r *Registry) GetGreeting() []byte {
 	defer r.mutex.Unlock()
 	return encodeJSON(&greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
+		Process: r.config.Process, IsCopy: r.content.IsCopy,
 	})
 }
 
 // CheckGreeting returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
+// For a process that is new to this host, it may wait for RegistryConfig.FetchGreetings.
 func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	var g greeting
 	if err := json.Unmarshal(data, &g); err != nil {
 		return fmt.Errorf("decode the greeting of host %d: %w", host, err)
 	}
-	err := r.checkAdmission(host, &g)
-	if err == nil && g.Address != "" {
+	if g.Newcomer != nil {
+		r.reportOwnDuplicate(g.Newcomer)
+		return nil
+	}
+	if err := r.checkAdmission(host, &g); err != nil {
+		return err
+	}
+	if err := r.admitProcess(host, g.getProcess()); err != nil {
+		return err
+	}
+	r.compareCopyStatus(&g)
+	if g.Address != "" {
 		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })
-		if other, isDuplicate := r.recordAnnouncement(host, g.Address); isDuplicate && r.config.OnDuplicateID != nil {
-			r.config.OnDuplicateID(host, g.Address, other)
-		}
 	}
-	return err
-}
-
-// announcement holds the last two addresses that a peer has announced.
-type announcement struct {
-	current, previous string
-	isReported        bool
-}
-
-// recordAnnouncement reports whether host has returned to its previous address for the first time. A host that has
-// moved does not, whereas two processes with one id take turns.
-func (r *Registry) recordAnnouncement(host wire.HostID, address string) (otherAddress string, isDuplicate bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	known := r.announcements[host]
-	isDuplicate = address == known.previous && !known.isReported
-	if address != known.current {
-		r.announcements[host] = announcement{
-			current: address, previous: known.current, isReported: known.isReported || isDuplicate,
-		}
-	}
-	return known.current, isDuplicate
+	return nil
 }
 
 func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {

@@ -19,11 +19,8 @@ import (
 func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
-		OnChange: h.Agent.Wake,
-		OnDuplicateID: func(peer wire.HostID, address, otherAddress string) {
-			h.config.Logger.Error("a peer connects from two addresses; if two hosts have its id, stop the new one",
-				"peer", peer, "address", address, "other_address", otherAddress)
-		},
+		OnChange: h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchGreetings: h.fetchGreetings,
+		OnDuplicateID: func(err error) { h.config.Logger.Error("another process has this host's id", "error", err) },
 	}, state)
 	if versions := h.GetProtocolVersions(); err == nil && versions.Min > versions.Max {
 		return fmt.Errorf("the cluster has finalized its upgrade to protocol version %d, but this build speaks at most %d",

@@ -44,10 +44,11 @@ type Host struct {
 	// recovered is the content of the data directory, from Open until Start.
 	recovered *wire.StoredHost
 
-	isClosed      atomic.Bool
-	close         func() error
-	closed        chan struct{}
-	unknownGroups unknownGroups
+	isClosed       atomic.Bool
+	close          func() error
+	closed         chan struct{}
+	unknownGroups  unknownGroups
+	duplicateCheck duplicateCheck
 
 	mutex  sync.RWMutex
 	groups groupTable
@@ -79,6 +80,7 @@ func Open(config Config) (*Host, error) {
 	if err := h.startEngine(store, &stored); err != nil {
 		return nil, errors.Join(err, store.Log.Close())
 	}
+	close(h.duplicateCheck.engineStarted)
 	h.logStart(&stored, time.Since(startedAt))
 	return h, nil
 }
@@ -89,6 +91,7 @@ func newHost(config *Config, stored *wire.StoredHost) *Host {
 		config: *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
 		groups: newGroupTable(stored),
 	}
+	h.duplicateCheck.engineStarted = make(chan struct{})
 	h.close = sync.OnceValue(h.shutDown)
 	return h
 }
@@ -108,7 +111,8 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 		Loop: loop.Config{
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits: loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
+			Limits:         loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
+			AdmissionDelay: h.getAdmissionDelay(),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

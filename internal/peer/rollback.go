@@ -96,6 +96,12 @@ func (t *Table) beginVerification(contacts []wire.HostID) {
 	}
 }
 
+// ExtendVerification gives the peers delay longer to answer.
+func (t *Table) ExtendVerification(delay time.Duration) {
+	t.identity.verifyDeadline += delay
+	t.identity.contactDeadline += delay
+}
+
 // isEchoMisdirected reports whether the sender of info has not heard yet that this host runs on another directory.
 func (t *Table) isEchoMisdirected(info *wire.FrameInfo) bool {
 	return info.EchoDirectory != 0 && info.EchoDirectory != t.identity.directory

@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A copy of a cluster stores the addresses of the original, and its catalog keeps handing them out. So a host that may
+// be a copy uses only the addresses that it was given, or has heard since from running hosts. Those that it hears from
+// are copies too, or else confirm that it is none. See journal/clones-and-copies.md.
+
+// isProbablyCopied reports whether the host has a new address, and none of its Peers is where the directory knew it.
+func (c *registryContent) isProbablyCopied(config *RegistryConfig) bool {
+	hasMovedPeer := false
+	for host, address := range config.Peers {
+		if peer := c.Peers[host]; host != config.Host {
+			if address == peer.Announced || address == peer.Registered && !c.IsCopy {
+				return false
+			}
+			hasMovedPeer = hasMovedPeer || cmp.Or(peer.Announced, peer.Registered) != ""
+		}
+	}
+	if config.Address == "" {
+		return hasMovedPeer
+	}
+	return c.hasNewAddress(config)
+}
+
+// hasNewAddress falls back to the catalog's record, because a release with protocol version 4 stores no Address.
+func (c *registryContent) hasNewAddress(config *RegistryConfig) bool {
+	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
+	return previous != "" && previous != config.Address
+}
+
+// markAsCopy sets the stored addresses aside, until a host confirms that they are of this cluster.
+func (c *registryContent) markAsCopy() {
+	c.IsCopy = true
+	for host, peer := range c.Peers {
+		peer.Registered = cmp.Or(peer.Announced, peer.Registered)
+		peer.Announced = ""
+		peer.IsOverrideCopied = peer.Override != ""
+		c.Peers[host] = peer
+	}
+}
+
+// compareCopyStatus takes the status of a peer that has been admitted with g. An empty host has no evidence of its own,
+// so it confirms nothing, and it becomes part of a copy that it joins.
+func (r *Registry) compareCopyStatus(g *greeting) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasMetOriginal = r.hasMetOriginal || !g.IsCopy && !g.IsNew
+	isCopy := !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
+	if isCopy != r.content.IsCopy {
+		r.content.IsCopy = isCopy
+		r.contacts = nil
+		r.revision++
+		r.config.OnChange()
+	}
+}
+
+// IsCopy reports whether the host ignores the addresses in its directory and in the catalog.
+func (r *Registry) IsCopy() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.content.IsCopy
+}
+
+// HasNewAddress reports whether the host's previous run announced another address.
+func (r *Registry) HasNewAddress() bool { return r.hasNewAddress }
+
+// getUsablePeer returns the record of host without the addresses that a copy ignores. The caller holds the mutex.
+func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
+	peer := r.content.Peers[host]
+	if r.content.IsCopy {
+		peer.Registered = ""
+		if peer.IsOverrideCopied {
+			peer.Override = ""
+		}
+	}
+	return peer
+}

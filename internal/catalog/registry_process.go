@@ -1,0 +1,86 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A host id has one live process. Before a host accepts another process or address of a peer, it asks who runs at the
+// addresses that it knows. See journal/clones-and-copies.md.
+
+// process identifies one run of a host.
+type process struct {
+	ID      uint64 `json:"id,omitempty"`
+	Address string `json:"address,omitempty"`
+}
+
+func (g *greeting) getProcess() process { return process{ID: g.Process, Address: g.Address} }
+
+// admitProcess fails if another process than newcomer answers as host. A refusal or silence admits it, so that a
+// machine can be replaced.
+func (r *Registry) admitProcess(host wire.HostID, newcomer process) error {
+	if addresses := r.listRivalAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
+		for _, data := range r.config.FetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
+			var answer greeting
+			if json.Unmarshal(data, &answer) == nil && answer.getProcess() != newcomer {
+				return describeDuplicate(host, answer.Address, newcomer.Address)
+			}
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.processes[host] = newcomer
+	return nil
+}
+
+// listRivalAddresses returns the addresses at which another process than newcomer may run as host.
+func (r *Registry) listRivalAddresses(host wire.HostID, newcomer process) []string {
+	var recorded string
+	if state := r.catalogState.Load(); state != nil {
+		recorded = state.getHostAddress(host)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	admitted, isKnown := r.processes[host]
+	if isKnown && admitted == newcomer {
+		return nil
+	}
+	addresses := r.listAddresses(host)
+	if len(addresses) == 0 && recorded != "" && !r.content.IsCopy {
+		addresses = []string{recorded}
+	}
+	if len(addresses) == 0 {
+		return nil
+	}
+	if newcomer.Address != "" && newcomer.Address != cmp.Or(r.content.Peers[host].Announced, addresses[0]) {
+		return slices.DeleteFunc(addresses, func(address string) bool { return address == newcomer.Address })
+	}
+	if isKnown { // a restart, or a clone that announces the address of its original
+		return addresses[:1]
+	}
+	return nil
+}
+
+// reportOwnDuplicate tells the program that a peer has met newcomer, unless that is this process.
+func (r *Registry) reportOwnDuplicate(newcomer *process) {
+	isOwn := *newcomer == process{ID: r.config.Process, Address: r.config.Address}
+	if !isOwn && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(newcomer.ID) != newcomer.ID {
+		r.config.OnDuplicateID(describeDuplicate(r.config.Host, r.config.Address, newcomer.Address))
+	}
+}
+
+func describeDuplicate(host wire.HostID, address, newAddress string) error {
+	return wire.RefusalError{Code: wire.RefusalDuplicateID, Text: fmt.Sprintf(
+		"two processes have host id %d: one runs at %q, so the other, which announces %q, is refused until that has stopped",
+		host, address, newAddress)}
+}
+
+func (s *State) getHostAddress(host wire.HostID) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.Hosts[host].Address
+}

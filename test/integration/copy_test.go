@@ -1,0 +1,150 @@
+package termraft_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// copyCluster takes an image of every volume, for stopped hosts at new addresses in the same network.
+func (c *directoryCluster) copyCluster() *directoryCluster {
+	copied := newDirectoryCluster(c.T, c.clusterID, len(c.hostIDs), 0)
+	copied.directory, copied.network, copied.placement, copied.usesMemory = c.directory, c.network, maps.Clone(c.placement), true
+	for host := range c.disks {
+		copied.disks[host] = c.cloneDisk(host)
+		copied.addresses[host] = fmt.Sprintf("copy%d.invalid:1", host)
+	}
+	return copied
+}
+
+// countDialsOfOriginals returns the number of dials, by hosts that start from now on, of the default addresses.
+func (c *directoryCluster) countDialsOfOriginals() *atomic.Int64 {
+	var count atomic.Int64
+	c.configure = func(config *termraft.Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, host hostID, address string) (net.Conn, error) {
+			if strings.HasPrefix(address, "host") {
+				count.Add(1)
+			}
+			return dial(ctx, host, address)
+		}
+	}
+	return &count
+}
+
+func (c *directoryCluster) expectNoIdentityResets() {
+	c.Helper()
+	for id, host := range c.hosts {
+		expectEqual(c.T, fmt.Sprint("identity resets of host ", id), host.Stats().IdentityResets, 0)
+	}
+}
+
+func TestCopyOfAClusterNeverDialsTheOriginal(t *testing.T) {
+	runVariants(t, map[string]func(copied *directoryCluster){
+		"two of three run": func(*directoryCluster) {},
+		"they restart":     func(copied *directoryCluster) { copied.restartHosts(1, 2) },
+		"Peers lacks the third": func(copied *directoryCluster) {
+			copied.hostIDs = listHosts(1, 2)
+			copied.restartHosts(1, 2)
+		},
+		"an empty host joins": func(copied *directoryCluster) {
+			copied.hostIDs, copied.addresses[4] = []hostID{1}, "copy4.invalid:1"
+			copied.startHosts(4)
+			copied.waitForVoters(4)
+			copied.startGroup(4, 1, nil)
+			copied.checkError(copied.getGroup(1, 1).AddMember(copied.Context(), 4))
+			copied.waitForVoters(4)
+			copied.restartHosts(4)
+			copied.startGroup(4, 1, nil)
+		},
+	}, func(t *testing.T, operate func(*directoryCluster)) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.setPeerAddresses(c.hostIDs...)
+			copied := c.copyCluster()
+			dialCount := copied.countDialsOfOriginals()
+			c.stopHosts(1, 2) // so that they cannot refuse their copies
+			copied.startHosts(1, 2)
+			copied.waitForVoters(1, 2)
+			operate(copied)
+			time.Sleep(recoveryBound)
+			copied.commitCommand(1, 1, "drill")
+			time.Sleep(recoveryBound)
+			expectEqual(c.T, "dials of the original", dialCount.Load(), 0)
+			c.startHosts(1, 2)
+			c.waitForVoters(c.hostIDs...)
+			c.expectCommandsEverywhere("first")
+			c.expectNoIdentityResets()
+		})
+	})
+}
+
+func TestCloneOfARunningHostIsRefused(t *testing.T) {
+	runVariants(t, map[string]string{
+		"it announces its own address": "", "it announces the original's": "host4.invalid:1",
+	}, func(t *testing.T, announced string) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.hostIDs = []hostID{1}
+			c.startHosts(4)
+			c.waitForVoters(4)
+			c.startGroup(4, 1, nil)
+			c.checkError(c.getGroup(1, 1).AddMember(c.Context(), 4))
+			c.waitForMembers(1, 1, 2, 3, 4)
+			time.Sleep(electionTimeout)
+
+			clone := c.copyCluster()
+			clone.hostIDs, clone.addresses[1] = []hostID{1}, ""
+			clone.configure = func(config *termraft.Config) { config.AdvertiseAddr = announced }
+			c.commitCommand(4, 1, "second")
+			clone.startHosts(4)
+			clone.startGroup(4, 1, nil)
+			clone.expectNoAnswers(1, 4)
+			expectMessage(c.T, clone.hosts[4].GetCatalogStatus().Err, "two processes have host id 4")
+			expectTrue(c.T, c.logs.hasLine("another process has this host's id"), "the original does not report its clone")
+			c.commitCommand(4, 1, "third")
+			c.expectNoIdentityResets()
+			for _, host := range listHosts(1, 3) {
+				expectEqual(c.T, "address of host 4", c.hosts[host].Info().Peers[4], c.getAddress(4))
+			}
+
+			c.stopHosts(4)
+			clone.waitWithin(2*recoveryBound, "the clone serves", func() bool {
+				return announced != "" || clone.getGroup(4, 1).ReadBarrier(c.Context()) == nil
+			})
+		})
+	})
+}
+
+func TestHostReplacesASilentMachine(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.stopHosts(2)
+		c.partitionHosts([]hostID{3}, []hostID{1})
+		c.stopHosts(3)
+		c.addresses[3] = "moved3.invalid:1"
+		c.startHosts(3)
+		c.waitWithin(recoveryBound, "host 3 serves", func() bool { return c.getGroup(3, 1).ReadBarrier(c.Context()) == nil })
+		c.expectNoIdentityResets()
+	})
+}
+
+func TestHostsThatAllChangeTheirAddressesKeepWorking(t *testing.T) {
+	runVariants(t, map[string][]hostID{"Peers lists all": listHosts(1, 4), "Peers lists a seed": {1}},
+		func(t *testing.T, peers []hostID) {
+			runDeployment(t, 4, placement{1: {2, 3, 4}, 2: {1, 2, 3}}, func(c *directoryCluster) {
+				c.stopAllHosts()
+				for _, host := range c.hostIDs {
+					c.addresses[host] = fmt.Sprintf("host%d.invalid:1", host%4+1)
+				}
+				c.hostIDs = peers
+				c.startHosts(1, 2, 3, 4)
+				c.waitForVoters(1, 2, 3, 4)
+				c.expectCommandsEverywhere("first")
+			})
+		})
+}
