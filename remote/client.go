@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -62,8 +63,7 @@ type Client struct {
 	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
 	mutex         sync.Mutex
 	endpoints     map[termraft.HostID]*endpoint
-	seeds         []*endpoint // they receive only lookups
-	contacts      []*endpoint // the seeds, and the endpoints that have an address
+	contacts      []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
 	routes        map[termraft.GroupID]*route
 	connections   map[*clientConnection]struct{}
 	retries       retryQueue
@@ -71,6 +71,8 @@ type Client struct {
 	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
 	blockedRoutes []*route    // those with blocked calls
 	secondCopies  secondCopies
+	monitor       monitor
+	dialCredit    int // in replies
 	inFlightCount int
 	lastAttemptID uint64
 	callbacks     []callback // run by unlockAndRunCallbacks
@@ -120,9 +122,16 @@ func NewClient(config ClientConfig) (*Client, error) {
 		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}
 	}
 	for _, address := range config.Seeds {
-		client.seeds = append(client.seeds, &endpoint{host: anyHost, address: address})
+		client.contacts = append(client.contacts, &endpoint{host: anyHost, address: address})
 	}
-	client.contacts = slices.AppendSeq(slices.Clone(client.seeds), maps.Values(client.endpoints))
+	// Clients with the same seeds then start with different ones.
+	rand.Shuffle(len(client.contacts), func(i, j int) {
+		client.contacts[i], client.contacts[j] = client.contacts[j], client.contacts[i]
+	})
+	client.contacts = slices.AppendSeq(client.contacts, maps.Values(client.endpoints))
+	interval := client.getMonitorInterval()
+	client.monitor = monitor{ticker: time.NewTicker(interval), checks: checkCounter{interval: interval}}
+	client.monitor.ticker.Stop()
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.runTimers)
 	return client, nil

@@ -30,6 +30,8 @@ type call struct {
 	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
 	retryAt  time.Time
 	excluded *endpoint
+	// deferralCount counts the retries that the group's budget has put off.
+	deferralCount int
 	// What the failed attempts showed: Committed outranks Unknown, which outranks NotLeader.
 	outcome     termraft.Outcome
 	index, term uint64
@@ -121,6 +123,8 @@ func (c *Client) admitCall(call *call) (err error) {
 
 func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 	connection := c.connectEndpoint(target)
+	connection.idleCheckCount = 0
+	c.startMonitor(now)
 	if call.attemptCount == 0 {
 		call.firstTarget = target
 	}

@@ -17,7 +17,8 @@ import (
 // clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
 // requests in one write, and its reader handles all buffered replies under one acquisition of the client's mutex.
 type clientConnection struct {
-	endpoint   *endpoint
+	endpoint   *endpoint // a seed's is replaced by that of its host, after the handshake
+	openedAt   time.Time
 	address    string // the endpoint's may change
 	cancel     context.CancelFunc
 	wakeWriter chan struct{}
@@ -27,7 +28,12 @@ type clientConnection struct {
 	isEstablished bool // false guarantees that no request was written
 	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
 	stalledCheckCount, silentCheckCount int
+	// idleCheckCount counts the checks since the last attempt ended.
+	idleCheckCount int
 }
+
+// isWaiting reports whether the host owes an answer.
+func (n *clientConnection) isWaiting() bool { return len(n.attempts) > 0 || !n.isEstablished }
 
 // isCurrent is false after a failure or a shutdown notice. New attempts then use another connection.
 func (n *clientConnection) isCurrent() bool { return n.endpoint.connection == n }
@@ -50,16 +56,11 @@ func (c *Client) openConnection(target *endpoint) *clientConnection {
 	ctx, cancel := context.WithCancel(c.ctx)
 	connection := &clientConnection{
 		endpoint: target, address: target.address, cancel: cancel, wakeWriter: make(chan struct{}, 1),
-		attempts: map[uint64]pendingAttempt{},
+		attempts: map[uint64]pendingAttempt{}, openedAt: time.Now(),
 	}
 	c.connections[connection] = struct{}{}
-	dialDelay := time.Until(target.nextContactAt)
-	c.goroutines.Go(func() {
-		if dialDelay > 0 {
-			sleepFor(ctx, dialDelay)
-		}
-		c.reportFailure(connection, c.runConnection(ctx, connection))
-	})
+	c.startMonitor(connection.openedAt)
+	c.goroutines.Go(func() { c.reportFailure(connection, c.runConnection(ctx, connection)) })
 	return connection
 }
 
@@ -91,11 +92,12 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	}
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
-	if err := c.identifyHost(connection.endpoint, &reply); err != nil {
+	if err := c.identifyHost(connection, &reply); err != nil {
 		return err
 	}
-	connection.isEstablished = true
-	connection.endpoint.dialErr = nil
+	if !connection.isWaiting() {
+		connection.stalledCheckCount, connection.silentCheckCount = 0, 0
+	}
 	return nil
 }
 
@@ -164,6 +166,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		isServing := reply.Err == nil && !attempt.call.opcode.isLookup()
 		if isServing {
 			connection.setHealth(true)
+			connection.endpoint.failureCount = 0
 		}
 		if isServing || len(connection.attempts) == 0 {
 			connection.stalledCheckCount = 0
@@ -173,16 +176,15 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	if !connection.isCurrent() && len(connection.attempts) == 0 {
 		c.failConnection(connection, termraft.ErrClosed)
 	}
+	c.stopTimersIfIdle()
 }
 
 // detachConnection routes new attempts elsewhere. Those in flight on connection continue.
 func (c *Client) detachConnection(connection *clientConnection, now time.Time) {
 	if connection.isCurrent() {
 		target := connection.endpoint
-		target.connection, target.isHealthy, target.nextContactAt = nil, false, now.Add(c.getMonitorInterval())
-		if connection.isEstablished {
-			c.locateSuccessor(target, now)
-		}
+		target.connection, target.isHealthy = nil, false
+		c.delayNextDial(target, now)
 	}
 }
 
@@ -194,6 +196,9 @@ func (c *Client) reportFailure(connection *clientConnection, cause error) {
 
 // failConnection closes connection and ends its attempts in the order in which they were sent. It is idempotent.
 func (c *Client) failConnection(connection *clientConnection, cause error) {
+	if _, isOpen := c.connections[connection]; !isOpen {
+		return
+	}
 	now := time.Now()
 	target, attempts := connection.endpoint, connection.attempts
 	if target.host == anyHost {
@@ -214,5 +219,8 @@ func (c *Client) failConnection(connection *clientConnection, cause error) {
 	reply := wireReply{Reply: newFailure(outcome, cause)}
 	for _, id := range slices.Sorted(maps.Keys(attempts)) {
 		c.endAttempt(target, attempts[id], &reply, false, now)
+	}
+	if connection.isEstablished || len(c.connections) == 0 {
+		c.locateSuccessor(target, now)
 	}
 }

@@ -3,6 +3,7 @@ package remote
 import (
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,12 +29,12 @@ type lookup struct {
 	cursor      int // index in Client.contacts of the next host to ask
 }
 
-// getEndpoint returns the endpoint of host. A new one has no address yet, and is not healthy until it answers a probe,
-// because the client may have no route to the address that the host publishes.
+// getEndpoint returns the endpoint of host. A new one has no address yet.
 func (c *Client) getEndpoint(host termraft.HostID) *endpoint {
 	if c.endpoints[host] == nil {
 		c.endpoints[host] = &endpoint{
-			host: host, isDiscovered: true, dialErr: fmt.Errorf("the address of host %d is not known", host),
+			host: host, isDiscovered: true, isHealthy: true,
+			dialErr: fmt.Errorf("the address of host %d is not known", host),
 		}
 	}
 	return c.endpoints[host]
@@ -65,22 +66,11 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 			return false
 		}
 		route.replicas = replicas
-		route.cursor = 0
+		// The clients of a host that fails then spread over the others.
+		route.cursor = rand.N(len(replicas))
 		c.releaseBlockedCalls(route)
 		return true
 	})
-}
-
-// locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its
-// replacement while a known host is left to give it. One address is enough to find every group later.
-func (c *Client) locateSuccessor(departed *endpoint, now time.Time) {
-	isConnected := func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy }
-	for _, route := range c.routes {
-		if i := slices.IndexFunc(route.replicas, isConnected); i >= 0 && slices.Contains(route.replicas, departed) {
-			c.locateGroup(route, route.replicas[i], now)
-			return
-		}
-	}
 }
 
 // resolveHost asks for the address of target, unless it has done so recently.
@@ -110,21 +100,33 @@ func (c *Client) setAddress(target *endpoint, address, clusterID string) {
 	target.address = address
 	target.clusterID = clusterID
 	target.dialErr = nil
+	target.dialBackoff, target.failureCount = 0, 0
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 }
 
-// identifyHost handles the reply of target to the handshake.
-func (c *Client) identifyHost(target *endpoint, reply *wireReply) error {
-	clusterID := string(reply.Value.Data)
+// identifyHost handles the reply to the handshake of connection.
+func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) error {
+	target, clusterID := connection.endpoint, string(reply.Value.Data)
 	if target.isDiscovered && clusterID != target.clusterID {
 		return fmt.Errorf("the host belongs to cluster %q, expected %q", clusterID, target.clusterID)
 	}
-	target.clusterID = clusterID
+	target.clusterID, target.dialErr = clusterID, nil
+	connection.isEstablished = true
+	if target.host != anyHost {
+		return nil
+	}
+	target.failureCount = 0
+	identified := c.getEndpoint(reply.leader)
+	isSameHost := identified.address == "" || identified.address == target.address ||
+		identified.isDiscovered && identified.clusterID == clusterID
+	if isSameHost && connection.isCurrent() && identified.connection == nil {
+		// The connection becomes that of its host, which saves a second one.
+		target.connection, identified.connection, connection.endpoint = nil, connection, identified
+		identified.clusterID, identified.dialErr = clusterID, nil
+	}
 	// A seed is usable without the catalog, and even if it publishes no address.
-	if target.host == anyHost {
-		if identified := c.getEndpoint(reply.leader); identified.address == "" {
-			c.setAddress(identified, target.address, clusterID)
-		}
+	if identified.address == "" {
+		c.setAddress(identified, target.address, clusterID)
 	}
 	return nil
 }
@@ -140,7 +142,10 @@ func (c *Client) sendLookup(
 	if now.Sub(l.nextAt) > silentCheckLimit*c.getMonitorInterval() {
 		l.repeatCount = 0
 	}
-	target := c.chooseContact(l, source)
+	target := c.chooseContact(l, source, now)
+	if target == nil {
+		return
+	}
 	delay := c.getMonitorInterval() << min(l.repeatCount/lookupsPerDoubling, maxLookupDoublings)
 	l.repeatCount++
 	l.nextAt = now.Add(max(delay, stalledCheckLimit*c.getMonitorInterval()))
@@ -157,22 +162,33 @@ func (c *Client) sendLookup(
 }
 
 // chooseContact starts with source, and then alternates between the connected hosts and all known addresses. The
-// connected ones answer soonest, but all of them may have left the cluster.
-func (c *Client) chooseContact(l *lookup, source *endpoint) *endpoint {
+// connected ones answer soonest, but all of them may have left the cluster. It returns nil if the client must wait.
+func (c *Client) chooseContact(l *lookup, source *endpoint, now time.Time) *endpoint {
 	if l.repeatCount == 0 && source != nil && source.connection != nil {
 		return source
 	}
-	if l.repeatCount%2 == 0 {
-		for connection := range c.connections {
-			if connection.isEstablished && connection.isCurrent() && connection.silentCheckCount <= 1 {
-				return connection.endpoint
-			}
-		}
-		for _, seed := range c.seeds {
-			c.connectEndpoint(seed)
+	var responsive *endpoint
+	for connection := range c.connections {
+		if connection.isEstablished && connection.isCurrent() && connection.silentCheckCount <= 1 &&
+			len(connection.attempts) < maxBacklogAttempts {
+			responsive = connection.endpoint
+			break
 		}
 	}
-	contact := c.contacts[l.cursor]
-	l.cursor = (l.cursor + 1) % len(c.contacts)
-	return contact
+	if responsive != nil && l.repeatCount%2 == 0 {
+		return responsive
+	}
+	for range c.contacts {
+		contact := c.contacts[l.cursor]
+		isDialDue := c.isDialDue(contact, now)
+		if isDialDue && !c.reserveDial(dialForRequest, c.contacts, now) {
+			break
+		}
+		// A repetition would only wait behind the first question, on a connection that is not ready.
+		if l.cursor = (l.cursor + 1) % len(c.contacts); isDialDue || contact.isReady() ||
+			contact.connection != nil && l.repeatCount == 0 {
+			return contact
+		}
+	}
+	return responsive
 }

@@ -47,6 +47,7 @@ func (c *Client) dispatchCall(call *call, excluded *endpoint, now time.Time) {
 		return
 	}
 	route := call.route
+	c.startMonitor(now)
 	c.locateGroup(route, nil, now)
 	if !route.isListedAsBlocked {
 		route.isListedAsBlocked = true
@@ -69,12 +70,11 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	if c.handleEviction(call, now) {
 		return
 	}
-	delay := c.config.ElectionTimeout / 200
-	if errors.Is(call.lastErr, termraft.ErrOverloaded) {
+	if errors.Is(call.lastErr, termraft.ErrOverloaded) && failed.dialErr == nil {
 		// Another replica would forward the request to the same leader.
-		delay, failed = c.config.ElectionTimeout/20, nil
+		failed = nil
 	} else if call.attemptCount < len(call.route.replicas) {
-		if target := c.findHealthyEndpoint(call, failed); target != nil {
+		if target := c.findHealthyEndpoint(call, failed); target != nil && c.reserveRetry(call.route, now) {
 			c.sendAttempt(call, target, now)
 			return
 		}
@@ -82,9 +82,19 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	if failed != nil {
 		c.locateGroup(call.route, nil, now)
 	}
-	delay = min(delay<<min(call.attemptCount-1, 8), c.config.ElectionTimeout)
-	delay = min(delay/2+rand.N(delay/2), remaining)
-	call.retryAt, call.excluded = now.Add(delay), failed
+	call.excluded = failed
+	c.scheduleRetry(call, now)
+}
+
+// scheduleRetry adds call to c.retries. A call that excludes no host was refused for overload.
+func (c *Client) scheduleRetry(call *call, now time.Time) {
+	delay := c.config.ElectionTimeout / 200
+	if call.excluded == nil {
+		delay = c.config.ElectionTimeout / 20
+	}
+	delay = min(delay<<min(call.attemptCount+call.deferralCount-1, 8), c.config.ElectionTimeout)
+	delay = min(delay/2+rand.N(delay/2), c.config.RetryTimeout-now.Sub(call.startedAt))
+	call.retryAt = now.Add(delay)
 	if heap.Push(&c.retries, call); c.retries[0] == call && len(c.expired) == 0 {
 		c.retryTimer.Reset(delay)
 	}
@@ -122,8 +132,15 @@ func (c *Client) handleRetryTimer() {
 func (c *Client) sendDueRetries() {
 	now := time.Now()
 	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
-		if due, _ := heap.Pop(&c.retries).(*call); !due.isDone {
+		switch due, _ := heap.Pop(&c.retries).(*call); {
+		case due.isDone:
+		case c.reserveRetry(due.route, now):
 			c.dispatchCall(due, due.excluded, now)
+		case now.Sub(due.startedAt) >= c.config.RetryTimeout:
+			c.failCall(due, nil)
+		default:
+			due.deferralCount++
+			c.scheduleRetry(due, now)
 		}
 	}
 	if len(c.retries) == 0 {
@@ -136,8 +153,6 @@ func (c *Client) sendDueRetries() {
 // checkBlockedRoutes probes the replicas of the routes with blocked calls, and releases calls as fast as the hosts
 // answer.
 func (c *Client) checkBlockedRoutes() {
-	c.mutex.Lock()
-	defer c.unlockAndRunCallbacks()
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 	now := time.Now()
 	c.blockedRoutes = slices.DeleteFunc(c.blockedRoutes, func(route *route) bool {
@@ -169,7 +184,7 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 		c.expireCall(first)
 	} else {
 		target := c.chooseEndpoint(first, nil)
-		if target == nil || target.connection != nil && len(target.connection.attempts) >= maxBacklogAttempts {
+		if target == nil || len(target.connection.attempts) >= maxBacklogAttempts {
 			return false
 		}
 		c.sendAttempt(first, target, now)

@@ -11,18 +11,6 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// The monitor counts its own checks instead of reading the clock, so a pause of the client's process is one check.
-const (
-	checksPerElectionTimeout = 20
-	// stalledCheckLimit is the number of checks without a successful reply after which a host is unhealthy.
-	stalledCheckLimit = checksPerElectionTimeout / 4
-	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
-	// answers every request within two election timeouts.
-	silentCheckLimit = 3 * checksPerElectionTimeout
-	// lateChecksPerCheck is the number of late checks that count as one.
-	lateChecksPerCheck = 4
-)
-
 // endpoint is the client's view of one host.
 type endpoint struct {
 	host       termraft.HostID
@@ -32,7 +20,10 @@ type endpoint struct {
 	// unhealthy host receives only probes, unless a group has no healthy replica.
 	isHealthy     bool
 	isProbing     bool
-	nextContactAt time.Time // earliest time of the next dial or probe
+	nextContactAt time.Time // earliest time of the next probe
+	// A dial waits for dialBackoff beyond that, which grows with the connections that have failed since a success.
+	dialBackoff  time.Duration
+	failureCount int
 	// dialErr is the error of the latest dial or handshake. While it is set, the host receives only probes.
 	dialErr error
 	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.
@@ -44,6 +35,9 @@ type endpoint struct {
 	clusterID    string
 	lookup       lookup
 }
+
+// isReady reports whether a request would be written at once.
+func (e *endpoint) isReady() bool { return e.connection != nil && e.connection.isEstablished }
 
 // route is the client's view of one group.
 type route struct {
@@ -57,6 +51,7 @@ type route struct {
 	blocked           []*call
 	isListedAsBlocked bool // in Client.blockedRoutes
 	window            window
+	retryBudget       retryBudget
 	sequencer         sequencer
 	lookup            lookup
 	lookupErr         error
@@ -67,10 +62,25 @@ var errNoHostAnswered = fmt.Errorf("%w: no host has answered", termraft.ErrTimeo
 
 // getBlockingError returns why a call has had no attempt.
 func (r *route) getBlockingError() error {
-	if len(r.replicas) > 0 {
-		return r.replicas[0].dialErr
+	for _, replica := range r.replicas {
+		if replica.dialErr != nil {
+			return replica.dialErr
+		}
 	}
 	return cmp.Or(r.lookupErr, errNoHostAnswered)
+}
+
+// findReplica returns the leader, or else the next replica, for which matches is true, or nil.
+func (r *route) findReplica(matches func(*endpoint) bool) *endpoint {
+	if r.leader != nil && matches(r.leader) {
+		return r.leader
+	}
+	for range r.replicas {
+		if replica := r.getNextReplica(); replica != r.leader && matches(replica) {
+			return replica
+		}
+	}
+	return nil
 }
 
 func (r *route) getNextReplica() *endpoint {
@@ -86,6 +96,7 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 	// The jitter keeps the refreshes of routes that were created together apart.
 	refreshInterval := refreshElectionTimeouts * c.config.ElectionTimeout
 	created := &route{group: group, refreshAt: now.Add(refreshInterval/2 + rand.N(refreshInterval/2))}
+	created.retryBudget.credit = maxRetryBurst
 	for _, host := range c.config.Placement(group) {
 		created.replicas = append(created.replicas, c.getEndpoint(host))
 	}
@@ -98,11 +109,19 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
 	switch {
 	case reply.Err == nil:
+		route.earnRetry()
+		c.earnDialCredit(1)
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
 			return
 		}
+		if route.confirmedAt.IsZero() {
+			c.earnDialCredit(dialsPerRoute * repliesPerDial)
+		}
 		route.confirmedAt = sentAt
 		if route.leader == nil || route.leader.host != reply.leader {
+			if route.leader != nil && route.leader.connection != nil {
+				route.leader.connection.idleCheckCount = 0 // it may have become surplus
+			}
 			route.leader = c.getEndpoint(reply.leader)
 		}
 		if now.After(route.refreshAt) || !slices.Contains(route.replicas, route.leader) {
@@ -117,55 +136,81 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, s
 	}
 }
 
-// chooseEndpoint prefers a healthy replica other than excluded, and otherwise returns any replica that accepts
-// connections. It returns nil if there is none.
+// chooseEndpoint prefers a healthy replica other than excluded, and otherwise returns any replica that has a connection
+// and has accepted its last one. It returns nil if there is none.
 func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
 	if target := c.findHealthyEndpoint(call, excluded); target != nil {
 		return target
 	}
 	for range call.route.replicas {
-		if replica := call.route.getNextReplica(); replica.dialErr == nil {
+		if replica := call.route.getNextReplica(); replica.connection != nil && replica.dialErr == nil {
 			return replica
 		}
 	}
 	return nil
 }
 
-// findHealthyEndpoint returns the leader, or else the next replica, that is healthy and not excluded, or nil. Any
-// replica can serve a request, because the library forwards it. A slow host comes last, unless it is known to have kept
-// the leadership.
-func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) (slowReplica *endpoint) {
-	route, request := call.route, &call.request
-	prefersLeader := !call.opcode.isRead() || !c.config.ReadFromAnyReplica
-	if leader := route.leader; prefersLeader && leader != nil && leader != excluded &&
-		c.checkHealth(leader, request.Group) && (!leader.isSlow() || route.confirmedAt.After(leader.slowAt)) {
+// findHealthyEndpoint returns a replica that is healthy and not excluded, or nil. Any replica can serve a request,
+// because the library forwards it. The order is: the leader, if it is ready; the next ready replica; one that is being
+// dialled; one that may be dialled; a slow one.
+func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
+	route, leader := call.route, call.route.leader
+	isSpread := call.opcode.isRead() && c.config.ReadFromAnyReplica
+	if leader == excluded || isSpread {
+		leader = nil
+	}
+	if leader != nil && c.checkReadiness(leader, route.group) &&
+		(!leader.isSlow() || route.confirmedAt.After(leader.slowAt)) {
 		return leader
 	}
+	var slowReplica *endpoint
 	for range route.replicas {
-		if replica := route.getNextReplica(); replica != excluded && c.checkHealth(replica, request.Group) {
-			if !replica.isSlow() {
-				return replica
-			}
+		switch replica := route.getNextReplica(); {
+		case replica == excluded:
+		case isSpread && replica.connection == nil:
+			c.dialReplica(route, replica, dialForSpreading)
+		case !c.checkReadiness(replica, route.group):
+		case replica.isSlow():
 			slowReplica = replica
+		default:
+			if leader != nil && leader.connection == nil {
+				c.dialReplica(route, leader, dialForLeader)
+			}
+			return replica
 		}
 	}
-	return slowReplica
+	return cmp.Or(c.findUnreadyEndpoint(call, excluded, slowReplica != nil), slowReplica)
 }
 
-// checkHealth returns target.isHealthy. For an unhealthy or slow host it starts a probe, so only hosts that requests
-// would use are probed.
-func (c *Client) checkHealth(target *endpoint, group termraft.GroupID) bool {
-	if target.isHealthy && !target.isSlow() || target.isProbing {
-		return target.isHealthy
+// findUnreadyEndpoint returns a healthy replica whose dial is in progress, or which it has dialled. If there is none, it
+// probes one that has failed.
+func (c *Client) findUnreadyEndpoint(call *call, excluded *endpoint, hasSlowReplica bool) *endpoint {
+	route := call.route
+	if dialled := route.findReplica(func(replica *endpoint) bool {
+		return replica != excluded && replica.isHealthy && replica.connection != nil && !replica.isReady()
+	}); dialled != nil {
+		return dialled
 	}
-	now := time.Now()
-	if target.isDiscovered && target.dialErr != nil {
-		c.resolveHost(target, now)
+	reason := dialForRequest
+	if hasSlowReplica || call.outstandingCount > 0 && excluded != nil && excluded.isHealthy {
+		reason = dialForCopy
 	}
-	if target.address != "" && now.After(target.nextContactAt) {
-		c.sendProbe(target, group, now)
+	dialled := c.dialHealthyReplica(route, excluded, reason)
+	if dialled == nil {
+		route.findReplica(func(replica *endpoint) bool { return replica != excluded && c.dialReplica(route, replica, reason) })
 	}
-	return target.isHealthy
+	return dialled
+}
+
+// checkReadiness reports whether target is ready and healthy. If it has a connection and is unhealthy or slow, it starts
+// a probe, so only hosts that requests would use are probed.
+func (c *Client) checkReadiness(target *endpoint, group termraft.GroupID) bool {
+	if target.connection != nil && !target.isProbing && (!target.isHealthy || target.isSlow()) {
+		if now := time.Now(); now.After(target.nextContactAt) {
+			c.sendProbe(target, group, now)
+		}
+	}
+	return target.isHealthy && target.isReady()
 }
 
 func (c *Client) sendProbe(target *endpoint, group termraft.GroupID, sentAt time.Time) {
@@ -176,118 +221,4 @@ func (c *Client) sendProbe(target *endpoint, group termraft.GroupID, sentAt time
 		target.nextContactAt = now.Add(c.getMonitorInterval())
 		target.recordProbe(reply.Err == nil && now.Sub(sentAt) < c.secondCopies.getOverdueDelay(), now)
 	}}, target, sentAt)
-}
-
-func (c *Client) getMonitorInterval() time.Duration {
-	return c.config.ElectionTimeout / checksPerElectionTimeout
-}
-
-// checkCounter discounts late checks. A client that is short of CPU time has not read its replies, and would add to its
-// own load by sending the requests again.
-type checkCounter struct {
-	interval         time.Duration
-	previousAt       time.Time
-	count, lateCount int
-}
-
-// countCheck reports whether the check at time now counts. Some late ones do, so that a failed host is still detected.
-func (k *checkCounter) countCheck(now time.Time) bool {
-	isLate := now.Sub(k.previousAt) > 2*k.interval
-	k.previousAt = now
-	if isLate {
-		k.lateCount++
-		if k.lateCount%lateChecksPerCheck != 0 {
-			return false
-		}
-	}
-	k.count++
-	return true
-}
-
-func (c *Client) runTimers() {
-	ticker := time.NewTicker(c.getMonitorInterval())
-	defer ticker.Stop()
-	checks := checkCounter{interval: c.getMonitorInterval(), previousAt: time.Now()}
-	for {
-		select {
-		case <-c.ctx.Done():
-			return
-		case <-ticker.C:
-			c.checkBlockedRoutes()
-			if checks.countCheck(time.Now()) {
-				c.checkConnections()
-				if checks.count%stalledCheckLimit == 0 {
-					c.followLeaderChanges()
-				}
-			}
-		case <-c.retryTimer.C:
-			c.handleRetryTimer()
-		case <-c.secondCopies.timer.C:
-			c.sendSecondCopies()
-		}
-	}
-}
-
-// checkConnections detects hosts that are paused, unreachable, or cut off from their peers.
-func (c *Client) checkConnections() {
-	c.mutex.Lock()
-	defer c.unlockAndRunCallbacks()
-	// All stalled hosts are marked before any request moves, so that none moves from one of them to another.
-	var stalled []*clientConnection
-	for connection := range c.connections {
-		if len(connection.attempts) == 0 {
-			continue
-		}
-		connection.silentCheckCount++
-		if connection.stalledCheckCount++; connection.stalledCheckCount > stalledCheckLimit {
-			connection.setHealth(false)
-			stalled = append(stalled, connection)
-		}
-	}
-	for _, connection := range stalled {
-		if connection.silentCheckCount > silentCheckLimit {
-			c.failConnection(connection, fmt.Errorf("%w: no reply for %v",
-				termraft.ErrTimeout, silentCheckLimit*c.getMonitorInterval()))
-		} else {
-			c.failOverAttempts(connection)
-		}
-	}
-}
-
-// failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
-func (c *Client) failOverAttempts(connection *clientConnection) {
-	now := time.Now()
-	for _, attempt := range connection.attempts {
-		call := attempt.call
-		if call.done == nil || call.isDone || attempt.number != call.attemptCount ||
-			now.Sub(call.startedAt) >= c.config.RetryTimeout {
-			continue
-		}
-		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
-			c.locateGroup(call.route, nil, now)
-		} else if call.outstandingCount < max(len(call.route.replicas), 2) {
-			c.sendDuplicate(call, target, now)
-		}
-	}
-}
-
-// followLeaderChanges sends a proposal that has waited for long on a follower to the leader too, once. A host with slow
-// links or a slow state machine hands over its groups, but it completes enough requests to stay healthy.
-func (c *Client) followLeaderChanges() {
-	c.mutex.Lock()
-	defer c.unlockAndRunCallbacks()
-	now := time.Now()
-	sentBefore := now.Add(-stalledCheckLimit * c.getMonitorInterval())
-	for connection := range c.connections {
-		for _, attempt := range connection.attempts {
-			call := attempt.call
-			if attempt.sentAt.After(sentBefore) || !call.opcode.isProposal() || call.isDone ||
-				call.attemptCount > 1 || now.Sub(call.startedAt) >= c.config.RetryTimeout {
-				continue
-			}
-			if leader := call.route.leader; leader != nil && leader != connection.endpoint && leader.isHealthy {
-				c.sendDuplicate(call, leader, now)
-			}
-		}
-	}
 }

@@ -39,6 +39,13 @@ func (s *secondCopies) recordSuccess(latency time.Duration) {
 	s.medianLatency = max(min(latency, s.medianLatency+step), s.medianLatency-step, 1)
 }
 
+// dropCandidates is for a client whose calls are all done.
+func (s *secondCopies) dropCandidates() {
+	clear(s.candidates)
+	s.candidates = s.candidates[:0]
+	s.timer.Stop()
+}
+
 // allowsSecondCopy reports whether a duplicate of r is cheap, and harmless after r is done.
 func (r *Request) allowsSecondCopy() bool {
 	return len(r.Data) <= maxCopyBytes && (r.Operation != OperationProposeIdempotent || r.AllowSecondCopy)

@@ -42,6 +42,7 @@ func (c *Client) enqueueCall(call *call) {
 func (c *Client) activateCall(call *call, now time.Time) {
 	call.isActive = true
 	call.route.window.activeCount++
+	call.route.earnRetry()
 	if call.opcode == opcodeProposeOnce {
 		c.sequenceCall(call, now)
 		return
@@ -84,5 +85,7 @@ func (c *Client) sendDuplicate(call *call, target *endpoint, now time.Time) {
 		}
 		w.trialCount++
 	}
-	c.sendAttempt(call, target, now)
+	if c.reserveRetry(call.route, now) {
+		c.sendAttempt(call, target, now)
+	}
 }

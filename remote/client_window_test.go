@@ -92,11 +92,14 @@ func TestGroupThatCommitsNowhereGetsFewDuplicates(t *testing.T) {
 
 		client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
 		responses := sendRequests(client, requestCount)
-		// Host 1 stays healthy, as it would through the commits of other groups.
+		// The requests are on host 1. Host 2 stays healthy, as it would through the commits of other groups.
+		client.mutex.Lock()
+		healthy := client.connectEndpoint(client.endpoints[2])
+		client.mutex.Unlock()
 		for range 149 {
 			time.Sleep(10 * time.Millisecond)
 			client.mutex.Lock()
-			client.endpoints[1].isHealthy, client.endpoints[1].connection.stalledCheckCount = true, 0
+			healthy.endpoint.isHealthy, healthy.stalledCheckCount = true, 0
 			client.mutex.Unlock()
 		}
 		duplicateCount := receivedCount.Load() - requestCount

@@ -1,0 +1,154 @@
+package remote
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// A cluster may have tens of thousands of clients, which all see the same failure at the same time. So a client keeps
+// only the connections that it uses, and every dial needs a reason. See journal/many-clients.md.
+const (
+	// repliesPerDial is the number of successful replies that pay for one dial that no request depends on.
+	repliesPerDial = 32
+	// dialsPerRoute is the credit of a group's first reply, and each group's share of the largest credit.
+	dialsPerRoute = 2
+	// maxDialBackoffChecks bounds the delay between the dials of a host that keeps failing.
+	maxDialBackoffChecks = 3 * checksPerElectionTimeout / 2
+	// callsPerBackoffShare shortens the delays of a client with many requests, which stands for many callers.
+	callsPerBackoffShare = 32
+	// idleCheckLimit is the number of checks without an attempt after which a surplus connection is closed.
+	idleCheckLimit = checksPerElectionTimeout
+)
+
+// dialReason says what a dial is for, which decides what pays for it.
+type dialReason int
+
+const (
+	// dialForRequest is for a request that has no healthy connection.
+	dialForRequest dialReason = iota
+	dialForLeader
+	// dialForCopy leaves the credit for one dialForLeader.
+	dialForCopy
+	// dialForSpreading is what ReadFromAnyReplica asks for, and is free.
+	dialForSpreading
+)
+
+// scaleBackoff returns the delay for a client or a group in which callCount calls wait.
+func scaleBackoff(delay time.Duration, callCount int) time.Duration {
+	return delay / time.Duration(1+callCount/callsPerBackoffShare)
+}
+
+// isDialDue reports whether target has an address and no connection, and has waited for its backoff.
+func (c *Client) isDialDue(target *endpoint, now time.Time) bool {
+	return target.connection == nil && target.address != "" && !target.isProbing &&
+		now.Sub(target.nextContactAt) >= scaleBackoff(target.dialBackoff, c.inFlightCount)
+}
+
+// delayNextDial follows the end of target's connection. The first delay is one check.
+func (c *Client) delayNextDial(target *endpoint, now time.Time) {
+	interval := c.getMonitorInterval()
+	backoff := min(interval<<min(target.failureCount, 8)-interval, maxDialBackoffChecks*interval)
+	if errors.Is(target.dialErr, termraft.ErrOverloaded) {
+		backoff = maxDialBackoffChecks * interval
+	}
+	target.failureCount++
+	target.nextContactAt, target.dialBackoff = now.Add(interval), backoff-rand.N(backoff/2+1)
+}
+
+// earnDialCredit adds the credit of replyCount successful replies.
+func (c *Client) earnDialCredit(replyCount int) {
+	c.dialCredit = min(c.dialCredit+replyCount, (1+dialsPerRoute*len(c.routes))*repliesPerDial)
+}
+
+// reserveDial reports whether the client may dial one more of alternatives, and charges its credit if it must.
+func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now time.Time) bool {
+	if reason == dialForSpreading || reason == dialForRequest && c.hasWaitedForConnections(alternatives, now) {
+		return true
+	}
+	requiredCredit := repliesPerDial
+	if reason == dialForCopy {
+		requiredCredit *= 2
+	}
+	if c.dialCredit < requiredCredit {
+		return false
+	}
+	c.dialCredit -= repliesPerDial
+	return true
+}
+
+// hasWaitedForConnections reports whether the open connections to endpoints have had their time: ET/4 for one, ET for
+// two, and 4 ET for more. Hosts that are slow because all clients connect at once then get few further dials.
+func (c *Client) hasWaitedForConnections(endpoints []*endpoint, now time.Time) bool {
+	var openCount int
+	var newestAt time.Time
+	for _, each := range endpoints {
+		if each.connection != nil {
+			if openCount++; each.connection.openedAt.After(newestAt) {
+				newestAt = each.connection.openedAt
+			}
+		}
+	}
+	return openCount == 0 || now.Sub(newestAt) >= stalledCheckLimit*c.getMonitorInterval()<<(2*min(openCount-1, 2))
+}
+
+// dialReplica starts a connection to target if that is due and allowed, with a probe if the host has failed.
+func (c *Client) dialReplica(route *route, target *endpoint, reason dialReason) bool {
+	now := time.Now()
+	if target.isDiscovered && target.dialErr != nil {
+		c.resolveHost(target, now)
+	}
+	if c.ctx.Err() != nil || !c.isDialDue(target, now) || !c.reserveDial(reason, route.replicas, now) {
+		return false
+	}
+	if c.connectEndpoint(target); !target.isHealthy {
+		c.sendProbe(target, route.group, now)
+	}
+	return true
+}
+
+// dialHealthyReplica dials the leader, or else the next replica, that has not failed. It returns that, or nil.
+func (c *Client) dialHealthyReplica(route *route, excluded *endpoint, reason dialReason) *endpoint {
+	return route.findReplica(func(replica *endpoint) bool {
+		return replica != excluded && replica.isHealthy && !replica.isSlow() && c.dialReplica(route, replica, reason)
+	})
+}
+
+// closeIfSurplus closes an idle connection, unless it is the client's last or leads one of its groups.
+func (c *Client) closeIfSurplus(connection *clientConnection) {
+	if len(c.connections) == 1 {
+		return
+	}
+	for _, route := range c.routes {
+		if route.leader == connection.endpoint {
+			return
+		}
+	}
+	if connection.isCurrent() {
+		connection.endpoint.connection = nil
+	}
+	connection.cancel()
+	delete(c.connections, connection)
+}
+
+// locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its
+// replacement while a known host is left to give it. One address is enough to find every group later.
+func (c *Client) locateSuccessor(departed *endpoint, now time.Time) {
+	for _, route := range c.routes {
+		if !slices.Contains(route.replicas, departed) {
+			continue
+		}
+		source := route.findReplica(func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy })
+		if source == nil {
+			source = c.dialHealthyReplica(route, departed, dialForRequest)
+		}
+		if source != nil {
+			route.lookup = lookup{}
+			c.locateGroup(route, source, now)
+			return
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package remote
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// The monitor counts its own checks instead of reading the clock, so a pause of the client's process is one check.
+const (
+	checksPerElectionTimeout = 20
+	// stalledCheckLimit is the number of checks without a successful reply after which a host is unhealthy.
+	stalledCheckLimit = checksPerElectionTimeout / 4
+	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
+	// answers every request within two election timeouts.
+	silentCheckLimit = 3 * checksPerElectionTimeout
+	// lateChecksPerCheck is the number of late checks that count as one.
+	lateChecksPerCheck = 4
+)
+
+// monitor paces the checks of the connections. It is stopped while there is nothing to check.
+type monitor struct {
+	ticker    *time.Ticker
+	isRunning bool
+	checks    checkCounter
+}
+
+func (c *Client) getMonitorInterval() time.Duration {
+	return c.config.ElectionTimeout / checksPerElectionTimeout
+}
+
+// checkCounter discounts late checks. A client that is short of CPU time has not read its replies, and would add to its
+// own load by sending the requests again.
+type checkCounter struct {
+	interval         time.Duration
+	previousAt       time.Time
+	count, lateCount int
+}
+
+// countCheck reports whether the check at time now counts. Some late ones do, so that a failed host is still detected.
+func (k *checkCounter) countCheck(now time.Time) bool {
+	isLate := now.Sub(k.previousAt) > 2*k.interval
+	k.previousAt = now
+	if isLate {
+		k.lateCount++
+		if k.lateCount%lateChecksPerCheck != 0 {
+			return false
+		}
+	}
+	k.count++
+	return true
+}
+
+func (c *Client) startMonitor(now time.Time) {
+	if m := &c.monitor; !m.isRunning {
+		m.isRunning = true
+		m.checks.previousAt = now
+		m.ticker.Reset(m.checks.interval)
+	}
+}
+
+// stopTimersIfIdle spares a client that sends a few requests a second two wake-ups for each.
+func (c *Client) stopTimersIfIdle() {
+	if c.inFlightCount > 0 || len(c.blockedRoutes) > 0 {
+		return
+	}
+	for connection := range c.connections {
+		if connection.isWaiting() || len(c.connections) > 1 && connection.idleCheckCount < idleCheckLimit {
+			return
+		}
+	}
+	c.monitor.isRunning = false
+	c.monitor.ticker.Stop()
+	c.secondCopies.dropCandidates()
+}
+
+func (c *Client) runTimers() {
+	defer c.monitor.ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.monitor.ticker.C:
+			c.runChecks()
+		case <-c.retryTimer.C:
+			c.handleRetryTimer()
+		case <-c.secondCopies.timer.C:
+			c.sendSecondCopies()
+		}
+	}
+}
+
+func (c *Client) runChecks() {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	c.checkBlockedRoutes()
+	if checks := &c.monitor.checks; checks.countCheck(time.Now()) {
+		c.checkConnections()
+		if checks.count%stalledCheckLimit == 0 {
+			c.followLeaderChanges()
+		}
+	}
+	c.stopTimersIfIdle()
+}
+
+// checkConnections detects hosts that are paused, unreachable, or cut off from their peers.
+func (c *Client) checkConnections() {
+	// All stalled hosts are marked before any request moves, so that none moves from one of them to another.
+	var stalled []*clientConnection
+	for connection := range c.connections {
+		if !connection.isWaiting() {
+			if connection.idleCheckCount++; connection.idleCheckCount%idleCheckLimit == 0 {
+				c.closeIfSurplus(connection)
+			}
+			continue
+		}
+		connection.silentCheckCount++
+		if connection.stalledCheckCount++; connection.stalledCheckCount > stalledCheckLimit {
+			connection.setHealth(false)
+			stalled = append(stalled, connection)
+		}
+	}
+	for _, connection := range stalled {
+		if connection.silentCheckCount > silentCheckLimit {
+			c.failConnection(connection, fmt.Errorf("%w: no reply for %v",
+				termraft.ErrTimeout, silentCheckLimit*c.getMonitorInterval()))
+		} else {
+			c.failOverAttempts(connection)
+		}
+	}
+}
+
+// failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
+func (c *Client) failOverAttempts(connection *clientConnection) {
+	now := time.Now()
+	for _, attempt := range connection.attempts {
+		call := attempt.call
+		if call.done == nil || call.isDone || attempt.number != call.attemptCount ||
+			now.Sub(call.startedAt) >= c.config.RetryTimeout {
+			continue
+		}
+		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
+			c.locateGroup(call.route, nil, now)
+		} else if call.outstandingCount < max(len(call.route.replicas), 2) {
+			c.sendDuplicate(call, target, now)
+		}
+	}
+}
+
+// followLeaderChanges sends a proposal that has waited for long on a follower to the leader too, once. A host with slow
+// links or a slow state machine hands over its groups, but it completes enough requests to stay healthy.
+func (c *Client) followLeaderChanges() {
+	now := time.Now()
+	sentBefore := now.Add(-stalledCheckLimit * c.getMonitorInterval())
+	for connection := range c.connections {
+		for _, attempt := range connection.attempts {
+			call := attempt.call
+			if attempt.sentAt.After(sentBefore) || !call.opcode.isProposal() || call.isDone ||
+				call.attemptCount > 1 || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+				continue
+			}
+			if leader := call.route.leader; leader != nil && leader != connection.endpoint && leader.isHealthy &&
+				(leader.connection != nil || c.dialReplica(call.route, leader, dialForLeader)) {
+				c.sendDuplicate(call, leader, now)
+			}
+		}
+	}
+}
