@@ -17,6 +17,9 @@ import (
 // The sizing of the client processes: one for each clientRate operations a second, as far as the cores allow.
 const clientRate, minClientCores, maxClientCores = 30_000, 2, 4
 
+// workersPerProcess keeps the connections of workers with their own clients within a common limit of descriptors.
+const workersPerProcess = 4000
+
 // listCorePools returns the cores of each local host, followed by those of the clients. Empty means not pinned.
 func (m *machine) listCorePools() ([][]int, error) {
 	pools := make([][]int, len(m.hosts)+1)
@@ -64,7 +67,7 @@ func (m *machine) createSupervisors() {
 			stopCount: len(m.Scenario.SelectFaults(host, scenario.AddHosts)),
 		})
 	}
-	if m.Scenario.Load == scenario.LoadClient {
+	if m.Scenario.Load != scenario.LoadEmbedded {
 		m.createClientSupervisors(base)
 	}
 }
@@ -83,7 +86,12 @@ func (m *machine) createClientSupervisors(base node.Config) {
 	cores := m.corePools[len(m.hosts)]
 	coreCount := runtime.NumCPU() - m.CoresPerHost*len(m.hosts)
 	rate := m.Scenario.GetPeakRate() * float64(len(m.drivenGroups)) / float64(m.Scenario.Groups)
-	clientCount := min(max(1, min(int(math.Ceil(rate/clientRate)), coreCount/minClientCores)), len(m.drivenGroups))
+	clientCount := max(1, min(int(math.Ceil(rate/clientRate)), coreCount/minClientCores))
+	if m.Scenario.Load == scenario.LoadWorkers {
+		workerCount := m.Scenario.Workers * len(m.drivenGroups) / m.Scenario.Groups
+		clientCount = max(clientCount, (workerCount+workersPerProcess-1)/workersPerProcess)
+	}
+	clientCount = min(clientCount, len(m.drivenGroups))
 	for client := range clientCount {
 		l := launch{name: fmt.Sprintf("client-%d", client), config: base, cores: cores}
 		l.maxProcs = min(max(coreCount/clientCount, 1), maxClientCores)

@@ -22,6 +22,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
+	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -98,6 +99,9 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	}
 	for peer, addresses := range h.AddressBook {
 		config.Peers[workload.GetHostID(peer)] = addresses.Peer
+	}
+	if s.IsManaged || s.Load == scenario.LoadWorkers {
+		config.Metadata = map[string]string{remote.AddressKey: h.AddressBook[h.Host].Client}
 	}
 	if s.IsManaged {
 		h.configureManagedHost(&config)

@@ -9,13 +9,11 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
-	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 func (h *host) configureManagedHost(config *termraft.Config) {
 	config.OnUnknownGroup = h.joinGroup
 	config.DeadHostTimeout = h.Scenario.DeadHostTimeout.Duration()
-	config.Metadata = map[string]string{remote.AddressKey: h.AddressBook[h.Host].Client}
 }
 
 // isOperator reports whether this is the one host that reads the placement of the whole cluster.

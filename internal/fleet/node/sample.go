@@ -60,14 +60,14 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	values := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/sched/threads/total:threads"}}
 	metrics.Read(values)
 	usage := readUsage()
-	descriptorCount, socketCount := countDescriptors()
+	descriptorCount, socketCount := countDescriptors(h.countPlannedSockets())
 	sample := &report.Sample{
 		Host: h.Host, Incarnation: h.Incarnation, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(usage),
 		CPU: getCPUTime(usage), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
-		PlannedSockets: min(socketCount, h.countPlannedSockets()),
+		PlannedSockets: socketCount,
 	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
@@ -84,8 +84,8 @@ func (h *host) waitForDirectRoutes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 3*electionTimeout)
 	defer cancel()
 	for {
-		_, socketCount := countDescriptors()
-		if socketCount <= h.countPlannedSockets() || !sleepFor(ctx, electionTimeout/10) {
+		plannedCount := h.countPlannedSockets()
+		if _, socketCount := countDescriptors(plannedCount + 1); socketCount <= plannedCount || !sleepFor(ctx, electionTimeout/10) {
 			return
 		}
 	}
@@ -115,7 +115,8 @@ func (h *host) countPlannedSockets() int64 {
 	return int64(count)
 }
 
-func countDescriptors() (descriptorCount, socketCount int64) {
+// countDescriptors stops counting sockets at maxSocketCount, because each of thousands would cost a system call.
+func countDescriptors(maxSocketCount int64) (descriptorCount, socketCount int64) {
 	directory, err := os.Open("/dev/fd")
 	if err != nil {
 		return 0, 0
@@ -123,6 +124,9 @@ func countDescriptors() (descriptorCount, socketCount int64) {
 	defer func() { _ = directory.Close() }()
 	names, _ := directory.Readdirnames(0)
 	for _, name := range names {
+		if socketCount == maxSocketCount {
+			break
+		}
 		if info, err := os.Stat("/dev/fd/" + name); err == nil && info.Mode()&fs.ModeSocket != 0 {
 			socketCount++
 		}

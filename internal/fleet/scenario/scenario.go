@@ -35,6 +35,8 @@ type LoadMode string
 const (
 	LoadClient   LoadMode = "client"
 	LoadEmbedded LoadMode = "embedded"
+	// LoadWorkers is LoadClient with a client for each worker, which knows only three seeds.
+	LoadWorkers LoadMode = "workers"
 )
 
 // Arrival is the arrival process of a phase.

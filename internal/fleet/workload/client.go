@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -34,6 +36,9 @@ func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Drive
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
 	clientConfig.ReadFromAnyReplica = true
 	clientConfig.ObserveAttempt = s.handleAttempt
+	if config.Scenario.Load == scenario.LoadWorkers {
+		s.driver.workerClients = newWorkerClients(clientConfig)
+	}
 	var err error
 	s.client, err = scheduler.NewClient(clientConfig)
 	return s.driver, err
@@ -50,7 +55,9 @@ func (s *clientSender) sendOperation(op *operation, command []byte) {
 		op.command = append(op.command, command...)
 		request.Operation, request.Command = scheduler.OperationPropose, op.command
 	}
-	s.client.Send(request, s.onDone)
+	// The task commands are sent by the worker that has renewed last.
+	sender := cmp.Or(op.worker, &op.group.workers[op.group.cursor])
+	cmp.Or(sender.client, s.client).Send(request, s.onDone)
 }
 
 func (s *clientSender) allocateSlot(op *operation) uint64 {

@@ -49,6 +49,8 @@ type Driver struct {
 	sender   sender
 	targets  []load.Target
 	groups   []*groupState
+	// workerClients is nil unless the load is scenario.LoadWorkers.
+	workerClients *workerClients
 
 	random        *rand.Rand
 	randomBytes   []byte
@@ -82,7 +84,10 @@ func newDriver(config Config) *Driver {
 }
 
 // Close ends the requests in flight.
-func (d *Driver) Close() { d.sender.close() }
+func (d *Driver) Close() {
+	d.workerClients.close()
+	d.sender.close()
+}
 
 func (d *Driver) newRequest(kind operationKind, group *groupState, worker *worker, intended history.Time) *operation {
 	op := newOperation(kind, group)
@@ -93,7 +98,13 @@ func (d *Driver) newRequest(kind operationKind, group *groupState, worker *worke
 
 // RunLoad sends the arrivals from now until the end of the last phase. origin is time 0.
 func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
-	generator := load.NewGenerator(d.scenario, d.targets, d.source, time.Since(origin))
+	from := time.Since(origin)
+	if d.workerClients != nil {
+		if err := d.startWorkers(ctx, origin); err != nil {
+			return err
+		}
+	}
+	generator := load.NewGenerator(d.scenario, d.targets, d.source, from)
 	start := history.TimeOf(origin)
 	return load.Run(ctx, generator, origin, func(arrivals []load.Arrival, now time.Duration) {
 		for _, arrival := range arrivals {
@@ -101,6 +112,19 @@ func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
 		}
 		d.counters.recordArrivals(arrivals, now)
 	})
+}
+
+// startWorkers makes every worker connect and renew its lease at time 0.
+func (d *Driver) startWorkers(ctx context.Context, origin time.Time) error {
+	if err := d.workerClients.open(d); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(time.Until(origin)):
+		d.RenewAllLeases()
+	case <-ctx.Done():
+	}
+	return ctx.Err()
 }
 
 func (d *Driver) buildOperation(arrival load.Arrival, intended history.Time) *operation {
@@ -261,5 +285,7 @@ func (d *Driver) Finish(ctx context.Context, origin time.Time) error {
 		time.Sleep(5 * time.Millisecond)
 		err = ctx.Err()
 	}
+	// The hosts' samples after the load then show whether they have released what the connections held.
+	d.workerClients.close()
 	return err
 }

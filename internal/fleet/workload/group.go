@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
 // maxOpenTasks bounds the unfinished tasks that one driver has in one group.
@@ -27,6 +28,8 @@ type worker struct {
 	stopsAt time.Duration
 	// renewedAt is the intended history.Time of the latest renewal that is known to be committed, or 0.
 	renewedAt atomic.Int64
+	// client is nil unless the worker has one of its own.
+	client *scheduler.Client
 }
 
 const neverStops = time.Duration(math.MaxInt64)

@@ -36,6 +36,15 @@ func (m *recordingMachine) Apply(entry termraft.Entry) any {
 	return result
 }
 
+// ApplyBatch implements termraft.BatchApplier, as the scheduler's own state machine does. Neither the record nor the
+// scheduler's Apply retains an entry's data.
+func (m *recordingMachine) ApplyBatch(entries []termraft.Entry, values []any) error {
+	for index := range entries {
+		values[index] = m.Apply(entries[index])
+	}
+	return nil
+}
+
 // Snapshot implements termraft.StateMachine.
 func (m *recordingMachine) Snapshot() (io.WriterTo, error) {
 	inner, err := m.inner.Snapshot()
