@@ -73,7 +73,11 @@ func (l *Loop) recordHash(r *replica, host wire.HostID, hash wire.StateHash) {
 
 func (l *Loop) publishConfirmation(r *replica) {
 	confirmation := divergence.ConfirmationPending
-	if r.hasValidState() {
+	switch {
+	case !r.hasValidState():
+	case r.raft.IsServingLeader() && len(r.raft.GetLinks()) == 0: // the only member appends no check
+		confirmation = divergence.ConfirmationComplete
+	default:
 		confirmation = r.machine.detector.GetConfirmation(l.environment.Now)
 	}
 	r.group.HashConfirmation.Store(uint32(confirmation))

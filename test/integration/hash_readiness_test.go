@@ -66,3 +66,10 @@ func TestWaitReadyNeedsNoVerdictIfTooFewVotersComputeAHash(t *testing.T) {
 		requireNoError(t, c.GetHost(3).WaitReady(newTimeout(t, recoveryBound)))
 	})
 }
+
+func TestWaitReadyNeedsNoVerdictOnTheOnlyMember(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		c.startHashedGroup(1, &slowHashMachine{})
+		requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
+	})
+}
