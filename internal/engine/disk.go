@@ -37,23 +37,16 @@ func (e *Engine) wakeMaintenance() {
 	}
 }
 
-// runWriter writes each batch until it succeeds or is withdrawn, and reports every try. While the moving average of the
-// write duration is below maxHoldTime, submissions are held during each write.
+// runWriter writes each batch until it succeeds or is withdrawn, and reports every try.
 func (e *Engine) runWriter() {
 	timeout := e.config.Loop.ElectionTimeout
-	var meanDuration time.Duration
 	unmeasuredBytes := 0
 	for write := range e.writes {
 		unmeasuredBytes += write.Batch.Len() + loop.FrameOverheadBytes
 		for backoff := timeout / 32; ; backoff = min(2*backoff, timeout/2) {
 			startedAt := e.GetTime()
-			if meanDuration < maxHoldTime {
-				e.inbox.holdSubmissions(startedAt + maxHoldTime)
-			}
 			postResult := func(err error) {
 				duration := e.GetTime() - startedAt
-				meanDuration += (duration - meanDuration) / 8
-				e.inbox.holdSubmissions(0)
 				e.PostEvent(loop.WriteResult{
 					Number: write.Number, Duration: duration, Err: err, IsWithdrawn: write.IsWithdrawnBy(err),
 				})

@@ -44,7 +44,7 @@ type Engine struct {
 	loop      *loop.Loop
 	inbox     inbox
 	backlog   backlog
-	pacer     pacer
+	round     round
 	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
 	notices   chan loop.LogRecord
@@ -102,18 +102,13 @@ func (e *Engine) runLoop() {
 	var timerDeadline time.Duration
 	for isOpen := true; isOpen; {
 		var input *loop.Input
-		input, isOpen = e.inbox.take()
+		input, isOpen = e.inbox.take(e.round.planStep)
 		now := e.inbox.takenAt
 		e.limitSubmissions(now, input, isOpen)
-		if !isOpen {
-			e.pacer.holdUntil = 0 // no later step would send the open batches
-		}
-		e.runSteps(now, input)
-		e.pacer.finishInput(now)
-		e.inbox.paceSubmissions(e.pacer.holdUntil)
+		e.runPass(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))
-		if deadline := e.pacer.limitDeadline(e.loop.GetDeadline()); deadline != timerDeadline || deadline <= now {
+		if deadline := e.round.limitDeadline(e.loop.GetDeadline()); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
 			if deadline > end {
 				timer.Reset(deadline - end)
@@ -122,6 +117,18 @@ func (e *Engine) runLoop() {
 				e.inbox.wakeLoop()
 			}
 		}
+	}
+}
+
+// runPass processes the input of one take, and advances the round.
+func (e *Engine) runPass(now time.Duration, input *loop.Input) {
+	demand := e.runSteps(now, input)
+	if input.Holds.Frames {
+		return
+	}
+	demand.CallCount = max(demand.CallCount, len(input.Submissions))
+	if e.round.finishSend(demand); e.round.phase == phaseIdle {
+		e.inbox.endHold(input.Holds.Write)
 	}
 }
 
@@ -134,20 +141,20 @@ const (
 
 // runSteps processes input in as many steps as its size requires. Later events overtake its remainder, so that the
 // disk does not stay idle until all of it has been processed.
-func (e *Engine) runSteps(now time.Duration, input *loop.Input) {
+func (e *Engine) runSteps(now time.Duration, input *loop.Input) loop.Demand {
 	remaining := *input
-	isPaced := now < e.pacer.holdUntil
-	e.pacer.hasStartedWork = len(input.Submissions) > 0
 	for {
 		part := takeStepInput(&remaining)
 		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
-		part.HoldsBatches = isPaced || !isLast && e.pacer.isEnabled()
-		e.dispatch(e.loop.Step(now, &part))
-		if isLast {
-			return
+		part.Holds = input.Holds
+		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.isTimed()
+		output := e.loop.Step(now, &part)
+		if e.dispatch(output); isLast {
+			return output.Demand
 		}
 		now = e.GetTime()
 		e.lateEvents = e.inbox.takeEvents(e.lateEvents)
+		e.round.observeEvents(e.lateEvents)
 		remaining.Events = e.lateEvents
 	}
 }
@@ -174,10 +181,9 @@ func (e *Engine) dispatch(output *loop.Output) {
 		group.Driver.HandleView()
 	}
 	if output.Write.Batch != nil {
+		e.round.recordWrite()
 		e.writes <- output.Write // the loop has one write in flight
 	}
-	e.pacer.interval = output.SendInterval
-	e.pacer.hasStartedWork = e.pacer.hasStartedWork || output.HasSentBatch
 	for _, frame := range output.Frames {
 		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
 	}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -26,18 +25,12 @@ type inbox struct {
 	isClosed   bool
 	wake       chan struct{}
 
-	// holdUntil, if not zero, keeps submissions back until that time or until the write in flight has completed.
-	// They could not be stored any earlier, and then share their frames with the acknowledgements of that write, which
-	// halves the packets. Any later input releases overdue ones, so no timer is needed. See journal/pacing.md.
-	holdUntil time.Duration
-	// pacedUntil, if not zero, replaces holdUntil. The loop has a timer for it. Only the loop writes it and takenAt, which
-	// is the time of the last take.
-	pacedUntil, takenAt time.Duration
-	getTime             func() time.Duration
+	// isHolding says that the round will make the loop take the submissions, so that they need not wake it.
+	isHolding bool
+	// takenAt is the time of the last take. Only the loop uses it.
+	takenAt time.Duration
+	getTime func() time.Duration
 }
-
-// maxHoldTime bounds how long submissions wait for a write. A disk that is slower than this holds none back.
-const maxHoldTime = time.Millisecond
 
 type inputBuffer struct {
 	input loop.Input
@@ -71,7 +64,8 @@ func (b *inbox) close() {
 }
 
 // take waits for input and returns it. The result is valid until the next call, and is the last if isOpen is false.
-func (b *inbox) take() (input *loop.Input, isOpen bool) {
+// Submissions stay in the inbox while planStep holds the frames that would carry them.
+func (b *inbox) take(planStep func(time.Duration, []loop.Event) loop.Holds) (input *loop.Input, isOpen bool) {
 	spare := &b.buffers[0]
 	if b.filling == spare {
 		spare = &b.buffers[1]
@@ -83,9 +77,12 @@ func (b *inbox) take() (input *loop.Input, isOpen bool) {
 	taken := b.filling
 	b.filling, b.isSignaled = spare, b.isClosed
 	b.takenAt = b.getTime()
-	if b.takenAt >= b.getHoldEnd() || b.isClosed {
-		b.pacedUntil = 0 // a call that began before that time may be submitted later, and must then wake the loop
-	} else {
+	taken.input.Holds = loop.Holds{}
+	if !b.isClosed { // otherwise no later step would release anything
+		taken.input.Holds = planStep(b.takenAt, taken.input.Events)
+	}
+	if taken.input.Holds.Frames {
+		b.isHolding = true
 		// The held submissions move to the buffer that fills next, ahead of the later ones.
 		spare.input.Submissions, taken.input.Submissions = taken.input.Submissions, spare.input.Submissions
 	}
@@ -157,29 +154,27 @@ func (e *Engine) Submit(submission loop.Submission) bool {
 	}
 	input := &b.filling.input
 	input.Submissions = append(input.Submissions, submission)
-	if submission.Request.StartedAt < b.getHoldEnd() {
-		b.mutex.Unlock() // the pacer's timer, or the result of the write in flight, wakes the loop
+	if b.isHolding {
+		b.mutex.Unlock()
 	} else {
 		b.signalAndUnlock()
 	}
 	return true
 }
 
-func (b *inbox) getHoldEnd() time.Duration { return cmp.Or(b.pacedUntil, b.holdUntil) }
-
-func (b *inbox) paceSubmissions(until time.Duration) {
-	if until != b.pacedUntil {
-		b.mutex.Lock()
-		b.pacedUntil = until
+// endHold makes submissions wake the loop again, including those that have arrived since the last take. If
+// isStepDue is set, it wakes the loop in any case.
+func (b *inbox) endHold(isStepDue bool) {
+	if !b.isHolding && !isStepDue { // only the caller's goroutine writes it
+		return
+	}
+	b.mutex.Lock()
+	b.isHolding = false
+	if isStepDue || len(b.filling.input.Submissions) > 0 {
+		b.signalAndUnlock()
+	} else {
 		b.mutex.Unlock()
 	}
-}
-
-// holdSubmissions sets holdUntil. Zero ends the hold, and the caller must then post an event to wake the loop.
-func (b *inbox) holdSubmissions(until time.Duration) {
-	b.mutex.Lock()
-	b.holdUntil = until
-	b.mutex.Unlock()
 }
 
 // PostCommand passes event to the loop, and reports false if the loop has ended.

@@ -23,41 +23,52 @@ func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
 		heartbeat := []byte("heartbeat")
 		b.postFrame(2, wire.LaneControl, heartbeat)
 		clear(heartbeat)
-		if input, _ := b.take(); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
+		if input, _ := b.take(holdNothing); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
 			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat",
 				len(input.Frames))
 		}
 		synctest.Wait()
 		b.close()
-		if input, isOpen := b.take(); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
+		if input, isOpen := b.take(holdNothing); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
 			t.Errorf("the last input is %+v, and isOpen is %t", input, isOpen)
 		}
 	})
 }
 
+func holdNothing(time.Duration, []loop.Event) loop.Holds { return loop.Holds{} }
+
+func holdFrames(time.Duration, []loop.Event) loop.Holds { return loop.Holds{Frames: true} }
+
 func TestHeldSubmissionsAreReleasedInOrder(t *testing.T) {
-	for name, release := range map[string]func(e *Engine){
-		"the write completes": func(e *Engine) {
-			e.inbox.holdSubmissions(0)
-			e.PostEvent(loop.WriteResult{})
+	for name, release := range map[string]func(b *inbox) *loop.Input{
+		"the round sends": func(b *inbox) *loop.Input {
+			b.wakeLoop()
+			input, _ := b.take(holdNothing)
+			return input
 		},
-		"the hold time passes": func(e *Engine) {
-			time.Sleep(maxHoldTime)
-			e.inbox.wakeLoop()
+		"the round ends": func(b *inbox) *loop.Input {
+			b.endHold(false)
+			input, _ := b.take(holdNothing)
+			return input
 		},
-		"the engine closes": func(e *Engine) { e.inbox.close() },
+		"the engine closes": func(b *inbox) *loop.Input {
+			b.close()
+			input, _ := b.take(holdFrames)
+			return input
+		},
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { checkRelease(t, release) }) })
 	}
 }
 
-// checkRelease submits calls during a hold, and expects all of them in the first input after release.
-func checkRelease(t *testing.T, release func(e *Engine)) {
+// checkRelease submits calls during a hold, and expects all of them in the result of release.
+func checkRelease(t *testing.T, release func(b *inbox) *loop.Input) {
 	e := &Engine{startedAt: time.Now()}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
 	e.watchdog = deadline.NewWatchdog(time.Second, e.GetTime)
-	e.inbox.holdSubmissions(e.GetTime() + maxHoldTime)
+	e.inbox.wakeLoop()
+	e.inbox.take(holdFrames)
 	var expected []loop.Submission
 	for range 3 {
 		submission := loop.Submission{Request: &request.Request{StartedAt: e.GetTime()}}
@@ -67,12 +78,11 @@ func checkRelease(t *testing.T, release func(e *Engine)) {
 			t.Fatal("a held submission has woken the loop")
 		}
 		e.inbox.postFrame(2, wire.LaneData, []byte("entries"))
-		if input, _ := e.inbox.take(); len(input.Frames) != 1 || len(input.Submissions) != 0 {
+		if input, _ := e.inbox.take(holdFrames); len(input.Frames) != 1 || len(input.Submissions) != 0 {
 			t.Fatalf("the input during the hold is %+v, expected only the frame", input)
 		}
 	}
-	release(e)
-	if input, _ := e.inbox.take(); !slices.Equal(input.Submissions, expected) {
-		t.Errorf("the released submissions are %v, expected %v", input.Submissions, expected)
+	if input := release(&e.inbox); !slices.Equal(input.Submissions, expected) || input.Holds != (loop.Holds{}) {
+		t.Errorf("the released input is %+v, expected the submissions %v", input, expected)
 	}
 }

@@ -19,9 +19,6 @@ type Link struct {
 	roundTrip time.Duration
 	// latestRoundTrip is the least of that lane in the last period that had one.
 	latestRoundTrip time.Duration
-	// packetDelay is how far the control lane's round trips exceeded the data lane's shortest in the last period.
-	// The control lane has no queue of its own and is not paced, so this is the time that its packets wait behind the others.
-	packetDelay time.Duration
 	suspicion
 }
 
@@ -83,11 +80,8 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 	if l.period.count > 0 {
 		l.latestRoundTrip = l.period.least
 	}
-	l.packetDelay = 0
 	l.answeredRoundTrip = l.period.mean
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
-		// The bound excludes loopback, where the delay is that of the scheduler, and fewer packets do not shorten it.
-		l.packetDelay = min(max(l.period.mean-period.least, 0), period.least*3/8)
 		l.period = period
 		l.answeredRoundTrip = data.lastMean
 	}

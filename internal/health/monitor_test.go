@@ -7,36 +7,21 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestSendIntervalFollowsTheDelayOfPackets(t *testing.T) {
+func TestRoundCostIgnoresJitterAndASlowMinority(t *testing.T) {
 	const millisecond = time.Millisecond
-	for name, test := range map[string]struct {
-		delayedLinkCount                             int
-		roundTrip, controlDelay, dataDelay, expected time.Duration
-	}{
-		"loopback":         {delayedLinkCount: 4, controlDelay: millisecond},
-		"long link":        {roundTrip: 80 * millisecond},
-		"delayed minority": {roundTrip: 5 * millisecond, delayedLinkCount: 2, controlDelay: millisecond},
-		"delayed majority": {roundTrip: 5 * millisecond, delayedLinkCount: 3, controlDelay: millisecond / 8, expected: millisecond},
-		"pacing itself":    {roundTrip: 5 * millisecond, delayedLinkCount: 4, dataDelay: maxSendInterval},
-		"upper bound":      {roundTrip: 5 * millisecond, delayedLinkCount: 4, controlDelay: time.Second, expected: maxSendInterval},
-	} {
-		monitor := NewMonitor(0, time.Second)
-		links := []*Link{{}, {}, {}, {}}
-		for now := time.Second; now < 100*time.Second; now += time.Second {
+	monitor := NewMonitor(0, time.Second)
+	links := []*Link{{}, {}, {}, {}}
+	for now := time.Second; now < 100*time.Second; now += time.Second {
+		for _, jitter := range []time.Duration{0, millisecond, 20 * millisecond} {
+			monitor.RecordWrite(millisecond/4+jitter, 100)
 			for i, link := range links {
-				controlRoundTrip := test.roundTrip
-				link.lanes[wire.LaneData].roundTrips.add(test.roundTrip)
-				if i < test.delayedLinkCount {
-					controlRoundTrip += test.controlDelay
-					link.lanes[wire.LaneData].roundTrips.add(test.roundTrip + test.dataDelay)
-				}
-				link.lanes[wire.LaneControl].roundTrips.add(controlRoundTrip)
+				link.lanes[wire.LaneData].roundTrips.add(time.Duration(1+i/2*50)*millisecond + jitter)
 			}
-			monitor.TakeSample(now, 0, 0, links)
 		}
-		if interval := monitor.GetSample().SendInterval.Round(time.Microsecond); interval != test.expected {
-			t.Errorf("%s: SendInterval is %v, expected %v", name, interval, test.expected)
-		}
+		monitor.TakeSample(now, 0, 0, links)
+	}
+	if cost, expected := monitor.GetSample().RoundCost.Round(time.Microsecond), millisecond*5/4; cost != expected {
+		t.Errorf("RoundCost is %v, expected %v", cost, expected)
 	}
 }
 

@@ -25,9 +25,11 @@ func (l *Loop) handleBatchMessage(from *raft.Link) {
 	}
 }
 
-func (l *Loop) finishBatches(holdsBatches bool) {
+func (l *Loop) finishBatches() {
 	l.environment.ReportCommits()
-	l.output.HasSentBatch = !holdsBatches && l.environment.SealBatches()
+	if !l.holds.Frames {
+		l.environment.SealBatches()
+	}
 	if l.environment.HasPostponedReports() {
 		l.scheduleCommitNotices()
 	}

@@ -77,7 +77,7 @@ func (l *Loop) isWriteDue() bool {
 // startWrite encodes the next batch, if the previous one has completed and anything is due.
 func (l *Loop) startWrite() {
 	d := &l.disk
-	if d.isWriting || !l.isWriteDue() {
+	if d.isWriting || l.holds.Write || !l.isWriteDue() {
 		return
 	}
 	d.isWriteRequested = false

@@ -12,9 +12,11 @@ func (l *Loop) finishFrames() {
 		Priority: e.Priority, Load: e.Load, RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime,
 		LeastRoundTrip: sample.LeastRoundTrip.Own, Silence: sample.Silence,
 	}
+	held := e.Outgoing[:0]
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)
-		if len(link.Buffers[wire.LaneData]) > 0 || link.IsAwaited {
+		holdsData := l.holdsData(link)
+		if !holdsData && (len(link.Buffers[wire.LaneData]) > 0 || link.IsAwaited) {
 			checkAt := l.monitor.ExpectAnswer(&p.Health, e.Now, link.IsAwaited || link.InflightBytes > 0)
 			l.timers.linkCheckAt = min(l.timers.linkCheckAt, checkAt)
 		}
@@ -23,12 +25,15 @@ func (l *Loop) finishFrames() {
 			AppVersion: l.config.AppVersion, Report: report,
 			DiskFull: e.Space.IsFull && !e.DiskFaulty,
 		}
-		l.output.Frames = l.peers.AppendFrames(l.output.Frames, p, info)
+		l.output.Frames = l.peers.AppendFrames(l.output.Frames, p, info, holdsData)
+		if holdsData {
+			held = append(held, link)
+			continue
+		}
 		link.Queued = false
 		link.IsAwaited = false
 	}
-	e.Outgoing = e.Outgoing[:0]
-	l.output.SendInterval = sample.SendInterval
+	e.Outgoing = held
 }
 
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'

@@ -47,13 +47,13 @@ func (l *Loop) restartHousekeeping() {
 	h.tickCount += uint64(l.timers.intervalCount)
 }
 
-// getHousekeepingDeadline returns the time at which the queue needs a step. The write in flight ends with one anyway.
+// getHousekeepingDeadline returns the time at which the queue needs a step. A write or a hold ends with one anyway.
 func (l *Loop) getHousekeepingDeadline() time.Duration {
 	e := &l.environment
 	switch {
 	case l.housekeeping.waiting.GetLength() == 0:
 		return raft.Never
-	case l.disk.isWriting:
+	case l.disk.isWriting || l.holds != (Holds{}):
 		return max(e.Now, l.housekeeping.startedAt+l.getHousekeepingDuration())
 	}
 	return e.Now

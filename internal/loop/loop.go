@@ -86,8 +86,7 @@ type Input struct {
 	Applied     []*task.Group // whose AppliedIndex has advanced
 	Frames      []Frame
 	Submissions []Submission
-	// HoldsBatches lets new entries wait in their batches. The driver must soon run a step without it.
-	HoldsBatches bool
+	Holds       Holds
 }
 
 // Output is the work that a step has made due. It is valid until the next step, except for Write and Tasks, which are
@@ -104,9 +103,8 @@ type Output struct {
 	Observations Observations
 	Suspicions   []Suspicion
 	GroupPeers   []GroupPeer
-	// SendInterval is that of health.Sample.
-	SendInterval time.Duration
-	HasSentBatch bool
+	// Demand is set unless the step has held its frames.
+	Demand Demand
 }
 
 // Write is one batch for the write-ahead log.
@@ -132,6 +130,7 @@ type Loop struct {
 	config      Config
 	environment raft.Environment
 	stepCount   uint64
+	holds       Holds // of the latest step
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
@@ -198,6 +197,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 // Step processes input at the monotonic time now, and returns the work that is due.
 func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.beginStep(now)
+	l.holds = input.Holds
 	for _, event := range input.Events {
 		event.handle(l)
 	}
@@ -219,8 +219,9 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.summarizeHost()
 	l.startTasks()
 	l.startWrite()
-	l.finishBatches(input.HoldsBatches)
+	l.finishBatches()
 	l.finishFrames()
+	l.reportDemand()
 	l.advanceTickForWork()
 	l.publishStats()
 	return &l.output

@@ -40,7 +40,10 @@ func (l *Loop) GetDeadline() time.Duration {
 	if l.peers.IsVerifying() {
 		return deadline
 	}
-	return min(deadline, t.electionAt, t.noticeAt, t.linkCheckAt)
+	if !l.holds.Frames {
+		deadline = min(deadline, t.noticeAt)
+	}
+	return min(deadline, t.electionAt, t.linkCheckAt)
 }
 
 func (l *Loop) runTimers() {

@@ -34,8 +34,8 @@ func (t *Table) RequestHeartbeat(p *Peer) {
 }
 
 // AppendFrames appends the frames that are due for p. info holds the part of their trailers that is the same for all
-// peers. Their data is valid until the next message to any peer.
-func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo) []Frame {
+// peers. Their data is valid until the next message to any peer. If holdsData is set, the data lane has no frame.
+func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holdsData bool) []Frame {
 	info.Boot = t.boot
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
@@ -45,7 +45,9 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo) []Fra
 		info.EchoDirectory = p.directory
 	}
 	for lane := range wire.LaneCount {
-		frames = t.appendLane(frames, p, lane, info)
+		if lane != wire.LaneData || !holdsData {
+			frames = t.appendLane(frames, p, lane, info)
+		}
 	}
 	return frames
 }

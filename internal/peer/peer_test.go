@@ -58,7 +58,7 @@ func TestTrailerHasAWatermarkOnlyOnceCheckedAndDurable(t *testing.T) {
 	checkWatermark := func(p *Peer, expected wire.Watermark) {
 		t.Helper()
 		table.RequestFrame(p, wire.LaneControl)
-		info, _, err := wire.SplitFrame(table.AppendFrames(nil, p, wire.FrameInfo{})[0].Data)
+		info, _, err := wire.SplitFrame(table.AppendFrames(nil, p, wire.FrameInfo{}, false)[0].Data)
 		if err != nil || info.Watermark != expected {
 			t.Errorf("the watermark is %+v with error %v, expected %+v", info.Watermark, err, expected)
 		}

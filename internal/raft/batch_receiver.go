@@ -108,6 +108,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		b.records[i].slot = x.slots[b.records[i].group]
 	}
 	from.batchAt = e.Now
+	e.arrivalCount += len(b.records)
 	x.live.Push(b)
 	x.uncommitted[b.number] = b
 	x.unwritten.Push(b)

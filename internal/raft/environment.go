@@ -67,9 +67,19 @@ type Environment struct {
 	// sends no batches.
 	ApplyRecord func(slot int, encoded []byte, releasedCount *atomic.Int32)
 
-	sender      batchSender
-	receiver    batchReceiver
-	linksByHost map[wire.HostID]*Link
+	sender   batchSender
+	receiver batchReceiver
+	// arrivalCount counts the received records since TakeCallCount, and readCount the leaders' pending reads.
+	arrivalCount, readCount int
+	linksByHost             map[wire.HostID]*Link
+}
+
+// TakeCallCount returns a lower bound of the calls in flight that this host serves: its undecided records and reads as
+// a leader, and the records that it has received since the previous call. Those of a lone call count as one.
+func (e *Environment) TakeCallCount() int {
+	count := e.sender.undecidedCount + e.readCount + e.arrivalCount
+	e.arrivalCount = 0
+	return count
 }
 
 // GetRoundInterval returns the time between two calls of one replica's Tick.

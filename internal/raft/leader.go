@@ -70,6 +70,7 @@ func (r *Replica) endLeadership() {
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
 	}
+	r.environment.readCount -= len(r.leadership.reads.pending)
 	r.leadership = nil
 	r.logReads = nil
 	r.environment.countLeadership(r, false)

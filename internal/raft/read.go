@@ -34,6 +34,7 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 	if q := &r.leadership.reads; len(q.pending) < maxQueuedReads {
 		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1})
+		r.environment.readCount++
 	}
 }
 
@@ -93,5 +94,6 @@ func (r *Replica) flushReads() {
 			r.confirmedRead = response
 		}
 	}
+	r.environment.readCount -= count
 	q.pending = slices.Delete(q.pending, 0, count)
 }

@@ -144,6 +144,7 @@ func (r *Replica) addRecord(entries []wire.Entry, size int) {
 		s.open = e.sender.openBatch(s, e.Now)
 	}
 	s.open.records = append(s.open.records, sentRecord{replica: r, leadership: l, last: last})
+	e.sender.undecidedCount++
 	s.open.quorumCount = min(l.voterCount/2, len(s.links))
 	s.encoded = wire.Record{Group: r.group, Commit: min(r.commit, last), Entries: entries}.AppendTo(s.encoded)
 	for set := l.streaming.recipients; set != 0; set = set.dropFirst() {
@@ -185,14 +186,12 @@ func (e *Environment) sealBatch(s *stream) {
 	s.encoded = s.encoded[:0]
 }
 
-// SealBatches sends the open batches. It reports whether a batch has been opened since the previous call.
-func (e *Environment) SealBatches() (hadBatch bool) {
+// SealBatches sends the open batches.
+func (e *Environment) SealBatches() {
 	for _, s := range e.sender.opened {
 		e.sealBatch(s)
 	}
-	hadBatch = len(e.sender.opened) > 0
 	e.sender.opened = e.sender.opened[:0]
-	return hadBatch
 }
 
 // TickBatches drops the batches that have waited for a report for an election timeout, and frees unused memory.

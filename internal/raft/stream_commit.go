@@ -18,6 +18,8 @@ type batchSender struct {
 	// sent holds consecutive batches, up to the one before nextNumber. A finished one is nil.
 	sent       fifo.Queue[*sentBatch]
 	nextNumber uint64
+	// undecidedCount is the number of records in the batches of sent that have no BatchCommitted yet.
+	undecidedCount int
 	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
 	answered fifo.Queue[*sentBatch]
 	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
@@ -163,6 +165,7 @@ func (e *Environment) reportCommit(b *sentBatch) {
 	}
 	e.sender.excluded = report.Excluded
 	b.isReported = true
+	e.sender.undecidedCount -= len(b.records)
 	e.sender.releaseIfFinished(b)
 }
 
@@ -182,6 +185,9 @@ func (e *Environment) SendPostponedReports() {
 func (s *batchSender) expireBatches(cutoff time.Duration) {
 	isExpired := func(b *sentBatch) bool { return b == nil || b.sentAt < cutoff }
 	for s.sent.GetLength() > 0 && isExpired(s.sent.GetItems()[0]) {
+		if b := s.sent.GetItems()[0]; b != nil && !b.isReported {
+			s.undecidedCount -= len(b.records)
+		}
 		s.sent.Drop(1)
 	}
 	s.answered.Filter(func(b **sentBatch) bool { return !isExpired(*b) })

@@ -285,9 +285,12 @@ func (p *process) step() {
 	if w.now < p.saturatedUntil {
 		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
 	}
-	// As under the engine's pacer, entries sometimes wait in their batches while further input arrives.
-	p.stepInput.HoldsBatches = w.settings.pacingRate > 0 && w.drawChance(w.settings.pacingRate)
-	if p.stepInput.HoldsBatches {
+	// As in the engine's rounds, frames and writes sometimes wait while further input arrives.
+	p.stepInput.Holds = loop.Holds{}
+	if rate := w.settings.holdRate; rate > 0 {
+		p.stepInput.Holds = loop.Holds{Frames: w.drawChance(rate), Write: w.drawChance(rate)}
+	}
+	if p.stepInput.Holds != (loop.Holds{}) {
 		p.schedule(w.drawDuration(w.settings.networkDelay), p.wake)
 	}
 	wasUninitialized := p.incarnation == 0

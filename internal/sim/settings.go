@@ -33,8 +33,8 @@ type settings struct {
 	interruptionRate float64
 	// auditRate is the probability that a vote or an acknowledgement is compared with what a power loss would leave.
 	auditRate float64
-	// pacingRate is the probability that a step leaves its batches open.
-	pacingRate float64
+	// holdRate is the probability that a step holds its frames, and that it holds its write.
+	holdRate float64
 
 	// hasDatabases, hasLabels and hasHashes select the state machines' optional interfaces. With syncsLazily, SyncState
 	// covers only the writes before its previous call. restoreCrashRate is the probability of a crash within a Restore.
@@ -98,7 +98,7 @@ func drawSettings(random *rand.Rand) settings {
 	s.networkDelay = timeout / pick[time.Duration](random, 1000, 100, 25)
 	s.diskDelay = timeout / pick[time.Duration](random, 1000, 100, 15)
 	s.auditRate = pick(random, 0, 0.01, 0.05)
-	s.pacingRate = pick(random, 0, 0, 0.4)
+	s.holdRate = pick(random, 0, 0, 0.4)
 	s.applyDelay = timeout / pick[time.Duration](random, 10000, 100, 20)
 	s.callInterval = timeout / pick[time.Duration](random, 2, 8, 20)
 	s.faultInterval = timeout * time.Duration(pick(random, 1, 3, 8)) / 2

@@ -1,0 +1,44 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Holds lets the work of several steps share one write, and one frame for each peer. To the protocol, a hold is a slower
+// disk or network. The driver must soon run a step without it.
+type Holds struct {
+	// Frames keeps the open batches, and the messages of the data lane.
+	Frames bool
+	// Write starts no write.
+	Write bool
+}
+
+// Demand is what a driver needs to choose its Holds. See hold.ComputeInterval.
+type Demand struct {
+	CallCount int
+	RoundCost time.Duration
+	// HasSentData says that the step has a frame on a data lane.
+	HasSentData bool
+}
+
+// holdsData reports whether the data lane's messages to link wait for a later step. A full frame gains nothing by that,
+// and entries on the bulk lane would overtake the held ones before them.
+func (l *Loop) holdsData(link *raft.Link) bool {
+	hasLargeFrame := len(link.Full[wire.LaneData])+len(link.Buffers[wire.LaneBulk]) > 0
+	return l.holds.Frames && !hasLargeFrame
+}
+
+// reportDemand sets Output.Demand. It follows finishFrames.
+func (l *Loop) reportDemand() {
+	l.output.Demand = Demand{}
+	if l.holds.Frames {
+		return
+	}
+	l.output.Demand = Demand{CallCount: l.environment.TakeCallCount(), RoundCost: l.monitor.GetSample().RoundCost}
+	for i := range l.output.Frames {
+		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData
+	}
+}
