@@ -1,7 +1,10 @@
 package apply
 
 import (
+	"slices"
+
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -22,18 +25,23 @@ type Mailbox struct {
 	Machine Machine
 }
 
-// AppendRecordItems appends an item for each entry of the encoded wire.Record. If isCopied is set, their data does not
-// alias encoded.
-func AppendRecordItems(items []task.ApplyItem, decoder *wire.Decoder, encoded []byte, isCopied bool) []task.ApplyItem {
+// ExpandRecord returns an item for each entry of the encoded wire.Record, in the array of calls if they fit. calls holds
+// the task.ApplyBatch.Items of the record. If isCopied is set, the entries' data does not alias encoded.
+func ExpandRecord(calls []task.ApplyItem, decoder *wire.Decoder, encoded []byte, isCopied bool) []task.ApplyItem {
 	decoder.Reset(encoded)
 	entries := wire.DecodeRecord(decoder).Entries
 	if isCopied {
 		wire.CloneData(entries)
 	}
-	start := len(items)
-	items = append(items, make([]task.ApplyItem, len(entries))...)
-	for i := range entries {
-		items[start+i].Entry = entries[i]
+	items := slices.Grow(calls, len(entries)-len(calls))[:len(entries)]
+	// No call is after its entry, so going backwards overwrites none that is still needed.
+	for i, callCount := len(entries)-1, len(calls); i >= 0; i-- {
+		var call *request.Request
+		if callCount > 0 && items[callCount-1].Entry.Index == entries[i].Index {
+			callCount--
+			call = items[callCount].Request
+		}
+		items[i].Entry, items[i].Request, items[i].Work = entries[i], call, nil
 	}
 	return items
 }

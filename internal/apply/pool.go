@@ -51,7 +51,8 @@ type Pool struct {
 	runTimes runTimes
 }
 
-// job is one of four things: itemCount of Pool.items, an encoded record, the end of a group, or else a mailbox's backlog.
+// job is one of four things: itemCount of Pool.items, an encoded record with itemCount calls, the end of a group, or
+// else a mailbox's backlog.
 type job struct {
 	group         *task.Group
 	itemCount     int
@@ -192,7 +193,7 @@ func (p *Pool) runFirst(memory *scratch) {
 		p.runMachine(m, work.record, memory)
 	case work.record != nil:
 		// The copy frees the record's batch, which a blocked machine would keep in memory with those of other groups.
-		memory.items = AppendRecordItems(memory.items, &memory.decoder, work.record, true)
+		memory.items = ExpandRecord(memory.items, &memory.decoder, work.record, true)
 		m.Machine.SetBacklog(true)
 		fallthrough
 	default:
@@ -224,7 +225,7 @@ func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 		p.finishRun(m)
 	}()
 	if record != nil {
-		memory.items = AppendRecordItems(memory.items, &memory.decoder, record, false)
+		memory.items = ExpandRecord(memory.items, &memory.decoder, record, false)
 	}
 	m.Machine.run(memory.items, memory)
 }

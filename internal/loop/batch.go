@@ -1,8 +1,6 @@
 package loop
 
 import (
-	"sync/atomic"
-
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -43,11 +41,18 @@ func (l *Loop) assignSlot(r *replica) {
 	l.groupsBySlot[r.raft.GetSlot()] = r.group
 }
 
-// applyRecord implements raft.Environment.ApplyRecord. It must not touch the replica, which is not in the CPU cache.
-func (l *Loop) applyRecord(slot int, encoded []byte, releasedCount *atomic.Int32) {
-	l.output.Applies = append(l.output.Applies, task.ApplyBatch{
-		Group: l.groupsBySlot[slot], Record: encoded, ReleasedCount: releasedCount,
-	})
+// applyRecord implements raft.Environment.ApplyRecord. Unless a call may wait for the record, it must not touch the
+// replica, which is not in the CPU cache.
+func (l *Loop) applyRecord(record raft.BypassedRecord) {
+	batch := task.ApplyBatch{
+		Group: l.groupsBySlot[record.Slot], Record: record.Encoding, ReleasedCount: record.ReleasedCount,
+	}
+	if len(record.OwnEntries) > 0 {
+		start := len(l.applyItems)
+		l.applyItems = l.running[batch.Group.RunningIndex].calls.ResolveBypassed(l.applyItems, &record)
+		batch.Items = l.applyItems[start:]
+	}
+	l.output.Applies = append(l.output.Applies, batch)
 }
 
 // adoptBypassed counts the entries that applyRecord has dispatched. It must precede every use of applier.dispatched.

@@ -118,9 +118,10 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 		d.PostEvent(loop.WriteResult{Number: write.Number, Err: d.machine.Storage.Log.Write(write.Batch)})
 	}
 	for _, batch := range output.Applies {
-		d.machine.Run(batch.Items)
-		if batch.Record != nil {
-			d.machine.Run(apply.AppendRecordItems(nil, new(wire.Decoder), batch.Record, false))
+		if batch.Record == nil {
+			d.machine.Run(batch.Items)
+		} else {
+			d.machine.Run(apply.ExpandRecord(slices.Clone(batch.Items), new(wire.Decoder), batch.Record, false))
 			batch.ReleasedCount.Add(1)
 			d.bypassedCount++
 		}

@@ -49,7 +49,7 @@ var streamDefects = []defect{
 	{"deferred records need no disk space", "raft/disk_space.go", "+e.receiver.unwrittenBytes", ""},
 	{
 		"record uses another group's overdraft", "raft/batch_receiver.go",
-		"e.Space.AwaitsResults = record.hasOwnEntry", "",
+		"e.Space.AwaitsResults = record.hasOwnEntry()", "",
 	},
 	{
 		"refused record is logged", "raft/batch_receiver.go",
@@ -92,12 +92,14 @@ var streamDefects = []defect{
 	// Bypassing the replica.
 	{
 		"record bypasses before it is durable", "raft/batch_receiver.go",
-		"record.batch != nil && b.stage != stageDurable", "false",
+		"record.batch != nil && !isDurable", "false",
 	},
 	{"record bypasses an earlier record", "raft/batch_receiver.go", "hot.oldest == record", "record.batch != nil"},
 	{"record bypasses uncommitted entries", "raft/fast_path.go", " && r.commit == r.log.last", ""},
 	{"record bypasses undispatched entries", "loop/batch.go", " && a.dispatched == r.raft.GetCommit()", ""},
-	{"record bypasses its proposal", "raft/batch_receiver.go", " && !record.hasOwnEntry", ""},
+	{"record bypasses its proposal", "loop/batch.go", "len(record.OwnEntries) > 0", "false"},
+	{"proposal waits for its host's disk", "raft/batch_receiver.go", " && (isDurable || !record.hasOwnEntry())", ""},
+	{"call gets another entry's result", "apply/mailbox.go", " && items[callCount-1].Entry.Index == entries[i].Index", ""},
 	{"record bypasses a waiting call", "loop/batch.go", "r.calls.AwaitsOtherEntries()", "false"},
 	{"record bypasses into a backlog", "loop/batch.go", " && !r.group.HasApplyBacklog.Load()", ""},
 	{"record bypasses in the step of a rebuild", "loop/apply.go", "r.raft.StopBypass()\n\tr.raft.Set", "r.raft.Set"},

@@ -9,6 +9,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -264,27 +265,46 @@ func (t *Tracker) ResolveAttempts() {
 	var latest attempt
 	entries := t.raft.GetEntries(first)
 	for i := 0; i < len(entries) && entries[i].Index <= commit; i++ {
-		a := t.findAttempt(entries[i].Origin)
-		if a == nil {
-			continue
-		}
-		a.request.MarkCommitted(entries[i].Position(), t.host.Environment.Now)
-		if t.id != wire.CatalogGroup {
-			t.host.CommitLatency.Record(t.host.Environment.Now - a.request.StartedAt)
-		}
-		latest.sequence = a.sequence
-		latest.term = a.term
-		p.committed.Push(committedProposal{
-			indexWaiter: indexWaiter{request: a.request, index: entries[i].Index}, dispatch: a.dispatch,
-			committedAt: t.host.Environment.Now,
-		})
-		a.request = nil
-		if a == &p.attempts.GetItems()[0] {
-			p.attempts.Drop(1) // so that findAttempt finds the next one without a search
+		if a := t.findAttempt(entries[i].Origin); a != nil {
+			latest = t.commitAttempt(a, entries[i].Position())
 		}
 	}
 	t.abortOvertaken(&latest)
 	t.dropLostAttempts(commitTerm)
+}
+
+// ResolveBypassed is ResolveAttempts for a record that never enters the log in memory. For each call that waits for
+// it, it appends an item with the call and its index to items.
+//
+// A record bypasses the log only once the first entry of its term has been examined, so no attempt becomes pending.
+func (t *Tracker) ResolveBypassed(items []task.ApplyItem, record *raft.BypassedRecord) []task.ApplyItem {
+	var latest attempt
+	for _, own := range record.OwnEntries {
+		if a := t.findAttempt(wire.AttemptID{Boot: t.host.Environment.Boot, Sequence: own.Sequence}); a != nil {
+			latest = t.commitAttempt(a, wire.Position{Index: own.Index, Term: record.Term})
+			items = append(items, task.ApplyItem{Entry: wire.Entry{Index: own.Index}, Request: latest.request})
+		}
+	}
+	t.abortOvertaken(&latest)
+	t.dropLostAttempts(0) // drops only the resolved ones
+	return items
+}
+
+// commitAttempt resolves a, whose entry has committed at position, and returns its previous value.
+func (t *Tracker) commitAttempt(a *attempt, position wire.Position) attempt {
+	p, now, committed := &t.proposals, t.host.Environment.Now, *a
+	a.request.MarkCommitted(position, now)
+	if t.id != wire.CatalogGroup {
+		t.host.CommitLatency.Record(now - a.request.StartedAt)
+	}
+	p.committed.Push(committedProposal{
+		indexWaiter: indexWaiter{request: a.request, index: position.Index}, dispatch: a.dispatch, committedAt: now,
+	})
+	a.request = nil
+	if a == &p.attempts.GetItems()[0] {
+		p.attempts.Drop(1) // so that findAttempt finds the next one without a search
+	}
+	return committed
 }
 
 // markSkipped flags the attempts that may be among the committed entries up to lastTerm, which are not in memory.

@@ -69,7 +69,7 @@ func (t *Tracker) AwaitsOtherEntries() bool {
 	return t.CountRequests() > t.proposals.attempts.GetLength()+t.proposals.committed.GetLength()
 }
 
-// SkipEntries records that the committed entries since the last Flush, up to index, hold no attempt of this host.
+// SkipEntries records that the committed entries since the last Flush, up to index, have passed ResolveBypassed.
 func (t *Tracker) SkipEntries(index uint64) { t.proposals.examined = index }
 
 // HandleLogDeleted forgets the indexes of a deleted log. t must hold no call.

@@ -60,6 +60,7 @@ type receivedBatch struct {
 	// data is empty if the host had no room to defer records.
 	data          []byte
 	records       []receivedRecord
+	ownEntries    []OwnEntry
 	deferredCount int
 	// dispatchedCount is the number of records that were passed to state machines. Those add to releasedCount.
 	dispatchedCount int32
@@ -77,8 +78,15 @@ type receivedRecord struct {
 	slot        int32  // zero if the group is unknown
 	// isCommitted says that a BatchCommitted includes the record, and that commitRecords has yet to pass it on.
 	isCommitted bool
-	hasOwnEntry bool // a call on this host may wait for its result
+	// ownStart and ownEnd are the record's range in receivedBatch.ownEntries.
+	ownStart, ownEnd uint32
 }
+
+// OwnEntry is an entry that this host has forwarded. Sequence is that of its wire.AttemptID.
+type OwnEntry struct{ Index, Sequence uint64 }
+
+// hasOwnEntry reports whether a call on this host may wait for r.
+func (r *receivedRecord) hasOwnEntry() bool { return r.ownEnd > r.ownStart }
 
 func (r *receivedRecord) getEncoding() []byte { return r.batch.data[r.start:r.end:r.end] }
 
@@ -97,11 +105,12 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		if d.Err() != nil || !isValidRecord(&record) {
 			return false
 		}
-		first := &record.Entries[0]
+		first, ownStart := &record.Entries[0], len(b.ownEntries)
+		b.ownEntries = appendOwnEntries(b.ownEntries, record.Entries, e.Boot)
 		b.records = append(b.records, receivedRecord{
 			term: first.Term, first: first.Index, last: first.Index + uint64(len(record.Entries)) - 1,
 			start: uint32(start), end: uint32(len(m.Records) - d.Len()), group: record.Group,
-			hasOwnEntry: hasOrigin(record.Entries, e.Boot),
+			ownStart: uint32(ownStart), ownEnd: uint32(len(b.ownEntries)),
 		})
 	}
 	for i := range b.records { // in a loop of their own, the cache misses of the lookups overlap
@@ -126,7 +135,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		if hot := &x.hotStates[record.slot]; canRetain && hot.accepts(from, record) {
 			hot.deferRecord(b, record)
 		} else if hot.replica != nil {
-			e.Space.AwaitsResults = record.hasOwnEntry
+			e.Space.AwaitsResults = record.hasOwnEntry()
 			hot.replica.handleRecord(from, record.term, m.Records[record.start:record.end])
 		}
 	}
@@ -139,13 +148,13 @@ func isValidRecord(record *wire.Record) bool {
 		record.Commit <= entries[len(entries)-1].Index
 }
 
-func hasOrigin(entries []wire.Entry, boot wire.BootID) bool {
+func appendOwnEntries(own []OwnEntry, entries []wire.Entry, boot wire.BootID) []OwnEntry {
 	for i := range entries {
-		if entries[i].Origin.Boot == boot {
-			return true
+		if entry := &entries[i]; entry.Origin.Boot == boot {
+			own = append(own, OwnEntry{Index: entry.Index, Sequence: entry.Origin.Sequence})
 		}
 	}
-	return false
+	return own
 }
 
 // canRetain reports whether memory and disk space are so plentiful that size bytes need no check for each group.
@@ -165,7 +174,10 @@ func (x *batchReceiver) newBatch(from *Link, number uint64, now time.Duration) *
 		x.collectBatches()
 	}
 	b := takeSpare(&x.spare)
-	*b = receivedBatch{from: from, number: number, receivedAt: now, data: b.data[:0], records: b.records[:0]}
+	*b = receivedBatch{
+		from: from, number: number, receivedAt: now,
+		data: b.data[:0], records: b.records[:0], ownEntries: b.ownEntries[:0],
+	}
 	return b
 }
 
@@ -263,7 +275,8 @@ func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
 	e.commitRecords(b)
 }
 
-// commitRecords passes the committed records of b on. Those that can bypass their replica wait until b is durable.
+// commitRecords passes the committed records of b on. Those that can bypass their replica wait until b is durable,
+// unless a call waits for them: its result must not depend on this host's disk.
 func (e *Environment) commitRecords(b *receivedBatch) {
 	for i := range b.records {
 		record := &b.records[i]
@@ -271,12 +284,16 @@ func (e *Environment) commitRecords(b *receivedBatch) {
 			continue
 		}
 		hot := &e.receiver.hotStates[record.slot]
-		switch canBypass := hot.canBypass && !record.hasOwnEntry; {
-		case canBypass && record.batch != nil && b.stage != stageDurable:
+		isDurable := b.stage == stageDurable
+		switch canBypass := hot.canBypass && (isDurable || !record.hasOwnEntry()); {
+		case canBypass && record.batch != nil && !isDurable:
 			continue
 		case canBypass && hot.oldest == record:
 			b.dispatchedCount++
-			e.ApplyRecord(int(record.slot), record.getEncoding(), &b.releasedCount)
+			e.ApplyRecord(BypassedRecord{
+				Slot: int(record.slot), Term: record.term, OwnEntries: b.ownEntries[record.ownStart:record.ownEnd],
+				Encoding: record.getEncoding(), ReleasedCount: &b.releasedCount,
+			})
 			hot.bypassOldest()
 		case hot.replica != nil:
 			hot.replica.handleRecordCommit(b.from, record)

@@ -8,7 +8,6 @@ package raft
 import (
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -62,10 +61,8 @@ type Environment struct {
 	SpareBuffers [][]byte
 	// FlushDue lists the groups that need a Flush because of a call on the environment or on another replica.
 	FlushDue []wire.GroupID
-	// ApplyRecord passes the encoding of a committed wire.Record to the state machine of the replica with slot. The
-	// encoding is valid until the callee adds one to releasedCount, which any goroutine may do. If it is nil, the host
-	// sends no batches.
-	ApplyRecord func(slot int, encoded []byte, releasedCount *atomic.Int32)
+	// ApplyRecord passes a committed record to its state machine. If it is nil, the host sends no batches.
+	ApplyRecord func(record BypassedRecord)
 
 	sender   batchSender
 	receiver batchReceiver

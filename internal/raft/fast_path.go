@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // hotState is all that a record touches of a follower in the steady state. It takes one cache line, in one array for
 // the host, where a Replica with its queues takes dozens.
@@ -23,6 +27,17 @@ type hotState struct {
 	// canBypass says that the state machine has been given every entry before oldest, and that nothing waits for its
 	// progress.
 	canBypass bool
+}
+
+// BypassedRecord is a record that goes from its batch to the state machine of the replica with Slot.
+type BypassedRecord struct {
+	Slot int
+	Term uint64
+	// OwnEntries is valid only during the call of Environment.ApplyRecord.
+	OwnEntries []OwnEntry
+	// Encoding is that of a wire.Record. It is valid until any goroutine adds one to ReleasedCount.
+	Encoding      []byte
+	ReleasedCount *atomic.Int32
 }
 
 func (h *hotState) accepts(from *Link, record *receivedRecord) bool {

@@ -357,13 +357,14 @@ func (r *replica) enqueueApply(batch *task.ApplyBatch) {
 	if r.items == nil {
 		r.scheduleApply()
 	}
-	r.items = append(r.items, batch.Items...)
 	if batch.Record == nil {
+		r.items = append(r.items, batch.Items...)
 		return
 	}
 	w.count("record applied from its batch")
 	isStuck := w.now < r.stuckUntil
-	r.items = apply.AppendRecordItems(r.items, new(wire.Decoder), batch.Record, isStuck)
+	w.report.Counts["call applied from its batch"] += len(batch.Items)
+	r.items = append(r.items, apply.ExpandRecord(slices.Clone(batch.Items), new(wire.Decoder), batch.Record, isStuck)...)
 	if isStuck {
 		r.machine.SetBacklog(true)
 		batch.ReleasedCount.Add(1)

@@ -13,8 +13,8 @@ import (
 type ApplyBatch struct {
 	Group *Group
 	Items []ApplyItem
-	// Record, if set, replaces Items with the encoding of a wire.Record. It stays valid after the step, until the
-	// recipient adds one to ReleasedCount.
+	// Record, if set, is the encoding of a wire.Record. Items then holds only the Request and the index of each of its
+	// entries for which a call waits. Record stays valid after the step, until the recipient adds one to ReleasedCount.
 	Record        []byte
 	ReleasedCount *atomic.Int32
 }
