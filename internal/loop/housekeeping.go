@@ -53,7 +53,7 @@ func (l *Loop) getHousekeepingDeadline() time.Duration {
 	switch {
 	case l.housekeeping.waiting.GetLength() == 0:
 		return raft.Never
-	case l.disk.isWriting || l.holds != (Holds{}):
+	case l.disk.isWriting || l.holds.Holds != (Holds{}):
 		return max(e.Now, l.housekeeping.startedAt+l.getHousekeepingDuration())
 	}
 	return e.Now

@@ -130,7 +130,7 @@ type Loop struct {
 	config      Config
 	environment raft.Environment
 	stepCount   uint64
-	holds       Holds // of the latest step
+	holds       holdState
 
 	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
@@ -197,7 +197,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 // Step processes input at the monotonic time now, and returns the work that is due.
 func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.beginStep(now)
-	l.holds = input.Holds
+	l.setHolds(input.Holds)
 	for _, event := range input.Events {
 		event.handle(l)
 	}

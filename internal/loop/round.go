@@ -24,6 +24,32 @@ type Demand struct {
 	HasSentData bool
 }
 
+// maxRoundCostDivisor bounds Demand.RoundCost by a fraction of the election timeout. The holds of a forwarded call then
+// stay within the queueing delay that admission allows.
+const maxRoundCostDivisor = 100
+
+// holdState holds the Holds of the latest step, and the times since which each has been in force.
+type holdState struct {
+	Holds
+	framesSince, writeSince time.Duration
+}
+
+// setHolds begins a step with holds. It measures those that end, so that admission does not take them for a queue.
+func (l *Loop) setHolds(holds Holds) {
+	h := &l.holds
+	l.measureHold(h.Frames, holds.Frames, &h.framesSince)
+	l.measureHold(h.Write, holds.Write, &h.writeSince)
+	h.Holds = holds
+}
+
+func (l *Loop) measureHold(wasHeld, isHeld bool, since *time.Duration) {
+	if now := l.environment.Now; !wasHeld {
+		*since = now
+	} else if !isHeld {
+		l.monitor.RecordHold(now - *since)
+	}
+}
+
 // holdsData reports whether the data lane's messages to link wait for a later step. A full frame gains nothing by that,
 // and entries on the bulk lane would overtake the held ones before them.
 func (l *Loop) holdsData(link *raft.Link) bool {
@@ -37,7 +63,9 @@ func (l *Loop) reportDemand() {
 	if l.holds.Frames {
 		return
 	}
-	l.output.Demand = Demand{CallCount: l.environment.TakeCallCount(), RoundCost: l.monitor.GetSample().RoundCost}
+	e := &l.environment
+	l.output.Demand.CallCount = e.TakeCallCount()
+	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, e.ElectionTimeout/maxRoundCostDivisor)
 	for i := range l.output.Frames {
 		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData
 	}

@@ -108,9 +108,10 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	}
 	last := &applied[count-1]
 	sample := t.host.Monitor.GetSample()
-	networkTime := sample.LatestRoundTrip
+	// Each message of a round trip may be held. The peers are taken to hold theirs for as long as this host does.
+	networkTime := sample.LatestRoundTrip + 2*sample.HoldTime
 	if leader := t.raft.GetLeaderLink(); leader != nil {
-		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip()
+		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip() + 2*sample.HoldTime
 	}
 	// An entry can arrive just after a write has begun, so it waits for two.
 	p.window.Complete(e.Now, e.ElectionTimeout, admission.Completion{
