@@ -37,10 +37,10 @@ func TestF24_SnapshotOverAConflictingLog(t *testing.T) {
 			return s.getApplied(1) == s.group.getCommit()
 		})
 		s.commitEntries(1, 10)
-		last := s.getLastIndex(1)
+		last := s.getStreamedIndex(1)
 		s.deliverFrames(transfer.stop().frames...)
 		s.requireAlways(electionTimeout, "an unchanged log", func() bool {
-			return s.getLastIndex(1) == last && s.getApplied(1) == last
+			return s.getStreamedIndex(1) == last && s.getApplied(1) == last
 		})
 		count := s.getStats(1).SnapshotsReceived.Load()
 		s.require(count == 1, "host 1 installed %d snapshots, expected 1", count)
