@@ -49,8 +49,12 @@ func (m *machine) describeRun() report.Run {
 	}
 	for _, window := range s.ListWindows() {
 		if fault := window.Fault; m.index == 0 || slices.ContainsFunc(fault.Hosts, m.isLocalHost) {
+			if fault.IsPermanent() {
+				window.End = max(window.End, s.GetDuration())
+			}
 			run.Faults = append(run.Faults, report.Fault{
 				Kind: string(fault.Kind), Hosts: fault.Hosts, At: window.Start, Duration: window.End - window.Start,
+				IsPermanent: fault.IsPermanent(),
 			})
 		}
 	}

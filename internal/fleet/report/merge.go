@@ -176,7 +176,10 @@ func (s *Summary) listFaults() []FaultMark {
 	slices.SortFunc(s.Faults, compare)
 	marks := []FaultMark{}
 	for _, fault := range slices.CompactFunc(s.Faults, func(a, b Fault) bool { return compare(a, b) == 0 }) {
-		marks = append(marks, FaultMark{fault.Kind, fault.Hosts, fault.At.Seconds(), fault.Duration.Seconds()})
+		marks = append(marks, FaultMark{
+			Kind: fault.Kind, Hosts: fault.Hosts, AtSeconds: fault.At.Seconds(), DurationSeconds: fault.Duration.Seconds(),
+			IsPermanent: fault.IsPermanent,
+		})
 	}
 	return marks
 }

@@ -123,6 +123,7 @@ type FaultMark struct {
 	Hosts           []int   `json:"hosts,omitempty"`
 	AtSeconds       float64 `json:"at_s"`
 	DurationSeconds float64 `json:"duration_s"`
+	IsPermanent     bool    `json:"permanent,omitempty"`
 }
 
 // Second is one second of the timeline. A write counts in its intended second, except in Completed.

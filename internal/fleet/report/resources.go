@@ -132,7 +132,9 @@ func (s *summarizer) addCounters(samples []Sample) {
 		}
 		middle, changes := period.Start.Add(period.Duration()/2), sample.LeaderChanges-previous.LeaderChanges
 		s.findTotals(middle).LeaderChanges += changes
-		s.Series.LeaderChanges[s.findSecond(middle)] += changes
+		if middle < s.getTimelineEnd() { // hosts run on for many seconds after the load
+			s.Series.LeaderChanges[s.findSecond(middle)] += changes
+		}
 	}
 }
 

@@ -37,6 +37,8 @@ type Fault struct {
 	Hosts    []int         `json:"hosts,omitempty"`
 	At       time.Duration `json:"at"`
 	Duration time.Duration `json:"duration"`
+	// IsPermanent says that the fault changes the set of hosts. Its Duration then reaches the end of the load.
+	IsPermanent bool `json:"permanent,omitempty"`
 }
 
 // MergeRule says how the values of extras with the same name combine.
@@ -185,8 +187,11 @@ func (s *summarizer) findSecond(t history.Time) int {
 	return min(max(0, int(t.Sub(s.run.Start)/time.Second)), len(s.Series.Offered)-1)
 }
 
+func (s *summarizer) getTimelineEnd() history.Time {
+	return s.run.Start.Add(time.Duration(len(s.Series.Offered)) * time.Second)
+}
+
 func (s *summarizer) addOperations(operations *history.Operations) {
-	timelineEnd := s.run.Start.Add(time.Duration(len(s.Series.Offered)) * time.Second)
 	for operation := range operations.IterateMeasured() {
 		if !operation.Committed {
 			operation.End = max(operation.End, s.run.End) // giving up early must not look fast
@@ -207,7 +212,7 @@ func (s *summarizer) addOperations(operations *history.Operations) {
 		s.Series.Offered[second]++
 		if operation.Committed {
 			s.Series.Committed[second]++
-			if operation.End < timelineEnd {
+			if operation.End < s.getTimelineEnd() {
 				s.Series.Completed[s.findSecond(operation.End)]++
 			}
 		}

@@ -100,8 +100,8 @@ func (f *Fault) extendByHostStep(s *Scenario) {
 	})
 }
 
-// isPermanent reports whether the fault changes the set of hosts, and so has no end.
-func (f *Fault) isPermanent() bool {
+// IsPermanent reports whether the fault changes the set of hosts, and so has no end.
+func (f *Fault) IsPermanent() bool {
 	return f.Kind == ReplaceMember || f.Kind == AddHosts || f.Kind == Decommission || f.Kind == HostLoss
 }
 

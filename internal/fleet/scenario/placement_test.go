@@ -13,6 +13,7 @@ func TestPlacementSeparatesReplicasAndBoundsPeers(t *testing.T) {
 	}{
 		{`"hosts": 3000, "groups": 6000`, 1000, 8, 8},
 		{`"hosts": 3000, "groups": 6000, "scatter_width": 40`, 1000, 20, 40},
+		{`"hosts": 3000, "groups": 6000, "layout": "planner", "zones": 25`, 1000, 4, 4},
 		{`"hosts": 15, "groups": 300, "scatter_width": 14`, 5, 12, 12},
 		{`"hosts": 10, "groups": 30, "faults": [{"kind": "replace_member", "hosts": [3]}]`, 5, 8, 9},
 	} {

@@ -147,7 +147,7 @@ func (f *Fault) validateTimes(v *validator, loadDuration Seconds) {
 	if f.RepeatEvery == 0 {
 		return
 	}
-	v.require(!f.isPermanent(), "repeat_every_s", f.RepeatEvery, "must be 0: a host joins or leaves only once")
+	v.require(!f.IsPermanent(), "repeat_every_s", f.RepeatEvery, "must be 0: a host joins or leaves only once")
 	v.require(f.Until > f.At && f.Until <= maxSeconds, "until_s", f.Until,
 		fmt.Sprintf("must be after at_s (%v) and at most %d", f.At, maxSeconds))
 	requireRange(v, "repeat_every_s", f.RepeatEvery, max(f.Duration, 0.001, (f.Until-f.At)/maxOccurrences), maxSeconds)
@@ -159,12 +159,12 @@ func (f *Fault) validateParameters(v *validator, scenario *Scenario) {
 	v.require(len(f.Hosts) > 0 || f.Kind == StepDown || f.Kind == RollingRestart, "hosts", "empty",
 		"must list at least one host index")
 	requireRange(v, "host_step", f.HostStep, 0, maxHosts)
-	v.require(f.HostStep == 0 || len(f.Hosts) > 0 && slices.Max(f.Hosts) < scenario.Hosts && !f.isPermanent(),
+	v.require(f.HostStep == 0 || len(f.Hosts) > 0 && slices.Max(f.Hosts) < scenario.Hosts && !f.IsPermanent(),
 		"host_step", f.HostStep, "needs initial hosts, and a fault that ends")
 	requireRange(v, "delay_ms", f.Delay, 0, maxSeconds*1000)
 	requireRange(v, "loss", f.Loss, 0, 1)
 	requireRange(v, "groups", f.Groups, 0, scenario.Groups)
-	v.require(!f.IsExternal || !f.isPermanent(), "external", f.IsExternal, "must be false for "+string(f.Kind))
+	v.require(!f.IsExternal || !f.IsPermanent(), "external", f.IsExternal, "must be false for "+string(f.Kind))
 	switch f.Kind {
 	case Bridge:
 		v.require(len(f.Hosts) == 2, "hosts", f.Hosts, "must list exactly two hosts for a bridge")
