@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -46,9 +47,11 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	return g
 }
 
-func (h *Host) newCatalogReplica(machine apply.StateMachine) *host.Replica {
+func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
 	g := &Group{host: h}
-	g.createReplica(&host.ReplicaConfig{ID: wire.CatalogGroup, StateMachine: machine})
+	g.createReplica(&host.ReplicaConfig{
+		ID: wire.CatalogGroup, StateMachine: state, Extensions: apply.Extensions{Hasher: state},
+	})
 	return g.replica
 }
 

@@ -176,10 +176,7 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 	case ActionManageGroups, ActionPinGroups:
 		return h.placeGroups(ctx, c, result)
 	default:
-		if err := h.pinChangedGroups(ctx, c, result); err != nil {
-			return err
-		}
-		return h.changeGroups(ctx, c, result)
+		return h.changePinnedGroups(ctx, c, result)
 	}
 	return nil
 }

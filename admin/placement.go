@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -113,48 +112,4 @@ func listTargets(locations []termraft.GroupLocation) (targets []*target) {
 		targets = append(targets, &target{id: location.ID})
 	}
 	return targets
-}
-
-var voterActions = []Action{ActionAddMember, ActionAddNonVoter, ActionRemoveMember, ActionReplaceMember}
-
-// pinChangedGroups pins the managed groups that a change of voters names, and lets their moves finish. The cluster
-// would otherwise undo the change, or would fill a host that is about to be switched off. Without the catalog nothing
-// moves, and the change proceeds.
-func (h *handler) pinChangedGroups(ctx context.Context, c *change, result *ChangeResult) error {
-	if !slices.Contains(voterActions, c.action) || !h.host.GetCatalogStatus().HasManagedReplicas {
-		return nil
-	}
-	_, groupErr := h.findGroups(c.groups)
-	if errors.Join(groupErr, h.checkHostKnown(ctx, c.host), h.checkHostKnown(ctx, c.replacement)) != nil {
-		return nil // the change reports it
-	}
-	cluster, err := h.host.DescribeCluster(ctx)
-	managed := slices.DeleteFunc(c.selectLocations(cluster.Groups), func(location termraft.GroupLocation) bool {
-		return location.VoterCount == 0
-	})
-	changesVoters := func(location termraft.GroupLocation) bool {
-		return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember)
-	}
-	if !slices.ContainsFunc(managed, changesVoters) {
-		return err
-	}
-	for _, location := range managed {
-		members := slices.Concat(location.Voters, location.Others)
-		if slices.Contains(location.Voters, c.host) && slices.Contains(members, c.replacement) {
-			return fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
-				"run `termraft decommission %d` instead", errRefused, location.ID, c.host)
-		}
-	}
-	targets := listTargets(managed)
-	changeTargets(targets, func(t *target) error { return h.host.PinGroup(ctx, t.id) })
-	for _, t := range targets {
-		if t.err != nil {
-			return t.err
-		}
-		result.Pinned = append(result.Pinned, t.id)
-	}
-	return waitUntil(ctx, completionInterval, func() bool {
-		status, _ := h.host.DescribePlacement(ctx) // without the catalog, the change proceeds
-		return !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return c.namesGroup(move.Group) })
-	})
 }

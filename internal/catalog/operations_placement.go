@@ -96,7 +96,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			// The report of a removal, or the registration of a new host, may be on its way.
 			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
 			groups := slices.DeleteFunc(slices.Clone(received.Groups), func(r *GroupRecord) bool { return !r.needsHost(host) })
-			obstacle := findDecommissionObstacle(host, BuildView(received.Hosts, groups))
+			obstacle := cmp.Or(a.describeFillForDecommission(), findDecommissionObstacle(host, BuildView(received.Hosts, groups)))
 			call.Err = cmp.Or(obstacle, a.describeDecommissionWait(host, len(groups)))
 			call.nextAt = a.now + a.config.ElectionTimeout/8 + time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
 			call.action = nil
@@ -116,6 +116,13 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			}
 		},
 	})
+}
+
+func (a *Agent) describeFillForDecommission() error {
+	if err := a.describeFill(); err != nil {
+		return fmt.Errorf("the catalog may not know all groups of that host: %w", err)
+	}
+	return nil
 }
 
 // findDecommissionObstacle returns why a group of host cannot move off it, or nil.

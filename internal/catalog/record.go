@@ -114,6 +114,8 @@ type GroupRecord struct {
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
 	GroupRestore
+	// FormerVoterCount is the VoterCount of the destroyed group with this id. A restore of that group keeps it.
+	FormerVoterCount int `json:"former_voter_count,omitempty"`
 	// RequestedVoters and RequestID are those of the last request to create the group.
 	RequestedVoters []wire.HostID `json:"requested,omitempty"`
 	RequestID       uint64        `json:"request,omitempty"`

@@ -28,6 +28,9 @@ type State struct {
 	hostIDs          []wire.HostID
 	hostSet          hostSet
 	broadcastVersion uint64
+	// rules is that of the command which is being applied.
+	rules       versioning
+	groupHashes groupHashes
 }
 
 // allHosts is the key in groupsByHost of the records that concern every host.
@@ -67,6 +70,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	defer s.mutex.Unlock()
 	s.Version++
 	s.selectRules(&c)
+	s.rules = c.versioning
 	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
 	if c.CatalogLineage > s.Lineage {
 		s.beginLineage(&c)
@@ -78,7 +82,9 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 		s.applyRegistration(c.Host, c.Registration)
 	}
 	for i := range c.Actions {
-		s.applyAction(&c, &c.Actions[i])
+		if s.allowsAction(&c.Actions[i]) {
+			s.applyAction(&c, &c.Actions[i])
+		}
 	}
 	if s.IsFilling && len(listAwaitedHosts(s.Hosts)) == 0 {
 		s.IsFilling = false
@@ -174,6 +180,7 @@ func (s *State) Restore(reader io.Reader) error {
 
 func (s *State) replaceContent(content stateContent) {
 	s.stateContent = content
+	s.groupHashes = groupHashes{}
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
 	s.hostSet = newHostSet(s.hostIDs)
 	s.broadcastVersion = 0

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -65,8 +66,8 @@ func (s *State) indexGroup(record *GroupRecord) {
 
 // applyEnrollment records an initial voter's replica id. The last one creates the group.
 func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
-	if s.Hosts[enrollment.Host].JoinedAt.IsNewerThan(enrollment.JoinedAt) {
-		return // the directory that stored the replica id has been emptied
+	if !s.allowsEnrollment(&enrollment) {
+		return
 	}
 	record := s.getGroup(enrollment.Group)
 	if s.IsFilling || record.State != GroupPending || record.Generation != enrollment.Generation {
@@ -87,7 +88,10 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 		record.Replicas = replicas
 		if record.RequestID == 0 {
 			record.VoterCount = enrollment.VoterCount
+		} else if record.RestoringHost != 0 {
+			record.VoterCount = cmp.Or(record.VoterCount, record.FormerVoterCount)
 		}
+		record.FormerVoterCount = 0
 		record.Enrollments = nil
 	}
 	s.putGroup(record)
@@ -131,6 +135,9 @@ func (s *State) requestGroup(a *action) {
 
 func (s *State) destroyGroup(previous GroupRecord) {
 	record := previous.beginGeneration(GroupDestroyed)
+	if previous.State == GroupCreated && s.rules.hasCurrentRules() {
+		record.FormerVoterCount = previous.VoterCount
+	}
 	if previous.Lineage != 0 {
 		record.DestroyedLineages = append(slices.Clip(record.DestroyedLineages), previous.Lineage)
 	}
@@ -143,6 +150,7 @@ func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
 	return GroupRecord{
 		ID: r.ID, State: state, Generation: r.Generation + 1, Members: Members{Term: r.Term},
 		MinTerm: r.MinTerm, DestroyedLineages: r.DestroyedLineages, GroupRestore: GroupRestore{FormerVoters: r.listFormerVoters()},
+		FormerVoterCount: r.FormerVoterCount,
 	}
 }
 
@@ -166,6 +174,10 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		record.dropRequest()
 	}
 	previous := record.Members
+	if record.Move != nil && record.Move.Add != 0 && s.rules.hasCurrentRules() {
+		// The destination may have started a replica, although no reported membership has listed it.
+		previous.Others = append(slices.Clip(previous.Others), record.Move.Add)
+	}
 	record.State = GroupCreated
 	record.Members = reported.Members
 	record.followMembership(&previous)

@@ -55,7 +55,7 @@ func (s *State) beginLineage(c *command) {
 	}
 	s.beginRound()
 	for _, record := range s.Groups {
-		if record.Enrollments != nil { // the lost part of the log may have used them
+		if len(record.Enrollments) > 0 { // the lost part of the log may have used them
 			changed := *record
 			changed.Enrollments = nil
 			s.putGroup(changed)
@@ -142,6 +142,9 @@ func (s *State) declareHostLost(id wire.HostID) {
 	record.State = HostLost
 	record.LostAt = wire.CatalogStamp{Lineage: s.Lineage, Epoch: s.Version}
 	s.putHost(id, record)
+	if s.rules.hasCurrentRules() {
+		s.dropEnrollments(id)
+	}
 	s.beginRound()
 }
 

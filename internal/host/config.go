@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -46,8 +46,8 @@ type Config struct {
 	MaxPendingBytes                          int
 	SnapshotLogBytes, SnapshotBytesPerSecond int
 
-	// NewCatalogReplica returns a replica of the catalog that applies to machine.
-	NewCatalogReplica func(machine apply.StateMachine) *Replica
+	// NewCatalogReplica returns a replica of the catalog that applies to state.
+	NewCatalogReplica func(state *catalog.State) *Replica
 	// NewUnknownReplica, if set, returns the replica to start for a group that does not run here, or nil.
 	NewUnknownReplica func(id wire.GroupID) (*Replica, error)
 }

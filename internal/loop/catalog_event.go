@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -18,6 +19,15 @@ type clusterState struct {
 	hasJoined        bool // the host had an incarnation at the end of the previous step
 	nextComparisonAt time.Duration
 	err              error // see SetClusterError
+}
+
+// repairCatalogState rebuilds a replica of the catalog whose hash differs from the majority's, for which a group needs an
+// operator. Its snapshots wait for no check, because an undecided one would then stop the catalog's own repair.
+func (l *Loop) repairCatalogState(r *replica) {
+	r.raft.WithholdSnapshots(0)
+	if r.raft.GetHardState().Diverged && r.machine.rebuild == nil {
+		RebuildReplica{Group: r.group, Request: &request.Request{}}.handle(l)
+	}
 }
 
 // SendCatalogMessage sends a message to the agent of Peer.

@@ -30,6 +30,9 @@ func (l *Loop) maintainStateMachine(r *replica) {
 	if r.machine.detector != nil {
 		l.maintainHashChecks(r)
 	}
+	if r.id == wire.CatalogGroup {
+		l.repairCatalogState(r)
+	}
 	if r.machine.rebuild != nil {
 		l.advanceRebuild(r)
 	}

@@ -65,7 +65,7 @@ var catalogDefects = []defect{
 	{
 		"absence from the catalog deletes a log", "catalog/lifecycle.go",
 		"slices.Contains(record.DestroyedLineages, summary.Latest.Lineage)",
-		"a.client.version != 0 && record.Lineage != summary.Latest.Lineage",
+		"record.Version != 0 && record.Lineage != summary.Latest.Lineage",
 	},
 	{
 		"destroyed replica stays", "catalog/lifecycle.go",

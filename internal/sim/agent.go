@@ -115,6 +115,8 @@ func (a *agentRunner) Submit(group *task.Group, call *request.Request) {
 func (a *agentRunner) StartCatalog(state *catalog.State) *task.Group {
 	r := a.process.startGroup(a.process.host.cluster.catalog)
 	r.machine.StateMachine = &catalogMachine{State: state, replica: r}
+	r.machine.Hasher = state
+	r.handle.HasHash = true
 	return r.handle
 }
 

@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+var voterActions = []Action{ActionAddMember, ActionAddNonVoter, ActionRemoveMember, ActionReplaceMember}
+
+// unpinTimeout bounds the work after a failed change, whose own timeout may have passed.
+const unpinTimeout = 3 * time.Second
+
+// changePinnedGroups is changeGroups, but first pins the managed groups that a change of voters names. The cluster would
+// otherwise undo the change, or would fill a host that is about to be switched off. A failure leaves no group pinned.
+func (h *handler) changePinnedGroups(ctx context.Context, c *change, result *ChangeResult) error {
+	managed, err := h.listGroupsToPin(ctx, c)
+	if err != nil {
+		return err
+	}
+	if err = h.pinGroups(ctx, managed); err == nil {
+		err = h.changeGroups(ctx, c, result)
+	}
+	var failed []termraft.GroupID
+	mayHaveChanged := len(result.Succeeded) > 0
+	for _, failure := range result.Failures {
+		mayHaveChanged = mayHaveChanged || failure.Pending
+		if !failure.Pending {
+			failed = append(failed, failure.Groups...)
+		}
+	}
+	voterCounts := map[termraft.GroupID]int{}
+	var unchanged []*target
+	for _, location := range managed {
+		voterCounts[location.ID] = location.VoterCount
+		if err != nil || len(failed) > 0 && !mayHaveChanged || slices.Contains(failed, location.ID) {
+			unchanged = append(unchanged, &target{id: location.ID})
+		} else {
+			result.Pinned = append(result.Pinned, location.ID)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
+	defer cancel()
+	changeTargets(unchanged, func(t *target) error {
+		return h.host.SetGroupPlacement(ctx, t.id, termraft.Placement{VoterCount: voterCounts[t.id]})
+	})
+	return reportStillPinned(unchanged, result, err)
+}
+
+// reportStillPinned adds the groups whose placement could not be restored to result, or to changeErr if that is set.
+func reportStillPinned(unchanged []*target, result *ChangeResult, changeErr error) error {
+	for _, t := range unchanged {
+		if t.err != nil {
+			result.Pinned = append(result.Pinned, t.id)
+		}
+	}
+	slices.Sort(result.Pinned)
+	if changeErr != nil && len(result.Pinned) > 0 {
+		return fmt.Errorf("%w; %d groups may stay pinned until `termraft groups manage`, such as group %d",
+			changeErr, len(result.Pinned), result.Pinned[0])
+	}
+	return changeErr
+}
+
+// listGroupsToPin returns nothing without the catalog: then nothing moves, and the change proceeds.
+func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.GroupLocation, error) {
+	if !slices.Contains(voterActions, c.action) || !h.host.GetCatalogStatus().HasManagedReplicas {
+		return nil, nil
+	}
+	_, groupErr := h.findGroups(c.groups)
+	if errors.Join(groupErr, h.checkHostKnown(ctx, c.host), h.checkHostKnown(ctx, c.replacement)) != nil {
+		return nil, nil // the change reports it
+	}
+	cluster, err := h.host.DescribeCluster(ctx)
+	managed := slices.DeleteFunc(c.selectLocations(cluster.Groups), func(location termraft.GroupLocation) bool {
+		return location.VoterCount == 0
+	})
+	changesVoters := func(location termraft.GroupLocation) bool {
+		return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember)
+	}
+	if !slices.ContainsFunc(managed, changesVoters) {
+		return nil, err
+	}
+	for _, location := range managed {
+		members := slices.Concat(location.Voters, location.Others)
+		if slices.Contains(location.Voters, c.host) && slices.Contains(members, c.replacement) {
+			return nil, fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
+				"run `termraft decommission %d` instead", errRefused, location.ID, c.host)
+		}
+	}
+	// A request to another host changes such a group, and only that one learns whether it has failed.
+	return slices.DeleteFunc(managed, func(location termraft.GroupLocation) bool {
+		_, isRunning := h.host.Group(location.ID)
+		return !isRunning && changesVoters(location)
+	}), nil
+}
+
+// pinGroups pins locations, and lets their moves finish.
+func (h *handler) pinGroups(ctx context.Context, locations []termraft.GroupLocation) error {
+	if len(locations) == 0 {
+		return nil
+	}
+	targets := listTargets(locations)
+	changeTargets(targets, func(t *target) error { return h.host.PinGroup(ctx, t.id) })
+	isPinned := map[termraft.GroupID]bool{}
+	for _, t := range targets {
+		if t.err != nil {
+			return t.err
+		}
+		isPinned[t.id] = true
+	}
+	return waitUntil(ctx, completionInterval, func() bool {
+		status, _ := h.host.DescribePlacement(ctx) // without the catalog, the change proceeds
+		return !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return isPinned[move.Group] })
+	})
+}

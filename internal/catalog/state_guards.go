@@ -1,0 +1,27 @@
+package catalog
+
+// A caller checks its request against an answer, for the sake of a precise error. Its command may be applied any time
+// later, so the checks that keep the catalog correct are repeated here.
+
+// allowsAction reports whether a may take effect in the current state.
+func (s *State) allowsAction(a *action) bool {
+	if !s.rules.hasCurrentRules() {
+		return true
+	}
+	switch a.Kind {
+	case actionDecommission:
+		return !s.IsFilling // the host may have groups that nobody has reported yet
+	case actionDestroy:
+		record := s.Groups[a.Group]
+		return record != nil && (record.State != GroupPending || !s.IsFilling)
+	default:
+		return true
+	}
+}
+
+// allowsEnrollment reports whether the directory that stores the enrolled replica id is still part of the cluster.
+func (s *State) allowsEnrollment(enrollment *Enrollment) bool {
+	host := s.Hosts[enrollment.Host]
+	isExcluded := host.IsDecommissioned || host.LostAt.IsNewerThan(enrollment.JoinedAt)
+	return !host.JoinedAt.IsNewerThan(enrollment.JoinedAt) && (!isExcluded || !s.rules.hasCurrentRules())
+}

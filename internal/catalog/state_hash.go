@@ -1,0 +1,45 @@
+package catalog
+
+import (
+	"encoding/json"
+	"hash/fnv"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// groupHashes caches the hash of each group record, because its encoding takes 10 µs.
+type groupHashes struct {
+	byID map[wire.GroupID]uint64
+	// version is that of the state when byID was last brought up to date.
+	version uint64
+}
+
+// HashState implements apply.Hasher. It returns zero, which compares nothing, until the upgrade is finalized: a replica
+// of the previous release drops the fields that it does not know.
+//
+// The apply worker calls it, and nothing else changes the state, so it needs no lock.
+func (s *State) HashState() uint64 {
+	if s.MinProtocolVersion < currentRules {
+		return 0
+	}
+	cache := &s.groupHashes
+	if cache.byID == nil {
+		cache.byID = make(map[wire.GroupID]uint64, len(s.Groups))
+	}
+	sum := hashJSON(&s.stateContent)
+	for id, record := range s.Groups {
+		if record.Version > cache.version {
+			cache.byID[id] = hashJSON(record)
+		}
+		sum += cache.byID[id]
+	}
+	cache.version = s.Version
+	return sum | 1
+}
+
+// hashJSON gives an empty slice the hash of a nil one, into which a snapshot turns it, since both are omitted.
+func hashJSON[T stateContent | GroupRecord](value *T) uint64 {
+	hash := fnv.New64a()
+	_ = json.NewEncoder(hash).Encode(value) // see encodeJSON
+	return hash.Sum64()
+}
