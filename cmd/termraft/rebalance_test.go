@@ -86,3 +86,11 @@ func TestManualChangePinsGroupsUntilTheyAreManagedAgain(t *testing.T) {
 	c.runCommand(0, "succeeded in 21 groups", "groups manage --all-groups --voter-count 3")
 	c.expectReplicaCounts(21, 21, 21)
 }
+
+func TestFailedChangeOfVotersLeavesTheGroupManaged(t *testing.T) {
+	t.Parallel()
+	c := startRunbookCluster(t, 3)
+	c.stopHost(2, syscall.SIGKILL)
+	c.runCommand(3, "failed", "members remove 3 --group 1 --timeout 3s") // hosts 1 and 2 would have no majority
+	c.runCommand(0, "managed, voter count 3", "groups locate 1")
+}
