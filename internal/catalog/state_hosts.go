@@ -142,10 +142,10 @@ func (s *State) declareHostLost(id wire.HostID) {
 	record.State = HostLost
 	record.LostAt = wire.CatalogStamp{Lineage: s.Lineage, Epoch: s.Version}
 	s.putHost(id, record)
+	s.beginRound()
 	if s.rules.hasCurrentRules() {
 		s.dropEnrollments(id)
 	}
-	s.beginRound()
 }
 
 // decommissionHost excludes a host, after making it leave its groups and then the catalog.

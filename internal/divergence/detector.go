@@ -44,6 +44,9 @@ type report struct {
 type Detector struct {
 	host            wire.HostID
 	electionTimeout time.Duration
+	// SkipsIdleChecks postpones a periodic check until the next change of the state, so that it wakes no idle disk.
+	SkipsIdleChecks bool
+	seenIndex       uint64 // the applied index at the last TakeCheckRequest
 
 	own      wire.StateHash
 	hashedAt time.Duration
@@ -75,6 +78,7 @@ func NewDetector(host wire.HostID, electionTimeout, now time.Duration) *Detector
 func (d *Detector) HandleRestore() {
 	*d = Detector{
 		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, reports: d.reports, isUnconfirmed: true,
+		SkipsIdleChecks: d.SkipsIdleChecks,
 	}
 }
 
@@ -157,8 +161,10 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	// A request, or the check itself, is lost with its leader. The backoff bounds the checks while voters are down.
 	backoff := min(d.electionTimeout<<min(d.requestCount, checkInterval)/2, interval)
 	isDue := d.isUnconfirmed && (d.requestCount == 0 || now-d.requestedAt >= backoff)
+	hasChanged := appliedIndex > d.own.Index && (appliedIndex > d.seenIndex || !d.SkipsIdleChecks)
+	d.seenIndex = appliedIndex
 	if isLeader && now-d.requestedAt >= d.electionTimeout {
-		isDue = isDue || d.isRequested || appliedIndex > d.own.Index && now-d.hashedAt >= interval
+		isDue = isDue || d.isRequested || hasChanged && now-d.hashedAt >= interval
 	}
 	if !isDue {
 		return false

@@ -18,6 +18,7 @@ func (l *Loop) startHashChecks(r *replica) {
 	r.raft.WithholdSnapshots(0)
 	if r.group.HasHash {
 		r.machine.detector = divergence.NewDetector(e.Host, e.ElectionTimeout, e.Now)
+		r.machine.detector.SkipsIdleChecks = r.id == wire.CatalogGroup
 		r.raft.WithholdSnapshots(1)
 		r.machine.detector.HandleRestore()
 	}
