@@ -101,6 +101,8 @@ func TestF03_WriteFailsWithAppendsInFlight(t *testing.T) {
 			isOriginal := c.appliedAt == wire.Position{Index: first + uint64(i), Term: term}
 			s.require(isOriginal == isSame, "proposal %d of term %d committed at %v", i, term, c.appliedAt)
 		}
+		// The failed write has also ended host 1's leadership of the catalog, if it had that.
+		s.waitUntil(electionTimeout, "a leader of the catalog", func() bool { return s.findLeader(s.catalog) != nil })
 		s.deliverFrames(appends.stop().frames...)
 		s.healFaults()
 		electionCount := s.getElectionCount()
