@@ -87,7 +87,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
-		poller: poller{received: map[wire.HostID]receivedPresence{}, missingTickCounts: map[wire.HostID]int{}},
+		poller: newPoller(),
 		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
 	}
 	for _, peer := range stored.Peers {

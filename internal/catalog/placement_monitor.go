@@ -11,10 +11,10 @@ import (
 
 const (
 	// probesPerTick bounds the hosts that the job begins to probe in one tick.
-	probesPerTick = 32
-	// missingPollCount is the time, in intervals of the poll, that a host gets to find another forwarder. Without it,
-	// the failure of one forwarder would make the leader dial its whole subtree.
-	missingPollCount = 2
+	probesPerTick = 16
+	// failoverTimeouts is the time, in election timeouts after its next poll, that a missing host gets to find another
+	// forwarder. Without it, the failure of one forwarder would make the leader dial its whole subtree.
+	failoverTimeouts = (2 + substituteCount) * pollTimeouts
 	// silentProbeCount is the number of unanswered probes, one in each tick, that make a host silent. Unlike a timeout,
 	// a count does not run out while the leader itself is paused.
 	silentProbeCount = 6
@@ -86,7 +86,7 @@ func (a *Agent) probeHosts() {
 	hosts, timeout := a.placementJob.records.hosts, a.config.ElectionTimeout
 	known := a.collectPresence(true)
 	budget := max(probesPerTick, int(2*time.Duration(len(hosts))*timeout/a.config.DeadHostTimeout))
-	graceTickCount := int(missingPollCount * a.getPollInterval() / (timeout / 2))
+	graceTickCount := int((a.getPollInterval() + failoverTimeouts*timeout) / (timeout / 2))
 	if a.countMissingHosts(known) <= a.config.Fanout {
 		graceTickCount = 0 // these probes cost no more connections than a host's children do
 	}

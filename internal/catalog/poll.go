@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,7 +35,14 @@ type poller struct {
 	// missingTickCounts counts the ticks of the placement job in which each host was not heard. It outlasts a term, so
 	// that frequent elections do not hide a dead host.
 	missingTickCounts map[wire.HostID]int
+	// unreachablePeers holds the group peers that have not answered since a failed dial.
+	unreachablePeers map[wire.HostID]*unreachablePeer
 	pollState
+}
+
+type unreachablePeer struct {
+	since, askAt time.Duration
+	isReported   bool
 }
 
 type pollState struct {
@@ -46,14 +54,21 @@ type pollState struct {
 }
 
 const (
-	// pollsPerDeadHostTimeout gives the interval of the polls. A host that no peer reports is probed within five
-	// intervals: two until its presence expires, one until that is passed on, and missingPollCount.
+	// pollsPerDeadHostTimeout gives the interval of the polls. A host that no peer reports is probed after about four
+	// intervals: two until its presence expires, one until that is passed on, and one for a failover.
 	pollsPerDeadHostTimeout = 20
 	// presencePollCount is the lifetime of a presence, in intervals. It outlasts one lost poll.
 	presencePollCount = 2
-	// unreachableTimeouts is the time, in election timeouts, for which a failed dial counts. The next one ends earlier.
-	unreachableTimeouts = 5
+	// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
+	pollTimeouts = 3
 )
+
+func newPoller() poller {
+	return poller{
+		received: map[wire.HostID]receivedPresence{}, missingTickCounts: map[wire.HostID]int{},
+		unreachablePeers: map[wire.HostID]*unreachablePeer{},
+	}
+}
 
 func (a *Agent) getPollInterval() time.Duration {
 	return max(a.config.DeadHostTimeout/pollsPerDeadHostTimeout, a.config.ElectionTimeout)
@@ -75,9 +90,12 @@ func (a *Agent) storePresence(from wire.HostID, received *presence) {
 
 // collectPresence returns the union of this host's own presence and of those that have not expired.
 func (a *Agent) collectPresence(isLeader bool) *presence {
-	silentPeers := slices.DeleteFunc(slices.Clone(a.listMemberHosts()), func(host wire.HostID) bool {
-		return a.surveys.contacts[host] == nil || !a.isRecentlyUnreachable(a.surveys.contacts[host])
-	})
+	var silentPeers []wire.HostID
+	for host, peer := range a.poller.unreachablePeers {
+		if peer.isReported {
+			silentPeers = append(silentPeers, host)
+		}
+	}
 	if a.host.HasDiskFault {
 		silentPeers = append(silentPeers, a.self)
 	}
@@ -93,8 +111,30 @@ func (a *Agent) collectPresence(isLeader bool) *presence {
 	return &presence{Heard: mergeRanges(heard), Silent: mergeRanges(silent)}
 }
 
-func (a *Agent) isRecentlyUnreachable(c *contact) bool {
-	return c.unreachableAt > c.heardAt && a.now-c.unreachableAt < unreachableTimeouts*a.config.ElectionTimeout
+func (a *Agent) recordUnreachablePeer(host wire.HostID) {
+	if a.poller.unreachablePeers[host] == nil && slices.Contains(a.listMemberHosts(), host) {
+		a.poller.unreachablePeers[host] = &unreachablePeer{since: a.now, askAt: a.now}
+	}
+}
+
+// watchUnreachablePeers asks each of them once in an election timeout, and reports it unless it answers the first time. A failed
+// dial alone is no reason: when a cluster starts, most hosts dial a peer that starts a moment later.
+func (a *Agent) watchUnreachablePeers() {
+	peers, timeout := a.poller.unreachablePeers, a.config.ElectionTimeout
+	for _, host := range slices.Sorted(maps.Keys(peers)) {
+		peer := peers[host]
+		isUnreachable := a.getContact(host).heardAt <= peer.since && slices.Contains(a.listMemberHosts(), host)
+		if isSilent := isUnreachable && a.now >= peer.since+timeout; isSilent != peer.isReported {
+			peer.isReported = isSilent
+			a.expeditePoll()
+		}
+		if !isUnreachable {
+			delete(peers, host)
+		} else if a.isDue(peer.askAt) {
+			peer.askAt = a.scheduleStep(timeout)
+			a.sendSurvey(host, surveyRequest{})
+		}
+	}
 }
 
 // advancePoll polls when that is due. The first poll follows the first answer.
@@ -103,6 +143,7 @@ func (a *Agent) advancePoll() {
 	if a.client.version == 0 || a.isDeclaredLost || a.isDecommissioned {
 		return
 	}
+	a.watchUnreachablePeers()
 	var leader wire.HostID
 	if a.server.group != nil && slices.Contains(a.stored.Catalog.Voters, a.self) {
 		if leader = a.server.group.GetView().Leader; leader == 0 || leader == a.self {
@@ -132,9 +173,6 @@ func (a *Agent) advancePoll() {
 		a.scheduleStep(pollTimeouts * timeout)
 	}
 }
-
-// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
-const pollTimeouts = 3
 
 // finishPoll reports whether the last poll has been answered or has failed. After a failure the next server is due.
 func (a *Agent) finishPoll() bool {

@@ -100,9 +100,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal wire.RefusalError) {
 	a.now = now
 	c := a.getContact(host)
-	if !a.isRecentlyUnreachable(c) && slices.Contains(a.listMemberHosts(), host) {
-		a.expeditePoll()
-	}
+	a.recordUnreachablePeer(host)
 	c.unreachableAt = now
 	c.refusal = refusal.Text
 	a.handleServerFailure(host, false)

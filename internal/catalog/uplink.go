@@ -12,7 +12,8 @@ import (
 // uplink sends this host's exchange, and those that it forwards, towards the catalog. It has one attempt at a time, so
 // the slower the catalog is, the more requests an attempt combines.
 type uplink struct {
-	// routeIndex selects the server among the forwarders and the members. It last changed at routeChangedAt.
+	// routeIndex selects the server among the forwarders and the members. It last changed, or the parent was last
+	// asked, at routeChangedAt.
 	routeIndex     int
 	routeChangedAt time.Duration
 	// server has the last attempt, and is zero once that has failed. The next one is due at resendAt.
@@ -22,6 +23,8 @@ type uplink struct {
 	wait *waitNotice
 	// failureCount counts the attempts that have failed since the last answer.
 	failureCount int
+	// combineUntil is the earliest time for the attempt after one that has combined requests.
+	combineUntil time.Duration
 	// progressAt is the time of the last sign that the catalog serves.
 	progressAt time.Duration
 }
@@ -37,7 +40,10 @@ type waitNotice struct {
 const (
 	// maxCombinedRequests bounds the forwarded requests of one attempt.
 	maxCombinedRequests = 512
-	// substituteTimeouts is the time, in election timeouts, after which a host tries its parent again.
+	// combinedAttemptsPerTimeout bounds the rate of a busy forwarder's attempts, which is otherwise that of the catalog's
+	// answers. A lone request is never held.
+	combinedAttemptsPerTimeout = 8
+	// substituteTimeouts is the time, in election timeouts, after which a host asks whether its parent has returned.
 	substituteTimeouts = 16
 )
 
@@ -86,12 +92,16 @@ func (a *Agent) avoidServer(host wire.HostID, isWorkingForwarder bool) {
 	}
 }
 
-// preferParent returns to the first forwarder, so that substitutes do not accumulate callers.
+// preferParent returns to the first forwarder once that answers again, so that substitutes do not accumulate callers.
 func (a *Agent) preferParent() {
-	u := &a.client.uplink
-	if u.routeIndex > 0 && a.now >= u.routeChangedAt+substituteTimeouts*a.config.ElectionTimeout &&
-		u.failureCount == 0 && len(a.listOwnForwarders()) > 0 {
+	u, forwarders := &a.client.uplink, a.listOwnForwarders()
+	switch {
+	case u.routeIndex == 0 || len(forwarders) == 0:
+	case a.getContact(forwarders[0]).heardAt > u.routeChangedAt && !a.hasAttempt():
 		u.routeIndex = 0
+	case a.now >= u.routeChangedAt+substituteTimeouts*a.config.ElectionTimeout:
+		u.routeChangedAt = a.now
+		a.sendSurvey(forwarders[0], surveyRequest{})
 	}
 }
 
@@ -109,7 +119,7 @@ func (a *Agent) advanceUplink() {
 			a.failAttempt(false)
 		}
 	}
-	if len(a.listMembers()) == 0 {
+	if len(a.listMembers()) == 0 || len(a.callers.list) > 0 && !a.hasAttempt() && !a.isDue(u.combineUntil) {
 		return
 	}
 	if c.current == nil && a.host.DurableRevision >= c.requiredRevision {
@@ -120,6 +130,9 @@ func (a *Agent) advanceUplink() {
 		m.Request = &c.current.request
 	} else if len(m.Forwarded) == 0 {
 		return
+	}
+	if len(m.listRequests(a.self)) > 1 {
+		u.combineUntil = a.now + a.config.ElectionTimeout/combinedAttemptsPerTimeout
 	}
 	u.server, m.MayForward = a.selectServer()
 	u.wait = nil

@@ -56,7 +56,7 @@ func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	settings := catalog.HostSettings{Address: formatAddress(h.id), Zone: h.getZone(), StartsGroups: true}
 	a.agent = catalog.NewAgent(catalog.Config{
 		Settings: settings, ElectionTimeout: w.settings.electionTimeout, Random: w.newRandom(),
-		Registry: a.registry, Environment: a, DeadHostTimeout: w.settings.deadHostTimeout,
+		Registry: a.registry, Environment: a, DeadHostTimeout: w.settings.deadHostTimeout, Fanout: w.settings.fanout,
 	}, stored, p.getTime())
 	a.Wake()
 	return a

@@ -25,6 +25,8 @@ type settings struct {
 	// isManaged lets the catalog place the groups. hasOnlyPlannedChanges says that nothing else changes their members.
 	isManaged, hasOnlyPlannedChanges bool
 	deadHostTimeout                  time.Duration
+	// fanout is that of the tree of hosts, or zero for the default.
+	fanout int
 	// initCallCount is the number of concurrent InitCluster calls at the start.
 	initCallCount int
 	// onDemandRate is the probability that a group is created by CreateGroup, and started only at the agent's request.

@@ -1,0 +1,80 @@
+package scale_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// counters holds what one host has done in the current phase.
+type counters struct {
+	socketCount, peakSocketCount atomic.Int64
+	// dialCount includes the dials that have the host as their target.
+	dialCount, messageCount, byteCount atomic.Int64
+}
+
+// agentMessageMarker occurs once in each message of a host that knows the catalog.
+var agentMessageMarker = []byte(`{"catalog":`)
+
+// countedConn is one end of a connection between two hosts.
+type countedConn struct {
+	net.Conn
+	own, peer *node
+	closeOnce sync.Once
+}
+
+func newCountedConn(conn net.Conn, own, peer *node) *countedConn {
+	count := own.socketCount.Add(1)
+	for peak := own.peakSocketCount.Load(); count > peak && !own.peakSocketCount.CompareAndSwap(peak, count); {
+		peak = own.peakSocketCount.Load()
+	}
+	return &countedConn{Conn: conn, own: own, peer: peer}
+}
+
+func (c *countedConn) Write(data []byte) (int, error) {
+	c.own.byteCount.Add(int64(len(data)))
+	c.peer.byteCount.Add(int64(len(data)))
+	c.peer.messageCount.Add(int64(bytes.Count(data, agentMessageMarker)))
+	return c.Conn.Write(data)
+}
+
+func (c *countedConn) Close() error {
+	c.closeOnce.Do(func() { c.own.socketCount.Add(-1) })
+	return c.Conn.Close()
+}
+
+// countedListener takes acceptTime for each connection of a slow host, also for one that its dialer has abandoned.
+type countedListener struct {
+	net.Listener
+	own     *node
+	cluster *cluster
+}
+
+func (l *countedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if l.own.isSlow() {
+		time.Sleep(slowAcceptTime)
+	}
+	return newCountedConn(conn, l.own, l.cluster.nodesByAddress[conn.RemoteAddr().String()]), nil
+}
+
+// dialPeer gets no answer at all if either host is switched off.
+func (c *cluster) dialPeer(ctx context.Context, own, peer *node) (net.Conn, error) {
+	own.dialCount.Add(1)
+	peer.dialCount.Add(1)
+	if own.isOff.Load() || peer.isOff.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	conn, err := c.network.Dial(ctx, own.address, peer.address)
+	if err != nil {
+		return nil, err
+	}
+	return newCountedConn(conn, own, peer), nil
+}

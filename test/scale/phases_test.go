@@ -1,0 +1,123 @@
+package scale_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
+)
+
+// A phase is measured for duration, or for as long as run takes if that is longer. run must end within timeLimit.
+type phase struct {
+	name                string
+	duration, timeLimit time.Duration
+	run                 func(*cluster)
+}
+
+var phases = []phase{
+	{"init", 10 * time.Second, 60 * time.Second, (*cluster).initialize},
+	{"idle", 5 * time.Second, 0, func(*cluster) {}},
+	{"clients", 3 * time.Second, 10 * time.Second, (*cluster).startClients},
+	{"cold restart", 8 * time.Second, 15 * time.Second, (*cluster).restartHosts},
+	{"catalog leader", 10 * time.Second, 15 * time.Second, (*cluster).replaceCatalogLeader},
+	// A new leader of the catalog begins the timeout again, and slow hosts hand their leaderships over.
+	{"rack failure", 25 * time.Second, 3*deadHostTimeout + 15*time.Second, (*cluster).failRack},
+}
+
+func (c *cluster) initialize() {
+	c.runOnNodes(c.nodes, func(_ context.Context, n *node) error {
+		if err := c.openHost(n); err != nil {
+			return err
+		}
+		return c.startInitialGroups(n)
+	})
+	c.runOnNodes(c.nodes[:1], func(ctx context.Context, n *node) error { return n.host.InitCluster(ctx) })
+	c.waitForCommits()
+}
+
+// startClients starts clients on every host, each of which knows only that host and calls a group on other ones.
+func (c *cluster) startClients() {
+	const clientsPerHost = 2
+	logger := slog.New(slog.DiscardHandler)
+	for _, n := range c.nodes {
+		listener, err := c.network.Listen(n.getClientAddress())
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		server := remote.NewServer(n.host, remote.ServerOptions{
+			Authorize: func(context.Context, net.Conn) error { return nil }, Logger: logger,
+		})
+		go func() { _ = server.Serve(listener) }()
+		defer func() { _ = server.Shutdown(context.Background()) }()
+	}
+	c.runOnNodes(slices.Repeat(c.nodes, clientsPerHost), func(ctx context.Context, n *node) error {
+		client, err := remote.NewClient(remote.ClientConfig{
+			Seeds: []string{n.getClientAddress()},
+			Dial: func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
+				return c.network.Dial(ctx, "client", address)
+			},
+		})
+		if err != nil {
+			return err
+		}
+		defer func() { _ = client.Close() }()
+		return client.Do(ctx, remote.Request{
+			Group: termraft.GroupID(1 + int(n.id)*7%c.groupCount), Operation: remote.OperationProposeIdempotent, Data: []byte("command"),
+		}).Err
+	})
+}
+
+func (c *cluster) restartHosts() {
+	c.runOnNodes(c.nodes, func(_ context.Context, n *node) error { return c.openHost(n) })
+	c.waitForCommits()
+	c.waitForCatalogReads()
+}
+
+// waitForCatalogReads returns once the catalog has answered every running host.
+func (c *cluster) waitForCatalogReads() {
+	c.runOnNodes(c.listRunningNodes(), func(ctx context.Context, n *node) (err error) {
+		for ctx.Err() == nil {
+			if _, err = n.host.LocateGroup(ctx, 1); err == nil {
+				break
+			}
+		}
+		return err
+	})
+}
+
+func (c *cluster) replaceCatalogLeader() {
+	previous := c.waitForCatalogLeader()
+	c.switchOff(previous)
+	c.waitForCatalogLeader()
+	c.waitForCatalogReads()
+	if err := c.openHost(previous); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// rackHosts includes forwarders at every size, and at most two voters of each group.
+var rackHosts = []termraft.HostID{18, 19, 35, 36, 52}
+
+// failRack returns once the catalog has replaced the rack's voters.
+func (c *cluster) failRack() {
+	var rack []*node
+	for _, id := range rackHosts {
+		rack = append(rack, c.nodes[id-1])
+	}
+	c.switchOff(rack...)
+	time.Sleep(deadHostTimeout)
+	isInRack := func(member termraft.Member) bool { return slices.Contains(rackHosts, member.HostID) }
+	c.waitUntil(fmt.Sprintf("no group lists hosts %v", rackHosts), func() bool {
+		return !slices.ContainsFunc(c.listRunningNodes(), func(n *node) bool {
+			return slices.ContainsFunc(n.host.Groups(), func(group *termraft.Group) bool {
+				return !group.Status().Removed && slices.ContainsFunc(group.Status().Members, isInRack)
+			})
+		})
+	})
+	c.waitForCommits()
+}
