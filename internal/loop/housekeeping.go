@@ -89,6 +89,7 @@ func (l *Loop) serveHousekeeping(count int) {
 // maintainReplica is the housekeeping of one running replica.
 func (l *Loop) maintainReplica(r *replica) {
 	l.observeApplied(r)
+	r.raft.MaintainHeadroom()
 	l.updateFitness(r)
 	l.updateWeight(r)
 	r.calls.ResolveAttempts()

@@ -117,6 +117,9 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if reason == wire.RejectionNone {
 		reason = t.raft.CheckSpace(call.EntryKind, size)
 	}
+	if reason == wire.RejectionNone && call.Fence == 0 {
+		reason = t.raft.CheckHeadroom(call.EntryKind)
+	}
 	// Every check precedes BeginAttempt, after which a timeout or a cancellation must report Unknown.
 	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
 		reason = t.raft.CheckChange(call.Data) // a membership change is never in a batch
@@ -195,6 +198,9 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 			reason = r.CheckAdmission(envelope.Term, entry.Size())
 			if reason == wire.RejectionNone {
 				reason = r.CheckSpace(entry.Kind, entry.Size())
+			}
+			if reason == wire.RejectionNone {
+				reason = r.CheckHeadroom(entry.Kind)
 			}
 			if reason == wire.RejectionNone {
 				reason = r.Propose(entry, from)

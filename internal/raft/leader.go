@@ -26,6 +26,7 @@ type leadership struct {
 
 	reads    readQueue
 	transfer transfer
+	headroom headroom
 	pinned   bool // a caller chose this leader
 	// rebuildStartedAt is when the leader last found that a follower's replica id had been replaced.
 	rebuildStartedAt time.Duration

@@ -41,6 +41,7 @@ func (r *Replica) startRedundancyCheck(requester *follower, id wire.AttemptID) {
 
 // recordApplied passes the applied index of f to the waiting checks.
 func (r *Replica) recordApplied(f *follower, applied uint64) {
+	f.applied = applied
 	for i := range r.leadership.checks {
 		if check := &r.leadership.checks[i]; applied >= check.commit && !slices.Contains(check.appliedBy, f) {
 			check.appliedBy = append(check.appliedBy, f)

@@ -49,6 +49,8 @@ type follower struct {
 	jobsFaulty          bool // its Replica.jobsFaulty
 
 	forwarding forwarding
+	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.
+	applied, sampledApplied uint64
 }
 
 type inflightAppend struct {

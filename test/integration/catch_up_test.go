@@ -1,0 +1,76 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+)
+
+// applyDuration gives a group a capacity of 500 entries a second.
+const applyDuration = 2 * time.Millisecond
+
+func slowDownMachine(m *machine) {
+	m.setHook(stepApply, func() error {
+		time.Sleep(applyDuration)
+		return nil
+	})
+	m.setHook(stepRestore, func() error {
+		time.Sleep(3 * time.Second)
+		return nil
+	})
+}
+
+// restartUnderSaturation offers twice the capacity through proposer, and restarts host 3, which then lags by seconds.
+func (c *fixture) restartUnderSaturation(proposer hostID) *load {
+	c.t.Helper()
+	c.setLeader(1)
+	_, err := c.getReplica(3).Snapshot(c.t.Context())
+	requireNoError(c.t, err)
+	for _, host := range c.GetHostIDs() {
+		slowDownMachine(c.GetStateMachine(host, 1))
+	}
+	l := c.newLoad()
+	l.addClient(proposer, 1, applyDuration/2, 0)
+	c.StopHost(3)
+	time.Sleep(electionTimeout)
+	c.startPrepared(3, slowDownMachine)
+	time.Sleep(3 * time.Second)
+	return l
+}
+
+func (c *fixture) countApplied(host hostID) uint64 {
+	return c.GetStateMachine(host, 1).getState().EntryCount
+}
+
+// requireAppliedRate checks the entries that host 1 applies in each of the next seconds.
+func (c *fixture) requireAppliedRate(seconds int, minCount uint64) {
+	c.t.Helper()
+	for range seconds {
+		before := c.countApplied(1)
+		time.Sleep(time.Second)
+		count := c.countApplied(1) - before
+		expectTrue(c.t, count >= minCount, "the group has applied %d entries in a second, expected %d", count, minCount)
+	}
+}
+
+func TestReplicaCatchesUpWithASaturatedGroup(t *testing.T) {
+	runCases(t, options{}, map[string]hostID{"leader": 1, "follower": 2}, func(t *testing.T, c *fixture, proposer hostID) {
+		l := c.restartUnderSaturation(proposer)
+		defer l.stop()
+		c.requireAppliedRate(22, 360)
+		lag := c.countApplied(1) - c.countApplied(3)
+		expectTrue(t, lag < 250, "host 3 is %d entries behind, expected fewer than 250", lag)
+		c.requireAppliedRate(3, 480)
+	})
+}
+
+func TestBlockedReplicaDoesNotSlowASaturatedGroup(t *testing.T) {
+	runCluster(t, options{}, func(_ *testing.T, c *fixture) {
+		l := c.restartUnderSaturation(1)
+		defer l.stop()
+		time.Sleep(4 * time.Second)
+		release := c.blockApply(3, 1)
+		defer release()
+		time.Sleep(2*electionTimeout + electionTimeout/2)
+		c.requireAppliedRate(10, 480)
+	})
+}
