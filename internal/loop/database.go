@@ -160,7 +160,7 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	}
 	minBytes := uint64(l.config.Limits.RetainedLogBytes)
 	var limitBytes uint64
-	if !l.disk.isScarce {
+	if !l.environment.Space.IsScarce {
 		limitBytes = max(minBytes, hostRetentionFactor*minBytes/uint64(l.environment.GroupCount))
 	}
 	if !l.canCompact(r, s.compactIndex) {

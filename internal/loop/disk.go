@@ -26,8 +26,8 @@ type disk struct {
 	waiting fifo.Queue[*replica]
 	writing []*replica
 
-	// isScarce comes from the latest SpaceReport, and isWriteRequested from RequestWrite.
-	isScarce, isWriteRequested bool
+	// isWriteRequested comes from RequestWrite.
+	isWriteRequested bool
 
 	shortage shortage
 

@@ -21,7 +21,8 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 		space.AvailableBytes = min(space.AvailableBytes, -event.ReserveBytes)
 	}
 	space.OverdraftBytes = event.OverdraftBytes
-	l.disk.isScarce = event.IsScarce
+	space.HeadroomBytes = event.HeadroomBytes
+	space.IsScarce = event.IsScarce
 	l.stats.DiskCapacityBytes.Store(event.CapacityBytes)
 	l.stats.DiskAvailableBytes.Store(max(event.AvailableBytes, 0))
 	l.updateDiskFull()
@@ -44,6 +45,7 @@ func (l *Loop) updateDiskFull() {
 	}
 	l.endIdleness()
 	if isFull {
+		l.retryFailedSnapshots()
 		l.addLogRecord(LogRecord{Level: slog.LevelError, Message: "refusing proposals", Err: request.ErrDiskFull})
 	} else {
 		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "the disk has space for proposals again"})
@@ -64,17 +66,9 @@ type RequestWrite struct{}
 func (RequestWrite) handle(l *Loop) {
 	d := &l.disk
 	d.isWriteRequested = true
-	if !d.isWriting && !d.isScarce { // the host is quiet, so the buffer of its last burst is not needed
+	if !d.isWriting && !l.environment.Space.IsScarce { // the host is quiet, so the buffer of its last burst is not needed
 		d.batch = wal.Batch{}
 	}
-}
-
-// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot.
-func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
-	space := &l.environment.Space
-	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
-	return !space.IsFull || r.id == wire.CatalogGroup ||
-		growthBytes <= max(space.AvailableBytes+space.OverdraftBytes, 0)
 }
 
 // getSnapshotLogBytes returns the growth of the log after which the snapshot current is replaced.
@@ -83,7 +77,7 @@ func (l *Loop) getSnapshotLogBytes(group wire.GroupID, current *wire.Snapshot) u
 	switch minBytes := min(configuredBytes, FrameOverheadBytes); {
 	case l.environment.Space.IsFull:
 		return minBytes
-	case l.disk.isScarce:
+	case l.environment.Space.IsScarce:
 		return max(minBytes, current.Size/8)
 	case group == wire.CatalogGroup: // it changes rarely, and a host is not ready until it has replayed the log
 		return max(min(configuredBytes, uint64(l.config.Limits.AppendBytes)), current.Size/8)

@@ -48,5 +48,5 @@ func (event *LookUpEntries) handle(l *Loop) {
 
 // canCompact reports whether neither a follower nor a reader of the change stream needs the entries up to index.
 func (l *Loop) canCompact(r *replica, index uint64) bool {
-	return r.raft.CanCompact(index) && (l.disk.isScarce || !r.group.Feed.HasCursorIn(r.raft.GetBase().Index, index))
+	return r.raft.CanCompact(index) && (l.environment.Space.IsScarce || !r.group.Feed.HasCursorIn(r.raft.GetBase().Index, index))
 }

@@ -26,6 +26,7 @@ type snapshots struct {
 	// isRequested and isDamaged make a snapshot due whatever the size of the log.
 	isRequested, isDamaged bool
 	retryAt                time.Duration
+	space                  snapshotSpace
 	// appendedBytes is raft.GetAppendedBytes at the time of the latest snapshot.
 	appendedBytes uint64
 
@@ -67,13 +68,13 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		s.compactAt = e.Now + 2*e.ElectionTimeout
 	}
 	switch {
-	case s.compactIndex == 0 || e.Now < s.compactAt && !l.disk.isScarce:
+	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce:
 	case r.applier.hasDatabase && !l.retainLogForMembers(r),
 		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
 		l.compact(r, s.compactIndex)
 		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
 	}
-	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current)
+	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && e.Now >= s.space.retryAt
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot.
 		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= 2*e.ElectionTimeout
@@ -159,6 +160,7 @@ func (l *Loop) startSaves() {
 			Group: r.group, Snapshot: r.raft.DescribeSnapshot(r.applier.dispatched),
 			StartedAt: e.Now, AppendedBytes: r.raft.GetAppendedBytes(), RepairsDamage: r.snapshots.isDamaged,
 		}
+		l.limitSnapshot(r, work)
 		work.Snapshot.File = e.DrawID()
 		work.Snapshot.IsCheckpoint = l.shouldSaveCheckpoint(r)
 		r.snapshots.isSaving = true
@@ -175,6 +177,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 	r := l.findRunning(work.Group)
 	if r != nil {
 		r.snapshots.isSaving = false
+		l.recordSnapshotSpace(r, work)
 		l.markDirty(r)
 	}
 	switch {

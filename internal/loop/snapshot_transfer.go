@@ -13,9 +13,13 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	if l.receiver.MergeOffer(r.id, offered, source) {
 		return
 	}
-	if r.canStoreSnapshot(offered) && r.acceptsSnapshots() && !e.DiskFaulty && e.Now >= r.snapshots.retryAt &&
-		l.hasSpaceForSnapshot(r, offered) {
+	switch {
+	case !r.canStoreSnapshot(offered) || !r.acceptsSnapshots() || e.DiskFaulty || e.Now < r.snapshots.retryAt:
+	case l.hasSpaceForSnapshot(r, offered):
+		r.snapshots.space.hasRefusedOffer = false
 		l.receiver.Enqueue(r.id, &r.raft, offered, source)
+	default:
+		l.refuseOffer(r, offered)
 	}
 }
 

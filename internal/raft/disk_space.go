@@ -14,6 +14,9 @@ type DiskSpace struct {
 	// AvailableBytes is the space for commands, and may be negative. A follower may exceed it by OverdraftBytes to
 	// store the last entries of a leader that refuses commands, or to learn the results of its own proposals.
 	AvailableBytes, OverdraftBytes int64
+	// HeadroomBytes and IsScarce are those of task.SpaceReport.
+	HeadroomBytes int64
+	IsScarce      bool
 	// AwaitsResults says that the recipient of the message being processed has proposals without a result.
 	AwaitsResults bool
 
@@ -61,6 +64,8 @@ func (r *Replica) CheckSpace(kind wire.EntryKind, size int) wire.RejectionReason
 	switch {
 	case !r.NeedsAvailableSpace(kind):
 		return wire.RejectionNone
+	case r.isLogAtLimit():
+		return wire.RejectionDiskFull
 	case r.environment.requireSpace(size) && !r.isRefusingCommands():
 		return wire.RejectionNone
 	case r.hasQuorumWithSpace() && r.selectSuccessor() != nil: // the next Tick hands over
@@ -68,6 +73,12 @@ func (r *Replica) CheckSpace(kind wire.EntryKind, size int) wire.RejectionReason
 	}
 	return wire.RejectionDiskFull
 }
+
+// SetSnapshotTooLarge records whether the replica's snapshot does not fit on the disk, even with the reserve.
+func (r *Replica) SetSnapshotTooLarge(isTooLarge bool) { r.isSnapshotTooLarge = isTooLarge }
+
+// isLogAtLimit reports whether the log cannot be compacted, and must leave the remaining space to the other groups.
+func (r *Replica) isLogAtLimit() bool { return r.isSnapshotTooLarge && r.environment.Space.IsScarce }
 
 // isRefusingCommands reports whether the leader's disk is full, or whether full disks leave it without a majority.
 func (r *Replica) isRefusingCommands() bool {
@@ -119,5 +130,5 @@ func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 
 // LacksSpaceFor reports whether this host could not store an entry of kind, and so could not see it committed.
 func (r *Replica) LacksSpaceFor(kind wire.EntryKind) bool {
-	return r.environment.Space.IsFull && r.NeedsAvailableSpace(kind)
+	return (r.environment.Space.IsFull || r.isLogAtLimit() && r.IsLeader()) && r.NeedsAvailableSpace(kind)
 }

@@ -61,6 +61,8 @@ type Replica struct {
 	jobsFaulty bool
 	// applyFaulty says that the state machine has halted, is stuck or cannot be restored.
 	applyFaulty bool
+	// isSnapshotTooLarge is the value of SetSnapshotTooLarge.
+	isSnapshotTooLarge bool
 	// repairIndex, if not zero, says that stored data up to this index is unreadable.
 	repairIndex uint64
 	// abstainUntil keeps the replica from campaigning, because it could not replicate its log.

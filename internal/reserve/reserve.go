@@ -51,6 +51,12 @@ func (f *File) RunWrite(byteCount, keptBytes int64, write func() error) error {
 	}
 }
 
+// GetSize returns the size of the reserve.
+func (f *File) GetSize() (int64, error) {
+	size, _, err := f.resizeFile(func(size int64) int64 { return size })
+	return size, err
+}
+
 // ApproachSize moves the size toward targetBytes, as far as the volume's freeBytes allow. It returns the old size.
 func (f *File) ApproachSize(targetBytes, freeBytes int64) (int64, error) {
 	oldSize, _, err := f.resizeFile(func(size int64) int64 {

@@ -1,6 +1,10 @@
 package snapshot
 
 import (
+	"fmt"
+	"math"
+	"syscall"
+
 	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,34 +19,85 @@ func (s *Store) runWrite(byteCount int, write func() error) error {
 	return s.reserve.RunWrite(int64(byteCount), s.logReserveBytes.Load(), write)
 }
 
-// Usage describes the payloads in files, including unfinished ones.
+// SetSpareBytes sets the space that the writers with LimitToSpareSpace share until the next call. reservedBytes is the
+// size of the largest payload for whose successor the reserve has space.
+func (s *Store) SetSpareBytes(spareBytes, reservedBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spareBytes, s.reservedBytes = spareBytes, reservedBytes
+}
+
+// errNoSpareSpace ends a snapshot before it makes the host refuse the commands of other groups.
+var errNoSpareSpace = fmt.Errorf("it does not fit beside the space that the log needs: %w", syscall.ENOSPC)
+
+// takeSpareBytes charges the part of a payload of group from offset to end that neither the reserve nor creditBytes
+// covers.
+func (s *Store) takeSpareBytes(group wire.GroupID, offset, end, creditBytes int64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	coveredBytes := s.payloads[group].computeUsage().LargestBytes
+	if coveredBytes > s.reservedBytes {
+		coveredBytes = 0
+	}
+	byteCount := max(end-max(offset, coveredBytes, creditBytes), 0)
+	if byteCount > s.spareBytes {
+		return errNoSpareSpace
+	}
+	s.spareBytes -= byteCount
+	return nil
+}
+
+// Usage describes the payloads in files.
 type Usage struct {
-	// LargestBytes is the size of the largest payload. Its successor needs as much free space.
+	// LargestBytes is the size of the largest finished payload. Its successor needs as much free space.
 	LargestBytes int64
-	// TransientBytes is what the groups hold beyond one payload each, until their snapshots have been replaced.
+	// TransientBytes is what the successors of finished payloads hold, until they have replaced those.
 	TransientBytes int64
 }
 
-// GetUsage returns the present Usage. It does no I/O.
-func (s *Store) GetUsage() Usage {
+// GetUsage returns the present Usage of the groups whose payloads have at most maxBytes. It does no I/O.
+func (s *Store) GetUsage(maxBytes int64) Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.usage
+	if s.usage.LargestBytes <= maxBytes {
+		return s.usage
+	}
+	return s.sumUsage(maxBytes)
+}
+
+func (s *Store) sumUsage(maxBytes int64) (sum Usage) {
+	for _, sizes := range s.payloads {
+		if usage := sizes.computeUsage(); usage.LargestBytes <= maxBytes {
+			sum.LargestBytes = max(sum.LargestBytes, usage.LargestBytes)
+			sum.TransientBytes += usage.TransientBytes
+		}
+	}
+	return sum
+}
+
+// payloadSize is the size of a payload so far. The zero value stands for one that has been deleted.
+type payloadSize struct {
+	byteCount  int64
+	isFinished bool
 }
 
 // payloadSizes maps the files of one group to the sizes of their payloads.
-type payloadSizes map[uint64]int64
+type payloadSizes map[uint64]payloadSize
 
 func (p payloadSizes) computeUsage() (usage Usage) {
 	for _, size := range p {
-		usage.TransientBytes += min(size, usage.LargestBytes)
-		usage.LargestBytes = max(size, usage.LargestBytes)
+		if size.isFinished {
+			usage.LargestBytes = max(usage.LargestBytes, size.byteCount)
+		}
 	}
+	for _, size := range p {
+		usage.TransientBytes += min(size.byteCount, usage.LargestBytes)
+	}
+	usage.TransientBytes -= usage.LargestBytes
 	return usage
 }
 
-// recordPayloadBytes records the size of the payload in file, which is zero once that is deleted.
-func (s *Store) recordPayloadBytes(group wire.GroupID, file, size uint64) {
+func (s *Store) recordPayloadSize(group wire.GroupID, file uint64, size payloadSize) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	sizes := s.payloads[group]
@@ -51,8 +106,8 @@ func (s *Store) recordPayloadBytes(group wire.GroupID, file, size uint64) {
 		s.payloads[group] = sizes
 	}
 	before := sizes.computeUsage()
-	sizes[file] = int64(size)
-	if size == 0 {
+	sizes[file] = size
+	if size.byteCount == 0 {
 		delete(sizes, file)
 	}
 	if len(sizes) == 0 {
@@ -62,9 +117,6 @@ func (s *Store) recordPayloadBytes(group wire.GroupID, file, size uint64) {
 	s.usage.TransientBytes += after.TransientBytes - before.TransientBytes
 	s.usage.LargestBytes = max(s.usage.LargestBytes, after.LargestBytes)
 	if after.LargestBytes < before.LargestBytes && before.LargestBytes == s.usage.LargestBytes {
-		s.usage.LargestBytes = 0
-		for _, other := range s.payloads {
-			s.usage.LargestBytes = max(s.usage.LargestBytes, other.computeUsage().LargestBytes)
-		}
+		s.usage = s.sumUsage(math.MaxInt64)
 	}
 }

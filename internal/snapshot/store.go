@@ -41,6 +41,8 @@ type Store struct {
 	readerCounts map[string]int // by path
 	payloads     map[wire.GroupID]payloadSizes
 	usage        Usage
+	// These are the arguments of SetSpareBytes, less what has been written since.
+	spareBytes, reservedBytes int64
 }
 
 func formatFileName(group wire.GroupID, file uint64) string {
@@ -95,7 +97,7 @@ func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bo
 	for i := range groups {
 		if file := groups[i].Snapshot.File; file != 0 {
 			isReferenced[formatFileName(groups[i].ID, file)] = true
-			s.recordPayloadBytes(groups[i].ID, file, groups[i].Snapshot.Size)
+			s.recordPayloadSize(groups[i].ID, file, payloadSize{int64(groups[i].Snapshot.Size), true})
 		}
 	}
 	var unreferencedNames, quarantinedNames []string
@@ -134,7 +136,7 @@ func (s *Store) removeFiles(names []string) error {
 // Readers that are already open can still read the whole file.
 func (s *Store) Remove(group wire.GroupID, file uint64) error {
 	path := s.formatPath(group, file)
-	defer s.recordPayloadBytes(group, file, 0)
+	defer s.recordPayloadSize(group, file, payloadSize{})
 	info, err := s.fs.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -32,7 +33,10 @@ type Writer struct {
 	blockStart    int // of the incomplete block in buffer
 	blockIndex    uint64
 	intervalBytes int // between two syncs; zero before measureSyncCost
-	err           error
+	// isLimited and creditBytes are set by LimitToSpareSpace. flushedBytes is the part of the payload before offset.
+	isLimited                 bool
+	creditBytes, flushedBytes int64
+	err                       error
 }
 
 // NewWriter returns a Writer that keeps a payload of up to inlineLimit bytes in memory, and stores a larger one under
@@ -40,6 +44,10 @@ type Writer struct {
 func (s *Store) NewWriter(group wire.GroupID, file uint64, inlineLimit int) *Writer {
 	return &Writer{store: s, group: group, file: file, inlineLimit: inlineLimit}
 }
+
+// LimitToSpareSpace makes w fail with ENOSPC rather than exceed the space of Store.SetSpareBytes. The first
+// creditBytes of the payload do not count.
+func (w *Writer) LimitToSpareSpace(creditBytes int64) { w.isLimited, w.creditBytes = true, creditBytes }
 
 // Write implements io.Writer.
 func (w *Writer) Write(data []byte) (int, error) {
@@ -113,14 +121,22 @@ func (w *Writer) endBlock() {
 }
 
 func (w *Writer) flushBuffer() error {
-	w.store.recordPayloadBytes(w.group, w.file, uint64(w.offset)+uint64(len(w.buffer)))
+	end := w.offset + int64(len(w.buffer))
+	payloadBytes := end - headerBytes - int64(w.blockIndex)*crc32.Size
+	if w.isLimited {
+		if err := w.store.takeSpareBytes(w.group, w.flushedBytes, payloadBytes, w.creditBytes); err != nil {
+			return err
+		}
+	}
+	w.flushedBytes = payloadBytes
+	w.store.recordPayloadSize(w.group, w.file, payloadSize{byteCount: payloadBytes})
 	err := w.store.runWrite(len(w.buffer), func() error {
 		if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
 			return err
 		}
 		return w.syncFile()
 	})
-	w.offset, w.buffer, w.blockStart = w.offset+int64(len(w.buffer)), w.buffer[:0], 0
+	w.offset, w.buffer, w.blockStart = end, w.buffer[:0], 0
 	return err
 }
 
@@ -139,7 +155,7 @@ func (w *Writer) Finish() (Payload, error) {
 		if err := errors.Join(w.store.fs.SyncDirectory(w.store.directory), w.handle.Close()); err != nil {
 			return Payload{}, w.failWith(err)
 		}
-		w.store.recordPayloadBytes(w.group, w.file, w.payload.Size)
+		w.store.recordPayloadSize(w.group, w.file, payloadSize{byteCount: int64(w.payload.Size), isFinished: true})
 	}
 	w.handle, w.buffer, w.err = nil, nil, errWriterClosed
 	return w.payload, nil

@@ -151,6 +151,9 @@ func (s *Storage) saveSnapshot(work *task.SaveSnapshot) error {
 	writer := &throttledWriter{
 		storage: s, group: work.Group, writer: s.snapshots.NewWriter(work.Group.ID, work.Snapshot.File, s.inlineBytes),
 	}
+	if work.IsLimitedToSpareSpace {
+		writer.writer.LimitToSpareSpace(work.CreditBytes)
+	}
 	_, err := guard.CallForValue(func() (int64, error) { return work.View.WriteTo(writer) })
 	if err != nil {
 		err = fmt.Errorf("write the view: %w", err)

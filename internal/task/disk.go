@@ -52,6 +52,10 @@ type SaveSnapshot struct {
 	View     io.WriterTo
 	Inline   []byte
 	Err      error
+	// IsLimitedToSpareSpace says that the snapshot fails rather than take the space that commands need, beyond its
+	// first CreditBytes.
+	IsLimitedToSpareSpace bool
+	CreditBytes           int64
 
 	// The remaining fields record the state of the loop at the start of the task. Workers leave them alone.
 	StartedAt     time.Duration
@@ -75,6 +79,8 @@ type SpaceReport struct {
 	AvailableBytes, OverdraftBytes int64
 	// ReserveBytes is the space beyond AvailableBytes for commands that are already appended.
 	ReserveBytes int64
+	// HeadroomBytes is the part of AvailableBytes that the growth of snapshots leaves to commands.
+	HeadroomBytes int64
 	// IsScarce says that the host should free what it can, even at the cost of more writes.
 	IsScarce bool
 }

@@ -54,6 +54,14 @@ func NewReceiver(environment *raft.Environment, chunkBytes int, startTask func(t
 // IsReceiving reports whether group has a transfer that is queued, running or suspended.
 func (r *Receiver) IsReceiving(group wire.GroupID) bool { return r.transfers[group] != nil }
 
+// CountUnwrittenBytes returns the disk space that the transfers have yet to take.
+func (r *Receiver) CountUnwrittenBytes() (byteCount int64) {
+	for _, s := range r.transfers {
+		byteCount += int64(s.snapshot.Size - s.writeOffset)
+	}
+	return byteCount
+}
+
 // CountWork returns a number that is zero if and only if no transfer, slot or part of a window is in use.
 func (r *Receiver) CountWork() int {
 	count := len(r.transfers) + r.waiting.GetLength() + r.usedSlots

@@ -1,0 +1,93 @@
+package loop
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// maxSnapshotBackoffShift bounds the wait after a snapshot that did not fit at 64 election timeouts.
+const maxSnapshotBackoffShift = 6
+
+// snapshotSpace is what a replica has learned from its snapshots that did not fit. See journal/capacity.md.
+type snapshotSpace struct {
+	// failureCount counts those since the last one that fit, and hasTriedReserve says that one could use the reserve.
+	failureCount    int
+	hasTriedReserve bool
+	// retryAt is the time before which the growth of the log makes no snapshot due.
+	retryAt time.Duration
+	// hasRefusedOffer says that the last offer of a snapshot did not fit.
+	hasRefusedOffer bool
+}
+
+// hasNoHeadroom reports whether the host refuses commands or is about to, so that freeing the log comes first.
+func (l *Loop) hasNoHeadroom() bool {
+	space := &l.environment.Space
+	return space.IsFull || space.AvailableBytes < space.HeadroomBytes
+}
+
+// limitSnapshot sets the space that work may take. As a rule it leaves the commands of other groups their headroom.
+//
+// A compaction may take as much of the reserve as it frees afterwards, although commands are refused meanwhile. The size
+// of a snapshot is known only once it is written, so while there is headroom, one that has failed gets that chance once.
+func (l *Loop) limitSnapshot(r *replica, work *task.SaveSnapshot) {
+	space, s := &l.environment.Space, &r.snapshots
+	isIndispensable := r.id == wire.CatalogGroup || s.isDamaged || s.isRequested && space.IsFull
+	work.IsLimitedToSpareSpace = space.IsLimited && !isIndispensable
+	if l.hasNoHeadroom() || space.IsScarce && s.space.failureCount > 0 && !s.space.hasTriedReserve {
+		work.CreditBytes = int64(r.raft.GetSnapshot().Size+work.AppendedBytes-s.appendedBytes) + FrameOverheadBytes
+	}
+}
+
+func (l *Loop) recordSnapshotSpace(r *replica, work *task.SaveSnapshot) {
+	e, s := &l.environment, &r.snapshots.space
+	switch {
+	case work.Err == nil:
+		*s = snapshotSpace{}
+	case reserve.IsVolumeFull(work.Err):
+		s.retryAt = e.Now + e.ElectionTimeout<<min(s.failureCount, maxSnapshotBackoffShift)
+		s.failureCount++
+		s.hasTriedReserve = s.hasTriedReserve || work.CreditBytes > 0
+	}
+	r.raft.SetSnapshotTooLarge(s.hasTriedReserve)
+}
+
+// retryFailedSnapshots ends the backoff of the snapshots that have yet to be tried with the reserve.
+func (l *Loop) retryFailedSnapshots() {
+	for _, r := range l.running {
+		if s := &r.snapshots.space; !s.hasTriedReserve {
+			s.retryAt = 0
+		}
+	}
+}
+
+// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot, beside the transfers that
+// have begun. Only a voter, which a majority may need, takes the space of commands.
+func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
+	space := &l.environment.Space
+	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
+	if !space.IsLimited || r.id == wire.CatalogGroup || growthBytes <= 0 {
+		return true
+	}
+	spareBytes := space.AvailableBytes - space.HeadroomBytes
+	if l.hasNoHeadroom() && r.raft.IsVoter() {
+		spareBytes = space.AvailableBytes + space.OverdraftBytes
+	}
+	return growthBytes <= spareBytes && growthBytes+l.receiver.CountUnwrittenBytes() <= spareBytes
+}
+
+// refuseOffer logs the first of the consecutive offers that do not fit. The leader repeats them, at no cost to the disk.
+func (l *Loop) refuseOffer(r *replica, offered *wire.Snapshot) {
+	if s := &r.snapshots.space; !s.hasRefusedOffer {
+		s.hasRefusedOffer = true
+		l.addLogRecord(LogRecord{
+			Level: slog.LevelWarn, Message: "not fetching a snapshot", Group: r.id,
+			Err: fmt.Errorf("it has %d bytes: %w", offered.Size, request.ErrDiskFull),
+		})
+	}
+}
