@@ -45,7 +45,6 @@ func (l *Loop) updateDiskFull() {
 	}
 	l.endIdleness()
 	if isFull {
-		l.retryFailedSnapshots()
 		l.addLogRecord(LogRecord{Level: slog.LevelError, Message: "refusing proposals", Err: request.ErrDiskFull})
 	} else {
 		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "the disk has space for proposals again"})

@@ -59,7 +59,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	if r.stored.hasSnapshot() {
 		return
 	}
-	logBytes := r.raft.GetAppendedBytes() - s.appendedBytes
+	logBytes := uint64(r.countLogBytes())
 	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
 	if s.compactIndex == 0 && current.Position.Index > r.raft.GetBase().Index {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
@@ -74,7 +74,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		l.compact(r, s.compactIndex)
 		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
 	}
-	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && e.Now >= s.space.retryAt
+	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot.
 		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= 2*e.ElectionTimeout

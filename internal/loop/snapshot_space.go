@@ -31,16 +31,27 @@ func (l *Loop) hasNoHeadroom() bool {
 	return space.IsFull || space.AvailableBytes < space.HeadroomBytes
 }
 
+// mayUseReserve reports whether r's next snapshot may take as much of the reserve as it frees afterwards, although
+// commands are refused meanwhile. The size of a snapshot is known only once it is written. So while the host has
+// headroom, one that has failed gets that chance once, when its log threatens to fill the disk.
+func (l *Loop) mayUseReserve(r *replica) bool {
+	space, s := &l.environment.Space, &r.snapshots.space
+	return l.hasNoHeadroom() ||
+		s.failureCount > 0 && !s.hasTriedReserve && space.IsNearlyFull() && r.countLogBytes() >= space.HeadroomBytes/2
+}
+
+// countLogBytes returns the size of the entries since the latest snapshot.
+func (r *replica) countLogBytes() int64 {
+	return int64(r.raft.GetAppendedBytes() - r.snapshots.appendedBytes)
+}
+
 // limitSnapshot sets the space that work may take. As a rule it leaves the commands of other groups their headroom.
-//
-// A compaction may take as much of the reserve as it frees afterwards, although commands are refused meanwhile. The size
-// of a snapshot is known only once it is written, so while there is headroom, one that has failed gets that chance once.
 func (l *Loop) limitSnapshot(r *replica, work *task.SaveSnapshot) {
 	space, s := &l.environment.Space, &r.snapshots
 	isIndispensable := r.id == wire.CatalogGroup || s.isDamaged || s.isRequested && space.IsFull
 	work.IsLimitedToSpareSpace = space.IsLimited && !isIndispensable
-	if l.hasNoHeadroom() || space.IsScarce && s.space.failureCount > 0 && !s.space.hasTriedReserve {
-		work.CreditBytes = int64(r.raft.GetSnapshot().Size+work.AppendedBytes-s.appendedBytes) + FrameOverheadBytes
+	if l.mayUseReserve(r) {
+		work.CreditBytes = int64(r.raft.GetSnapshot().Size) + r.countLogBytes() + FrameOverheadBytes
 	}
 }
 
@@ -57,13 +68,10 @@ func (l *Loop) recordSnapshotSpace(r *replica, work *task.SaveSnapshot) {
 	r.raft.SetSnapshotTooLarge(s.hasTriedReserve)
 }
 
-// retryFailedSnapshots ends the backoff of the snapshots that have yet to be tried with the reserve.
-func (l *Loop) retryFailedSnapshots() {
-	for _, r := range l.running {
-		if s := &r.snapshots.space; !s.hasTriedReserve {
-			s.retryAt = 0
-		}
-	}
+// isBackingOff reports whether r's next snapshot must wait. The first one that may use the reserve does not.
+func (l *Loop) isBackingOff(r *replica) bool {
+	s := &r.snapshots.space
+	return l.environment.Now < s.retryAt && (s.hasTriedReserve || !l.mayUseReserve(r))
 }
 
 // hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot, beside the transfers that

@@ -24,6 +24,9 @@ type DiskSpace struct {
 	fullLinkCount int
 }
 
+// IsNearlyFull reports whether less than twice the headroom is available.
+func (s *DiskSpace) IsNearlyFull() bool { return s.AvailableBytes < 2*s.HeadroomBytes }
+
 // hasSpaceFor counts all entries in memory as unwritten, which is an upper bound that needs no accounting.
 func (e *Environment) hasSpaceFor(byteCount int64) bool {
 	return !e.Space.IsLimited || int64(e.MemoryBytes+e.receiver.unwrittenBytes)+byteCount <= e.Space.AvailableBytes
@@ -78,7 +81,9 @@ func (r *Replica) CheckSpace(kind wire.EntryKind, size int) wire.RejectionReason
 func (r *Replica) SetSnapshotTooLarge(isTooLarge bool) { r.isSnapshotTooLarge = isTooLarge }
 
 // isLogAtLimit reports whether the log cannot be compacted, and must leave the remaining space to the other groups.
-func (r *Replica) isLogAtLimit() bool { return r.isSnapshotTooLarge && r.environment.Space.IsScarce }
+func (r *Replica) isLogAtLimit() bool {
+	return r.isSnapshotTooLarge && r.environment.Space.IsNearlyFull()
+}
 
 // isRefusingCommands reports whether the leader's disk is full, or whether full disks leave it without a majority.
 func (r *Replica) isRefusingCommands() bool {

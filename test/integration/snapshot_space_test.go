@@ -30,7 +30,7 @@ func TestSnapshotThatDoesNotFitStopsNoOtherGroup(t *testing.T) {
 		config.SnapshotLogBytes = 16 << 10
 		config.SnapshotBytesPerSecond = 4 << 20
 	}}
-	availableBytes := map[string]int64{"first snapshot": 4 << 20, "successor": 11 << 20}
+	availableBytes := map[string]int64{"first snapshot": 4 << 20, "successor": 13 << 20}
 	runCases(t, o, availableBytes, func(t *testing.T, c *fixture, availableBytes int64) {
 		c.limitVolumes()
 		c.waitForLeaders()
@@ -42,15 +42,13 @@ func TestSnapshotThatDoesNotFitStopsNoOtherGroup(t *testing.T) {
 			_, _ = c.getReplica(1).Propose(t.Context(), newPayload(32<<10)) // group 1 itself may be refused
 			time.Sleep(time.Second)
 		}
-		l.finishWithoutErrors(1, electionTimeout)
-		c.expectLog("snapshot failed", "group=1", syscall.ENOSPC.Error())
-
+		expectError(t, c.saveSnapshot(), syscall.ENOSPC)
 		for _, host := range c.GetHostIDs() {
 			requireNoError(t, c.GetDisk(host).Remove(foreignPath))
 		}
 		time.Sleep(2 * time.Second)
 		requireNoError(t, c.saveSnapshot())
-		c.expectRecovery(1)
+		l.finishWithoutErrors(1, electionTimeout)
 	})
 }
 
@@ -98,9 +96,9 @@ func TestLearnerFetchesNoSnapshotThatWouldFillItsDisk(t *testing.T) {
 		l := c.newLoad()
 		l.addClient(3, 2, 20*time.Millisecond, 0)
 		_ = leader.AddMember(newTimeout(t, 10*electionTimeout), 3) // it cannot finish yet
-		l.finishWithoutErrors(3, electionTimeout)
 		c.expectLog("not fetching a snapshot", "host=3")
 		requireNoError(t, c.GetDisk(3).Remove(foreignPath))
 		c.waitForVoters(1, 2, 3)
+		l.finishWithoutErrors(3, electionTimeout)
 	})
 }
