@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/backup"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -16,18 +17,54 @@ var ErrInvalidBackup = storage.ErrInvalidBackup
 
 // BackupOptions configures [Host.Backup].
 type BackupOptions struct {
-	// Groups lists stored groups, running or not. The default is all, except those from which this host was removed.
-	Groups []GroupID
-	// AllowStale takes everything that this host has stored, without asking the leaders. It works for a group that has
-	// no majority or is not running. The backup may lack committed entries that never reached this host, and may hold
-	// entries whose outcome was [Unknown].
+	// Groups, if set, limits the backup to these groups, and ExcludedGroups leaves those out.
+	Groups, ExcludedGroups []GroupID
+	// AllowStale takes the newest reachable replica of a group that has no majority. The backup may then lack committed
+	// entries. If the catalog has no majority either, it holds the groups that the reachable hosts know. If this host's
+	// replica has halted because of a conflict with its group, that replica is taken.
 	AllowStale bool
+	// Progress, if set, is called after each group and after every 16 MiB, on the goroutine of the call.
+	Progress func(BackupProgress)
+}
+
+// BackupProgress says how far a backup has been written or read.
+type BackupProgress struct {
+	// GroupCount is zero for a backup of an earlier release, which has no list of groups.
+	GroupCount, FinishedGroupCount int
+	Bytes                          uint64
+}
+
+// progressIntervalBytes is the part of a large group after which its progress is reported.
+const progressIntervalBytes = 16 << 20
+
+// progressCounter is a writer that only counts.
+type progressCounter struct {
+	BackupProgress
+	report func(BackupProgress) // or nil
+}
+
+// Write implements io.Writer.
+func (c *progressCounter) Write(data []byte) (int, error) {
+	c.Bytes += uint64(len(data))
+	if c.report != nil && c.Bytes%progressIntervalBytes < uint64(len(data)) {
+		c.report(c.BackupProgress)
+	}
+	return len(data), nil
+}
+
+func (c *progressCounter) finishGroup() {
+	if c.FinishedGroupCount++; c.report != nil {
+		c.report(c.BackupProgress)
+	}
 }
 
 // BackupInfo describes a backup.
 type BackupInfo struct {
 	ClusterID string `json:"cluster_id"`
-	HostID    HostID `json:"host_id"`
+	// HostID is the host that has gathered the backup.
+	HostID HostID `json:"host_id"`
+	// Complete says that the backup holds every group of the cluster. Earlier releases backed up only one host's groups.
+	Complete bool `json:"complete"`
 	// CreatedAt is the time of the call to [Host.Backup].
 	CreatedAt time.Time     `json:"created_at"`
 	Groups    []BackupGroup `json:"groups"`
@@ -40,6 +77,8 @@ type BackupGroup struct {
 	Index  uint64   `json:"index"`
 	Term   uint64   `json:"term"`
 	Voters []HostID `json:"voters"`
+	// VoterCount is that of a managed group's [Placement], and zero for any other group.
+	VoterCount int `json:"voter_count,omitempty"`
 	// Bytes is the size of the snapshot, without the entries that follow it.
 	Bytes uint64 `json:"bytes"`
 	// Stale says that the group may lack entries that were committed before the backup began.
@@ -49,7 +88,7 @@ type BackupGroup struct {
 func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 	group := BackupGroup{
 		ID: GroupID(source.ID), Index: source.Last.Index, Term: source.Last.Term, Bytes: source.Snapshot.Size,
-		Stale: source.IsStale,
+		Stale: source.IsStale, VoterCount: source.VoterCount,
 	}
 	for _, voter := range source.Snapshot.Membership.Voters {
 		group.Voters = append(group.Voters, HostID(voter.Host))
@@ -57,31 +96,33 @@ func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 	return group
 }
 
-// Backup streams each stored group to writer, for [RestoreDataDir]. It works on any replica, while the groups keep
-// serving. It covers every entry committed before the call, and the clients of [Group.ProposeOnce]. Different groups
-// are not captured at the same instant.
+// Backup streams every group of the cluster and its placement to writer, for [RestoreDataDir]. It works on any host, in
+// bounded memory, while the groups keep serving and moving. It covers every entry committed before the call, and the
+// clients of [Group.ProposeOnce]. Different groups are not captured at the same instant.
 //
-// Unless this host is the only voter, two kinds of replica cannot confirm that they have every committed entry. One
-// whose Apply has panicked is included with all that it has received from its leader, and marked [BackupGroup].Stale.
-// One that is not running is an error without [BackupOptions].AllowStale.
+// Each group comes from a replica that passes a read barrier. For a group that is stopped or halted, a majority of its
+// voters' hosts must answer. The newest of their logs is taken, which may hold entries whose outcome was [Unknown]. Any
+// other group is an error, unless options leave it out or allow a stale copy.
 //
-// Nothing is written until every group has stored its snapshot. What a failed call has written is never a valid backup.
+// Nothing is written until every group has such a replica. What a failed call has written is never a valid backup.
 // Backup checks ctx between writes, and cannot interrupt one.
 func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptions) (BackupInfo, error) {
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
-	for _, group := range h.Groups() {
-		group.handle.BackupCount.Add(1)
-		defer group.handle.BackupCount.Add(-1)
-	}
-	sources, err := h.listBackupSources(options.Groups)
-	for _, source := range sources {
-		defer func() { h.engine.Storage.DiscardExport(source.export) }()
-	}
+	groups, isComplete, err := h.listBackupGroups(ctx, &options)
 	if err == nil {
-		sources, err = h.planBackup(ctx, sources, options)
-	}
-	if err == nil {
-		err = h.writeBackup(ctx, writer, sources, &info)
+		info.Complete = isComplete
+		progress := &progressCounter{BackupProgress{GroupCount: len(groups)}, options.Progress}
+		err = h.core.GatherBackup(ctx, backup.Config{
+			Header: storage.BackupHeader{
+				ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
+				IsComplete: isComplete,
+			},
+			AllowStale: options.AllowStale,
+			HandleGroup: func(group *storage.BackupGroup) {
+				info.Groups = append(info.Groups, describeBackupGroup(group))
+				progress.finishGroup()
+			},
+		}, groups, io.MultiWriter(writer, progress))
 	}
 	if err != nil {
 		return BackupInfo{}, fmt.Errorf("termraft: backup: %w", err)
@@ -89,35 +130,32 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 	return info, nil
 }
 
-func (h *Host) writeBackup(ctx context.Context, writer io.Writer, sources []*backupSource, info *BackupInfo) error {
-	backup := storage.NewBackupWriter(storage.ContextWriter{Context: ctx, Writer: writer}, storage.BackupHeader{
-		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
-	})
-	for _, source := range sources {
-		group, err := h.engine.Storage.BackUpGroup(ctx, backup, wire.GroupID(source.id), source.scope, source.export)
-		if err != nil {
-			return fmt.Errorf("group %d: %w", source.id, err)
-		}
-		info.Groups = append(info.Groups, describeBackupGroup(&group))
-	}
-	return backup.Finish()
-}
+// VerifyBackup reads a whole backup, checks every checksum and that it holds each group of its list, and describes it.
+// See [ErrInvalidBackup].
+func VerifyBackup(reader io.Reader) (BackupInfo, error) { return VerifyBackupWithProgress(reader, nil) }
 
-// VerifyBackup reads a whole backup, checks every checksum and describes it. See [ErrInvalidBackup].
-func VerifyBackup(reader io.Reader) (BackupInfo, error) {
+// VerifyBackupWithProgress is [VerifyBackup], and calls report as [BackupOptions].Progress is called.
+func VerifyBackupWithProgress(reader io.Reader, report func(BackupProgress)) (BackupInfo, error) {
 	var groups []BackupGroup
-	backup, err := storage.NewBackupReader(reader)
+	progress := &progressCounter{report: report}
+	source, err := storage.NewBackupReader(io.TeeReader(reader, progress))
 	if err == nil {
-		err = backup.ReadGroups(func(group *storage.BackupGroup) error {
+		progress.GroupCount = len(source.Header.Groups)
+		err = source.ReadGroups(func(group *storage.BackupGroup) error {
+			if err := source.SkipContent(group); err != nil {
+				return err
+			}
 			groups = append(groups, describeBackupGroup(group))
-			return backup.SkipContent(group)
+			progress.finishGroup()
+			return nil
 		})
 	}
 	if err != nil {
 		return BackupInfo{}, fmt.Errorf("termraft: verify backup: %w", err)
 	}
+	header := &source.Header
 	return BackupInfo{
-		ClusterID: backup.Header.ClusterID, HostID: HostID(backup.Header.Host),
-		CreatedAt: time.Unix(0, backup.Header.UnixNanoseconds).UTC(), Groups: groups,
+		ClusterID: header.ClusterID, HostID: HostID(header.Host), Complete: header.IsComplete,
+		CreatedAt: time.Unix(0, header.UnixNanoseconds).UTC(), Groups: groups,
 	}, nil
 }

@@ -19,6 +19,7 @@ type RestoreOptions struct {
 	ClusterID string
 	HostID    HostID
 	// Voters, if set, become the voters of every group. By default each group keeps the voters that the backup lists.
+	// A managed group stays managed, with this many voters.
 	Voters []HostID
 	// UsedTerm, if set, is the highest term that any group has used, such as the highest fencing token that an outside
 	// system holds. The new terms exceed it, whatever the clock says.

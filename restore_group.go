@@ -19,12 +19,15 @@ type GroupRestoreOptions struct {
 	LastIndex uint64
 	// UsedTerm is that of [RestoreOptions].
 	UsedTerm uint64
+	// AllowOtherCluster accepts a backup with another cluster id, such as that of the cluster before a restore.
+	AllowOtherCluster bool
 }
 
 // RestoreGroup creates group id in this running cluster from a result of [Host.Backup]. The id must be new or destroyed;
 // otherwise the call fails with [ErrGroupExists] and changes nothing. So does a backup that is truncated or damaged, with
 // [ErrInvalidBackup]. The group has higher terms than any earlier one with its id, and uses the indexes after the backup's
-// again. A replica of an earlier one never joins it.
+// again. A replica of an earlier one never joins it. A group that was managed is managed again, with as many
+// voters as Voters lists, if that is set. A backup of another cluster fails with [ErrInvalidChange], unless AllowOtherCluster is set.
 //
 // All voters must run, and start the group as for [Host.CreateGroup]. After [Host.ForceDestroyGroup], the call refuses to
 // leave out a majority of the old voters, unless they were declared lost. It returns once a majority has stored the backup
@@ -39,10 +42,11 @@ func (h *Host) RestoreGroup(
 	if err = errors.Join(checkGroupID(id), checkVoters("GroupRestoreOptions.Voters", options.Voters)); err != nil {
 		return BackupGroup{}, err
 	}
-	staged, err := h.core.StageGroup(ctx, backup, wire.GroupID(id), options.LastIndex)
+	staged, err := h.core.StageGroup(ctx, backup, wire.GroupID(id), options.LastIndex, options.AllowOtherCluster)
 	if err != nil {
 		return BackupGroup{}, err
 	}
+	staged.AdaptVoterCount(convertIDs[wire.HostID](options.Voters))
 	group = describeBackupGroup(&staged.BackupGroup)
 	if len(options.Voters) > 0 {
 		group.Voters = slices.Sorted(slices.Values(options.Voters))

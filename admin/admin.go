@@ -144,21 +144,25 @@ func (h *handler) newCheckHandler(check func(ctx context.Context) error) handler
 
 // serveBackup is a POST because it takes snapshots, which a cross-site GET must not be able to cause.
 func (h *handler) serveBackup(writer http.ResponseWriter, request *http.Request) error {
-	p := parseParameters(request, "groups", "allow_stale")
+	p := parseParameters(request, "groups", "excluded_groups", "allow_stale")
 	ids, _ := p.getGroups()
-	options := termraft.BackupOptions{Groups: ids, AllowStale: p.getBool("allow_stale")}
+	excludedIDs, excludesAll := p.getGroupList("excluded_groups")
+	if excludesAll {
+		p.rejectValue("excluded_groups", "positive group ids")
+	}
+	options := termraft.BackupOptions{Groups: ids, ExcludedGroups: excludedIDs, AllowStale: p.getBool("allow_stale")}
 	if p.err != nil {
 		return p.err
 	}
-	if _, err := h.findGroups(ids); err != nil {
-		return err
-	}
-	download := &downloadWriter{response: writer, fileName: fmt.Sprintf("termraft-host-%d.backup", h.host.ID())}
+	download := &downloadWriter{response: writer, fileName: "termraft.backup"}
 	_, err := h.host.Backup(request.Context(), download, options)
 	h.logChange(request, "backup", err)
 	if err != nil && download.hasStarted {
 		_ = http.NewResponseController(writer).Flush() // without the status line, the host would seem to be down
 		panic(http.ErrAbortHandler)                    // breaks the connection, so that the client cannot take the body for complete
+	}
+	if errors.Is(err, termraft.ErrGroupNotFound) {
+		return fmt.Errorf("%w: %w", errNotFound, err)
 	}
 	return err
 }

@@ -118,13 +118,17 @@ func (p *parameters) getTimeout(defaultValue time.Duration) time.Duration {
 
 // getGroups reads "groups", which is "all" or a list. The ids are ascending and distinct.
 func (p *parameters) getGroups() (ids []termraft.GroupID, isAll bool) {
-	text := p.getString("groups")
+	return p.getGroupList("groups")
+}
+
+func (p *parameters) getGroupList(name string) (ids []termraft.GroupID, isAll bool) {
+	text := p.getString(name)
 	if text == "" || text == "all" {
 		return nil, text == "all"
 	}
 	ids, err := input.ParseDecimalList[termraft.GroupID](text)
 	if err != nil || slices.Contains(ids, 0) {
-		p.rejectValue("groups", `"all" or positive group ids separated by commas or white space`)
+		p.rejectValue(name, `"all" or positive group ids separated by commas or white space`)
 		return nil, false
 	}
 	slices.Sort(ids)

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,19 +20,20 @@ import (
 
 type backupFlags struct {
 	adminFlags
-	groups     []termraft.GroupID
-	allowStale bool
+	groups, excludedGroups []termraft.GroupID
+	allowStale             bool
 }
 
 func newBackupCommand() *cobra.Command {
 	var f backupFlags
 	command := &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Download and verify a backup of a running host's groups",
-		Long: `Download a backup of the groups that the host of --address runs, for "termraft restore".
+		Short: "Download and verify a backup of the cluster",
+		Long: `Download a backup of every group of the cluster and its placement, for "termraft restore".
 
-It holds everything that was committed before the command started. If no host runs every group,
-back up several hosts. FILE must not exist, and appears only once it is complete, verified and synced.
+The host of --address gathers the groups from their replicas. The backup holds everything that was committed
+before the command started, and the command fails if it cannot get a group. Progress goes to standard error.
+FILE must not exist, and appears only once it is complete, verified and synced.
 "-" writes to standard output, and the result to standard error; discard the output after an error.
 
 Exit codes: 0 saved, 1 error.`,
@@ -42,8 +44,9 @@ Exit codes: 0 saved, 1 error.`,
 	}
 	f.addTo(command, time.Hour)
 	addGroupFlag(command, &f.groups, "only these group `IDs`")
+	command.Flags().Var(newDecimalListValue(&f.excludedGroups), "exclude-group", "leave out these group `IDs`")
 	command.Flags().BoolVar(&f.allowStale, "allow-stale", false,
-		"work without a majority; the backup may then lack committed entries")
+		"also take groups that have no majority; the backup may then lack committed entries")
 	return command
 }
 
@@ -59,14 +62,14 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 		parameters := url.Values{
 			"groups": {joinValues(flags.groups, ",")}, "allow_stale": {fmt.Sprint(flags.allowStale)},
 		}
+		if len(flags.excludedGroups) > 0 { // a host of an earlier release refuses the parameter
+			parameters.Set("excluded_groups", joinValues(flags.excludedGroups, ","))
+		}
 		response, err := client.sendRequest(ctx, http.MethodPost, "backup", parameters, "application/octet-stream")
 		if err != nil {
 			return err
 		}
-		info, err = termraft.VerifyBackup(io.TeeReader(response.Body, file))
-		if errors.Is(err, termraft.ErrInvalidBackup) {
-			err = fmt.Errorf("%w; if the host has ended the download, its log has the cause", err)
-		}
+		info, err = termraft.VerifyBackupWithProgress(io.TeeReader(response.Body, file), newProgressPrinter(command))
 		return errors.Join(err, response.Body.Close())
 	}
 	if path == "-" {
@@ -82,9 +85,34 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 		return err
 	}
 	return flags.printResult(command, info, func(output *strings.Builder) {
-		fmt.Fprintf(output, "Saved and verified %d groups from host %d of cluster %q in %s.\n",
-			len(info.Groups), info.HostID, info.ClusterID, path)
+		fmt.Fprintf(output, "Saved and verified %s in %s.\n", describeBackup(&info), path)
 	})
+}
+
+// progressInterval keeps the progress of a long backup to a readable rate, and prints none for a short one.
+const progressInterval = 2 * time.Second
+
+func newProgressPrinter(command *cobra.Command) func(termraft.BackupProgress) {
+	printedAt := time.Now()
+	return func(progress termraft.BackupProgress) {
+		if time.Since(printedAt) >= progressInterval {
+			printedAt = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "%d of %d groups, %d MiB\n",
+				progress.FinishedGroupCount, max(progress.GroupCount, progress.FinishedGroupCount), progress.Bytes>>20)
+		}
+	}
+}
+
+func describeBackup(info *termraft.BackupInfo) string {
+	description := fmt.Sprintf("all %d groups of cluster %q", len(info.Groups), info.ClusterID)
+	if !info.Complete {
+		description = fmt.Sprintf("%d groups of cluster %q, which may have others", len(info.Groups), info.ClusterID)
+	}
+	isCurrent := func(group termraft.BackupGroup) bool { return !group.Stale }
+	if stale := slices.DeleteFunc(slices.Clone(info.Groups), isCurrent); len(stale) > 0 {
+		description += fmt.Sprintf(" (%d of them may lack committed entries)", len(stale))
+	}
+	return description
 }
 
 // createFileAtomically creates path, with mode 0600, only if write succeeds. It refuses an existing file.

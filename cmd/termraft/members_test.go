@@ -244,13 +244,13 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 
 	directory := t.TempDir()
 	path := filepath.Join(directory, "cluster.backup")
-	runCommand(1, "group 2 is not running", "backup --group 2 "+path, second)
+	runCommand(1, "lists group 9", "backup --group 9 "+path, second)
 	var info termraft.BackupInfo
 	require.NoError(t, json.Unmarshal(runCommand(0, "", "backup --json "+path, second), &info))
 	runCommand(1, "already exists", "backup "+path, second)
 	runOfflineCommand(t, 0, "", "restore", "--verify", path)
-	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(info.Groups) != 3 {
-		t.Fatalf("the backup has %d groups in the files %v (error: %v), expected 3 in one",
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 1 || len(info.Groups) != 5 {
+		t.Fatalf("the backup has %d groups in the files %v (error: %v), expected 5 in one",
 			len(info.Groups), entries, err)
 	}
 }

@@ -207,7 +207,7 @@ func TestRestoreCommand(t *testing.T) {
 	path, truncatedPath := filepath.Join(original.directory, "backup"), filepath.Join(original.directory, "truncated")
 	require.NoError(t, os.WriteFile(path, backup, 0o600))
 	require.NoError(t, os.WriteFile(truncatedPath, backup[:len(backup)/2], 0o600))
-	runOfflineCommand(t, 0, `300 groups from host 1 of cluster "original"`, "restore", "--verify", path)
+	runOfflineCommand(t, 0, `all 300 groups of cluster "original"`, "restore", "--verify", path)
 	runOfflineCommand(t, exitFailure, "truncated or damaged", "restore", "--verify", truncatedPath)
 	runOfflineCommand(t, exitFailure, "UsedTerm is 9000000000000000000", "restore", "--data-dir="+t.TempDir(),
 		"--cluster-id=restored", "--id=1", "--used-term=9000000000000000000", path)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,8 +30,9 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create the data directory of one host of a new cluster from backups. "-" reads standard input.
 
 Run it for every host, with the same backups, --cluster-id and --voters, then start the hosts with
-that cluster ID. A host gets the groups of which it is a voter. If a group is in several backups, the
-newest copy is used. A truncated or damaged backup, or a directory that is not empty, is refused. So are
+that cluster ID. A host gets the groups of which it is a voter, and managed groups stay managed.
+If a group is in several backups, the newest copy is used. A backup that is truncated, damaged or lacks
+a group of its list is refused. So are a directory that is not empty,
 unrelated groups with one ID, and without --used-term a clock that is over a minute behind a backup.
 
 Do not restore one host of a running cluster: start it with an empty directory, and it catches up.
@@ -95,29 +97,34 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 		printBackupGroups(output, groups)
 		fmt.Fprintf(output, "\nRestored %d groups into %s, as host %d of cluster %q.\n",
 			len(groups), flags.dataDirectory, flags.hostID, flags.clusterID)
-		fmt.Fprintln(output, pinnedGroupsNotice)
+		if !slices.ContainsFunc(groups, func(group termraft.BackupGroup) bool { return group.VoterCount > 0 }) {
+			fmt.Fprintln(output, pinnedGroupsNotice)
+		}
 	})
 }
 
 func verifyBackups(command *cobra.Command, flags *restoreFlags, paths []string, backups []io.Reader) (err error) {
 	infos := make([]termraft.BackupInfo, len(backups))
 	for i, backup := range backups {
-		if infos[i], err = termraft.VerifyBackup(backup); err != nil {
+		if infos[i], err = termraft.VerifyBackupWithProgress(backup, newProgressPrinter(command)); err != nil {
 			return fmt.Errorf("%s: %w", paths[i], err)
 		}
 	}
 	return flags.printResult(command, infos, func(output *strings.Builder) {
 		for i, info := range infos {
-			fmt.Fprintf(output, "%s is valid: %d groups from host %d of cluster %q, at %s\n",
-				paths[i], len(info.Groups), info.HostID, info.ClusterID, info.CreatedAt.Format(time.RFC3339))
+			fmt.Fprintf(output, "%s is valid: %s, at %s\n", paths[i], describeBackup(&info), info.CreatedAt.Format(time.RFC3339))
 			printBackupGroups(output, info.Groups)
 		}
 	})
 }
 
 func printBackupGroups(output *strings.Builder, groups []termraft.BackupGroup) {
-	fmt.Fprintln(output, "GROUP\tINDEX\tTERM\tBYTES\tVOTERS")
+	fmt.Fprintln(output, "GROUP\tINDEX\tTERM\tBYTES\tVOTERS\tPLACEMENT")
 	for _, group := range groups {
-		fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%v\n", group.ID, group.Index, group.Term, group.Bytes, group.Voters)
+		placement := "pinned"
+		if group.VoterCount > 0 {
+			placement = fmt.Sprintf("managed, %d voters", group.VoterCount)
+		}
+		fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%v\t%s\n", group.ID, group.Index, group.Term, group.Bytes, group.Voters, placement)
 	}
 }

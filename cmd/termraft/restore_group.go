@@ -40,6 +40,7 @@ After an interruption, repeat the command with the same --address and --voters.
 	flags := command.Flags()
 	flags.Var(newDecimalListValue(&f.Voters), "voters", "host `IDs` of the voters, instead of the backup's")
 	flags.Var(newDecimalValue(&f.LastIndex, 0), "last-index", "drop the backup's entries after this `index`")
+	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup with another cluster ID")
 	addUsedTermFlag(command, &f.UsedTerm)
 	return command
 }
@@ -62,6 +63,9 @@ func runRestoreGroup(command *cobra.Command, flags *restoreGroupFlags, idText, p
 	query := url.Values{
 		"group": {fmt.Sprint(id)}, "voters": {joinValues(flags.Voters, ",")},
 		"last_index": {fmt.Sprint(flags.LastIndex)}, "used_term": {fmt.Sprint(flags.UsedTerm)},
+	}
+	if flags.AllowOtherCluster {
+		query.Set("allow_other_cluster", "true") // a host of an earlier release refuses the parameter
 	}
 	group, err := callJSON[termraft.BackupGroup](
 		command.Context(), client, http.MethodPost, "restore-group", query, flags.timeout)

@@ -47,6 +47,8 @@ type report struct {
 	Group wire.GroupID `json:"group"`
 	Members
 	IsDestroyed bool `json:"destroyed,omitempty"`
+	// VoterCount becomes that of a group that the catalog lacks. Only a restored cluster sets it, which is finalized.
+	VoterCount int `json:"voter_count,omitempty"`
 }
 
 // registration says that the host has reported all its stored replicas.

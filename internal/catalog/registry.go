@@ -70,6 +70,8 @@ type registryContent struct {
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
+	// RestoredVoterCounts holds the placement of the managed groups of a restore, until the catalog has recorded it.
+	RestoredVoterCounts map[wire.GroupID]int `json:"restored_voter_counts,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

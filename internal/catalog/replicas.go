@@ -214,7 +214,9 @@ func (a *Agent) addReplicas(e *exchange) {
 		r.isQueued = false
 		e.request.Query.Groups = append(e.request.Query.Groups, r.id)
 		if r.sent = a.findUnreported(r); r.sent != nil {
-			c.Reports = append(c.Reports, r.buildReport(r.sent))
+			reported := r.buildReport(r.sent)
+			reported.VoterCount = a.getRestoredVoterCount(r.id)
+			c.Reports = append(c.Reports, reported)
 		}
 		if enrollment := a.findMissingEnrollment(r); enrollment != nil {
 			c.Enrollments = append(c.Enrollments, *enrollment)
@@ -235,6 +237,7 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 			r := a.ensureReplica(record.ID)
 			r.record = record
 			r.recordAt = a.now
+			a.forgetRestoredVoterCount(record)
 			a.reconcileReplica(r)
 		}
 	}

@@ -24,6 +24,8 @@ type GroupRestore struct {
 type RestoreRequest struct {
 	Group  wire.GroupID
 	Voters []wire.HostID // ascending
+	// VoterCount makes the group managed, unless it is zero.
+	VoterCount int
 	// MinTerm is the least first term of a new record. That of an interrupted restore need only exceed UsedTerm.
 	MinTerm, UsedTerm uint64
 }
@@ -44,6 +46,7 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 			call.finish(err)
 		} else if advanceCreation(call, received); call.action != nil {
 			call.action.Host = a.self
+			call.action.VoterCount = request.VoterCount
 			call.action.MinTerm = request.MinTerm
 		}
 	}

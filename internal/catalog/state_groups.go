@@ -172,6 +172,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	}
 	if record.State == GroupPending {
 		record.dropRequest()
+		record.VoterCount = reported.VoterCount
 	}
 	previous := record.Members
 	if record.Move != nil && record.Move.Add != 0 && s.rules.hasCurrentRules() {

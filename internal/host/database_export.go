@@ -24,7 +24,7 @@ func (r *Replica) ExportDatabase(ctx context.Context) (*storage.Export, error) {
 		}
 		return r.host.Engine.Storage.ExportDatabase(ctx, r.Handle, view)
 	case <-event.Refused:
-		return nil, errors.New("its database does not hold the state of its log; back it up on another host")
+		return nil, errors.New("its database does not hold the state of its log")
 	case <-r.machineDone:
 		return nil, request.ErrClosed
 	case <-r.host.closed:

@@ -20,6 +20,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/pull"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/survey"
@@ -38,9 +39,10 @@ type Host struct {
 	JobCounters job.Counters
 	Certificate *transport.CertificateMonitor // nil without TLS
 
-	config  Config
-	pool    *apply.Pool
-	surveys atomic.Pointer[survey.Service] // nil until StartSurveys
+	config        Config
+	pool          *apply.Pool
+	surveys       atomic.Pointer[survey.Service] // nil until StartSurveys
+	backupStreams atomic.Pointer[pull.Service]   // nil until Start
 	// recovered is the content of the data directory, from Open until Start.
 	recovered *wire.StoredHost
 
@@ -126,6 +128,7 @@ func (h *Host) Start() {
 	h.startAgent(h.recovered)
 	h.recovered = nil
 	h.reportRecoveredDeletions()
+	h.startBackupService()
 	h.startCertificateChecks()
 	address := h.config.Listener.Addr().String()
 	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "listening for peers on " + address})

@@ -37,9 +37,17 @@ func (r interruptibleReader) Read(output []byte) (int, error) {
 
 // StageGroup is storage.Storage.StageGroup. The caller passes the result to RestoreGroup or DiscardStagedGroup.
 func (h *Host) StageGroup(
-	ctx context.Context, backup io.Reader, id wire.GroupID, lastIndex uint64,
+	ctx context.Context, backup io.Reader, id wire.GroupID, lastIndex uint64, allowsOtherCluster bool,
 ) (*storage.StagedGroup, error) {
-	return h.Engine.Storage.StageGroup(interruptibleReader{ctx, h, backup}, id, lastIndex, rand.Uint64()|1)
+	reader, err := storage.NewBackupReader(interruptibleReader{ctx, h, backup})
+	if err != nil {
+		return nil, err
+	}
+	if clusterID := reader.Header.ClusterID; clusterID != h.config.ClusterID && !allowsOtherCluster {
+		return nil, fmt.Errorf("%w: the backup is of cluster %q, but this is cluster %q; to use it all the same, set "+
+			"AllowOtherCluster (--allow-other-cluster)", request.ErrInvalidChange, clusterID, h.config.ClusterID)
+	}
+	return h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
 }
 
 // DiscardStagedGroup removes the file of staged. If that fails, the next start does.
@@ -59,7 +67,7 @@ func (h *Host) RestoreGroup(
 		records, err = h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
 			return agent.RestoreGroup(catalog.RestoreRequest{
 				Group: staged.ID, Voters: slices.Sorted(slices.Values(voters)),
-				MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
+				VoterCount: staged.VoterCount, MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
 			})
 		})
 	}

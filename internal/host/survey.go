@@ -13,22 +13,24 @@ import (
 func (h *Host) StartSurveys(buildReport func() []byte) *survey.Service {
 	service := survey.NewService(survey.Config{
 		Host: h.config.HostID, Timeout: h.config.getGracePeriod(), BuildReport: buildReport,
-		Send: func(peer wire.HostID, lane wire.Lane, message []byte) {
-			h.Engine.PostEvent(loop.SendCatalogMessage{Peer: peer, Lane: lane, Message: wire.CatalogMessage{Data: message}})
-		},
+		Send: h.sendServiceMessage,
 	})
 	h.surveys.Store(service)
 	return service
 }
 
-// routeObservations passes the surveys' messages to their service, and everything else to the table of groups
-// and the catalog agent.
+func (h *Host) sendServiceMessage(peer wire.HostID, lane wire.Lane, message []byte) {
+	h.Engine.PostEvent(loop.SendCatalogMessage{Peer: peer, Lane: lane, Message: wire.CatalogMessage{Data: message}})
+}
+
+// routeObservations passes the messages of surveys and backups to their services, and everything else to the table of
+// groups and the catalog agent.
 func (h *Host) routeObservations(observations *loop.Observations) {
-	if service := h.surveys.Load(); service != nil {
-		observations.Messages = slices.DeleteFunc(observations.Messages, func(message loop.CatalogMessage) bool {
-			return service.HandleMessage(message.Peer, message.Data)
-		})
-	}
+	surveys, backupStreams := h.surveys.Load(), h.backupStreams.Load()
+	observations.Messages = slices.DeleteFunc(observations.Messages, func(message loop.CatalogMessage) bool {
+		return surveys != nil && surveys.HandleMessage(message.Peer, message.Data) ||
+			backupStreams != nil && backupStreams.HandleMessage(message.Peer, message.Data)
+	})
 	h.observeReplicas(observations.Replicas)
 	h.Agent.Observe(observations)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -27,5 +28,7 @@ func RestoreBackups(
 			return nil, fmt.Errorf("RestoreOptions.Voters is %v; host ids must be positive and distinct", voters)
 		}
 	}
-	return storage.Restore(log, voters, usedTerm, backups)
+	return storage.Restore(log, storage.RestoreSettings{
+		Voters: voters, UsedTerm: usedTerm, EncodeRegistry: catalog.EncodeRestoredRegistry,
+	}, backups)
 }

@@ -42,7 +42,9 @@ func (r *groupRestore) scheduleAttempt() {
 }
 
 func (r *groupRestore) storeBackup(record *catalog.GroupRecord) {
-	staged, err := r.host.process.storage.StageGroup(bytes.NewReader(r.backup), record.ID, 0, r.random.Uint64()|1)
+	reader, err := storage.NewBackupReader(bytes.NewReader(r.backup))
+	r.require(err == nil, "read the backup: %v", err)
+	staged, err := r.host.process.storage.StageGroup(reader, record.ID, 0, r.random.Uint64()|1)
 	if err != nil {
 		return // the host is losing power
 	}
@@ -79,7 +81,7 @@ func TestGroupRestoreUnderCrashes(t *testing.T) {
 		s.waitForConvergence()
 		expected := *s.getReplica(1).state
 		var backup bytes.Buffer
-		writer := storage.NewBackupWriter(&backup, storage.BackupHeader{})
+		writer := storage.NewBackupWriter(&backup, storage.BackupHeader{Groups: []storage.ListedGroup{{ID: s.group.id}}})
 		_, err := s.getHost(1).process.storage.BackUpGroup(
 			context.Background(), writer, s.group.id, storage.ScopeStaleLog, nil)
 		s.require(errors.Join(err, writer.Finish()) == nil, "the backup fails: %v", err)

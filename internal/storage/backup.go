@@ -19,11 +19,11 @@ const (
 )
 
 var (
-	errEmptyReplica = errors.New("this host has none of its entries")
-	errLogChanged   = errors.New("its log was truncated while it was being written; repeat the backup")
+	errEmptyReplica = errors.New("the host has none of its entries")
+	errLogChanged   = errors.New("its log was truncated while it was being written")
 	// ErrStateInDatabase says that a group has only a checkpoint, and no Export.
 	ErrStateInDatabase = errors.New("its state is in the database of its PersistentStateMachine, " +
-		"which only a running replica can read; start it, or back it up on another host")
+		"which only a running replica can read; start the group on one of its hosts")
 )
 
 // BackupScope says what a backup holds of one group.
@@ -39,21 +39,22 @@ const (
 // groupCapture is a group's durable snapshot and log at one instant.
 type groupCapture struct {
 	BackupGroup
-	log            *wal.Log
-	state          wal.GroupState
-	inline         []byte
-	export         *Export        // or nil
-	retainedChunks [][]wire.Entry // the first entries after the snapshot
+	log              *wal.Log
+	state            wal.GroupState
+	inline           []byte
+	export           *Export        // or nil
+	retainedChunks   [][]wire.Entry // the first entries after the snapshot
+	maxRetainedBytes int
 }
 
 // captureGroup starts over if a snapshot, a compaction or a truncation interferes.
 func (s *Storage) captureGroup(
-	ctx context.Context, id wire.GroupID, scope BackupScope, export *Export,
+	ctx context.Context, id wire.GroupID, scope BackupScope, export *Export, maxRetainedBytes int,
 ) (*groupCapture, error) {
 	for ctx.Err() == nil {
 		c := &groupCapture{
 			BackupGroup: BackupGroup{ID: id, IsStale: scope == ScopeStaleLog}, log: s.Log, state: s.Log.GetGroupState(id),
-			export: export,
+			export: export, maxRetainedBytes: maxRetainedBytes,
 		}
 		if scope == ScopeSnapshot {
 			c.state.LastIndex = 0
@@ -97,7 +98,7 @@ func (c *groupCapture) scanLog(ctx context.Context) error {
 			entryBytes += entries[i].Size()
 			c.recordEntry(&entries[i])
 		}
-		if entryBytes <= maxRetainedEntryBytes {
+		if entryBytes <= c.maxRetainedBytes {
 			c.retainedChunks = append(c.retainedChunks, entries)
 		}
 		return ctx.Err()
@@ -140,13 +141,20 @@ func (c *groupCapture) writeGroup(backup *BackupWriter, payload io.Reader) error
 	return c.visitEntries(next, backup.writeEntries)
 }
 
-// ReadMembership returns the last durable membership of a group. An empty replica is an error.
-func (s *Storage) ReadMembership(ctx context.Context, id wire.GroupID) (*wire.Membership, error) {
-	capture, err := s.captureGroup(ctx, id, ScopeStaleLog, nil)
+// LogDescription describes the durable log of a group.
+type LogDescription struct {
+	BackupGroup
+	Replica    wire.ReplicaID
+	IsDiverged bool
+}
+
+// DescribeLog reads the log of a group, which may be running. An empty replica is an error.
+func (s *Storage) DescribeLog(ctx context.Context, id wire.GroupID) (LogDescription, error) {
+	capture, err := s.captureGroup(ctx, id, ScopeStaleLog, nil, 0)
 	if err != nil {
-		return nil, err
+		return LogDescription{}, err
 	}
-	return capture.Snapshot.Membership, nil
+	return LogDescription{capture.BackupGroup, capture.state.Replica, capture.state.Diverged}, nil
 }
 
 // BackUpGroup writes the durable data of a group, which may be running. It fails instead of writing damaged bytes.
@@ -155,7 +163,7 @@ func (s *Storage) BackUpGroup(
 	ctx context.Context, backup *BackupWriter, id wire.GroupID, scope BackupScope, export *Export,
 ) (BackupGroup, error) {
 	for failedFile := uint64(0); ; {
-		capture, err := s.captureGroup(ctx, id, scope, export)
+		capture, err := s.captureGroup(ctx, id, scope, export, maxRetainedEntryBytes)
 		if err != nil {
 			return BackupGroup{}, err
 		}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,12 +14,14 @@ import (
 
 // A backup is the magic and a 32-bit version, followed by records. A record is a kind byte, a 32-bit length, the body
 // and the CRC-32C of the kinds, lengths and bodies of all records so far, so that no record can be dropped or moved.
-// One header record comes first. Each group has a group record and the data records of its snapshot's payload. For each
-// list of later entries, an entries record and the data records of that list follow. One end record comes last.
-// Integers are little-endian.
+// One header record comes first, then the list of groups. Each group has a group record and the data records of its
+// snapshot's payload. For each list of later entries, an entries record and the data records of that list follow. One end
+// record comes last. Integers are little-endian.
 const (
 	backupMagic   = "termraft backup\n"
-	backupVersion = 2
+	backupVersion = 3
+	// A backup of unlistedVersion has no list of groups, and holds those of one host.
+	unlistedVersion = 2
 	// A backup of snapshotOnlyVersion has no entries, and its group records end after the snapshot description.
 	snapshotOnlyVersion = 1
 
@@ -29,11 +32,15 @@ const (
 type backupRecordKind uint8
 
 const (
-	backupRecordHeader backupRecordKind = iota + 1 // cluster id, host id, Unix time in nanoseconds
+	backupRecordHeader backupRecordKind = iota + 1 // cluster id, host id, Unix time in nanoseconds, completeness, number of groups
 	backupRecordGroup                              // the fields of BackupGroup
 	backupRecordData
 	backupRecordEnd
-	backupRecordEntries // size and checksum of an encoded list of entries
+	backupRecordEntries   // size and checksum of an encoded list of entries
+	backupRecordList      // the next ListedGroups
+	backupRecordDiscard   // the current group ends unfinished, and follows again
+	backupRecordDestroyed // the id of a listed group that was destroyed during the backup
+	backupRecordFailure   // why the backup ends here
 )
 
 // ErrInvalidBackup reports input that is not a complete, undamaged backup.
@@ -44,6 +51,10 @@ type BackupHeader struct {
 	ClusterID       string
 	Host            wire.HostID
 	UnixNanoseconds int64
+	// IsComplete says that Groups holds every group of the cluster.
+	IsComplete bool
+	// Groups ascends by id. It is empty in a backup of an earlier version.
+	Groups []ListedGroup
 }
 
 // BackupGroup describes one group in a backup.
@@ -54,6 +65,8 @@ type BackupGroup struct {
 	Last     wire.Position
 	// IsStale says that the group may have committed entries after Last before the backup began.
 	IsStale bool
+	// VoterCount is that of its ListedGroup.
+	VoterCount int
 }
 
 // BackupWriter encodes a backup. After an error it writes nothing, and each call returns that error.
@@ -69,7 +82,9 @@ func NewBackupWriter(writer io.Writer, header BackupHeader) *BackupWriter {
 	w := &BackupWriter{writer: writer, body: make([]byte, maxRecordBodyBytes)}
 	_, w.err = writer.Write(binary.LittleEndian.AppendUint32([]byte(backupMagic), backupVersion))
 	body := wire.AppendUvarint(wire.AppendBytes(nil, []byte(header.ClusterID)), header.Host)
-	w.writeRecord(backupRecordHeader, wire.AppendFixed64(body, uint64(header.UnixNanoseconds)))
+	body = wire.AppendBool(wire.AppendFixed64(body, uint64(header.UnixNanoseconds)), header.IsComplete)
+	w.writeRecord(backupRecordHeader, wire.AppendUvarint(body, uint64(len(header.Groups))))
+	w.writeList(header.Groups)
 	return w
 }
 
@@ -85,10 +100,14 @@ func (w *BackupWriter) writeRecord(kind backupRecordKind, body []byte) {
 
 // writeGroup starts a group. payload must hold group.Snapshot.Size bytes.
 func (w *BackupWriter) writeGroup(group BackupGroup, payload io.Reader) error {
+	w.writeGroupRecord(group)
+	return w.writeData(payload, group.Snapshot.Size)
+}
+
+func (w *BackupWriter) writeGroupRecord(group BackupGroup) {
 	group.Snapshot.File = 0
 	body := group.Last.AppendTo(group.Snapshot.AppendTo(wire.AppendUvarint(nil, group.ID)))
 	w.writeRecord(backupRecordGroup, wire.AppendBool(body, group.IsStale))
-	return w.writeData(payload, group.Snapshot.Size)
 }
 
 // writeEntries adds the next entries to the current group.
@@ -119,6 +138,9 @@ func (w *BackupWriter) Finish() error {
 // BackupReader decodes a backup.
 type BackupReader struct {
 	Header BackupHeader
+
+	// unreadGroups holds the voter counts of the listed groups that have not been read.
+	unreadGroups map[wire.GroupID]int
 
 	version  uint32
 	reader   io.Reader
@@ -152,10 +174,14 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 	r.Header = BackupHeader{
 		ClusterID: string(d.ReadBytes()), Host: wire.HostID(d.ReadUvarint()), UnixNanoseconds: int64(d.ReadFixed64()),
 	}
+	var groupCount uint64
+	if r.version > unlistedVersion {
+		r.Header.IsComplete, groupCount = d.ReadBool(), d.ReadUvarint()
+	}
 	if kind != backupRecordHeader || d.Err() != nil {
 		return nil, r.newDamageError("the header record is malformed")
 	}
-	return r, nil
+	return r, r.readList(groupCount)
 }
 
 func (r *BackupReader) newDamageError(cause string) error {
@@ -191,34 +217,65 @@ func (r *BackupReader) readRecord() (backupRecordKind, []byte, error) {
 	if r.checksum != binary.LittleEndian.Uint32(body[size:]) {
 		return 0, nil, r.newDamageError("a record failed its checksum")
 	}
-	return kind, body[:size], nil
+	switch kind {
+	case backupRecordDiscard:
+		return 0, nil, errGroupDiscarded
+	case backupRecordFailure:
+		return 0, nil, fmt.Errorf("%w: the host that wrote it has failed: %q", ErrInvalidBackup, body[:size])
+	default:
+		return kind, body[:size], nil
+	}
 }
 
-// ReadGroups reads the rest of the backup. For each group it calls visit, which must call ReadContent or
-// SkipContent once.
+// ReadGroups reads the rest of the backup, and fails if that lacks a listed group. For each group it calls visit, which
+// must call ReadContent or SkipContent once, and return its error. After such an error the group may follow again.
 func (r *BackupReader) ReadGroups(visit func(group *BackupGroup) error) error {
 	for {
 		kind, body, err := r.readRecord()
+		switch {
+		case err != nil:
+		case kind == backupRecordEnd:
+			return cmp.Or(r.checkListExhausted(), r.checkEnd())
+		case kind == backupRecordDestroyed:
+			delete(r.unreadGroups, wire.GroupID(new(wire.NewDecoder(body)).ReadUvarint()))
+		default:
+			err = r.visitGroup(kind, body, visit)
+		}
 		if err != nil {
 			return err
 		}
-		if kind == backupRecordEnd {
-			return r.checkEnd()
-		}
-		d := wire.NewDecoder(body)
-		group := &BackupGroup{ID: wire.GroupID(d.ReadUvarint()), Snapshot: wire.DecodeSnapshot(&d)}
-		group.Last = group.Snapshot.Position
-		if r.version > snapshotOnlyVersion {
-			group.Last = wire.DecodePosition(&d)
-			group.IsStale = d.ReadBool()
-		}
-		if kind != backupRecordGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
-			return r.newDamageError("a group record is malformed")
-		}
-		if err = visit(group); err != nil {
-			return fmt.Errorf("group %d: %w", group.ID, err)
-		}
 	}
+}
+
+func (r *BackupReader) visitGroup(kind backupRecordKind, body []byte, visit func(group *BackupGroup) error) error {
+	group, err := r.decodeGroup(kind, body)
+	if err != nil {
+		return err
+	}
+	if err = visit(group); err == nil {
+		delete(r.unreadGroups, group.ID)
+	} else if !errors.Is(err, errGroupDiscarded) {
+		return fmt.Errorf("group %d: %w", group.ID, err)
+	}
+	return nil
+}
+
+func (r *BackupReader) decodeGroup(kind backupRecordKind, body []byte) (*BackupGroup, error) {
+	d := wire.NewDecoder(body)
+	group := &BackupGroup{ID: wire.GroupID(d.ReadUvarint()), Snapshot: wire.DecodeSnapshot(&d)}
+	group.Last = group.Snapshot.Position
+	if r.version > snapshotOnlyVersion {
+		group.Last = wire.DecodePosition(&d)
+		group.IsStale = d.ReadBool()
+	}
+	if kind != backupRecordGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
+		return nil, r.newDamageError("a group record is malformed")
+	}
+	var isListed bool
+	if group.VoterCount, isListed = r.unreadGroups[group.ID]; !isListed && r.version > unlistedVersion {
+		return nil, r.newDamageError(fmt.Sprintf("group %d is not in the list, or appears twice", group.ID))
+	}
+	return group, nil
 }
 
 func (r *BackupReader) checkEnd() error {

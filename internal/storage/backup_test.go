@@ -65,11 +65,11 @@ func newBackupFixture(t *testing.T, lastIndex uint64) *backupFixture {
 
 func (f *backupFixture) backUpAndRestore() wire.StoredGroup {
 	var content bytes.Buffer
-	backup := NewBackupWriter(&content, BackupHeader{ClusterID: "original", Host: 1})
+	backup := NewBackupWriter(&content, BackupHeader{ClusterID: "original", Host: 1, Groups: []ListedGroup{{ID: 1}}})
 	_, err := f.storage.BackUpGroup(f.Context(), backup, 1, ScopeStaleLog, nil)
 	f.requireNoError(errors.Join(err, backup.Finish()))
 	options := newBackupOptions(vfs.NewMemory(), "restored")
-	_, err = Restore(options, nil, 0, []io.Reader{&content})
+	_, err = Restore(options, RestoreSettings{}, []io.Reader{&content})
 	f.requireNoError(err)
 	description, err := wal.Inspect(options.FS, options.Directory)
 	f.requireNoError(err)
@@ -102,5 +102,17 @@ func TestBackupUsesSnapshotThatCompactsItsEntries(t *testing.T) {
 	f.pendingBatch.Compact(1, position)
 	if group := f.backUpAndRestore(); group.LastIndex != 4 || group.Snapshot.Position != position {
 		t.Fatalf("the restored group is %+v, expected a snapshot at index 3 and entry 4", group)
+	}
+}
+
+func TestBackupThatLacksAListedGroupIsRefused(t *testing.T) {
+	f := newBackupFixture(t, 4)
+	var content bytes.Buffer
+	backup := NewBackupWriter(&content, BackupHeader{ClusterID: "original", Groups: []ListedGroup{{ID: 1}, {ID: 2}}})
+	_, err := f.storage.BackUpGroup(f.Context(), backup, 1, ScopeStaleLog, nil)
+	f.requireNoError(errors.Join(err, backup.Finish()))
+	_, err = Restore(newBackupOptions(vfs.NewMemory(), "restored"), RestoreSettings{}, []io.Reader{&content})
+	if !errors.Is(err, ErrInvalidBackup) {
+		t.Fatalf("the restore gave %v, expected ErrInvalidBackup", err)
 	}
 }

@@ -32,10 +32,19 @@ type RestoredGroup struct {
 	sourceLineage   uint64
 }
 
+// RestoreSettings holds the choices of a Restore.
+type RestoreSettings struct {
+	// Voters, if not empty, replaces each group's voters.
+	Voters []wire.HostID
+	// UsedTerm is that of ComputeRecoveryTerm.
+	UsedTerm uint64
+	// EncodeRegistry, if set, returns the wire.HostState.Registry for the voter counts of the managed groups.
+	EncodeRegistry func(voterCounts map[wire.GroupID]int) []byte
+}
+
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
-// If voters is not empty, it replaces each group's voters. usedTerm is that of ComputeRecoveryTerm. One atomic write
-// stores all groups, and no host state.
-func Restore(options wal.Options, voters []wire.HostID, usedTerm uint64, backups []io.Reader) ([]RestoredGroup, error) {
+// One atomic write stores all groups, and the placement of the managed ones.
+func Restore(options wal.Options, settings RestoreSettings, backups []io.Reader) ([]RestoredGroup, error) {
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
 		return nil, err
 	}
@@ -43,7 +52,7 @@ func Restore(options wal.Options, voters []wire.HostID, usedTerm uint64, backups
 	if err != nil {
 		return nil, err
 	}
-	r := &restorer{options: options, voters: voters, usedTerm: usedTerm, groups: make(map[wire.GroupID]*RestoredGroup)}
+	r := &restorer{options: options, RestoreSettings: settings, groups: make(map[wire.GroupID]*RestoredGroup)}
 	groups, err := r.stageBackups(backups)
 	if err != nil {
 		for _, group := range r.groups {
@@ -57,9 +66,8 @@ func Restore(options wal.Options, voters []wire.HostID, usedTerm uint64, backups
 }
 
 type restorer struct {
+	RestoreSettings
 	options     wal.Options
-	voters      []wire.HostID
-	usedTerm    uint64
 	snapshots   *snapshot.Store
 	groups      map[wire.GroupID]*RestoredGroup
 	inlineBytes int
@@ -99,7 +107,8 @@ func (r *restorer) stageBackups(backups []io.Reader) (groups []RestoredGroup, er
 		}
 	}
 	if len(groups) == 0 {
-		return nil, fmt.Errorf("host %d is a voter of none of the %d groups", r.options.HostID, len(r.groups))
+		return nil, fmt.Errorf("host %d is a voter of none of the %d groups; start it with an empty directory",
+			r.options.HostID, len(r.groups))
 	}
 	return groups, nil
 }
@@ -115,8 +124,7 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 	}
 	createdAt := time.Unix(0, reader.Header.UnixNanoseconds)
 	return reader.ReadGroups(func(source *BackupGroup) error {
-		id := source.ID
-		term, err := ComputeRecoveryTerm(source.Last.Term, createdAt, r.usedTerm)
+		term, err := ComputeRecoveryTerm(source.Last.Term, createdAt, r.UsedTerm)
 		if err != nil {
 			return err
 		}
@@ -126,24 +134,40 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		}
 		group.Snapshot.Membership = r.deriveMembership(source)
 		group.Snapshot.File = 0
-		if earlier := r.groups[id]; earlier != nil {
-			if !group.isContinuationOf(earlier) && !earlier.isContinuationOf(group) {
-				return fmt.Errorf("group %d is unrelated to the one in an earlier backup, so neither is the newer; "+
-					"pass backups that hold only one of them (backup --group)", id)
-			}
-			if !group.isPreferredTo(earlier) {
-				return reader.SkipContent(source)
-			}
-			if err := r.removePayload(earlier); err != nil {
-				return err
-			}
-		}
-		r.groups[id] = group
-		if !group.Snapshot.Membership.HasHost(r.options.HostID) {
-			return reader.SkipContent(source)
-		}
-		return r.stageContent(group, reader)
+		group.AdaptVoterCount(r.Voters)
+		return r.stageGroup(group, source, reader)
 	})
+}
+
+// stageGroup replaces an earlier copy only once group has been read, because the backup may discard it.
+func (r *restorer) stageGroup(group *RestoredGroup, source *BackupGroup, reader *BackupReader) (err error) {
+	earlier := r.groups[group.ID]
+	switch {
+	case earlier != nil && !group.isContinuationOf(earlier) && !earlier.isContinuationOf(group):
+		return fmt.Errorf("group %d is unrelated to the one in an earlier backup, so neither is the newer; "+
+			"pass backups that hold only one of them (backup --group)", group.ID)
+	case earlier != nil && !group.isPreferredTo(earlier):
+		return reader.SkipContent(source)
+	case group.Snapshot.Membership.HasHost(r.options.HostID):
+		err = r.stageContent(group, reader)
+	default:
+		err = reader.SkipContent(source)
+	}
+	if err != nil {
+		return err
+	}
+	r.groups[group.ID] = group
+	if earlier == nil {
+		return nil
+	}
+	return r.removePayload(earlier)
+}
+
+// AdaptVoterCount gives a managed group as many voters as the operator has chosen, if any.
+func (g *BackupGroup) AdaptVoterCount(voters []wire.HostID) {
+	if len(voters) > 0 && g.VoterCount > 0 {
+		g.VoterCount = len(voters)
+	}
 }
 
 // isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
@@ -201,7 +225,7 @@ func (r *restorer) removePayload(group *RestoredGroup) error {
 // deriveMembership computes the lineage and the replica ids from the new cluster id, source and the voters.
 // Hosts that restore the same input therefore agree without communicating, and any others are foreign to each other.
 func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
-	hosts := slices.Clone(r.voters)
+	hosts := slices.Clone(r.Voters)
 	if len(hosts) == 0 {
 		for _, voter := range source.Snapshot.Membership.Voters {
 			hosts = append(hosts, voter.Host)
@@ -228,8 +252,12 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 	return func(yield func(*wal.Batch) bool) {
 		var batch wal.Batch
+		voterCounts := map[wire.GroupID]int{}
 		for i := range groups {
 			group := &groups[i]
+			if group.VoterCount > 0 {
+				voterCounts[group.ID] = group.VoterCount
+			}
 			for _, voter := range group.Snapshot.Membership.Voters {
 				if voter.Host == r.options.HostID {
 					batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: group.term})
@@ -247,6 +275,9 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 				}
 				batch.AppendEntries(group.ID, entries, entries[len(entries)-1].Index)
 			}
+		}
+		if r.EncodeRegistry != nil {
+			batch.PutHostState(wire.HostState{Registry: r.EncodeRegistry(voterCounts)})
 		}
 		yield(&batch)
 	}

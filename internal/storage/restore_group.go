@@ -25,24 +25,26 @@ type StagedGroup struct {
 	entryBytes int
 }
 
-// StageGroup verifies all of backup, and stages group id up to lastIndex, or wholly if that is zero. file is a new
-// number for the snapshot's file.
-func (s *Storage) StageGroup(backup io.Reader, id wire.GroupID, lastIndex, file uint64) (*StagedGroup, error) {
-	reader, err := NewBackupReader(backup)
-	if err != nil {
-		return nil, err
-	}
+// StageGroup verifies the rest of the backup in reader, and stages group id up to lastIndex, or wholly if that is zero.
+// file is a new number for the snapshot's file.
+func (s *Storage) StageGroup(reader *BackupReader, id wire.GroupID, lastIndex, file uint64) (*StagedGroup, error) {
 	var staged *StagedGroup
 	writer := s.snapshots.NewWriter(id, file, s.inlineBytes)
-	defer writer.Abort()
-	err = reader.ReadGroups(func(source *BackupGroup) error {
+	defer func() { writer.Abort() }()
+	err := reader.ReadGroups(func(source *BackupGroup) error {
 		if source.ID != id || staged != nil {
 			return reader.SkipContent(source)
 		}
-		staged = &StagedGroup{
+		group := &StagedGroup{
 			BackupGroup: *source, CreatedAt: time.Unix(0, reader.Header.UnixNanoseconds), SourceTerm: source.Last.Term,
 		}
-		return staged.readContent(reader, &throttledWriter{storage: s, writer: writer}, lastIndex)
+		if err := group.readContent(reader, &throttledWriter{storage: s, writer: writer}, lastIndex); err != nil {
+			writer.Abort() // the group may follow again
+			writer = s.snapshots.NewWriter(id, file, s.inlineBytes)
+			return err
+		}
+		staged = group
+		return nil
 	})
 	if err != nil {
 		return nil, err

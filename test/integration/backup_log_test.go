@@ -28,15 +28,11 @@ func (c *directoryCluster) expectStaleFlags(backup []byte, expected ...bool) {
 	}
 }
 
-func TestBackupOfStoppedGroupNeedsAllowStale(t *testing.T) {
+func TestBackupTakesAGroupThatIsStoppedHereFromAnotherHost(t *testing.T) {
 	runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
 		c.checkError(c.getGroup(1, 2).Stop(c.Context()))
-		var output bytes.Buffer
-		_, err := c.hosts[1].Backup(c.Context(), &output, termraft.BackupOptions{})
-		c.expectErrorText(err, "group 2: it is stored but not running")
-		expectEqual(c.T, "bytes written", output.Len(), 0)
-		backup := c.takeBackup(1, termraft.BackupOptions{AllowStale: true})
-		c.expectStaleFlags(backup, true, true)
+		backup := c.takeBackup(1, termraft.BackupOptions{})
+		c.expectStaleFlags(backup, false, false)
 		c.startRestoredCluster(backup).expectCommandsEverywhere("first")
 	})
 }
@@ -53,19 +49,19 @@ func TestBackupIncludesUnstartedGroupOfSoleVoter(t *testing.T) {
 	})
 }
 
-func TestBackupOmitsRemovedGroupWhetherRunningOrNot(t *testing.T) {
+func TestBackupHoldsRemovedGroupWhetherRunningOrNot(t *testing.T) {
 	runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
 		c.checkError(c.getGroup(2, 2).TransferLeadership(c.Context(), 2))
 		c.checkError(c.getGroup(2, 2).RemoveMember(c.Context(), 1))
 		time.Sleep(5 * time.Second)
-		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false)
+		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false, false)
 		c.checkError(c.getGroup(1, 2).Stop(c.Context()))
-		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false)
+		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false, false)
 	})
 }
 
 // Host 1 is down during its removal, so its stored membership still lists it.
-func TestBackupOmitsStoppedGroupThatMissedItsRemoval(t *testing.T) {
+func TestBackupHoldsStoppedGroupThatMissedItsRemoval(t *testing.T) {
 	runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
 		c.stopHosts(1)
 		c.checkError(c.getGroup(2, 2).TransferLeadership(c.Context(), 2))
@@ -74,7 +70,7 @@ func TestBackupOmitsStoppedGroupThatMissedItsRemoval(t *testing.T) {
 		c.startHosts(1)
 		time.Sleep(5 * time.Second)
 		c.checkError(c.getGroup(1, 2).Stop(c.Context()))
-		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false)
+		c.expectStaleFlags(c.takeBackup(1, termraft.BackupOptions{}), false, false)
 	})
 }
 
@@ -116,7 +112,7 @@ func TestBackupIncludesHaltedGroup(t *testing.T) {
 				expectError(c.T, err, termraft.ErrHalted)
 				time.Sleep(10 * time.Second)
 				backup := c.takeBackup(1, termraft.BackupOptions{})
-				c.expectStaleFlags(backup, false, true)
+				c.expectStaleFlags(backup, false, false)
 				restored := c.startRestoredCluster(backup)
 				restored.expectCommands(3, 1, "first")
 				restored.expectCommands(3, 2, "first", "panic")
@@ -124,7 +120,7 @@ func TestBackupIncludesHaltedGroup(t *testing.T) {
 				c.stopHosts(2, 3)
 				time.Sleep(10 * time.Second)
 				_, err = c.hosts[1].Backup(c.Context(), &bytes.Buffer{}, termraft.BackupOptions{Groups: []groupID{2}})
-				c.expectErrorText(err, "it has no leader")
+				c.expectErrorText(err, "no replica that is known to hold every committed entry")
 			})
 		})
 	}

@@ -107,9 +107,11 @@ func TestBackupNeedsMajorityUnlessStale(t *testing.T) {
 		c.stopHosts(2, 3)
 		var output bytes.Buffer
 		_, err := c.hosts[1].Backup(c.Context(), &output, termraft.BackupOptions{})
-		c.expectErrorText(err, "read barrier of group 1")
+		c.expectErrorText(err, "the catalog cannot list the cluster's groups")
+		_, err = c.hosts[1].Backup(c.Context(), &output, termraft.BackupOptions{Groups: []termraft.GroupID{1}})
+		c.expectErrorText(err, "Group 1: host 1: read barrier")
 		_, err = c.hosts[1].Backup(c.Context(), &output, termraft.BackupOptions{Groups: []termraft.GroupID{9}})
-		if c.expectErrorText(err, "group 9, which is not running"); output.Len() > 0 {
+		if c.expectErrorText(err, "Group 9: host 1: the replica is not running"); output.Len() > 0 {
 			c.Fatalf("the failed backups wrote %d bytes, expected 0", output.Len())
 		}
 		restored := newDirectoryCluster(c.T, "restored", 1, 1)
@@ -136,9 +138,9 @@ func TestVerifyBackupRefusesEveryTruncationAndBitFlip(t *testing.T) {
 		}
 		_, err := termraft.VerifyBackup(bytes.NewReader(slices.Concat(backup, backup)))
 		c.expectErrorText(err, "data follows the end record")
-		backup[len("termraft backup\n")] = 3
+		backup[len("termraft backup\n")] = 4
 		_, err = termraft.VerifyBackup(bytes.NewReader(backup))
-		c.expectErrorText(err, "format version 3")
+		c.expectErrorText(err, "format version 4")
 	})
 }
 

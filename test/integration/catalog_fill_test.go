@@ -157,7 +157,7 @@ func TestLostHostsThatReturnTogetherServeNothing(t *testing.T) {
 			c.expectErrorText(c.hosts[host].GetCatalogStatus().Err, "declared lost")
 			c.expectErrorText(c.getGroup(host, 2).Status().Err, "declared lost")
 		}
-		c.expectStaleFlags(c.takeBackup(4, termraft.BackupOptions{AllowStale: true}), true)
+		c.expectStaleFlags(c.takeBackup(4, termraft.BackupOptions{AllowStale: true}), true, true)
 		c.commitCommand(1, 1, "second")
 	})
 }

@@ -172,8 +172,9 @@ func TestUnreachedEmptyMemberIsNotSkipped(t *testing.T) {
 		expectTrue(t, !c.getStatus(3).Removed, "a member counts as removed")
 		expectTrue(t, host.CheckSafeToStop(t.Context()) != nil, "CheckSafeToStop ignores group 1")
 		for _, allowStale := range []bool{false, true} {
-			_, err = host.Backup(newTimeout(t, recoveryBound), io.Discard, termraft.BackupOptions{AllowStale: allowStale})
-			expectMessage(t, err, "group 1")
+			info, err := host.Backup(newTimeout(t, recoveryBound), io.Discard, termraft.BackupOptions{AllowStale: allowStale})
+			requireNoError(t, err)
+			expectTrue(t, info.Groups[0].ID == 1 && info.Groups[0].Index > 10, "the backup lacks group 1's entries: %+v", info)
 		}
 		expectError(t, host.WaitReady(newTimeout(t, electionTimeout)), context.DeadlineExceeded)
 		expectMessage(t, c.getStatus(3).Err, "no leader has contacted it")

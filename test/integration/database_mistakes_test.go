@@ -146,8 +146,8 @@ func TestBackupOfAGroupThatNeverExistedNamesTheCause(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		_, err := c.GetHost(1).StartGroup(termraft.GroupConfig{ID: 9, StateMachine: &machine{}})
 		requireNoError(t, err)
-		_, err = c.GetHost(1).Backup(t.Context(), io.Discard, termraft.BackupOptions{})
-		expectTrue(t, strings.Contains(fmt.Sprint(err), "none of its entries"), "the backup gave %v", err)
+		_, err = c.GetHost(1).Backup(t.Context(), io.Discard, termraft.BackupOptions{Groups: []groupID{9}})
+		expectError(t, err, termraft.ErrGroupNotFound)
 	})
 }
 

@@ -127,7 +127,10 @@ func writeArchivedGroups(t *testing.T, hosts [2]*termraft.Host, addresses [2]str
 	}
 	// Host 3 gets the address of host 2, which refuses it.
 	requireNoError(t, errors.Join(hosts[0].SetPeerAddress(3, addresses[1]), changed.AddMember(ctx, 3)))
-	requireNoError(t, hosts[0].DeleteGroup(ctx, deletedGroup))
+	requireNoError(t, hosts[0].DestroyGroup(ctx, deletedGroup))
+	for slices.Contains(hosts[0].StoredGroups(), deletedGroup) {
+		time.Sleep(time.Millisecond)
+	}
 	return client
 }
 
@@ -211,7 +214,8 @@ func expectArchivedReport(t *testing.T, directory string) {
 	requireNoError(t, err)
 	expectEqual(t, "condition", report.Condition, termraft.ConditionIntact)
 	var actual []string
-	for _, r := range report.Replicas {
+	isCatalog := func(r termraft.ReplicaReport) bool { return r.Group == termraft.CatalogGroupID } // format 1 has none
+	for _, r := range slices.DeleteFunc(report.Replicas, isCatalog) {
 		actual = append(actual, fmt.Sprintf("%d: %d voters, learners %v, snapshot %t%s, tombstone %t",
 			r.Group, len(r.Voters), r.Learners, r.SnapshotIndex > 0, r.SnapshotError, r.Tombstone))
 	}

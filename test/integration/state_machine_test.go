@@ -149,7 +149,9 @@ func TestBackupHoldsTheStateOfADatabase(t *testing.T) {
 		expectTrue(t, info.Groups[1].Bytes > 32, "the snapshot has %d bytes", info.Groups[1].Bytes)
 
 		time.Sleep(6 * electionTimeout)
-		requireNoError(t, c.GetGroup(2, databaseGroup).Stop(t.Context()))
+		for _, host := range c.GetHostIDs() {
+			requireNoError(t, c.GetGroup(host, databaseGroup).Stop(t.Context()))
+		}
 		selection.AllowStale = true
 		_, err = c.GetHost(2).Backup(t.Context(), &backup, selection)
 		expectTrue(t, err != nil && strings.Contains(err.Error(), "database"), "the backup gave %v", err)
@@ -212,8 +214,11 @@ func TestRecoverRefusesADivergedSurvivor(t *testing.T) {
 func TestDivergedReplicaIsRebuilt(t *testing.T) {
 	runDatabaseCluster(t, func(t *testing.T, c *databaseCluster) {
 		c.injectDivergence(3)
-		_, err := c.GetHost(3).Backup(t.Context(), &bytes.Buffer{}, termraft.BackupOptions{AllowStale: true})
+		c.IsolateHost(3) // so that no other replica can supply the group
+		selection := termraft.BackupOptions{Groups: []groupID{databaseGroup}, AllowStale: true}
+		_, err := c.GetHost(3).Backup(t.Context(), &bytes.Buffer{}, selection)
 		expectTrue(t, errors.Is(err, termraft.ErrDiverged), "the backup gave %v", err)
+		c.HealNetwork()
 		requireNoError(t, c.GetHost(3).RebuildReplica(t.Context(), databaseGroup))
 		requireNoError(t, c.GetGroup(3, databaseGroup).Status().Err)
 		expectEqual(t, "state", c.machines[3].getState(), c.machines[1].getState())

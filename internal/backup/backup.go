@@ -1,0 +1,75 @@
+// Package backup gathers the groups of a cluster from their replicas into one stream. See journal/cluster-backup.md.
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ErrDestroyed is the error of Cluster.LocateGroup for a group that no longer exists.
+var ErrDestroyed = errors.New("the group has been destroyed")
+
+// Request asks a host about its replica of Group.
+type Request struct {
+	Group wire.GroupID `json:"group"`
+	// Incarnation is that of the host that asks.
+	Incarnation uint64 `json:"incarnation"`
+	// IsProbe asks for a ReplicaState in JSON. Otherwise the answer is a backup of Scope that holds only Group.
+	IsProbe bool                `json:"probe,omitempty"`
+	Scope   storage.BackupScope `json:"scope,omitempty"`
+	// AllowStale keeps a probe from waiting for a leader, and lets a replica with a conflict answer it.
+	AllowStale bool `json:"allow_stale,omitempty"`
+}
+
+// ReplicaState is the answer to a probe.
+type ReplicaState struct {
+	Membership *wire.Membership `json:"membership"`
+	// Cause says why a read barrier has not succeeded. The other fields describe the durable log then.
+	Cause   string         `json:"cause,omitempty"`
+	Replica wire.ReplicaID `json:"replica,omitempty"`
+	Last    wire.Position  `json:"last,omitzero"`
+	// IsUnreadable says that the log counts towards a majority, but that the replica cannot supply its state.
+	IsUnreadable bool `json:"unreadable,omitempty"`
+	// HasConflict says that the replica has left its group for good, with entries of which it may have the only copy.
+	HasConflict bool `json:"conflict,omitempty"`
+}
+
+// Group is what the catalog knows about a group.
+type Group struct {
+	storage.ListedGroup
+	Hosts             []wire.HostID
+	DestroyedLineages []uint64
+}
+
+// Cluster is the way to the catalog and to the replicas.
+type Cluster interface {
+	// LocateGroup reads the catalog.
+	LocateGroup(ctx context.Context, id wire.GroupID) (Group, error)
+	// OpenAnswer returns the answer of host, which may be this one. It does not wait for that host.
+	OpenAnswer(ctx context.Context, host wire.HostID, request Request) io.ReadCloser
+}
+
+// Config configures a Gatherer.
+type Config struct {
+	Cluster Cluster
+	// Header is that of the backup, without its Groups. Its Host is the gatherer's.
+	Header          storage.BackupHeader
+	AllowStale      bool
+	ElectionTimeout time.Duration
+	// HandleGroup is called for each group that is in the backup.
+	HandleGroup func(*storage.BackupGroup)
+}
+
+func readState(answer io.ReadCloser) (state ReplicaState, err error) {
+	err = errors.Join(json.NewDecoder(answer).Decode(&state), answer.Close())
+	if err == nil && state.Membership == nil {
+		err = errors.New("its answer has no membership")
+	}
+	return state, err
+}

@@ -1,0 +1,165 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	// maxProbedGroups bounds the groups whose source is being chosen.
+	maxProbedGroups = 64
+	// maxOpenCopies bounds the groups that store their snapshots ahead of their turn, each with one window of memory.
+	maxOpenCopies = 8
+	// maxCopyAttempts gives a group of five a chance on each voter. The attempts are one election timeout apart.
+	maxCopyAttempts = 5
+	// maxNamedGroups bounds the ids in an error.
+	maxNamedGroups = 100
+)
+
+// Gatherer writes one backup.
+type Gatherer struct {
+	config Config
+	// silentHosts holds the hosts that a probe has waited for in vain, so that each further group does not wait again.
+	silentHosts sync.Map
+}
+
+// plannedGroup is a group on its way into the backup.
+type plannedGroup struct {
+	Group
+	source source
+	answer io.ReadCloser // nil unless it has been opened
+	err    error
+}
+
+// Gather writes a backup of groups, which ascend by id. It writes nothing unless each of them has a source.
+func Gather(ctx context.Context, config Config, groups []Group, output io.Writer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // it ends the open answers
+	g := &Gatherer{config: config}
+	plan, err := g.planGroups(ctx, groups)
+	if err != nil {
+		return err
+	}
+	header := config.Header
+	for i := range plan {
+		header.Groups = append(header.Groups, plan[i].ListedGroup)
+	}
+	writer := storage.NewBackupWriter(output, header)
+	for i := range plan {
+		for j := i; j < min(i+maxOpenCopies, len(plan)); j++ {
+			g.openCopy(ctx, &plan[j])
+		}
+		if err = g.copyGroup(ctx, &plan[i], writer); err != nil {
+			err = fmt.Errorf("group %d: %w", plan[i].ID, err)
+			writer.RecordFailure(err)
+			return err
+		}
+		plan[i].answer = nil // frees its buffers
+	}
+	return writer.Finish()
+}
+
+func (g *Gatherer) planGroups(ctx context.Context, groups []Group) ([]plannedGroup, error) {
+	plan := make([]plannedGroup, len(groups))
+	var probes errgroup.Group
+	probes.SetLimit(maxProbedGroups)
+	for i := range groups {
+		group := &plan[i]
+		group.Group = groups[i]
+		probes.Go(func() error {
+			if group.source, group.err = g.findSource(ctx, &group.Group, nil); group.err != nil {
+				if hasChanged, err := g.relocateGroup(ctx, group); err != nil {
+					group.err = err
+				} else if hasChanged {
+					group.source, group.err = g.findSource(ctx, &group.Group, nil)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	if err := probes.Wait(); err != nil {
+		return nil, err
+	}
+	plan = slices.DeleteFunc(plan, func(group plannedGroup) bool { return errors.Is(group.err, ErrDestroyed) })
+	return plan, g.describeMissingGroups(plan)
+}
+
+func (g *Gatherer) describeMissingGroups(plan []plannedGroup) error {
+	missing := slices.DeleteFunc(slices.Clone(plan), func(group plannedGroup) bool { return group.err == nil })
+	if len(missing) == 0 {
+		return nil
+	}
+	var ids []wire.GroupID
+	for i := range min(len(missing), maxNamedGroups) {
+		ids = append(ids, missing[i].ID)
+	}
+	problem, remedy := "no replica that is known to hold every committed entry", ", or set AllowStale (--allow-stale)"
+	if g.config.AllowStale {
+		problem, remedy = "no readable replica", ""
+	}
+	return fmt.Errorf("%d of %d groups have %s: %v; start their hosts, destroy them, or list them in BackupOptions.ExcludedGroups "+
+		"(--exclude-group)%s. Group %d: %w", len(missing), len(plan), problem, ids, remedy, ids[0], missing[0].err)
+}
+
+// relocateGroup reads the group's hosts again. It fails only with ErrDestroyed, since the earlier hosts may still do.
+func (g *Gatherer) relocateGroup(ctx context.Context, group *plannedGroup) (hasChanged bool, err error) {
+	located, err := g.config.Cluster.LocateGroup(ctx, group.ID)
+	if errors.Is(err, ErrDestroyed) {
+		return false, err
+	}
+	if err == nil {
+		hasChanged = !slices.Equal(located.Hosts, group.Hosts)
+		group.Group = located
+	}
+	return hasChanged, nil
+}
+
+func (g *Gatherer) openCopy(ctx context.Context, group *plannedGroup) {
+	if group.answer == nil {
+		request := Request{Group: group.ID, Scope: group.source.scope}
+		group.answer = g.config.Cluster.OpenAnswer(ctx, group.source.host, request)
+	}
+}
+
+// copyGroup turns to another replica if its source fails, as when that has moved or its host has stopped.
+func (g *Gatherer) copyGroup(ctx context.Context, group *plannedGroup, writer *storage.BackupWriter) error {
+	var failedHosts []wire.HostID
+	for attempt := 1; ; attempt++ {
+		if group.err == nil {
+			g.openCopy(ctx, group)
+			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last)
+			_ = group.answer.Close() // it only ends the stream
+			if group.answer = nil; err == nil {
+				copied.VoterCount = group.VoterCount
+				g.config.HandleGroup(&copied)
+				return nil
+			}
+			group.err = fmt.Errorf("host %d: %w", group.source.host, err)
+			failedHosts = append(failedHosts, group.source.host)
+		}
+		if err := writer.GetError(); err != nil || attempt == maxCopyAttempts {
+			return errors.Join(err, group.err)
+		}
+		// The first retry needs no delay: it goes to another replica.
+		select {
+		case <-time.After(time.Duration(min(attempt-1, 1)) * g.config.ElectionTimeout):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if _, err := g.relocateGroup(ctx, group); err != nil {
+			return writer.RecordDestruction(group.ID)
+		}
+		g.silentHosts.Clear()
+		group.source, group.err = g.findSource(ctx, &group.Group, failedHosts)
+	}
+}

@@ -1,0 +1,46 @@
+package catalog
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ListGroups begins a call that returns every group record, once the catalog has heard of every group.
+func (a *Agent) ListGroups() *Call {
+	return a.startCall(&Call{query: query{AllGroups: true}, handleAnswer: func(call *Call, received *answer) {
+		call.Groups = received.Groups
+		if call.Err = a.describeFill(); call.Err == nil && a.isCatalogComplete() {
+			call.finish(nil)
+		} else {
+			call.nextAt = a.now + a.config.ElectionTimeout/2
+		}
+	}})
+}
+
+// ReadGroupRecord begins a call that returns the record of id, in any state.
+func (a *Agent) ReadGroupRecord(id wire.GroupID) *Call {
+	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+		call.Groups = []*GroupRecord{record}
+		call.finish(nil)
+	})
+}
+
+// EncodeRestoredRegistry returns the registry of a restored directory, whose managed groups have voterCounts. Like an
+// initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
+func EncodeRestoredRegistry(voterCounts map[wire.GroupID]int) []byte {
+	return encodeJSON(&registryContent{MinProtocolVersion: currentRules, RestoredVoterCounts: voterCounts})
+}
+
+// getRestoredVoterCount returns the voter count that the report of a restored group carries, or zero.
+func (a *Agent) getRestoredVoterCount(id wire.GroupID) int {
+	a.registry.mutex.Lock()
+	defer a.registry.mutex.Unlock()
+	return a.registry.content.RestoredVoterCounts[id]
+}
+
+// forgetRestoredVoterCount follows the catalog's first record of the group, so that a later catalog does not undo an
+// operator's change.
+func (a *Agent) forgetRestoredVoterCount(record *GroupRecord) {
+	if record.State != GroupPending && a.getRestoredVoterCount(record.ID) > 0 {
+		a.registry.update(func(content *registryContent) { delete(content.RestoredVoterCounts, record.ID) })
+	}
+}

@@ -1,0 +1,148 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lorimer-scheduling/termraft/internal/backup"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+var (
+	errNotRunning = errors.New("the replica is not running")
+	errNoLeader   = errors.New("the replica has no leader")
+)
+
+// answerBackupRequest writes this host's answer to the host that gathers a backup.
+func (h *Host) answerBackupRequest(ctx context.Context, r backup.Request, output io.Writer) error {
+	if !r.IsProbe {
+		return h.captureReplica(ctx, r.Group, r.Scope, output)
+	}
+	state, err := h.probeReplica(ctx, r)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(output).Encode(state)
+}
+
+// passBarrier also gives the replica's own error, which explains a timeout.
+func (r *Replica) passBarrier(ctx context.Context) error {
+	err := r.beginCall(request.KindRead, 0).waitForResult(ctx).Err
+	if cause := r.Handle.GetView().Err; errors.Is(err, request.ErrTimeout) && cause != nil {
+		err = fmt.Errorf("%w: %w", err, cause)
+	}
+	if err != nil {
+		return fmt.Errorf("read barrier: %w", err)
+	}
+	return nil
+}
+
+// isStateInDoubt reports whether err is a halt that no panic of Apply has caused. The log may then mix two conflicting
+// histories, or the state may be wrong.
+func isStateInDoubt(err error) bool {
+	return errors.Is(err, request.ErrHalted) && !errors.Is(err, guard.ErrPanic)
+}
+
+func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.ReplicaState, error) {
+	cause := errNotRunning
+	replica := h.GetReplica(r.Group)
+	if replica != nil {
+		if view := replica.Handle.GetView(); r.AllowStale && view.Leader == 0 {
+			cause = cmp.Or(view.Err, errNoLeader)
+		} else if cause = replica.passBarrier(ctx); cause == nil {
+			return backup.ReplicaState{Membership: replica.Handle.GetView().Membership}, nil
+		}
+	}
+	// A replica that its protocol has halted still stores a snapshot, unlike one whose state machine has halted.
+	hasConflict := isStateInDoubt(cause)
+	if hasConflict && (!r.AllowStale || isStateInDoubt(replica.storeSnapshot(ctx))) {
+		return backup.ReplicaState{}, cause
+	}
+	log, err := h.Engine.Storage.DescribeLog(ctx, r.Group)
+	if err != nil {
+		return backup.ReplicaState{}, fmt.Errorf("%w: %w", cause, err)
+	}
+	state := backup.ReplicaState{
+		Membership: log.Snapshot.Membership, Replica: log.Replica, Last: log.Last, HasConflict: hasConflict,
+	}
+	if state.IsUnreadable = log.IsDiverged || log.Snapshot.IsCheckpoint && replica == nil; log.IsDiverged {
+		cause = request.ErrDiverged
+	} else if state.IsUnreadable {
+		cause = storage.ErrStateInDatabase
+	}
+	state.Cause = cause.Error()
+	return state, nil
+}
+
+// captureReplica writes a backup of one group.
+func (h *Host) captureReplica(ctx context.Context, id wire.GroupID, scope storage.BackupScope, output io.Writer) error {
+	var export *storage.Export
+	if replica := h.GetReplica(id); replica != nil {
+		replica.Handle.BackupCount.Add(1)
+		defer replica.Handle.BackupCount.Add(-1)
+		var err error
+		if scope == storage.ScopeSnapshot {
+			err = replica.storeCurrentSnapshot(ctx)
+		} else {
+			export, err = replica.prepareLog(ctx)
+			defer h.Engine.Storage.DiscardExport(export)
+		}
+		if err != nil {
+			return err
+		}
+	} else if scope == storage.ScopeSnapshot {
+		return errNotRunning
+	}
+	writer := storage.NewBackupWriter(storage.ContextWriter{Context: ctx, Writer: output}, storage.BackupHeader{
+		ClusterID: h.config.ClusterID, Host: h.config.HostID, Groups: []storage.ListedGroup{{ID: id}},
+	})
+	if _, err := h.Engine.Storage.BackUpGroup(ctx, writer, id, scope, export); err != nil {
+		return err
+	}
+	return writer.Finish()
+}
+
+func (r *Replica) storeSnapshot(ctx context.Context) error {
+	if err := r.beginCall(request.KindSnapshot, 0).waitForResult(ctx).Err; err != nil {
+		return fmt.Errorf("snapshot: %w", err)
+	}
+	return nil
+}
+
+// storeCurrentSnapshot stores a snapshot that covers every entry committed before the call.
+func (r *Replica) storeCurrentSnapshot(ctx context.Context) error {
+	if err := r.passBarrier(ctx); err != nil {
+		return err
+	}
+	return r.storeSnapshot(ctx)
+}
+
+// prepareLog gives the log of a replica that does not serve a state to start from. It returns nil unless that is an
+// export of the database.
+func (r *Replica) prepareLog(ctx context.Context) (*storage.Export, error) {
+	// An entry can be applied before it is on this disk, so a working state machine is saved first.
+	if err := r.Handle.GetView().Err; err == nil || errors.Is(err, request.ErrHalted) || r.Handle.HasDatabase {
+		err = r.storeSnapshot(ctx)
+		isTolerated := errors.Is(err, request.ErrHalted) && !isStateInDoubt(err) || errors.Is(err, loop.ErrCommitUnknown)
+		if err != nil && !isTolerated {
+			return nil, err
+		}
+	}
+	stored, _, err := r.host.Engine.Storage.Log.ReadSnapshot(r.Handle.ID)
+	if err != nil && !errors.Is(err, wal.ErrUnavailable) {
+		return nil, err
+	}
+	if stored.HasState() || !r.Handle.HasDatabase {
+		return nil, nil
+	}
+	return r.ExportDatabase(ctx)
+}
