@@ -41,6 +41,8 @@ type suspicion struct {
 	// probedAt is the time of the first unanswered probe, or zero, and probedAtRunning the same by Monitor.GetRunningTime.
 	probedAt, probedAtRunning, nextProbeAt time.Duration
 	answeredAt, meanGap                    time.Duration
+	// The link has made steady progress from progressSince to progressAt.
+	progressSince, progressAt time.Duration
 	// peakSilence is the longest recent silence that ended by itself.
 	peakSilence time.Duration
 	isSuspected bool
@@ -117,15 +119,20 @@ func (m *Monitor) RecordAnswer(l *Link, now time.Duration) {
 	}
 }
 
-// RecordProgress notes that a part of a frame has passed the link, in either direction. It ends no suspicion.
+// RecordProgress notes that a part of a frame has passed the link, in either direction. It ends a suspicion only after
+// a whole timeout of steady progress, because a lossy link makes some after each stall.
 func (m *Monitor) RecordProgress(l *Link, now time.Duration) {
-	if l.silentSince == 0 || l.isSuspected {
+	if now-l.progressAt >= m.sample.SuspicionTimeout {
+		l.progressSince = now
+	}
+	l.progressAt = now
+	if l.silentSince == 0 || l.isSuspected && now-l.progressSince < m.sample.SuspicionTimeout {
 		return
 	}
 	if m.isAwaited(l) {
 		l.awaitedAt = now
 	}
-	l.silentSince, l.probedAt = now, 0
+	l.silentSince, l.probedAt, l.isSuspected = now, 0, false
 }
 
 // PrecedesAnswer reports whether a frame of the data lane with timing left the peer before the frame that it has to

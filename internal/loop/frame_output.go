@@ -17,7 +17,7 @@ func (l *Loop) finishFrames() {
 		p := l.peers.GetPeer(link)
 		holdsData := l.holdsData(link)
 		if !holdsData && (len(link.Buffers[wire.LaneData]) > 0 || link.IsAwaited) {
-			checkAt := l.monitor.ExpectAnswer(&p.Health, e.Now, link.IsAwaited || link.InflightBytes > 0)
+			checkAt := l.monitor.ExpectAnswer(&p.Health, e.Now, link.IsAwaited || link.GetInflightBytes() > 0)
 			l.timers.linkCheckAt = min(l.timers.linkCheckAt, checkAt)
 		}
 		info := wire.FrameInfo{

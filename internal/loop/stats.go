@@ -45,7 +45,7 @@ func (l *Loop) publishStats() {
 		l.logElections()
 		inflightBytes := 0
 		for _, link := range e.Links {
-			inflightBytes += link.InflightBytes
+			inflightBytes += link.GetInflightBytes()
 		}
 		s.InflightBytes.Store(int64(inflightBytes))
 	}

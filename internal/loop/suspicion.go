@@ -59,10 +59,10 @@ func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 	case frame.Lane != wire.LaneData:
 	case isAnswer:
 		l.monitor.RecordAnswer(&p.Health, now)
-		l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, now))
-		l.publishSuspicion(p)
+		l.reviewLink(p)
 	case p.Health.PrecedesAnswer(timing):
-		l.recordProgress(p)
+		l.monitor.RecordProgress(&p.Health, now)
+		l.reviewLink(p)
 	}
 }
 
@@ -70,13 +70,15 @@ func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 type PeerProgress struct{ Peer wire.HostID }
 
 func (event PeerProgress) handle(l *Loop) {
-	l.recordProgress(l.peers.GetPeer(l.environment.GetLink(event.Peer)))
+	p := l.peers.GetPeer(l.environment.GetLink(event.Peer))
+	l.monitor.RecordProgress(&p.Health, l.environment.Now)
+	l.reviewLink(p)
 }
 
-func (l *Loop) recordProgress(p *peer.Peer) {
-	now := l.environment.Now
-	l.monitor.RecordProgress(&p.Health, now)
-	l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, now))
+// reviewLink follows input that may have ended the suspicion of p, or moved its next check.
+func (l *Loop) reviewLink(p *peer.Peer) {
+	l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, l.environment.Now))
+	l.publishSuspicion(p)
 }
 
 // publishSuspicion tells the replicas, the peer and the transport if the suspicion of p has begun or ended.

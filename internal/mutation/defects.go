@@ -95,7 +95,7 @@ var protocolDefects = []defect{
 	},
 	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.urgent.GetLength() > 0 &&", "if false &&"},
 	{"resolved attempt keeps its window", "proposal/window.go", "nil\n\tt.proposals.window.Release(int(a.size))", "nil"},
-	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForwards[id.Boot]", "false"},
+	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForwards[source]", "false"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},
 	{
 		"re-propose on truncation", "proposal/proposal.go",

@@ -12,7 +12,7 @@ var streamDefects = []defect{
 	{"record skips unsent entries", "raft/stream.go", " && f.next == first", ""},
 	{"record holds any kind of entry", "raft/stream.go", "entry.Kind == wire.EntrySession", "true"},
 	{"record ignores the group's window", "raft/stream.go", " && r.hasWindow(f)", ""},
-	{"record ignores the link's window", "raft/stream.go", " && !r.isLinkFull(f)", ""},
+	{"record ignores the link's window", "raft/stream.go", " && !r.isFull(&f.link.window)", ""},
 	{"append overtakes a record", "raft/replication.go", "r.sealStreamTo(f)", ""},
 	{"TimeoutNow overtakes a record", "raft/transfer.go", "r.sealStream()", ""},
 	{"batch mixes quorum sizes", "raft/stream.go", "byte(min(l.voterCount/2, len(links)))", "0"},

@@ -42,7 +42,8 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 	if info.Hello {
 		t.RequestFrame(p, lane)
 	}
-	e.FrameSequence = info.Sequence
+	e.FrameSequence, e.FrameLane = info.Sequence, lane
+	link.IsVersion4 = info.IsVersion4
 	p.incarnation = info.Incarnation
 	p.directory = info.Directory
 	p.contactAt = e.Now

@@ -25,6 +25,9 @@ type proposals struct {
 	isBlocked bool
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
+	// forwardLane is that of the last forwarded attempt, and lastLargeSequence names the last large one.
+	forwardLane       wire.Lane
+	lastLargeSequence uint64
 }
 
 type pendingProposal struct {
@@ -165,17 +168,27 @@ func (t *Tracker) forwardProposals() {
 	size := 0
 	sendEntries := func() {
 		if len(t.host.entries) > 0 {
-			raft.SendToLeader(t.raft, wire.LaneData, wire.Forward{Entries: t.host.entries})
+			raft.SendToLeader(t.raft, t.proposals.forwardLane, wire.Forward{Entries: t.host.entries})
 			t.host.entries = slices.Delete(t.host.entries, 0, len(t.host.entries))
 			size = 0
 		}
 	}
+	isReady := true
 	t.filterWithinWindow(func(item *pendingProposal) bool {
-		if item.rejectedTerm == term {
+		if item.rejectedTerm == term || !isReady {
+			return true
+		}
+		isLarge := t.host.Environment.Limits.IsLarge(len(item.request.Data))
+		var lane wire.Lane
+		if lane, isReady = t.selectForwardLane(isLarge); !isReady {
 			return true
 		}
 		if t.EnforceFence(item.request) && item.request.BeginAttempt(t.host.Environment.Now) {
 			entry := t.newEntry(item.request)
+			t.proposals.forwardLane = lane
+			if isLarge {
+				t.proposals.lastLargeSequence = entry.Origin.Sequence
+			}
 			t.host.entries = append(t.host.entries, entry)
 			t.addAttempt(item.request, entry.Origin.Sequence, term)
 			size += entry.Size()
@@ -186,6 +199,21 @@ func (t *Tracker) forwardProposals() {
 		return false
 	})
 	sendEntries()
+}
+
+// selectForwardLane returns the lane for the next attempt, and reports false if that must wait for the earlier ones.
+// The unresolved attempts of one term all take one lane. Otherwise abortOvertaken would be wrong: a small attempt on the
+// data lane commits, the large one before it ends as NotLeader, and then arrives on the bulk lane and commits too.
+func (t *Tracker) selectForwardLane(isLarge bool) (lane wire.Lane, isReady bool) {
+	p := &t.proposals
+	attempts := p.attempts.GetItems()
+	hasInflight := len(attempts) > 0 && attempts[len(attempts)-1].term == t.raft.GetTerm()
+	hasLarge := isLarge || hasInflight && attempts[0].sequence <= p.lastLargeSequence
+	lane, isReady = raft.SelectLane(p.forwardLane, hasInflight, hasLarge && !t.raft.GetLeaderLink().IsVersion4)
+	if !isReady && t.mayHaveLostAttempts() {
+		return p.forwardLane, true
+	}
+	return lane, isReady
 }
 
 // HandleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
@@ -213,16 +241,23 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 	}
 }
 
-// recordForward reports whether the attempt id follows all that this host has received from its boot. No other is
-// appended, which abortOvertaken relies on.
+// forwardSource is one lane from one run of a host.
+type forwardSource struct {
+	boot wire.BootID
+	lane wire.Lane
+}
+
+// recordForward reports whether the attempt id follows all that this host has received from its boot on the current
+// lane. No other is appended, which abortOvertaken relies on.
 func (h *Host) recordForward(id wire.AttemptID) (isInOrder bool) {
 	if h.lastForwards == nil {
-		h.lastForwards = make(map[wire.BootID]uint64)
+		h.lastForwards = make(map[forwardSource]uint64)
 	}
-	if id.Sequence <= h.lastForwards[id.Boot] {
+	source := forwardSource{id.Boot, h.Environment.FrameLane}
+	if id.Sequence <= h.lastForwards[source] {
 		return false
 	}
-	h.lastForwards[id.Boot] = id.Sequence
+	h.lastForwards[source] = id.Sequence
 	return true
 }
 

@@ -29,9 +29,9 @@ type Host struct {
 	EnsureSnapshot func(group wire.GroupID, index uint64) (isStored bool, err error)
 
 	load         admission.HostLoad
-	attemptCount uint64                 // numbers the proposal attempts, read requests and redundancy checks
-	lastForwards map[wire.BootID]uint64 // see recordForward
-	entries      []wire.Entry           // scratch space
+	attemptCount uint64                   // numbers the proposal attempts, read requests and redundancy checks
+	lastForwards map[forwardSource]uint64 // see recordForward
+	entries      []wire.Entry             // scratch space
 }
 
 // Tracker holds the calls on one replica.

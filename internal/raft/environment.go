@@ -19,6 +19,7 @@ type Limits struct {
 	GroupWindowBytes int // unacknowledged entries of one group to one peer
 	LinkWindowBytes  int // unacknowledged entries of all groups to one peer
 	FrameBytes       int // a frame is finished once it reaches this size
+	LargeEntryBytes  int // above which an entry is large; zero selects the limit of a message with several entries
 	MemoryBytes      int // entries that all replicas of the host hold in memory
 }
 
@@ -38,6 +39,8 @@ type Environment struct {
 	ResumeAt time.Duration
 	// FrameSequence is the FrameInfo.Sequence of the frame being processed.
 	FrameSequence uint64
+	// FrameLane is the lane of that frame.
+	FrameLane wire.Lane
 	// Priority is the host's. DiskFaulty says that it cannot store a vote.
 	Priority   wire.Priority
 	DiskFaulty bool
@@ -126,6 +129,8 @@ type Link struct {
 
 	// Down is set while the peer refuses connections, and Suspected while its data lane does not answer.
 	Down, Suspected bool
+	// IsVersion4 says that the peer runs the previous release, which expects every Forward on the data lane.
+	IsVersion4 bool
 	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
 	IsAwaited bool
 	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun
@@ -147,11 +152,9 @@ type Link struct {
 	// Queued says that the link is in Environment.Outgoing.
 	Queued bool
 
-	// InflightBytes is the size of the unacknowledged entries of all groups.
-	InflightBytes int
-	blocked       []wire.GroupID
-	isDiskFull    bool
-	batchAt       time.Duration // when the latest wire.Batch arrived
+	window, largeWindow linkWindow
+	isDiskFull          bool
+	batchAt             time.Duration // when the latest wire.Batch arrived
 }
 
 // Enqueue adds link to Outgoing.
@@ -201,11 +204,11 @@ func addMessage[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelop
 	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)
 }
 
-// releaseWindow returns bytes to the link's window, and wakes the groups that wait for it.
-func (e *Environment) releaseWindow(link *Link, bytes int) {
-	link.InflightBytes -= bytes
-	if len(link.blocked) > 0 && link.InflightBytes <= e.Limits.LinkWindowBytes/2 {
-		e.FlushDue = append(e.FlushDue, link.blocked...)
-		link.blocked = link.blocked[:0]
+// releaseWindow returns bytes to window, and wakes the groups that wait for it.
+func (e *Environment) releaseWindow(window *linkWindow, bytes int) {
+	window.bytes -= bytes
+	if len(window.blocked) > 0 && window.bytes <= e.Limits.LinkWindowBytes/2 {
+		e.FlushDue = append(e.FlushDue, window.blocked...)
+		window.blocked = window.blocked[:0]
 	}
 }

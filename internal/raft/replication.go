@@ -40,7 +40,7 @@ type follower struct {
 
 	mode replicationMode
 	// paused suppresses match searches and offers until the next Tick. In modeReplicate it says that the group is in
-	// Link.blocked. reading says that a LogRead is outstanding.
+	// linkWindow.blocked. reading says that a LogRead is outstanding.
 	paused, reading              bool
 	leadershipIneligible, behind bool
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
@@ -54,8 +54,10 @@ type follower struct {
 }
 
 type inflightAppend struct {
-	last uint64
-	size int
+	last    uint64
+	size    int
+	lane    wire.Lane
+	isLarge bool
 }
 
 // LogRead asks for entries that are no longer in memory, on behalf of one follower.
@@ -111,6 +113,9 @@ func (r *Replica) sendEntries(f *follower) {
 			})
 			return
 		}
+		if f.waitsForLane(r.isLargeInMemory(f.next)) {
+			return
+		}
 		r.sendAppend(f, r.log.getTail(f.next))
 	}
 }
@@ -119,16 +124,24 @@ func (r *Replica) hasWindow(f *follower) bool {
 	return int(f.inflightBytes+f.withheldBytes) < r.environment.Limits.GroupWindowBytes && !f.reading
 }
 
-func (r *Replica) isLinkFull(f *follower) bool {
-	return f.link.InflightBytes >= r.environment.Limits.LinkWindowBytes
+func (r *Replica) isFull(window *linkWindow) bool {
+	return window.bytes >= r.environment.Limits.LinkWindowBytes
+}
+
+func (r *Replica) isLargeInMemory(index uint64) bool {
+	return index >= r.log.getFirstInMemory() && index <= r.log.last &&
+		r.environment.Limits.IsLarge(r.log.getTail(index)[0].Size())
 }
 
 // blockOnFullLink reports whether the window of f's link is full. If so, the group is flushed once it has space.
 func (r *Replica) blockOnFullLink(f *follower) bool {
-	isFull := r.isLinkFull(f)
+	// The size of an entry on disk is unknown, so it needs space in both windows.
+	isOnDisk := f.next < r.log.getFirstInMemory()
+	window := f.link.getWindow(r.isLargeInMemory(f.next) || isOnDisk && r.isFull(&f.link.largeWindow))
+	isFull := r.isFull(window)
 	if isFull && !f.paused {
 		f.paused = true
-		f.link.blocked = append(f.link.blocked, r.group)
+		window.blocked = append(window.blocked, r.group)
 	}
 	return isFull
 }
@@ -140,7 +153,7 @@ func (r *Replica) AdmitLogRead(read LogRead) bool {
 	if f == nil {
 		return false
 	}
-	f.paused = false // the read was requested after the group had left Link.blocked
+	f.paused = false // the read was requested after the group had left linkWindow.blocked
 	f.reading = !r.blockOnFullLink(f)
 	return f.reading
 }
@@ -178,26 +191,35 @@ func (r *Replica) HandleLogRead(read LogRead, entries []wire.Entry) {
 func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	entries, size := limitEntries(entries, r.environment.Limits.AppendBytes)
 	r.sealStreamTo(f)
-	SendTo(r, f.link, f.replica, wire.LaneData, wire.Append{
+	// Entries from the disk do not wait for their lane. If they overtake, the follower rejects them.
+	lane, isLarge := f.getLane(), len(entries) > 0 && r.environment.Limits.IsLarge(entries[0].Size())
+	if isLarge {
+		lane = wire.LaneBulk
+	}
+	if lane == wire.LaneBulk {
+		r.environment.Await(f.link)
+	}
+	SendTo(r, f.link, f.replica, lane, wire.Append{
 		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
 		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries, RefusesCommands: r.isRefusingCommands(),
 	})
 	f.sentCommit = r.commit
 	if len(entries) > 0 {
-		r.recordSent(f, len(entries), size)
+		r.recordSent(f, len(entries), inflightAppend{size: size, lane: lane, isLarge: isLarge})
 	}
 }
 
-// recordSent charges the next entryCount entries, of size bytes, to the windows of f.
-func (r *Replica) recordSent(f *follower, entryCount, size int) {
+// recordSent charges sent, which holds the next entryCount entries, to the windows of f.
+func (r *Replica) recordSent(f *follower, entryCount int, sent inflightAppend) {
 	if len(f.inflight) == 0 {
 		f.progressAt = r.environment.Now
 	}
 	f.next += uint64(entryCount)
-	f.inflight = append(f.inflight, inflightAppend{last: f.next - 1, size: size})
-	f.inflightBytes = f.inflightBytes + int32(size)
+	sent.last = f.next - 1
+	f.inflight = append(f.inflight, sent)
+	f.inflightBytes += int32(sent.size)
 	f.paused = false
-	f.link.InflightBytes += size
+	f.link.getWindow(sent.isLarge).bytes += sent.size
 }
 
 func (r *Replica) sendOffer(f *follower) {
@@ -212,13 +234,12 @@ func (r *Replica) sendOffer(f *follower) {
 // releaseInflight frees the window that the appends up to index hold.
 func (r *Replica) releaseInflight(f *follower, index uint64) {
 	count := 0
-	size := 0
 	for ; count < len(f.inflight) && f.inflight[count].last <= index; count++ {
-		size += f.inflight[count].size
+		released := &f.inflight[count]
+		f.inflightBytes -= int32(released.size)
+		r.environment.releaseWindow(f.link.getWindow(released.isLarge), released.size)
 	}
 	f.inflight = f.inflight[:copy(f.inflight, f.inflight[count:])]
-	f.inflightBytes -= int32(size)
-	r.environment.releaseWindow(f.link, size)
 }
 
 func (r *Replica) clearInflight(f *follower) { r.releaseInflight(f, f.next) }
@@ -243,6 +264,9 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 	f.canApply = m.CanApply
 	r.leadership.recordStability(f, m.Stable)
 	if m.Match > f.match {
+		if f.getLane() == wire.LaneBulk { // a commit notice may have overtaken the entries
+			f.sentCommit = min(f.sentCommit, f.match)
+		}
 		f.match = m.Match
 		f.stallCount = 0
 		f.progressAt = r.environment.Now
@@ -269,12 +293,16 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 		return
 	}
 	index := r.log.findPossibleMatch(m.Hint).Index
+	wasOnBulkLane := f.getLane() == wire.LaneBulk
 	r.startMatchSearch(f, index)
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
 	f.match = min(f.match, index)
 	f.paused = m.Busy
 	if m.Busy {
 		f.withheldBytes = int32(r.environment.Limits.GroupWindowBytes - 1)
+	} else if wasOnBulkLane && r.isCommitWaitingFor(f) {
+		// Probes do not wait behind these entries, so only their loss shows that they do not pass.
+		r.recordStall(f)
 	}
 }
 

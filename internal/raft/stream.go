@@ -77,7 +77,7 @@ func (r *Replica) streamEntries() {
 	for first <= r.log.last && !r.isRefusingCommands() {
 		entries, size := limitEntries(r.log.getTail(first), min(limits.AppendBytes, maxRecordBytes))
 		recipients := r.selectRecipients(first)
-		if recipients == 0 || size > max(limits.AppendBytes, maxRecordBytes) || !areStreamable(entries) {
+		if recipients == 0 || limits.IsLarge(entries[0].Size()) || !areStreamable(entries) {
 			return
 		}
 		if recipients != s.recipients || s.stream.isRetired {
@@ -103,7 +103,8 @@ func (r *Replica) selectRecipients(first uint64) (recipients followerSet) {
 	for set := l.streaming.voters; set != 0; set = set.dropFirst() {
 		f := l.followers[set.getFirst()]
 		hasMatchedTerm := f.match >= l.firstIndex && f.canApply // see listTermStarts
-		if hasMatchedTerm && f.mode == modeReplicate && f.next == first && r.hasWindow(f) && !r.isLinkFull(f) {
+		if hasMatchedTerm && f.mode == modeReplicate && f.next == first && r.hasWindow(f) && !r.isFull(&f.link.window) &&
+			f.getLane() == wire.LaneData {
 			recipients |= 1 << set.getFirst()
 		}
 	}
@@ -149,7 +150,7 @@ func (r *Replica) addRecord(entries []wire.Entry, size int) {
 	s.encoded = wire.Record{Group: r.group, Commit: min(r.commit, last), Entries: entries}.AppendTo(s.encoded)
 	for set := l.streaming.recipients; set != 0; set = set.dropFirst() {
 		f := l.followers[set.getFirst()]
-		r.recordSent(f, len(entries), size)
+		r.recordSent(f, len(entries), inflightAppend{size: size, lane: wire.LaneData})
 		f.sentCommit = last // the batch's BatchCommitted replaces a notice
 		if f.awaitedCommit >= entries[0].Index {
 			s.open.awaitedBy |= 1 << slices.Index(s.links, f.link)

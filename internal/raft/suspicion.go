@@ -46,15 +46,24 @@ func (r *Replica) handleFollowerSuspicion(link *Link) bool {
 	case !link.Suspected && len(f.inflight) > 0:
 		f.behind = true // a change of route loses the appends in flight
 		r.tickReplication(f)
-	case link.Suspected && f.match <= r.commit && r.commit < r.log.last:
-		f.stallCount++
-		if f.hasStalledRepeatedly() && !r.hasQuorumWithoutStalls() {
-			r.resignToFollowers()
-		}
+	case link.Suspected && r.isCommitWaitingFor(f):
+		r.recordStall(f)
 	default:
 		return r.leadership.transfer.deadline != 0
 	}
 	return true
+}
+
+func (r *Replica) isCommitWaitingFor(f *follower) bool {
+	return f.match <= r.commit && r.commit < r.log.last
+}
+
+// recordStall notes that the entries to f do not pass. It may end the leadership.
+func (r *Replica) recordStall(f *follower) {
+	f.stallCount++
+	if f.hasStalledRepeatedly() && !r.hasQuorumWithoutStalls() {
+		r.resignToFollowers()
+	}
 }
 
 func (f *follower) hasStalledRepeatedly() bool { return f.stallCount >= 2 }

@@ -126,6 +126,9 @@ func drawSettings(random *rand.Rand) settings {
 			BatchBytes: pick(random, 1, 100000), ChunkBytes: pick(random, 400, 1000, 10000),
 			SnapshotLogBytes: s.limits.SnapshotLogBytes, RetainedLogBytes: pick(random, 5000, 100000),
 		}
+		if s.maxPayloadBytes == 1000 {
+			s.limits.LargeEntryBytes = 700
+		}
 	}
 	if timeout > 50*time.Millisecond {
 		// One entry per round trip could not move a backlog within the 5 s of P4, whatever the protocol did.

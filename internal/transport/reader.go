@@ -16,7 +16,7 @@ type readerState struct {
 	frames frameReader
 	// isReceiving says that the connection has been its lane's receiver.
 	isReceiving bool
-	// progressAt is when the incomplete frame was first waited for or last reported, or zero.
+	// progressAt is when the reader last waited between two frames, or reported progress.
 	progressAt time.Time
 }
 
@@ -25,7 +25,6 @@ func (c *connection) readFrames() error {
 	c.frames = frameReader{source: c, maxFrameBytes: c.lane.peer.transport.config.MaxFrameBytes}
 	for {
 		frame, isSignal, err := c.frames.readFrame()
-		c.progressAt = time.Time{}
 		switch {
 		case err != nil:
 		case c.ctx.Err() != nil:
@@ -62,9 +61,8 @@ func (c *connection) deliverFrame(frame []byte) (err error) {
 
 // Read reads from the stream. All time outside it counts as time in Deliver.
 func (c *connection) Read(output []byte) (int, error) {
-	isInFrame := c.frames.hasPartialFrame()
-	if isInFrame && c.progressAt.IsZero() {
-		c.progressAt = time.Now()
+	if c.lane.index != wire.LaneControl {
+		c.trackProgress()
 	}
 	c.isDelivering.Store(false)
 	size, err := c.stream.Read(output)
@@ -75,15 +73,21 @@ func (c *connection) Read(output []byte) (int, error) {
 	if c.isProbed.Load() && c.isProbed.Swap(false) {
 		c.requestKeepalive(keepaliveActive)
 	}
-	switch {
-	case c.lane.index == wire.LaneControl:
+	if c.lane.index == wire.LaneControl {
 		c.lane.peer.transport.watchdog.handleControlFrame(time.Now())
-	case isInFrame && time.Since(c.progressAt) >= progressInterval:
-		c.progressAt = time.Now()
+	}
+	return size, err
+}
+
+// trackProgress precedes each read. If the previous one has ended within a frame, both hosts learn that bytes arrive.
+func (c *connection) trackProgress() {
+	if now := time.Now(); !c.frames.hasPartialFrame() {
+		c.progressAt = now
+	} else if now.Sub(c.progressAt) >= progressInterval {
+		c.progressAt = now
 		c.requestKeepalive(keepaliveProgress)
 		c.reportProgress()
 	}
-	return size, err
 }
 
 func (c *connection) reportProgress() {

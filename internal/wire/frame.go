@@ -30,8 +30,10 @@ type FrameInfo struct {
 	Suspects bool
 	// DiskFull says that the sender has no disk space for commands, but can store other entries.
 	DiskFull bool
-	Report   HostReport
-	Timing   Timing
+	// IsVersion4 is not encoded. It says that the frame lacks the fields of later versions.
+	IsVersion4 bool
+	Report     HostReport
+	Timing     Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.
@@ -63,7 +65,7 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Suspects: d.ReadBool(), DiskFull: d.ReadBool(),
 		Report: decodeHostReport(&d), Timing: decodeTiming(&d),
 	}
-	if d.Len() > 0 { // protocol version 4 neither writes nor reads these
+	if info.IsVersion4 = d.Len() == 0; !info.IsVersion4 { // protocol version 4 neither writes nor reads these
 		info.Directory = decodeDirectoryID(&d)
 		info.EchoDirectory = decodeDirectoryID(&d)
 	}

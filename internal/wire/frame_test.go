@@ -23,6 +23,7 @@ func generateFrame(random *rand.Rand) (frame []byte, info FrameInfo, messages []
 		}
 	}
 	info = generateValue[FrameInfo](random)
+	info.IsVersion4 = false
 	return FinishFrame(frame, &info), info, messages
 }
 

@@ -1,0 +1,60 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A large entry travels on the bulk lane, so that probes and the entries of other groups pass it. Lanes are not ordered
+// with each other, so the messages that a group has in flight to one host all take one lane: a small entry follows a
+// large one on the bulk lane, and any other change of lane waits for the answers. See journal/large-entries.md.
+
+// IsLarge reports whether an entry of size bytes takes the bulk lane.
+func (l *Limits) IsLarge(size int) bool {
+	return size > cmp.Or(l.LargeEntryBytes, max(l.AppendBytes, maxRecordBytes))
+}
+
+// SelectLane returns the lane for the next entry of a group, and reports whether nothing in flight stands in its way.
+// current is the lane of the entries in flight, if hasInflight. hasLarge says that they or the next include a large one.
+func SelectLane(current wire.Lane, hasInflight, hasLarge bool) (lane wire.Lane, isReady bool) {
+	lane = wire.LaneData
+	if hasLarge {
+		lane = wire.LaneBulk
+	}
+	return lane, !hasInflight || lane == current
+}
+
+// getLane returns the lane of the appends in flight to f, or the data lane if there are none.
+func (f *follower) getLane() wire.Lane {
+	if len(f.inflight) == 0 {
+		return wire.LaneData
+	}
+	return f.inflight[len(f.inflight)-1].lane
+}
+
+// waitsForLane reports whether the entry at f.next, which is in memory, must wait for f to acknowledge the earlier ones.
+func (f *follower) waitsForLane(isLarge bool) bool {
+	hasLarge := isLarge || f.getLane() == wire.LaneBulk &&
+		slices.ContainsFunc(f.inflight, func(sent inflightAppend) bool { return sent.isLarge })
+	_, isReady := SelectLane(f.getLane(), len(f.inflight) > 0, hasLarge)
+	return !isReady
+}
+
+// linkWindow holds the unacknowledged entries of all groups to one peer, and the groups that wait for space. Large
+// entries have a window of their own, because two of them would fill the common one.
+type linkWindow struct {
+	bytes   int
+	blocked []wire.GroupID
+}
+
+func (l *Link) getWindow(isLarge bool) *linkWindow {
+	if isLarge {
+		return &l.largeWindow
+	}
+	return &l.window
+}
+
+// GetInflightBytes returns the size of the unacknowledged entries of all groups.
+func (l *Link) GetInflightBytes() int { return l.window.bytes + l.largeWindow.bytes }
