@@ -19,6 +19,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 	if !a.host.IsVerified {
 		return // the disk may have been rolled back
 	}
+	if r.isDeleted() {
+		a.replicas.deletedCount++
+	}
 	facts := a.collectFacts(r)
 	summary, record := facts.summary, facts.record
 	action := decideReplicaAction(&facts)

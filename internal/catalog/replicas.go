@@ -41,6 +41,9 @@ type replica struct {
 type replicas struct {
 	byID map[wire.GroupID]*replica
 	list []*replica
+	// tombstones holds the destroyed groups that have left byID and list. deletedCount counts those that may leave.
+	tombstones   map[wire.GroupID]tombstone
+	deletedCount int
 	// queue holds the replicas for the next exchanges.
 	queue fifo.Queue[*replica]
 	// confirmations holds the replicas that join queue at their confirmation time.
@@ -64,7 +67,8 @@ type clientPhase struct{ isVerified, hasAnswer, canEnroll, isCatalogComplete boo
 func (a *Agent) ensureReplica(id wire.GroupID) *replica {
 	r := a.replicas.byID[id]
 	if r == nil {
-		r = &replica{id: id}
+		r = a.buildReplica(id)
+		delete(a.replicas.tombstones, id)
 		a.replicas.byID[id] = r
 		a.replicas.list = append(a.replicas.list, r)
 	}
@@ -124,13 +128,17 @@ func (a *Agent) handleContactedGroup(contact loop.Contact) {
 		a.reconcileCatalogReplica(contact.Kind)
 		return
 	}
-	r := cmp.Or(a.replicas.byID[contact.Group], &replica{id: contact.Group})
+	r := a.replicas.byID[contact.Group]
+	if r == nil {
+		r = a.buildReplica(contact.Group)
+	}
 	facts := a.collectFacts(r)
 	facts.contact = contact.Kind
 	switch action := decideReplicaAction(&facts); {
 	case action == replicaStart:
 		a.environment.RequestStart(r.id)
 	case action == replicaConfirmRecord && a.now >= r.lookupAt:
+		r = a.ensureReplica(r.id)
 		r.lookupAt = a.now + a.config.ElectionTimeout
 		a.queueReplica(r)
 	}
@@ -155,6 +163,7 @@ func (a *Agent) listMemberHosts() []wire.HostID {
 // any replica is unsettled.
 func (a *Agent) reviewReplicas() {
 	s := &a.replicas
+	a.compactTombstones()
 	if s.removedCount > 0 && a.isDue(s.syncAt) {
 		s.syncAt = a.scheduleStep(removedSyncTimeouts * a.config.ElectionTimeout)
 		a.client.isSyncDue = true
@@ -233,7 +242,7 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 	}
 	for _, record := range received.Groups {
 		isRequested := record.State == GroupPending && slices.Contains(record.RequestedVoters, a.self)
-		if a.replicas.byID[record.ID] != nil || record.hasHost(a.self) || isRequested {
+		if a.isKnownGroup(record.ID) || record.hasHost(a.self) || isRequested {
 			r := a.ensureReplica(record.ID)
 			r.record = record
 			r.recordAt = a.now
@@ -244,6 +253,7 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 }
 
 func (a *Agent) forgetRecords() {
+	a.expandTombstones()
 	for _, r := range a.replicas.list {
 		r.record = nil
 		r.reported = nil

@@ -79,7 +79,7 @@ type StoreFirstEntry struct {
 }
 
 func (event StoreFirstEntry) handle(l *Loop) {
-	r := l.replicas[event.ID]
+	r := l.findReplica(event.ID)
 	r.raft.StoreFirstEntry(event.Membership, r.group != nil)
 	l.markDirty(r)
 }

@@ -15,7 +15,7 @@ type DeleteGroup struct {
 }
 
 func (event DeleteGroup) handle(l *Loop) {
-	r := l.replicas[event.ID]
+	r := l.findReplica(event.ID)
 	if r == nil {
 		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
 		return

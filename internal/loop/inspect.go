@@ -29,6 +29,9 @@ func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 	if r := l.replicas[id]; r != nil {
 		return &r.raft
 	}
+	if state, exists := l.tombstones[id]; exists {
+		return raft.NewReplica(&l.environment, &wire.StoredGroup{ID: id, HardState: state})
+	}
 	return nil
 }
 

@@ -132,8 +132,9 @@ type Loop struct {
 	stepCount   uint64
 	holds       holdState
 
-	// replicas holds every stored group, running the started ones, and dirty those that the current step must flush.
+	// replicas holds every stored group that is not in tombstones, running the started ones, and dirty those that the current step must flush.
 	replicas       map[wire.GroupID]*replica
+	tombstones     map[wire.GroupID]wire.HardState
 	running, dirty []*replica
 	groupsBySlot   []*task.Group // see raft.Replica.GetSlot
 
@@ -292,7 +293,7 @@ func (l *Loop) flushReplicas() {
 	e := &l.environment
 	for i := 0; i < len(l.dirty) || len(e.FlushDue) > 0; i++ {
 		for _, id := range e.FlushDue {
-			l.markDirty(l.replicas[id])
+			l.markDirty(l.findReplica(id))
 		}
 		e.FlushDue = e.FlushDue[:0]
 		if i < len(l.dirty) {
@@ -307,6 +308,7 @@ func (l *Loop) flushReplicas() {
 
 // listReplicas returns all stored replicas in ascending order of group.
 func (l *Loop) listReplicas() []*replica {
+	l.expandTombstones()
 	replicas := make([]*replica, 0, len(l.replicas))
 	for _, r := range l.replicas {
 		replicas = append(replicas, r)

@@ -52,7 +52,7 @@ func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
 }
 
 func (l *Loop) ensureReplica(id wire.GroupID) *replica {
-	if r := l.replicas[id]; r != nil {
+	if r := l.findReplica(id); r != nil {
 		return r
 	}
 	return l.addReplica(&wire.StoredGroup{ID: id})
@@ -137,6 +137,7 @@ func (l *Loop) flushReplica(r *replica) {
 		r.raft.ReleaseMemory()
 		l.queueWrite(r)
 		l.summarizeReplica(r)
+		l.compactTombstone(r)
 		return
 	}
 	r.adoptBypassed()

@@ -15,7 +15,7 @@ type StoreRestoredLog struct {
 }
 
 func (event *StoreRestoredLog) handle(l *Loop) {
-	r := l.replicas[event.ID]
+	r := l.findReplica(event.ID)
 	isAccepted := r != nil && r.raft.StoreRestoredLog(&event.Snapshot, event.Entries, event.Membership, r.group != nil)
 	event.IsAccepted <- isAccepted
 	if !isAccepted {

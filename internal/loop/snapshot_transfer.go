@@ -24,7 +24,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 }
 
 func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
-	r := l.replicas[work.Group]
+	r := l.findReplica(work.Group)
 	switch hasEnded, isCurrent := l.receiver.HandleWritten(work); {
 	case !hasEnded:
 	case work.Err != nil:

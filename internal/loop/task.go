@@ -149,7 +149,7 @@ type GroupsDamaged struct{ Groups []wire.GroupID }
 
 func (event GroupsDamaged) handle(l *Loop) {
 	for _, id := range event.Groups {
-		if r := l.replicas[id]; r != nil {
+		if r := l.findReplica(id); r != nil {
 			l.handleDamage(r, wal.ErrCorrupt)
 		}
 	}

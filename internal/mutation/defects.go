@@ -6,7 +6,7 @@ import (
 
 var defects = slices.Concat(
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
-	placementDefects, streamDefects,
+	placementDefects, lifecycleDefects, streamDefects,
 )
 
 var protocolDefects = []defect{

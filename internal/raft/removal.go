@@ -40,3 +40,11 @@ func (r *Replica) SetDeletionUnreported(isUnreported bool) {
 	r.stateDirty = r.stateDirty || r.state.DeletionUnreported != isUnreported
 	r.state.DeletionUnreported = isUnreported
 }
+
+// DetachFromSlot drops the host's reference to a stopped replica. The slot stays reserved for the group, because a
+// received batch may still name it.
+func (r *Replica) DetachFromSlot() {
+	if receiver := &r.environment.receiver; receiver.slots[r.group] != 0 {
+		receiver.hotStates[receiver.slots[r.group]] = hotState{}
+	}
+}

@@ -22,6 +22,7 @@ func (m *catalogMachine) recordPlacement() {
 			w.log("g%d move %+v", g.id, *record.Move)
 			w.count("move: " + string(record.Move.Reason))
 			g.moves = append(g.moves, *record.Move)
+			w.interruptMove(record.Move)
 		}
 	}
 	for _, h := range w.hosts {
@@ -109,9 +110,7 @@ func (w *world) findUnsettledPlacement(content *catalogContent) string {
 			return fmt.Sprintf("group %d has not finished moving: %+v, %+v, %+v", g.id, *record, record.Move, plan)
 		}
 		for _, id := range record.Departed {
-			protocol := w.hosts[id-1].getRaft(g)
-			if w.hasIntactMajority(g) && !w.hosts[id-1].isDecommissioned && protocol != nil &&
-				protocol.GetMembership().Lineage == g.lineage {
+			if h := w.hosts[id-1]; w.hasIntactMajority(g) && !h.isDecommissioned && h.keepsMovedReplica(g) {
 				return fmt.Sprintf("host %d stores group %d, which has moved away", id, g.id)
 			}
 		}

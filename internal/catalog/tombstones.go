@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// tombstone is what the agent keeps of a destroyed group whose replica it has deleted.
+type tombstone struct {
+	emptyID   wire.ReplicaID
+	emptyTerm uint64
+}
+
+// compactionDivisor bounds the share of replicas.list that compactTombstones leaves, and so the cost of its passes.
+const compactionDivisor = 8
+
+// isDeleted reports whether the group is destroyed, and the host has at most a tombstone of it.
+func (r *replica) isDeleted() bool {
+	isTombstone := r.summary.IsTombstone && r.summary.Group == nil && r.summary.EmptyID != 0
+	return r.record != nil && r.record.State == GroupDestroyed && (isTombstone || !r.isStored)
+}
+
+// compactTombstones drops the deleted replicas that await no lookup.
+func (a *Agent) compactTombstones() {
+	s := &a.replicas
+	if s.deletedCount*compactionDivisor <= len(s.list) {
+		return
+	}
+	if s.tombstones == nil {
+		s.tombstones = map[wire.GroupID]tombstone{}
+	}
+	s.deletedCount = 0
+	s.list = slices.DeleteFunc(s.list, func(r *replica) bool {
+		// lookupAt limits the lookups that the messages of an outdated member cause.
+		if !r.isDeleted() || r.isQueued || a.now < r.lookupAt {
+			return false
+		}
+		if r.isStored {
+			s.tombstones[r.id] = tombstone{emptyID: r.summary.EmptyID, emptyTerm: r.summary.EmptyTerm}
+		}
+		delete(s.byID, r.id)
+		return true
+	})
+}
+
+// buildReplica returns the entry for a group that byID lacks.
+func (a *Agent) buildReplica(id wire.GroupID) *replica {
+	r := &replica{id: id}
+	if stored, exists := a.replicas.tombstones[id]; exists {
+		r.summary = loop.ReplicaSummary{ID: id, IsTombstone: true, EmptyID: stored.emptyID, EmptyTerm: stored.emptyTerm}
+		r.isStored = true
+		r.record = &GroupRecord{ID: id, State: GroupDestroyed}
+	}
+	return r
+}
+
+// isKnownGroup reports whether this host has use for the record of a group, whatever that says.
+func (a *Agent) isKnownGroup(id wire.GroupID) bool {
+	_, isTombstone := a.replicas.tombstones[id]
+	return isTombstone || a.replicas.byID[id] != nil
+}
+
+func (a *Agent) expandTombstones() {
+	for _, id := range slices.Sorted(maps.Keys(a.replicas.tombstones)) {
+		a.ensureReplica(id)
+	}
+}

@@ -1,0 +1,15 @@
+package main
+
+var lifecycleDefects = []defect{
+	{"lifecycle keeps an empty replica that has left", "catalog/lifecycle.go", "return !f.isWaitingToJoin()", "return false"},
+	{"lifecycle stops a replica that waits to join", "catalog/lifecycle.go", "return !f.isWaitingToJoin()", "return true"},
+	{
+		"lifecycle takes a departed host for a joining one", "catalog/lifecycle.go",
+		" && !slices.Contains(f.record.Departed, f.self)", "",
+	},
+	{"lifecycle deletes a replica of a pinned group", "catalog/lifecycle.go", " || !isPlaced", " || !isPlaced && false"},
+	{"lifecycle never confirms a record", "catalog/reconcile.go", "a.replicas.confirmations.Push(r)", ""},
+	{"lifecycle deletes another lineage", "loop/delete.go", "GetMembership().Lineage != event.Lineage", "IsLeader()"},
+	{"lifecycle loses a compacted tombstone", "loop/tombstone.go", "ID: id, HardState: state}", "ID: id, LastIndex: state.Term & 0}"},
+	{"lifecycle keeps a diverged catalog", "loop/catalog_event.go", "r.raft.GetHardState().Diverged && ", "false && "},
+}
