@@ -100,7 +100,8 @@ type HostPlacement struct {
 	ID   HostID `json:"id"`
 	Zone string `json:"zone,omitempty"`
 	// Availability is "live", "silent", "dead", or "stalled" if the host answers but catches up with no new replica.
-	// A host whose disk takes no writes counts as silent.
+	// A host whose disk takes no writes counts as silent. One that has been "full" or "crashing" for
+	// [Config].DeadHostTimeout loses its replicas.
 	// The cluster watches its hosts only while it has a managed group or a move to make.
 	Availability string `json:"availability"`
 	// Leaving says that the host is being decommissioned.
@@ -111,6 +112,8 @@ type HostPlacement struct {
 	Spare               bool `json:"spare"`
 	ReplicaCount        int  `json:"replica_count"`
 	PlannedReplicaCount int  `json:"planned_replica_count"`
+	// SpareBytes is the disk space that added replicas may take, as last reported. It is nil if that is unknown.
+	SpareBytes *int64 `json:"spare_bytes,omitempty"`
 }
 
 // Move adds a voter to a group, removes a member, or replaces one voter by another.
@@ -118,7 +121,7 @@ type Move struct {
 	Group  GroupID `json:"group"`
 	Add    HostID  `json:"add,omitempty"`
 	Remove HostID  `json:"remove,omitempty"`
-	// Reason is "repair", "decommission", "requested", "voter count", "zones", "balance" or "cancel".
+	// Reason is "repair", "decommission", "requested", "voter count", "zones", "balance", "regroup" or "cancel".
 	Reason string `json:"reason"`
 }
 
@@ -162,6 +165,9 @@ func describePlacement(view *planner.View, groups []*catalog.GroupRecord) Placem
 			AcceptsReplicas: host.AcceptsReplicas, Spare: host.IsSpare, ReplicaCount: replicaCounts[host.ID],
 			PlannedReplicaCount: plan.ReplicaCounts[i],
 		})
+		if host.HasSpaceLimit {
+			status.Hosts[len(status.Hosts)-1].SpareBytes = new(max(host.SpareBytes, 0))
+		}
 	}
 	for _, move := range plan.Moves {
 		status.PlannedMoves = append(status.PlannedMoves, describeMove(move))

@@ -72,6 +72,7 @@ type Agent struct {
 	poller         poller
 	planner        planner
 	placementJob   placementJob
+	condition      conditionReporter
 	sightings      map[wire.HostID]sighting
 	initialization initialization
 	offer          offer
@@ -126,6 +127,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.discoverCatalog()
 		a.advanceInitialization()
 		a.reviewReplicas()
+		a.maintainCondition()
 		a.lookUpRemovedReplicas()
 		a.advanceUplink()
 		a.maintainCatalogVoters()

@@ -17,14 +17,15 @@ type command struct {
 	Random         uint64        `json:"random"`
 	versioning
 
-	Reports      []report      `json:"reports,omitempty"`
-	Registration *registration `json:"registration,omitempty"`
-	Actions      []action      `json:"actions,omitempty"`
-	Enrollments  []Enrollment  `json:"enrollments,omitempty"`
+	Reports      []report         `json:"reports,omitempty"`
+	Registration *registration    `json:"registration,omitempty"`
+	Condition    *conditionReport `json:"condition,omitempty"`
+	Actions      []action         `json:"actions,omitempty"`
+	Enrollments  []Enrollment     `json:"enrollments,omitempty"`
 }
 
 func (c *command) isEmpty() bool {
-	return c.Registration == nil && len(c.Reports)+len(c.Actions)+len(c.Enrollments) == 0
+	return c.Registration == nil && c.Condition == nil && len(c.Reports)+len(c.Actions)+len(c.Enrollments) == 0
 }
 
 // prepareProposal makes call propose c on this host's replica of the catalog.

@@ -14,19 +14,22 @@ import (
 type placementJob struct {
 	state *State
 	term  uint64
-	// plan follows from records, and is empty unless isActive is set.
+	// plan and schedule are empty unless isActive is set. The moves of plan are in schedule.
 	records  records
 	plan     placement.Plan
+	schedule schedule
 	isActive bool
-	// planAt is the earliest time for the next plan. Probes and requests are repeated at tickAt.
-	planAt, tickAt time.Duration
-	command        *jobCommand // nil unless one is in progress
-	commandVersion uint64      // of the state after the last command
-	monitor        hostMonitor
+	// refreshAt is the earliest time for the next copy of the records. Probes and requests are repeated at tickAt.
+	refreshAt, tickAt time.Duration
+	command           *jobCommand // nil unless one is in progress
+	commandVersion    uint64      // of the state after the last command
+	monitor           hostMonitor
 	// groupCount is the number of created groups at grownAt, when that had last risen by a tenth.
 	groupCount int
 	grownAt    time.Duration
 	sentMoves  map[wire.GroupID]sentMove
+	// cancellationCounts counts, for each group, the learners that have not caught up in time since one last has.
+	cancellationCounts map[wire.GroupID]int
 	// notifiedGenerations holds the generation of each pending group whose initial voters have been notified.
 	notifiedGenerations map[wire.GroupID]uint64
 }
@@ -39,9 +42,6 @@ type jobCommand struct {
 
 // HandleDone implements request.Listener.
 func (c *jobCommand) HandleDone() { c.environment.Wake() }
-
-// planDelayPerItem separates two plans, for each group and each move. It is about five times their cost.
-const planDelayPerItem = 10 * time.Microsecond
 
 // maintainPlacement is the placement job. It does nothing until a group is managed or a host is leaving.
 func (a *Agent) maintainPlacement() {
@@ -56,19 +56,20 @@ func (a *Agent) maintainPlacement() {
 		return
 	}
 	if view.Term != j.term || s.state != j.state {
-		*j = placementJob{state: s.state, term: view.Term}
+		*j = placementJob{state: s.state, term: view.Term, cancellationCounts: map[wire.GroupID]int{}}
 	}
 	if !a.finishJobCommand() {
 		return
 	}
 	_, version := s.state.getProgress()
-	hasNews := version != j.records.version && a.isDue(j.planAt)
+	hasNews := version != j.records.version && a.isDue(j.refreshAt)
 	if hasNews {
-		a.refreshPlan()
+		a.refreshRecords()
 	}
 	if !j.isActive {
 		return
 	}
+	hasNews = a.maintainPlan() || hasNews
 	isTick := a.isDue(j.tickAt)
 	if isTick {
 		j.tickAt = a.scheduleStep(a.config.ElectionTimeout / 2)
@@ -77,21 +78,6 @@ func (a *Agent) maintainPlacement() {
 	if hasNews || isTick || !j.monitor.hasSurveyed {
 		a.submitJobCommand(a.listJobActions(isTick))
 	}
-}
-
-func (a *Agent) refreshPlan() {
-	j := &a.placementJob
-	j.records = j.state.copyRecords()
-	j.recordGrowth(a.now)
-	j.isActive = j.records.needPlacement()
-	j.plan = placement.Plan{}
-	if j.isActive {
-		j.plan = placement.MakePlan(BuildView(j.records.hosts, j.records.groups))
-	} else {
-		j.monitor = hostMonitor{}
-		j.tickAt = 0
-	}
-	j.planAt = a.now + time.Duration(len(j.records.groups)+len(j.plan.Moves))*planDelayPerItem
 }
 
 func (j *placementJob) recordGrowth(now time.Duration) {
@@ -121,7 +107,12 @@ func (a *Agent) listJobActions(isTick bool) []action {
 	if actions := a.judgeHosts(moveCounts); len(actions) > 0 || !a.placementJob.monitor.hasSurveyed {
 		return actions
 	}
-	actions := append(a.listDecommissions(), a.listAssignments()...)
+	actions := a.listDecommissions()
+	s := &a.placementJob.schedule
+	actions = append(actions, s.assignments[:min(len(s.assignments), maxExchangeReplicas)]...)
+	if s.isOutdated {
+		return actions
+	}
 	return append(actions, a.selectMoves(moveCounts)...)
 }
 
@@ -136,25 +127,6 @@ func (a *Agent) listDecommissions() (actions []action) {
 		}
 		if !host.IsVacated || !slices.Contains(a.listCatalogHosts(), host.ID) {
 			actions = append(actions, action{Kind: actionDecommission, Host: host.ID, Since: j.records.version})
-		}
-	}
-	return actions
-}
-
-// listAssignments returns the choice of the initial voters for each pending group that can have all of them.
-func (a *Agent) listAssignments() (actions []action) {
-	j := &a.placementJob
-	voters := map[wire.GroupID][]wire.HostID{}
-	for _, move := range j.plan.Moves {
-		if move.Reason != placement.ReasonVoterCount {
-			continue
-		}
-		record := findGroup(j.records.groups, move.Group)
-		voters[move.Group] = append(voters[move.Group], move.Add)
-		if record.State == GroupPending && len(voters[move.Group]) == record.VoterCount {
-			assignment := record.buildAction(actionAssign)
-			assignment.Voters = sortHosts(voters[move.Group])
-			actions = append(actions, *assignment)
 		}
 	}
 	return actions

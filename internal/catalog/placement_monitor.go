@@ -165,7 +165,7 @@ func (a *Agent) judgeHosts(counts moveCounts) (actions []action) {
 			h.progressAt = a.now
 		}
 		isSurveyed = isSurveyed && (h.hasAnswered || h.probeCount == 0 || record.Availability != placement.Live)
-		if availability := a.judgeHost(record, h); availability != record.Availability {
+		if availability := a.judgeHost(record, h, counts.cancellations[record.ID]); availability != record.Availability {
 			actions = append(actions, action{
 				Kind: actionSetAvailability, Host: record.ID, Availability: availability, Since: j.records.version,
 			})
@@ -180,7 +180,7 @@ func (a *Agent) judgeHosts(counts moveCounts) (actions []action) {
 	return actions
 }
 
-func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost) placement.Availability {
+func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost, cancellationCount int) placement.Availability {
 	j, age := &a.placementJob, a.observeAvailability(record, h)
 	stallTimeout := max(a.config.DeadHostTimeout, minStallTimeouts*a.config.ElectionTimeout)
 	switch isSilent := j.monitor.isSilent(record.ID); {
@@ -190,7 +190,7 @@ func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost) placement.Availa
 		return placement.Dead
 	case isSilent || !h.hasAnswered || record.Availability == placement.Stalled && age < stallTimeout:
 		return record.Availability
-	case a.now-h.progressAt >= stallTimeout<<h.stallCount: // a large snapshot eventually gets enough time
+	case a.now-h.progressAt >= stallTimeout<<max(h.stallCount, cancellationCount): // a large snapshot eventually gets enough time
 		return placement.Stalled
 	}
 	return placement.Live
@@ -214,7 +214,7 @@ func (a *Agent) observeAvailability(record *HostRecord, h *monitoredHost) time.D
 		a.logAboutHost(record.ID, slog.LevelWarn, availabilityMessages[record.Availability])
 	}
 	if isNew && record.Availability == placement.Stalled {
-		h.stallCount = min(h.stallCount+1, 8)
+		h.stallCount = min(h.stallCount+1, maxStallCount)
 	}
 	if isNew || a.placementJob.plan.IsMassFailure && record.Availability == placement.Silent {
 		a.sightings[record.ID] = sighting{version: record.AvailabilityVersion, seenAt: a.now}

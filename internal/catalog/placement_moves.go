@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,11 @@ func GetMoveLimit(maxReplicaCount int) int { return min(max(16, maxReplicaCount/
 const (
 	// sourceLimitFactor gives the bound on the moves from a running host, which only hands over its leaderships.
 	sourceLimitFactor = 4
+	// regroupLimitDivisor gives the bounds for the moves that only regroup. No group needs them, and in a scattered
+	// cluster all hosts make them at once.
+	regroupLimitDivisor = 8
+	// maxStallCount bounds the doublings of the time that a learner gets to catch up.
+	maxStallCount = 8
 	// moveStartTimeouts is the time, in election timeouts, after which a move that has not begun no longer counts
 	// towards these bounds. Its group has no leader, and must not hold up the others.
 	moveStartTimeouts = 5
@@ -29,7 +35,11 @@ type sentMove struct {
 }
 
 // moveCounts counts the moves in progress that add, and that remove, each host.
-type moveCounts struct{ incoming, outgoing map[wire.HostID]int }
+type moveCounts struct {
+	incoming, outgoing map[wire.HostID]int
+	// cancellations holds the most cancellations that a group which is moving to the host has had.
+	cancellations map[wire.HostID]int
+}
 
 // requestMoves sends each move that has not begun to the voters of its group, one of which leads it.
 func (a *Agent) requestMoves(shouldRepeat bool) {
@@ -45,6 +55,9 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 		isNew := sent.RecordedMove != *record.Move
 		if isNew {
 			sent = sentMove{RecordedMove: *record.Move, firstSentAt: a.now}
+			if sent.Reason == placement.ReasonCancel && findHost(j.records.hosts, sent.Remove).Availability == placement.Stalled {
+				j.cancellationCounts[record.ID] = min(j.cancellationCounts[record.ID]+1, maxStallCount)
+			}
 		}
 		j.sentMoves[record.ID] = sent
 		if record.isMoveWaiting() && (isNew || shouldRepeat) {
@@ -54,9 +67,21 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 	for id, sent := range previous {
 		if j.sentMoves[id] != sent && sent.Add != 0 {
 			j.monitor.getHost(sent.Add).progressAt = a.now
+			if record := findGroup(j.records.groups, id); record == nil || slices.Contains(record.Voters, sent.Add) {
+				delete(j.cancellationCounts, id)
+			}
 		}
 	}
 	a.sendToHosts(messages)
+}
+
+// findHost returns the record of id among records, which ascend, or the zero value.
+func findHost(records []HostRecord, id wire.HostID) HostRecord {
+	i, exists := slices.BinarySearchFunc(records, id, func(r HostRecord, id wire.HostID) int { return cmp.Compare(r.ID, id) })
+	if !exists {
+		return HostRecord{}
+	}
+	return records[i]
 }
 
 func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *GroupRecord) {
@@ -74,14 +99,16 @@ func (a *Agent) isMoveOverdue(record *GroupRecord) bool {
 	return record.isMoveWaiting() && waitingTime >= moveStartTimeouts*a.config.ElectionTimeout
 }
 
-// countMoves leaves out the moves of groups that cannot commit.
+// countMoves leaves out the moves of groups that cannot commit, and those whose learner has caught up.
 func (a *Agent) countMoves() moveCounts {
 	j := &a.placementJob
 	counts := moveCounts{incoming: map[wire.HostID]int{}, outgoing: map[wire.HostID]int{}}
+	counts.cancellations = map[wire.HostID]int{}
 	for id, sent := range j.sentMoves {
 		record := findGroup(j.records.groups, id)
 		answering := slices.DeleteFunc(slices.Clone(record.Voters), j.monitor.isSilent)
-		if len(answering) > len(record.Voters)/2 && !a.isMoveOverdue(record) {
+		if len(answering) > len(record.Voters)/2 && !a.isMoveOverdue(record) && !record.hasOutgoingVoters() {
+			counts.cancellations[sent.Add] = max(counts.cancellations[sent.Add], j.cancellationCounts[id])
 			counts.incoming[sent.Add]++
 			counts.outgoing[sent.Remove]++
 		}
@@ -92,13 +119,15 @@ func (a *Agent) countMoves() moveCounts {
 // selectMoves returns the planned moves that can begin now: the first of each group, within the bounds of its hosts.
 func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	j := &a.placementJob
-	limit := GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0)))
 	isConsidered := map[wire.GroupID]bool{}
-	for _, move := range j.plan.Moves {
+	for _, move := range j.schedule.moves {
+		if len(actions) == maxExchangeReplicas {
+			break
+		}
 		isFirst := !isConsidered[move.Group]
 		isConsidered[move.Group] = true
-		isPremature := move.Reason == placement.ReasonBalance && a.isCreatingGroups()
-		if !isFirst || isPremature || !a.hasCapacityFor(move, counts, limit) {
+		isOptional := move.Reason == placement.ReasonBalance || move.Reason == placement.ReasonRegroup
+		if !isFirst || isOptional && a.isCreatingGroups() || !a.hasCapacityFor(move, counts) {
 			continue
 		}
 		record := findGroup(j.records.groups, move.Group)
@@ -112,7 +141,11 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	return actions
 }
 
-func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts, limit int) bool {
+func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts) bool {
+	limit := a.placementJob.schedule.moveLimit
+	if move.Reason == placement.ReasonRegroup {
+		limit /= regroupLimitDivisor
+	}
 	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit
 	isFree := move.Remove == 0 || move.Reason == placement.ReasonCancel || a.placementJob.monitor.isSilent(move.Remove)
 	return canAdd && (isFree || counts.outgoing[move.Remove] < sourceLimitFactor*limit)
@@ -139,14 +172,15 @@ func (a *Agent) handleMoveRequests(moves []RecordedMove) {
 	}
 }
 
-// keepsSilentVoter reports whether change removes a voter that answers, and keeps one that does not. The group's leader
+// keepsSilentVoter reports whether change removes a voter that works, and keeps one that does not. The group's leader
 // knows that seconds before the catalog's, which then plans another move.
 func (a *Agent) keepsSilentVoter(view *task.View, change wire.MembershipChange) bool {
 	voters := describeMembership(view.Membership, false).Voters
 	var silent []wire.HostID
 	for i := range view.Progress {
 		host, contactAt := view.Progress[i].Host, time.Duration(view.Progress[i].ContactAt.Load())
-		if host != a.self && slices.Contains(voters, host) && a.now-contactAt > a.config.ElectionTimeout {
+		hasFailed := a.now-contactAt > a.config.ElectionTimeout || view.Progress[i].IsUnableToApply.Load()
+		if host != a.self && slices.Contains(voters, host) && hasFailed {
 			silent = append(silent, host)
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/placement"
@@ -18,6 +19,17 @@ type HostPlacement struct {
 	// These are the versions of the state at the last change of Availability, and of IsLeaving.
 	AvailabilityVersion uint64 `json:"availability_version,omitempty"`
 	LeavingVersion      uint64 `json:"leaving_version,omitempty"`
+	// Condition, which may be nil, is the host's last report, and ConditionVersion the version of the state at that.
+	Condition        *placement.Condition `json:"condition,omitempty"`
+	ConditionVersion uint64               `json:"condition_version,omitempty"`
+	// IsCrashConfirmed says that an operator has confirmed the repair while Condition said that the host is crashing.
+	IsCrashConfirmed bool `json:"crash_confirmed,omitempty"`
+}
+
+var unknownCondition placement.Condition
+
+func (p *HostPlacement) getCondition() *placement.Condition {
+	return cmp.Or(p.Condition, &unknownCondition)
 }
 
 // GroupPlacement is the part of a group's record that decides where its replicas are.
@@ -90,8 +102,13 @@ func (r *HostRecord) DescribeForPlanner() placement.Host {
 		ID: r.ID, Zone: r.Zone, Availability: r.Availability, IsLeaving: r.IsLeaving || r.IsDecommissioned,
 		AcceptsReplicas: r.StartsGroups && r.State == HostActive && !r.IsCordoned, IsSpare: r.IsSpare,
 	}
-	if r.State == HostLost || r.IsDecommissioned {
+	condition := r.getCondition()
+	host.HasSpaceLimit, host.SpareBytes, host.IsDiskFull = condition.MarginBytes > 0, condition.SpareBytes, condition.IsFull
+	switch {
+	case r.State == HostLost || r.IsDecommissioned || r.IsCrashConfirmed || r.Availability == placement.Dead:
 		host.Availability = placement.Dead
+	case condition.Fault == placement.Crashing || condition.Fault == placement.Full && r.Availability.IsReachable():
+		host.Availability = condition.Fault
 	}
 	return host
 }
@@ -100,7 +117,11 @@ func (r *HostRecord) DescribeForPlanner() placement.Host {
 func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 	view := &placement.View{Groups: make([]placement.Group, 0, len(groups))}
 	isDestination := map[wire.HostID]bool{}
+	conditions := map[wire.HostID]*placement.Condition{}
 	for i := range hosts {
+		if hosts[i].Condition != nil {
+			conditions[hosts[i].ID] = hosts[i].Condition
+		}
 		view.Hosts = append(view.Hosts, hosts[i].DescribeForPlanner())
 		isDestination[hosts[i].ID] = view.Hosts[i].IsDestination()
 	}
@@ -118,6 +139,14 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 			continue
 		case r.RequestedVoters != nil && !slices.ContainsFunc(r.RequestedVoters, isUnfit):
 			group = placement.Group{ID: r.ID, Voters: r.RequestedVoters, VoterCount: r.VoterCount, IsForming: true}
+		}
+		for _, host := range r.Voters {
+			if condition := conditions[host]; condition != nil {
+				group.ReplicaBytes = max(group.ReplicaBytes, condition.GetReplicaBytes(r.ID))
+				if condition.IsHalted(r.ID) {
+					group.Halted = append(group.Halted, host)
+				}
+			}
 		}
 		view.Groups = append(view.Groups, group)
 	}

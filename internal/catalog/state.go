@@ -81,6 +81,9 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	if c.Registration != nil {
 		s.applyRegistration(c.Host, c.Registration)
 	}
+	if c.Condition != nil && c.hasCurrentRules() {
+		s.applyCondition(c.Host, c.Condition)
+	}
 	for i := range c.Actions {
 		if s.allowsAction(&c.Actions[i]) {
 			s.applyAction(&c, &c.Actions[i])

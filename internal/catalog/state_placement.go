@@ -30,13 +30,27 @@ func (s *State) setAvailability(id wire.HostID, availability placement.Availabil
 	})
 }
 
-// confirmRepair takes the hosts that have been silent since sinceVersion for dead.
+// confirmRepair takes the hosts that have been silent or crashing since sinceVersion for dead.
 func (s *State) confirmRepair(sinceVersion uint64) {
 	for id, record := range s.Hosts {
 		if record.Availability == placement.Silent {
 			s.setAvailability(id, placement.Dead, sinceVersion)
 		}
+		if record.getCondition().Fault == placement.Crashing && record.ConditionVersion <= sinceVersion {
+			s.updateHostPlacement(id, func(p *HostPlacement) { p.IsCrashConfirmed = true })
+		}
 	}
+}
+
+// applyCondition has no effect if the host has made another report after this one.
+func (s *State) applyCondition(id wire.HostID, reported *conditionReport) {
+	s.updateHostPlacement(id, func(p *HostPlacement) {
+		if p.ConditionVersion <= reported.Since {
+			p.Condition = reported.Condition
+			p.ConditionVersion = s.Version
+			p.IsCrashConfirmed = p.IsCrashConfirmed && p.getCondition().Fault == placement.Crashing
+		}
+	})
 }
 
 // beginLeaving makes the planner move the replicas of a host away.
@@ -135,15 +149,27 @@ type records struct {
 	groups              []*GroupRecord
 }
 
-func (s *State) copyRecords() records {
+// copyRecords takes the order of the groups from those of an earlier copy, unless there are new ones.
+func (s *State) copyRecords(earlier []*GroupRecord) records {
 	s.mutex.Lock()
-	r := records{version: s.Version, isFilling: s.IsFilling, groups: slices.Collect(maps.Values(s.Groups))}
+	r := records{version: s.Version, isFilling: s.IsFilling, groups: make([]*GroupRecord, 0, len(s.Groups))}
+	for _, record := range earlier {
+		if current := s.Groups[record.ID]; current != nil {
+			r.groups = append(r.groups, current)
+		}
+	}
+	hasNewGroups := len(r.groups) < len(s.Groups)
+	if hasNewGroups {
+		r.groups = slices.AppendSeq(r.groups[:0], maps.Values(s.Groups))
+	}
 	for _, id := range s.hostIDs {
 		r.hosts = append(r.hosts, s.Hosts[id])
 		r.hasStrandedReplicas = r.hasStrandedReplicas || s.Hosts[id].IsDecommissioned && s.replicaCounts[id] > 0
 	}
 	s.mutex.Unlock()
-	slices.SortFunc(r.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	if hasNewGroups {
+		slices.SortFunc(r.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	}
 	return r
 }
 

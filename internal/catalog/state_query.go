@@ -138,7 +138,7 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 		record := s.Hosts[id]
 		candidates = append(candidates, voterCandidate{
 			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0,
-			isActive:  record.State == HostActive && record.Availability == placement.Live && !record.IsLeaving,
+			isActive:  record.State == HostActive && record.DescribeForPlanner().Availability == placement.Live && !record.IsLeaving,
 			mustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
 		})
 	}

@@ -39,6 +39,7 @@ func (l *Loop) chargeWrittenBatch() {
 // updateDiskFull renews or ends the refusal of commands, and reports a change.
 func (l *Loop) updateDiskFull() {
 	l.environment.UpdateDiskFull()
+	l.measureCondition()
 	isFull := l.environment.Space.IsFull
 	if l.stats.IsDiskFull.Swap(isFull) == isFull {
 		return

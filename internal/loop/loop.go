@@ -146,6 +146,7 @@ type Loop struct {
 	reads        readScheduler
 	replays      replay.Scheduler
 	saves        saveScheduler
+	condition    conditionMonitor
 	receiver     *transfer.Receiver
 	monitor      health.Monitor
 	standing     leadership.Standing

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/lorimer-scheduling/termraft/internal/peer"
+	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -71,6 +72,8 @@ type HostSummary struct {
 	DurableRevision uint64
 	// HasDiskFault says that writes fail or stall.
 	HasDiskFault bool
+	// Condition is nil until the first tick.
+	Condition *placement.Condition
 }
 
 // ReplicaSummary is the state of a stored replica that the catalog agent acts on. Only the catalog's shows elections.
@@ -131,7 +134,7 @@ func (l *Loop) summarizeHost() {
 	summary := HostSummary{
 		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
 		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
-		HasDiskFault: l.environment.DiskFaulty,
+		HasDiskFault: l.environment.DiskFaulty, Condition: l.condition.latest,
 	}
 	if summary.Incarnation != 0 && !l.cluster.hasJoined {
 		l.cluster.hasJoined = true

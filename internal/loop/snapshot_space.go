@@ -23,6 +23,8 @@ type snapshotSpace struct {
 	retryAt time.Duration
 	// hasRefusedOffer says that the last offer of a snapshot did not fit.
 	hasRefusedOffer bool
+	// peakLogBytes is the most that estimateDiskBytes has seen of countLogBytes.
+	peakLogBytes int64
 }
 
 // hasNoHeadroom reports whether the host refuses commands or is about to, so that freeing the log comes first.
@@ -59,7 +61,7 @@ func (l *Loop) recordSnapshotSpace(r *replica, work *task.SaveSnapshot) {
 	e, s := &l.environment, &r.snapshots.space
 	switch {
 	case work.Err == nil:
-		*s = snapshotSpace{}
+		*s = snapshotSpace{peakLogBytes: s.peakLogBytes}
 	case reserve.IsVolumeFull(work.Err):
 		s.retryAt = e.Now + e.ElectionTimeout<<min(s.failureCount, maxSnapshotBackoffShift)
 		s.failureCount++

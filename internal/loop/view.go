@@ -77,6 +77,9 @@ func (r *replica) publishProgress() {
 		if int64(contactAt) != progress.ContactAt.Load() {
 			progress.ContactAt.Store(int64(contactAt))
 		}
+		if isUnable := r.raft.IsFollowerUnableToApply(progress.Host); isUnable != progress.IsUnableToApply.Load() {
+			progress.IsUnableToApply.Store(isUnable)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ var placementDefects = []defect{
 	{"placement repairs a mass failure", "placement/layout.go", "silentCount > 1 &&", "silentCount > 100 &&"},
 	{
 		"placement keeps a stalled learner", "catalog/placement_monitor.go",
-		"a.now-h.progressAt >= stallTimeout<<h.stallCount", "false",
+		"a.now-h.progressAt >= stallTimeout<<max(h.stallCount, cancellationCount)", "false",
 	},
 	{
 		"placement keeps a failed initial voter", "catalog/placement_record.go",

@@ -45,6 +45,8 @@ type group struct {
 	hasMajority bool
 	// isMovable says that the group is managed, and that all its voters are reachable and stay.
 	isMovable bool
+	// ignoresSpace is set while a new group, which is still empty, finds no host that keeps its margin.
+	ignoresSpace bool
 }
 
 // newLayout returns the layout in which every learner has been promoted or, with a move, removed. baseLoads is nil,
@@ -107,7 +109,8 @@ func (l *layout) addGroup(g *group) {
 func (l *layout) hasMassFailure() bool {
 	isGone := func(h *host) bool { return h.IsLeaving || h.Availability == Dead }
 	staying := slices.DeleteFunc(slices.Clone(l.hosts), isGone)
-	silentCount := countHosts(staying, func(h *host) bool { return !h.Availability.IsReachable() && h.load > 0 })
+	isSilent := func(h *host) bool { return !h.Availability.IsReachable() && !h.IsDiskFull && h.load > 0 }
+	silentCount := countHosts(staying, isSilent)
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
@@ -185,7 +188,7 @@ func (h *host) isStaying() bool {
 
 // hasSpaceFor counts a replica twice, because it can compact its log only if its next snapshot fits beside it.
 func (h *host) hasSpaceFor(g *group) bool {
-	return !h.HasSpaceLimit || h.SpareBytes >= 2*g.ReplicaBytes || slices.Contains(g.NonVoters, h.ID)
+	return !h.HasSpaceLimit || g.ignoresSpace || h.SpareBytes >= 2*g.ReplicaBytes || slices.Contains(g.NonVoters, h.ID)
 }
 
 // canAdd reports whether the planner may choose h as a further voter of g.

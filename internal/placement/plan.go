@@ -198,6 +198,11 @@ func (l *layout) addMissingVoters(g *group) {
 // addVoter plans a voter instead of replaced, which may be nil. It reports false if g is blocked.
 func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
 	destination := l.chooseDestination(g, replaced)
+	if destination == nil && len(g.Voters) == 0 {
+		g.ignoresSpace = true
+		destination = l.chooseDestination(g, replaced)
+		g.ignoresSpace = false
+	}
 	if destination == nil || !g.hasMajority {
 		l.blockGroup(g, reason)
 		return false

@@ -44,6 +44,8 @@ type Host struct {
 	// SpareBytes, which may be negative, is the disk space that added replicas may take, if HasSpaceLimit is set.
 	HasSpaceLimit bool
 	SpareBytes    int64
+	// IsDiskFull explains a silence, which then says nothing about the other hosts.
+	IsDiskFull bool
 }
 
 // IsDestination reports whether the planner may add a replica to the host.

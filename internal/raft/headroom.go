@@ -94,4 +94,13 @@ func (r *Replica) reviewHeadroom() {
 	}
 }
 
+// IsFollowerUnableToApply reports whether the replica leads, and the state machine on host has halted or is far behind.
+func (r *Replica) IsFollowerUnableToApply(host wire.HostID) bool {
+	if r.leadership == nil {
+		return false
+	}
+	f := r.leadership.findFollower(host)
+	return f != nil && !f.canApply
+}
+
 func (r *Replica) getApplyLag(f *follower) uint64 { return r.commit - min(f.applied, r.commit) }

@@ -116,4 +116,6 @@ type Progress struct {
 	Host       wire.HostID
 	MatchIndex atomic.Uint64
 	ContactAt  atomic.Int64 // monotonic time, or zero
+	// IsUnableToApply says that this replica leads, and that the state machine on Host has halted or is far behind.
+	IsUnableToApply atomic.Bool
 }

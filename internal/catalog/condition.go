@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+)
+
+const (
+	// conditionIntervalTimeouts is the least time, in election timeouts, between two reports of a host's condition.
+	conditionIntervalTimeouts = 2
+	// A run is stable once it has lasted a fifth of DeadHostTimeout, and at least minStableTimeouts election timeouts.
+	stableRunDivisor  = 5
+	minStableTimeouts = 10
+	// minCrashCount is the number of consecutive unstable runs from which a host may count as crashing.
+	minCrashCount = 3
+	// unwatchedRunCount is the number of runs after a stable one that are not watched, so that an ordinary start causes
+	// no later write on an idle host.
+	unwatchedRunCount = 2
+)
+
+// conditionReport is a host's condition, as of the catalog's version Since.
+type conditionReport struct {
+	*placement.Condition
+	Since uint64 `json:"since"`
+}
+
+// unstableRuns counts a host's runs since the last one that was found stable, including the present one.
+type unstableRuns struct {
+	Count int `json:"count"`
+	// FirstStart is the wall-clock time, in microseconds, at which the first watched one began.
+	FirstStart uint64 `json:"first_start,omitempty"`
+}
+
+// conditionReporter decides when the host has failed in a way that no probe can see.
+type conditionReporter struct {
+	// current is the loop's condition with the host's Fault, or nil.
+	current *placement.Condition
+	// measured is the loop's condition from which current was made.
+	measured      *placement.Condition
+	hasCountedRun bool
+	// fullSince is valid while measured says that the disk is full.
+	fullSince, nextReportAt time.Duration
+}
+
+// maintainCondition updates the condition that the next exchange reports.
+func (a *Agent) maintainCondition() {
+	c, measured := &a.condition, a.host.Condition
+	isCrashing := a.countUnstableRuns()
+	if measured == nil {
+		return
+	}
+	if measured.IsFull && (c.measured == nil || !c.measured.IsFull) {
+		c.fullSince = a.now
+	}
+	fault := placement.Live
+	if isCrashing {
+		fault = placement.Crashing
+	} else if measured.IsFull && a.isDue(c.fullSince+a.config.DeadHostTimeout) {
+		fault = placement.Full
+	}
+	if measured == c.measured && fault == c.current.Fault {
+		return
+	}
+	if fault != placement.Live && (c.current == nil || c.current.Fault != fault) {
+		a.logAboutHost(0, slog.LevelWarn, "this host has been "+string(fault)+" for DeadHostTimeout; "+
+			"its replicas of managed groups are replaced")
+	}
+	c.measured, c.current = measured, new(*measured)
+	c.current.Fault = fault
+}
+
+// countUnstableRuns reports whether the host has restarted again and again for DeadHostTimeout. It answers a probe in
+// each run, so the catalog's leader would never find it silent for that long.
+func (a *Agent) countUnstableRuns() (isCrashing bool) {
+	if !a.condition.hasCountedRun {
+		a.condition.hasCountedRun = true
+		a.registry.update(func(content *registryContent) {
+			if content.UnstableRuns.Count++; content.UnstableRuns.Count == unwatchedRunCount+1 {
+				content.UnstableRuns.FirstStart = a.environment.GetUnixMicroseconds()
+			}
+		})
+	}
+	runs := a.stored.UnstableRuns
+	if runs.Count <= unwatchedRunCount {
+		return false
+	}
+	stableTime := max(a.config.DeadHostTimeout/stableRunDivisor, minStableTimeouts*a.config.ElectionTimeout)
+	if a.now >= a.startedAt+stableTime { // the steps of the poll are frequent enough to notice that
+		a.registry.update(func(content *registryContent) { content.UnstableRuns = unstableRuns{} })
+		return false
+	}
+	untilStart := time.Duration(int64(a.environment.GetUnixMicroseconds()-runs.FirstStart))*time.Microsecond -
+		(a.now - a.startedAt)
+	return runs.Count > unwatchedRunCount+minCrashCount && untilStart >= a.config.DeadHostTimeout
+}
+
+// buildConditionReport returns nil unless the catalog's record of the condition is outdated.
+func (a *Agent) buildConditionReport() *conditionReport {
+	c, own := &a.condition, a.client.hosts[a.self]
+	if c.current == nil || !a.registry.IsUpgradeFinalized() || own.IsDecommissioned ||
+		!c.current.Outdates(own.getCondition()) || !a.isDue(c.nextReportAt) {
+		return nil
+	}
+	c.nextReportAt = a.now + conditionIntervalTimeouts*a.config.ElectionTimeout
+	return &conditionReport{Condition: c.current, Since: a.client.version}
+}

@@ -1,0 +1,148 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The delays are for each group of the catalog, and are about five times the cost of what they separate.
+const (
+	refreshDelayPerGroup = 2 * time.Microsecond
+	planDelayPerGroup    = 15 * time.Microsecond
+	// reviewDelayFactor times the delay between plans passes before a plan that nothing has contradicted is made again.
+	reviewDelayFactor = 20
+)
+
+// schedule is the part of the last plan that the job has yet to carry out. Most changes of the catalog are the steps of
+// that plan, so the job follows it until something else changes.
+type schedule struct {
+	// version is that of the records from which the plan was made.
+	version uint64
+	// assignments chooses the initial voters of pending groups, and moves holds the unfinished moves of the others.
+	assignments []action
+	moves       []placement.Move
+	moveLimit   int
+	// isOutdated says that the records have changed in a way that the plan has not foreseen.
+	isOutdated bool
+	// planAt is the earliest time for replacing an outdated plan, and reviewAt for replacing any other.
+	planAt, reviewAt time.Duration
+}
+
+// refreshRecords copies the state, and compares it with the plan.
+func (a *Agent) refreshRecords() {
+	j := &a.placementJob
+	previous := j.records
+	j.records = j.state.copyRecords(previous.groups)
+	j.refreshAt = a.now + time.Duration(len(j.records.groups))*refreshDelayPerGroup
+	j.recordGrowth(a.now)
+	j.isActive = j.records.needPlacement()
+	if !j.isActive {
+		j.plan, j.schedule = placement.Plan{}, schedule{}
+		j.monitor = hostMonitor{}
+		j.tickAt = 0
+		return
+	}
+	s := &j.schedule
+	hasMoves := len(s.moves) > 0
+	isSameHost := func(x, y HostRecord) bool {
+		return x.DescribeForPlanner() == y.DescribeForPlanner() && x.Condition == y.Condition ||
+			!hasMoves && x.isSameExceptForSizes(&y)
+	}
+	s.isOutdated = s.isOutdated || s.version == 0 || !slices.EqualFunc(previous.hosts, j.records.hosts, isSameHost) ||
+		!slices.EqualFunc(previous.groups, j.records.groups, isPlannedChange)
+	s.dropFinishedSteps(j.records.groups)
+}
+
+func (r *HostRecord) isSameExceptForSizes(other *HostRecord) bool {
+	host, otherHost := r.DescribeForPlanner(), other.DescribeForPlanner()
+	host.SpareBytes = otherHost.SpareBytes
+	return host == otherHost && slices.Equal(r.getCondition().Halted, other.getCondition().Halted)
+}
+
+// isPlannedChange reports whether a plan that was made for previous still holds for current.
+func isPlannedChange(previous, current *GroupRecord) bool {
+	if previous == current {
+		return true
+	}
+	if previous.ID != current.ID || previous.PlacementVersion != current.PlacementVersion ||
+		previous.VoterCount != current.VoterCount || !slices.Equal(previous.NonVoters, current.NonVoters) {
+		return false
+	}
+	isNewMove := current.Move != nil && (previous.Move == nil || *previous.Move != *current.Move)
+	isAssignment := previous.State == GroupPending && previous.RequestedVoters == nil && current.State != GroupDestroyed &&
+		current.RequestID == previous.RequestID && current.Generation == previous.Generation+1
+	return isNewMove || isAssignment || slices.Equal(previous.listFutureVoters(), current.listFutureVoters())
+}
+
+// listFutureVoters returns, in ascending order, the voters that the group has once its changes have finished.
+func (r *GroupRecord) listFutureVoters() []wire.HostID {
+	if r.State == GroupPending {
+		return r.RequestedVoters
+	}
+	voters, learners := slices.Clone(r.Voters), r.Learners
+	if r.Move != nil {
+		learners = append(slices.Clip(learners), wire.Learner{Host: r.Move.Add, Replaces: r.Move.Remove})
+	}
+	for _, learner := range learners {
+		voters = slices.DeleteFunc(append(voters, learner.Host), func(host wire.HostID) bool {
+			return host == learner.Replaces || host == 0
+		})
+	}
+	return sortHosts(voters)
+}
+
+// maintainPlan plans again if that is due, and reports whether it has.
+func (a *Agent) maintainPlan() bool {
+	j, s := &a.placementJob, &a.placementJob.schedule
+	dueAt := s.reviewAt
+	if s.isOutdated {
+		dueAt = s.planAt
+	}
+	if s.version == j.records.version || !a.isDue(dueAt) {
+		return false
+	}
+	j.plan = placement.MakePlan(BuildView(j.records.hosts, j.records.groups))
+	delay := time.Duration(len(j.records.groups)) * planDelayPerGroup
+	*s = schedule{
+		version: j.records.version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
+		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay,
+	}
+	initialVoters := map[wire.GroupID][]wire.HostID{}
+	for _, move := range j.plan.Moves {
+		record := findGroup(j.records.groups, move.Group)
+		if record.State != GroupPending {
+			s.moves = append(s.moves, move)
+		} else if move.Reason == placement.ReasonVoterCount {
+			// A group is created only if it can have all its voters.
+			initialVoters[move.Group] = append(initialVoters[move.Group], move.Add)
+			if len(initialVoters[move.Group]) == record.VoterCount {
+				assignment := record.buildAction(actionAssign)
+				assignment.Voters = sortHosts(initialVoters[move.Group])
+				s.assignments = append(s.assignments, *assignment)
+			}
+		}
+	}
+	j.plan.Moves = nil
+	return true
+}
+
+func (s *schedule) dropFinishedSteps(groups []*GroupRecord) {
+	s.assignments = slices.DeleteFunc(s.assignments, func(a action) bool {
+		record := findGroup(groups, a.Group)
+		return record == nil || !a.matches(record)
+	})
+	isWaiting := map[wire.GroupID]bool{}
+	s.moves = slices.DeleteFunc(s.moves, func(move placement.Move) bool {
+		if isWaiting[move.Group] {
+			return false
+		}
+		record := findGroup(groups, move.Group)
+		isFinished := record == nil ||
+			(move.Add == 0 || slices.Contains(record.Voters, move.Add)) && !record.hasHost(move.Remove)
+		isWaiting[move.Group] = !isFinished
+		return isFinished
+	})
+}

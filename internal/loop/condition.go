@@ -1,0 +1,70 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	// conditionDelayPerReplica lengthens the interval between two measurements of the host's condition, which is
+	// otherwise one election timeout.
+	conditionDelayPerReplica = 100 * time.Microsecond
+	// haltedTimeouts is the time, in election timeouts, after which a stopped or stuck replica counts as halted. A
+	// start or a burst of load ends sooner, and so causes no report.
+	haltedTimeouts = 10
+)
+
+// conditionMonitor measures what the planner needs to know about the host.
+type conditionMonitor struct {
+	// latest changes only if it is outdated, because each change wakes the catalog agent.
+	latest *placement.Condition
+	nextAt time.Duration
+	// wasFull says that the host has refused commands at some time since the last measurement.
+	wasFull bool
+	// unfitSince holds when each stopped or stuck replica was first found to be so.
+	unfitSince map[wire.GroupID]time.Duration
+}
+
+func (l *Loop) measureCondition() {
+	e, m := &l.environment, &l.condition
+	m.wasFull = m.wasFull || e.Space.IsFull
+	if e.Now < m.nextAt {
+		return
+	}
+	m.nextAt = e.Now + e.ElectionTimeout + time.Duration(len(l.replicas))*conditionDelayPerReplica
+	sizes := make([]placement.ReplicaSize, 0, len(l.replicas))
+	var halted []wire.GroupID
+	unfitSince := map[wire.GroupID]time.Duration{}
+	for id, r := range l.replicas {
+		if id == wire.CatalogGroup || r.raft.GetLastIndex() == 0 || r.raft.IsRemoved() {
+			continue
+		}
+		sizes = append(sizes, placement.ReplicaSize{Group: id, Bytes: r.estimateDiskBytes()})
+		if r.group != nil && l.getApplyError(r) == nil {
+			continue
+		}
+		since, isKnown := m.unfitSince[id]
+		if !isKnown {
+			since = e.Now
+		}
+		unfitSince[id] = since
+		if r.applier.haltErr != nil || r.applier.assertionErr != nil || e.Now-since >= haltedTimeouts*e.ElectionTimeout {
+			halted = append(halted, id)
+		}
+	}
+	condition := placement.NewCondition(l.stats.DiskCapacityBytes.Load(), e.Space.AvailableBytes, sizes, halted)
+	condition.IsFull = m.wasFull
+	if m.latest == nil || condition.Outdates(m.latest) {
+		m.latest = condition
+	}
+	m.unfitSince, m.wasFull = unfitSince, false
+}
+
+// estimateDiskBytes returns the space that a copy of r needs: its state, and the longest log that it has had.
+func (r *replica) estimateDiskBytes() int64 {
+	s := &r.snapshots
+	s.space.peakLogBytes = max(s.space.peakLogBytes, r.countLogBytes())
+	return int64(max(r.raft.GetSnapshot().Size, s.stateBytes)) + s.space.peakLogBytes
+}

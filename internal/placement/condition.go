@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const (
+	// A move leaves its destination a tenth of its volume, up to maxMarginBytes, for the growth of its groups.
+	marginDivisor  = 10
+	maxMarginBytes = 1 << 30
+	// maxListedSizeCount bounds Condition.Sizes, and maxListedHaltCount bounds Condition.Halted.
+	maxListedSizeCount = 32
+	maxListedHaltCount = 1024
+)
+
+// Condition is what a host reports to the catalog about its disk and its replicas. It is immutable.
+type Condition struct {
+	// MarginBytes is zero if the size of the volume is unknown. SpareBytes is the space for commands less that margin.
+	MarginBytes int64 `json:"margin,omitempty"`
+	SpareBytes  int64 `json:"spare,omitempty"`
+	// Sizes holds the largest replicas, in ascending order of their groups. MeanBytes is the mean size of the others.
+	Sizes     []ReplicaSize `json:"sizes,omitempty"`
+	MeanBytes int64         `json:"mean,omitempty"`
+	// Halted lists, in ascending order, the replicas that have halted, or have long been stopped or stuck.
+	Halted []wire.GroupID `json:"halted,omitempty"`
+	// IsFull says that the host refuses commands.
+	IsFull bool `json:"full,omitempty"`
+	// Fault is Full or Crashing once that has lasted for DeadHostTimeout, and otherwise Live.
+	Fault Availability `json:"fault,omitempty"`
+}
+
+// ReplicaSize is the disk space of one replica.
+type ReplicaSize struct {
+	Group wire.GroupID `json:"group"`
+	Bytes int64        `json:"bytes"`
+}
+
+// NewCondition returns the condition of a host with those replicas. It takes ownership of sizes and halted.
+func NewCondition(capacityBytes, availableBytes int64, sizes []ReplicaSize, halted []wire.GroupID) *Condition {
+	slices.Sort(halted)
+	c := &Condition{Halted: halted[:min(len(halted), maxListedHaltCount)]}
+	if capacityBytes == 0 {
+		return c
+	}
+	c.MarginBytes = min(capacityBytes/marginDivisor, maxMarginBytes)
+	c.SpareBytes = availableBytes - c.MarginBytes
+	var totalBytes int64
+	for _, size := range sizes {
+		totalBytes += size.Bytes
+		if size.Bytes >= c.getResolution()/4 {
+			c.Sizes = append(c.Sizes, size)
+		}
+	}
+	slices.SortFunc(c.Sizes, func(x, y ReplicaSize) int { return cmp.Or(cmp.Compare(y.Bytes, x.Bytes), compareGroups(x, y)) })
+	c.Sizes = slices.Clone(c.Sizes[:min(len(c.Sizes), maxListedSizeCount)])
+	slices.SortFunc(c.Sizes, compareGroups)
+	for _, size := range c.Sizes {
+		totalBytes -= size.Bytes
+	}
+	c.MeanBytes = totalBytes / int64(max(len(sizes)-len(c.Sizes), 1))
+	return c
+}
+
+func compareGroups(x, y ReplicaSize) int { return cmp.Compare(x.Group, y.Group) }
+
+// getResolution returns the error in a size that the margin absorbs.
+func (c *Condition) getResolution() int64 { return c.MarginBytes / 4 }
+
+// GetReplicaBytes estimates the disk space of the host's replica of group.
+func (c *Condition) GetReplicaBytes(group wire.GroupID) int64 {
+	if i, isListed := slices.BinarySearchFunc(c.Sizes, ReplicaSize{Group: group}, compareGroups); isListed {
+		return c.Sizes[i].Bytes
+	}
+	return c.MeanBytes
+}
+
+// IsHalted reports whether Halted lists group.
+func (c *Condition) IsHalted(group wire.GroupID) bool {
+	_, isListed := slices.BinarySearch(c.Halted, group)
+	return isListed
+}
+
+// Outdates reports whether c differs enough from reported to be worth a catalog command. A size must have changed by a
+// quarter, so the number of reports grows only with the logarithm of a disk's growth.
+func (c *Condition) Outdates(reported *Condition) bool {
+	hasChanged := func(size, reportedSize, resolution int64) bool {
+		return max(size-reportedSize, reportedSize-size) > max(resolution, min(size, reportedSize)/4, -max(size, reportedSize)/4)
+	}
+	hasResized := func(size ReplicaSize) bool {
+		return hasChanged(c.GetReplicaBytes(size.Group), reported.GetReplicaBytes(size.Group), c.getResolution()/4)
+	}
+	return c.IsFull != reported.IsFull || c.Fault != reported.Fault || !slices.Equal(c.Halted, reported.Halted) ||
+		(c.MarginBytes == 0) != (reported.MarginBytes == 0) ||
+		hasChanged(c.SpareBytes, reported.SpareBytes, c.getResolution()) ||
+		// The error in the mean adds up over the moves that a host gets at once.
+		hasChanged(c.MeanBytes, reported.MeanBytes, c.getResolution()/64) ||
+		slices.ContainsFunc(c.Sizes, hasResized) || slices.ContainsFunc(reported.Sizes, hasResized)
+}
