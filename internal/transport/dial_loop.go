@@ -11,8 +11,10 @@ import (
 const (
 	// minRedialDelay keeps a callback that always calls Redial from causing a busy loop.
 	minRedialDelay = time.Millisecond
-	// backoffDoublingCount failed dials in a row raise the backoff to its limit, one Config.Timeout.
-	backoffDoublingCount = 6
+	// backoffDoublingCount failed dials in a row raise the backoff to its limit, Config.Timeout / maxBackoffDivisor. A
+	// starting host waits half a timeout for hosts that it does not know, such as a catalog that has moved, to dial it.
+	backoffDoublingCount = 4
+	maxBackoffDivisor    = 4
 	// minKeepaliveWait is the least time that an old connection gets to answer after a new one's handshake.
 	minKeepaliveWait = 20 * time.Millisecond
 	// stableProbeCount consecutive direct handshakes, one Timeout apart, end the use of a relay.
@@ -55,8 +57,10 @@ type dialState struct {
 	// directSuccessCount counts the consecutive successes of purposeLeaveRelay, of which the last ended at probedAt.
 	directSuccessCount int
 	probedAt           time.Time
-	// relayCursor indexes peer.members, and stays at one that works. The one attempt in progress uses it without the mutex.
-	relayCursor int
+	// The one attempt in progress uses these without the mutex. relayCursor indexes peer.members, and stays at one that
+	// works. refusalCheckedAt is when a relay last failed to reach the peer after it had refused.
+	relayCursor      int
+	refusalCheckedAt time.Time
 }
 
 func newDialState() dialState {
@@ -258,7 +262,7 @@ func (p *peer) useConnection(l *laneState, next *connection) {
 func (p *peer) recordFailure(startedAt time.Time, failures []error) {
 	t, d := p.transport, &p.dials
 	p.dropQueues()
-	backoff := t.config.Timeout >> max(backoffDoublingCount-d.failureCount, 0)
+	backoff := (t.config.Timeout / maxBackoffDivisor) >> max(backoffDoublingCount-d.failureCount, 0)
 	d.failureCount++
 	d.failedAt = time.Now()
 	d.retryAt = startedAt.Add(backoff/2 + rand.N(backoff/2+1))

@@ -64,8 +64,8 @@ func TestRedialBackoffIsCappedAndEndsWhenPeerConnects(t *testing.T) {
 			}
 			time.Sleep(testTimeout / 100)
 		}
-		if dialCount := source.getDialCount(); dialCount < 10 || dialCount > 20+backoffDoublingCount {
-			t.Fatalf("%d dials in 10 timeouts, expected one or two in each", dialCount)
+		if dialCount := source.getDialCount(); dialCount < 40 || dialCount > 80+backoffDoublingCount {
+			t.Fatalf("%d dials in 10 timeouts, expected four to eight in each", dialCount)
 		}
 		source.expectOneWarning(t, "peer is down")
 		target := startHost(t, network, 2)

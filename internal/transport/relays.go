@@ -74,8 +74,13 @@ func (p *peer) dialRoutes(ctx context.Context, lane wire.Lane) (*connection, []e
 		relayed.discardConnection()
 		return direct, nil
 	}
-	if relayed == nil && slices.ContainsFunc(failures, isDisconnect) { // as from a firewall, not only from a dead peer
+	// A refusal may come from a firewall. But mostly the peer is dead, and its redials must not keep the relays busy.
+	isCheckDue := time.Since(p.dials.refusalCheckedAt) >= t.config.Timeout
+	if relayed == nil && isCheckDue && slices.ContainsFunc(failures, isDisconnect) {
 		relayed = p.dialNextRelay(ctx, lane, maxPeerDownDelay)
+		if relayed == nil {
+			p.dials.refusalCheckedAt = time.Now()
+		}
 	}
 	return relayed, failures
 }
