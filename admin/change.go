@@ -168,9 +168,7 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 			return fmt.Errorf("%w: %w", errInvalidRequest, err)
 		}
 	case ActionDrain:
-		if err := h.host.Drain(ctx); err != nil {
-			return fmt.Errorf("host %d is draining and has not handed over every leadership: %w", h.host.ID(), err)
-		}
+		return h.drainHost(ctx)
 	case ActionUndrain:
 		return h.undrainHost(ctx)
 	case ActionManageGroups, ActionPinGroups:

@@ -42,6 +42,8 @@ type page struct {
 	// Query holds the parameters of the page's URL, except "result".
 	Query    url.Values
 	IsPaused bool
+	// StopVerdict is nil unless the host is drained.
+	StopVerdict *CheckResult
 	pageOutcome
 	query overviewQuery
 }
@@ -64,6 +66,7 @@ func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) e
 	}
 	p.Overview = model.selectOverview(&p.query)
 	p.Local = model.local
+	p.StopVerdict = h.checkDrainedHost(request.Context())
 	return writeHTML(writer, p.getStatusCode(), "page", p)
 }
 
@@ -104,8 +107,6 @@ func splitCode(text string) textWithCode {
 // FormatResult summarizes Result.
 func (p *page) FormatResult() string {
 	switch {
-	case p.Result.Action == ActionDrain:
-		return "done, and the host is safe to stop"
 	case !slices.Contains(parametersByAction[p.Result.Action], "groups"):
 		return "done"
 	case len(p.Result.Succeeded) == 0 && len(p.Result.Failures) == 0:

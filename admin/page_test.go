@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
@@ -45,7 +46,25 @@ func TestPageDrainsOnlyIfSafeToStopOrForced(t *testing.T) {
 		cluster.StartHost(4)
 		cluster.StartHost(5)
 		waitForProblems(t, cluster, 1, "draining:0")
-		expectPostText(t, host, "/?action=drain", http.StatusOK, "the host is safe to stop")
+		expectPostText(t, host, "/?action=drain", http.StatusOK, "is drained and safe to stop")
+	})
+}
+
+func TestVerdictOnADrainedHostFollowsLaterFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFiveVoters(t)
+		host := cluster.GetHost(1)
+		handler := NewHandler(host, Options{})
+		redirect := httptest.NewRecorder()
+		handler.ServeHTTP(redirect, newLocalRequest(http.MethodPost, "/?action=drain"))
+		cluster.CrashHost(4)
+		cluster.CrashHost(5)
+		page := httptest.NewRecorder()
+		handler.ServeHTTP(page, newLocalRequest(http.MethodGet, strings.TrimPrefix(redirect.Header().Get("Location"), ".")))
+		if body := page.Body.String(); !strings.Contains(body, "is drained but NOT safe to stop") {
+			t.Errorf("the page is %s, expected it to say that the host is not safe to stop", body)
+		}
+		expectPostText(t, host, "/api/drain", http.StatusConflict, "NOT safe to stop")
 	})
 }
 

@@ -43,7 +43,7 @@ func NewProbeHandler(host *termraft.Host) http.Handler {
 
 // checkServing fails only for a cause that concerns the whole host. A group without a majority fails on all its
 // members alike, so moving their traffic elsewhere would only stop their other groups.
-func (h *handler) checkServing(context.Context) error {
+func (h *handler) checkServing(ctx context.Context) error {
 	catalog := h.host.GetCatalogStatus()
 	if catalog.Decommissioned {
 		return fmt.Errorf("host %d is decommissioned", h.host.ID())
@@ -54,17 +54,43 @@ func (h *handler) checkServing(context.Context) error {
 	if h.host.Stats().Draining {
 		return fmt.Errorf("host %d is drained", h.host.ID())
 	}
-	var err error
+	return h.checkReplicasApply(ctx)
+}
+
+// checkReplicasApply fails if the host has replicas and none of them serves. One that is far behind still does while it
+// applies entries, or an overloaded cluster would lose all its traffic.
+func (h *handler) checkReplicasApply(ctx context.Context) error {
+	hasReplica := false
+	laggingGroups := map[*termraft.Group]uint64{} // to the applied index
 	for _, group := range h.host.Groups() {
-		switch status := group.Status(); {
-		case status.Removed:
-		case status.Leader != 0 && status.AppliedIndex > 0 && !errors.Is(status.Err, termraft.ErrHalted):
+		status := group.Status()
+		hasReplica = hasReplica || !status.Removed
+		switch {
+		case status.Removed || status.Leader == 0 || status.AppliedIndex == 0 || errors.Is(status.Err, termraft.ErrHalted):
+		case status.Err == nil || status.AppliedIndex == status.CommitIndex:
 			return nil
 		default:
-			err = errNoServingReplica
+			laggingGroups[group] = status.AppliedIndex
 		}
 	}
-	return err
+	hasProgress := func() bool {
+		for group, appliedIndex := range laggingGroups {
+			if group.Status().AppliedIndex > appliedIndex {
+				return true
+			}
+		}
+		return false
+	}
+	timeout := h.host.Info().ElectionTimeout / 2
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if hasReplica && (len(laggingGroups) == 0 || waitUntil(ctx, timeout/progressPollCount, hasProgress) != nil) {
+		return errNoServingReplica
+	}
+	return nil
 }
+
+// progressPollCount is the number of times that a probe reads the applied indexes of lagging replicas.
+const progressPollCount = 10
 
 var errNoServingReplica = errors.New("no replica on this host has a leader and a working state machine")

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 func expectPassingProbes(t *testing.T, host *termraft.Host, passingPaths ...string) {
@@ -46,4 +48,37 @@ func TestTrafficProbeFailsOnlyForTheWholeHost(t *testing.T) {
 		cluster.StopHost(2)
 		expectPassingProbes(t, host)
 	})
+}
+
+// sleepingMachine takes delay for each entry.
+type sleepingMachine struct {
+	diagnosistest.Machine
+	delay *atomic.Int64
+}
+
+func (m sleepingMachine) Apply(termraft.Entry) any {
+	time.Sleep(time.Duration(m.delay.Load()))
+	return nil
+}
+
+func TestTrafficProbeFailsForBlockedStateMachinesButNotForSlowOnes(t *testing.T) {
+	for delay, expectedCode := range map[time.Duration]int{
+		200 * time.Millisecond: http.StatusOK, time.Minute: http.StatusServiceUnavailable,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var applyDelay atomic.Int64
+			cluster := termrafttest.NewCluster(t, termrafttest.Config[sleepingMachine]{
+				HostCount: 1, NewStateMachine: func() sleepingMachine { return sleepingMachine{delay: &applyDelay} },
+			})
+			cluster.Propose(1, nil)
+			applyDelay.Store(int64(delay))
+			for range 100 {
+				cluster.GetGroup(1, 1).ProposeAsync(nil)
+			}
+			time.Sleep(3 * time.Second)
+			expectBody(t, cluster.GetHost(1), http.MethodGet, "/api/serving", expectedCode)
+			applyDelay.Store(0)
+			time.Sleep(delay)
+		})
+	}
 }

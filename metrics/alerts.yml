@@ -24,8 +24,8 @@ groups:
           summary: "Writes fail or stall on {{ $labels.instance }}"
           description: Free space or repair the disk. The host then rejoins without a restart.
       - alert: TermraftDiskFull
-        expr: max_over_time(termraft_disk_full[1m]) == 1
-        for: 2m
+        expr: max_over_time(termraft_disk_full[2m]) == 1
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses proposals for lack of disk space"
@@ -82,21 +82,22 @@ groups:
           summary: "Over 1% of the proposals on {{ $labels.instance }} end with an unknown outcome"
           description: Check leaderless groups, sync latency and loop saturation.
       - alert: TermraftOverloaded
-        expr: rate(termraft_proposals_refused_total[1m]) > 0
+        expr: rate(termraft_proposals_refused_total[3m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses proposals because of overload"
           description: Check apply lag, sync latency and loop saturation, or reduce the load.
+      # The quantile is interpolated within a bucket, so these two thresholds are bounds of buckets.
       - alert: TermraftCommitsSlow
-        expr: histogram_quantile(0.99, rate(termraft_commit_duration_seconds_bucket[5m])) > 0.25
+        expr: histogram_quantile(0.99, rate(termraft_commit_duration_seconds_bucket[5m])) > 0.262144
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The p99 commit latency on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
           description: Compare it with the sync latency of every member.
       - alert: TermraftSyncsSlow
-        expr: histogram_quantile(0.99, rate(termraft_sync_duration_seconds_bucket[5m])) > 0.1
+        expr: histogram_quantile(0.99, rate(termraft_sync_duration_seconds_bucket[5m])) > 0.131072
         for: 10m
         labels: {severity: warning}
         annotations:

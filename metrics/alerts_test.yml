@@ -75,3 +75,31 @@ tests:
           - {labels: '{alertname="TermraftCertificateExpiring",instance="expired"}', value: 1}
           - {labels: '{alertname="TermraftCertificateExpiryImminent",instance="expired"}', value: 1}
           - {labels: '{alertname="TermraftCertificateUnusable",instance="expired"}', value: 1}
+  - name: at the default scrape interval, load alerts fire for a lasting refusal and for latencies above their thresholds
+    interval: 1m
+    input_series:
+      - {series: 'termraft_proposals_refused_total{instance="overloaded"}', values: 0+100x30}
+      - {series: 'termraft_proposals_refused_total{instance="burst"}', values: 0x20 100x9}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="fast",le="0.131072"}', values: 0+0x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="fast",le="0.262144"}', values: 0+1000x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="fast",le="0.524288"}', values: 0+1000x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="fast",le="+Inf"}', values: 0+1000x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="slow",le="0.131072"}', values: 0+0x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="slow",le="0.262144"}', values: 0+0x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="slow",le="0.524288"}', values: 0+1000x30}
+      - {series: 'termraft_commit_duration_seconds_bucket{instance="slow",le="+Inf"}', values: 0+1000x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="fast",le="0.065536"}', values: 0+0x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="fast",le="0.131072"}', values: 0+1000x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="fast",le="0.262144"}', values: 0+1000x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="fast",le="+Inf"}', values: 0+1000x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="slow",le="0.065536"}', values: 0+0x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="slow",le="0.131072"}', values: 0+0x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="slow",le="0.262144"}', values: 0+1000x30}
+      - {series: 'termraft_sync_duration_seconds_bucket{instance="slow",le="+Inf"}', values: 0+1000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TermraftOverloaded",instance="overloaded"}', value: 1}
+          - {labels: '{alertname="TermraftCommitsSlow",instance="slow"}', value: 1}
+          - {labels: '{alertname="TermraftSyncsSlow",instance="slow"}', value: 1}

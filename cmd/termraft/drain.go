@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -113,6 +114,9 @@ func drainHost(ctx context.Context, client *adminClient, flags *drainFlags, wasD
 		CheckSafeToStop: func() error { return client.waitForCheck(ctx, "safe-to-stop", deadline) },
 		Drain: func() error {
 			_, err := client.runChange(ctx, admin.ActionDrain, url.Values{}, flags.timeout)
+			if refusal := new(responseError); errors.As(err, &refusal) && refusal.statusCode == http.StatusConflict {
+				return nil // the host is drained but not safe to stop, and the check that follows waits for that
+			}
 			return err
 		},
 		Undrain: func() error {

@@ -39,8 +39,11 @@ spec:
   replicas: 3
   # A pod's ordinal is its host id, which cannot be 0.
   ordinals: {start: 1}
-  # The first pod cannot become ready alone. Updates still replace one pod at a time.
+  # The first pod cannot become ready alone.
   podManagementPolicy: Parallel
+  # With that policy, a rolling update deletes a pod although another is unready, and ignores the disruption budget.
+  # The script "rollout" evicts the outdated pods instead.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: termraft}
   template:
@@ -49,7 +52,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 30
+      terminationGracePeriodSeconds: 35
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -80,13 +83,17 @@ spec:
             - name: TERMRAFT_SERVE_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
             # The first three hosts. Leave it as it is when you raise "replicas".
             - name: TERMRAFT_SERVE_PEERS
               value: |
-                1=termraft-1.termraft-hosts:7301
-                2=termraft-2.termraft-hosts:7301
-                3=termraft-3.termraft-hosts:7301
-            - {name: TERMRAFT_SERVE_ADVERTISE_ADDRESS, value: "termraft-$(TERMRAFT_SERVE_ID).termraft-hosts:7301"}
+                1=termraft-1.termraft-hosts.$(NAMESPACE).svc:7301
+                2=termraft-2.termraft-hosts.$(NAMESPACE).svc:7301
+                3=termraft-3.termraft-hosts.$(NAMESPACE).svc:7301
+            - name: TERMRAFT_SERVE_ADVERTISE_ADDRESS
+              value: termraft-$(TERMRAFT_SERVE_ID).termraft-hosts.$(NAMESPACE).svc:7301
             - {name: TERMRAFT_SERVE_CLUSTER_ID, value: production}
             - {name: TERMRAFT_SERVE_GROUPS, value: "30"}
             - {name: TERMRAFT_SERVE_DATA_DIR, value: /var/lib/termraft/data}
@@ -102,7 +109,7 @@ spec:
             - {name: client, containerPort: 7201}
             - {name: peer, containerPort: 7301}
             - {name: probe, containerPort: 7401}
-          # An update waits for this. The threshold is out of reach, because a restart helps no host to catch up.
+          # A rollout waits for this. The threshold is out of reach, because a restart helps no host to catch up.
           startupProbe:
             httpGet: {path: /ready, port: probe}
             periodSeconds: 2
@@ -113,6 +120,9 @@ spec:
             httpGet: {path: /serving, port: probe}
             periodSeconds: 2
             timeoutSeconds: 2
+          # The Service needs a moment to stop sending new connections to a pod that terminates.
+          lifecycle:
+            preStop: {sleep: {seconds: 5}}
           resources:
             requests: {cpu: "1", memory: 1Gi}
           securityContext:
