@@ -222,7 +222,7 @@ func (a *Agent) answerRequest(r *inboundRequest) []wire.HostID {
 // expireForwarded fails the requests of c that this host cannot pass on, so that c tries another route. A new host
 // learns from its own first answer whether it can forward.
 func (a *Agent) expireForwarded(c *caller) {
-	if !c.mayForward && !slices.ContainsFunc(c.requests, (*inboundRequest).needsForwarding) {
+	if !slices.ContainsFunc(c.requests, (*inboundRequest).needsForwarding) {
 		return
 	}
 	expiresAt := max(c.receivedAt, a.client.progressAt) + forwardTimeouts*a.config.ElectionTimeout
