@@ -123,7 +123,7 @@ func (c *Client) admitCall(call *call) (err error) {
 
 func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 	connection := c.connectEndpoint(target)
-	connection.idleCheckCount = 0
+	connection.surplusCheckAt = now.Add(c.getIdleTimeout())
 	c.startMonitor(now)
 	if call.attemptCount == 0 {
 		call.firstTarget = target

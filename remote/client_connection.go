@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -28,8 +29,10 @@ type clientConnection struct {
 	isEstablished bool // false guarantees that no request was written
 	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
 	stalledCheckCount, silentCheckCount int
-	// idleCheckCount counts the checks since the last attempt ended.
-	idleCheckCount int
+	// surplusCheckAt is when the client next decides whether to keep the connection. Each attempt postpones it.
+	surplusCheckAt time.Time
+	// isDialled says that the host's kernel has accepted the connection.
+	isDialled atomic.Bool
 }
 
 // isWaiting reports whether the host owes an answer.
@@ -69,6 +72,7 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	if err != nil {
 		return err
 	}
+	connection.isDialled.Store(true)
 	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
 	conn, err := wrapTLS(rawConn, c.config.TLS, connection.address)
 	if err != nil {
@@ -77,7 +81,7 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	if _, err := conn.Write(appendHandshake(nil, connection.endpoint.host)); err != nil {
 		return err
 	}
-	frames := newFrameReader(conn)
+	frames := newSmallFrameReader(conn)
 	if err := c.completeHandshake(connection, frames); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
@@ -92,12 +96,19 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	}
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
+	if _, isOpen := c.connections[connection]; !isOpen {
+		return net.ErrClosed
+	}
 	if err := c.identifyHost(connection, &reply); err != nil {
 		return err
 	}
-	if !connection.isWaiting() {
-		connection.stalledCheckCount, connection.silentCheckCount = 0, 0
-	}
+	// The wait for the handshake says nothing about the host's groups.
+	connection.stalledCheckCount, connection.silentCheckCount = 0, 0
+	connection.setHealth(connection.endpoint.failureCount == 0)
+	now := time.Now()
+	connection.surplusCheckAt = now.Add(c.getIdleTimeout())
+	c.cancelParallelDials(connection.endpoint, now)
+	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 	return nil
 }
 
@@ -142,6 +153,7 @@ func (c *Client) readReplies(connection *clientConnection, frames frameReader) e
 		}
 		if replies = append(replies, reply); !frames.hasBufferedFrame() {
 			c.handleReplies(connection, replies)
+			frames = frames.growFor(len(replies))
 			clear(replies)
 			replies = replies[:0]
 		}
@@ -176,7 +188,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	if !connection.isCurrent() && len(connection.attempts) == 0 {
 		c.failConnection(connection, termraft.ErrClosed)
 	}
-	c.stopTimersIfIdle()
+	c.stopTimersIfIdle(now)
 }
 
 // detachConnection routes new attempts elsewhere. Those in flight on connection continue.
@@ -194,33 +206,41 @@ func (c *Client) reportFailure(connection *clientConnection, cause error) {
 	c.failConnection(connection, cause)
 }
 
-// failConnection closes connection and ends its attempts in the order in which they were sent. It is idempotent.
+// failConnection closes connection, and avoids its host. It is idempotent.
 func (c *Client) failConnection(connection *clientConnection, cause error) {
 	if _, isOpen := c.connections[connection]; !isOpen {
 		return
 	}
-	now := time.Now()
-	target, attempts := connection.endpoint, connection.attempts
+	now, target := time.Now(), connection.endpoint
 	if target.host == anyHost {
 		cause = fmt.Errorf("seed %s: %w", connection.address, cause)
 	} else {
 		cause = fmt.Errorf("host %d at %s: %w", target.host, connection.address, cause)
 	}
-	outcome := termraft.NotLeader
-	if connection.isEstablished {
-		outcome = termraft.Unknown
-	} else if connection.isCurrent() {
+	if !connection.isEstablished && connection.isCurrent() {
 		target.dialErr = cause
 	}
-	connection.cancel()
-	delete(c.connections, connection)
 	c.detachConnection(connection, now)
-	connection.attempts, connection.sendBuffer = nil, nil
-	reply := wireReply{Reply: newFailure(outcome, cause)}
-	for _, id := range slices.Sorted(maps.Keys(attempts)) {
-		c.endAttempt(target, attempts[id], &reply, false, now)
-	}
+	c.closeConnection(connection, cause, now)
 	if connection.isEstablished || len(c.connections) == 0 {
 		c.locateSuccessor(target, now)
+	}
+}
+
+// closeConnection ends the attempts of connection in the order in which they were sent. It does not judge the host.
+func (c *Client) closeConnection(connection *clientConnection, cause error, now time.Time) {
+	connection.cancel()
+	delete(c.connections, connection)
+	if connection.isCurrent() {
+		connection.endpoint.connection = nil
+	}
+	attempts := connection.attempts
+	connection.attempts, connection.sendBuffer = nil, nil
+	reply := wireReply{Reply: newFailure(termraft.NotLeader, cause)}
+	if connection.isEstablished {
+		reply.Reply = newFailure(termraft.Unknown, cause)
+	}
+	for _, id := range slices.Sorted(maps.Keys(attempts)) {
+		c.endAttempt(connection.endpoint, attempts[id], &reply, false, now)
 	}
 }

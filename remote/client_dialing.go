@@ -20,9 +20,13 @@ const (
 	maxDialBackoffChecks = 3 * checksPerElectionTimeout / 2
 	// callsPerBackoffShare shortens the delays of a client with many requests, which stands for many callers.
 	callsPerBackoffShare = 32
-	// idleCheckLimit is the number of checks without an attempt after which a surplus connection is closed.
-	idleCheckLimit = checksPerElectionTimeout
 )
+
+// parallelDialChecks holds the wait before another dial, by the number of connections that are open or being dialled. It
+// grows quickly, so that hosts that are slow because all clients connect at once get few further dials.
+var parallelDialChecks = [...]time.Duration{0, stalledCheckLimit, checksPerElectionTimeout, 2 * checksPerElectionTimeout}
+
+var errSurplusConnection = errors.New("the client has a connection to another host")
 
 // dialReason says what a dial is for, which decides what pays for it.
 type dialReason int
@@ -80,8 +84,7 @@ func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now ti
 	return true
 }
 
-// hasWaitedForConnections reports whether the open connections to endpoints have had their time: ET/4 for one, ET for
-// two, and 4 ET for more. Hosts that are slow because all clients connect at once then get few further dials.
+// hasWaitedForConnections reports whether the open connections to endpoints have had their time.
 func (c *Client) hasWaitedForConnections(endpoints []*endpoint, now time.Time) bool {
 	var openCount int
 	var newestAt time.Time
@@ -92,7 +95,7 @@ func (c *Client) hasWaitedForConnections(endpoints []*endpoint, now time.Time) b
 			}
 		}
 	}
-	return openCount == 0 || now.Sub(newestAt) >= stalledCheckLimit*c.getMonitorInterval()<<(2*min(openCount-1, 2))
+	return now.Sub(newestAt) >= parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]*c.getMonitorInterval()
 }
 
 // dialReplica starts a connection to target if that is due and allowed, with a probe if the host has failed.
@@ -117,21 +120,54 @@ func (c *Client) dialHealthyReplica(route *route, excluded *endpoint, reason dia
 	})
 }
 
-// closeIfSurplus closes an idle connection, unless it is the client's last or leads one of its groups.
-func (c *Client) closeIfSurplus(connection *clientConnection) {
-	if len(c.connections) == 1 {
-		return
-	}
+// getIdleTimeout returns the time without an attempt after which a surplus connection is closed.
+func (c *Client) getIdleTimeout() time.Duration { return c.config.ElectionTimeout }
+
+func (c *Client) isLeader(target *endpoint) bool {
 	for _, route := range c.routes {
-		if route.leader == connection.endpoint {
-			return
+		if route.leader == target {
+			return true
 		}
 	}
-	if connection.isCurrent() {
-		connection.endpoint.connection = nil
+	return false
+}
+
+// closeSurplusConnections closes the idle connections, but for the client's last and those of its groups' leaders. It
+// reports whether one remains to be judged.
+func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
+	for connection := range c.connections {
+		switch {
+		case len(c.connections) == 1:
+			return false
+		case connection.surplusCheckAt.IsZero():
+		case connection.isWaiting() || now.Before(connection.surplusCheckAt):
+			isUndecided = true
+		case c.isLeader(connection.endpoint):
+			connection.surplusCheckAt = time.Time{}
+		default:
+			c.closeConnection(connection, errSurplusConnection, now)
+		}
 	}
-	connection.cancel()
-	delete(c.connections, connection)
+	return isUndecided
+}
+
+// cancelParallelDials ends the overdue dials whose requests can go to winner, which has just answered the handshake. A
+// host that has a backlog of handshakes then skips them.
+func (c *Client) cancelParallelDials(winner *endpoint, now time.Time) {
+	for connection := range c.connections {
+		isNeeded := connection.isEstablished || now.Sub(connection.openedAt) < c.getMonitorInterval() ||
+			!winner.isHealthy || c.isLeader(connection.endpoint)
+		for _, attempt := range connection.attempts {
+			if isNeeded {
+				break
+			}
+			isNeeded = attempt.call.route != nil && !slices.Contains(attempt.call.route.replicas, winner)
+		}
+		if !isNeeded {
+			connection.setHealth(connection.endpoint.failureCount == 0)
+			c.closeConnection(connection, errSurplusConnection, now)
+		}
+	}
 }
 
 // locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its

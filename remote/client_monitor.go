@@ -15,6 +15,8 @@ const (
 	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
 	// answers every request within two election timeouts.
 	silentCheckLimit = 3 * checksPerElectionTimeout
+	// handshakeCheckLimit replaces that while a connection waits in a host's backlog. A new one would start at its end.
+	handshakeCheckLimit = 2 * silentCheckLimit
 	// lateChecksPerCheck is the number of late checks that count as one.
 	lateChecksPerCheck = 4
 )
@@ -61,18 +63,22 @@ func (c *Client) startMonitor(now time.Time) {
 }
 
 // stopTimersIfIdle spares a client that sends a few requests a second two wake-ups for each.
-func (c *Client) stopTimersIfIdle() {
+func (c *Client) stopTimersIfIdle(now time.Time) {
 	if c.inFlightCount > 0 || len(c.blockedRoutes) > 0 {
 		return
 	}
 	for connection := range c.connections {
-		if connection.isWaiting() || len(c.connections) > 1 && connection.idleCheckCount < idleCheckLimit {
+		if connection.isWaiting() {
 			return
 		}
 	}
-	c.monitor.isRunning = false
-	c.monitor.ticker.Stop()
 	c.secondCopies.dropCandidates()
+	c.monitor.isRunning = false
+	if c.closeSurplusConnections(now) {
+		c.monitor.ticker.Reset(c.getIdleTimeout())
+	} else {
+		c.monitor.ticker.Stop()
+	}
 }
 
 func (c *Client) runTimers() {
@@ -94,14 +100,16 @@ func (c *Client) runTimers() {
 func (c *Client) runChecks() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
+	now := time.Now()
 	c.checkBlockedRoutes()
-	if checks := &c.monitor.checks; checks.countCheck(time.Now()) {
+	if checks := &c.monitor.checks; checks.countCheck(now) {
 		c.checkConnections()
 		if checks.count%stalledCheckLimit == 0 {
 			c.followLeaderChanges()
+			c.closeSurplusConnections(now)
 		}
 	}
-	c.stopTimersIfIdle()
+	c.stopTimersIfIdle(now)
 }
 
 // checkConnections detects hosts that are paused, unreachable, or cut off from their peers.
@@ -110,9 +118,6 @@ func (c *Client) checkConnections() {
 	var stalled []*clientConnection
 	for connection := range c.connections {
 		if !connection.isWaiting() {
-			if connection.idleCheckCount++; connection.idleCheckCount%idleCheckLimit == 0 {
-				c.closeIfSurplus(connection)
-			}
 			continue
 		}
 		connection.silentCheckCount++
@@ -122,9 +127,13 @@ func (c *Client) checkConnections() {
 		}
 	}
 	for _, connection := range stalled {
-		if connection.silentCheckCount > silentCheckLimit {
+		limit := silentCheckLimit
+		if !connection.isEstablished && connection.isDialled.Load() {
+			limit = handshakeCheckLimit
+		}
+		if connection.silentCheckCount > limit {
 			c.failConnection(connection, fmt.Errorf("%w: no reply for %v",
-				termraft.ErrTimeout, silentCheckLimit*c.getMonitorInterval()))
+				termraft.ErrTimeout, time.Duration(limit)*c.getMonitorInterval()))
 		} else {
 			c.failOverAttempts(connection)
 		}
@@ -134,13 +143,15 @@ func (c *Client) checkConnections() {
 // failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
 func (c *Client) failOverAttempts(connection *clientConnection) {
 	now := time.Now()
+	var unhealthyRoute *route // saves the search for each further request of a group that has nowhere to go
 	for _, attempt := range connection.attempts {
 		call := attempt.call
-		if call.done == nil || call.isDone || attempt.number != call.attemptCount ||
+		if call.route == unhealthyRoute || call.done == nil || call.isDone || attempt.number != call.attemptCount ||
 			now.Sub(call.startedAt) >= c.config.RetryTimeout {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
+			unhealthyRoute = call.route
 			c.locateGroup(call.route, nil, now)
 		} else if call.outstandingCount < max(len(call.route.replicas), 2) {
 			c.sendDuplicate(call, target, now)

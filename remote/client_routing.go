@@ -119,8 +119,8 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, s
 		}
 		route.confirmedAt = sentAt
 		if route.leader == nil || route.leader.host != reply.leader {
-			if route.leader != nil && route.leader.connection != nil {
-				route.leader.connection.idleCheckCount = 0 // it may have become surplus
+			if previous := route.leader; previous != nil && previous.connection != nil {
+				previous.connection.surplusCheckAt = now.Add(c.getIdleTimeout())
 			}
 			route.leader = c.getEndpoint(reply.leader)
 		}

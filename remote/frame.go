@@ -11,8 +11,9 @@ import (
 const (
 	frameHeaderBytes = 4
 	maxFrameBytes    = 9 << 20
-	// readBufferBytes is small because a host may have thousands of connections.
-	readBufferBytes = 16 << 10
+	readBufferBytes  = 16 << 10
+	// smallReadBufferBytes is enough for a connection until it gets smallReadFrameCount frames at a time.
+	smallReadBufferBytes, smallReadFrameCount = 512, 8
 	// flushBytes is the size at which buffered replies are written even if more are ready.
 	flushBytes = 64 << 10
 )
@@ -49,6 +50,18 @@ type frameReader struct{ input *bufio.Reader }
 
 func newFrameReader(input io.Reader) frameReader {
 	return frameReader{bufio.NewReaderSize(input, readBufferBytes)}
+}
+
+func newSmallFrameReader(input io.Reader) frameReader {
+	return frameReader{bufio.NewReaderSize(input, smallReadBufferBytes)}
+}
+
+// growFor returns the reader that continues the stream, after frameCount frames have come from one read.
+func (r frameReader) growFor(frameCount int) frameReader {
+	if frameCount >= smallReadFrameCount {
+		return newFrameReader(r.input) // r.input itself, if that is large already
+	}
+	return r
 }
 
 // readFrame returns the body of the next frame, which is valid until the next call.

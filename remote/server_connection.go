@@ -14,12 +14,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
-const (
-	// controlWriteTimeout keeps a client that does not read its replies from holding the server's controlSlots.
-	controlWriteTimeout = 10 * time.Second
-	// maxHandshakeReadBytes is below readBufferBytes, so one read of a frameReader takes all that follows the handshake.
-	maxHandshakeReadBytes = 1 << 10
-)
+// maxHandshakeReadBytes is below readBufferBytes, so one read of a frameReader takes all that follows the handshake.
+const maxHandshakeReadBytes = 1 << 10
 
 // serverConnection has goroutines and buffers only while it reads requests, runs queries or writes replies. Each Write
 // holds whole frames and net.Conn serializes concurrent calls, so the writers need no lock.
@@ -28,21 +24,19 @@ type serverConnection struct {
 	server *Server
 	conn   net.Conn
 	// socket and poller are nil if a goroutine has to wait for input.
-	socket syscall.RawConn
-	poller *listen.Poller
-	// cancel closes the connection.
-	ctx           context.Context
-	cancel        context.CancelFunc
+	socket        syscall.RawConn
+	poller        *listen.Poller
 	caller        Caller
 	inFlightCount atomic.Int64
 	// onInput is the method value of startReader, stored so that a wait for input allocates nothing.
 	onInput func()
 
 	mutex sync.Mutex
-	// isReleased says that the connection no longer counts in set.users, so that it must start no goroutine.
-	isReleased       bool
-	stopDrainWatcher func() bool
-	output           output
+	// isClosed says that the connection no longer counts in set.users, so that it must start no goroutine.
+	isClosed bool
+	// isEstablished says that the reply to the handshake has been written.
+	isEstablished bool
+	output        output
 }
 
 func (c *serverConnection) runHandshake() {
@@ -53,12 +47,11 @@ func (c *serverConnection) runHandshake() {
 	}
 	c.onInput = c.startReader
 	c.mutex.Lock()
-	if !c.isReleased {
-		c.stopDrainWatcher = context.AfterFunc(c.server.draining, func() {
-			c.writeControlReply(&wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, termraft.ErrClosed)})
-		})
-	}
+	c.isEstablished = true
 	c.mutex.Unlock()
+	if c.server.draining.Err() != nil {
+		c.announceShutdown()
+	}
 	c.serveInput(input, len(input) > 0)
 }
 
@@ -83,8 +76,8 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) ([]byte, error) 
 	} else {
 		reply.Reply = newFailure(termraft.NotLeader, refusal)
 	}
-	c.writeControlReply(&reply)
-	return handshake[handshakeBytes:], errors.Join(refusal, c.conn.SetDeadline(time.Time{}))
+	_, err = c.conn.Write(appendReply(nil, &reply))
+	return handshake[handshakeBytes:], errors.Join(refusal, err, c.conn.SetDeadline(time.Time{}))
 }
 
 // readHandshake returns the handshake and what has arrived with it, such as the rest of an HTTP request. It is called
@@ -102,33 +95,35 @@ func writeHandshakeRefusal(conn net.Conn, reason error) {
 	}
 }
 
-// writeControlReply closes the connection if the write fails or times out.
-func (c *serverConnection) writeControlReply(reply *wireReply) {
-	defer time.AfterFunc(controlWriteTimeout, c.cancel).Stop()
-	if _, err := c.conn.Write(appendReply(nil, reply)); err != nil {
-		c.closeWithError(err)
+// announceShutdown may send the notice twice, which a client ignores.
+func (c *serverConnection) announceShutdown() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEstablished {
+		c.addReply(&wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, termraft.ErrClosed)})
+		c.startOutputWorkers()
 	}
 }
 
 func (c *serverConnection) closeWithError(err error) {
-	if c.ctx.Err() == nil && !errors.Is(err, io.EOF) {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
 		c.server.options.Logger.Debug("client connection ended", "remote", c.conn.RemoteAddr(), "error", err)
 	}
-	c.cancel()
+	c.close()
 }
 
-// releaseSocket runs once, after cancel. Closing the socket ends the connection's goroutines.
-func (c *serverConnection) releaseSocket() {
-	defer c.set.users.Done()
+// close ends the connection's goroutines too. It is idempotent.
+func (c *serverConnection) close() {
 	c.mutex.Lock()
-	c.isReleased = true
+	wasClosed := c.isClosed
+	c.isClosed = true
 	c.output.queries = nil
-	if c.stopDrainWatcher != nil {
-		c.stopDrainWatcher()
-	}
 	if c.poller != nil {
 		c.poller.Unwatch(c.socket)
 	}
 	c.mutex.Unlock()
-	listen.CloseSocket(c.conn)
+	if !wasClosed {
+		listen.CloseSocket(c.conn)
+		c.set.removeConnection(c)
+	}
 }

@@ -2,7 +2,9 @@ package remote
 
 import (
 	"context"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -18,6 +20,9 @@ type connectionSet struct {
 	getPoller func() *listen.Poller
 	// users counts the accept loop, the open connections and their goroutines.
 	users sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[*serverConnection]struct{}
 }
 
 // startConnectionSet returns a set with one user, or nil after Shutdown. Its goroutines end with its last user.
@@ -28,12 +33,17 @@ func (s *Server) startConnectionSet() *connectionSet {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	set := &connectionSet{server: s, completions: termraft.NewCompletionQueue[serverCall]()}
+	set := &connectionSet{
+		server: s, completions: termraft.NewCompletionQueue[serverCall](),
+		connections: map[*serverConnection]struct{}{},
+	}
 	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
 	set.users.Add(1)
 	s.goroutines.Go(func() { set.dispatchCompletions(ctx) })
 	s.goroutines.Go(func() {
 		defer cancel()
+		defer context.AfterFunc(s.draining, func() { set.visitConnections((*serverConnection).announceShutdown) })()
+		defer context.AfterFunc(s.closed, func() { set.visitConnections((*serverConnection).close) })()
 		set.users.Wait()
 	})
 	return set
@@ -56,10 +66,31 @@ func (s *connectionSet) startConnection(conn net.Conn) {
 	if c.socket = listen.GetSocket(conn); c.socket != nil {
 		c.poller = s.getPoller()
 	}
-	c.ctx, c.cancel = context.WithCancel(s.server.closed)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.server.draining.Err() != nil {
+		listen.CloseSocket(conn)
+		return
+	}
+	s.connections[c] = struct{}{}
 	s.users.Add(1)
-	context.AfterFunc(c.ctx, c.releaseSocket)
 	s.users.Go(c.runHandshake)
+}
+
+func (s *connectionSet) removeConnection(c *serverConnection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	s.users.Done()
+}
+
+func (s *connectionSet) visitConnections(visit func(*serverConnection)) {
+	s.mutex.Lock()
+	connections := slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, c := range connections {
+		visit(c)
+	}
 }
 
 // dispatchCompletions passes results to their connections. It runs none of the service's code and writes to no socket,

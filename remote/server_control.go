@@ -21,33 +21,45 @@ const maxControlRequests = 4096
 var errControlOverloaded = fmt.Errorf("%w: the host has %d registrations and lookups in flight",
 	termraft.ErrOverloaded, maxControlRequests)
 
-// startControlRequest runs a registration or a lookup on a goroutine, because their library calls block.
-func (c *serverConnection) startControlRequest(request *wireRequest) error {
+// controlRequest computes the data of a reply. If mayWait is false and it would block, it returns errMustWait.
+type controlRequest func(mayWait bool) ([]byte, error)
+
+var errMustWait = errors.New("the answer is not known yet")
+
+// startControlRequest returns the reply to a lookup that the host can answer at once. Otherwise it returns nil, and runs
+// the lookup or the registration on a goroutine, because their library calls block.
+func (c *serverConnection) startControlRequest(request *wireRequest) (*wireReply, error) {
 	run, err := c.server.parseControlRequest(request)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	reply := &wireReply{id: request.id, opcode: request.opcode, Reply: Reply{Outcome: termraft.Committed}}
+	if reply.Value.Data, err = run(false); !errors.Is(err, errMustWait) {
+		return reply, err
 	}
 	if !c.server.controlSlots.TryAcquire(1) {
-		return errControlOverloaded
+		return nil, errControlOverloaded
 	}
-	reply := wireReply{id: request.id, opcode: request.opcode}
+	c.inFlightCount.Add(1)
 	c.set.users.Go(func() {
 		defer c.server.controlSlots.Release(1)
-		if data, err := run(c.ctx); err != nil {
+		var err error
+		if reply.Value.Data, err = run(true); err != nil {
 			reply.Reply = newFailure(termraft.NotLeader, err)
-		} else {
-			reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: data}}
 		}
-		c.writeControlReply(&reply)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.addReply(reply)
+		c.startOutputWorkers()
 	})
-	return nil
+	return nil, nil
 }
 
-// parseControlRequest returns the function that computes the reply's data. It does not retain request.
-func (s *Server) parseControlRequest(request *wireRequest) (func(context.Context) ([]byte, error), error) {
+// parseControlRequest does not retain request.
+func (s *Server) parseControlRequest(request *wireRequest) (controlRequest, error) {
 	group := request.group
 	if request.opcode == opcodeLocateGroup {
-		return func(ctx context.Context) ([]byte, error) { return s.locateGroup(ctx, group) }, nil
+		return func(mayWait bool) ([]byte, error) { return s.locateGroup(group, mayWait) }, nil
 	}
 	argument, size := binary.Uvarint(request.data)
 	if size <= 0 {
@@ -55,18 +67,21 @@ func (s *Server) parseControlRequest(request *wireRequest) (func(context.Context
 	}
 	if request.opcode == opcodeResolveHost {
 		host := termraft.HostID(argument)
-		return func(ctx context.Context) ([]byte, error) { return s.hostAddresses.getAnswer(ctx, host) }, nil
+		return func(mayWait bool) ([]byte, error) { return s.hostAddresses.getAnswer(host, mayWait) }, nil
 	}
 	replica, err := s.findReplica(group)
-	return func(ctx context.Context) ([]byte, error) {
-		client, err := replica.Group.RegisterClient(ctx, int(min(argument, termraft.MaxClientWindow+1)))
+	return func(mayWait bool) ([]byte, error) {
+		if !mayWait {
+			return nil, errMustWait
+		}
+		client, err := replica.Group.RegisterClient(s.closed, int(min(argument, termraft.MaxClientWindow+1)))
 		return binary.AppendUvarint(nil, uint64(client)), err
 	}, err
 }
 
 // locateGroup returns the ids of the group's voters. A local replica that has a leader knows them without the catalog.
 // Any other may have missed its own removal, and is used only if the catalog does not answer.
-func (s *Server) locateGroup(ctx context.Context, id termraft.GroupID) ([]byte, error) {
+func (s *Server) locateGroup(id termraft.GroupID, mayWait bool) ([]byte, error) {
 	var status termraft.Status
 	if group, isRunning := s.host.Group(id); isRunning {
 		status = group.Status()
@@ -78,7 +93,8 @@ func (s *Server) locateGroup(ctx context.Context, id termraft.GroupID) ([]byte, 
 		}
 	}
 	if len(voters) == 0 || status.Leader == 0 || status.Removed {
-		if recorded, err := s.groupLocations.getAnswer(ctx, id); len(voters) == 0 || !isCatalogSilent(err) {
+		recorded, err := s.groupLocations.getAnswer(id, mayWait)
+		if len(voters) == 0 || !isCatalogSilent(err) || errors.Is(err, errMustWait) {
 			return recorded, err
 		}
 	}

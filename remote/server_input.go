@@ -35,7 +35,7 @@ type serverCall struct {
 func (c *serverConnection) startReader() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.isReleased {
+	if !c.isClosed {
 		c.set.users.Go(func() { c.serveInput(nil, true) })
 	}
 }
@@ -59,11 +59,11 @@ func (c *serverConnection) serveInput(prefix []byte, isReadable bool) {
 func (c *serverConnection) watchSocket() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.poller != nil && !c.isReleased && c.poller.Watch(c.socket, c.onInput)
+	return c.poller != nil && !c.isClosed && c.poller.Watch(c.socket, c.onInput)
 }
 
-// readRequests returns when all further input is in the kernel. It writes refusals itself, so a client that does not
-// read its replies blocks instead of growing a queue.
+// readRequests returns when all further input is in the kernel. It writes immediate replies itself, so a client that
+// does not read them blocks instead of growing a queue.
 func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err error) {
 	var input io.Reader = c.conn
 	if len(prefix) > 0 {
@@ -75,7 +75,7 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 		frames.input.Reset(nil)
 		frameReaderPool.Put(frames)
 	}()
-	for refusals := []byte(nil); ; isReadable = frames.input.Buffered() > 0 {
+	for replies := []byte(nil); ; isReadable = frames.input.Buffered() > 0 {
 		if !isReadable {
 			if isReadable, err = c.takeDecryptedInput(frames); !isReadable {
 				return err
@@ -85,11 +85,11 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 		if err != nil {
 			return err
 		}
-		if err := c.startRequest(&request); err != nil {
-			refusals = appendReply(refusals, &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, err)})
+		if reply := c.handleRequest(&request); reply != nil {
+			replies = appendReply(replies, reply)
 		}
-		if len(refusals) > 0 && (len(refusals) >= flushBytes || !frames.hasBufferedFrame()) {
-			if refusals, err = flushBuffer(c.conn, refusals); err != nil {
+		if len(replies) > 0 && (len(replies) >= flushBytes || !frames.hasBufferedFrame()) {
+			if replies, err = flushBuffer(c.conn, replies); err != nil {
 				return err
 			}
 		}
@@ -112,21 +112,31 @@ func (c *serverConnection) takeDecryptedInput(frames frameReader) (bool, error) 
 	return err == nil, c.conn.SetReadDeadline(time.Time{})
 }
 
-func (c *serverConnection) startRequest(request *wireRequest) error {
-	if err := c.server.checkRequest(&c.caller, request); err != nil {
-		return err
-	}
-	if request.opcode.isLookup() || request.opcode == opcodeRegisterSession {
-		return c.startControlRequest(request)
-	}
-	replica, err := c.server.findReplica(request.group)
+// handleRequest returns the reply if it is known at once, and otherwise nil.
+func (c *serverConnection) handleRequest(request *wireRequest) (reply *wireReply) {
+	err := c.server.checkRequest(&c.caller, request)
 	switch {
 	case err != nil:
-		return err
-	case request.opcode.isRead() && replica.Querier == nil:
-		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, request.group)
 	case c.inFlightCount.Load() >= maxInFlightPerConnection:
-		return errConnectionOverloaded
+		err = errConnectionOverloaded
+	case request.opcode.isLookup() || request.opcode == opcodeRegisterSession:
+		reply, err = c.startControlRequest(request)
+	default:
+		err = c.startCall(request)
+	}
+	if err != nil {
+		return &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, err)}
+	}
+	return reply
+}
+
+func (c *serverConnection) startCall(request *wireRequest) error {
+	replica, err := c.server.findReplica(request.group)
+	if err != nil {
+		return err
+	}
+	if request.opcode.isRead() && replica.Querier == nil {
+		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, request.group)
 	}
 	c.inFlightCount.Add(1)
 	call := serverCall{connection: c, id: request.id, opcode: request.opcode}

@@ -31,8 +31,8 @@ type lookupEntry struct {
 	refreshAt time.Time
 }
 
-// getAnswer waits only if the cache has no answer, or an outdated error.
-func (c *lookupCache[ID]) getAnswer(ctx context.Context, id ID) ([]byte, error) {
+// getAnswer is a controlRequest. It must wait only if the cache has no answer, or an outdated error.
+func (c *lookupCache[ID]) getAnswer(id ID, mayWait bool) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[id]
@@ -52,15 +52,12 @@ func (c *lookupCache[ID]) getAnswer(ctx context.Context, id ID) ([]byte, error) 
 		go c.refreshEntry(entry, id)
 	}
 	if isFetched := entry.isFetched; isFetched != nil && entry.data == nil {
+		if !mayWait {
+			return nil, errMustWait
+		}
 		c.mutex.Unlock()
-		select {
-		case <-isFetched:
-		case <-ctx.Done():
-		}
+		<-isFetched
 		c.mutex.Lock()
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
 	}
 	return entry.data, entry.err
 }

@@ -29,9 +29,10 @@ type output struct {
 
 // replyBatch is the content of a write.
 type replyBatch struct {
+	// The writer builds the replies of completions.
 	completions    []termraft.Completion[serverCall]
-	queryReplies   []wireReply
-	queryDataBytes int
+	replies        []wireReply
+	replyDataBytes int
 	buffer         []byte
 }
 
@@ -46,7 +47,7 @@ func (o *output) getBatch() *replyBatch {
 
 // canRunQuery is false while results wait for the writer, so that they do not pile up for a client that does not read.
 func (o *output) canRunQuery() bool {
-	return len(o.queries) > 0 && (o.batch == nil || o.batch.queryDataBytes < flushBytes)
+	return len(o.queries) > 0 && (o.batch == nil || o.batch.replyDataBytes < flushBytes)
 }
 
 // addCompletion queues the result of a library call, and reports whether the caller must call startOutput.
@@ -55,7 +56,7 @@ func (c *serverConnection) addCompletion(completion *termraft.Completion[serverC
 	defer c.mutex.Unlock()
 	o := &c.output
 	switch {
-	case c.isReleased:
+	case c.isClosed:
 		return false
 	case completion.Err == nil && completion.Tag.opcode.isRead():
 		o.queries = append(o.queries, *completion)
@@ -66,6 +67,13 @@ func (c *serverConnection) addCompletion(completion *termraft.Completion[serverC
 	wasListed := o.isListed
 	o.isListed = true
 	return !wasListed
+}
+
+// addReply queues a reply for the writer. The caller holds c.mutex.
+func (c *serverConnection) addReply(reply *wireReply) {
+	batch := c.output.getBatch()
+	batch.replies = append(batch.replies, *reply)
+	batch.replyDataBytes += len(reply.Value.Data)
 }
 
 func (c *serverConnection) startOutput() {
@@ -81,7 +89,7 @@ func (c *serverConnection) startOutput() {
 // spare. If all are quick, the first worker takes the whole queue and the spare finds nothing.
 func (c *serverConnection) startOutputWorkers() {
 	o := &c.output
-	if c.isReleased {
+	if c.isClosed {
 		return
 	}
 	if o.batch != nil && !o.isWriting {
@@ -110,9 +118,7 @@ func (c *serverConnection) runQueries() {
 		c.mutex.Unlock()
 		reply := c.server.buildReply(&completion)
 		c.mutex.Lock()
-		batch := o.getBatch()
-		batch.queryReplies = append(batch.queryReplies, reply)
-		batch.queryDataBytes += len(reply.Value.Data)
+		c.addReply(&reply)
 	}
 	o.queryWorkerCount--
 	c.startOutputWorkers()
@@ -124,10 +130,10 @@ func (c *serverConnection) writeReplies() {
 			c.closeWithError(err)
 			return
 		}
-		if max(cap(batch.completions), cap(batch.queryReplies)) <= maxPooledReplies {
+		if max(cap(batch.completions), cap(batch.replies)) <= maxPooledReplies {
 			clear(batch.completions)
-			clear(batch.queryReplies)
-			*batch = replyBatch{completions: batch.completions[:0], queryReplies: batch.queryReplies[:0], buffer: batch.buffer}
+			clear(batch.replies)
+			*batch = replyBatch{completions: batch.completions[:0], replies: batch.replies[:0], buffer: batch.buffer}
 			replyBatchPool.Put(batch)
 		}
 	}
@@ -144,14 +150,14 @@ func (c *serverConnection) takeReplyBatch() *replyBatch {
 }
 
 func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
-	count := len(batch.queryReplies) + len(batch.completions)
+	count := len(batch.replies) + len(batch.completions)
 	c.inFlightCount.Add(-int64(count))
 	for index := 0; index < count && err == nil; index++ {
 		var reply wireReply
 		if index < len(batch.completions) {
 			reply = c.server.buildReply(&batch.completions[index])
 		} else {
-			reply = batch.queryReplies[index-len(batch.completions)]
+			reply = batch.replies[index-len(batch.completions)]
 		}
 		if batch.buffer = appendReply(batch.buffer, &reply); len(batch.buffer) >= flushBytes || index == count-1 {
 			batch.buffer, err = flushBuffer(c.conn, batch.buffer)

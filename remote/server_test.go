@@ -162,7 +162,7 @@ func TestLookupsOfManyClientsShareTheCatalogsAnswer(t *testing.T) {
 			var pending sync.WaitGroup
 			for range 1000 {
 				pending.Go(func() {
-					if data, err := cache.getAnswer(t.Context(), 7); string(data) != expected || err != nil {
+					if data, err := cache.getAnswer(7, true); string(data) != expected || err != nil {
 						t.Errorf("round %d gave %q and %v, expected %q", round, data, err, expected)
 					}
 				})
@@ -173,7 +173,7 @@ func TestLookupsOfManyClientsShareTheCatalogsAnswer(t *testing.T) {
 			}
 		}
 		time.Sleep(20 * time.Millisecond)
-		if _, err := cache.getAnswer(t.Context(), 7); !errors.Is(err, ErrGroupNotFound) || fetchCount.Load() != 4 {
+		if _, err := cache.getAnswer(7, true); !errors.Is(err, ErrGroupNotFound) || fetchCount.Load() != 4 {
 			t.Errorf("the error is %v after %d fetches, expected ErrGroupNotFound after 4", err, fetchCount.Load())
 		}
 	})

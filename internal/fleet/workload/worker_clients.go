@@ -2,13 +2,18 @@ package workload
 
 import (
 	"maps"
+	"runtime/debug"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
-// seedCount is the number of addresses that a worker starts with.
-const seedCount = 3
+const (
+	// seedCount is the number of addresses that a worker starts with.
+	seedCount = 3
+	// workerGCPercent makes collections rare. Each scans the stacks of thousands of clients, which real workers do not share.
+	workerGCPercent = 800
+)
 
 // workerClients gives each worker a client of its own while the load runs, as if it were a process on another machine.
 type workerClients struct {
@@ -29,6 +34,7 @@ func newWorkerClients(shared scheduler.ClientConfig) *workerClients {
 
 // open creates the clients of the driver's workers. None of them connects before its first request.
 func (w *workerClients) open(d *Driver) (err error) {
+	debug.SetGCPercent(workerGCPercent)
 	for _, each := range d.selectWorkers(func(*worker) bool { return true }) {
 		config, first := w.config, d.random.IntN(len(w.addresses))
 		for offset := range min(seedCount, len(w.addresses)) {
