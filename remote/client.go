@@ -61,21 +61,22 @@ type Client struct {
 	goroutines sync.WaitGroup
 
 	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
-	mutex         sync.Mutex
-	endpoints     map[termraft.HostID]*endpoint
-	contacts      []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
-	routes        map[termraft.GroupID]*route
-	connections   map[*clientConnection]struct{}
-	retries       retryQueue
-	expired       []*call     // past their RetryTimeout, and not yet failed
-	retryTimer    *time.Timer // fires when the first of retries is due, and while there are expired calls
-	blockedRoutes []*route    // those with blocked calls
-	secondCopies  secondCopies
-	monitor       monitor
-	dialCredit    int // in replies
-	inFlightCount int
-	lastAttemptID uint64
-	callbacks     []callback // run by unlockAndRunCallbacks
+	mutex              sync.Mutex
+	endpoints          map[termraft.HostID]*endpoint
+	contacts           []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
+	routes             map[termraft.GroupID]*route
+	connections        map[*clientConnection]struct{}
+	retries            retryQueue
+	expired            []*call     // past their RetryTimeout, and not yet failed
+	retryTimer         *time.Timer // fires when the first of retries is due, and while there are expired calls
+	blockedRoutes      []*route    // those with blocked calls
+	secondCopies       secondCopies
+	monitor            monitor
+	dialCredit         int // in replies
+	isSeekingSuccessor bool
+	inFlightCount      int
+	lastAttemptID      uint64
+	callbacks          []callback // run by unlockAndRunCallbacks
 }
 
 // NewClient validates config and returns a Client. It does not connect.

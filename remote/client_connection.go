@@ -223,7 +223,7 @@ func (c *Client) failConnection(connection *clientConnection, cause error) {
 	c.detachConnection(connection, now)
 	c.closeConnection(connection, cause, now)
 	if connection.isEstablished || len(c.connections) == 0 {
-		c.locateSuccessor(target, now)
+		c.locateSuccessor(target)
 	}
 }
 

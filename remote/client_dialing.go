@@ -171,20 +171,35 @@ func (c *Client) cancelParallelDials(winner *endpoint, now time.Time) {
 }
 
 // locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its
-// replacement while a known host is left to give it. One address is enough to find every group later.
-func (c *Client) locateSuccessor(departed *endpoint, now time.Time) {
-	for _, route := range c.routes {
-		if !slices.Contains(route.replicas, departed) {
-			continue
-		}
-		source := route.findReplica(func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy })
-		if source == nil {
-			source = c.dialHealthyReplica(route, departed, dialForRequest)
-		}
-		if source != nil {
-			route.lookup = lookup{}
-			c.locateGroup(route, source, now)
-			return
-		}
+// replacement while a known host is left to give it. One address is enough to find every group later. The delay spreads
+// the dials of the host's clients, most of which have another connection by then.
+func (c *Client) locateSuccessor(departed *endpoint) {
+	if c.isSeekingSuccessor || c.ctx.Err() != nil {
+		return
 	}
+	c.isSeekingSuccessor = true
+	c.goroutines.Go(func() {
+		sleepFor(c.ctx, rand.N(c.config.ElectionTimeout))
+		c.mutex.Lock()
+		defer c.unlockAndRunCallbacks()
+		c.isSeekingSuccessor = false
+		for _, route := range c.routes {
+			if slices.Contains(route.replicas, departed) && c.locateThroughReplica(route) {
+				return
+			}
+		}
+	})
+}
+
+// locateThroughReplica looks up route on a healthy replica, which it dials if necessary. It reports whether one exists.
+func (c *Client) locateThroughReplica(route *route) bool {
+	source := route.findReplica(func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy })
+	if source == nil {
+		source = c.dialHealthyReplica(route, nil, dialForRequest)
+	}
+	if source != nil {
+		route.lookup = lookup{}
+		c.locateGroup(route, source, time.Now())
+	}
+	return source != nil
 }

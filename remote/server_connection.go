@@ -28,7 +28,7 @@ type serverConnection struct {
 	poller        *listen.Poller
 	caller        Caller
 	inFlightCount atomic.Int64
-	// onInput is the method value of startReader, stored so that a wait for input allocates nothing.
+	// onInput is the poller's callback. It is stored so that a wait for input allocates nothing.
 	onInput func()
 
 	mutex sync.Mutex
@@ -39,13 +39,36 @@ type serverConnection struct {
 	output        output
 }
 
+// startHandshake waits for the client's first bytes without a goroutine, because thousands may connect at once. The wait
+// for the handshake's later bytes is short, unless a client is faulty.
+func (c *serverConnection) startHandshake() {
+	timeout := time.AfterFunc(handshakeTimeout, c.close)
+	runHandshake := func() {
+		timeout.Stop()
+		c.runHandshake()
+	}
+	if c.onInput = func() { c.startTask(runHandshake) }; !c.watchSocket() {
+		runHandshake()
+	}
+}
+
+// startTask runs task on another goroutine, unless the connection is closed.
+func (c *serverConnection) startTask(task func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.set.startTask(task)
+	}
+}
+
 func (c *serverConnection) runHandshake() {
 	input, err := c.acceptHandshake(c.server.draining)
 	if err != nil {
 		c.closeWithError(err)
 		return
 	}
-	c.onInput = c.startReader
+	readInput := func() { c.serveInput(nil, true) }
+	c.onInput = func() { c.startTask(readInput) }
 	c.mutex.Lock()
 	c.isEstablished = true
 	c.mutex.Unlock()

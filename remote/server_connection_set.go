@@ -18,8 +18,8 @@ type connectionSet struct {
 	completions *termraft.CompletionQueue[serverCall]
 	// getPoller starts the poller for the first connection that has a socket. It returns nil if that has failed.
 	getPoller func() *listen.Poller
-	// users counts the accept loop, the open connections and their goroutines.
-	users sync.WaitGroup
+	// The accept loop and the open connections are users of the pool.
+	*workerPool
 
 	mutex       sync.Mutex
 	connections map[*serverConnection]struct{}
@@ -35,7 +35,7 @@ func (s *Server) startConnectionSet() *connectionSet {
 	ctx, cancel := context.WithCancel(context.Background())
 	set := &connectionSet{
 		server: s, completions: termraft.NewCompletionQueue[serverCall](),
-		connections: map[*serverConnection]struct{}{},
+		connections: map[*serverConnection]struct{}{}, workerPool: newWorkerPool(),
 	}
 	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
 	set.users.Add(1)
@@ -44,7 +44,7 @@ func (s *Server) startConnectionSet() *connectionSet {
 		defer cancel()
 		defer context.AfterFunc(s.draining, func() { set.visitConnections((*serverConnection).announceShutdown) })()
 		defer context.AfterFunc(s.closed, func() { set.visitConnections((*serverConnection).close) })()
-		set.users.Wait()
+		set.waitForUsers()
 	})
 	return set
 }
@@ -74,7 +74,7 @@ func (s *connectionSet) startConnection(conn net.Conn) {
 	}
 	s.connections[c] = struct{}{}
 	s.users.Add(1)
-	s.users.Go(c.runHandshake)
+	s.startTask(c.startHandshake)
 }
 
 func (s *connectionSet) removeConnection(c *serverConnection) {

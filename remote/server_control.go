@@ -41,7 +41,7 @@ func (c *serverConnection) startControlRequest(request *wireRequest) (*wireReply
 		return nil, errControlOverloaded
 	}
 	c.inFlightCount.Add(1)
-	c.set.users.Go(func() {
+	c.set.startTask(func() {
 		defer c.server.controlSlots.Release(1)
 		var err error
 		if reply.Value.Data, err = run(true); err != nil {

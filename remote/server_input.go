@@ -32,14 +32,6 @@ type serverCall struct {
 	query      []byte
 }
 
-func (c *serverConnection) startReader() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if !c.isClosed {
-		c.set.users.Go(func() { c.serveInput(nil, true) })
-	}
-}
-
 // serveInput handles requests until the connection fails, or until the poller takes over the wait for more. prefix has
 // been read from the connection already.
 func (c *serverConnection) serveInput(prefix []byte, isReadable bool) {

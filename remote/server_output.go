@@ -94,12 +94,12 @@ func (c *serverConnection) startOutputWorkers() {
 	}
 	if o.batch != nil && !o.isWriting {
 		o.isWriting = true
-		c.set.users.Go(c.writeReplies)
+		c.set.startTask(c.writeReplies)
 	}
 	if o.canRunQuery() && !o.hasSpareQueryWorker && o.queryWorkerCount < maxQueryWorkers {
 		o.hasSpareQueryWorker = true
 		o.queryWorkerCount++
-		c.set.users.Go(c.runQueries)
+		c.set.startTask(c.runQueries)
 	}
 }
 

@@ -75,7 +75,7 @@ func exchangeRequests(t *testing.T, conn net.Conn, requestCount int) {
 
 func TestIdleConnectionsHoldNoGoroutine(t *testing.T) {
 	const connectionCount = 200
-	expectedMaxCount := connectionCount / 10 // for the host's own
+	expectedMaxCount := maxIdleWorkers + connectionCount/10 // the rest is for the host's own
 	if runtime.GOOS != "linux" {
 		expectedMaxCount += connectionCount
 	}
