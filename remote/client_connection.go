@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -33,6 +34,9 @@ type clientConnection struct {
 	surplusCheckAt time.Time
 	// isDialled says that the host's kernel has accepted the connection.
 	isDialled atomic.Bool
+	pacer     hold.Pacer
+	// minRoundTrip is the least time that an attempt has spent outside its library call, or 0.
+	minRoundTrip time.Duration
 }
 
 // isWaiting reports whether the host owes an answer.
@@ -134,14 +138,29 @@ func (c *Client) writeRequests(ctx context.Context, connection *clientConnection
 			return ctx.Err()
 		case <-connection.wakeWriter:
 		}
-		c.mutex.Lock()
-		buffer, connection.sendBuffer = connection.sendBuffer, buffer
-		c.mutex.Unlock()
 		var err error
-		if buffer, err = flushBuffer(conn, buffer); err != nil {
+		if buffer, err = flushBuffer(conn, c.takeRequests(connection, buffer)); err != nil {
 			return err
 		}
 	}
+}
+
+// takeRequests waits until the next write of connection is due, and exchanges its sendBuffer for empty. The wait lets
+// requests share a packet and the host's wake-up. A full write gains nothing from it.
+func (c *Client) takeRequests(connection *clientConnection, empty []byte) (requests []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	age := time.Since(connection.openedAt)
+	delay := connection.pacer.GetDelay(age, len(connection.attempts), connection.minRoundTrip)
+	if delay > 0 && len(connection.sendBuffer) < flushBytes {
+		c.mutex.Unlock()
+		time.Sleep(delay)
+		c.mutex.Lock()
+		age = time.Since(connection.openedAt)
+	}
+	connection.pacer.RecordWrite(age)
+	requests, connection.sendBuffer = connection.sendBuffer, empty
+	return requests
 }
 
 func (c *Client) readReplies(connection *clientConnection, frames frameReader) error {
@@ -175,6 +194,9 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			continue
 		}
 		delete(connection.attempts, reply.id)
+		if roundTrip := now.Sub(attempt.sentAt) - reply.callDuration; roundTrip > 0 {
+			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
+		}
 		isServing := reply.Err == nil && !attempt.call.opcode.isLookup()
 		if isServing {
 			connection.setHealth(true)
