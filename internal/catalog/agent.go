@@ -25,6 +25,8 @@ type Environment interface {
 	// Redial says that host has a new address, and Disconnect that its connections need a new handshake.
 	Redial(host wire.HostID)
 	Disconnect(host wire.HostID)
+	// Release closes the connections to host without the loss of a message, unless it shares a group with this one.
+	Release(host wire.HostID)
 	// Wake schedules a Step. Any goroutine may call it.
 	Wake()
 	// GetUnixMicroseconds returns the wall-clock time.

@@ -61,6 +61,9 @@ const (
 	presencePollCount = 2
 	// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
 	pollTimeouts = 3
+	// idleConnectionTimeouts is the time, in election timeouts, after which the transport closes an unused connection.
+	// One that would not last until the next poll is closed at once, so an idle forwarder holds none.
+	idleConnectionTimeouts = 5
 )
 
 func newPoller() poller {
@@ -180,6 +183,9 @@ func (a *Agent) finishPoll() bool {
 	switch c := a.getContact(p.server); {
 	case c.answer.ID >= p.surveyID:
 		p.failureCount = 0
+		if !a.hasAttempt() && p.nextAt > a.now+idleConnectionTimeouts*timeout {
+			a.environment.Release(p.server)
+		}
 	case c.unreachableAt > p.sentAt || a.isDue(p.sentAt+pollTimeouts*timeout):
 		if !a.hasAttempt() { // an attempt judges its server itself
 			a.avoidServer(p.server, false)

@@ -106,6 +106,9 @@ func (e *agentEnvironment) Redial(host wire.HostID) { e.Engine.Transport.Redial(
 // Disconnect implements catalog.Environment.
 func (e *agentEnvironment) Disconnect(host wire.HostID) { e.Engine.Transport.Disconnect(host) }
 
+// Release implements catalog.Environment.
+func (e *agentEnvironment) Release(host wire.HostID) { e.Engine.Transport.Release(host) }
+
 // Wake implements catalog.Environment.
 func (e *agentEnvironment) Wake() { e.Agent.Wake() }
 

@@ -130,6 +130,9 @@ func (a *agentRunner) RequestStart(id wire.GroupID) {
 // Redial implements catalog.Environment. The simulated network dials for every frame, so it has no backoff to end.
 func (a *agentRunner) Redial(wire.HostID) {}
 
+// Release implements catalog.Environment. A simulated connection costs nothing.
+func (a *agentRunner) Release(wire.HostID) {}
+
 // Disconnect implements catalog.Environment.
 func (a *agentRunner) Disconnect(peer wire.HostID) {
 	h := a.process.host
