@@ -140,6 +140,7 @@ func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	r.applier.err = err
 	r.applier.retryAt = l.environment.Now + l.environment.ElectionTimeout
+	r.raft.SetLeadershipIneligible(true)
 	r.raft.SetApplyFaulty(true)
 	if isDamage(err) {
 		r.raft.SetRepairIndex(index)
