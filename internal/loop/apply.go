@@ -140,8 +140,7 @@ func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	r.applier.err = err
 	r.applier.retryAt = l.environment.Now + l.environment.ElectionTimeout
-	r.raft.SetLeadershipIneligible(true)
-	r.raft.SetApplyFaulty(true)
+	r.raft.SetApplyFault()
 	if isDamage(err) {
 		r.raft.SetRepairIndex(index)
 	}
@@ -203,8 +202,7 @@ func newHaltError(cause error) error { return fmt.Errorf("%w: %w", request.ErrHa
 // reportHalt logs message and cause, publishes the status, and ends the waiting calls.
 func (l *Loop) reportHalt(r *replica, message string, cause error) {
 	r.raft.StopBypass()
-	r.raft.SetLeadershipIneligible(true)
-	r.raft.SetApplyFaulty(true)
+	r.raft.SetApplyFault()
 	l.addLogRecord(LogRecord{Level: slog.LevelError, Message: message, Group: r.id, Err: cause})
 	l.publishView(r, true)
 	r.calls.AbortRequests(r.getCallError(newHaltError(cause)))

@@ -2,7 +2,11 @@ package loop
 
 import (
 	"errors"
+	"log/slog"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 var (
@@ -11,7 +15,7 @@ var (
 	errJobStuck      = errors.New("a leader job is stuck")
 )
 
-// updateFitness decides whether the replica is fit to lead, and whether its state machine works.
+// updateFitness passes the faults of the state machine and of the jobs to the protocol.
 func (l *Loop) updateFitness(r *replica) {
 	a := &r.applier
 	e := &l.environment
@@ -19,10 +23,23 @@ func (l *Loop) updateFitness(r *replica) {
 		a.lagIndex = r.raft.GetCommit()
 		a.lagSince = l.getRunningTime()
 	}
-	isFaulty := l.getApplyError(r) != nil
-	r.raft.SetApplyFaulty(isFaulty)
-	r.raft.SetLeadershipIneligible(isFaulty)
-	r.raft.SetJobsFaulty(r.group.JobsFaulty.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load())
+	r.raft.SetFaults(leadership.ReplicaFaults{
+		HasApplyFault: l.getApplyError(r) != nil,
+		HasJobFault:   r.group.JobsFaulty.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load(),
+	})
+	l.logHandoverReason(r)
+}
+
+// logHandoverReason says why a leader gives way, unless the cause is its host's, which is logged once for all groups.
+func (l *Loop) logHandoverReason(r *replica) {
+	var reason string
+	if r.raft.IsLeader() && l.environment.Priority != wire.PriorityIneligible {
+		reason = r.raft.GetEligibility().Reason
+	}
+	if reason != "" && reason != r.handoverReason {
+		l.addLogRecord(LogRecord{Level: slog.LevelInfo, Message: "a leader looks for a successor: " + reason, Group: r.id})
+	}
+	r.handoverReason = reason
 }
 
 // getApplyError returns why the replica cannot apply entries, or nil.

@@ -119,7 +119,7 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
 		return false
 	}
-	isHealthy := !r.raft.IsLeadershipIneligible() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() &&
+	isHealthy := !r.raft.HasApplyFault() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() &&
 		l.disk.err == nil
 	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now) &&
 		!l.receiver.IsReceiving(r.id)

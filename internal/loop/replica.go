@@ -42,6 +42,8 @@ type replica struct {
 	summary     ReplicaSummary // the last one in an output
 	creationErr error          // see SetHint
 	leaderLoss  leaderLoss
+	// handoverReason is the last one that was logged for the current leadership.
+	handoverReason string
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {

@@ -154,7 +154,7 @@ func (r *Replica) hasWon() bool {
 
 func (r *Replica) handleTimeoutNow(m wire.TimeoutNow) {
 	r.leaveFastPath()
-	if r.log.getLastPosition() == m.Last && r.canServe() {
+	if r.log.getLastPosition() == m.Last && r.canCampaign(causeTransfer) {
 		r.startVote(true)
 		r.campaign.pinned = m.Pinned
 	}

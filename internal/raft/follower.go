@@ -224,7 +224,7 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 		lane = wire.LaneData
 	}
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.leadershipIneligible || r.jobsFaulty,
+		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.isReportedIneligible(),
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 	})

@@ -2,7 +2,7 @@ package raft
 
 // HasApplyBacklog reports whether the state machine has yet to restore the snapshot, or to apply the entries that were
 // committed when a leader first contacted this run of the replica. That target does not move with the commit index, so
-// a replica reaches it under continuous load. ApplyFaulty covers one that falls behind afterwards.
+// a replica reaches it under continuous load. HasApplyFault covers one that falls behind afterwards.
 func (r *Replica) HasApplyBacklog() bool { return r.applied < max(r.applyTarget, r.log.base.Index) }
 
 // IsCatchingUp reports whether the replica has a backlog from its start, or follows a leader whose log is far ahead.
@@ -12,17 +12,8 @@ func (r *Replica) IsCatchingUp() bool {
 
 // canApply reports whether the state machine works and has caught up. It does not depend on leader jobs.
 func (r *Replica) canApply() bool {
-	return !r.applyFaulty && r.repairIndex == 0 && !r.HasApplyBacklog()
+	return !r.faults.HasApplyFault && r.repairIndex == 0 && !r.HasApplyBacklog()
 }
 
 // isServing reports whether both the log and the state machine of f have caught up.
 func (r *Replica) isServing(f *follower) bool { return f.canApply && r.isCaughtUp(f) }
-
-// shouldHandOverJobs reports whether the leader's jobs fail, and a successor exists whose jobs are not known to.
-func (r *Replica) shouldHandOverJobs() bool {
-	if !r.jobsFaulty {
-		return false
-	}
-	successor := r.selectSuccessor()
-	return successor != nil && !successor.jobsFaulty
-}

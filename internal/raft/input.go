@@ -6,18 +6,6 @@ func (r *Replica) SetApplied(index uint64) { r.applied = index }
 // GetApplied returns the index of the last SetApplied since Start, or zero.
 func (r *Replica) GetApplied() uint64 { return r.applied }
 
-// SetApplyFaulty records whether the state machine has halted, is stuck or cannot be restored.
-func (r *Replica) SetApplyFaulty(isFaulty bool) { r.applyFaulty = isFaulty }
-
-// SetLeadershipIneligible records whether the replica should not lead, because its state machine or log has a fault.
-func (r *Replica) SetLeadershipIneligible(isIneligible bool) { r.leadershipIneligible = isIneligible }
-
-// IsLeadershipIneligible returns the value of the last SetLeadershipIneligible since Start.
-func (r *Replica) IsLeadershipIneligible() bool { return r.leadershipIneligible }
-
-// SetJobsFaulty records whether a leader job is stuck or keeps failing, in which case other replicas should lead.
-func (r *Replica) SetJobsFaulty(isFaulty bool) { r.jobsFaulty = isFaulty }
-
 // SetRepairIndex asks the leader for a snapshot that covers index, up to which stored data is unreadable. Zero cancels
 // the request.
 func (r *Replica) SetRepairIndex(index uint64) { r.repairIndex = index }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -217,10 +218,9 @@ func (r *Replica) isHealthyVoter(voter wire.Member) bool {
 }
 
 func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse) {
-	f.leadershipIneligible = m.LeadershipIneligible && !m.CanApply
+	f.level = policy.DecodeLevel(&m)
 	f.behind = m.Behind
 	f.repairIndex = m.RepairIndex
-	f.jobsFaulty = m.LeadershipIneligible && m.CanApply
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
 	r.leadership.recordStability(f, m.Stable)

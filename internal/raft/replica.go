@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -55,12 +56,7 @@ type Replica struct {
 	// snapshotRequested says that a follower needs a newer snapshot than the stored one.
 	snapshotRequested bool
 
-	// leadershipIneligible says that the state machine or the log has a fault, so the replica should not lead.
-	leadershipIneligible bool
-	// jobsFaulty says that a leader job is stuck or keeps failing, so the replica leads only if no other is fitter.
-	jobsFaulty bool
-	// applyFaulty says that the state machine has halted, is stuck or cannot be restored.
-	applyFaulty bool
+	faults policy.ReplicaFaults
 	// isSnapshotTooLarge is the value of SetSnapshotTooLarge.
 	isSnapshotTooLarge bool
 	// repairIndex, if not zero, says that stored data up to this index is unreadable.
@@ -119,12 +115,10 @@ func (r *Replica) Stop() {
 	r.grant = grant{}
 	r.timer.deadline = Never
 	r.applied = 0
-	r.leadershipIneligible = false
+	r.faults = policy.ReplicaFaults{}
 	r.repairIndex = 0
 	r.offer = nil
 	r.logReads = nil
-	r.jobsFaulty = false
-	r.applyFaulty = false
 	r.applyTarget = 0
 	r.checked.applied = 0
 	r.haltErr = nil
@@ -226,12 +220,6 @@ func (r *Replica) IsStateDurable() bool { return !r.stateDirty && !r.stateWritin
 
 func (r *Replica) getSelf() wire.Member {
 	return wire.Member{Host: r.environment.Host, Replica: r.state.Replica}
-}
-
-// canServe reports whether the replica is a good choice of leader.
-func (r *Replica) canServe() bool {
-	return !r.leadershipIneligible && r.environment.Priority != wire.PriorityIneligible &&
-		slices.Contains(r.membership.Voters, r.getSelf())
 }
 
 // refreshMembership must follow every change of the log that may add or drop a membership entry.

@@ -3,6 +3,7 @@ package raft
 import (
 	"time"
 
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -41,12 +42,12 @@ type follower struct {
 	mode replicationMode
 	// paused suppresses match searches and offers until the next Tick. In modeReplicate it says that the group is in
 	// linkWindow.blocked. reading says that a LogRead is outstanding.
-	paused, reading              bool
-	leadershipIneligible, behind bool
+	paused, reading bool
+	behind          bool
+	level           policy.Level
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
 	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
 	isDamaged, canApply bool
-	jobsFaulty          bool // its Replica.jobsFaulty
 
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.

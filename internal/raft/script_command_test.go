@@ -255,7 +255,7 @@ func (s *script) checkExpectations(h *scriptHost) {
 func (s *script) setFields(h *scriptHost) {
 	r := h.replica
 	flags := map[string]*bool{
-		"ineligible": &r.leadershipIneligible, "apply-faulty": &r.applyFaulty,
+		"ineligible": &r.faults.HasJobFault, "apply-faulty": &r.faults.HasApplyFault,
 		"disk-faulty": &h.environment.DiskFaulty,
 	}
 	numbers := map[string]*uint64{

@@ -124,7 +124,7 @@ func (s *script) settleHosts(hosts []*scriptHost) {
 			hasProgress = h.syncWrite() || h.readLog(false) || hasProgress
 			h.replica.Flush()
 			h.replica.SendCommitNotices()
-			if !h.replica.applyFaulty {
+			if !h.replica.faults.HasApplyFault {
 				h.applyEntries()
 			}
 			hasProgress = hasProgress || h.replica.HasWrite() || len(h.replica.logReads) > 0

@@ -116,7 +116,7 @@ func (r *Replica) scheduleChallenge() {
 func (r *Replica) challengeLeader() {
 	e := r.environment
 	r.campaign = nil
-	if r.canReachQuorum() && (r.canServe() || r.timer.mustCampaign) && !e.DiskFaulty && e.Now >= r.abstainUntil {
+	if r.canCampaign(causeSuspectedLeader) {
 		r.startPreVote()
 	}
 	r.timer.failedCampaigns++

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -57,14 +58,13 @@ func (r *Replica) attemptElection() {
 	if !r.state.Removed && (r.campaign != nil || r.IsLeaderOverdue() || !r.IsVoter()) {
 		r.sendMemberQueries()
 	}
-	isUnable := e.DiskFaulty || e.Now < max(r.abstainUntil, r.timer.resignedUntil) || r.isRecoveryUnconfirmed()
-	if (r.timer.mustCampaign || r.IsVoter() && !r.state.Removed) && !isUnable {
+	if r.canCampaign(causeNoLeader) {
 		r.startPreVote()
 		return
 	}
 	r.campaign = nil
 	r.timer.deadline = e.Now + e.ElectionTimeout
-	if isUnable {
+	if e.Now < r.GetEligibility().BarredUntil {
 		r.timer.deadline = e.Now + e.GetHeartbeatInterval()
 	}
 }
@@ -75,7 +75,7 @@ func (r *Replica) attemptElection() {
 func (r *Replica) HandleHostTermination(link *Link) {
 	if r.leadership != nil {
 		if f := r.leadership.findFollower(link.Host); f != nil {
-			f.leadershipIneligible = true
+			f.level = policy.LevelLastResort
 			f.canApply = false
 		}
 	}
@@ -89,7 +89,7 @@ func (r *Replica) expireLeader() {
 	e := r.environment
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
-	if r.log.last > 0 && r.IsVoter() && (!r.canServe() || r.jobsFaulty) {
+	if r.log.last > 0 && r.IsVoter() && r.GetEligibility().Level != policy.LevelEligible {
 		r.timer.deadline += e.ElectionTimeout / 2
 	}
 	if r.following.leader != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (r *Replica) SetWeight(weight int) {
 func (r *Replica) YieldToBetterHost() {
 	switch l := r.leadership; {
 	case l == nil || l.transfer.deadline != 0:
-	case !r.canServe() || r.shouldHandOverJobs():
+	case r.shouldHandOver():
 		r.StepDown()
 	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
 		if successor := r.selectSuccessor(); successor != nil && successor.link.Priority > wire.PrioritySlow {
@@ -90,7 +91,7 @@ func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) b
 	}
 	successor := r.selectSuccessor()
 	// A host that has just been paused may not have lowered its own priority yet.
-	if successor == nil || successor.jobsFaulty || successor.link.Priority != wire.PriorityNormal ||
+	if successor == nil || successor.level != policy.LevelEligible || successor.link.Priority != wire.PriorityNormal ||
 		successor.link.WasBrokenSince(e.Now-e.ElectionTimeout) || !accept(r.weight, successor.link.Load) {
 		return false
 	}
@@ -185,7 +186,7 @@ func (r *Replica) hasWorkBeforeTransfer() bool {
 	e := r.environment
 	l := r.leadership
 	age := e.Now - l.startedAt
-	if !r.canServe() || age >= min(4*e.RetryInterval+e.GetHeartbeatInterval(), e.ElectionTimeout) {
+	if r.isLastResort() || age >= min(4*e.RetryInterval+e.GetHeartbeatInterval(), e.ElectionTimeout) {
 		return false
 	}
 	l.transfer.readRound = cmp.Or(l.transfer.readRound, l.reads.round+1)
@@ -217,13 +218,13 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 }
 
 func (r *Replica) isEligible(f *follower) bool {
-	return !f.leadershipIneligible && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
+	return f.level != policy.LevelLastResort && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
 // selectSuccessor returns the caught-up voter whose host has the highest priority and then the least load, or nil.
 // A late voter is chosen last, because a transfer to a failed host holds proposals until that is suspected.
-// A voter whose jobs fail is chosen only if there is no other.
+// A deferred voter is chosen only if there is no other.
 func (r *Replica) selectSuccessor() (best *follower) {
 	var bestRank successorRank
 	for _, f := range r.leadership.followers {
@@ -240,10 +241,7 @@ func (r *Replica) selectSuccessor() (best *follower) {
 type successorRank [5]int
 
 func (r *Replica) rankSuccessor(f *follower) successorRank {
-	rank := successorRank{2: -int(f.link.Priority), 4: f.link.Load}
-	if f.jobsFaulty {
-		rank[0] = 1
-	}
+	rank := successorRank{0: int(f.level), 2: -int(f.link.Priority), 4: f.link.Load}
 	switch {
 	case !r.isLate(f):
 	case r.environment.Priority == wire.PrioritySlow: // healthy followers look late too, so their priority comes first

@@ -103,7 +103,7 @@ func (r *Replica) requireCampaign() {
 		return
 	}
 	delay := r.computeStagger() / 2
-	if !r.canServe() {
+	if r.isLastResort() {
 		delay += r.environment.GetHeartbeatInterval()
 	}
 	if !r.isLeaderSuspected() {

@@ -1,0 +1,88 @@
+package leadership
+
+import (
+	"math"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Level says how fit a replica is to lead. It orders campaigns and handovers, and never affects a vote.
+type Level uint8
+
+// The levels, from the best to the worst.
+const (
+	// LevelEligible campaigns in its turn.
+	LevelEligible Level = iota
+	// LevelDeferred campaigns late, is given no leadership for balance, and hands over to an eligible replica.
+	LevelDeferred
+	// LevelLastResort campaigns late, hands over to any better replica, and is given no leadership. It still wins an
+	// election that nobody else can, because the newest log must.
+	LevelLastResort
+)
+
+// Eligibility is a replica's right to lead.
+type Eligibility struct {
+	Level Level
+	// Reason is empty for LevelEligible.
+	Reason string
+	// BarredUntil is the end of a time in which the replica begins no campaign at all. It is math.MaxInt64 while only a
+	// change of the facts ends that time.
+	BarredUntil time.Duration
+}
+
+// ReplicaFaults is what the loop has found out about a running replica.
+type ReplicaFaults struct {
+	// HasApplyFault says that the state machine has halted, is stuck or cannot be restored.
+	HasApplyFault bool
+	// HasJobFault says that a leader job is stuck or keeps failing.
+	HasJobFault bool
+}
+
+// Facts is the input of Evaluate. The zero value is a healthy voter on a healthy host.
+type Facts struct {
+	ReplicaFaults
+	HostPriority wire.Priority
+	// HasDiskFault says that the host cannot store a vote.
+	HasDiskFault bool
+	// IsNonVoter says that the replica is no voter of the membership that the group has, or is changing to.
+	IsNonVoter bool
+	// IsRecoveryUnconfirmed says that a recovery has promoted the replica, and its group may still run elsewhere.
+	IsRecoveryUnconfirmed bool
+	// FailedUntil is the end of the pause after a leadership that could not read its log, or deliver its entries.
+	FailedUntil time.Duration
+}
+
+// Evaluate is the one decision about who may lead.
+func Evaluate(facts *Facts) Eligibility {
+	eligibility := Eligibility{Level: LevelLastResort, BarredUntil: facts.FailedUntil}
+	if facts.HasDiskFault || facts.IsRecoveryUnconfirmed {
+		eligibility.BarredUntil = math.MaxInt64
+	}
+	switch {
+	case facts.HostPriority == wire.PriorityIneligible:
+		eligibility.Reason = "its host is draining, or has no working disk"
+	case facts.IsNonVoter:
+		eligibility.Reason = "it is no voter"
+	case facts.HasApplyFault:
+		eligibility.Reason = "its state machine or its log has a fault"
+	case facts.HasJobFault:
+		eligibility.Level = LevelDeferred
+		eligibility.Reason = "a leader job is stuck or keeps failing"
+	default:
+		eligibility.Level = LevelEligible
+	}
+	return eligibility
+}
+
+// DecodeLevel returns the level of a follower's own replica from its heartbeat response. The priority of its host comes
+// with every frame instead.
+func DecodeLevel(response *wire.HeartbeatResponse) Level {
+	switch {
+	case !response.LeadershipIneligible:
+		return LevelEligible
+	case response.CanApply:
+		return LevelDeferred
+	}
+	return LevelLastResort
+}

@@ -1,0 +1,77 @@
+package raft
+
+import (
+	"slices"
+
+	policy "github.com/lorimer-scheduling/termraft/internal/leadership"
+)
+
+// Package leadership decides who may lead. This file collects the facts for it, and holds the questions that the
+// protocol asks about the result.
+
+// SetFaults records the faults of the running replica. Stop clears them.
+func (r *Replica) SetFaults(faults policy.ReplicaFaults) { r.faults = faults }
+
+// SetApplyFault is SetFaults for a fault of the state machine that has just occurred.
+func (r *Replica) SetApplyFault() { r.faults.HasApplyFault = true }
+
+// HasApplyFault reports whether the state machine has halted, is stuck or cannot be restored.
+func (r *Replica) HasApplyFault() bool { return r.faults.HasApplyFault }
+
+// collectOwnFacts returns the facts that the leader cannot see for itself.
+func (r *Replica) collectOwnFacts() policy.Facts {
+	return policy.Facts{ReplicaFaults: r.faults}
+}
+
+// GetEligibility returns the replica's current right to lead.
+func (r *Replica) GetEligibility() policy.Eligibility {
+	facts := r.collectOwnFacts()
+	facts.HostPriority = r.environment.Priority
+	facts.HasDiskFault = r.environment.DiskFaulty
+	facts.IsNonVoter = !slices.Contains(r.membership.Voters, r.getSelf())
+	facts.IsRecoveryUnconfirmed = r.leadership == nil && r.isRecoveryUnconfirmed()
+	facts.FailedUntil = max(r.abstainUntil, r.timer.resignedUntil)
+	return policy.Evaluate(&facts)
+}
+
+// isReportedIneligible returns wire.HeartbeatResponse.LeadershipIneligible.
+func (r *Replica) isReportedIneligible() bool {
+	facts := r.collectOwnFacts()
+	return policy.Evaluate(&facts).Level != policy.LevelEligible
+}
+
+func (r *Replica) isLastResort() bool { return r.GetEligibility().Level == policy.LevelLastResort }
+
+// campaignCause is the occasion of a campaign.
+type campaignCause uint8
+
+const (
+	causeNoLeader campaignCause = iota
+	causeSuspectedLeader
+	causeTransfer
+)
+
+// canCampaign reports whether the replica may begin a campaign for cause.
+func (r *Replica) canCampaign(cause campaignCause) bool {
+	eligibility := r.GetEligibility()
+	canServe := eligibility.Level != policy.LevelLastResort
+	switch {
+	case cause == causeTransfer: // the leader has just replicated to it, whatever failed before
+		return canServe
+	case r.environment.Now < eligibility.BarredUntil:
+		return false
+	case cause == causeSuspectedLeader:
+		return (canServe || r.timer.mustCampaign) && r.canReachQuorum()
+	}
+	return r.timer.mustCampaign || r.IsVoter() && !r.state.Removed
+}
+
+// shouldHandOver reports whether the leader should give way to a follower.
+func (r *Replica) shouldHandOver() bool {
+	level := r.GetEligibility().Level
+	if level != policy.LevelDeferred {
+		return level == policy.LevelLastResort
+	}
+	successor := r.selectSuccessor()
+	return successor != nil && successor.level == policy.LevelEligible
+}
