@@ -42,7 +42,10 @@ type ReplicaFaults struct {
 // Facts is the input of Evaluate. The zero value is a healthy voter on a healthy host.
 type Facts struct {
 	ReplicaFaults
-	HostPriority wire.Priority
+	// BacklogTimeouts is for how many election timeouts the replica has run, if its state machine has yet to restore its
+	// snapshot or to replay its log, and zero otherwise.
+	BacklogTimeouts float64
+	HostPriority    wire.Priority
 	// HasDiskFault says that the host cannot store a vote.
 	HasDiskFault bool
 	// IsNonVoter says that the replica is no voter of the membership that the group has, or is changing to.
@@ -52,6 +55,10 @@ type Facts struct {
 	// FailedUntil is the end of the pause after a leadership that could not read its log, or deliver its entries.
 	FailedUntil time.Duration
 }
+
+// startupTimeouts is the time, in election timeouts, for which a backlog does not count. Every replica starts with one,
+// so a whole cluster that restarts would otherwise campaign late.
+const startupTimeouts = 0.25
 
 // Evaluate is the one decision about who may lead.
 func Evaluate(facts *Facts) Eligibility {
@@ -66,6 +73,8 @@ func Evaluate(facts *Facts) Eligibility {
 		eligibility.Reason = "it is no voter"
 	case facts.HasApplyFault:
 		eligibility.Reason = "its state machine or its log has a fault"
+	case facts.BacklogTimeouts >= startupTimeouts:
+		eligibility.Reason = "its state machine is still being restored, or replays its log"
 	case facts.HasJobFault:
 		eligibility.Level = LevelDeferred
 		eligibility.Reason = "a leader job is stuck or keeps failing"

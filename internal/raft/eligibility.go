@@ -18,26 +18,25 @@ func (r *Replica) SetApplyFault() { r.faults.HasApplyFault = true }
 // HasApplyFault reports whether the state machine has halted, is stuck or cannot be restored.
 func (r *Replica) HasApplyFault() bool { return r.faults.HasApplyFault }
 
-// collectOwnFacts returns the facts that the leader cannot see for itself.
-func (r *Replica) collectOwnFacts() policy.Facts {
-	return policy.Facts{ReplicaFaults: r.faults}
-}
-
 // GetEligibility returns the replica's current right to lead.
 func (r *Replica) GetEligibility() policy.Eligibility {
-	facts := r.collectOwnFacts()
-	facts.HostPriority = r.environment.Priority
-	facts.HasDiskFault = r.environment.DiskFaulty
-	facts.IsNonVoter = !slices.Contains(r.membership.Voters, r.getSelf())
-	facts.IsRecoveryUnconfirmed = r.leadership == nil && r.isRecoveryUnconfirmed()
-	facts.FailedUntil = max(r.abstainUntil, r.timer.resignedUntil)
+	e := r.environment
+	facts := policy.Facts{
+		ReplicaFaults: r.faults, HostPriority: e.Priority, HasDiskFault: e.DiskFaulty,
+		IsNonVoter:            !slices.Contains(r.membership.Voters, r.getSelf()),
+		IsRecoveryUnconfirmed: r.leadership == nil && r.isRecoveryUnconfirmed(),
+		FailedUntil:           max(r.abstainUntil, r.timer.resignedUntil),
+	}
+	if r.HasApplyBacklog() {
+		facts.BacklogTimeouts = float64(e.Now-r.startedAt) / float64(e.ElectionTimeout)
+	}
 	return policy.Evaluate(&facts)
 }
 
-// isReportedIneligible returns wire.HeartbeatResponse.LeadershipIneligible.
+// isReportedIneligible returns wire.HeartbeatResponse.LeadershipIneligible. The leader gets the other facts from CanApply,
+// from its membership, and from the priority in each frame.
 func (r *Replica) isReportedIneligible() bool {
-	facts := r.collectOwnFacts()
-	return policy.Evaluate(&facts).Level != policy.LevelEligible
+	return policy.Evaluate(&policy.Facts{ReplicaFaults: r.faults}).Level != policy.LevelEligible
 }
 
 func (r *Replica) isLastResort() bool { return r.GetEligibility().Level == policy.LevelLastResort }

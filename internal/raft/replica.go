@@ -56,7 +56,8 @@ type Replica struct {
 	// snapshotRequested says that a follower needs a newer snapshot than the stored one.
 	snapshotRequested bool
 
-	faults policy.ReplicaFaults
+	faults    policy.ReplicaFaults
+	startedAt time.Duration // of the last Start
 	// isSnapshotTooLarge is the value of SetSnapshotTooLarge.
 	isSnapshotTooLarge bool
 	// repairIndex, if not zero, says that stored data up to this index is unreadable.
@@ -96,6 +97,7 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 // Start arms the election timer.
 func (r *Replica) Start() {
 	r.assignSlot()
+	r.startedAt = r.environment.Now
 	r.bypassed = 0
 	r.discovery = discovery{}
 	r.stability = nil

@@ -217,8 +217,11 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	e.Await(target.link)
 }
 
+// isEligible reports whether f may be given the leadership. Every response says whether its state machine can serve, so
+// that is known before its first heartbeat response of the term.
 func (r *Replica) isEligible(f *follower) bool {
-	return f.level != policy.LevelLastResort && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
+	canServe := f.level != policy.LevelLastResort && (f.canApply || f.contactAt == 0)
+	return canServe && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
