@@ -126,3 +126,54 @@ func TestSuspicionTimeout(t *testing.T) {
 		}
 	}
 }
+
+// makeProgress reports progress every interval for duration, and runs the link's checks meanwhile.
+func (c *connection) makeProgress(duration, interval time.Duration) {
+	for end := c.now + duration; c.now < end; {
+		c.now += interval
+		c.Check(&c.local, c.now)
+		c.RecordProgress(&c.local, c.now)
+	}
+}
+
+func TestSuspicionCountsFromTheLastProgress(t *testing.T) {
+	c := newConnection(time.Millisecond)
+	c.sendFrame()
+	for range 100 {
+		if c.makeProgress(30*time.Millisecond, 30*time.Millisecond); c.local.IsSuspected() {
+			t.Fatal("a link that makes progress is suspected")
+		}
+	}
+	if elapsed := c.waitForSuspicion(); (elapsed - minSuspicionTimeout).Abs() > 5*time.Millisecond {
+		t.Errorf("suspected %v after the last progress, expected %v", elapsed, minSuspicionTimeout)
+	}
+}
+
+func TestOnlySteadyProgressEndsASuspicion(t *testing.T) {
+	c := newConnection(time.Millisecond)
+	c.sendFrame()
+	c.waitForSuspicion()
+	if c.makeProgress(time.Second, 200*time.Millisecond); !c.local.IsSuspected() {
+		t.Error("the bursts between stalls have ended the suspicion")
+	}
+	if c.makeProgress(2*minSuspicionTimeout, 10*time.Millisecond); c.local.IsSuspected() {
+		t.Error("steady progress has not ended the suspicion")
+	}
+}
+
+func TestOnlyAFrameFromBeforeTheQuestionPrecedesItsAnswer(t *testing.T) {
+	c := newConnection(time.Millisecond)
+	queued := c.remote.Stamp(c.now+time.Hour, wire.LaneData)
+	c.now += 10 * time.Millisecond
+	c.sendFrame()
+	c.makeProgress(time.Second, 10*time.Millisecond)
+	if !c.local.PrecedesAnswer(queued) {
+		t.Error("a frame that was queued before the unanswered one is no progress")
+	}
+	if later := c.remote.Stamp(c.now+time.Hour-time.Millisecond, wire.LaneData); c.local.PrecedesAnswer(later) {
+		t.Error("a later frame without the echo is progress")
+	}
+	if c.local.PrecedesAnswer(wire.Timing{SentAt: 1}) {
+		t.Error("a frame of a peer that has received nothing is progress")
+	}
+}
