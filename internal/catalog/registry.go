@@ -172,7 +172,10 @@ func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	}
 	// Both terms of the sum only rise, so a change of the catalog's members spreads like any other.
 	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
-	return loop.StoreRegistry{Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp}, true
+	return loop.StoreRegistry{
+		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp,
+		IsUpgradeFinalized: r.content.MinProtocolVersion >= currentRules,
+	}, true
 }
 
 // GetMinProtocolVersion returns the lowest protocol version that the cluster accepts, or zero if it has set none.

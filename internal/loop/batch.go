@@ -16,6 +16,10 @@ func (l *Loop) handleBatchMessage(from *raft.Link) {
 		wire.Dispatch(body, wire.DecodeBatchDurable, func(m wire.BatchDurable) { e.HandleBatchDurable(from, m) })
 	case wire.KindBatchCommitted:
 		wire.Dispatch(body, wire.DecodeBatchCommitted, func(m wire.BatchCommitted) { e.HandleBatchCommitted(from, m) })
+	case wire.KindBatchOrigins:
+		wire.Dispatch(body, wire.DecodeBatchOrigins, func(m wire.BatchOrigins) { e.HandleBatchOrigins(from, m) })
+	case wire.KindBatchStored:
+		wire.Dispatch(body, wire.DecodeBatchStored, func(m wire.BatchStored) { e.HandleBatchStored(from, m) })
 	default:
 		if m := wire.DecodeBatch(body); body.Err() == nil && !e.HandleBatch(from, m) {
 			body.Fail()

@@ -47,11 +47,14 @@ type StoreRegistry struct {
 	Data     []byte
 	Revision uint64
 	Stamp    wire.CatalogStamp
+	// IsUpgradeFinalized is that of raft.Environment.
+	IsUpgradeFinalized bool
 }
 
 func (event StoreRegistry) handle(l *Loop) {
 	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
+	l.environment.IsUpgradeFinalized = event.IsUpgradeFinalized
 }
 
 // SetClusterError sets or clears the reason why no replica of this host can find a leader.

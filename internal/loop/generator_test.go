@@ -136,7 +136,8 @@ func (g *generator) drawBody(term uint64) wire.Body {
 	change := wire.MembershipChange{Kind: wire.ChangeKind(g.random.IntN(5)), Host: g.drawHost(), Replaces: g.drawHost()}
 	report := wire.BatchReport{Number: g.drawNear(g.batchNumber), Excluded: []byte{byte(g.drawNear(0))}}
 	bodies := []wire.Body{
-		g.drawBatch(term), wire.BatchCommitted{BatchReport: report},
+		g.drawBatch(term), wire.BatchCommitted{BatchReport: report}, wire.BatchStored{BatchReport: report},
+		wire.BatchOrigins{Number: report.Number, Quorum: uint8(g.drawNear(1)), Hosts: []wire.HostID{1, g.drawHost()}},
 		g.drawAppend(term), g.drawAppend(term),
 		wire.Heartbeat{Commit: last, Round: g.drawNear(1), ForRead: g.drawBool()},
 		wire.CommitNotice{Commit: last},

@@ -61,13 +61,21 @@ var streamDefects = []defect{
 		"queued batch is acknowledged", "raft/batch_receiver.go",
 		"x.writingReplicas = x.writingReplicas[:0]", "x.writingReplicas, x.writingCount = nil, x.unwritten.GetLength()",
 	},
-	{"excluded record is applied", "raft/batch_receiver.go", "m.Includes(i)", "true"},
+	{"excluded record is applied", "raft/batch_receiver.go", "m.Includes(i) {", "true {"},
 	{"batch is reused with deferred records", "raft/batch_receiver.go", " || b.deferredCount > 0 ||", " ||"},
 	{
 		"batch is reused before its apply", "raft/batch_receiver.go",
 		" || b.releasedCount.Load() < b.dispatchedCount", "",
 	},
 	{"received batch never expires", "raft/batch_receiver.go", "b.receivedAt < cutoff", "false"},
+
+	// The commit by an origin.
+	{"origin commits without a majority", "raft/early_commit.go", "b.quorumCount + 1", "b.quorumCount"},
+	{"origin counts an excluded record", "raft/early_commit.go", "report.Includes(i)", "true"},
+	{"origin counts a follower twice", "raft/early_commit.go", " || slices.Contains(b.early.reporters, from)", " || slices.Contains(b.early.reporters, nil)"},
+	{"origin waits for the leader", "raft/early_commit.go", "b.awaitedBy == 0 ||", "true ||"},
+	{"origins are announced to an earlier release", "raft/early_commit.go", "!e.IsUpgradeFinalized || ", ""},
+	{"read misses an origin's commit", "raft/read.go", "read.exposed > r.commit", "false"},
 
 	// Taking over deferred records.
 	{"vote ignores deferred records", "raft/voter.go", "r.leaveFastPath()", ""},

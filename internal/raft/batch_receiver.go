@@ -48,6 +48,14 @@ const (
 	stageDurable
 )
 
+type commitStage uint8
+
+const (
+	commitUnknown commitStage = iota
+	commitKnown               // commitRecords has yet to pass the record on
+	commitPassed
+)
+
 type receivedBatch struct {
 	from       *Link
 	number     uint64
@@ -62,6 +70,7 @@ type receivedBatch struct {
 	records       []receivedRecord
 	ownEntries    []OwnEntry
 	deferredCount int
+	early         earlyCommit
 	// dispatchedCount is the number of records that were passed to state machines. Those add to releasedCount.
 	dispatchedCount int32
 	releasedCount   atomic.Int32
@@ -76,14 +85,17 @@ type receivedRecord struct {
 	first, last uint64
 	start, end  uint32 // in receivedBatch.data
 	slot        int32  // zero if the group is unknown
-	// isCommitted says that a BatchCommitted includes the record, and that commitRecords has yet to pass it on.
-	isCommitted bool
+	commit      commitStage
+	// storedCount is the number of followers that are known to have acknowledged the record.
+	storedCount uint8
 	// ownStart and ownEnd are the record's range in receivedBatch.ownEntries.
 	ownStart, ownEnd uint32
 }
 
 // OwnEntry is an entry that this host has forwarded. Sequence is that of its wire.AttemptID.
 type OwnEntry struct{ Index, Sequence uint64 }
+
+func (r *receivedRecord) markCommitted() { r.commit = max(r.commit, commitKnown) }
 
 // hasOwnEntry reports whether a call on this host may wait for r.
 func (r *receivedRecord) hasOwnEntry() bool { return r.ownEnd > r.ownStart }
@@ -177,6 +189,7 @@ func (x *batchReceiver) newBatch(from *Link, number uint64, now time.Duration) *
 	*b = receivedBatch{
 		from: from, number: number, receivedAt: now,
 		data: b.data[:0], records: b.records[:0], ownEntries: b.ownEntries[:0],
+		early: earlyCommit{origins: b.early.origins[:0], reporters: b.early.reporters[:0]},
 	}
 	return b
 }
@@ -247,7 +260,8 @@ func (e *Environment) HandleBatchesWritten() {
 		}
 		Send(e, b.from, wire.LaneData, &wire.Envelope{}, wire.BatchDurable{BatchReport: report})
 		x.excluded = report.Excluded
-		if b.isClosed {
+		e.shareAcknowledgement(b, report)
+		if b.isClosed || b.early.quorum > 0 {
 			e.commitRecords(b)
 		}
 	}
@@ -270,7 +284,9 @@ func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
 	delete(x.uncommitted, m.Number)
 	b.isClosed = true
 	for i := range b.records {
-		b.records[i].isCommitted = m.Includes(i)
+		if m.Includes(i) {
+			b.records[i].markCommitted()
+		}
 	}
 	e.commitRecords(b)
 }
@@ -280,7 +296,7 @@ func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
 func (e *Environment) commitRecords(b *receivedBatch) {
 	for i := range b.records {
 		record := &b.records[i]
-		if !record.isCommitted {
+		if record.commit != commitKnown {
 			continue
 		}
 		hot := &e.receiver.hotStates[record.slot]
@@ -298,7 +314,7 @@ func (e *Environment) commitRecords(b *receivedBatch) {
 		case hot.replica != nil:
 			hot.replica.handleRecordCommit(b.from, record)
 		}
-		record.isCommitted = false
+		record.commit = commitPassed
 	}
 }
 

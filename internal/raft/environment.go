@@ -33,6 +33,9 @@ type Environment struct {
 	// TicksPerRound is the number of heartbeat intervals between two calls of one replica's Tick.
 	TicksPerRound int
 
+	// IsUpgradeFinalized says that every peer speaks protocol version 5.
+	IsUpgradeFinalized bool
+
 	// Now is the monotonic time of the current loop step.
 	Now time.Duration
 	// ResumeAt suspends timeouts after a process pause, until the sockets have been read.

@@ -13,12 +13,16 @@ const maxQueuedReads = 4096
 type readQueue struct {
 	round   uint64 // the latest round sent
 	pending []pendingRead
+	// exposed is the last entry that a follower may commit before the leader does. A read waits for it, because an origin
+	// can return that entry's result, and its caller then read here, before the acknowledgements have arrived.
+	exposed uint64
 }
 
 type pendingRead struct {
 	requester *follower // nil for the leader's own host
 	id        wire.AttemptID
 	round     uint64 // the first round sent after the request arrived
+	exposed   uint64 // readQueue.exposed at that time
 }
 
 // RequestRead asks the leader, which must be known, for a read index. The answer appears in ConfirmedRead.
@@ -33,7 +37,7 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 
 func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 	if q := &r.leadership.reads; len(q.pending) < maxQueuedReads {
-		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1})
+		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1, exposed: q.exposed})
 		r.environment.readCount++
 	}
 }
@@ -86,6 +90,9 @@ func (r *Replica) flushReads() {
 	count := 0
 	for ; count < len(q.pending) && q.pending[count].round <= confirmedRound; count++ {
 		read := &q.pending[count]
+		if read.exposed > r.commit {
+			break
+		}
 		response := wire.ReadResponse{ID: read.id, Index: r.commit}
 		if f := read.requester; f != nil {
 			response.Starts = r.listTermStarts(f, r.state.Term)

@@ -182,6 +182,7 @@ func (e *Environment) sealBatch(s *stream) {
 	for _, link := range s.links {
 		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.Batch{Number: s.open.number, Records: s.encoded})
 	}
+	e.announceOrigins(s.open)
 	s.open = nil
 	s.peakBytes = max(s.peakBytes, len(s.encoded))
 	s.encoded = s.encoded[:0]

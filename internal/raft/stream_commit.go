@@ -25,7 +25,9 @@ type batchSender struct {
 	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
 	spare     []*sentBatch
-	excluded  []byte // scratch space
+	// The remaining fields are scratch space.
+	excluded []byte
+	origins  []wire.HostID
 }
 
 type sentBatch struct {

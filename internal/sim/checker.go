@@ -33,6 +33,8 @@ type groupRecord struct {
 	// among the entries of a term.
 	durableVotes   map[termKey]wire.ReplicaID
 	durableIndexes map[termKey]uint64
+	// acknowledgedIndexes holds the last index that each replica has acknowledged to the leader of a term.
+	acknowledgedIndexes map[termKey]uint64
 }
 
 type termKey struct {
@@ -45,6 +47,7 @@ func newGroupRecord(id wire.GroupID, initialVoters []wire.HostID) *groupRecord {
 		id: id, initialVoters: initialVoters, requestedVoters: [][]wire.HostID{initialVoters},
 		campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
 		durableVotes: map[termKey]wire.ReplicaID{}, durableIndexes: map[termKey]uint64{},
+		acknowledgedIndexes: map[termKey]uint64{},
 	}
 	g.lineageRecord = g.getLineage(0)
 	return g
@@ -214,7 +217,8 @@ func (r *replica) checkCommit() {
 		return
 	}
 	l := r.lineage
-	commit, previous := protocol.GetCommit(), l.getCommit()
+	_, commit := protocol.GetStreamedIndexes() // an origin can be the first to commit a record, which bypasses its log
+	previous := l.getCommit()
 	if commit == r.checkedCommit {
 		return
 	}
@@ -244,7 +248,7 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 		w.checkSuccession(l)
 	}
 	term := l.committedTerms[commit-1]
-	if protocol.GetTerm() != term || l.leaders[term] != id {
+	if isLeader := protocol.GetTerm() == term && l.leaders[term] == id; !isLeader && !r.hasEarlyQuorum(commit, term) {
 		w.fail("commit rule", "group %d: host %d, in term %d, is the first to commit index %d of term %d",
 			g.id, id, protocol.GetTerm(), commit, term)
 	}
@@ -261,6 +265,17 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 		w.fail("P2", "group %d: host %d commits index %d of term %d before a quorum has synced it",
 			g.id, id, commit, term)
 	}
+}
+
+// hasEarlyQuorum reports whether a follower may be the first to commit index, whose entry has term: a majority must have
+// acknowledged it in that term. The follower's own acknowledgement may not have left yet.
+func (r *replica) hasEarlyQuorum(index, term uint64) bool {
+	g, l := r.record, r.lineage
+	r.process.host.world.count("early commit")
+	return !l.membership.IsJoint() && hasQuorum(l.membership, func(voter wire.Member) bool {
+		key := termKey{voter.Replica, term}
+		return g.acknowledgedIndexes[key] >= index || voter.Host == r.process.host.id && g.durableIndexes[key] >= index
+	})
 }
 
 // hasQuorum is deliberately independent of the production code.

@@ -94,6 +94,8 @@ func (h *host) recordAcknowledgement(g *groupRecord, envelope *wire.Envelope, ma
 	p, protocol := h.getPromise(g, envelope.From, envelope.Term), h.process.loop.GetReplica(g.id)
 	l := g.getLineage(envelope.Lineage)
 	h.recordDurableIndex(l, match)
+	key := termKey{envelope.From, envelope.Term}
+	g.acknowledgedIndexes[key] = max(g.acknowledgedIndexes[key], match)
 	if id := l.leaders[envelope.Term]; id != 0 {
 		if leader := h.world.hosts[id-1].getReplica(g); leader != nil && leader.leadingTerm == envelope.Term {
 			leader.acknowledged[h.id] = max(leader.acknowledged[h.id], match)

@@ -47,7 +47,7 @@ func (w *world) forEachRaftMessage(from wire.HostID, frame loop.Frame, visit mes
 		switch envelope.Kind {
 		case wire.KindBatch:
 			w.expandBatch(from, frame.Peer, wire.DecodeBatch(body), visit)
-		case wire.KindBatchDurable:
+		case wire.KindBatchDurable, wire.KindBatchStored: // their bodies are equal
 			for _, record := range w.listIncluded(wire.DecodeBatchDurable(body).BatchReport, "acknowledgement") {
 				response := record.envelope
 				response.From, response.To = record.getVoterID(from), record.envelope.From

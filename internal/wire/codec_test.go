@@ -36,6 +36,7 @@ var codecs = []codec{
 	newCodec(DecodeRedundancyRequest), newCodec(DecodeRedundancyResponse),
 	newCodec(DecodeRetentionNotice), newCodec(DecodeStateHash),
 	newCodec(DecodeBatch), newCodec(DecodeRecord), newCodec(DecodeBatchDurable), newCodec(DecodeBatchCommitted),
+	newCodec(DecodeBatchOrigins), newCodec(DecodeBatchStored),
 }
 
 func generateValue[T any](random *rand.Rand) (value T) {

@@ -150,4 +150,6 @@ const (
 	KindBatch
 	KindBatchDurable
 	KindBatchCommitted
+	KindBatchOrigins
+	KindBatchStored
 )

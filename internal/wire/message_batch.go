@@ -2,7 +2,8 @@ package wire
 
 // IsBatch reports whether k is that of a Batch or of a report on one.
 func (k MessageKind) IsBatch() bool {
-	return k == KindBatch || k == KindBatchDurable || k == KindBatchCommitted
+	return k == KindBatch || k == KindBatchDurable || k == KindBatchCommitted || k == KindBatchOrigins ||
+		k == KindBatchStored
 }
 
 // Batch carries new entries of many groups from their leaders' host. Its envelope is empty. The same bytes go to every
@@ -97,3 +98,46 @@ func (m BatchCommitted) AppendTo(buffer []byte) []byte { return m.appendTo(buffe
 
 // DecodeBatchCommitted reads the body of a KindBatchCommitted message.
 func DecodeBatchCommitted(d *Decoder) BatchCommitted { return BatchCommitted{decodeBatchReport(d)} }
+
+// BatchOrigins follows a Batch that has forwarded entries. Protocol version 4 lacks it.
+type BatchOrigins struct {
+	Number uint64
+	// Quorum is the number of recipients whose acknowledgements commit a record.
+	Quorum uint8
+	// Hosts lists the recipients that wait for an entry. Each gets a BatchStored from the other recipients.
+	Hosts []HostID
+}
+
+// Kind implements Body.
+func (BatchOrigins) Kind() MessageKind { return KindBatchOrigins }
+
+// AppendTo implements Body.
+func (m BatchOrigins) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(append(AppendFixed64(buffer, m.Number), m.Quorum), uint64(len(m.Hosts)))
+	for _, host := range m.Hosts {
+		buffer = AppendUvarint(buffer, host)
+	}
+	return buffer
+}
+
+// DecodeBatchOrigins reads the body of a KindBatchOrigins message.
+func DecodeBatchOrigins(d *Decoder) BatchOrigins {
+	m := BatchOrigins{Number: d.ReadFixed64(), Quorum: d.ReadUint8()}
+	m.Hosts = make([]HostID, d.ReadCount(1))
+	for i := range m.Hosts {
+		m.Hosts[i] = HostID(d.ReadUvarint())
+	}
+	return m
+}
+
+// BatchStored is a copy of a BatchDurable for one of BatchOrigins.Hosts. Protocol version 4 lacks it.
+type BatchStored struct{ BatchReport }
+
+// Kind implements Body.
+func (BatchStored) Kind() MessageKind { return KindBatchStored }
+
+// AppendTo implements Body.
+func (m BatchStored) AppendTo(buffer []byte) []byte { return m.appendTo(buffer) }
+
+// DecodeBatchStored reads the body of a KindBatchStored message.
+func DecodeBatchStored(d *Decoder) BatchStored { return BatchStored{decodeBatchReport(d)} }

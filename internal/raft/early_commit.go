@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A host that has forwarded an entry need not wait for the leader to learn that it is committed. The leader names such
+// origins after the batch. Each follower sends them a copy of its acknowledgement, and an origin commits a record once the
+// followers that have it are a majority of the voters. That takes three message delays instead of four.
+//
+// It is the leader's own commit rule. A follower acknowledges a record only if its log ends just before it, in the
+// record's term, and if the membership in that log lists its replica id. The leader sends records only while that
+// membership is committed and not joint. So all acknowledgements come from distinct voters of one membership and term.
+//
+// An entry can thus have a result before its leader knows. See readQueue.exposed for what that means to reads, and
+// journal/early-commit.md.
+
+// earlyCommit is a received batch's part of this.
+type earlyCommit struct {
+	// origins lists the other hosts that get the batch's acknowledgement.
+	origins []*Link
+	// quorum is that of wire.BatchOrigins if this host is an origin, and zero otherwise.
+	quorum int
+	// reporters lists the hosts whose acknowledgement has been counted.
+	reporters []*Link
+}
+
+// announceOrigins tells the recipients of b, which has just been sent, which of them may commit it.
+func (e *Environment) announceOrigins(b *sentBatch) {
+	// The leader's own copy does not count, so the recipients must be enough for a majority.
+	if !e.IsUpgradeFinalized || b.awaitedBy == 0 || b.quorumCount >= len(b.links) {
+		return
+	}
+	m := wire.BatchOrigins{Number: b.number, Quorum: uint8(b.quorumCount + 1), Hosts: e.sender.origins[:0]}
+	for i, link := range b.links {
+		if b.awaitedBy&(1<<i) != 0 {
+			m.Hosts = append(m.Hosts, link.Host)
+		}
+	}
+	for i := range b.records {
+		b.records[i].leadership.reads.exposed = b.records[i].last
+	}
+	for _, link := range b.links {
+		Send(e, link, wire.LaneData, &wire.Envelope{}, m)
+	}
+	e.sender.origins = m.Hosts
+}
+
+// HandleBatchOrigins notes who waits for a received batch.
+func (e *Environment) HandleBatchOrigins(from *Link, m wire.BatchOrigins) {
+	b := e.receiver.uncommitted[m.Number]
+	if b == nil || b.from != from {
+		return
+	}
+	b.early.origins = b.early.origins[:0]
+	for _, host := range m.Hosts {
+		if host == e.Host {
+			b.early.quorum = int(m.Quorum)
+		} else if link := e.linksByHost[host]; link != nil {
+			b.early.origins = append(b.early.origins, link)
+		}
+	}
+}
+
+// shareAcknowledgement passes this host's acknowledgement of b to the origins, which may include itself.
+func (e *Environment) shareAcknowledgement(b *receivedBatch, report wire.BatchReport) {
+	for _, link := range b.early.origins {
+		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchStored{BatchReport: report})
+	}
+	b.countAcknowledgement(&report)
+}
+
+// HandleBatchStored counts another follower's acknowledgement. One that overtakes its batch is dropped, and the
+// leader's BatchCommitted then ends the wait.
+func (e *Environment) HandleBatchStored(from *Link, m wire.BatchStored) {
+	b := e.receiver.uncommitted[m.Number]
+	if b == nil || slices.Contains(b.early.reporters, from) {
+		return
+	}
+	b.early.reporters = append(b.early.reporters, from)
+	if b.countAcknowledgement(&m.BatchReport) {
+		e.commitRecords(b)
+	}
+}
+
+// countAcknowledgement reports whether report has completed the quorum of a record.
+func (b *receivedBatch) countAcknowledgement(report *wire.BatchReport) (hasCommitted bool) {
+	for i := 0; i < len(b.records) && b.early.quorum > 0; i++ {
+		if record := &b.records[i]; report.Includes(i) {
+			if record.storedCount++; int(record.storedCount) == b.early.quorum {
+				record.markCommitted()
+				hasCommitted = true
+			}
+		}
+	}
+	return hasCommitted
+}

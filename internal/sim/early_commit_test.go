@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// holdAcknowledgements holds the acknowledgements that senders address to receiver.
+func (s *script) holdAcknowledgements(receiver wire.HostID, senders ...wire.HostID) *hold {
+	return s.holdFrames(func(m message) bool {
+		return m.Group != wire.CatalogGroup && m.Kind == wire.KindAppendResponse && m.receiver == receiver &&
+			slices.Contains(senders, m.sender)
+	})
+}
+
+func (s *script) requireNoResult(c *call) {
+	s.requireAlways(2*commitDelay, "a call without a result", func() bool { return !c.request.IsDone() })
+}
+
+func TestOriginCommitsBeforeItsLeaderAndSurvivesIt(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
+		commit := s.getRaft(1).GetCommit()
+		s.commitEntries(2, 1)
+		s.require(s.getRaft(1).GetCommit() == commit, "the leader has committed without an acknowledgement")
+		s.require(s.report.Counts["call applied from its batch"] > 0, "the entry has left the fast path")
+		s.getHost(1).crash(true)
+		s.getHost(2).crash(true)
+		held.stop()
+		s.commitEntries(3, 1)
+	})
+}
+
+func TestReadWaitsForAnEntryThatAnOriginMayHaveCommitted(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
+		s.commitEntries(2, 1)
+		reads := []*call{s.submitRead(1), s.submitRead(3)}
+		s.requireNoResult(reads[0])
+		s.releaseFrames(held)
+		s.waitForSuccess(reads...)
+	})
+}
+
+func TestOriginCountsEachFollowerOnce(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		batches := s.holdMessages(wire.KindAppend, 1, 4, 5)
+		toLeader, toOrigin := s.holdAcknowledgements(1, 2, 3), s.holdAcknowledgements(2, 3)
+		c := s.getReplica(2).propose(0)
+		s.runFor(commitDelay)
+		s.releaseFrames(s.waitForFrames(toOrigin))
+		s.releaseFrames(toOrigin)
+		s.requireNoResult(c)
+		s.releaseFrames(batches)
+		s.waitUntil(commitDelay, "the result", c.request.IsDone)
+		toLeader.stop()
+	})
+}
+
+func TestOriginDoesNotCountARefusedRecord(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		lost := s.holdMessages(wire.KindAppend, 1, 4, 5)
+		s.commitEntries(1, 1)
+		lost.stop()
+		defer s.holdMessages(wire.KindAppendRejection, 4, 1).stop()
+		defer s.holdMessages(wire.KindAppendRejection, 5, 1).stop()
+		defer s.holdAcknowledgements(1, 2, 3).stop()
+		s.requireNoResult(s.getReplica(2).propose(0))
+	})
+}
+
+func TestOriginWithASlowDiskGetsItsResultFromTheOthers(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		defer s.holdAcknowledgements(1, 2, 3, 4, 5).stop()
+		s.getHost(2).disk.extraDelay = slowWriteTime
+		s.waitUntil(commitDelay, "the result", s.getReplica(2).propose(0).request.IsDone)
+	})
+}
+
+func TestOriginWaitsForItsLeaderUntilTheUpgradeIsFinalized(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		leader := s.getHost(1).process
+		leader.registry.IsUpgradeFinalized = false
+		leader.PostEvent(leader.registry)
+		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
+		c := s.getReplica(2).propose(0)
+		s.requireNoResult(c)
+		s.releaseFrames(held)
+		s.waitForSuccess(c)
+	})
+}
