@@ -64,13 +64,7 @@ func (f *Future) Wait() (Result, error) {
 
 // waitContext is Wait, but ends the call if ctx is done first.
 func (f *Future) waitContext(ctx context.Context) (Result, error) {
-	if cancelled := ctx.Done(); cancelled != nil && !f.request.IsDone() {
-		select {
-		case <-f.Done():
-		case <-cancelled:
-			f.request.Abort(getContextError(ctx))
-		}
-	}
+	f.group.host.engine.Waiters.WaitUntilDone(&f.request, ctx.Done(), func() error { return getContextError(ctx) })
 	result, err := f.Wait()
 	f.group.reportIfSlow(ctx, &f.request)
 	return result, err

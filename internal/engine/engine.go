@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -38,6 +39,7 @@ type Engine struct {
 	Stats     *loop.Stats
 	Transport *transport.Transport
 	Storage   *storage.Storage
+	Waiters   request.Waiters
 
 	config    Config
 	startedAt time.Time
