@@ -11,7 +11,8 @@ import (
 type redundancyCheck struct {
 	pendingRead
 	startedAt time.Duration
-	// commit is the commit index at startedAt. A voter counts only once it has stored and applied that entry.
+	// commit is the last entry that any replica may have committed at startedAt. A voter counts only once it has stored
+	// and applied that entry.
 	commit uint64
 	// appliedBy lists the followers that have reported an applied index of at least commit.
 	appliedBy []*follower
@@ -34,7 +35,7 @@ func (r *Replica) startRedundancyCheck(requester *follower, id wire.AttemptID) {
 		r.startRound()
 		l.checks = append(l.checks, redundancyCheck{
 			pendingRead: pendingRead{requester: requester, id: id, round: l.reads.round}, startedAt: r.environment.Now,
-			commit: r.commit,
+			commit: max(r.commit, l.reads.exposed),
 		})
 	}
 }

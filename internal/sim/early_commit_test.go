@@ -75,7 +75,11 @@ func TestOriginWithASlowDiskGetsItsResultFromTheOthers(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
 		defer s.holdAcknowledgements(1, 2, 3, 4, 5).stop()
 		s.getHost(2).disk.extraDelay = slowWriteTime
-		s.waitUntil(commitDelay, "the result", s.getReplica(2).propose(0).request.IsDone)
+		toOrigin := s.holdAcknowledgements(2, 3, 4, 5) // so that none overtakes the batch
+		c := s.getReplica(2).propose(0)
+		s.runFor(commitDelay / 2)
+		s.releaseFrames(toOrigin)
+		s.waitUntil(commitDelay/2, "the result", c.request.IsDone)
 	})
 }
 
