@@ -46,6 +46,8 @@ var (
 	// ErrHalted says that the state machine has panicked on this host, or that its replica's log conflicts with the
 	// group's. [Status].Err says which, and what to do.
 	ErrHalted = request.ErrHalted
+	// ErrGroupLost, in [Status].Err, says that the catalog has the group, and that all its members have lost their data.
+	ErrGroupLost = request.ErrGroupLost
 	// ErrDiverged goes with [ErrHalted]: this replica's [StateHasher] has differed from a majority's. It stays halted,
 	// also after a restart, until [Host.RebuildReplica].
 	ErrDiverged = request.ErrDiverged

@@ -3,8 +3,10 @@ package loop
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
 var leaderlessErrors = [...]error{
@@ -18,8 +20,8 @@ var leaderlessErrors = [...]error{
 	raft.LeaderlessForeignLeader: errors.New("another host leads a different group with this id, " +
 		"which was recovered or created again without this host; this replica may have the only copy of its entries, " +
 		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
-	raft.LeaderlessLostGroup: errors.New("the group exists, but none of its members has any of its data; restore a " +
-		"backup, or let it start empty with groups destroy --force and groups create (ForceDestroyGroup, CreateGroup)"),
+	raft.LeaderlessLostGroup: fmt.Errorf("%w; restore a backup, or let it start empty with groups destroy --force and "+
+		"groups create (ForceDestroyGroup, CreateGroup)", request.ErrGroupLost),
 	raft.LeaderlessHaltedVoters: errors.New("the group has no majority without its halted voters, " +
 		"whose status gives the cause; save their data, " +
 		"and recover the group from the hosts whose data you choose to keep"),

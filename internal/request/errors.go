@@ -16,6 +16,7 @@ var (
 	ErrClosed        = errors.New("group is stopped or host is closed")
 	ErrRemoved       = errors.New("this host is not a member of the group")
 	ErrInvalidChange = errors.New("invalid membership or leadership change")
+	ErrGroupLost     = errors.New("the group exists, but none of its members has any of its data")
 	ErrHalted        = errors.New("replica is halted")
 	ErrRebuilding    = errors.New("the replica is being rebuilt")
 	ErrDiverged      = errors.New("its state differs from the majority's")

@@ -108,6 +108,10 @@ func (a *agentRunner) PostEvent(event loop.Event) { a.process.PostEvent(event) }
 
 // Submit implements catalog.Environment.
 func (a *agentRunner) Submit(group *task.Group, call *request.Request) {
+	if a.process.host.world.network.dropsCatalogMessages && group.ID == wire.CatalogGroup {
+		call.Abort(request.ErrTimeout) // a catalog with one voter would otherwise work without any traffic
+		return
+	}
 	a.process.submit(group.Driver.(*replica), call)
 }
 

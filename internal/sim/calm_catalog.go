@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
-	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -256,17 +255,8 @@ func (w *world) runCatalogOutagePhase() {
 
 func (w *world) requireMembershipChange(g *groupRecord, change wire.MembershipChange) {
 	var attempt *call
-	// A catalog with one voter needs no traffic. It finds the other hosts silent, and removes them from the groups that
-	// its own host leads.
-	revertsAttempt := func(move catalog.RecordedMove) bool {
-		return attempt != nil && attempt.isCommitted() && move.Lineage == g.lineage && move.Remove == change.Host &&
-			move.Index >= attempt.request.GetResult().Index &&
-			w.network.dropsCatalogMessages && move.Reason == placement.ReasonCancel
-	}
 	if !w.runUntil(w.getConvergenceBound(), func() bool {
-		isAddition := change.Kind == wire.ChangeAdd
-		isReverted := isAddition && slices.ContainsFunc(g.moves, revertsAttempt)
-		if (g.membership.HasHost(change.Host) == isAddition || isReverted) && w.findUnsettledMember(g) == "" {
+		if g.membership.HasHost(change.Host) == (change.Kind == wire.ChangeAdd) && w.findUnsettledMember(g) == "" {
 			return true
 		}
 		if leader := w.findLeader(g); leader != nil && (attempt == nil || attempt.request.IsDone() && !attempt.isCommitted()) {

@@ -6,7 +6,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestPlacement_SoleCatalogVoterCancelsAnAdditionWithoutItsTraffic(t *testing.T) {
+func TestPlacement_OutageStopsACatalogWithOneVoterToo(t *testing.T) {
 	settings := getPlacementSettings(2, 1)
 	settings.hasOnlyPlannedChanges = false
 	runScript(t, settings, 2, func(s *script) {
@@ -17,9 +17,10 @@ func TestPlacement_SoleCatalogVoterCancelsAnAdditionWithoutItsTraffic(t *testing
 		s.runFor(4 * electionTimeout)
 		s.require(!s.catalog.membership.HasHost(2), "the catalog has %+v", *s.catalog.membership)
 		s.network.dropsCatalogMessages = true
-		s.holdFrames(func(m message) bool { return m.sender == 2 })
+		held := s.holdFrames(func(m message) bool { return m.sender == 2 })
+		s.schedule(10*electionTimeout, func() { held.stop() }) // a working catalog cancels the addition before that
 		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 2})
-		s.require(s.hasMembers(1) && s.report.Counts["move: cancel"] == 1, "the moves are %+v", s.group.moves)
+		s.require(s.hasMembers(1, 2) && s.report.Counts["move: cancel"] == 0, "the moves are %+v", s.group.moves)
 		s.network.dropsCatalogMessages = false
 	})
 }

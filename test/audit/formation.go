@@ -206,7 +206,7 @@ func (s *formationScenario) waitForFormationOrLoss() (hasFormed bool) {
 			return nil
 		}
 		reply, err := s.sendCommand(s.victims[0], node.Command{Action: node.GetStatus, Group: s.erasedGroup})
-		if strings.Contains(reply.StatusError, "none of its members has any of its data") {
+		if strings.Contains(reply.StatusError, termraft.ErrGroupLost.Error()) {
 			return nil
 		}
 		return errors.Join(callErr, err)
