@@ -20,7 +20,9 @@ func (l *Loop) startHashChecks(r *replica) {
 		r.machine.detector = divergence.NewDetector(e.Host, e.ElectionTimeout, e.Now)
 		r.machine.detector.SkipsIdleChecks = r.id == wire.CatalogGroup
 		r.raft.WithholdSnapshots(1)
-		r.machine.detector.HandleRestore()
+		if r.id != wire.CatalogGroup || r.raft.GetCommit() > 0 { // a new replica of the catalog has loaded no state
+			r.machine.detector.HandleRestore()
+		}
 	}
 	if r.raft.GetHardState().Diverged {
 		l.haltDiverged(r, "in an earlier run")

@@ -31,10 +31,9 @@ func TestLeaderOfDestroyedGroupCostsSuccessorNoVoter(t *testing.T) {
 		enrollments := s.getRecord().Enrollments
 		h := s.getHost(enrollments[0].Host)
 		h.process.resumeGroup(s.group)
-		follower := h.getRaft(s.group)
 		appends.stop()
-		s.waitUntil(electionTimeout, "the destroyed log", func() bool { return follower.GetLastIndex() > 0 })
-		s.waitUntil(electionTimeout, "its deletion", func() bool { return follower.GetLastIndex() == 0 })
-		s.require(follower.GetHardState().Replica == enrollments[0].Replica, "the enrolled replica id is gone")
+		s.waitUntil(electionTimeout, "the destroyed log", func() bool { return h.getRaft(s.group).GetLastIndex() > 0 })
+		s.waitUntil(electionTimeout, "its deletion", func() bool { return h.getRaft(s.group).GetLastIndex() == 0 })
+		s.require(h.getRaft(s.group).GetHardState().Replica == enrollments[0].Replica, "the enrolled replica id is gone")
 	})
 }
