@@ -151,6 +151,23 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 	return isUndecided
 }
 
+// closeLeastUsedConnection makes room for added, if the client has more connections than one for each group and a spare.
+func (c *Client) closeLeastUsedConnection(added *clientConnection, now time.Time) {
+	if len(c.connections) <= len(c.routes)+1 || c.config.ReadFromAnyReplica {
+		return
+	}
+	var oldest *clientConnection
+	for connection := range c.connections {
+		if connection != added && !connection.isWaiting() && !c.isLeader(connection.endpoint) &&
+			(oldest == nil || connection.surplusCheckAt.Before(oldest.surplusCheckAt)) {
+			oldest = connection
+		}
+	}
+	if oldest != nil {
+		c.closeConnection(oldest, errSurplusConnection, now)
+	}
+}
+
 // cancelParallelDials ends the overdue dials whose requests can go to winner, which has just answered the handshake. A
 // host that has a backlog of handshakes then skips them.
 func (c *Client) cancelParallelDials(winner *endpoint, now time.Time) {

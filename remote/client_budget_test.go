@@ -1,0 +1,157 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+// workerInterval is the time between the requests of one worker.
+const workerInterval = time.Second / 3
+
+// countedConn calls release when it is closed.
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *countedConn) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+// connectionCounter counts the dials and the open connections of one client.
+type connectionCounter struct{ dialCount, openCount atomic.Int64 }
+
+func countConnections(client *Client) *connectionCounter {
+	counter, dial := &connectionCounter{}, client.config.Dial
+	client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+		counter.dialCount.Add(1)
+		conn, err := dial(ctx, host, address)
+		if err != nil {
+			return nil, err
+		}
+		counter.openCount.Add(1)
+		return &countedConn{Conn: conn, release: sync.OnceFunc(func() { counter.openCount.Add(-1) })}, nil
+	}
+	return counter
+}
+
+// runWorker sends count requests in turn, and returns the largest number of connections after one of them.
+func (n *connectionCounter) runWorker(t *testing.T, client *Client, count int) (maxOpenCount int64) {
+	for range count {
+		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+		time.Sleep(workerInterval)
+		maxOpenCount = max(maxOpenCount, n.openCount.Load())
+	}
+	return maxOpenCount
+}
+
+func TestWorkerKeepsOneConnectionToItsLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 5, VoterCount: 5})
+		c.SetLeader(testGroup, 5)
+		var lastHost atomic.Uint64
+		client := c.newClient(ClientConfig{ObserveAttempt: func(a Attempt) { lastHost.Store(uint64(a.Host)) }}, 1, 2, 3)
+		counter := countConnections(client)
+		checkConnections := func(maxDialCount int64) {
+			t.Helper()
+			maxOpenCount := counter.runWorker(t, client, 60)
+			leader := c.WaitForLeader(testGroup)
+			if maxOpenCount > 2 || counter.openCount.Load() != 1 || counter.dialCount.Load() > maxDialCount ||
+				lastHost.Load() != uint64(leader) {
+				t.Fatalf("%d dials, at most %d connections, and finally %d, to host %d; expected at most %d, 2 and 1, to %d",
+					counter.dialCount.Load(), maxOpenCount, counter.openCount.Load(), lastHost.Load(), maxDialCount, leader)
+			}
+		}
+		checkConnections(2)
+		c.crashProcess(5)
+		checkConnections(5)
+	})
+}
+
+func TestWorkerDoesNotDialAtEveryChangeOfLeader(t *testing.T) {
+	const requestCount = 200
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 5, VoterCount: 5})
+		client := c.newClient(ClientConfig{}, 1, 2, 3)
+		counter := countConnections(client)
+		for index := range termraft.HostID(requestCount / 2) {
+			c.SetLeader(testGroup, 1+index%5)
+			counter.runWorker(t, client, 2)
+		}
+		if count, limit := counter.dialCount.Load(), int64(1+dialsPerRoute+requestCount/repliesPerDial); count > limit {
+			t.Errorf("%d dials, expected at most %d", count, limit)
+		}
+	})
+}
+
+func TestWorkerBacksOffFromHostsThatAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, dialCount := newMockClient(t, ClientConfig{}, nil, nil, nil)
+		if err := client.Do(t.Context(), mockRequest).Err; !errors.Is(err, termraft.ErrNotLeader) || dialCount.Load() > 3*20 {
+			t.Errorf("the error is %v after %d dials, expected ErrNotLeader after at most 20 of each host", err, dialCount.Load())
+		}
+	})
+}
+
+func TestFailingGroupGetsAboutTwoAttemptsForEachRequest(t *testing.T) {
+	const requestCount = 90
+	for _, cause := range []error{termraft.ErrDiskFull, termraft.ErrOverloaded} {
+		synctest.Test(t, func(t *testing.T) {
+			recoversAt := time.Now().Add(requestCount * workerInterval)
+			host := func(conn net.Conn, reply wireReply) {
+				if time.Now().Before(recoversAt) && reply.opcode.isProposal() {
+					failRequest(termraft.NotLeader, cause)(conn, reply)
+				} else {
+					commitRequest(conn, reply)
+				}
+			}
+			client, log, _ := newMockClient(t, ClientConfig{}, host, host, host)
+			var committedCount atomic.Int64
+			for range requestCount {
+				client.Send(mockRequest, func(response Response) {
+					if response.Err == nil {
+						committedCount.Add(1)
+					}
+				})
+				time.Sleep(workerInterval)
+			}
+			trialCount := int(requestCount * workerInterval / time.Second)
+			limit := 2*requestCount + maxRetryBurst + trialCount + 1
+			if count := log.countAttempts(func(a Attempt) bool { return a.Err != nil }); count > limit {
+				t.Errorf("%d requests made %d attempts, expected at most %d", requestCount, count, limit)
+			}
+			// The requests of the last 5 s have half of their RetryTimeout left.
+			time.Sleep(5 * time.Second)
+			if count := committedCount.Load(); count < 15 {
+				t.Errorf("%d waiting requests have committed after the recovery, expected at least 15", count)
+			}
+		})
+	}
+}
+
+func TestUnknownOutcomeDoesNotMatchARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{RetryTimeout: time.Second}, func(conn net.Conn, reply wireReply) {
+			if reply.id == 1 {
+				failRequest(termraft.Unknown, termraft.ErrTimeout)(conn, reply)
+			} else {
+				failRequest(termraft.NotLeader, termraft.ErrOverloaded)(conn, reply)
+			}
+		})
+		err := client.Do(t.Context(), mockRequest).Err
+		if !errors.Is(err, termraft.ErrOutcomeUnknown) || errors.Is(err, termraft.ErrOverloaded) {
+			t.Errorf("the error is %v, expected ErrOutcomeUnknown without ErrOverloaded", err)
+		}
+	})
+}
