@@ -138,6 +138,7 @@ func (c *connection) makeProgress(duration, interval time.Duration) {
 
 func TestSuspicionCountsFromTheLastProgress(t *testing.T) {
 	c := newConnection(time.Millisecond)
+	c.local.meanGap = time.Second // so only a waiting call justifies a probe
 	c.sendFrame()
 	for range 100 {
 		if c.makeProgress(30*time.Millisecond, 30*time.Millisecond); c.local.IsSuspected() {

@@ -122,6 +122,29 @@ func TestReleaseLosesNoFrameOfEitherHost(t *testing.T) {
 	}
 }
 
+func TestNoFramePassesAnEndingConnectionThatIsStillDelivering(t *testing.T) {
+	for _, releaser := range []wire.HostID{1, 2} {
+		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+			gate := make(chan struct{})
+			source, target := startHost(t, network, 1), startHost(t, network, 2, withDeliverGate(gate))
+			source.sendText(2, "first")
+			synctest.Wait()
+			source.sendText(2, "second")
+			synctest.Wait()
+			if releaser == 1 {
+				source.Release(2)
+			} else {
+				target.Release(1)
+			}
+			synctest.Wait()
+			source.sendText(2, "third")
+			time.Sleep(3 * testTimeout)
+			close(gate)
+			target.expectFrames(t, "first", "second", "third")
+		})
+	}
+}
+
 func TestFramesOfBothHostsStayOrderedWhileRoutesChange(t *testing.T) {
 	for _, maxVersion := range []uint64{4, 5} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {

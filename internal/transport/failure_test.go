@@ -281,6 +281,7 @@ func TestLateFramesOfAnOlderConnectionAreDropped(t *testing.T) {
 			expectEqual(t, "error", abandoned.Close(), nil)
 			requireValue(older.Write(appendFrame(olderStart, []byte("older"))))
 			synctest.Wait()
+			target.expectFrames(t, "newer")
 			requireValue(newer.Write(appendFrame(nil, []byte("still open"))))
 			target.expectFrames(t, "newer", "still open")
 		})

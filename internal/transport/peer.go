@@ -26,9 +26,7 @@ type peer struct {
 	suspectedAt time.Time     // or zero
 	// dialedAddress is the address of the last direct connection that this host has dialed.
 	dialedAddress string
-	// idleTime is the time since the last use of any lane.
-	idleTime time.Duration
-	dials    dialState
+	dials         dialState
 }
 
 // getPeer returns the state of host id, and creates it on first use. The caller holds t.mutex.
@@ -101,25 +99,23 @@ func (p *peer) listConnections(yield func(*connection) bool) {
 	}
 }
 
-// handleTick ticks the connections, ends the idle ones, and removes p from the transport once nothing is left of it.
+// handleTick ticks the connections, ends the idle ones, and removes p once only an outdated backoff is left of it.
 func (p *peer) handleTick(interval time.Duration) {
 	t := p.transport
 	idleTimeout := t.config.getIdleTimeout()
-	p.idleTime += interval
-	hasConnection := false
+	hasConnection, isPeerIdle := false, true
 	for c := range p.listConnections {
-		hasConnection = true
 		c.handleTick(interval)
-		p.idleTime = min(p.idleTime, c.idleTime)
+		hasConnection, isPeerIdle = true, isPeerIdle && c.idleTime >= idleTimeout
 	}
 	for c := range p.listSenders {
 		// A peer that takes this host for a group peer sends heartbeats, and would dial an idle data lane again.
-		isIdle := p.idleTime >= idleTimeout || c.lane.index == wire.LaneBulk && c.idleTime >= idleTimeout
+		isIdle := isPeerIdle || c.lane.index == wire.LaneBulk && c.idleTime >= idleTimeout
 		if isIdle && !c.lane.isPermanent() {
 			c.endGracefully()
 		}
 	}
-	if !hasConnection && !p.isGroupPeer && !p.dials.isRunning && p.idleTime >= idleTimeout {
+	if !hasConnection && !p.isGroupPeer && !p.dials.isRunning && time.Since(p.dials.failedAt) >= idleTimeout {
 		delete(t.peers, p.id)
 	}
 }

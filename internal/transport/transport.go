@@ -104,7 +104,6 @@ func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
 		return
 	}
 	p := t.getPeer(peer)
-	p.idleTime = 0
 	l := &p.lanes[lane]
 	l.queueMutex.Lock() // before t.mutex is released, so that whoever takes that next sees the frame
 	sender, isFirst := l.sender, l.queue.frameCount == 0

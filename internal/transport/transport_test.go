@@ -44,8 +44,6 @@ func TestConnectionsFollowUseRatherThanAddressBook(t *testing.T) {
 		time.Sleep(2 * testTimeout)
 		synctest.Wait()
 		expectEqual(t, "endpoint count when idle", network.CountEndpoints(), 0)
-		time.Sleep(source.config.getIdleTimeout())
-		synctest.Wait()
 		expectEqual(t, "peer count when idle", len(source.peers)+len(target.peers), 0)
 		source.sendText(2, "second")
 		target.expectFrames(t, "first", "second")
