@@ -112,7 +112,7 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	now := time.Now()
 	connection.surplusCheckAt = now.Add(c.getIdleTimeout())
 	c.cancelParallelDials(connection.endpoint, now)
-	c.closeLeastUsedConnection(connection, now)
+	c.closeLeastUsedConnection(now)
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 	return nil
 }

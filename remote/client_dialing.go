@@ -135,6 +135,7 @@ func (c *Client) isLeader(target *endpoint) bool {
 // closeSurplusConnections closes the idle connections, but for the client's last and those of its groups' leaders. It
 // reports whether one remains to be judged.
 func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
+	c.closeLeastUsedConnection(now)
 	for connection := range c.connections {
 		switch {
 		case len(c.connections) == 1:
@@ -151,14 +152,14 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 	return isUndecided
 }
 
-// closeLeastUsedConnection makes room for added, if the client has more connections than one for each group and a spare.
-func (c *Client) closeLeastUsedConnection(added *clientConnection, now time.Time) {
+// closeLeastUsedConnection closes an idle connection if the client has more than one for each group and a spare.
+func (c *Client) closeLeastUsedConnection(now time.Time) {
 	if len(c.connections) <= len(c.routes)+1 || c.config.ReadFromAnyReplica {
 		return
 	}
 	var oldest *clientConnection
 	for connection := range c.connections {
-		if connection != added && !connection.isWaiting() && !c.isLeader(connection.endpoint) &&
+		if !connection.isWaiting() && !c.isLeader(connection.endpoint) &&
 			(oldest == nil || connection.surplusCheckAt.Before(oldest.surplusCheckAt)) {
 			oldest = connection
 		}
