@@ -54,8 +54,11 @@ func (m metric) summarizeRounds(rounds []*measurement) (median, worst float64) {
 	return values[len(values)/2], values[len(values)-1]
 }
 
+// isForwarding reports whether the trials of c, which has at least one, have proposed on random replicas.
+func (c candidate) isForwarding() bool { return c.rounds[0].config.Forward }
+
 // printComparison prints one column for each candidate with results, and then the ratios of the medians: of each
-// subject to the best peer in that row or, without peers, of each other candidate to the first.
+// subject to the best peer in that row that gets its proposals on the same replicas or, without peers, of each other candidate to the first.
 func printComparison(output *log.Logger, candidates []candidate) {
 	var measured, numerators, denominators []candidate
 	for _, next := range candidates {
@@ -71,6 +74,11 @@ func printComparison(output *log.Logger, candidates []candidate) {
 		}
 	}
 	denominatorLabel := "best peer"
+	selectDenominators := func(subject candidate) []candidate {
+		return slices.DeleteFunc(slices.Clone(denominators), func(peer candidate) bool {
+			return peer.Kind == systems.Peer && peer.isForwarding() != subject.isForwarding()
+		})
+	}
 	if len(denominators) == 0 && len(measured) > 0 {
 		denominatorLabel, denominators, numerators = measured[0].label, measured[:1], measured[1:]
 	}
@@ -84,7 +92,7 @@ func printComparison(output *log.Logger, candidates []candidate) {
 	rows := [][]string{header}
 	for _, next := range metrics {
 		if cells, isApplicable := next.formatValues(measured); isApplicable {
-			rows = append(rows, slices.Concat([]string{next.name}, cells, next.formatRatios(numerators, denominators)))
+			rows = append(rows, slices.Concat([]string{next.name}, cells, next.formatRatios(numerators, selectDenominators)))
 		}
 	}
 	if len(measured) > 0 {
@@ -110,17 +118,21 @@ func (m metric) formatValues(candidates []candidate) (cells []string, isApplicab
 	return cells, isApplicable
 }
 
-func (m metric) formatRatios(numerators, denominators []candidate) []string {
+func (m metric) formatRatios(numerators []candidate, selectDenominators func(candidate) []candidate) []string {
 	cells := make([]string, len(numerators))
 	if !m.hasRatio {
 		return cells
 	}
-	medians := make([]float64, len(denominators))
-	for index, next := range denominators {
-		medians[index], _ = m.summarizeRounds(next.rounds)
-	}
-	m.sortBestFirst(medians)
 	for index, next := range numerators {
+		var medians []float64
+		for _, denominator := range selectDenominators(next) {
+			median, _ := m.summarizeRounds(denominator.rounds)
+			medians = append(medians, median)
+		}
+		if len(medians) == 0 {
+			continue
+		}
+		m.sortBestFirst(medians)
 		median, _ := m.summarizeRounds(next.rounds)
 		cells[index] = formatValue(median / medians[0])
 	}

@@ -25,6 +25,10 @@ const (
 	sustainRate
 )
 
+// steadyWarmUp lasts until termraft's log reuses its files at the default rate. Until then, each block is also written
+// with zeros, and needs a new page of memory.
+const steadyWarmUp = 20 * time.Second
+
 // Workload is a named load, with the systems that run it by default.
 type Workload struct {
 	Name        string
@@ -44,7 +48,7 @@ func ListWorkloads() []Workload {
 	define := func(name, description string, systems []string, steps procedure, modify func(*load.Config)) Workload {
 		config := load.Config{
 			GroupCount: 300, PayloadBytes: 128, Rate: 60_000, ZipfExponent: 0.99, KilledHost: load.NoHost,
-			MinimumSleep: 100 * time.Microsecond, WarmUp: time.Second, Duration: 5 * time.Second,
+			MinimumSleep: 100 * time.Microsecond, WarmUp: steadyWarmUp, Duration: 5 * time.Second,
 		}
 		if steps == searchRate {
 			config.Rate, config.WarmUp, config.Duration = 0, searchWarmUp, searchDuration
@@ -58,7 +62,7 @@ func ListWorkloads() []Workload {
 		define("calm", "open loop without faults", all, runOnce, nil),
 		define("max-rate", "highest rate with p99 at most 20 ms", all, searchRate, nil),
 		define("sustained-rate", "highest rate with p99 at most 20 ms in long trials; the worst round counts",
-			[]string{"termraft", "termraft-blocking-any", "etcd", "dragonboat"}, sustainRate,
+			[]string{"termraft", "termraft-blocking-any", "etcd", "etcd-any", "dragonboat"}, sustainRate,
 			func(c *load.Config) {
 				c.Rate = 0
 				c.Duration = 30 * time.Second
@@ -77,10 +81,10 @@ func ListWorkloads() []Workload {
 				c.Duration = 15 * time.Second
 			}),
 		define("one-group", "closed loop on one group", all, runOnce,
-			func(c *load.Config) { c.GroupCount, c.Rate, c.Window = 1, 0, 65536 }),
-		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate = 0 }),
+			func(c *load.Config) { c.GroupCount, c.Rate, c.Window, c.WarmUp = 1, 0, 65536, time.Second }),
+		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate, c.WarmUp = 0, time.Second }),
 		define("idle-3000", "no requests, ten times the groups", scalable, runOnce,
-			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 0 }),
+			func(c *load.Config) { c.GroupCount, c.Rate, c.WarmUp = 3000, 0, time.Second }),
 		define("kill", "SIGKILL of the host that leads the hottest group", forwarding, runOnce,
 			func(c *load.Config) { c.KilledHost = load.GetHomeHost(0) }),
 		define("churn-hot", "the 30 hottest groups change leader three times per second", forwarding, runOnce,
@@ -94,7 +98,7 @@ func ListWorkloads() []Workload {
 			// The warm-up lets the queues fill, and the first deadlines expire.
 			func(c *load.Config) { c.Rate, c.WarmUp = 0, 3*load.ElectionTimeout }),
 		define("blocking", "Group.Propose from 4,096 goroutines per host, on the leader and on any replica",
-			[]string{"termraft", "termraft-blocking", "termraft-blocking-any"}, runOnce, nil),
+			[]string{"termraft", "termraft-blocking", "termraft-blocking-any", "etcd", "etcd-any"}, runOnce, nil),
 		define("batch", "Term.ProposeBatch", []string{"termraft", "termraft-batch"}, runOnce, nil),
 	}
 }

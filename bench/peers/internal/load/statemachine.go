@@ -79,6 +79,12 @@ func (m *StateMachine) Restore(reader io.Reader) error {
 	return binary.Read(reader, binary.LittleEndian, &m.digest)
 }
 
+// ComputeValue returns the result of applying request at index. A caller that recomputes it from the index it was given
+// detects a wrong index or another call's value in 255 of 256 cases. One byte becomes an interface without an allocation.
+func ComputeValue(request Request, index uint64) uint8 {
+	return uint8(hashID(request.ID^hashID(index)) >> 56)
+}
+
 // hashID mixes id non-linearly, so that different sets of IDs have different sums.
 func hashID(id uint64) uint64 {
 	id *= 0x9e3779b97f4a7c15

@@ -69,6 +69,11 @@ var definitions = append(listTermraftDefinitions(), []Definition{
 		IdleWarmUp: dragonboatQuiesceDelay, Prepare: writeDragonboatSettings, Open: openDragonboat,
 	},
 	{Name: "etcd", Kind: Peer, CanForward: true, SearchStartRate: 300_000, Open: openEtcd},
+	{Name: "etcd-any", Kind: Peer, CanForward: true, UsesAnyReplica: true, SearchStartRate: 200_000, Open: openEtcd},
+	{
+		Name: "dragonboat-any", Kind: Peer, CanForward: true, UsesAnyReplica: true, SearchStartRate: 20_000,
+		IdleWarmUp: dragonboatQuiesceDelay, Prepare: writeDragonboatSettings, Open: openDragonboat,
+	},
 	{Name: "hashicorp", Kind: Peer, SearchStartRate: 2_000, Open: openHashicorp},
 	{Name: "floor", Kind: Floor, SearchStartRate: 1_000_000, Open: openFloor},
 	{Name: "harness", Kind: Harness, SearchStartRate: 8_000_000, Open: openHarnessOnly},
