@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,12 +16,9 @@ import (
 // past or present, has the state of the replay at its index, and snapshots of the replay restore to the same state.
 // It needs no leader. A replica that is blocked in Apply, has panicked, or has failed to restore is left out.
 func (c *Cluster[M]) CheckReplicas() {
-	c.mutex.Lock()
-	histories := maps.Clone(c.histories)
-	c.mutex.Unlock()
-	for _, group := range slices.Sorted(maps.Keys(histories)) {
-		if err := guard.AddStack(guard.Call(histories[group].checkStates)); err != nil {
-			c.reportViolation("group %d: %v", group, err)
+	for _, h := range c.listHistories() {
+		if err := guard.AddStack(guard.Call(h.checkStates)); err != nil {
+			c.reportViolation("group %d: %v", h.group, err)
 		}
 	}
 }
@@ -32,6 +28,8 @@ type sample struct {
 	host        termraft.HostID
 	entryCount  int
 	wasRestored bool
+	// isPowerLoss says that the state is what a power loss would have left of a database.
+	isPowerLoss bool
 	state       string
 }
 
@@ -43,19 +41,18 @@ func (r *replica[M]) takeSample() (*sample, error) {
 	case <-time.After(r.history.cluster.config.ElectionTimeout):
 		return nil, nil
 	}
-	if !r.isValid {
+	if !r.isValid || r.isRetired.Load() {
 		return nil, nil
 	}
 	state, err := r.history.cluster.formatState(r.machine)
 	return &sample{host: r.host, entryCount: r.entryCount, wasRestored: r.wasRestored, state: state}, err
 }
 
-func (h *history[M]) checkStates() error {
+func (h *history[M]) checkStates() (err error) {
 	h.mutex.Lock()
-	replicas := h.replicas
+	samples := slices.Clone(h.samples)
 	h.mutex.Unlock()
-	var samples []*sample
-	for _, r := range replicas {
+	for _, r := range h.listReplicas() {
 		s, err := r.takeSample()
 		if err != nil {
 			return err
@@ -72,8 +69,11 @@ func (h *history[M]) checkStates() error {
 	entries := h.entries[:samples[len(samples)-1].entryCount]
 	h.mutex.Unlock()
 	// A snapshot in the middle must not change with later entries. One at the end covers every kind of entry.
-	return errors.Join(h.cluster.checkSamples(entries, samples),
-		cmp.Or(h.cluster.checkSnapshot(entries, len(entries)), h.cluster.checkSnapshot(entries, len(entries)/2)))
+	c := h.cluster
+	machines := &replayMachines[M]{config: &c.config, group: h.group}
+	defer func() { err = errors.Join(err, machines.closeDatabases()) }()
+	return errors.Join(c.checkSamples(machines.newMachine(), entries, samples),
+		cmp.Or(c.checkSnapshot(machines, entries, len(entries)), c.checkSnapshot(machines, entries, len(entries)/2)))
 }
 
 func applyEntries(machine termraft.StateMachine, entries []termraft.Entry) {
@@ -83,23 +83,40 @@ func applyEntries(machine termraft.StateMachine, entries []termraft.Entry) {
 	}
 }
 
-func (c *Cluster[M]) checkSamples(entries []termraft.Entry, samples []*sample) error {
-	replay, replayedCount := c.config.NewStateMachine(), 0
+func (c *Cluster[M]) checkSamples(replay M, entries []termraft.Entry, samples []*sample) error {
+	replayedCount := 0
 	for _, s := range samples {
 		applyEntries(replay, entries[replayedCount:s.entryCount])
 		replayedCount = s.entryCount
-		if err := c.compareState(replay, s.state); err != nil {
+		if err := c.compareState(replay, s.state); err != nil && s.isPowerLoss {
+			return fmt.Errorf("after a power loss, the database of host %d has the index of entry %d, but not its state: %w",
+				s.host, s.entryCount, err)
+		} else if err != nil {
 			return fmt.Errorf("replicas diverge: after %d entries, a replay differs from host %d (restored: %t): %w",
 				s.entryCount, s.host, s.wasRestored, err)
 		}
 	}
-	return nil
+	return checkAppliedIndex(replay, entries)
+}
+
+// checkAppliedIndex also covers a database that the test runs as a plain state machine.
+func checkAppliedIndex(machine termraft.StateMachine, entries []termraft.Entry) error {
+	persistent, isPersistent := machine.(termraft.PersistentStateMachine)
+	if !isPersistent || len(entries) == 0 {
+		return nil
+	}
+	syncedIndex, syncErr := persistent.SyncState()
+	index, err := persistent.LoadAppliedIndex()
+	if expected := entries[len(entries)-1].Index; err == nil && (index != expected || syncedIndex > expected) {
+		err = fmt.Errorf("after entry %d, LoadAppliedIndex returns %d and SyncState %d", expected, index, syncedIndex)
+	}
+	return errors.Join(syncErr, err)
 }
 
 // checkSnapshot takes a snapshot after entryCount entries, writes it after all of them, and restores it both into a new
 // state machine and into the used one.
-func (c *Cluster[M]) checkSnapshot(entries []termraft.Entry, entryCount int) error {
-	used := c.config.NewStateMachine()
+func (c *Cluster[M]) checkSnapshot(machines *replayMachines[M], entries []termraft.Entry, entryCount int) error {
+	used := machines.newMachine()
 	applyEntries(used, entries[:entryCount])
 	expected, err := c.formatState(used)
 	if err != nil {
@@ -109,7 +126,7 @@ func (c *Cluster[M]) checkSnapshot(entries []termraft.Entry, entryCount int) err
 	if err != nil {
 		return err
 	}
-	for i, machine := range []M{c.config.NewStateMachine(), used} {
+	for i, machine := range []M{machines.newMachine(), used} {
 		if err = machine.Restore(bytes.NewReader(content)); err == nil {
 			err = c.compareState(machine, expected)
 		}

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -29,7 +30,8 @@ type TB interface {
 	Fatalf(format string, arguments ...any)
 }
 
-// Config configures a [Cluster] whose state machines have type M. Only NewStateMachine is required.
+// Config configures a [Cluster] whose state machines have type M. Exactly one of NewStateMachine, NewReplica and
+// NewDatabaseDisk is required.
 type Config[M termraft.StateMachine] struct {
 	// HostCount is the number of hosts, whose ids start at 1. The default is 3.
 	HostCount int
@@ -44,6 +46,16 @@ type Config[M termraft.StateMachine] struct {
 	// NewStateMachine returns a state machine in its initial state. It is called for every start of a replica, and for
 	// the replays of [Cluster.CheckReplicas].
 	NewStateMachine func() M
+	// NewReplica is NewStateMachine for a test that needs the host or the group, such as one of mixed versions. The
+	// replays pass host 0.
+	NewReplica func(host termraft.HostID, group termraft.GroupID) M
+	// NewDatabaseDisk returns an empty disk for the database of one host, whose state machines then run as
+	// [termraft.PersistentStateMachine]s. The database outlasts a restart, and a crash drops its unsynced writes. After
+	// each SyncState, the cluster checks what a power loss would leave.
+	NewDatabaseDisk func() DatabaseDisk[M]
+	// CheckEveryStep also checks a power loss after each batch of entries, and before each read of a Restore. It is off
+	// by default because it opens a clone of the database each time; turn it on in a test with few entries.
+	CheckEveryStep bool
 	// NewJobs returns the leader jobs of the replica that owns machine.
 	NewJobs func(machine M) []termraft.Job
 	// FormatState returns a text that is equal for two machines exactly if their states are. The default is the content
@@ -64,16 +76,21 @@ type Cluster[M termraft.StateMachine] struct {
 	// crashedHosts counts the crashed hosts whose goroutines are still ending.
 	crashedHosts sync.WaitGroup
 	closeOnce    sync.Once
+	stepCount    atomic.Uint64 // seeds the power losses of CheckEveryStep
 
 	mutex     sync.Mutex
-	nodes     []node
+	nodes     []node[M]
 	histories map[termraft.GroupID]*history[M]
 	random    *rand.Rand
 	isClosed  bool
 }
 
 // node is what outlasts a host's restarts.
-type node struct {
+type node[M termraft.StateMachine] struct {
+	// databaseDisk and database, which is that of the latest start, are nil without Config.NewDatabaseDisk.
+	databaseDisk DatabaseDisk[M]
+	database     *openDatabase[M]
+
 	disk    *vfs.Memory
 	process *process // nil while the host is down
 	hook    vfs.Hook
@@ -88,9 +105,15 @@ func NewCluster[M termraft.StateMachine](t TB, config Config[M]) *Cluster[M] {
 	config.HostCount, config.GroupCount = cmp.Or(config.HostCount, 3), cmp.Or(config.GroupCount, 1)
 	config.VoterCount = cmp.Or(config.VoterCount, config.HostCount)
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, termraft.DefaultElectionTimeout)
+	if newMachine := config.NewStateMachine; newMachine != nil && config.NewReplica == nil {
+		config.NewStateMachine = nil
+		config.NewReplica = func(termraft.HostID, termraft.GroupID) M { return newMachine() }
+	}
 	switch {
-	case config.NewStateMachine == nil:
+	case config.NewReplica == nil && config.NewDatabaseDisk == nil:
 		t.Fatalf("termrafttest: Config.NewStateMachine is nil")
+	case config.NewStateMachine != nil || config.NewReplica != nil && config.NewDatabaseDisk != nil:
+		t.Fatalf("termrafttest: Config sets more than one of NewStateMachine, NewReplica and NewDatabaseDisk")
 	case config.HostCount < 0:
 		t.Fatalf("termrafttest: Config.HostCount is %d; it must be positive", config.HostCount)
 	case config.GroupCount < 0:
@@ -99,7 +122,7 @@ func NewCluster[M termraft.StateMachine](t TB, config Config[M]) *Cluster[M] {
 		t.Fatalf("termrafttest: Config.VoterCount is %d; it must be between 1 and %d", config.VoterCount, config.HostCount)
 	}
 	c := &Cluster[M]{
-		t: t, config: config, network: memnet.New(), nodes: make([]node, config.HostCount),
+		t: t, config: config, network: memnet.New(), nodes: make([]node[M], config.HostCount),
 		histories: make(map[termraft.GroupID]*history[M]),
 	}
 	if config.Seed != 0 {
@@ -110,6 +133,7 @@ func NewCluster[M termraft.StateMachine](t TB, config Config[M]) *Cluster[M] {
 	}
 	t.Cleanup(c.Close)
 	for _, id := range c.GetHostIDs() {
+		c.resetDatabaseDisk(id)
 		c.StartHost(id)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), max(time.Minute, 10*config.ElectionTimeout))
@@ -130,7 +154,7 @@ func (c *Cluster[M]) GetHostIDs() []termraft.HostID {
 }
 
 // lockNode locks c.mutex and returns the node of host id.
-func (c *Cluster[M]) lockNode(id termraft.HostID) *node {
+func (c *Cluster[M]) lockNode(id termraft.HostID) *node[M] {
 	if id == 0 || id > termraft.HostID(len(c.nodes)) {
 		c.t.Fatalf("termrafttest: host id is %d; it must be between 1 and %d", id, len(c.nodes))
 	}
@@ -170,8 +194,16 @@ func (c *Cluster[M]) GetStateMachine(host termraft.HostID, group termraft.GroupI
 // NewGroupConfig returns a checked configuration with a new state machine, for a test that calls
 // [termraft.Host.StartGroup] itself or sets [termraft.Config].OnUnknownGroup.
 func (c *Cluster[M]) NewGroupConfig(host termraft.HostID, group termraft.GroupID) termraft.GroupConfig {
-	machine := c.config.NewStateMachine()
-	checked := c.getHistory(group).addReplica(host, machine)
+	database := c.lockNode(host).database
+	c.mutex.Unlock()
+	var machine M
+	if database == nil {
+		machine = c.config.NewReplica(host, group)
+	} else {
+		c.getHistory(group).retireReplicas(database) // the new run changes their state
+		machine = database.NewStateMachine(group)
+	}
+	checked := c.getHistory(group).addReplica(host, machine, database)
 	config := termraft.GroupConfig{ID: group, StateMachine: checked.addOptionalInterfaces()}
 	if voters := c.GetHostIDs()[:c.config.VoterCount]; host <= voters[len(voters)-1] {
 		config.InitialVoters = voters

@@ -44,10 +44,11 @@ func (c *Cluster[M]) ReplaceDisk(id termraft.HostID, disk *vfs.Memory) {
 	c.mutex.Unlock()
 }
 
-// WipeHost crashes a host, if it is running, and starts it again on an empty disk.
+// WipeHost crashes a host, if it is running, and starts it again on an empty disk, with an empty database.
 func (c *Cluster[M]) WipeHost(id termraft.HostID) {
 	c.t.Helper()
 	c.ReplaceDisk(id, vfs.NewMemory())
+	c.resetDatabaseDisk(id)
 	c.StartHost(id)
 }
 

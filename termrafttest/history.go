@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft"
 )
@@ -18,6 +20,8 @@ type history[M termraft.StateMachine] struct {
 	mutex    sync.Mutex
 	entries  []termraft.Entry
 	replicas []*replica[M]
+	// samples holds the states of databases that can no longer be read.
+	samples []*sample
 }
 
 func (c *Cluster[M]) getHistory(group termraft.GroupID) *history[M] {
@@ -29,8 +33,26 @@ func (c *Cluster[M]) getHistory(group termraft.GroupID) *history[M] {
 	return c.histories[group]
 }
 
-func (h *history[M]) addReplica(host termraft.HostID, machine M) *replica[M] {
-	r := &replica[M]{history: h, host: host, machine: machine, lock: make(chan struct{}, 1), isValid: true}
+func (c *Cluster[M]) listHistories() (histories []*history[M]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, group := range slices.Sorted(maps.Keys(c.histories)) {
+		histories = append(histories, c.histories[group])
+	}
+	return histories
+}
+
+func (h *history[M]) listReplicas() []*replica[M] {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.replicas
+}
+
+// addReplica takes the state of a database for valid only once its index has been loaded.
+func (h *history[M]) addReplica(host termraft.HostID, machine M, database *openDatabase[M]) *replica[M] {
+	r := &replica[M]{
+		history: h, host: host, machine: machine, database: database, lock: make(chan struct{}, 1), isValid: database == nil,
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.replicas = append(h.replicas, r)
@@ -63,6 +85,9 @@ type replica[M termraft.StateMachine] struct {
 	history *history[M]
 	host    termraft.HostID
 	machine M
+	// database is nil unless it holds the state. isRetired says that it is closed, or used by a later run.
+	database  *openDatabase[M]
+	isRetired atomic.Bool
 
 	// lock guards machine and the fields below. It is a channel because Apply may block, and a goroutine that waits
 	// for a mutex stops the clock of testing/synctest.

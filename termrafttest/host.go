@@ -22,8 +22,9 @@ type process struct {
 	host     *termraft.Host
 	listener net.Listener
 	// context is done once the process has crashed.
-	context context.Context
-	crash   context.CancelFunc
+	context       context.Context
+	crash         context.CancelFunc
+	closeDatabase func()
 }
 
 func getAddress(id termraft.HostID) string { return fmt.Sprintf("host%d.invalid:1", id) }
@@ -42,6 +43,11 @@ func (c *Cluster[M]) startHost(id termraft.HostID) (err error) {
 	}
 	p := &process{}
 	p.context, p.crash = context.WithCancel(context.Background())
+	database, err := c.openHostDatabase(id)
+	if err != nil {
+		return err
+	}
+	p.closeDatabase = func() { c.closeDatabase(database) }
 	if p.listener, err = c.network.Listen(getAddress(id)); err != nil {
 		return err
 	}
@@ -106,7 +112,9 @@ func (c *Cluster[M]) takeProcess(id termraft.HostID) *process {
 }
 
 func (c *Cluster[M]) closeProcess(p *process) {
-	if err := p.host.Close(); err != nil && p.context.Err() == nil {
+	if err := p.host.Close(); err == nil || p.context.Err() != nil {
+		p.closeDatabase()
+	} else {
 		c.reportViolation("host %d does not close; a job may outlive its term: %v", p.host.ID(), err)
 	}
 }
@@ -133,6 +141,9 @@ func (c *Cluster[M]) CrashHost(id termraft.HostID) {
 	n.disk.CloseAll()
 	n.disk = n.disk.Clone()
 	n.disk.Crash(c.random)
+	if n.databaseDisk != nil { // after the log, so that it holds whatever the log takes for synced
+		n.databaseDisk = n.databaseDisk.CloneAfterPowerLoss(c.random)
+	}
 	c.mutex.Unlock()
 	for _, group := range p.host.Groups() {
 		_ = group.Stop(p.context) // the context is done, so the stop continues in the background

@@ -9,6 +9,8 @@ func (r *replica[M]) addOptionalInterfaces() termraft.StateMachine {
 	batches := &batchReplica[M]{replica: r, applier: applier}
 	hashes := lockedHasher{lock: r.lock, hasher: hasher}
 	switch {
+	case r.database != nil:
+		return addDatabaseInterfaces(batches, hashes)
 	case isApplier && isHasher:
 		return &struct {
 			*batchReplica[M]
@@ -23,6 +25,25 @@ func (r *replica[M]) addOptionalInterfaces() termraft.StateMachine {
 		}{r, hashes}
 	}
 	return r
+}
+
+func addDatabaseInterfaces[M termraft.StateMachine](batches *batchReplica[M], hashes lockedHasher) termraft.StateMachine {
+	persistent, isPersistent := termraft.StateMachine(batches.machine).(termraft.PersistentStateMachine)
+	if !isPersistent {
+		batches.history.cluster.reportViolation("%T is no termraft.PersistentStateMachine", batches.machine)
+		return nil // which the host refuses
+	}
+	if batches.applier == nil {
+		batches.applier = entryApplier{batches.machine}
+	}
+	database := &databaseReplica[M]{batchReplica: batches, persistent: persistent}
+	if hashes.hasher == nil {
+		return database
+	}
+	return &struct {
+		*databaseReplica[M]
+		lockedHasher
+	}{database, hashes}
 }
 
 type lockedHasher struct {

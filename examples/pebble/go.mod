@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/lorimer-scheduling/termraft v0.0.0
+	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0
 	golang.org/x/sync v0.25.0
 )
 
@@ -41,3 +42,5 @@ require (
 )
 
 replace github.com/lorimer-scheduling/termraft => ../..
+
+replace github.com/lorimer-scheduling/termraft/pebblestore => ../../pebblestore

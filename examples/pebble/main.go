@@ -16,12 +16,12 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
 var (
@@ -104,7 +104,7 @@ func (n *node) newWriteHandler(operation byte) http.HandlerFunc {
 
 func (n *node) serveRead(writer http.ResponseWriter, request *http.Request) {
 	switch value, err := n.readValue(request.Context(), request.PathValue("key")); {
-	case errors.Is(err, pebble.ErrNotFound):
+	case errors.Is(err, pebblestore.ErrNotFound):
 		http.NotFound(writer, request)
 	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

@@ -11,30 +11,26 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
 // node is one host with its database.
 type node struct {
 	host     *termraft.Host
-	database *pebble.DB
+	database *pebblestore.Database
 	shards   []shard
 }
 
 type shard struct {
 	group *termraft.Group
-	store *store
+	store *pebblestore.Store
 }
-
-// errorLogger drops Pebble's informational messages.
-type errorLogger struct{ pebble.Logger }
-
-func (errorLogger) Infof(string, ...any) {}
 
 // startNode starts groupCount groups on all of config.Peers. The database is a sibling of the data directory.
 func startNode(config termraft.Config, databaseFS pebblevfs.FS, groupCount int) (n *node, err error) {
 	n = &node{}
-	n.database, err = pebble.Open(config.DataDir+"-pebble", &pebble.Options{
-		FS: databaseFS, Logger: errorLogger{pebble.DefaultLogger}, MemTableSize: 32 << 20,
+	n.database, err = pebblestore.Open(config.DataDir+"-pebble", pebblestore.Options{
+		Apply: applyCommand, Configure: func(options *pebble.Options) { options.FS = databaseFS },
 	})
 	if err != nil {
 		return nil, err
@@ -43,11 +39,10 @@ func startNode(config termraft.Config, databaseFS pebblevfs.FS, groupCount int) 
 		return nil, errors.Join(err, n.database.Close())
 	}
 	for index := range termraft.GroupID(groupCount) {
-		state := newStore(n.database, index+1)
-		group, err := n.host.StartGroup(termraft.GroupConfig{
-			ID: index + 1, InitialVoters: slices.Sorted(maps.Keys(config.Peers)), StateMachine: state,
-			OnDeleted: state.deleteState,
-		})
+		state := n.database.NewStore(index + 1)
+		groupConfig := state.NewGroupConfig()
+		groupConfig.InitialVoters = slices.Sorted(maps.Keys(config.Peers))
+		group, err := n.host.StartGroup(groupConfig)
 		if err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -73,5 +68,5 @@ func (n *node) readValue(ctx context.Context, key string) ([]byte, error) {
 	if err := owner.group.ReadBarrier(ctx); err != nil {
 		return nil, err
 	}
-	return owner.store.readValue(key)
+	return owner.store.Get([]byte(key))
 }

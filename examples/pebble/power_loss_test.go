@@ -101,7 +101,7 @@ func (p *progress) appendNext(t *testing.T, n *node) {
 }
 
 // largeValue makes a restore take two batches.
-var largeValue = bytes.Repeat([]byte("x"), chunkBytes)
+var largeValue = bytes.Repeat([]byte("x"), 8<<10)
 
 // checkState repeats the command that may have been in progress, and checks that every replica has each command once.
 func (p progress) checkState(t *testing.T, nodes []*node) {
@@ -115,7 +115,7 @@ func (p progress) checkState(t *testing.T, nodes []*node) {
 			require.WaitUntil(t, time.Minute, "the replica serves", func() bool {
 				return n.shards[0].group.ReadBarrier(t.Context()) == nil
 			})
-			if value, err := n.shards[0].store.readValue(key); !bytes.Equal(value, expected) {
+			if value, err := n.shards[0].store.Get([]byte(key)); !bytes.Equal(value, expected) {
 				t.Errorf("host %d has %s=%.60q with error %v, expected %.60q", n.host.ID(), key, value, err, expected)
 			}
 		}

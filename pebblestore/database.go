@@ -1,0 +1,132 @@
+// Package pebblestore keeps the state of a host's groups in one Pebble database.
+//
+// The program supplies one function, which says how a command changes a [Batch]. A [Store] is the state machine of one
+// group: it stores the applied index and the label, writes and restores snapshots, and deletes the group's keys with its
+// replica. The groups share the database's syncs and its cache.
+package pebblestore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+const (
+	// DefaultCacheBytes is the default of [Options].CacheBytes.
+	DefaultCacheBytes = 128 << 20
+
+	memtableBytes = 32 << 20
+)
+
+// Options configures [Open]. Only Apply is required.
+type Options struct {
+	// Apply makes the changes of one command, and returns the Value of its proposal. It must be deterministic. An error
+	// halts the replica, so return a command's refusal as its value. entry.Data is valid only during the call, and must
+	// not be modified. Different groups call it concurrently.
+	Apply func(batch *Batch, entry termraft.Entry) (value any, err error)
+	// CacheBytes is the size of the block cache, beyond what the memtables take of it.
+	CacheBytes int64
+	// Configure, if set, may change Pebble's options, such as the filesystem or the merge operator.
+	Configure func(*pebble.Options)
+	// OnFailure is called once if a write to the database fails. Pebble cannot continue then, and may keep its locks, so
+	// the function must end the process. The next start repairs the state from the log. The default logs err and exits
+	// with status 1.
+	OnFailure func(err error)
+}
+
+// Database is safe for concurrent use.
+type Database struct {
+	pebble  *pebble.DB
+	options Options
+
+	failureOnce sync.Once
+	failure     atomic.Pointer[error]
+}
+
+// Open opens or creates the database in directory, which must be outside the host's data directory.
+func Open(directory string, options Options) (*Database, error) {
+	if options.Apply == nil {
+		return nil, errors.New("pebblestore: Options.Apply is nil")
+	}
+	d := &Database{options: options}
+	settings := &pebble.Options{Logger: failureLogger{d}, MemTableSize: memtableBytes}
+	if options.Configure != nil {
+		options.Configure(settings)
+	}
+	settings.EnsureDefaults()
+	settings.FS = failureFS{FS: settings.FS, database: d}
+	if settings.Cache == nil {
+		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
+		reservedBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
+		settings.CacheSize = reservedBytes + cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	}
+	var err error
+	if d.pebble, err = pebble.Open(directory, settings); err != nil {
+		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, err)
+	}
+	return d, nil
+}
+
+// Close must follow a successful [termraft.Host.Close].
+func (d *Database) Close() error {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure // Pebble's Close would wait for the lock that the failed write has kept
+	}
+	return d.pebble.Close()
+}
+
+// GetMetrics returns Pebble's metrics.
+func (d *Database) GetMetrics() *pebble.Metrics { return d.pebble.Metrics() }
+
+// runWrite fails the database if write does. Pebble panics on some write errors while it holds its commit lock. The host
+// would recover that panic and halt one replica, and every other group would then block for good.
+func (d *Database) runWrite(write func() error) (err error) {
+	if failure := d.failure.Load(); failure != nil {
+		return *failure
+	}
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("%v", value)
+		}
+		if err != nil {
+			err = d.recordFailure(err)
+		}
+	}()
+	return write()
+}
+
+// recordFailure returns the database's first failure.
+func (d *Database) recordFailure(cause error) error {
+	d.failureOnce.Do(func() {
+		err := fmt.Errorf("pebblestore: a write to the database has failed: %w", cause)
+		d.failure.Store(&err)
+		if d.options.OnFailure == nil {
+			slog.Error("exiting", "error", err)
+			os.Exit(1)
+		}
+		d.options.OnFailure(err)
+	})
+	return *d.failure.Load()
+}
+
+// failureLogger implements pebble.Logger.
+type failureLogger struct{ database *Database }
+
+func (failureLogger) Infof(string, ...any) {}
+
+func (failureLogger) Errorf(format string, arguments ...any) {
+	slog.Error("Pebble reports an error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return.
+func (l failureLogger) Fatalf(format string, arguments ...any) {
+	panic(l.database.recordFailure(fmt.Errorf(format, arguments...)))
+}

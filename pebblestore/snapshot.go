@@ -1,0 +1,115 @@
+package pebblestore
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A snapshot is the applied index, the length and the bytes of one record for each key, and the length zero. A record is
+// recordKind, the length of the key, the key and the value. Numbers are unsigned varints.
+const recordKind = 0
+
+// chunkBytes is the size of one write to a snapshot, and of one batch of a restore.
+const chunkBytes = 8 << 10
+
+type view struct {
+	*pebble.Snapshot // the host closes it
+	store            *Store
+	appliedIndex     uint64
+}
+
+// Snapshot implements [termraft.StateMachine].
+func (s *Store) Snapshot() (io.WriterTo, error) {
+	index, err := s.LoadAppliedIndex()
+	if err != nil {
+		return nil, err
+	}
+	return view{Snapshot: s.database.pebble.NewSnapshot(), store: s, appliedIndex: index}, nil
+}
+
+// WriteTo implements io.WriterTo.
+func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
+	buffer := binary.AppendUvarint(nil, v.appliedIndex)
+	flushBuffer := func() bool {
+		var count int
+		count, err = writer.Write(buffer)
+		writtenBytes += int64(count)
+		buffer = buffer[:0]
+		return err == nil
+	}
+	var header []byte
+	scanErr := v.store.newReader(v.Snapshot).Scan(nil, nil, func(key, value []byte) bool {
+		header = binary.AppendUvarint(append(header[:0], recordKind), uint64(len(key)))
+		buffer = binary.AppendUvarint(buffer, uint64(len(header)+len(key)+len(value)))
+		buffer = append(append(append(buffer, header...), key...), value...)
+		return len(buffer) < chunkBytes || flushBuffer()
+	})
+	if err == nil && scanErr == nil {
+		buffer = append(buffer, 0)
+		flushBuffer()
+	}
+	return writtenBytes, errors.Join(err, scanErr)
+}
+
+// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch. Until then the index is
+// one that fits no log.
+func (s *Store) Restore(input io.Reader) error {
+	reader := bufio.NewReader(input)
+	index, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return err
+	}
+	s.setPartial(true)
+	s.batch.changes = s.database.pebble.NewBatch()
+	if err := s.batch.DeleteRange(nil, nil); err != nil {
+		return err
+	}
+	for {
+		isLast, err := s.fillBatch(reader)
+		if err != nil {
+			return err
+		}
+		if isLast {
+			err = s.commitBatch(index)
+			s.setPartial(err != nil)
+			return err
+		}
+		if err := s.commitBatch(math.MaxUint64); err != nil {
+			return err
+		}
+		s.batch.changes = s.database.pebble.NewBatch()
+	}
+}
+
+func (s *Store) fillBatch(reader *bufio.Reader) (isLast bool, err error) {
+	var record []byte
+	for s.batch.changes.Len() < chunkBytes {
+		length, err := binary.ReadUvarint(reader)
+		if err != nil || length == 0 {
+			return true, err
+		}
+		if length > math.MaxInt32 {
+			return false, fmt.Errorf("a record has %d bytes; the snapshot is not one of pebblestore", length)
+		}
+		record = slices.Grow(record[:0], int(length))[:length]
+		if _, err := io.ReadFull(reader, record); err != nil {
+			return false, err
+		}
+		keyLength, lengthBytes := binary.Uvarint(record[1:])
+		if record[0] != recordKind || lengthBytes <= 0 || keyLength > length-1-uint64(lengthBytes) {
+			return false, errors.New("a record is malformed; the snapshot is not one of pebblestore")
+		}
+		content := record[1+lengthBytes:]
+		if err := s.batch.Set(content[:keyLength], content[keyLength:]); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}

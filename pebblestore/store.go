@@ -1,0 +1,148 @@
+package pebblestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// ErrUnavailable is the error of a read while the store is being restored, and after its deletion.
+var ErrUnavailable = errors.New("pebblestore: the replica is being restored, or was deleted")
+
+// Store is the state machine of one run of one group.
+type Store struct {
+	database *Database
+	group    termraft.GroupID
+	keys     keySpace
+	batch    Batch
+
+	// readMutex keeps readers away from a half restored state.
+	readMutex sync.RWMutex
+	isPartial bool
+}
+
+var (
+	_ termraft.BatchApplier           = (*Store)(nil)
+	_ termraft.PersistentStateMachine = (*Store)(nil)
+)
+
+// NewStore returns the state machine of group. Only one store of a group may be running.
+func (d *Database) NewStore(group termraft.GroupID) *Store {
+	s := &Store{database: d, group: group, keys: newKeySpace(group)}
+	s.batch = Batch{Reader: Reader{keys: &s.keys, getSource: s.batch.ensureIndexed}, database: d.pebble}
+	return s
+}
+
+// NewGroupConfig returns the configuration that starts the group with s, and deletes its keys with its replica.
+func (s *Store) NewGroupConfig() termraft.GroupConfig {
+	return termraft.GroupConfig{ID: s.group, StateMachine: s, OnDeleted: s.deleteKeys}
+}
+
+// View calls read with a consistent state, which is linearizable after a [termraft.Group.ReadBarrier].
+func (s *Store) View(read func(*Reader) error) (err error) {
+	s.readMutex.RLock()
+	if s.isPartial {
+		s.readMutex.RUnlock()
+		return ErrUnavailable
+	}
+	snapshot := s.database.pebble.NewSnapshot()
+	s.readMutex.RUnlock()
+	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	return read(s.newReader(snapshot))
+}
+
+// Get is a [Store.View] of one key.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	s.readMutex.RLock()
+	defer s.readMutex.RUnlock()
+	if s.isPartial {
+		return nil, ErrUnavailable
+	}
+	return s.newReader(s.database.pebble).Get(key)
+}
+
+func (s *Store) newReader(source pebble.Reader) *Reader {
+	return &Reader{keys: &s.keys, getSource: func() (pebble.Reader, error) { return source, nil }}
+}
+
+func (s *Store) setPartial(isPartial bool) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	s.isPartial = isPartial
+}
+
+// ApplyBatch implements [termraft.BatchApplier]. It does not sync, because the log has the entries.
+func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
+	s.batch.changes = s.database.pebble.NewBatch()
+	for i, entry := range entries {
+		if values[i], err = s.database.options.Apply(&s.batch, entry); err != nil {
+			return err
+		}
+	}
+	return s.commitBatch(entries[len(entries)-1].Index)
+}
+
+// Apply implements [termraft.StateMachine], for tests that replay a log. A host calls ApplyBatch instead.
+func (s *Store) Apply(entry termraft.Entry) any {
+	var values [1]any
+	if err := s.ApplyBatch([]termraft.Entry{entry}, values[:]); err != nil {
+		panic(err)
+	}
+	return values[0]
+}
+
+func (s *Store) commitBatch(appliedIndex uint64) error {
+	changes := s.batch.changes
+	if err := changes.Set(s.keys.index, binary.BigEndian.AppendUint64(nil, appliedIndex), nil); err != nil {
+		return err
+	}
+	return s.database.runWrite(func() error { return errors.Join(changes.Commit(pebble.NoSync), changes.Close()) })
+}
+
+// LoadAppliedIndex implements [termraft.PersistentStateMachine].
+func (s *Store) LoadAppliedIndex() (uint64, error) {
+	switch encoded, err := readValue(s.database.pebble, s.keys.index); {
+	case errors.Is(err, ErrNotFound):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case len(encoded) != 8:
+		return 0, fmt.Errorf("the applied index has %d bytes, expected 8; the database is not one of pebblestore", len(encoded))
+	default:
+		return binary.BigEndian.Uint64(encoded), nil
+	}
+}
+
+// SyncState implements [termraft.PersistentStateMachine]. It syncs Pebble's own log, and with it every earlier batch.
+func (s *Store) SyncState() (uint64, error) {
+	if err := s.database.runWrite(func() error { return s.database.pebble.LogData(nil, pebble.Sync) }); err != nil {
+		return 0, err
+	}
+	return s.LoadAppliedIndex()
+}
+
+// LoadLabel implements [termraft.DatabaseLabeler].
+func (s *Store) LoadLabel() (string, error) {
+	label, err := readValue(s.database.pebble, s.keys.label)
+	if errors.Is(err, ErrNotFound) {
+		return "", nil
+	}
+	return string(label), err
+}
+
+// StoreLabel implements [termraft.DatabaseLabeler].
+func (s *Store) StoreLabel(label string) error {
+	return s.database.runWrite(func() error { return s.database.pebble.Set(s.keys.label, []byte(label), pebble.NoSync) })
+}
+
+// deleteKeys lets a later group with this id start empty.
+func (s *Store) deleteKeys() {
+	s.setPartial(true) // a read may have passed its barrier
+	// Options.OnFailure gets the error.
+	_ = s.database.runWrite(func() error { return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync) })
+}

@@ -1,0 +1,150 @@
+package termrafttest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+)
+
+// databaseReplica passes on a termraft.PersistentStateMachine, and checks what a power loss would leave of its database.
+// The host calls its methods one at a time.
+type databaseReplica[M termraft.StateMachine] struct {
+	*batchReplica[M]
+	persistent termraft.PersistentStateMachine
+	// syncedIndex and syncedLabel are what the last SyncState has promised.
+	syncedIndex        uint64
+	label, syncedLabel string
+	// isRestoring lasts from the start of a Restore to the next SyncState.
+	isRestoring, hasViolation bool
+}
+
+// entryApplier lets a state machine without ApplyBatch keep each Data, as Apply may.
+type entryApplier struct{ machine termraft.StateMachine }
+
+// ApplyBatch implements termraft.BatchApplier.
+func (a entryApplier) ApplyBatch(entries []termraft.Entry, values []any) error {
+	for i, entry := range entries {
+		entry.Data = bytes.Clone(entry.Data)
+		values[i] = a.machine.Apply(entry)
+	}
+	return nil
+}
+
+// LoadAppliedIndex implements termraft.PersistentStateMachine.
+func (r *databaseReplica[M]) LoadAppliedIndex() (uint64, error) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	index, err := callChecked(r, "LoadAppliedIndex", r.persistent.LoadAppliedIndex)
+	r.entryCount, r.isValid = r.history.countEntries(index)
+	r.isValid = r.isValid && err == nil
+	return index, err
+}
+
+// callChecked reports a panic, which the host would only turn into a halted replica.
+func callChecked[M termraft.StateMachine](r *databaseReplica[M], name string, call func() (uint64, error)) (uint64, error) {
+	index, err := guard.CallForValue(call)
+	if errors.Is(err, guard.ErrPanic) {
+		r.history.cluster.reportViolation("%s of group %d on host %d: %v", name, r.history.group, r.host, guard.AddStack(err))
+	}
+	return index, err
+}
+
+// LoadLabel implements termraft.DatabaseLabeler.
+func (r *databaseReplica[M]) LoadLabel() (string, error) { return r.persistent.LoadLabel() }
+
+// StoreLabel implements termraft.DatabaseLabeler.
+func (r *databaseReplica[M]) StoreLabel(label string) error {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	r.label, r.syncedLabel = label, ""
+	return r.persistent.StoreLabel(label)
+}
+
+// SyncState implements termraft.PersistentStateMachine.
+func (r *databaseReplica[M]) SyncState() (uint64, error) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	index, err := callChecked(r, "SyncState", r.persistent.SyncState)
+	if err == nil {
+		r.syncedIndex, r.syncedLabel, r.isRestoring = index, r.label, false
+		r.checkPowerLoss(nil)
+	}
+	return index, err
+}
+
+// ApplyBatch implements termraft.BatchApplier.
+func (r *databaseReplica[M]) ApplyBatch(entries []termraft.Entry, values []any) error {
+	err := r.batchReplica.ApplyBatch(entries, values)
+	r.checkStep()
+	return err
+}
+
+// Restore implements termraft.StateMachine.
+func (r *databaseReplica[M]) Restore(reader io.Reader) error {
+	r.isRestoring, r.label, r.syncedLabel = true, "", ""
+	err := r.replica.Restore(stepReader{Reader: reader, beforeRead: r.checkStep})
+	r.checkStep()
+	return err
+}
+
+type stepReader struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (r stepReader) Read(output []byte) (int, error) {
+	r.beforeRead()
+	return r.Reader.Read(output)
+}
+
+// checkStep keeps a random part of the unsynced writes.
+func (r *databaseReplica[M]) checkStep() {
+	if config := &r.history.cluster.config; config.CheckEveryStep {
+		r.checkPowerLoss(rand.New(rand.NewPCG(config.Seed, r.history.cluster.stepCount.Add(1))))
+	}
+}
+
+func (r *databaseReplica[M]) checkPowerLoss(random *rand.Rand) {
+	if r.hasViolation {
+		return
+	}
+	err := guard.Call(func() error {
+		database, err := r.database.disk.CloneAfterPowerLoss(random).OpenDatabase(r.host)
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.checkImage(database.NewStateMachine(r.history.group)), database.Close())
+	})
+	if r.hasViolation = err != nil; r.hasViolation {
+		r.history.cluster.reportViolation("a power loss breaks the database of group %d on host %d: %v",
+			r.history.group, r.host, guard.AddStack(err))
+	}
+}
+
+// checkImage checks the index and the label of machine, and leaves its state to Cluster.CheckReplicas.
+func (r *databaseReplica[M]) checkImage(machine M) error {
+	persistent, _ := termraft.StateMachine(machine).(termraft.PersistentStateMachine)
+	index, indexErr := persistent.LoadAppliedIndex()
+	label, labelErr := persistent.LoadLabel()
+	entryCount, isKnown := r.history.countEntries(index)
+	switch {
+	case indexErr != nil || labelErr != nil:
+		return errors.Join(indexErr, labelErr)
+	case r.isRestoring && index != 0: // the host restores such a database again
+		return nil
+	case !r.isRestoring && index < r.syncedIndex:
+		return fmt.Errorf("SyncState has returned index %d, but LoadAppliedIndex then returns %d", r.syncedIndex, index)
+	case r.syncedLabel != "" && label != r.syncedLabel:
+		return fmt.Errorf("SyncState has followed the label %q, but LoadLabel then returns %q", r.syncedLabel, label)
+	case !isKnown:
+		return fmt.Errorf("LoadAppliedIndex returns %d, which is the index of no applied entry", index)
+	}
+	state, err := r.history.cluster.formatState(machine)
+	r.history.addSample(&sample{host: r.host, entryCount: entryCount, isPowerLoss: true, state: state}, err)
+	return nil
+}
