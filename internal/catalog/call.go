@@ -24,6 +24,8 @@ type Call struct {
 	action       *action
 	nextAt       time.Duration // of the call's next exchange
 	isDone       bool
+	// isRoutine says that every host may make the call at the same time.
+	isRoutine bool
 	// hasSentChange says that a request of the call may take effect, whenever the call ends.
 	hasSentChange bool
 }

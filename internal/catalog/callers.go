@@ -141,6 +141,10 @@ func (a *Agent) canForward() bool {
 	return a.registry.IsUpgradeFinalized() && !a.isDeclaredLost && !a.isDecommissioned
 }
 
+// isForwarder reports whether this host keeps requests to pass them on. A new host learns from its own first answer
+// whether it can.
+func (a *Agent) isForwarder() bool { return a.canForward() || a.stored.IsNew }
+
 // collectForwarded returns the requests of the next attempt, the oldest first.
 func (a *Agent) collectForwarded() (requests []*forwardedRequest) {
 	s := &a.callers
@@ -184,7 +188,7 @@ func (a *Agent) answerCallers() {
 			a.sendWaitNotice(c)
 			return false
 		}
-		m := &message{IsForwarder: c.mayForward && a.canForward()}
+		m := &message{IsForwarder: c.mayForward && a.isForwarder()}
 		for _, r := range c.requests {
 			if r.served != nil {
 				notifiedHosts = append(notifiedHosts, a.answerRequest(r)...)
@@ -219,14 +223,13 @@ func (a *Agent) answerRequest(r *inboundRequest) []wire.HostID {
 	return slices.DeleteFunc(hosts, func(host wire.HostID) bool { return host == r.Host })
 }
 
-// expireForwarded fails the requests of c that this host cannot pass on, so that c tries another route. A new host
-// learns from its own first answer whether it can forward.
+// expireForwarded fails the requests of c that this host cannot pass on, so that c tries another route.
 func (a *Agent) expireForwarded(c *caller) {
 	if !slices.ContainsFunc(c.requests, (*inboundRequest).needsForwarding) {
 		return
 	}
 	expiresAt := max(c.receivedAt, a.client.progressAt) + forwardTimeouts*a.config.ElectionTimeout
-	if (a.canForward() || a.stored.IsNew) && !a.isDue(expiresAt) {
+	if a.isForwarder() && !a.isDue(expiresAt) {
 		return
 	}
 	for _, r := range c.requests {

@@ -26,7 +26,7 @@ type destroyRequest struct {
 func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, record *GroupRecord)) *Call {
 	pollInterval := a.config.ElectionTimeout / 256
 	return a.startCall(&Call{
-		query: query{Groups: []wire.GroupID{id}},
+		query: query{Groups: []wire.GroupID{id}}, isRoutine: true,
 		handleAnswer: func(call *Call, received *answer) {
 			call.action = nil
 			handleRecord(call, cmp.Or(findGroup(received.Groups, id), &GroupRecord{ID: id, State: GroupPending}))

@@ -15,7 +15,9 @@ func (a *Agent) startAction(requested *action) *Call {
 
 // FetchHosts is Synchronize for only the changes that concern this host, and the records of hosts.
 func (a *Agent) FetchHosts(hosts ...wire.HostID) *Call {
-	return a.startCall(&Call{query: query{Hosts: hosts}, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }})
+	return a.startCall(&Call{
+		query: query{Hosts: hosts}, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }, isRoutine: true,
+	})
 }
 
 // VacateHost begins a call that makes the catalog leave host, unless that is a member of a group.

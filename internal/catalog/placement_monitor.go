@@ -12,6 +12,9 @@ import (
 const (
 	// probesPerTick bounds the hosts that the job begins to probe in one tick.
 	probesPerTick = 16
+	// reportTimeouts is the time, in election timeouts, for which peers must report a host while they report many. When
+	// a cluster starts, most hosts are reported by a peer that has started earlier.
+	reportTimeouts = 2 * pollTimeouts
 	// failoverTimeouts is the time, in election timeouts after its next poll, that a missing host gets to find another
 	// forwarder. Without it, the failure of one forwarder would make the leader dial its whole subtree.
 	failoverTimeouts = (2 + substituteCount) * pollTimeouts
@@ -75,6 +78,7 @@ func (a *Agent) collectAnswer(id wire.HostID) *monitoredHost {
 	if answer := &a.getContact(id).answer; h.probeCount > 0 && answer.ID >= h.firstProbeID && !answer.HasDiskFault {
 		h.probeCount = 0
 		h.streakCount = 0
+		a.environment.Release(id)
 		h.hasAnswered = true
 	}
 	return h
@@ -86,9 +90,9 @@ func (a *Agent) probeHosts() {
 	hosts, timeout := a.placementJob.records.hosts, a.config.ElectionTimeout
 	known := a.collectPresence(true)
 	budget := max(probesPerTick, int(2*time.Duration(len(hosts))*timeout/a.config.DeadHostTimeout))
-	graceTickCount := int((a.getPollInterval() + failoverTimeouts*timeout) / (timeout / 2))
+	reportDelay, absenceDelay := reportTimeouts*timeout, a.getPollInterval()+failoverTimeouts*timeout
 	if a.countMissingHosts(known) <= a.config.Fanout {
-		graceTickCount = 0 // these probes cost no more connections than a host's children do
+		reportDelay, absenceDelay = 0, 0 // these probes cost no more connections than a host's children do
 	}
 	for i := range hosts {
 		record := &hosts[i]
@@ -96,14 +100,15 @@ func (a *Agent) probeHosts() {
 			continue
 		}
 		h := a.collectAnswer(record.ID)
-		isPresent := known.Heard.hasHost(record.ID) && !known.Silent.hasHost(record.ID)
+		isPresent := known.isPresent(record.ID)
 		if isPresent != h.isPresent {
 			h.isPresent = isPresent
 			h.probeDelay = 0
 		}
 		isLive := record.Availability.IsReachable() && h.probeCount == 0
 		h.hasAnswered = h.hasAnswered || isPresent && isLive
-		isSuspected := !isLive || known.Silent.hasHost(record.ID) || a.poller.missingTickCounts[record.ID] > graceTickCount
+		missingTime := time.Duration(a.poller.missingTickCounts[record.ID]) * timeout / 2
+		isSuspected := !isLive || missingTime > absenceDelay || missingTime > reportDelay && known.Silent.hasHost(record.ID)
 		switch {
 		case h.probeCount > 0 && h.probeCount <= silentProbeCount || a.isAlmostDead(record):
 			a.probeHost(record.ID, h)
@@ -116,11 +121,11 @@ func (a *Agent) probeHosts() {
 	a.placementJob.monitor.tickedAt = a.now
 }
 
-// countMissingHosts returns the number of reachable hosts that known lacks, and counts this tick for each of them.
+// countMissingHosts returns the number of reachable hosts that are not present, and counts this tick for each of them.
 func (a *Agent) countMissingHosts(known *presence) (count int) {
 	for i := range a.placementJob.records.hosts {
 		record := &a.placementJob.records.hosts[i]
-		if known.Heard.hasHost(record.ID) || record.IsDecommissioned || !record.Availability.IsReachable() {
+		if known.isPresent(record.ID) || record.IsDecommissioned || !record.Availability.IsReachable() {
 			delete(a.poller.missingTickCounts, record.ID)
 		} else {
 			a.poller.missingTickCounts[record.ID]++

@@ -25,6 +25,10 @@ func (p *presence) isEqualTo(other *presence) bool {
 	return slices.Equal(p.Heard, other.Heard) && slices.Equal(p.Silent, other.Silent)
 }
 
+func (p *presence) isPresent(host wire.HostID) bool {
+	return p.Heard.hasHost(host) && !p.Silent.hasHost(host)
+}
+
 type receivedPresence struct {
 	presence
 	receivedAt time.Duration
@@ -32,7 +36,7 @@ type receivedPresence struct {
 
 type poller struct {
 	received map[wire.HostID]receivedPresence
-	// missingTickCounts counts the ticks of the placement job in which each host was not heard. It outlasts a term, so
+	// missingTickCounts counts the ticks of the placement job in which each host was not present. It outlasts a term, so
 	// that frequent elections do not hide a dead host.
 	missingTickCounts map[wire.HostID]int
 	// unreachablePeers holds the group peers that have not answered since a failed dial.
@@ -164,7 +168,7 @@ func (a *Agent) advancePoll() {
 	p.server = leader
 	report.IsForLeader = leader != 0
 	if leader == 0 {
-		a.preferParent()
+		a.reviewRoute()
 		p.server, _ = a.selectServer()
 	}
 	interval := a.getPollInterval()
@@ -183,12 +187,13 @@ func (a *Agent) finishPoll() bool {
 	switch c := a.getContact(p.server); {
 	case c.answer.ID >= p.surveyID:
 		p.failureCount = 0
+		a.client.silentSince = 0
 		if !a.hasAttempt() && p.nextAt > a.now+idleConnectionTimeouts*timeout {
 			a.environment.Release(p.server)
 		}
 	case c.unreachableAt > p.sentAt || a.isDue(p.sentAt+pollTimeouts*timeout):
 		if !a.hasAttempt() { // an attempt judges its server itself
-			a.avoidServer(p.server, false)
+			a.avoidServer(p.server, failureSilence)
 		}
 		p.nextAt = min(p.nextAt, a.now+timeout/8<<min(p.failureCount, 8))
 		p.failureCount++

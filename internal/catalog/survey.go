@@ -103,7 +103,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	a.recordUnreachablePeer(host)
 	c.unreachableAt = now
 	c.refusal = refusal.Text
-	a.handleServerFailure(host, false)
+	a.handleServerFailure(host, failureSilence)
 	if refusal.Text != "" {
 		a.environment.PostEvent(loop.PeerDown{Peer: host})
 	}

@@ -137,7 +137,7 @@ func (a *Agent) findRelay(host wire.HostID) wire.HostID {
 		switch {
 		case relay == a.self:
 			return 0
-		case c != nil && c.unreachableAt > c.heardAt && a.now < c.unreachableAt+substituteTimeouts*a.config.ElectionTimeout:
+		case c != nil && c.unreachableAt > c.heardAt && a.now < c.unreachableAt+routeReviewTimeouts*a.config.ElectionTimeout:
 		case record.State == HostActive && record.Availability != placement.Silent && record.Availability != placement.Dead:
 			return relay
 		}

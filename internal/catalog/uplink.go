@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -12,10 +11,7 @@ import (
 // uplink sends this host's exchange, and those that it forwards, towards the catalog. It has one attempt at a time, so
 // the slower the catalog is, the more requests an attempt combines.
 type uplink struct {
-	// routeIndex selects the server among the forwarders and the members. It last changed, or the parent was last
-	// asked, at routeChangedAt.
-	routeIndex     int
-	routeChangedAt time.Duration
+	route
 	// server has the last attempt, and is zero once that has failed. The next one is due at resendAt.
 	server   wire.HostID
 	resendAt time.Duration
@@ -43,67 +39,7 @@ const (
 	// combinedAttemptsPerTimeout bounds the rate of a busy forwarder's attempts, which is otherwise that of the catalog's
 	// answers. A lone request is never held.
 	combinedAttemptsPerTimeout = 8
-	// substituteTimeouts is the time, in election timeouts, after which a host asks whether its parent has returned.
-	substituteTimeouts = 16
 )
-
-// listMembers returns the voters of the catalog. An uninitialized host believes any peer for that purpose.
-func (a *Agent) listMembers() []wire.HostID {
-	if a.isInitialized() {
-		return a.stored.Catalog.Voters
-	}
-	var members []wire.HostID
-	for _, host := range a.listInitializedHosts() {
-		members = append(members, a.getContact(host).catalog.Voters...)
-	}
-	return slices.DeleteFunc(sortHosts(members), func(host wire.HostID) bool { return host == a.self })
-}
-
-// selectServer returns the host to ask, or zero if this host knows of no catalog.
-func (a *Agent) selectServer() (server wire.HostID, isForwarder bool) {
-	members := a.listMembers()
-	if len(members) == 0 {
-		return 0, false
-	}
-	forwarders := a.listOwnForwarders()
-	index := a.client.routeIndex % (len(forwarders) + len(members))
-	if index < len(forwarders) {
-		return forwarders[index], true
-	}
-	first := slices.Index(members, a.self)
-	if first < 0 {
-		first = int(uint64(a.self) % uint64(len(members)))
-	}
-	return members[(first+index-len(forwarders))%len(members)], false
-}
-
-// avoidServer selects the next server, unless another one than host is selected already. If host is a working forwarder,
-// the catalog itself is probably down. The choice then stays among the nearest forwarders, because otherwise every host
-// would be calling the members when they return.
-func (a *Agent) avoidServer(host wire.HostID, isWorkingForwarder bool) {
-	if server, _ := a.selectServer(); server != host {
-		return
-	}
-	u := &a.client.uplink
-	u.routeIndex++
-	u.routeChangedAt = a.now
-	if isWorkingForwarder {
-		u.routeIndex %= 1 + substituteCount
-	}
-}
-
-// preferParent returns to the first forwarder once that answers again, so that substitutes do not accumulate callers.
-func (a *Agent) preferParent() {
-	u, forwarders := &a.client.uplink, a.listOwnForwarders()
-	switch {
-	case u.routeIndex == 0 || len(forwarders) == 0:
-	case a.getContact(forwarders[0]).heardAt > u.routeChangedAt && !a.hasAttempt():
-		u.routeIndex = 0
-	case a.now >= u.routeChangedAt+substituteTimeouts*a.config.ElectionTimeout:
-		u.routeChangedAt = a.now
-		a.sendSurvey(forwarders[0], surveyRequest{})
-	}
-}
 
 // hasAttempt reports whether a request that has been sent is unanswered.
 func (a *Agent) hasAttempt() bool { return a.client.current != nil || len(a.callers.forwarded) > 0 }
@@ -116,7 +52,7 @@ func (a *Agent) advanceUplink() {
 			return
 		}
 		if u.server != 0 && u.wait == nil {
-			a.failAttempt(false)
+			a.failAttempt(failureSilence)
 		}
 	}
 	if len(a.listMembers()) == 0 || len(a.callers.list) > 0 && !a.hasAttempt() && !a.isDue(u.combineUntil) {
@@ -156,21 +92,21 @@ func (a *Agent) drawBackoff() time.Duration {
 	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
 }
 
-func (a *Agent) failAttempt(isWorkingForwarder bool) {
+func (a *Agent) failAttempt(failure serverFailure) {
 	u := &a.client.uplink
-	a.avoidServer(u.server, isWorkingForwarder)
+	a.avoidServer(u.server, failure)
 	u.server = 0
 	u.wait = nil
 	u.failureCount++
 }
 
 // handleServerFailure ends the attempt, if host has it.
-func (a *Agent) handleServerFailure(host wire.HostID, isWorkingForwarder bool) {
+func (a *Agent) handleServerFailure(host wire.HostID, failure serverFailure) {
 	u := &a.client.uplink
 	if !a.hasAttempt() || u.server != host {
 		return
 	}
-	a.failAttempt(isWorkingForwarder)
+	a.failAttempt(failure)
 	delay := a.drawBackoff()
 	if len(a.listOwnForwarders()) == 0 {
 		delay /= maxVoterCount // the next member may work, so all of them are tried within one backoff
@@ -180,9 +116,10 @@ func (a *Agent) handleServerFailure(host wire.HostID, isWorkingForwarder bool) {
 
 func (a *Agent) handleWaitNotice(from wire.HostID, wait *waitNotice) {
 	if u := &a.client.uplink; wait.Delay == 0 {
-		a.handleServerFailure(from, false)
+		a.handleServerFailure(from, failureRefusal)
 	} else if a.hasAttempt() && u.server == from {
 		u.wait = wait
+		u.silentSince = 0
 		u.resendAt = a.now + wait.Delay + a.drawBackoff()
 		if !wait.IsFailing {
 			u.progressAt = a.now
@@ -193,7 +130,10 @@ func (a *Agent) handleWaitNotice(from wire.HostID, wait *waitNotice) {
 // handleResponses also takes the answers to earlier attempts, so a slow catalog makes progress whatever the timeouts.
 func (a *Agent) handleResponses(from wire.HostID, m *message) {
 	isValid := a.isInitialized() && m.Catalog.Lineage == a.stored.Catalog.Lineage
-	hasAnswer, hasFailure, isWorkingForwarder := false, false, m.IsForwarder
+	hasAnswer, hasFailure, failure := false, false, failureRefusal
+	if m.IsForwarder {
+		failure = failureUpstream
+	}
 	final := map[uint64]*exchangeResponse{}
 	for _, response := range m.listResponses() {
 		isAnswer := isValid && response.Answer != nil
@@ -209,16 +149,19 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		}
 		hasAnswer = hasAnswer || isAnswer
 		hasFailure = hasFailure || !isAnswer && (isOwn || !response.IsRefused)
-		isWorkingForwarder = isWorkingForwarder && (!isOwn || !response.IsRefused)
+		if isOwn && response.IsRefused {
+			failure = failureRefusal
+		}
 	}
 	a.finishForwarded(final)
 	if u := &a.client.uplink; hasAnswer {
 		u.failureCount = 0
+		u.silentSince = 0
 		u.wait = nil
 		u.progressAt = a.now
 	}
 	if hasFailure {
-		a.handleServerFailure(from, isWorkingForwarder)
+		a.handleServerFailure(from, failure)
 	}
 }
 

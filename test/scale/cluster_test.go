@@ -55,14 +55,21 @@ type cluster struct {
 	network        *memnet.Network
 	nodes          []*node
 	nodesByAddress map[string]*node
-	peers          map[termraft.HostID]string
+	// peers and deadHostTimeout are the hosts' settings.
+	peers           map[termraft.HostID]string
+	deadHostTimeout time.Duration
+	// writeTime is that of the slow hosts. The first dial between two hosts takes up to firstContactDelay.
+	writeTime         atomic.Int64
+	firstContactDelay time.Duration
+	contactTimes      sync.Map // of each pair of hosts, when their first dial may proceed
 }
 
 func newCluster(t *testing.T, hostCount, groupCount int) *cluster {
 	c := &cluster{
 		t: t, groupCount: groupCount, network: memnet.New(), nodesByAddress: map[string]*node{},
-		peers: map[termraft.HostID]string{},
+		peers: map[termraft.HostID]string{}, deadHostTimeout: deadHostTimeout,
 	}
+	c.writeTime.Store(int64(slowWriteTime))
 	for id := range termraft.HostID(hostCount) {
 		n := &node{id: id + 1, address: fmt.Sprintf("host-%d:1", id+1), disk: vfs.NewMemory()}
 		c.nodes = append(c.nodes, n)
@@ -107,16 +114,16 @@ func (c *cluster) openHost(n *node) error {
 	}
 	n.isOff.Store(false)
 	n.host, err = termraft.Open(termraft.Config{
-		ClusterID: "scale", HostID: n.id, Peers: c.peers, DataDir: "/data", InsecurePlaintext: true,
-		DeadHostTimeout: deadHostTimeout, Logger: slog.New(slog.DiscardHandler),
+		ClusterID: "scale", HostID: n.id, Peers: c.peers, AdvertiseAddr: n.address, DataDir: "/data", InsecurePlaintext: true,
+		DeadHostTimeout: c.deadHostTimeout, Logger: slog.New(slog.DiscardHandler),
 		Metadata: map[string]string{remote.AddressKey: n.getClientAddress()},
 		Listener: &countedListener{Listener: listener, own: n, cluster: c},
 		Dial: func(ctx context.Context, peer termraft.HostID, _ string) (net.Conn, error) {
 			return c.dialPeer(ctx, n, c.nodes[peer-1])
 		},
-		FS: vfs.WithFaults(n.disk, func(operation vfs.Operation, path string) error {
+		FS: vfs.WithFaults(n.disk, func(operation vfs.Operation, _ string) error {
 			if n.isSlow() && operation == vfs.OperationSync {
-				time.Sleep(slowWriteTime)
+				time.Sleep(time.Duration(c.writeTime.Load()))
 			}
 			return nil
 		}),

@@ -3,10 +3,13 @@ package scale_test
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // counters holds what one host has done in the current phase.
@@ -71,6 +74,15 @@ func (c *cluster) dialPeer(ctx context.Context, own, peer *node) (net.Conn, erro
 	if own.isOff.Load() || peer.isOff.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if c.firstContactDelay > 0 {
+		pair := [2]termraft.HostID{min(own.id, peer.id), max(own.id, peer.id)}
+		delay := time.Duration(rand.New(rand.NewPCG(uint64(pair[0]), uint64(pair[1]))).Int64N(int64(c.firstContactDelay)))
+		contactTime, _ := c.contactTimes.LoadOrStore(pair, time.Now().Add(delay))
+		select {
+		case <-time.After(time.Until(contactTime.(time.Time))):
+		case <-ctx.Done():
+		}
 	}
 	conn, err := c.network.Dial(ctx, own.address, peer.address)
 	if err != nil {

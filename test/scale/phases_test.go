@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
@@ -17,17 +18,26 @@ type phase struct {
 	name                string
 	duration, timeLimit time.Duration
 	run                 func(*cluster)
+	// startsStopped says that all hosts stop before the measurement.
+	startsStopped bool
 }
 
-var phases = []phase{
-	{"init", 10 * time.Second, 60 * time.Second, (*cluster).initialize},
-	{"idle", 5 * time.Second, 0, func(*cluster) {}},
-	{"clients", 3 * time.Second, 10 * time.Second, (*cluster).startClients},
-	{"cold restart", 8 * time.Second, 15 * time.Second, (*cluster).restartHosts},
-	{"catalog leader", 10 * time.Second, 15 * time.Second, (*cluster).replaceCatalogLeader},
-	// A new leader of the catalog begins the timeout again, and slow hosts hand their leaderships over.
-	{"rack failure", 25 * time.Second, 3*deadHostTimeout + 15*time.Second, (*cluster).failRack},
-}
+var (
+	initPhase    = phase{name: "init", duration: 10 * time.Second, timeLimit: 60 * time.Second, run: (*cluster).initialize}
+	restartPhase = phase{
+		name: "cold restart", duration: 10 * time.Second, timeLimit: 15 * time.Second, run: (*cluster).restartHosts,
+		startsStopped: true,
+	}
+	allPhases = []phase{
+		initPhase,
+		{name: "idle", duration: 5 * time.Second, run: func(*cluster) {}},
+		{name: "clients", duration: 3 * time.Second, timeLimit: 10 * time.Second, run: (*cluster).startClients},
+		restartPhase,
+		{name: "catalog leader", duration: 10 * time.Second, timeLimit: 15 * time.Second, run: (*cluster).replaceCatalogLeader},
+		// A new leader of the catalog begins the timeout again, and slow hosts hand their leaderships over.
+		{name: "rack failure", duration: 25 * time.Second, timeLimit: 3*deadHostTimeout + 15*time.Second, run: (*cluster).failRack},
+	}
+)
 
 func (c *cluster) initialize() {
 	c.runOnNodes(c.nodes, func(_ context.Context, n *node) error {
@@ -72,8 +82,14 @@ func (c *cluster) startClients() {
 	})
 }
 
+// restartSpread is the time within which all hosts start again. Until then they refuse connections.
+const restartSpread = 3 * electionTimeout
+
 func (c *cluster) restartHosts() {
-	c.runOnNodes(c.nodes, func(_ context.Context, n *node) error { return c.openHost(n) })
+	c.runOnNodes(c.nodes, func(_ context.Context, n *node) error {
+		time.Sleep(time.Duration(rand.New(rand.NewPCG(1, uint64(n.id))).Int64N(int64(restartSpread))))
+		return c.openHost(n)
+	})
 	c.waitForCommits()
 	c.waitForCatalogReads()
 }

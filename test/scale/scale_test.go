@@ -28,7 +28,7 @@ func (c cost) String() string {
 }
 
 func (c *cluster) measurePhase(p phase) (result cost) {
-	if p.name == "cold restart" {
+	if p.startsStopped {
 		c.switchOff(c.nodes...)
 		for _, n := range c.nodes {
 			n.isOff.Store(false)
@@ -55,15 +55,15 @@ func (c *cluster) measurePhase(p phase) (result cost) {
 	}
 	slices.Sort(byteCounts)
 	result.byteCount, result.medianByteCount = byteCounts[len(byteCounts)-1], byteCounts[len(byteCounts)/2]
+	c.t.Logf("%5d hosts, %-14s %v", len(c.nodes), p.name, result)
 	return result
 }
 
 func measureCluster(t *testing.T, hostCount int) (costs []cost) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, hostCount, hostCount/voterCount**groupsPerSet)
-		for _, p := range phases {
+		for _, p := range allPhases {
 			costs = append(costs, c.measurePhase(p))
-			t.Logf("%5d hosts, %-14s %v", hostCount, p.name, costs[len(costs)-1])
 		}
 	})
 	return costs
@@ -71,7 +71,7 @@ func measureCluster(t *testing.T, hostCount int) (costs []cost) {
 
 func TestCostOfAHostDoesNotGrowWithTheCluster(t *testing.T) {
 	const baseHostCount, maxGrowth = 100, 2
-	hostCounts := []int{300, 1000}
+	hostCounts := defaultHostCounts
 	if *largeHostCount != 0 {
 		hostCounts = []int{*largeHostCount}
 	}
@@ -81,7 +81,7 @@ func TestCostOfAHostDoesNotGrowWithTheCluster(t *testing.T) {
 			base := baseCosts[i]
 			checkCount := func(name string, count, limit int64) {
 				if count > limit {
-					t.Errorf("%s with %d hosts: %d %s, expected at most %d", phases[i].name, hostCount, count, name, limit)
+					t.Errorf("%s with %d hosts: %d %s, expected at most %d", allPhases[i].name, hostCount, count, name, limit)
 				}
 			}
 			checkCount("sockets", actual.socketCount, maxGrowth*base.socketCount)

@@ -1,0 +1,107 @@
+package scale_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func runCluster(t *testing.T, hostCount int, test func(t *testing.T, c *cluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, newCluster(t, hostCount, hostCount/voterCount)) })
+}
+
+// maxSocketCount is twice the sockets of the busiest among 100 hosts without a fault.
+const maxSocketCount = 100
+
+func TestSlowFirstContactsDoNotDriveHostsToTheCatalog(t *testing.T) {
+	runCluster(t, 300, func(t *testing.T, c *cluster) {
+		c.firstContactDelay = 4 * time.Second
+		for _, p := range []phase{initPhase, restartPhase} {
+			c.contactTimes.Clear()
+			if count := c.measurePhase(p).socketCount; count > maxSocketCount {
+				t.Errorf("%s: a host has %d sockets, expected at most %d", p.name, count, maxSocketCount)
+			}
+		}
+	})
+}
+
+// Such hosts can reach nobody else at first, but later use the tree too.
+func TestHostsThatKnowOnlyTheFirstMembersFormACluster(t *testing.T) {
+	runCluster(t, 300, func(t *testing.T, c *cluster) {
+		maps.DeleteFunc(c.peers, func(id termraft.HostID, _ string) bool { return id > voterCount })
+		c.measurePhase(initPhase)
+		time.Sleep(10 * electionTimeout) // the first connections close
+		if count := c.measurePhase(allPhases[1]).socketCount; count > maxSocketCount {
+			t.Errorf("an idle host has %d sockets, expected at most %d", count, maxSocketCount)
+		}
+	})
+}
+
+func TestOverloadOfTheCatalogEndsByItselfAndSparesRunningGroups(t *testing.T) {
+	runCluster(t, 100, func(t *testing.T, c *cluster) {
+		const callsPerHost = 10
+		c.initialize()
+		c.writeTime.Store(int64(electionTimeout * 7 / 10))
+		var unavailableCount atomic.Int64
+		callers := c.nodes[voterCount:]
+		c.runOnNodes(slices.Repeat(callers, callsPerHost), func(ctx context.Context, n *node) error {
+			callContext, cancel := context.WithTimeout(ctx, electionTimeout)
+			defer cancel()
+			err := n.host.VacateHost(callContext, n.id)
+			if errors.Is(err, termraft.ErrCatalogUnavailable) {
+				unavailableCount.Add(1)
+			}
+			if err != nil && strings.Contains(err.Error(), "rebuild") {
+				return err
+			}
+			return nil
+		})
+		if unavailableCount.Load() == 0 {
+			t.Error("no call has failed with ErrCatalogUnavailable")
+		}
+		c.runOnNodes(callers, func(ctx context.Context, n *node) error {
+			startedAt := time.Now()
+			if _, err := n.host.Groups()[0].Propose(ctx, []byte("command")); err != nil || time.Since(startedAt) > electionTimeout/10 {
+				t.Errorf("a proposal on host %d takes %v, and has the result %v", n.id, time.Since(startedAt), err)
+			}
+			return n.host.VacateHost(ctx, n.id)
+		})
+	})
+}
+
+// No peer is left to report these hosts, and there are too many for the leader to probe them on suspicion.
+func TestVoterSetsThatFailTogetherAreFoundByThePoll(t *testing.T) {
+	runCluster(t, 100, func(t *testing.T, c *cluster) {
+		c.deadHostTimeout = 100 * electionTimeout
+		c.initialize()
+		c.writeTime.Store(0)
+		failed := c.nodes[80:]
+		waitForAvailability := func(expected string, timeLimit time.Duration) {
+			startedAt := time.Now()
+			c.waitUntil("the hosts are "+expected, func() bool {
+				status, err := c.nodes[0].host.DescribePlacement(t.Context())
+				return err == nil && !slices.ContainsFunc(status.Hosts, func(host termraft.HostPlacement) bool {
+					return host.Availability != expected && host.ID >= failed[0].id ||
+						host.Availability != "live" && host.ID < failed[0].id
+				})
+			})
+			if elapsed := time.Since(startedAt); elapsed > timeLimit {
+				t.Errorf("the hosts are %s after %v, expected at most %v", expected, elapsed, timeLimit)
+			}
+		}
+		c.switchOff(failed...)
+		waitForAvailability("silent", c.deadHostTimeout/2)
+		time.Sleep(20 * electionTimeout)
+		c.runOnNodes(failed, func(_ context.Context, n *node) error { return c.openHost(n) })
+		waitForAvailability("live", 5*electionTimeout)
+	})
+}

@@ -1,0 +1,6 @@
+//go:build race
+
+package scale_test
+
+// The race detector multiplies the time and the memory of each host.
+var defaultHostCounts = []int{300}
