@@ -20,6 +20,8 @@ var (
 	ErrClusterExists = catalog.ErrClusterExists
 	// ErrCatalogUnavailable says that the call has ended while the catalog had no majority, was overloaded, or did not exist.
 	ErrCatalogUnavailable = catalog.ErrCatalogUnavailable
+	// ErrCatalogHasMajority says that [Host.RebuildCatalog] has changed nothing, because the catalog can still serve.
+	ErrCatalogHasMajority = catalog.ErrCatalogHasMajority
 	// ErrGroupExists says that the catalog has a group with that id.
 	ErrGroupExists = catalog.ErrGroupExists
 	// ErrGroupNotFound says that the catalog has no group with that id.
@@ -30,20 +32,30 @@ var (
 // any host, as an operator's act and never from a service's start code: empty directories also result from lost disks
 // and missing volumes, and a cluster that is initialized again has lost its data.
 //
-// It waits, for as long as ctx allows, for the five lowest hosts in [Config].Peers. It can be repeated after an
-// interruption, and fails with [ErrClusterExists] if this host, or a peer that answers, is initialized.
+// It waits, for as long as ctx allows, for the five lowest hosts in [Config].Peers, and until they have run for two
+// election timeouts, in which an existing cluster would contact them. It can be repeated after an interruption, and
+// fails with [ErrClusterExists] if this host, or a peer that answers, is initialized.
 func (h *Host) InitCluster(ctx context.Context) error {
 	_, err := h.callAgent(ctx, (*catalog.Agent).InitCluster)
 	return wrapError(err, "initialize cluster %q", h.config.ClusterID)
 }
 
-// RebuildCatalog replaces a catalog that has lost its majority for good, while the hosts keep serving. It gives the old
-// one five election timeouts to answer, and fails if it does. The new one learns the groups from the hosts, and creates
-// none until every known host has reported or has been passed to [Host.DeclareHostLost]. A group of which no other host
-// has any data is forgotten, so a program that starts it with InitialVoters creates it again, empty.
-// Every group is pinned afterwards, until [Host.ManageGroup].
-func (h *Host) RebuildCatalog(ctx context.Context) error {
-	_, err := h.callAgent(ctx, (*catalog.Agent).RebuildCatalog)
+// RebuildCatalog replaces a catalog that has lost its majority for good, while the hosts keep serving. It gives up the
+// data of lostHosts, as [Host.DeclareHostLost] does, and waits, for as long as ctx allows and at least five election
+// timeouts, until every other host has answered. An empty data directory is no answer, since its volume may only be missing.
+//
+// It fails with [ErrCatalogHasMajority] if the old catalog can serve, and with [ErrInvalidChange] if one of lostHosts is
+// unknown or answers.
+//
+// The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions, and learns the
+// rest from the hosts. If no copy survives, or before [Host.FinalizeUpgrade], it starts empty. Every group is then pinned,
+// and one of which no host has any data is forgotten, so a program that starts it with InitialVoters creates it again.
+func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
+	var ids []wire.HostID
+	for _, id := range lostHosts {
+		ids = append(ids, wire.HostID(id))
+	}
+	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.RebuildCatalog(ids...) })
 	return wrapError(err, "rebuild the catalog of cluster %q", h.config.ClusterID)
 }
 

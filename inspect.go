@@ -32,6 +32,8 @@ type DataDirReport struct {
 	QuarantinedFiles []string `json:"quarantined_files,omitempty"`
 	// PeerGenerations holds the last generation seen of each peer. A host raises its generation when it has lost data.
 	PeerGenerations map[HostID]uint64 `json:"peer_generations"`
+	// KnownHosts lists the hosts for which a recovery may wait, besides the members of its groups and its Peers.
+	KnownHosts []HostID `json:"known_hosts,omitempty"`
 	// Replicas ascends by group. It includes the catalog, as [CatalogGroupID].
 	Replicas []ReplicaReport `json:"replicas"`
 }

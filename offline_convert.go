@@ -26,6 +26,9 @@ func describeDataDir(source *offline.Inspection) DataDirReport {
 		Incarnation: source.Incarnation, Sequence: log.Host.Sequence, QuarantinedFiles: log.QuarantinedFiles,
 		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(source.Replicas)),
 	}
+	for _, host := range source.KnownHosts {
+		report.KnownHosts = append(report.KnownHosts, HostID(host))
+	}
 	for peer, generation := range source.PeerGenerations {
 		report.PeerGenerations[HostID(peer)] = generation
 	}
@@ -72,7 +75,7 @@ func describePlan(source *offline.Plan) RecoveryPlan {
 	}
 	plan := RecoveryPlan{
 		HostID: HostID(source.Directory.HostID), Condition: conditionsByLoss[source.Directory.Log.Host.Loss],
-		Groups: make([]GroupRecovery, len(source.Decisions)),
+		Groups: make([]GroupRecovery, len(source.Decisions)), AddsLostHosts: source.AddsLostHosts,
 	}
 	for i, decision := range source.Decisions {
 		plan.Groups[i] = GroupRecovery{

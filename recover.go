@@ -9,7 +9,8 @@ import (
 type RecoveryOptions struct {
 	// DataDir is the survivor's directory. Its host must not be running.
 	DataDir string
-	// LostHosts lists the hosts whose disks are given up, for all groups.
+	// LostHosts lists the hosts whose disks are given up, for all groups. Unless the catalog still has its majority,
+	// a recovered group waits for an answer from every other host of the cluster.
 	LostHosts []HostID
 	// Reports holds the result of [InspectDataDir] from each survivor, this one included. It is needed only if a group
 	// without a majority has several surviving members.
@@ -40,6 +41,8 @@ type RecoveryPlan struct {
 	// Groups ascends by id. It includes the host's replica of the catalog, as [CatalogGroupID]. That is kept, even
 	// without a majority, if Reports lacks a surviving member; [Host.RebuildCatalog] then replaces it.
 	Groups []GroupRecovery `json:"groups"`
+	// AddsLostHosts says that every group is kept, but an earlier recovery no longer waits for some of LostHosts.
+	AddsLostHosts bool `json:"adds_lost_hosts,omitempty"`
 }
 
 // GroupRecovery is the part of a [RecoveryPlan] for one group.
@@ -79,6 +82,10 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // by themselves once they run with empty data directories. A lost host that returns with its old directory keeps its
 // data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
+//
+// A promoted replica serves only once the catalog, or else every host that is not in LostHosts, has confirmed that its
+// group has not moved on. An empty data directory confirms nothing. [Status].Err names the hosts that it waits for; to
+// give up more of them, repeat the call with a longer list.
 //
 // A group of which no survivor has any trace is forgotten, so [GroupConfig].InitialVoters creates it again, empty.
 //

@@ -67,7 +67,7 @@ var parametersByAction = map[Action][]string{
 	ActionDecommissionHost:  {"host"},
 	ActionVacateHost:        {"host"},
 	ActionRemovePeerAddress: {"host"},
-	ActionRebuildCatalog:    {},
+	ActionRebuildCatalog:    {"lost"},
 	ActionFinalizeUpgrade:   {},
 
 	ActionManageGroups:     {"groups", "voter_count"},
@@ -86,6 +86,7 @@ type change struct {
 	group             termraft.GroupID
 	placement         termraft.Placement
 	host, replacement termraft.HostID
+	lostHosts         []termraft.HostID
 	address           string
 	shouldWait, force bool
 	timeout           time.Duration
@@ -106,6 +107,9 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	}
 	if c.force && c.isAllGroups {
 		p.rejectValue("groups", "group ids, because force is true")
+	}
+	if p.getString("lost") != "" {
+		c.lostHosts = p.getHosts("lost")
 	}
 	if slices.Contains(names, "host") {
 		c.host = p.getRequiredHost("host")

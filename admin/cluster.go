@@ -39,8 +39,8 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 	ActionRemovePeerAddress: func(_ context.Context, host *termraft.Host, c *change) error {
 		return host.RemovePeerAddress(c.host)
 	},
-	ActionRebuildCatalog: func(ctx context.Context, host *termraft.Host, _ *change) error {
-		return host.RebuildCatalog(ctx)
+	ActionRebuildCatalog: func(ctx context.Context, host *termraft.Host, c *change) error {
+		return host.RebuildCatalog(ctx, c.lostHosts...)
 	},
 	ActionFinalizeUpgrade: func(ctx context.Context, host *termraft.Host, _ *change) error {
 		return host.FinalizeUpgrade(ctx)

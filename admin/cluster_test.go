@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
@@ -51,11 +53,14 @@ func TestStatusFollowsTheCatalogThroughARebuild(t *testing.T) {
 		}
 		waitForProblems(t, cluster, 2, "catalog_no_majority:0")
 		expectBody(t, host, http.MethodGet, "/api/location?group=1", http.StatusServiceUnavailable)
-		expectBody(t, host, http.MethodPost, "/api/rebuild-catalog", http.StatusOK)
-		for _, id := range []string{"3", "4", "5"} {
-			waitForProblems(t, cluster, 2, "catalog_filling:0")
-			expectBody(t, host, http.MethodPost, "/api/declare-host-lost?host="+id, http.StatusOK)
-		}
+		expectBody(t, host, http.MethodPost, "/api/rebuild-catalog?lost=3,4", http.StatusServiceUnavailable)
+		// Host 1 answers the census, and fails before it has reported to the new catalog.
+		time.AfterFunc(2*termraft.DefaultElectionTimeout, func() { cluster.CrashHost(1) })
+		expectBody(t, host, http.MethodPost, "/api/rebuild-catalog?lost=3,4,5", http.StatusOK)
+		cluster.WaitUntil("the catalog is filling", func() bool {
+			return bytes.Contains(expectBody(t, host, http.MethodGet, "/api/status", http.StatusOK), []byte("catalog_filling"))
+		})
+		cluster.StartHost(1)
 		if status := waitForProblems(t, cluster, 2, ""); status.Catalog.State != "available" {
 			t.Fatalf("the catalog is %v, expected it to be available", status.Catalog)
 		}

@@ -100,10 +100,12 @@ func (p *parameters) getRequiredGroup() termraft.GroupID {
 	return termraft.GroupID(p.getPositiveUint("group", "a positive group id"))
 }
 
-func (p *parameters) getVoters() []termraft.HostID {
-	ids, err := input.ParseDecimalList[termraft.HostID](p.getString("voters"))
+func (p *parameters) getVoters() []termraft.HostID { return p.getHosts("voters") }
+
+func (p *parameters) getHosts(name string) []termraft.HostID {
+	ids, err := input.ParseDecimalList[termraft.HostID](p.getString(name))
 	if err != nil || slices.Contains(ids, 0) {
-		p.rejectValue("voters", "positive host ids separated by commas or white space")
+		p.rejectValue(name, "positive host ids separated by commas or white space")
 	}
 	return ids
 }

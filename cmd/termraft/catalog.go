@@ -6,10 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 )
 
-// pinnedGroupsNotice follows each command that results in a new catalog.
+// pinnedGroupsNotice follows a command that results in an empty catalog.
 const pinnedGroupsNotice = `No group is balanced or repaired until "termraft groups manage --all-groups".`
 
 func newCatalogCommand() *cobra.Command {
@@ -21,23 +22,8 @@ func newCatalogCommand() *cobra.Command {
 shows its state, and "termraft hosts list" and "termraft groups list" its content.`,
 	}
 	flags.addTo(command, time.Minute)
-	addSubcommands(command, newCatalogChangeCommand(clusterChange{
-		flags: &flags, action: admin.ActionRebuildCatalog,
-		consequence: "replace the catalog, pin every group, and forget the groups of which no remaining host has data",
-		successText: `A new catalog is filling. "termraft hosts list" shows the hosts that it awaits.` + "\n" +
-			pinnedGroupsNotice,
-	}, &cobra.Command{
-		Use:   "rebuild [--confirm]",
-		Short: "Replace a catalog that has permanently lost its majority",
-		Long: `Replace a catalog that has permanently lost its majority, while the hosts keep serving. The command is
-refused if the old catalog answers within five election timeouts.
-
-The new catalog learns the groups from the hosts. It creates none until every known host has reported,
-or was passed to "termraft hosts declare-lost". A group of which no remaining host has data is
-forgotten, so its initial voters create it again, empty.`,
-		Example: "  termraft catalog rebuild --confirm",
-	}), newCatalogChangeCommand(clusterChange{
-		flags: &flags, action: admin.ActionFinalizeUpgrade,
+	addSubcommands(command, newCatalogRebuildCommand(&flags), newCatalogChangeCommand(clusterChange{
+		flags: &flags, action: admin.ActionFinalizeUpgrade, parameters: url.Values{},
 		consequence: "refuse builds with an older protocol version permanently",
 		successText: "The highest protocol version that all hosts speak is now the minimum.",
 	}, &cobra.Command{
@@ -50,8 +36,32 @@ termraft can be rolled back. "termraft hosts list" shows the versions.`,
 	return command
 }
 
+func newCatalogRebuildCommand(flags *adminFlags) *cobra.Command {
+	var lostHosts []termraft.HostID
+	parameters := url.Values{}
+	command := newCatalogChangeCommand(clusterChange{
+		flags: flags, action: admin.ActionRebuildCatalog, parameters: parameters,
+		consequence: "replace the catalog, and give up the data of the hosts in --lost",
+		successText: `The catalog is rebuilt. "termraft groups list" shows whether its groups are still managed.`,
+	}, &cobra.Command{
+		Use:   "rebuild [--lost ID,...] [--confirm]",
+		Short: "Replace a catalog that has permanently lost its majority",
+		Long: `Replace a catalog that has permanently lost its majority, while the hosts keep serving. The command is
+refused if the old catalog can serve.
+
+It waits for an answer from every host that --lost does not name. An empty data directory is no answer,
+because its volume may only be missing. The lost hosts are refused until their directories are empty.
+
+The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions.
+If none survives, every group is pinned, and one of which no host has data is forgotten.`,
+		Example: "  termraft catalog rebuild --lost 3,4,5 --confirm",
+		PreRun:  func(*cobra.Command, []string) { parameters.Set("lost", joinValues(lostHosts, ",")) },
+	})
+	command.Flags().Var(newDecimalListValue(&lostHosts), "lost", "`IDs` of the hosts whose disks are given up, comma-separated")
+	return command
+}
+
 func newCatalogChangeCommand(change clusterChange, command *cobra.Command) *cobra.Command {
-	change.parameters = url.Values{}
 	addConfirmFlag(command, &change.isConfirmed)
 	command.Long += "\n\n" + confirmedExitCodes
 	command.Args = cobra.NoArgs

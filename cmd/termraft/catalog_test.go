@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"net/http"
 	"syscall"
 	"testing"
@@ -34,13 +33,10 @@ func TestGroupsWorkWithoutTheCatalogMajority(t *testing.T) {
 	c.waitForTask(7, http.MethodPut, 99, "restart")
 
 	c.startHost(5)
-	c.runCommand(3, "pin every group", "catalog rebuild", 6)
-	c.runCommand(0, "is filling", "catalog rebuild --confirm", 6)
-	c.runCommand(0, "awaited", "hosts list", 6)
-	c.runCommand(3, "A new catalog is waiting", "status", 6)
-	for id := 1; id <= 4; id++ {
-		c.runCommand(0, "is declared lost", fmt.Sprint("hosts declare-lost --confirm ", id), 6)
-	}
+	c.runCommand(3, "give up the data", "catalog rebuild --lost 1,2,3", 6)
+	c.runCommand(3, "hosts [4] do not answer", "catalog rebuild --lost 1,2,3 --confirm --timeout 2s", 6)
+	c.runCommand(0, "is rebuilt", "catalog rebuild --lost 1,2,3,4 --confirm", 6)
+	c.runCommand(0, "lost", "hosts list", 6)
 	c.runCommand(0, "is created", "groups create 100 --voters 5,6,7")
 	c.runCommand(1, "exists already", "groups create 99 --voters 5")
 	for _, task := range []string{"before", "commit", "election", "replacement", "restart"} {

@@ -37,6 +37,10 @@ the lost hosts had are lost, even if they were committed. Without --confirm noth
 For each group, the survivor with the newest log becomes the only voter, and the other survivors
 discard their copy and rejoin. Groups that still have a majority are not changed.
 
+A recovered group serves once the catalog, or else every host that --lost does not name, has confirmed
+that it has not moved. "termraft status" names the hosts that it waits for. To give up more of them,
+repeat the command with a longer --lost.
+
 A lost host that returns with its old directory keeps its data, but gives up its votes in all its
 groups when it first reaches a survivor, and does not rejoin the recovered groups.
 
@@ -79,7 +83,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	if err != nil {
 		return err
 	}
-	hasChanges := plan.CountActions(termraft.RecoveryKeep) < len(plan.Groups)
+	hasChanges := plan.CountActions(termraft.RecoveryKeep) < len(plan.Groups) || plan.AddsLostHosts
 	result := struct {
 		Changed bool `json:"changed"`
 		termraft.RecoveryPlan
@@ -125,6 +129,9 @@ func checkLostHostsKnown(options *termraft.RecoveryOptions) error {
 	isKnown := map[termraft.HostID]bool{}
 	for _, report := range reports {
 		isKnown[report.HostID] = true
+		for _, id := range report.KnownHosts {
+			isKnown[id] = true
+		}
 		for id := range report.PeerGenerations {
 			isKnown[id] = true
 		}
@@ -174,4 +181,7 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d%s.\n",
 		plan.HostID, plan.Condition, groupCounts[termraft.RecoveryPromote],
 		groupCounts[termraft.RecoveryDiscard], groupCounts[termraft.RecoveryKeep], catalogText)
+	if plan.AddsLostHosts {
+		fmt.Fprintln(output, "The groups of an earlier recovery stop waiting for the lost hosts.")
+	}
 }

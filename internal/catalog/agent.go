@@ -60,10 +60,11 @@ type Agent struct {
 	// isDeclaredLost and isDecommissioned say that a peer has refused this host for that reason.
 	isDeclaredLost, isDecommissioned bool
 
-	now, startedAt, deadline time.Duration
-	isIdle                   bool
-	host                     loop.HostSummary
-	ownMessages              []*message // sent to this host
+	// joinedAt is when this run has learned its incarnation.
+	now, startedAt, joinedAt, deadline time.Duration
+	isIdle                             bool
+	host                               loop.HostSummary
+	ownMessages                        []*message // sent to this host
 
 	replicas       replicas
 	surveys        surveys
@@ -79,6 +80,8 @@ type Agent struct {
 	initialization initialization
 	offer          offer
 	founding       survey
+	founder        founder
+	recovery       recovery
 	calls          []*Call
 	clusterErrText string
 }
@@ -97,6 +100,9 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		if peer.Watermark.IsRevocation() {
 			a.givenUpHosts = append(a.givenUpHosts, peer.Host)
 		}
+	}
+	if recovery := a.stored.Recovery; recovery != nil {
+		a.givenUpHosts = sortHosts(append(a.givenUpHosts, recovery.LostHosts...))
 	}
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a
@@ -128,6 +134,8 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	if a.host.IsVerified {
 		a.discoverCatalog()
 		a.advanceInitialization()
+		a.advanceFounder()
+		a.advanceRecovery()
 		a.reviewReplicas()
 		a.maintainCondition()
 		a.lookUpRemovedReplicas()
@@ -136,9 +144,9 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainPlacement()
 	}
 	a.publishClusterError()
-	a.registry.catalogState.Store(a.server.state)
 	a.isIdle = a.deadline == raft.Never
 	a.advancePoll()
+	a.registry.catalogState.Store(a.server.state)
 	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {
 		a.postedRevision = event.Revision
 		a.environment.PostEvent(event)
@@ -178,6 +186,7 @@ func (a *Agent) observeHost(host loop.HostSummary) {
 		a.abandonExchange() // it may offer ids that are void now
 	}
 	if host.Incarnation != previous.Incarnation {
+		a.joinedAt = a.now
 		a.registry.setIncarnation(host.Incarnation)
 		a.abandonExchange()
 		a.surveys.discovery = survey{}

@@ -58,7 +58,7 @@ func (a *Agent) Cancel(call *Call, cause error) {
 		return
 	}
 	reason := call.Err
-	if call.handleAnswer != nil {
+	if call.handleAnswer != nil && call.advance == nil { // a call with both does not expect the catalog to answer
 		reason = cmp.Or(a.describeUnavailability(), reason, a.describeOverload())
 	}
 	if reason != nil {

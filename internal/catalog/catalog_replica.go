@@ -25,7 +25,7 @@ func (a *Agent) maintainCatalogReplica() {
 	}
 	latest := cmp.Or(s.summary.Latest, tombstoneMembership)
 	// A crash can lose the first entry of a founded catalog, so no host is bound to it before that has committed.
-	isEstablished := s.summary.Committed != nil || latest.Lineage == a.stored.Catalog.Lineage
+	isEstablished := s.summary.Committed != nil && !a.isRebuildUnfinished() || latest.Lineage == a.stored.Catalog.Lineage
 	if s.summary.Latest != nil && a.isInitialized() && !a.isAbandonedCatalog(latest.Lineage) && isEstablished {
 		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
 	}

@@ -117,7 +117,7 @@ func (a *Agent) describeFill() error {
 	if !a.client.isFilling {
 		return nil
 	}
-	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; start them, "+
-		"or, if their data is lost for good, run `termraft hosts declare-lost` (Host.DeclareHostLost)",
+	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; "+
+		"check that they run and are reachable",
 		listAwaitedHosts(a.client.hosts))
 }

@@ -17,6 +17,9 @@ type command struct {
 	Random         uint64        `json:"random"`
 	versioning
 
+	// Import precedes the first command with a CatalogLineage.
+	Import *recordImport `json:"import,omitempty"`
+
 	Reports      []report         `json:"reports,omitempty"`
 	Registration *registration    `json:"registration,omitempty"`
 	Condition    *conditionReport `json:"condition,omitempty"`

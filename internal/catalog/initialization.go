@@ -56,7 +56,8 @@ func (a *Agent) InitCluster() *Call {
 		status := cmp.Or(a.initialization.receivedStatus,
 			&initStatus{Reason: fmt.Sprintf("waiting for hosts [%d]", coordinator)})
 		if !hasRequested {
-			isComplete := a.advanceSurvey(&contacts, a.registry.ListContacts(), surveyRequest{})
+			isComplete := a.surveyContacts(&contacts)
+			call.Err = errors.New("waiting for contact from an existing cluster")
 			status = &initStatus{Reason: status.Reason, InitializedHosts: a.listInitializedAnswers(&contacts)}
 			if !isComplete && len(status.InitializedHosts) == 0 {
 				return
@@ -72,6 +73,12 @@ func (a *Agent) InitCluster() *Call {
 			a.send(coordinator, &message{IsInitRequest: true})
 		}
 	})
+}
+
+// surveyContacts asks the contacts, and the initialized hosts that have contacted this one, about their cluster.
+func (a *Agent) surveyContacts(s *survey) (isComplete bool) {
+	hosts := sortHosts(append(a.registry.ListContacts(), a.listInitializedHosts()...))
+	return a.advanceSurvey(s, hosts, surveyRequest{}) && a.hasWaitedForContact()
 }
 
 func (a *Agent) listInitializedAnswers(s *survey) []wire.HostID {
@@ -94,7 +101,7 @@ func (a *Agent) advanceInitialization() {
 		return
 	}
 	voters, earlier := a.registry.listInitialVoters(), a.server.summary.Latest
-	isComplete := a.advanceSurvey(&i.contactSurvey, a.registry.ListContacts(), surveyRequest{})
+	isComplete := a.surveyContacts(&i.contactSurvey)
 	request := surveyRequest{IsForInit: true}
 	if i.isRequestingOffers {
 		request.CoordinatorID = a.server.summary.EmptyID

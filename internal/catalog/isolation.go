@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -55,10 +56,18 @@ func (a *Agent) describeIsolation() error {
 		"this empty host joins neither until the retired ones are stopped", agreeing, others)
 }
 
-// publishClusterError passes a change of describeIsolation to the loop. Joining normally takes a few round trips, so
-// the first election timeout is left out.
+// isJoinOverdue reports whether something that began at start, and needs the cluster, has taken longer than usual.
+// Joining takes a few round trips, but an initialization first waits for contact.
+func (a *Agent) isJoinOverdue(start time.Duration) bool {
+	if !a.isInitialized() && a.describeRefusal() == nil {
+		start = max(start, a.startedAt+contactTimeouts*a.config.ElectionTimeout)
+	}
+	return a.hasWaitedSince(max(start, a.joinedAt), 1)
+}
+
+// publishClusterError passes a change of describeIsolation to the loop.
 func (a *Agent) publishClusterError() {
-	if !a.isDue(a.startedAt + a.config.ElectionTimeout) {
+	if a.clusterErrText == "" && !a.isJoinOverdue(a.startedAt) {
 		return
 	}
 	if err := a.describeIsolation(); getErrorText(err) != a.clusterErrText {

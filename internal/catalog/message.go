@@ -36,6 +36,7 @@ type message struct {
 	IsNotice      bool            `json:"notice,omitempty"`
 	IsInitRequest bool            `json:"init,omitempty"`
 	InitStatus    *initStatus     `json:"init_status,omitempty"`
+	Rebuild       *rebuildRequest `json:"rebuild,omitempty"`
 	Destroy       *destroyRequest `json:"destroy,omitempty"`
 	Moves         []RecordedMove  `json:"moves,omitempty"`
 }
@@ -146,6 +147,8 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 		a.handleInitRequest(from)
 	case m.InitStatus != nil:
 		a.initialization.receivedStatus = m.InitStatus
+	case m.Rebuild != nil:
+		a.handleRebuildRequest(from, m.Rebuild)
 	case m.Destroy != nil:
 		a.handleDestroyRequest(m.Destroy)
 	case m.Moves != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:

@@ -114,8 +114,8 @@ func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
 		case isForced || record.State == GroupPending:
 			call.action = record.buildAction(actionDestroy)
 		default:
-			call.Err = fmt.Errorf("the group has not committed its end on hosts %v; if it has lost its majority, "+
-				"pass --force (Host.ForceDestroyGroup)", record.Voters)
+			call.Err = fmt.Errorf("the group has not committed its end on hosts %v; "+
+				"check that they run and reach each other", record.Voters)
 			call.hasSentChange = true
 			for _, host := range record.Voters {
 				a.send(host, &message{Destroy: &destroyRequest{Group: id, Lineage: record.Lineage}})

@@ -5,19 +5,39 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// RebuildCatalog begins the replacement of a catalog that has lost its majority. It fails if that catalog answers.
-func (a *Agent) RebuildCatalog() *Call {
-	var hosts survey
-	lineage := a.stored.Catalog.Lineage
-	hasBegun := false
+// ErrCatalogHasMajority says that a catalog was not rebuilt because it can still serve.
+var ErrCatalogHasMajority = errors.New("it has a majority")
+
+// rebuildDelayTimeouts is the least time, in election timeouts, before a rebuild. The old catalog can hold an election
+// in it and answer through any of its members, and a host that was named as lost by mistake can object.
+const rebuildDelayTimeouts = maxVoterCount
+
+// rebuildCall is the state of one RebuildCatalog.
+type rebuildCall struct {
+	census census
+	// lineage is that of the catalog to replace, and founder is zero until the census has selected it.
+	lineage       uint64
+	founder       wire.HostID
+	nextRequestAt time.Duration
+}
+
+// RebuildCatalog begins the replacement of a catalog that has lost its majority with lostHosts. It waits for every
+// other host, and then asks the one with the newest copy to begin a catalog with that content.
+func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
+	lostHosts = sortHosts(slices.Clone(lostHosts))
+	r := rebuildCall{census: census{lostHosts: lostHosts}, lineage: a.stored.Catalog.Lineage}
 	return a.startCall(&Call{
 		handleAnswer: func(call *Call, _ *answer) {
-			call.finish(fmt.Errorf("the catalog on hosts %v has a majority", a.stored.Catalog.Voters))
+			if r.founder == 0 {
+				call.finish(describeMajority(a.stored.Catalog.Voters))
+			}
 		},
 		advance: func(call *Call) {
 			switch {
@@ -27,22 +47,76 @@ func (a *Agent) RebuildCatalog() *Call {
 				call.finish(describeDeclaredLoss(a.self))
 			case !a.isInitialized():
 				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
-			case a.stored.Catalog.Lineage != lineage && hasBegun:
+			case a.stored.Catalog.Lineage != r.lineage && r.founder != 0:
 				call.finish(nil)
-			case a.stored.Catalog.Lineage != lineage:
-				lineage = a.stored.Catalog.Lineage
-				hosts = survey{}
+			case a.stored.Catalog.Lineage != r.lineage:
+				r = rebuildCall{census: census{lostHosts: lostHosts}, lineage: a.stored.Catalog.Lineage}
 				a.scheduleStep(0)
-			default:
-				a.advanceSurvey(&hosts, a.listKnownHosts(), surveyRequest{})
-				// Each member gets an attempt to answer, and the catalog the time for an election.
-				if a.isDue(hosts.startedAt + maxVoterCount*a.config.ElectionTimeout) {
-					hasBegun = true
-					a.bootstrapCatalog()
-				}
+			case r.founder == 0:
+				a.selectFounder(call, &r)
+			case a.isDue(r.nextRequestAt):
+				r.nextRequestAt = a.scheduleStep(a.config.ElectionTimeout / 8)
+				call.hasSentChange = true
+				call.Err = fmt.Errorf("host %d, which has the newest copy, has not begun the new catalog", r.founder)
+				a.send(r.founder, &message{Rebuild: &rebuildRequest{Lineage: r.lineage, LostHosts: lostHosts}})
 			}
 		},
 	})
+}
+
+func describeMajority(voters []wire.HostID) error {
+	return fmt.Errorf("the catalog on hosts %v is not replaced: %w", voters, ErrCatalogHasMajority)
+}
+
+// selectFounder sets r.founder once the census is complete, or ends call if the census forbids the rebuild.
+func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
+	answers, err := a.advanceCensus(&r.census)
+	if call.Err = errors.New("the old catalog still has time to answer"); err != nil {
+		call.Err = fmt.Errorf("%w; a rebuild waits for every host that was not named as lost", err)
+	}
+	for _, host := range r.census.lostHosts {
+		if answers[host] != nil {
+			call.finish(fmt.Errorf("%w: host %d was named as lost, but runs with its data", request.ErrInvalidChange, host))
+		}
+	}
+	if !a.hasWaitedSince(r.census.survey.startedAt, rebuildDelayTimeouts) || err != nil {
+		return
+	}
+	knownHosts := a.stored.KnownHosts.listHosts()
+	if i := slices.IndexFunc(r.census.lostHosts, func(id wire.HostID) bool { return !slices.Contains(knownHosts, id) }); i >= 0 {
+		call.finish(fmt.Errorf("%w: no host knows host %d", request.ErrInvalidChange, r.census.lostHosts[i]))
+		return
+	}
+	if hasCatalogMajority(answers) {
+		call.finish(describeMajority(a.stored.Catalog.Voters))
+		return
+	}
+	r.founder = a.self
+	var newest wire.CatalogStamp
+	for _, host := range slices.Sorted(maps.Keys(answers)) {
+		if version := answers[host].Copy; version.IsNewerThan(newest) || version == newest && host == a.self {
+			r.founder = host
+			newest = version
+		}
+	}
+	a.scheduleStep(0)
+}
+
+// hasCatalogMajority reports whether the replicas that can vote are a majority in the view of each of them.
+func hasCatalogMajority(answers map[wire.HostID]*censusAnswer) bool {
+	cannotVote := func(voter wire.Member) bool {
+		return answers[voter.Host] == nil || answers[voter.Host].Replica != voter.Replica
+	}
+	hasVoter := false
+	for _, answer := range answers {
+		for _, voters := range answer.VoterSets {
+			if len(voters) > 0 && len(slices.DeleteFunc(slices.Clone(voters), cannotVote)) <= len(voters)/2 {
+				return false
+			}
+			hasVoter = true
+		}
+	}
+	return hasVoter
 }
 
 // bootstrapInheritedCatalog creates the first catalog of a cluster that was restored, or upgraded from a release without one.
@@ -64,15 +138,8 @@ func (a *Agent) bootstrapInheritedCatalog() {
 	}
 }
 
-// listKnownHosts returns the other hosts of the address book and of the stored memberships.
-func (a *Agent) listKnownHosts() []wire.HostID {
-	book := a.registry.GetAddressBook()
-	delete(book, a.self)
-	return sortHosts(slices.AppendSeq(slices.Clone(a.listMemberHosts()), maps.Keys(book)))
-}
-
 // bootstrapCatalog takes the next step towards a catalog that supersedes the known one, with this host as its only voter.
-// Such a catalog creates no group before it has been filled, so it needs nobody's consent.
+// Such a catalog creates no group before it has been filled.
 func (a *Agent) bootstrapCatalog() {
 	a.startCatalogReplica()
 	summary := &a.server.summary
@@ -86,6 +153,13 @@ func (a *Agent) bootstrapCatalog() {
 		counter := a.stored.Catalog.Lineage>>wire.LineageCounterShift + 1
 		a.beginCatalogLog(counter, []wire.Member{{Host: a.self, Replica: summary.EmptyID}})
 	}
+}
+
+// hasUnannouncedCatalog reports whether this host stores a catalog to which it has not bound itself, nor anyone else.
+func (a *Agent) hasUnannouncedCatalog() bool {
+	latest := a.server.summary.Latest
+	return latest != nil && latest.Lineage > a.stored.Catalog.Lineage &&
+		slices.Equal(latest.ListHosts(), []wire.HostID{a.self})
 }
 
 // beginCatalogLog stores the first entry of a catalog, unless this host's replica has one.

@@ -135,7 +135,11 @@ var tombstoneMembership = &wire.Membership{}
 // findUnreported returns the membership of r if the catalog may not know it, and nil otherwise.
 func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	membership := cmp.Or(r.summary.Committed, r.summary.Latest)
-	if r.summary.IsTombstone && cmp.Or(r.record, &absentRecord).isUnused() && needsFill(a.stored.Catalog.Lineage) {
+	isWithheld := a.isRecoveryWithheld(r)
+	if isWithheld {
+		membership = nil
+	}
+	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).isUnused() && needsFill(a.stored.Catalog.Lineage) {
 		membership = tombstoneMembership
 	}
 	if a.client.version == 0 || membership == nil || membership == r.reported {
@@ -200,12 +204,11 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
 		record.Lineage != summary.Committed.Lineage &&
 		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
-	hint.IsLineageRecorded = summary.IsCommittedVoter && len(summary.Committed.Voters) == 1 &&
-		record.Lineage == summary.Committed.Lineage && a.isCatalogComplete()
 	var err error
+	hint.IsRecoveryConfirmed, err = a.checkRecovery(r, record)
 	if hint.IsDestroyed {
 		err = errGroupDestroyed
-	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.now-r.startedAt >= a.config.ElectionTimeout {
+	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.isJoinOverdue(r.startedAt) {
 		if err = a.replicas.creationErr; err == nil && r.record != nil {
 			err = record.describeWait(voters)
 		}

@@ -73,6 +73,8 @@ type registryContent struct {
 	// RestoredVoterCounts holds the placement of the managed groups of a restore, until the catalog has recorded it.
 	RestoredVoterCounts map[wire.GroupID]int `json:"restored_voter_counts,omitempty"`
 	UnstableRuns        unstableRuns         `json:"unstable_runs,omitzero"`
+	Recovery            *storedRecovery      `json:"recovery,omitempty"`
+	SavedCatalog        *savedCatalog        `json:"saved_catalog,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

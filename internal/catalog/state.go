@@ -72,6 +72,9 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	s.selectRules(&c)
 	s.rules = c.versioning
 	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
+	if c.Import != nil {
+		s.applyImport(c.Import)
+	}
 	if c.CatalogLineage > s.Lineage {
 		s.beginLineage(&c)
 	}

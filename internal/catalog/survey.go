@@ -12,6 +12,8 @@ import (
 // surveyRequest asks a host, without the catalog, what it knows about the cluster.
 type surveyRequest struct {
 	ID uint64 `json:"id"`
+	// Census asks what the host stores.
+	Census *censusRequest `json:"census,omitempty"`
 	// IsForInit asks an uninitialized host to prepare a replica of the catalog.
 	IsForInit bool `json:"for_init,omitempty"`
 	// CoordinatorID is the id of the asker's replica of the catalog, while that is empty.
@@ -26,6 +28,9 @@ type surveyRequest struct {
 
 type surveyAnswer struct {
 	ID uint64 `json:"id"`
+	// Rules is absent from the answer of a release that ignores a census.
+	Rules  uint64        `json:"rules,omitempty"`
+	Census *censusAnswer `json:"census,omitempty"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -43,6 +48,9 @@ type contact struct {
 	heardAt, unreachableAt time.Duration
 	refusal                string // of the last failed handshake
 	addressRequestedAt     time.Duration
+	// census is the latest answer to a census, and censusID the id of its request.
+	census   *censusAnswer
+	censusID uint64
 }
 
 type surveys struct {
@@ -90,6 +98,9 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.catalog = m.Catalog
 	c.heardAt = a.now
 	c.refusal = ""
+	if m.SurveyAnswer != nil {
+		a.storeCensusAnswer(c, m.SurveyAnswer)
+	}
 	if answer := m.SurveyAnswer; answer != nil && answer.ID > c.answer.ID && answer.ID <= a.surveys.lastID {
 		c.answer = *answer
 		c.answer.News = nil
@@ -130,6 +141,10 @@ func (a *Agent) sendSurvey(host wire.HostID, request surveyRequest) {
 
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID, HasDiskFault: a.host.HasDiskFault}}
+	m.SurveyAnswer.Rules = currentRules
+	if request.Census != nil {
+		a.answerCensus(m, request.Census)
+	}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
 		a.offerCatalogReplica(from, request.CoordinatorID)
 	}

@@ -78,7 +78,9 @@ func (a *Agent) maintainCatalogVoters() {
 }
 
 func (a *Agent) hasReportedReplicas() bool {
-	isUnreported := func(r *replica) bool { return a.findUnreported(r) != nil }
+	isUnreported := func(r *replica) bool {
+		return a.findUnreported(r) != nil || a.isRecoveryWithheld(r) && !a.recovery.isComplete
+	}
 	return a.client.version != 0 && !slices.ContainsFunc(a.replicas.list, isUnreported)
 }
 
@@ -87,6 +89,7 @@ func (a *Agent) hasReportedReplicas() bool {
 func (a *Agent) contactPastMembers(current *wire.Membership) {
 	for _, host := range a.server.state.listPastMembers() {
 		if !current.HasHost(host) && len(a.registry.GetAddresses(host)) > 0 {
+			a.environment.Redial(host) // a backoff could outlast contactTimeouts
 			a.sendSurvey(host, surveyRequest{})
 		}
 	}

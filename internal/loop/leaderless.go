@@ -11,17 +11,17 @@ import (
 
 var leaderlessErrors = [...]error{
 	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
-		"adopt the copied directories, or recover the group from the remaining replicas"),
+		"mount any missing volumes; otherwise adopt the copied directories, or recover the group from the remaining replicas"),
 	raft.LeaderlessUnaccepted: errors.New("this replica has lost or copied its data, " +
 		"and the other voters elect no leader; " +
-		"if a majority has, adopt the copied directories or recover the group"),
+		"if a majority has, mount any missing volumes, adopt the copied directories or recover the group"),
 	raft.LeaderlessEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
 		"the status of the replicas that have data says whether the group has lost its majority"),
 	raft.LeaderlessForeignLeader: errors.New("another host leads a different group with this id, " +
 		"which was recovered or created again without this host; this replica may have the only copy of its entries, " +
 		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
-	raft.LeaderlessLostGroup: fmt.Errorf("%w; restore a backup, or let it start empty with groups destroy --force and "+
-		"groups create (ForceDestroyGroup, CreateGroup)", request.ErrGroupLost),
+	raft.LeaderlessLostGroup: fmt.Errorf("%w; mount their volumes; only if those are lost for good, restore a backup or follow "+
+		"\"Lost group\" in docs/operations.md", request.ErrGroupLost),
 	raft.LeaderlessHaltedVoters: errors.New("the group has no majority without its halted voters, " +
 		"whose status gives the cause; save their data, " +
 		"and recover the group from the hosts whose data you choose to keep"),
@@ -38,7 +38,7 @@ func (l *Loop) getLeaderlessError(r *replica) error {
 	if reason == raft.LeaderlessNotVoter { // it names no cause, so an error of this host comes first
 		return cmp.Or(l.cluster.err, l.getDiskError(r), leaderlessErrors[reason])
 	}
-	if r.raft.GetLastIndex() > 0 {
+	if r.raft.GetLastIndex() > 0 && r.raft.GetRecoveredPosition().Index == 0 {
 		return cmp.Or(leaderlessErrors[reason], l.cluster.err)
 	}
 	return cmp.Or(leaderlessErrors[reason], l.cluster.err, r.creationErr)

@@ -93,6 +93,10 @@ type ReplicaSummary struct {
 	ServesCatalog bool
 	// IsDeletionUnreported says that the program must be told of a deletion; see ConfirmDeletion.
 	IsDeletionUnreported bool
+	// CatalogReplica is the id of the catalog's replica, and zero for any other.
+	CatalogReplica wire.ReplicaID
+	// RecoveredAfter is raft.Replica.GetRecoveredPosition.
+	RecoveredAfter wire.Position
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -108,6 +112,10 @@ func (l *Loop) summarizeReplica(r *replica) {
 		summary.IsTombstone = p.GetHardState().Tombstone
 	} else {
 		summary.Latest = p.GetMembership()
+		summary.RecoveredAfter = p.GetRecoveredPosition()
+	}
+	if r.id == wire.CatalogGroup {
+		summary.CatalogReplica = p.GetHardState().Replica
 	}
 	if p.GetCommit() > 0 {
 		summary.Committed = p.GetCommittedMembership()

@@ -4,6 +4,7 @@ package offline
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -37,6 +38,8 @@ type Replica struct {
 type Inspection struct {
 	Report
 	Log wal.Description
+	// KnownHosts lists the hosts that the registry has recorded.
+	KnownHosts []wire.HostID
 }
 
 // InspectDirectory verifies every checksum in the data directory at path. It changes nothing.
@@ -61,7 +64,8 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 			report.Replicas[i].SnapshotError = err.Error()
 		}
 	}
-	return &Inspection{Report: report, Log: description}, nil
+	knownHosts, err := catalog.ListStoredHosts(&stored.State)
+	return &Inspection{Report: report, Log: description, KnownHosts: knownHosts}, err
 }
 
 func describeReplica(group *wire.StoredGroup) Replica {

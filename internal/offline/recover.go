@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -41,6 +42,8 @@ type Plan struct {
 	Directory *Inspection
 	// Decisions has an element for each of Directory.Replicas.
 	Decisions []Decision
+	// AddsLostHosts says that the plan only names further lost hosts, for which an earlier recovery is waiting.
+	AddsLostHosts bool
 
 	log      wal.Options
 	recovery *storage.Recovery
@@ -72,15 +75,29 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
 		return nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
 	}
-	return &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}, nil
+	plan := &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}
+	state := own.Log.Host.State
+	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, plan.changesReplicas())
+	plan.recovery.Registry = state.Registry
+	plan.AddsLostHosts = hasChanged && !plan.changesReplicas()
+	return plan, err
 }
 
-// Execute changes the data directory, unless the plan keeps every replica.
+func (p *Plan) changesReplicas() bool { return len(p.recovery.Promotions)+len(p.recovery.Discards) > 0 }
+
+// Execute changes the data directory, unless the plan has nothing to do.
 func (p *Plan) Execute() error {
-	if len(p.recovery.Promotions)+len(p.recovery.Discards) == 0 {
+	if p.changesReplicas() {
+		return storage.Recover(p.log, p.recovery)
+	}
+	if !p.AddsLostHosts {
 		return nil
 	}
-	return storage.Recover(p.log, p.recovery)
+	// These hosts get no fence, which would cost them their votes in groups that the recovery has kept.
+	return storage.UpdateHostState(p.log, func(stored *wire.StoredHost) error {
+		stored.State.Registry = p.recovery.Registry
+		return nil
+	})
 }
 
 func (o *RecoveryOptions) validate(own *Report) error {

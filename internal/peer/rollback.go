@@ -32,8 +32,8 @@ type identity struct {
 	unverified     []*Peer
 	verifyDeadline time.Duration
 
-	// contactDeadline ends the wait for the peers that are in no stored membership. isAwaitingContact makes it last
-	// that long in any case.
+	// contactDeadline ends the wait for the peers that are in no stored membership. isAwaitingContact makes the
+	// verification last until verifyDeadline in any case, which covers a peer's heartbeat interval and its redial.
 	contactDeadline   time.Duration
 	isAwaitingContact bool
 	memberLinkCount   int // the links below this index lead to members of the stored groups
@@ -172,12 +172,12 @@ func (t *Table) Tick() {
 	e := t.environment
 	own.isPeerWriteDue = len(own.dirtyPeers) > 0
 	if e.Now >= max(own.contactDeadline, e.ResumeAt) {
-		own.isAwaitingContact = false
 		own.unverified = slices.DeleteFunc(own.unverified, func(p *Peer) bool {
 			return p.Link.Index >= own.memberLinkCount
 		})
 	}
 	if e.Now >= max(own.verifyDeadline, e.ResumeAt) {
+		own.isAwaitingContact = false
 		own.unverified = nil
 	}
 	for _, p := range own.unverified {

@@ -14,8 +14,8 @@ type Hint struct {
 	Exists, IsDestroyed bool
 	// IsSuperseded says that the id belongs to a group with another lineage.
 	IsSuperseded bool
-	// IsLineageRecorded says that the catalog has this replica's lineage. It is set only for a sole voter.
-	IsLineageRecorded bool
+	// IsRecoveryConfirmed lets a replica lead that a recovery has promoted.
+	IsRecoveryConfirmed bool
 	// IsHostLost says that this host was declared lost, so that the cluster may have created the group again.
 	IsHostLost bool
 }
@@ -52,16 +52,22 @@ func (r *Replica) SetHint(hint Hint) {
 	}
 }
 
-// isRecoveryUnconfirmed reports whether the replica was promoted by a recovery, and must not lead before the catalog
-// has answered: the group may run on other hosts, of which this one never heard. The wait ends when a leader is
-// overdue, because the catalog may have lost its majority too.
-func (r *Replica) isRecoveryUnconfirmed() bool {
+// GetRecoveredPosition returns the last entry from before the recovery or restore that has made the replica the only
+// voter. It is zero for any other replica, and once this one has campaigned.
+func (r *Replica) GetRecoveredPosition() wire.Position {
 	// A leader begins its term with an empty entry, so only a recovery begins a later term with a membership.
 	position := r.membership.Position
-	isPromoted := len(r.membership.Voters) == 1 && position.Term == r.state.Term && position.Index == r.log.last &&
-		position.Index > 1 && r.log.findTerm(position.Index-1) != position.Term
-	return isPromoted && r.group != wire.CatalogGroup && !r.discovery.hint.IsLineageRecorded &&
-		r.timer.leaderlessSince != 0 && !r.IsLeaderOverdue()
+	isLast := len(r.membership.Voters) == 1 && position.Term == r.state.Term && position.Index == r.log.last
+	if !isLast || position.Index <= 1 || r.group == wire.CatalogGroup || r.log.findTerm(position.Index-1) == position.Term {
+		return wire.Position{}
+	}
+	return wire.Position{Index: position.Index - 1, Term: r.log.findTerm(position.Index - 1)}
+}
+
+// isRecoveryUnconfirmed reports whether the replica must not lead yet, because the group may run on other hosts, of
+// which this one never heard.
+func (r *Replica) isRecoveryUnconfirmed() bool {
+	return !r.discovery.hint.IsRecoveryConfirmed && r.timer.leaderlessSince != 0 && r.GetRecoveredPosition().Index != 0
 }
 
 // IsLost reports whether the group exists, and none of the hosts that the catalog lists has any of its entries.

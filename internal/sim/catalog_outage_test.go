@@ -12,7 +12,7 @@ func TestPlacement_OutageStopsACatalogWithOneVoterToo(t *testing.T) {
 	runScript(t, settings, 2, func(s *script) {
 		s.wipeHosts(electionTimeout, 2) // so that the rebuilt catalog has only host 1
 		s.runFor(2 * electionTimeout)
-		s.requireRebuild(1)
+		s.requireRebuild(1, 2)
 		s.placeGroup(1)
 		s.runFor(4 * electionTimeout)
 		s.require(!s.catalog.membership.HasHost(2), "the catalog has %+v", *s.catalog.membership)

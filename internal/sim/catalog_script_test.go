@@ -31,9 +31,17 @@ func (s *script) requireAgentCall(id wire.HostID, begin func(*catalog.Agent) *ca
 	s.require(err == nil, "the call on the agent of host %d failed: %v", id, err)
 }
 
-func (s *script) requireRebuild(id wire.HostID) {
+func (s *script) runRebuild(id wire.HostID, lostHosts ...wire.HostID) error {
 	s.operator.hasRequestedRebuild = true
-	s.requireAgentCall(id, (*catalog.Agent).RebuildCatalog)
+	for _, lost := range lostHosts {
+		s.operator.declaredHosts = append(s.operator.declaredHosts, s.getHost(lost))
+	}
+	return s.runAgentCall(id, func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(lostHosts...) })
+}
+
+func (s *script) requireRebuild(id wire.HostID, lostHosts ...wire.HostID) {
+	err := s.runRebuild(id, lostHosts...)
+	s.require(err == nil, "the rebuild on host %d failed: %v", id, err)
 	s.runFor(3 * electionTimeout)
 }
 

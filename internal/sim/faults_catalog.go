@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -38,7 +39,45 @@ func injectDestruction(h *host, _ time.Duration) {
 	}
 }
 
-// injectRebuild replaces a catalog that is only cut off, so that two catalogs compete afterwards.
+// rebuildCatalog names the hosts as lost whose data is gone, but none that only lacks its volume or is silent.
+func (h *host) rebuildCatalog() {
+	w := h.world
+	var lostHosts []wire.HostID
+	for _, other := range w.hosts {
+		if other.isLost || other.detached == nil && other.hasNewDirectory() {
+			lostHosts = append(lostHosts, other.id)
+			w.operator.declaredHosts = append(w.operator.declaredHosts, other)
+		}
+	}
+	w.operator.hasRequestedRebuild = true
+	w.operator.pendingCount++
+	w.log("h%d operator: RebuildCatalog without hosts %v", h.id, lostHosts)
+	replaced, wasIntact := w.catalog.lineageRecord, w.areAllHostsIntact()
+	begin := func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(lostHosts...) }
+	h.callAgent(operatorTimeouts*w.settings.electionTimeout, begin, func(err error) {
+		w.log("h%d operator: RebuildCatalog returns %v", h.id, err)
+		w.operator.pendingCount--
+		if err != nil {
+			w.count("refused RebuildCatalog")
+			return
+		}
+		w.count("RebuildCatalog")
+		if wasIntact && w.areAllHostsIntact() && !replaced.isFoundedCatalog() && w.incarnation != wire.InheritedIncarnation {
+			w.fail("catalog", "host %d has rebuilt a catalog of which no host has lost data", h.id)
+		}
+	})
+}
+
+func (w *world) areAllHostsIntact() bool {
+	return !slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.isIntact() })
+}
+
+// hasNewDirectory reports whether h runs on a directory that has not reached any catalog since it was empty.
+func (h *host) hasNewDirectory() bool {
+	return h.process != nil && bytes.Contains(h.process.runner.registry.GetGreeting(), []byte(`"new":true`))
+}
+
+// injectRebuild asks a host that is only cut off to replace the catalog.
 func injectRebuild(h *host, duration time.Duration) {
 	h.isolate(9*h.world.settings.electionTimeout/2 + duration)
 	h.rebuildCatalog()

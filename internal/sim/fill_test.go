@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,13 +12,14 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// requireAwaited stops all hosts but founder, and checks that its new catalog waits for host expected.
+// requireAwaited stops all hosts but founder, and checks that its rebuild waits for host expected.
 func (s *script) requireAwaited(founder, expected wire.HostID) {
-	s.crashHosts(slices.DeleteFunc(slices.Clone(s.addressBook), func(id wire.HostID) bool { return id == founder })...)
+	others := slices.DeleteFunc(slices.Clone(s.addressBook), func(id wire.HostID) bool { return id == founder })
+	s.crashHosts(others...)
 	s.getHost(founder).resetConnections()
-	s.requireRebuild(founder)
-	state := s.readCatalog().Hosts[expected].State
-	s.require(state == catalog.HostAwaited, "host %d has state %q, expected %q", expected, state, catalog.HostAwaited)
+	err := s.runRebuild(founder, slices.DeleteFunc(others, func(id wire.HostID) bool { return id == expected })...)
+	s.require(errors.Is(err, errCancelled) && strings.Contains(err.Error(), fmt.Sprintf("hosts [%d] do not answer", expected)),
+		"the rebuild returned %v, expected it to wait for host %d", err, expected)
 	s.getHost(founder).process.runner.registry.SetAddress(expected, formatAddress(expected))
 }
 
@@ -73,11 +76,9 @@ func TestFillAwaitsTheHostsOfADeletedCatalogReplica(t *testing.T) {
 		s.waitUntil(5*electionTimeout, "the registration of host 6", func() bool {
 			return machine.readContent().Hosts[6].State != ""
 		})
-		s.partition(hostIDs{2}, hostIDs{7}, hostIDs{1, 3, 4, 5, 6})
-		s.requireRebuild(founder)
 		s.partition(hostIDs{2, 7}, hostIDs{1, 3, 4, 5, 6})
-		s.runFor(4 * electionTimeout)
-		s.require(s.readCatalog().Hosts[6].State == catalog.HostAwaited, "the fill does not wait for host 6")
+		err := s.runRebuild(founder, 1, 3, 4, 5)
+		s.require(errors.Is(err, errCancelled), "the rebuild returned %v, expected it to wait for host 6", err)
 	})
 }
 

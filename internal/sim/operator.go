@@ -31,6 +31,9 @@ const (
 // operatorTimeouts is the time, in election timeouts, after which the operator cancels a call.
 const operatorTimeouts = 8
 
+// initWaitTimeouts is the time, in election timeouts, for which InitCluster waits for contact from an existing cluster.
+const initWaitTimeouts = 2
+
 var errNoProcess = errors.New("the host's process has ended or is paused")
 
 // callAgent makes one call on h, cancels it after timeout, and passes its result to handleResult.
@@ -85,7 +88,11 @@ func (w *world) repeatCall(name string, begin func(*catalog.Agent) *catalog.Call
 }
 
 // startOperator initializes the cluster, and creates the groups that no program creates.
+// It first lets the hosts wait for contact, so that the first faults hit the initialization itself.
 func (w *world) startOperator() {
+	w.operator.pendingCount++
+	w.runFor(initWaitTimeouts * w.settings.electionTimeout)
+	w.operator.pendingCount--
 	for range w.settings.initCallCount {
 		w.initCluster()
 	}
@@ -153,20 +160,6 @@ func (w *world) destroyGroup(g *groupRecord, operation groupOperation, nextVoter
 func (w *world) needsForcedDestroy(g *groupRecord) bool {
 	return !w.hasMajority(g, func(voter wire.Member) bool { return w.holdsIntactReplica(g, voter) }) ||
 		g.hasEnded() && w.hasFilledCatalog()
-}
-
-func (h *host) rebuildCatalog() {
-	w := h.world
-	w.operator.hasRequestedRebuild = true
-	w.operator.pendingCount++
-	w.log("h%d operator: RebuildCatalog", h.id)
-	h.callAgent(operatorTimeouts*w.settings.electionTimeout, (*catalog.Agent).RebuildCatalog, func(err error) {
-		w.log("h%d operator: RebuildCatalog returns %v", h.id, err)
-		w.operator.pendingCount--
-		if err == nil {
-			w.count("RebuildCatalog")
-		}
-	})
 }
 
 // declareHostLost calls handleDone once the catalog has given up h, or has answered that it does not know it.

@@ -20,15 +20,20 @@ func writeHostState(log *wal.Log, stored *wire.StoredHost, change func(*wire.Sto
 	if stored.Loss != wire.LossNone { // the host state would acknowledge it before the replicas have new ids
 		return errors.New("the directory is damaged or a copy; first start the host on it, which shows the missing groups")
 	}
-	stored.Migrate()
+	var batch wal.Batch
+	encodeMigration(&batch, stored)
 	if err := change(stored); err != nil {
 		return err
-	}
-	var batch wal.Batch
-	for i := 0; stored.IsMigrated && i < len(stored.Groups); i++ {
-		batch.PutHardState(stored.Groups[i].ID, stored.Groups[i].HardState)
 	}
 	batch.PutHostState(stored.State)
 	batch.SetSequence(stored.Sequence)
 	return log.Write(&batch)
+}
+
+// encodeMigration converts stored to the format that has a registry. The caller must add the host state to batch.
+func encodeMigration(batch *wal.Batch, stored *wire.StoredHost) {
+	stored.Migrate()
+	for i := 0; stored.IsMigrated && i < len(stored.Groups); i++ {
+		batch.PutHardState(stored.Groups[i].ID, stored.Groups[i].HardState)
+	}
 }

@@ -32,6 +32,8 @@ type Recovery struct {
 	Sequence   uint64
 	Promotions map[wire.GroupID]Promotion
 	Discards   map[wire.GroupID]bool
+	// Registry replaces wire.HostState.Registry.
+	Registry []byte
 	// LostGenerations maps each lost host to the highest generation that a survivor has seen of it.
 	LostGenerations map[wire.HostID]uint64
 }
@@ -95,18 +97,20 @@ func (w *recoveryWriter) encodeHostChanges() {
 	// A higher generation voids the watermarks that peers hold, which is safe only if no replica keeps its id. The host
 	// state also acknowledges a pending loss, after which the next start would no longer replace the ids.
 	changeCount := len(w.recovery.Promotions) + len(w.recovery.Discards)
+	encodeMigration(&w.batch, w.stored)
+	state := w.stored.State
+	state.Registry = w.recovery.Registry
 	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
-		state := w.stored.State
 		state.Generation += RecoveryIncrement
 		// Damage may have taken the incarnation, and no leader is left to supply it.
 		state.Incarnation = cmp.Or(state.Incarnation, w.recovery.Incarnation, wire.InheritedIncarnation)
-		w.batch.PutHostState(state)
 		for i := range w.stored.Groups {
 			hardState := w.stored.Groups[i].HardState
 			hardState.Replica, hardState.PreviousReplica = wire.ReplicaID(w.drawID()), 0
 			w.batch.PutHardState(w.stored.Groups[i].ID, hardState)
 		}
 	}
+	w.batch.PutHostState(state)
 	// A lost host that returns is echoed a watermark that it never reached, and takes new ids before it votes.
 	for host, generation := range w.recovery.LostGenerations {
 		w.batch.PutPeerState(wire.PeerState{Host: host, Watermark: wire.Watermark{

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -31,9 +30,6 @@ type formationScenario struct {
 	backups map[*host]diskfault.Image
 	// erasedGroup is the group that loses every copy.
 	erasedGroup termraft.GroupID
-	// hasDamagedSurvivor says that a file was damaged on a host that is no victim. That can turn its empty replica of
-	// erasedGroup into a tombstone, which tells a rebuilt catalog that the group has existed.
-	hasDamagedSurvivor bool
 }
 
 func (c *cluster) runFormationScenario(random *rand.Rand) {
@@ -81,7 +77,6 @@ func (s *formationScenario) createGroups() {
 		// Only victims[0] is a sole voter.
 		victim, name := drawElement(s.random, excludeHosts(s.hosts, s.victims[0])...), drawDataLoss(s.random)
 		faults[0] = s.prepareDataLoss(s.random, victim, name)
-		s.hasDamagedSurvivor = name == damagedFile && !slices.Contains(s.victims, victim)
 	}
 	for _, group := range s.listGroups() {
 		s.recordFault("group creation", s.initialVoters[group][0])
@@ -183,35 +178,13 @@ func (s *formationScenario) removeLostGroups() map[termraft.GroupID][]*host {
 
 // recreateErasedGroup creates erasedGroup again. That must not revive the groups of which a copy is left.
 func (s *formationScenario) recreateErasedGroup() {
-	isCatalogLost := 2*len(s.victims) > hostCount // every host is a voter of the catalog
-	if isCatalogLost {
+	if 2*len(s.victims) > hostCount { // every host is a voter of the catalog
 		s.rebuildCatalog()
-	} else {
-		s.acceptDataLoss(s.victims[0])
 	}
+	s.acceptDataLoss(s.victims[0])
 	s.injectFaults(s.random, drawElement(s.random, idleFaults...))
-	if !isCatalogLost || !s.hasDamagedSurvivor || s.waitForFormationOrLoss() {
-		s.waitForNewGroup(s.erasedGroup, s.victims)
-	} else {
-		s.waitUntilSettled()
-	}
+	s.waitForNewGroup(s.erasedGroup, s.victims)
 	time.Sleep(4 * s.ElectionTimeout)
-}
-
-// waitForFormationOrLoss waits until erasedGroup commits, or reports that its data is lost.
-func (s *formationScenario) waitForFormationOrLoss() (hasFormed bool) {
-	s.retryUntilSuccess("formation", func() error {
-		callErr := s.makeCall(s.victims[0], record.Propose, s.erasedGroup)
-		if hasFormed = callErr == nil; hasFormed {
-			return nil
-		}
-		reply, err := s.sendCommand(s.victims[0], node.Command{Action: node.GetStatus, Group: s.erasedGroup})
-		if strings.Contains(reply.StatusError, termraft.ErrGroupLost.Error()) {
-			return nil
-		}
-		return errors.Join(callErr, err)
-	})
-	return hasFormed
 }
 
 func (s *formationScenario) acceptDataLoss(h *host) {
@@ -222,25 +195,23 @@ func (s *formationScenario) acceptDataLoss(h *host) {
 	s.restartHost(s.random, h)
 }
 
-// rebuildCatalog replaces the catalog, and declares the hosts lost that never run. The fork is recorded just before the
-// last command, so erasedGroup violates a rule if it commits any earlier.
+// rebuildCatalog replaces the catalog without the wiped victims and the hosts that never run. No fork is recorded yet,
+// so erasedGroup violates a rule if the new catalog has forgotten it.
 func (s *formationScenario) rebuildCatalog() {
 	h := drawElement(s.random, excludeHosts(s.hosts, s.victims...)...)
 	s.recordFault("rebuild of the catalog", h)
-	commands := []node.Command{{Action: node.RebuildCatalog}}
+	command := node.Command{Action: node.RebuildCatalog}
+	if len(s.backups) == 0 {
+		command.LostHosts = listHostIDs(s.victims)
+	}
 	for id := termraft.HostID(hostCount + bystanderCount + 1); s.hasLargeBook && id <= largeBookSize; id++ {
-		commands = append(commands, node.Command{Action: node.DeclareHostLost, Target: id})
+		command.LostHosts = append(command.LostHosts, id)
 	}
-	for index, command := range commands {
-		if index == len(commands)-1 {
-			time.Sleep(2 * s.ElectionTimeout)
-			s.writeEvent(record.Event{Kind: record.Fork, Group: uint64(s.erasedGroup), Text: record.ForkByRebuild})
-		}
-		s.retryUntilSuccess("rebuild", func() error {
-			_, err := s.sendCommand(h, command)
-			return err
-		})
-	}
+	s.retryUntilSuccess("rebuild", func() error {
+		_, err := s.sendCommand(h, command)
+		return err
+	})
+	time.Sleep(4 * s.ElectionTimeout)
 }
 
 // waitForNewGroup waits until group has formed and commits.

@@ -200,6 +200,7 @@ func TestRestoreRefusesUnrelatedGroupsWithOneID(t *testing.T) {
 		c.wipeHosts(2, 3)
 		c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 1, 0)
 		c.startHosts(1)
+		c.waitForVoters(1)
 		c.proposeToGroups(1, "recovered")
 		recovered := c.takeBackup(1, termraft.BackupOptions{})
 		c.wipeHosts(1)

@@ -5,60 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 )
-
-func TestRebuiltCatalogCreatesNoGroupUntilEveryHostHasReportedOrIsLost(t *testing.T) {
-	runVariants(t, map[string]hostID{"on a former voter": 4, "on another host": 7}, func(t *testing.T, caller hostID) {
-		runManagedDeployment(t, 8, func(c *directoryCluster) {
-			c.createGroup(1, 2, 8)
-			c.commitCommand(8, 2, "first")
-			c.stopHosts(1, 8)
-			c.wipeHosts(2, 3)
-			c.checkError(c.hosts[caller].RebuildCatalog(c.newContext()))
-			expectMessage(c.T, c.requestGroup(5, 2, 5), "hosts [1 2 3 8]", "Host.DeclareHostLost")
-			c.expectHostState(5, 8, termraft.HostAwaited)
-			c.expectCommands(6, 1, "first")
-
-			c.startHosts(3)
-			for _, host := range []hostID{1, 2, 2} {
-				c.checkError(c.hosts[5].DeclareHostLost(c.newContext(), host))
-				c.expectHostState(6, host, termraft.HostLost)
-			}
-			expectMessage(c.T, c.requestGroup(5, 2, 5), "hosts [8]")
-			c.startHosts(8)
-			expectError(c.T, c.requestGroup(5, 2, 5), termraft.ErrGroupExists)
-			c.expectCommandsEverywhere("first")
-
-			c.startHosts(1)
-			time.Sleep(recoveryBound)
-			expectMessage(c.T, c.hosts[1].GetCatalogStatus().Err, "host 1 was declared lost", "empty its data directory")
-			c.wipeHosts(1)
-			c.startHosts(1, 2)
-			c.createGroup(5, 3, 1, 2, 3)
-			c.restartHosts(1)
-			c.waitForVoters(1)
-			c.expectHostState(6, 1, termraft.HostActive)
-		})
-	})
-}
-
-func TestReturningMajorityOfAReplacedCatalogJoinsTheNewOne(t *testing.T) {
-	runManagedDeployment(t, 8, func(c *directoryCluster) {
-		c.partitionHosts(listHosts(1, 3), listHosts(4, 8))
-		c.checkError(c.hosts[6].RebuildCatalog(c.newContext()))
-		c.createGroup(1, 2, 1, 2, 3)
-		c.commitCommand(1, 2, "first")
-		expectMessage(c.T, c.requestGroup(6, 2, 6), "hosts [1 2 3]")
-		c.network.HealAll()
-		expectError(c.T, c.requestGroup(6, 2, 6), termraft.ErrGroupExists)
-		c.expectCommandsEverywhere("first")
-		c.createGroup(1, 3, 1, 8)
-		c.waitForLocation(6, 3, 1, 8)
-	})
-}
 
 func TestRebuildCatalogRefusesAnEmptyHost(t *testing.T) {
 	runEmptyDeployment(t, 1, func(c *directoryCluster) {
@@ -80,7 +29,7 @@ func TestRecoveryOfAGroupNeedsNoReportFromOtherMembersOfTheCatalog(t *testing.T)
 		c.startHosts(1, 3, 4, 5)
 		c.waitForMembers(1, 1, 3, 4)
 		expectMessage(c.T, c.hosts[3].WaitReady(c.newContext()), "no majority of hosts")
-		c.checkError(c.hosts[2].RebuildCatalog(c.newContext()))
+		c.checkError(c.hosts[2].RebuildCatalog(c.newContext(), lostHosts...))
 		c.waitForVoters(c.hostIDs...)
 		c.checkError(c.requestGroup(1, 3, 5))
 		c.expectCommandsEverywhere("first")
@@ -105,7 +54,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		c.startGroup(1, 2, []hostID{1})
 		c.startGroup(1, 3, []hostID{1})
 		c.expectNoAnswers(2, 1)
-		expectMessage(c.T, c.getGroup(1, 3).Status().Err, "hosts [3]", "Host.DeclareHostLost")
+		expectMessage(c.T, c.getGroup(1, 3).Status().Err, "hosts [3]", "which groups they store")
 		c.startHosts(3)
 		c.waitForVoters(c.hostIDs...)
 		c.expectNoAnswers(2, 1)
@@ -146,10 +95,7 @@ func TestLostHostsThatReturnTogetherServeNothing(t *testing.T) {
 	lostHosts := listHosts(3, 5)
 	runDeployment(t, 5, placement{1: listHosts(1, 3), 2: lostHosts}, func(c *directoryCluster) {
 		c.stopHosts(lostHosts...)
-		c.checkError(c.hosts[1].RebuildCatalog(c.Context()))
-		for _, host := range lostHosts {
-			c.checkError(c.hosts[1].DeclareHostLost(c.Context(), host))
-		}
+		c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), lostHosts...))
 		c.startHosts(lostHosts...)
 		c.expectNoAnswers(2, lostHosts...)
 		for _, host := range lostHosts {

@@ -197,7 +197,7 @@ func TestOnlyForceDestroyGroupEndsAGroupWithoutAMajority(t *testing.T) {
 		c.stopHosts(7, 8)
 		err := c.hosts[1].DestroyGroup(c.newContext(), 1)
 		expectError(c.T, err, context.DeadlineExceeded)
-		expectMessage(c.T, err, "hosts [6 7 8]", "Host.ForceDestroyGroup")
+		expectMessage(c.T, err, "hosts [6 7 8]", "has not committed its end")
 		c.waitForLocation(1, 1, 6, 7, 8)
 		for range 2 {
 			c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))

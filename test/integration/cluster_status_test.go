@@ -116,7 +116,7 @@ func TestClusterCallsThatFailSayWhyAndChangeNothing(t *testing.T) {
 		c.startHosts(2, 3)
 		time.Sleep(recoveryBound)
 		calls["InitCluster"] = host.InitCluster
-		calls["RebuildCatalog"] = host.RebuildCatalog
+		calls["RebuildCatalog"] = func(ctx context.Context) error { return host.RebuildCatalog(ctx) }
 		calls["DescribeCluster"] = func(ctx context.Context) error {
 			_, err := host.DescribeCluster(ctx)
 			return err
@@ -151,7 +151,7 @@ func TestClusterCallsNameInvalidArguments(t *testing.T) {
 			}
 		}
 		expectError(c.T, host.DeclareHostLost(c.newContext(), 9), termraft.ErrInvalidChange)
-		expectMessage(c.T, host.RebuildCatalog(c.newContext()), "hosts [1 2 3] has a majority")
+		expectError(c.T, host.RebuildCatalog(c.newContext()), termraft.ErrCatalogHasMajority)
 		after := c.describeCluster(1)
 		expectTrue(c.T, reflect.DeepEqual(after, before), "the cluster is %+v, expected %+v", after, before)
 	})

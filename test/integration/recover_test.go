@@ -366,6 +366,7 @@ func TestRecoverSurvivesCrashAtEveryOperation(t *testing.T) {
 				c.checkError(err)
 			}
 			c.startHosts(1)
+			c.waitForVoters(1)
 			c.expectCommandsEverywhere("first")
 			c.stopHosts(1)
 		})

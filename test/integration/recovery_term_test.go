@@ -44,11 +44,13 @@ func TestSecondRecoveryFromOneHistoryReusesNoTerm(t *testing.T) {
 		var usedTerm uint64
 		for range 5 {
 			c.startHosts(1)
+			c.waitForVoters(1)
 			usedTerm = c.expectTermAbove(1, usedTerm)
 			c.stopHosts(1)
 		}
 		c.expectRecovery(2, nil, []hostID{1, 3}, 1, 0)
 		c.startHosts(2)
+		c.waitForVoters(2)
 		c.expectTermAbove(2, usedTerm)
 		c.stopHosts(2)
 		// Each has entries that the other lacks, so the higher term must not decide.

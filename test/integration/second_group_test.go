@@ -211,7 +211,7 @@ func TestLateReportOfAMinorityLeavesARecoveredGroupServing(t *testing.T) {
 		c.moveGroup(1, oldHosts, newHosts)
 		c.stopHosts(6)
 		c.wipeHosts(lostHosts...)
-		c.expectRecovery(1, nil, lostHosts, 1, 0)
+		c.expectRecovery(1, nil, listHosts(2, 6), 1, 0)
 		c.startHosts(1)
 		time.Sleep(5 * electionTimeout)
 		c.commitCommand(1, 1, "second")

@@ -71,7 +71,7 @@ func (r *groupRestore) isOfDestroyedGroup(event *record.Event) bool {
 // that lacks one of them then violates the rules of any log.
 func (g *group) inheritLog(earlier []*group) {
 	g.fork, g.proposals = g.events[0], earlier[0].proposals
-	if g.fork.Text == record.ForkByAcceptance || g.fork.Text == record.ForkByRebuild {
+	if g.fork.Text == record.ForkByAcceptance {
 		return
 	}
 	base := earlier[0]

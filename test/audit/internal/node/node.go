@@ -209,9 +209,7 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	case RebuildCatalog:
 		ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
 		defer cancel()
-		err = n.host.RebuildCatalog(ctx)
-	case DeclareHostLost:
-		err = n.host.DeclareHostLost(ctx, command.Target)
+		err = n.host.RebuildCatalog(ctx, command.LostHosts...)
 	case StopGroup:
 		err = r.stopGroup()
 	case PanicInApply:

@@ -71,30 +71,29 @@ type Action string
 
 // The actions. Those that inject a lasting fault take Command.IsEnabled.
 const (
-	GetStatus       Action = "get status"
-	GetResources    Action = "get resources"
-	SetLinks        Action = "set links"
-	SetMaxPayload   Action = "set max payload" // to Command.Bytes; zero suspends the clients
-	SetQuiet        Action = "set quiet"       // ends the calls of clients and jobs, and suspends them
-	StartGroup      Action = "start group"     // with Command.InitialVoters, unless it runs or was deleted
-	StallDisk       Action = "stall disk"
-	FailDisk        Action = "fail disk"
-	BlockApply      Action = "block apply"
-	BlockJobs       Action = "block jobs"
-	Drain           Action = "drain"
-	LosePower       Action = "lose power"
-	TakeSnapshot    Action = "take snapshot"
-	SlowDisk        Action = "slow disk"    // delays each sync by ET/6
-	BlockGroup      Action = "block group"  // is BlockApply for Command.Group alone
-	Flood           Action = "flood"        // of proposals of up to Command.Bytes; zero ends it
-	WriteBackup     Action = "write backup" // of Command.Group, to Command.Path
-	DeleteGroup     Action = "delete group"
-	StopGroup       Action = "stop group"       // until StartGroup
-	PanicInApply    Action = "panic in apply"   // at the next entry of Command.Group
-	SetPeerAddress  Action = "set peer address" // of Command.Target, to Command.Address
-	InitCluster     Action = "init cluster"
-	RebuildCatalog  Action = "rebuild catalog"
-	DeclareHostLost Action = "declare host lost" // Command.Target
+	GetStatus      Action = "get status"
+	GetResources   Action = "get resources"
+	SetLinks       Action = "set links"
+	SetMaxPayload  Action = "set max payload" // to Command.Bytes; zero suspends the clients
+	SetQuiet       Action = "set quiet"       // ends the calls of clients and jobs, and suspends them
+	StartGroup     Action = "start group"     // with Command.InitialVoters, unless it runs or was deleted
+	StallDisk      Action = "stall disk"
+	FailDisk       Action = "fail disk"
+	BlockApply     Action = "block apply"
+	BlockJobs      Action = "block jobs"
+	Drain          Action = "drain"
+	LosePower      Action = "lose power"
+	TakeSnapshot   Action = "take snapshot"
+	SlowDisk       Action = "slow disk"    // delays each sync by ET/6
+	BlockGroup     Action = "block group"  // is BlockApply for Command.Group alone
+	Flood          Action = "flood"        // of proposals of up to Command.Bytes; zero ends it
+	WriteBackup    Action = "write backup" // of Command.Group, to Command.Path
+	DeleteGroup    Action = "delete group"
+	StopGroup      Action = "stop group"       // until StartGroup
+	PanicInApply   Action = "panic in apply"   // at the next entry of Command.Group
+	SetPeerAddress Action = "set peer address" // of Command.Target, to Command.Address
+	InitCluster    Action = "init cluster"
+	RebuildCatalog Action = "rebuild catalog"
 
 	CorruptState      Action = "corrupt state" // at the next entry of Command.Group
 	RebuildReplica    Action = "rebuild replica"
@@ -116,7 +115,7 @@ type Command struct {
 	Operation                 record.Operation
 	Group                     termraft.GroupID
 	Target, Replacement       termraft.HostID
-	InitialVoters             []termraft.HostID
+	InitialVoters, LostHosts  []termraft.HostID
 	Client                    termraft.ClientID
 	Sequence, Entry, UsedTerm uint64
 	Bytes                     int

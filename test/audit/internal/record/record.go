@@ -76,7 +76,6 @@ const (
 	ForkByRestore    = "RestoreDataDir"
 	ForkByRecovery   = "RecoverDataDir"
 	ForkByAcceptance = "AcceptDataLoss" // keeps nothing
-	ForkByRebuild    = "RebuildCatalog" // keeps nothing
 	// ForkByGroupRestore leaves the replicas of the earlier log running until their hosts delete them.
 	ForkByGroupRestore = "RestoreGroup"
 )

@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A census asks every known host what it stores, before a step that can lose data: a rebuild of the catalog, or the
+// first term of a recovered group. Silence is no evidence, and neither is an empty directory, which may only lack its
+// volume. So a census lasts until each host has answered from its data, or the operator has named it as lost.
+// See journal/census.md.
+
+type censusRequest struct {
+	// Recovered maps each group that the asker has recovered to the last entry from before that recovery.
+	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
+}
+
+type censusAnswer struct {
+	// IsEmpty and JoinedAt describe the directory. IsLoading says that the answer is incomplete.
+	IsEmpty   bool              `json:"empty,omitempty"`
+	IsLoading bool              `json:"loading,omitempty"`
+	JoinedAt  wire.CatalogStamp `json:"joined_at,omitzero"`
+	// KnownHosts and Decommissioned extend and limit the census.
+	KnownHosts     hostSet `json:"known_hosts,omitempty"`
+	Decommissioned hostSet `json:"decommissioned,omitempty"`
+	// Copy is the version of the host's copy of the catalog, or zero if it has no usable one.
+	Copy wire.CatalogStamp `json:"copy,omitzero"`
+	// VoterSets holds those of the catalog's latest membership, if Replica, the host's own, can vote in it.
+	VoterSets [][]wire.Member `json:"voter_sets,omitempty"`
+	Replica   wire.ReplicaID  `json:"replica,omitempty"`
+	// Advanced lists the groups of the request of which the host has a later membership.
+	Advanced []wire.GroupID `json:"advanced,omitempty"`
+}
+
+// census is one run. Its zero value has not started.
+type census struct {
+	// lostHosts are asked, but not awaited.
+	lostHosts []wire.HostID
+	// isEvidence, if set, restricts the answers that count.
+	isEvidence func(*censusAnswer) bool
+	survey     survey
+}
+
+// advanceCensus asks the hosts that have given no evidence yet. It returns the others' answers, and why the census is
+// incomplete.
+func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer, err error) {
+	answers = map[wire.HostID]*censusAnswer{}
+	var pending, silent, empty []wire.HostID
+	for _, host := range a.listCensusHosts() {
+		contact := a.getContact(host)
+		answer := contact.census
+		if c.survey.firstID == 0 || contact.censusID < c.survey.firstID {
+			answer = nil
+		}
+		isEmpty := answer != nil && (answer.IsEmpty || c.isEvidence != nil && !c.isEvidence(answer))
+		if answer != nil && !isEmpty && !answer.IsLoading {
+			answers[host] = answer
+			continue
+		}
+		pending = append(pending, host)
+		if slices.Contains(c.lostHosts, host) {
+			continue
+		} else if isEmpty {
+			empty = append(empty, host)
+		} else {
+			silent = append(silent, host)
+		}
+	}
+	a.advanceSurvey(&c.survey, pending, surveyRequest{Census: &censusRequest{Recovered: a.recovery.listGroups()}})
+	if len(silent) > 0 {
+		err = fmt.Errorf("hosts %v do not answer", silent)
+	}
+	if len(empty) > 0 {
+		err = joinReasons(err, fmt.Errorf("hosts %v run without their earlier data directories", empty))
+	}
+	return answers, err
+}
+
+func joinReasons(first, second error) error {
+	if first == nil {
+		return second
+	}
+	return fmt.Errorf("%w, and %w", first, second)
+}
+
+// listCensusHosts returns every host that this one knows of, including itself, other than the decommissioned ones.
+func (a *Agent) listCensusHosts() []wire.HostID {
+	a.rememberHosts(append(a.listKnownHosts(), a.self))
+	if a.server.state != nil {
+		a.rememberHosts(a.server.state.listHosts())
+	}
+	return slices.DeleteFunc(a.stored.KnownHosts.listHosts(), a.registry.IsDecommissioned)
+}
+
+// listKnownHosts returns the other hosts of the address book and of the stored memberships.
+func (a *Agent) listKnownHosts() []wire.HostID {
+	book := a.registry.GetAddressBook()
+	delete(book, a.self)
+	return sortHosts(slices.AppendSeq(slices.Clone(a.listMemberHosts()), maps.Keys(book)))
+}
+
+// answerCensus adds the answer to m. It includes the addresses of this host's contacts, through which the asker
+// reaches every host of a large cluster.
+func (a *Agent) answerCensus(m *message, asked *censusRequest) {
+	answer := &censusAnswer{
+		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified, JoinedAt: a.stored.JoinedAt,
+		KnownHosts: newHostSet(a.listCensusHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
+	}
+	var decommissioned []wire.HostID
+	for host, peer := range a.registry.getPeers() {
+		if peer.IsDecommissioned {
+			decommissioned = append(decommissioned, host)
+		}
+	}
+	answer.Decommissioned = newHostSet(decommissioned)
+	answer.Copy, _ = a.findCatalogCopy()
+	if s := &a.server; a.hasWorkingCatalogReplica() {
+		view := s.group.GetView()
+		isReplaying := s.group.AppliedIndex.Load() < s.group.CommitIndex.Load()
+		answer.IsLoading = answer.IsLoading || isReplaying && view.Leader == 0 && !s.summary.IsLeaderOverdue
+		if view.IsVoter && !view.Removed {
+			answer.VoterSets = [][]wire.Member{s.summary.Latest.Voters, s.summary.Latest.Outgoing}
+			answer.Replica = s.summary.CatalogReplica
+		}
+	}
+	a.addAddresses(m, slices.Concat(a.registry.ListContacts(), a.listMemberHosts()))
+	m.SurveyAnswer.Census = answer
+}
+
+// hasWorkingCatalogReplica reports whether this host runs a replica of the catalog to which it is bound.
+func (a *Agent) hasWorkingCatalogReplica() bool {
+	s := &a.server
+	return s.group != nil && s.summary.Latest != nil && s.summary.Latest.Lineage == a.stored.Catalog.Lineage &&
+		!errors.Is(s.group.GetView().Err, request.ErrHalted)
+}
+
+// storeCensusAnswer keeps the part of answer that a census needs, which the answers to other surveys do not replace.
+func (a *Agent) storeCensusAnswer(c *contact, answer *surveyAnswer) {
+	received := answer.Census
+	if answer.Rules < currentRules { // an older release answers only that it runs
+		received = &censusAnswer{IsEmpty: c.incarnation == 0}
+	}
+	if received == nil || answer.ID <= c.censusID || answer.ID > a.surveys.lastID {
+		return
+	}
+	c.census = received
+	c.censusID = answer.ID
+	if received.IsEmpty {
+		return
+	}
+	a.rememberHostSet(received.KnownHosts)
+	for _, host := range received.Decommissioned.listHosts() {
+		a.registry.updatePeer(host, func(peer *peerRecord) { peer.IsDecommissioned = true })
+	}
+}
+
+// hasWaitedSince reports whether timeoutCount election timeouts have passed since start.
+func (a *Agent) hasWaitedSince(start time.Duration, timeoutCount int) bool {
+	return a.isDue(start + time.Duration(timeoutCount)*a.config.ElectionTimeout)
+}
+
+// contactTimeouts is the time, in election timeouts, for which a new process waits before it concludes that no unknown
+// host has a cluster with it. An emptied or outdated member of the catalog may know no current host, but the catalog's
+// leader contacts its former members twice in each election timeout, and a dial in progress can delay that by one more.
+const contactTimeouts = 2
+
+func (a *Agent) hasWaitedForContact() bool { return a.hasWaitedSince(a.startedAt, contactTimeouts) }

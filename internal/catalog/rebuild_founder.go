@@ -1,0 +1,229 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The founder of a rebuilt catalog saves its copy, replaces its replica, imports the copy and declares the lost hosts.
+// Only then does it announce the catalog, because the other hosts delete their copies when they hear of it.
+
+// rebuildRequest asks a host to replace the catalog with Lineage. The caller repeats it for as long as it waits.
+type rebuildRequest struct {
+	Lineage   uint64        `json:"lineage"`
+	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
+}
+
+// rebuildLeaseTimeouts is the time, in election timeouts, for which a request keeps the founder working. A founder that
+// resumed much later, after a crash or a stalled disk, could replace a catalog whose hosts have returned.
+const rebuildLeaseTimeouts = 2
+
+// savedCatalog marks an unfinished rebuild in the registry, and keeps the copy that its replica no longer has.
+type savedCatalog struct {
+	Version  wire.CatalogStamp `json:"version,omitzero"`
+	Snapshot []byte            `json:"snapshot,omitempty"`
+}
+
+// founder is a host's progress with a rebuildRequest.
+type founder struct {
+	request        rebuildRequest
+	requestedUntil time.Duration
+	// revision of the registry must be durable before the next step. hasSaved says that it covers the saved copy, and
+	// isFinished that it covers the end of the rebuild.
+	revision             uint64
+	hasSaved, isFinished bool
+	// imports holds what state, that of the new replica, still lacks. proposal is the last command, or nil.
+	state    *State
+	imports  []*recordImport
+	proposal *request.Request
+	waker    stepWaker
+}
+
+// stepWaker schedules a step of the agent when a request is done.
+type stepWaker struct{ environment Environment }
+
+// HandleDone implements request.Listener.
+func (w *stepWaker) HandleDone() { w.environment.Wake() }
+
+// findCatalogCopy returns this host's newest copy of the catalog, if it has a usable one: its replica's state, or else
+// nil for the saved copy. A catalog that older hosts may join cannot import one.
+func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *State) {
+	if !a.registry.IsUpgradeFinalized() {
+		return version, nil
+	}
+	if saved := a.stored.SavedCatalog; saved != nil {
+		version = saved.Version
+	}
+	if a.hasWorkingCatalogReplica() {
+		stamp, commandCount := a.server.state.getProgress()
+		if stamp.Epoch = commandCount; stamp.Lineage != 0 && stamp.IsNewerThan(version) {
+			return stamp, a.server.state
+		}
+	}
+	return version, nil
+}
+
+func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest) {
+	f := &a.founder
+	if received.Lineage != a.stored.Catalog.Lineage {
+		a.send(from, &message{IsNotice: true}) // which names the later catalog
+		return
+	}
+	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
+		*f = founder{request: *received, waker: stepWaker{a.environment}}
+	}
+	f.requestedUntil = a.now + rebuildLeaseTimeouts*a.config.ElectionTimeout
+}
+
+// isRebuildUnfinished reports whether this host's replica of the catalog must stay unknown to the cluster.
+func (a *Agent) isRebuildUnfinished() bool {
+	return a.hasUnannouncedCatalog() && (a.stored.SavedCatalog != nil || a.host.DurableRevision < a.founder.revision)
+}
+
+// advanceFounder takes the next step of a requested rebuild, or undoes one that is no longer requested.
+func (a *Agent) advanceFounder() {
+	f := &a.founder
+	if f.request.Lineage != a.stored.Catalog.Lineage {
+		*f = founder{}
+	}
+	switch {
+	case f.isFinished || a.host.DurableRevision < f.revision:
+	case f.requestedUntil == 0 || a.isDue(f.requestedUntil):
+		a.abandonRebuild()
+	case !f.hasSaved && a.hasUnannouncedCatalog(): // of an earlier request, which may have named other hosts
+		a.abandonRebuild()
+	case !f.hasSaved:
+		f.hasSaved = true
+		saved := a.saveCatalogCopy()
+		f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = saved })
+	case a.hasUnannouncedCatalog() && a.server.group != nil && a.server.group.GetView().IsServing:
+		a.fillRebuiltCatalog()
+	default:
+		a.bootstrapCatalog()
+	}
+}
+
+// abandonRebuild deletes an unfinished catalog, and then the saved copy once a later version has answered.
+func (a *Agent) abandonRebuild() {
+	saved := a.stored.SavedCatalog
+	answered := wire.CatalogStamp{Lineage: a.stored.Catalog.Lineage, Epoch: a.client.version}
+	hasAnswer := a.client.version != 0 && a.client.failureCount == 0
+	switch {
+	case saved == nil:
+	case a.hasUnannouncedCatalog():
+		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: a.server.summary.Latest.Lineage})
+	case saved.Snapshot == nil || hasAnswer && answered.IsNewerThan(saved.Version):
+		a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
+	}
+}
+
+func (a *Agent) saveCatalogCopy() *savedCatalog {
+	version, state := a.findCatalogCopy()
+	if state == nil {
+		return cmp.Or(a.stored.SavedCatalog, &savedCatalog{})
+	}
+	// Neither call can fail: the state has only plain values, and the buffer is in memory.
+	var buffer bytes.Buffer
+	snapshot, _ := state.Snapshot()
+	_, _ = snapshot.WriteTo(&buffer)
+	return &savedCatalog{Version: version, Snapshot: buffer.Bytes()}
+}
+
+// fillRebuiltCatalog proposes one command at a time to the new replica, which nothing else writes to yet.
+func (a *Agent) fillRebuiltCatalog() {
+	f, s := &a.founder, &a.server
+	if f.proposal != nil && !f.proposal.IsDone() {
+		return
+	}
+	if f.state != s.state || f.proposal.GetResult().Err != nil {
+		f.state = s.state
+		f.imports = a.stored.SavedCatalog.listImports(f.request.LostHosts)
+	}
+	c := command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, versioning: a.getVersioning()}
+	if stamp, _ := s.state.getProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
+		c.Import = f.imports[0]
+		f.imports = f.imports[1:]
+	} else if c.CatalogLineage = s.summary.Latest.Lineage; stamp.Lineage != 0 {
+		if c.Actions = s.state.listLossDeclarations(f.request.LostHosts); len(c.Actions) == 0 {
+			f.isFinished = true
+			f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
+			return
+		}
+	}
+	f.proposal = &request.Request{Kind: request.KindPropose, Data: encodeJSON(&c)}
+	f.proposal.SetListener(&f.waker)
+	a.environment.Submit(s.group, f.proposal)
+}
+
+// listLossDeclarations returns the actions for those of hosts that this catalog has not excluded yet.
+func (s *State) listLossDeclarations(hosts []wire.HostID) (actions []action) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, host := range hosts {
+		if record := s.Hosts[host]; record.LostAt.Lineage != s.Lineage && !record.IsDecommissioned {
+			actions = append(actions, action{Kind: actionDeclareLost, Host: host, Generation: record.Version})
+		}
+	}
+	return actions
+}
+
+// recordImport holds some of the records of the catalog that a rebuilt one replaces.
+type recordImport struct {
+	// Version is that of the old state. The records hold versions up to it.
+	Version     uint64         `json:"version"`
+	Groups      []*GroupRecord `json:"groups,omitempty"`
+	Hosts       []HostRecord   `json:"hosts,omitempty"`
+	PastMembers []wire.HostID  `json:"past_members,omitempty"`
+}
+
+// maxImportRecords bounds a command to about 100 KiB.
+const maxImportRecords = 256
+
+// listImports returns the saved records, and one for each of lostHosts. The groups come first, because storing one
+// changes its hosts.
+func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*recordImport) {
+	old := newState(func() {})
+	if old.Restore(bytes.NewReader(saved.Snapshot)) != nil {
+		return nil // there is no copy
+	}
+	for _, host := range lostHosts {
+		if _, exists := old.Hosts[host]; !exists {
+			old.Hosts[host] = HostRecord{ID: host}
+		}
+	}
+	groups := slices.SortedFunc(maps.Values(old.Groups), func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	for part := range slices.Chunk(groups, maxImportRecords) {
+		imports = append(imports, &recordImport{Version: old.Version, Groups: part})
+	}
+	hosts := slices.SortedFunc(maps.Values(old.Hosts), func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
+	for part := range slices.Chunk(hosts, maxImportRecords) {
+		imports = append(imports, &recordImport{Version: old.Version, Hosts: part})
+	}
+	return append(imports, &recordImport{Version: old.Version, PastMembers: old.PastMembers})
+}
+
+// applyImport stores the records without what was in progress, because the lost part of the log may have ended that.
+func (s *State) applyImport(imported *recordImport) {
+	if s.Lineage != 0 {
+		return
+	}
+	s.Version = max(s.Version, imported.Version+1)
+	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, imported.PastMembers))
+	for _, record := range imported.Groups {
+		record.Move = nil
+		s.putGroup(*record)
+	}
+	for _, record := range imported.Hosts {
+		record.State = HostAwaited // a lost host may have rejoined since
+		record.IsVacated = record.IsVacated && !record.IsLeaving
+		record.IsLeaving = false
+		s.putHost(record.ID, record)
+	}
+}

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A recovered replica may be a former member of a group that runs elsewhere. So it leads only on evidence: from the
+// catalog that it knew before the recovery, or else from a census.
+
+// storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
+type storedRecovery struct {
+	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
+	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
+	CatalogLineage uint64 `json:"catalog_lineage,omitempty"`
+}
+
+// RecordRecovery adds lostHosts to the recovery in state. Unless isNew is set, it changes only a state that has one.
+func RecordRecovery(state *wire.HostState, lostHosts []wire.HostID, isNew bool) (hasChanged bool, err error) {
+	content, err := decodeRegistry(state)
+	if err != nil || content.Recovery == nil && !isNew {
+		return false, err
+	}
+	if content.Recovery == nil {
+		content.Recovery = &storedRecovery{CatalogLineage: content.Catalog.Lineage}
+	}
+	previous := content.Recovery.LostHosts
+	content.Recovery.LostHosts = sortHosts(slices.Concat(previous, lostHosts))
+	state.Registry = encodeJSON(&content)
+	return isNew || len(content.Recovery.LostHosts) > len(previous), nil
+}
+
+// ListStoredHosts returns the hosts of which state records that they are part of the cluster.
+func ListStoredHosts(state *wire.HostState) ([]wire.HostID, error) {
+	content, err := decodeRegistry(state)
+	return content.KnownHosts.listHosts(), err
+}
+
+// recovery is the agent's progress with a storedRecovery.
+type recovery struct {
+	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
+	groups map[wire.GroupID]wire.Position
+	census census
+	// isComplete says that the census has all its answers. Otherwise err says why, once it has begun.
+	isComplete bool
+	err        error
+	// advancedHosts maps a group to the hosts that have a later membership than the recovered log.
+	advancedHosts map[wire.GroupID][]wire.HostID
+}
+
+func (r *recovery) listGroups() map[wire.GroupID]wire.Position { return maps.Clone(r.groups) }
+
+// advanceRecovery runs the census while a promoted replica lacks the catalog's evidence.
+func (a *Agent) advanceRecovery() {
+	stored, state := a.stored.Recovery, &a.recovery
+	if stored == nil {
+		return
+	}
+	state.groups = map[wire.GroupID]wire.Position{}
+	needsCensus := false
+	for _, r := range a.replicas.list {
+		if r.summary.RecoveredAfter.Index != 0 {
+			state.groups[r.id] = r.summary.RecoveredAfter
+			needsCensus = needsCensus || !r.hint.IsSuperseded &&
+				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
+		}
+	}
+	if len(state.groups) == 0 {
+		a.registry.update(func(content *registryContent) { content.Recovery = nil })
+		return
+	}
+	if !needsCensus {
+		return
+	}
+	state.census.lostHosts = a.listRecoveryLostHosts()
+	state.census.isEvidence = func(answer *censusAnswer) bool {
+		return stored.CatalogLineage == 0 || answer.JoinedAt.Lineage <= stored.CatalogLineage
+	}
+	answers, err := a.advanceCensus(&state.census)
+	isComplete := err == nil && a.hasWaitedForContact()
+	if isComplete != state.isComplete || getErrorText(err) != getErrorText(state.err) {
+		a.replicas.reviewedPhase = clientPhase{}
+	}
+	state.isComplete = isComplete
+	state.err = err
+	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
+	for _, host := range slices.Sorted(maps.Keys(answers)) {
+		for _, id := range answers[host].Advanced {
+			if !slices.Contains(state.census.lostHosts, host) {
+				state.advancedHosts[id] = append(state.advancedHosts[id], host)
+			}
+		}
+	}
+}
+
+// listRecoveryLostHosts returns the hosts that the operator has named as lost, in the recovery or to a catalog.
+func (a *Agent) listRecoveryLostHosts() []wire.HostID {
+	hosts := slices.Clone(a.stored.Recovery.LostHosts)
+	for host, peer := range a.registry.getPeers() {
+		if peer.State == HostLost || peer.LostAt.Lineage > a.stored.Recovery.CatalogLineage {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+// listAdvancedGroups returns those of recovered in which this host has a membership that the recovered log lacks.
+func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (ids []wire.GroupID) {
+	for _, id := range slices.Sorted(maps.Keys(recovered)) {
+		r := a.replicas.byID[id]
+		if r == nil || r.summary.Latest == nil || r.summary.IsRemoved || r.summary.RecoveredAfter == recovered[id] {
+			continue
+		}
+		if r.summary.Latest.HasHost(a.self) && r.summary.Latest.Position.IsNewerThan(recovered[id]) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// isRecoveryWithheld reports whether the catalog must not hear of the recovery of r yet. One that was replaced since may
+// not know the running group, and would record the recovery and make that group halt.
+func (a *Agent) isRecoveryWithheld(r *replica) bool {
+	stored, state := a.stored.Recovery, &a.recovery
+	return stored != nil && r.summary.RecoveredAfter.Index != 0 && a.stored.Catalog.Lineage != stored.CatalogLineage &&
+		(!state.isComplete || len(state.advancedHosts[r.id]) > 0)
+}
+
+// checkRecovery reports whether r, which a recovery or a restore has made the only voter, may lead. Otherwise it may
+// say why not. The catalog gets the time of an election to object, because only it knows of a destroyed group.
+func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool, err error) {
+	if r.summary.RecoveredAfter.Index == 0 {
+		return false, nil
+	}
+	isRecorded := r.summary.IsCommittedVoter && record.Lineage == r.summary.Committed.Lineage && a.isCatalogComplete()
+	stored, state := a.stored.Recovery, &a.recovery
+	switch {
+	case stored == nil || isRecorded && a.stored.Catalog.Lineage == stored.CatalogLineage:
+	case len(state.advancedHosts[r.id]) > 0:
+		return false, fmt.Errorf("this replica was recovered, but hosts %v have later entries of the group; it does not "+
+			"serve, because that would lose them", state.advancedHosts[r.id])
+	case state.err != nil:
+		return false, fmt.Errorf("this replica was recovered, and serves once it is certain that the group has not "+
+			"moved: %w; it waits for every host that was not named as lost", state.err)
+	case !state.isComplete:
+		return false, nil
+	}
+	isReportDue := a.describeUnavailability() == nil && a.findUnreported(r) != nil
+	return isRecorded || r.summary.IsLeaderOverdue && !isReportDue, nil
+}
