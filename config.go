@@ -32,6 +32,8 @@ const (
 	DefaultDeadHostTimeout        = 5 * time.Minute
 	DefaultMaxEntryBytes          = 8 << 20
 	DefaultMaxPendingBytes        = 256 << 20
+	DefaultChangeStreamRetention  = 5 * time.Minute
+	DefaultChangeStreamBytes      = 32 << 20
 	DefaultSnapshotLogBytes       = 64 << 10
 	DefaultSnapshotBytesPerSecond = 256 << 20
 )
@@ -112,6 +114,11 @@ type Config struct {
 	// SnapshotLogBytes is the least growth of a group's log between two snapshots. A snapshot also waits until the log
 	// has grown by twice the size of the previous one, and for two election timeouts after it.
 	SnapshotLogBytes int
+	// ChangeStreamRetention and ChangeStreamBytes bound the log that each group keeps beyond its snapshot, so that a
+	// reader of [Group.ReadEntries] can resume after an outage, on any replica. A group keeps none unless it has had a
+	// reader within ChangeStreamRetention, or while the disk is nearly full.
+	ChangeStreamRetention time.Duration
+	ChangeStreamBytes     int
 	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.
 	SnapshotBytesPerSecond int
 	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer, and from handing over its
@@ -128,6 +135,8 @@ func (c *Config) applyDefaults() {
 	c.DeadHostTimeout = cmp.Or(c.DeadHostTimeout, max(DefaultDeadHostTimeout, c.ElectionTimeout))
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, max(DefaultMaxPendingBytes, 2*c.MaxEntryBytes))
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
+	c.ChangeStreamRetention = cmp.Or(c.ChangeStreamRetention, DefaultChangeStreamRetention)
+	c.ChangeStreamBytes = cmp.Or(c.ChangeStreamBytes, DefaultChangeStreamBytes)
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
 	c.Logger = guard.WrapLogger(cmp.Or(c.Logger, slog.Default())).With("host", uint64(c.HostID))
@@ -163,6 +172,9 @@ func (c *Config) validate() error {
 		return fmt.Errorf("Config.MaxEntryBytes is %d; it must be between 1 and %d", c.MaxEntryBytes, maxMaxEntryBytes)
 	case c.MaxPendingBytes > maxMaxPendingBytes:
 		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at most %d", c.MaxPendingBytes, maxMaxPendingBytes)
+	case c.ChangeStreamRetention < 0 || c.ChangeStreamBytes < 0:
+		return fmt.Errorf("Config.ChangeStreamRetention is %v and ChangeStreamBytes is %d; they must not be negative",
+			c.ChangeStreamRetention, c.ChangeStreamBytes)
 	case c.SnapshotLogBytes < 0:
 		return fmt.Errorf("Config.SnapshotLogBytes is %d; it must not be negative", c.SnapshotLogBytes)
 	case c.SnapshotBytesPerSecond < 0:

@@ -38,7 +38,8 @@ func (g *Group) GetPosition(ctx context.Context, index uint64) (Position, error)
 // index of its last entry, and continue after the [Group.GetPosition] of the higher of the two indexes.
 //
 // A slow reader delays no proposal and no Apply. It delays the compaction of the log, but only until that has grown by
-// 64 MiB and by eight times the size of the snapshot, or the disk is nearly full. The log is not kept between two calls.
+// 64 MiB and by eight times the size of the snapshot, or the disk is nearly full. Between two calls,
+// every replica keeps the log within [Config].ChangeStreamRetention and ChangeStreamBytes.
 func (g *Group) ReadEntries(ctx context.Context, after Position) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		reader := g.replica.OpenEntryReader(wire.Position(after))

@@ -24,3 +24,17 @@ All were compared on paper; only the chosen ones were built.
 
 After `ErrCompacted`, continuing after the state's last `Entry.Index` seemed enough. It fails for ever on an idle group
 whose snapshot ends with the library's own entries. The documented procedure therefore also takes the applied index.
+
+## Retention between calls
+
+With the defaults the log kept about 4 s of entries, so a consumer's outage of 10 s forced whole groups to be copied.
+
+| Option | Result |
+|---|---|
+| Every group keeps minutes of log | Rejected on paper. At 60,000 entries of 200 bytes a second, five minutes are 3.6 GB on each host, which every restart scans, also in a program that has no reader |
+| Only the replica that had the reader | Rejected. The reader's usual reason to resume is that this host has failed |
+| A marker entry in the log | Rejected. Reads would cause writes, and a restart does not replay a marker from before its snapshot |
+| A notice to the members, and a flag in the hard state | Chosen. A group without a reader costs one atomic load in its housekeeping |
+
+The log yields to a scarce disk at once. One gap remains: the indexes of refused session commands are only in memory, so a
+restarted replica cannot yield session commands from before its snapshot.

@@ -25,6 +25,9 @@ type Cursor struct {
 
 // Feed belongs to one run of a replica. The zero value is ready for use. No method waits for I/O or for user code.
 type Feed struct {
+	// isActive says that a cursor has been open since the last TakeActivity.
+	isActive atomic.Bool
+
 	mutex   sync.Mutex
 	cursors []*Cursor
 	// skippedIndexes ascends, and follows compactedIndex.
@@ -39,7 +42,19 @@ func (f *Feed) OpenCursor(nextIndex uint64) *Cursor {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.cursors = append(f.cursors, cursor)
+	f.isActive.Store(true)
 	return cursor
+}
+
+// TakeActivity reports whether a cursor has been open since the previous call.
+func (f *Feed) TakeActivity() bool {
+	if !f.isActive.Load() {
+		return false
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isActive.Store(len(f.cursors) > 0)
+	return true
 }
 
 // CloseCursor removes a reader.

@@ -45,6 +45,8 @@ type Config struct {
 	MaxFrameBytes                            int
 	MaxPendingBytes                          int
 	SnapshotLogBytes, SnapshotBytesPerSecond int
+	ChangeStreamRetention                    time.Duration
+	ChangeStreamBytes                        int
 
 	// NewCatalogReplica returns a replica of the catalog that applies to state.
 	NewCatalogReplica func(state *catalog.State) *Replica

@@ -109,11 +109,13 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	if err = h.loadRegistry(&stored.State); err != nil {
 		return errors.Join(err, config.Listener.Close())
 	}
+	limits := loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes)
+	limits.StreamRetention, limits.StreamRetentionBytes = config.ChangeStreamRetention, config.ChangeStreamBytes
 	h.Engine, err = engine.Start(engine.Config{
 		Loop: loop.Config{
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits:         loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes),
+			Limits:         limits,
 			AdmissionDelay: h.getAdmissionDelay(),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,

@@ -22,6 +22,9 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	}
 	space.OverdraftBytes = event.OverdraftBytes
 	space.HeadroomBytes = event.HeadroomBytes
+	if event.IsScarce && !space.IsScarce {
+		l.endIdleness() // idle groups give up their retained log too
+	}
 	space.IsScarce = event.IsScarce
 	l.stats.DiskCapacityBytes.Store(event.CapacityBytes)
 	l.stats.DiskAvailableBytes.Store(max(event.AvailableBytes, 0))

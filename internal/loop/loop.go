@@ -55,6 +55,9 @@ type Limits struct {
 	ChunkBytes       int // snapshot payload in one message
 	SnapshotLogBytes int // least log growth between two snapshots of a group
 	RetainedLogBytes int // least log growth after which a lagging follower no longer holds back compaction
+	// These bound the compactable log that a group keeps for the readers of its change stream.
+	StreamRetention      time.Duration
+	StreamRetentionBytes int
 }
 
 // GetDefaultLimits returns the production limits for a host that may hold memoryBytes of entries.

@@ -59,9 +59,10 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	if r.stored.hasSnapshot() {
 		return
 	}
+	l.trackReaders(r)
 	logBytes := uint64(r.countLogBytes())
 	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
-	if s.compactIndex == 0 && current.Position.Index > r.raft.GetBase().Index {
+	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.machine.stream.lastIndex) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex = current.Position.Index
 		s.compactAppendedBytes = s.appendedBytes
@@ -71,9 +72,9 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce:
 	case r.applier.hasDatabase && !l.retainLogForMembers(r),
 		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
-		l.compact(r, s.compactIndex)
-		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
+		l.releaseLog(r)
 	}
+	l.compactReleasedLog(r)
 	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot.
@@ -105,8 +106,7 @@ func (l *Loop) shouldSaveCheckpoint(r *replica) bool {
 	return r.applier.hasDatabase && !r.snapshots.isRequested && !l.isSnapshotInUse(r)
 }
 
-func (l *Loop) compact(r *replica, index uint64) {
-	r.snapshots.compactIndex = 0
+func (r *replica) compactLog(index uint64) {
 	// A leader's commit index can lag a snapshot that it received as a follower.
 	if index > r.raft.GetBase().Index && index <= r.raft.GetCommit() {
 		r.raft.Compact(index)
@@ -234,7 +234,8 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	if stored.repairsDamage {
 		r.snapshots.isDamaged = false
 		r.raft.SetRepairIndex(0)
-		l.compact(r, stored.snapshot.Position.Index)
+		r.snapshots.compactIndex = 0
+		r.compactLog(stored.snapshot.Position.Index)
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 type machineState struct {
 	database database
 	detector *divergence.Detector // nil unless the state machine has a hash
-	rebuild  *rebuild             // nil unless one is in progress
+	stream   streamRetention
+	rebuild  *rebuild // nil unless one is in progress
 }
 
 func (l *Loop) startStateMachine(r *replica) {
-	r.machine = machineState{}
+	r.machine = machineState{stream: streamRetention{readerSeenAt: l.environment.Now}}
 	r.applier.hasDatabase = r.group.HasDatabase
 	if r.applier.hasDatabase {
 		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{Group: r.group, LastIndex: r.raft.GetDurableIndex()}})
@@ -45,7 +46,11 @@ func (l *Loop) handleStateMessage(r *replica, from *raft.Link) {
 		return
 	}
 	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) {
-		r.machine.database.replicatedIndex = m.Index
+		if m.Index == wire.ReaderNoticeIndex {
+			l.recordReader(r)
+		} else {
+			r.machine.database.replicatedIndex = m.Index
+		}
 	})
 }
 

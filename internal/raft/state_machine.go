@@ -50,6 +50,12 @@ func (r *Replica) SetDiverged(hasDiverged bool) {
 	r.state.Diverged = hasDiverged
 }
 
+// SetHasReaders stores wire.HardState.HasReaders.
+func (r *Replica) SetHasReaders(hasReaders bool) {
+	r.stateDirty = r.stateDirty || r.state.HasReaders != hasReaders
+	r.state.HasReaders = hasReaders
+}
+
 // GetDurableIndex returns the index of the last entry that is synced on this host.
 func (r *Replica) GetDurableIndex() uint64 { return r.log.durable }
 

@@ -3,6 +3,10 @@ package wire
 // RetentionNotice tells a follower that every member has stored the entries up to Index.
 type RetentionNotice struct{ Index uint64 }
 
+// ReaderNoticeIndex makes a RetentionNotice say instead that its sender has a reader of the change stream. It needs
+// protocol version 5.
+const ReaderNoticeIndex = 1<<64 - 1
+
 // Kind implements Body.
 func (RetentionNotice) Kind() MessageKind { return KindRetentionNotice }
 

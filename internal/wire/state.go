@@ -18,6 +18,8 @@ type HardState struct {
 	Removed bool
 	// Diverged records that the state machine's hash has differed from the majority's.
 	Diverged bool
+	// HasReaders records that the group has recently had a reader of its change stream. Releases that lack it ignore it.
+	HasReaders bool
 	// DatabaseLost records that the last run found a database that does not continue the checkpoint.
 	DatabaseLost bool
 	// DatabaseLimit is the highest applied index with which a state machine's own database holds a state of this log.
@@ -35,6 +37,7 @@ const (
 	hardStateHasDatabaseLimit
 	hardStateDatabaseLost
 	hardStateDeletionUnreported
+	hardStateHasReaders
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -46,6 +49,9 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	}
 	if s.DeletionUnreported {
 		flags |= hardStateDeletionUnreported
+	}
+	if s.HasReaders {
+		flags |= hardStateHasReaders
 	}
 	if s.Removed {
 		flags |= hardStateRemoved
@@ -72,6 +78,7 @@ func DecodeHardState(d *Decoder) HardState {
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.DeletionUnreported = flags&hardStateDeletionUnreported != 0
+	state.HasReaders = flags&hardStateHasReaders != 0
 	state.Removed = flags&hardStateRemoved != 0
 	state.DatabaseLost = flags&hardStateDatabaseLost != 0
 	state.Diverged = flags&hardStateDiverged != 0

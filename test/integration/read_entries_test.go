@@ -80,8 +80,10 @@ func (c *fixture) commitMixedEntries() {
 	c.WaitForReplicas(1)
 }
 
+func disableRetention(config *termraft.Config) { config.ChangeStreamBytes = 1 }
+
 func TestReadEntriesYieldsWhatApplyGets(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{configure: disableRetention}, func(t *testing.T, c *fixture) {
 		c.commit(1, 0)
 		reader := c.openEntryReader(t.Context(), 1, 0)
 		requireNoError(t, reader.readUpTo(1))
@@ -154,7 +156,7 @@ func TestReadEntriesDoesNotWaitForTheLocalDisk(t *testing.T) {
 }
 
 func TestStalledReaderPinsABoundedLog(t *testing.T) {
-	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+	runCluster(t, options{hostCount: 1, configure: disableRetention}, func(t *testing.T, c *fixture) {
 		c.commit(1, 0)
 		reader := c.openEntryReader(t.Context(), 1, 0)
 		requireNoError(t, reader.readUpTo(1))
@@ -171,7 +173,7 @@ func TestWaitingReaderEndsWithOneError(t *testing.T) {
 		expected error
 		run      func(*fixture)
 	}
-	runCases(t, options{}, map[string]variant{
+	runCases(t, options{configure: disableRetention}, map[string]variant{
 		"Stop":  {termraft.ErrClosed, func(c *fixture) { requireNoError(c.t, c.getReplica(3).Stop(c.t.Context())) }},
 		"Close": {termraft.ErrClosed, func(c *fixture) { c.StopHost(3) }},
 		"panic": {termraft.ErrHalted, func(c *fixture) {
@@ -245,5 +247,42 @@ func TestReadEntriesResumesAtThePositionOfARestoredBackup(t *testing.T) {
 		entry, err := c.readNextEntry(1, termraft.Position{Index: info.Groups[0].Index, Term: info.Groups[0].Term})
 		c.checkError(err)
 		expectEqual(c.T, "the next command", string(entry.Data), "new")
+	})
+}
+
+func TestReaderResumesOnAnyReplicaWithinTheRetention(t *testing.T) {
+	type variant struct {
+		expectedErr  error
+		duringOutage func(*fixture)
+	}
+	runCases(t, options{}, map[string]variant{
+		"restart of all hosts": {nil, func(c *fixture) {
+			for _, host := range c.GetHostIDs() {
+				c.RestartHost(host)
+			}
+		}},
+		"expired":   {termraft.ErrCompacted, func(*fixture) { time.Sleep(termraft.DefaultChangeStreamRetention) }},
+		"too large": {termraft.ErrCompacted, func(c *fixture) { c.commit(termraft.DefaultChangeStreamBytes>>20+1, 1<<20) }},
+		"scarce disk": {termraft.ErrCompacted, func(c *fixture) {
+			c.GetDisk(2).SetCapacity(c.GetDisk(2).UsedBytes() + 1<<20)
+		}},
+	}, func(t *testing.T, c *fixture, v variant) {
+		c.commit(1, 0)
+		for _, err := range c.getReplica(1).ReadEntries(t.Context(), termraft.Position{}) {
+			requireNoError(t, err)
+			break
+		}
+		for range 2 {
+			c.commit(10, 100<<10)
+			time.Sleep(10 * electionTimeout)
+		}
+		v.duringOutage(c)
+		c.commit(1, 0)
+		time.Sleep(10 * electionTimeout)
+		if reader := c.openEntryReader(t.Context(), 2, 0); v.expectedErr == nil {
+			c.expectStateOf(2, reader)
+		} else {
+			expectError(t, reader.readUpTo(1), v.expectedErr)
+		}
 	})
 }
