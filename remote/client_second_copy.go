@@ -1,6 +1,10 @@
 package remote
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+)
 
 // A request that takes much longer than usual is also sent to another replica. A host that loses to such a second copy
 // is slow, and is avoided until it answers probes promptly. See journal/suspicion.md.
@@ -19,7 +23,7 @@ const (
 // secondCopies holds the state of a client's second copies.
 type secondCopies struct {
 	// candidates holds first attempts in the order in which they were sent. timer runs while there are any.
-	candidates    []pendingAttempt
+	candidates    fifo.Queue[pendingAttempt]
 	timer         *time.Timer
 	medianLatency time.Duration
 	credit        int // in replies
@@ -41,8 +45,8 @@ func (s *secondCopies) recordSuccess(latency time.Duration) {
 
 // dropCandidates is for a client whose calls are all done.
 func (s *secondCopies) dropCandidates() {
-	clear(s.candidates)
-	s.candidates = s.candidates[:0]
+	s.candidates.Drop(s.candidates.GetLength())
+	s.candidates.Shrink()
 	s.timer.Stop()
 }
 
@@ -57,8 +61,8 @@ func (c *Client) scheduleSecondCopy(call *call, now time.Time) {
 		return
 	}
 	s := &c.secondCopies
-	s.candidates = append(s.candidates, pendingAttempt{call: call, number: 1, sentAt: now})
-	if len(s.candidates) == 1 {
+	s.candidates.Push(pendingAttempt{call: call, number: 1, sentAt: now})
+	if s.candidates.GetLength() == 1 {
 		s.timer.Reset(s.getOverdueDelay())
 	}
 }
@@ -68,9 +72,10 @@ func (c *Client) sendSecondCopies() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	s, now := &c.secondCopies, time.Now()
-	for count := 0; len(s.candidates) > 0; count++ {
-		call := s.candidates[0].call
-		remaining := s.getOverdueDelay() - now.Sub(s.candidates[0].sentAt)
+	for count := 0; s.candidates.GetLength() > 0; count++ {
+		first := s.candidates.GetItems()[0]
+		call := first.call
+		remaining := s.getOverdueDelay() - now.Sub(first.sentAt)
 		isWaiting := !call.isDone && call.attemptCount == 1 && call.outstandingCount == 1
 		if count == maxCallsPerLock {
 			s.timer.Reset(0)
@@ -80,8 +85,7 @@ func (c *Client) sendSecondCopies() {
 			s.timer.Reset(remaining)
 			return
 		}
-		s.candidates[0] = pendingAttempt{}
-		s.candidates = s.candidates[1:]
+		s.candidates.Drop(1)
 		if !isWaiting || s.credit < repliesPerCopy || now.Sub(call.startedAt) >= c.config.RetryTimeout {
 			continue
 		}

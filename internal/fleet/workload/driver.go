@@ -173,8 +173,8 @@ func (d *Driver) runOperations(
 		}
 		if index < count {
 			op := build(index)
-			op.onDone = func(reply *scheduler.Reply) {
-				replies[index] = replySummary{reply.Code, reply.Err}
+			op.onDone = func(reply replySummary) {
+				replies[index] = reply
 				done <- struct{}{}
 			}
 			d.startOperation(op)

@@ -42,7 +42,7 @@ type operation struct {
 	previousRenewal history.Time
 	ticket          history.Ticket
 	// onDone, if set, receives the final reply.
-	onDone func(reply *scheduler.Reply)
+	onDone func(replySummary)
 
 	// These fields belong to the sender.
 	command      []byte
@@ -139,7 +139,7 @@ func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
 	group := op.group
 	switch {
 	case op.onDone != nil:
-		op.onDone(reply)
+		op.onDone(replySummary{reply.Code, reply.Err})
 	case op.kind == renewLease && reply.Err == nil:
 		d.handleRenewal(op, reply.Code)
 	case op.kind == finishTask && isOK:
