@@ -124,7 +124,7 @@ func (c *serverConnection) announceShutdown() {
 	defer c.mutex.Unlock()
 	if c.isEstablished {
 		c.addReply(&wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, termraft.ErrClosed)})
-		c.startOutputWorkers()
+		c.startOutputTasks()
 	}
 }
 

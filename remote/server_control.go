@@ -50,7 +50,7 @@ func (c *serverConnection) startControlRequest(request *wireRequest) (*wireReply
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.addReply(reply)
-		c.startOutputWorkers()
+		c.startOutputTasks()
 	})
 	return nil, nil
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// maxQueryWorkers is the number of one connection's queries that may run at a time.
-	maxQueryWorkers = 64
+	// maxRunningQueries is the number of one connection's queries that may run at a time.
+	maxRunningQueries = 64
 	// maxPooledReplies keeps the pool from retaining the arrays of a backlog.
 	maxPooledReplies = 4096
 )
@@ -21,10 +21,8 @@ type output struct {
 	// isListed says that the dispatcher is about to call startOutput.
 	isListed bool
 	// queries have passed their read barriers.
-	queries          []termraft.Completion[serverCall]
-	queryWorkerCount int
-	// hasSpareQueryWorker says that one of the workers has been started, and has not run yet.
-	hasSpareQueryWorker bool
+	queries           []termraft.Completion[serverCall]
+	runningQueryCount int
 }
 
 // replyBatch is the content of a write.
@@ -47,7 +45,8 @@ func (o *output) getBatch() *replyBatch {
 
 // canRunQuery is false while results wait for the writer, so that they do not pile up for a client that does not read.
 func (o *output) canRunQuery() bool {
-	return len(o.queries) > 0 && (o.batch == nil || o.batch.replyDataBytes < flushBytes)
+	return len(o.queries) > 0 && o.runningQueryCount < maxRunningQueries &&
+		(o.batch == nil || o.batch.replyDataBytes < flushBytes)
 }
 
 // addCompletion queues the result of a library call, and reports whether the caller must call startOutput.
@@ -80,14 +79,11 @@ func (c *serverConnection) startOutput() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.output.isListed = false
-	c.startOutputWorkers()
+	c.startOutputTasks()
 }
 
-// startOutputWorkers starts the writer if replies wait, and a spare worker if queries wait. The caller holds c.mutex.
-//
-// While a query runs, a spare worker is thus runnable for the next one. If the query is slow, the Go scheduler runs the
-// spare. If all are quick, the first worker takes the whole queue and the spare finds nothing.
-func (c *serverConnection) startOutputWorkers() {
+// startOutputTasks starts the writer if replies wait, and the queries that may run. The caller holds c.mutex.
+func (c *serverConnection) startOutputTasks() {
 	o := &c.output
 	if c.isClosed {
 		return
@@ -96,32 +92,24 @@ func (c *serverConnection) startOutputWorkers() {
 		o.isWriting = true
 		c.set.startTask(c.writeReplies)
 	}
-	if o.canRunQuery() && !o.hasSpareQueryWorker && o.queryWorkerCount < maxQueryWorkers {
-		o.hasSpareQueryWorker = true
-		o.queryWorkerCount++
-		c.set.startTask(c.runQueries)
-	}
-}
-
-func (c *serverConnection) runQueries() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	o := &c.output
-	o.hasSpareQueryWorker = false
 	for o.canRunQuery() {
-		completion := o.queries[0]
+		query := o.queries[0]
 		o.queries[0] = termraft.Completion[serverCall]{}
 		if o.queries = o.queries[1:]; len(o.queries) == 0 {
 			o.queries = nil
 		}
-		c.startOutputWorkers()
-		c.mutex.Unlock()
-		reply := c.server.buildReply(&completion)
-		c.mutex.Lock()
-		c.addReply(&reply)
+		o.runningQueryCount++
+		c.set.startTask(func() { c.runQuery(query) })
 	}
-	o.queryWorkerCount--
-	c.startOutputWorkers()
+}
+
+func (c *serverConnection) runQuery(query termraft.Completion[serverCall]) {
+	reply := c.server.buildReply(&query)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.runningQueryCount--
+	c.addReply(&reply)
+	c.startOutputTasks()
 }
 
 func (c *serverConnection) writeReplies() {
@@ -145,7 +133,7 @@ func (c *serverConnection) takeReplyBatch() *replyBatch {
 	defer c.mutex.Unlock()
 	batch := c.output.batch
 	c.output.batch, c.output.isWriting = nil, batch != nil
-	c.startOutputWorkers()
+	c.startOutputTasks()
 	return batch
 }
 

@@ -90,7 +90,7 @@ func TestSlowQueriesDelayNoOtherRequest(t *testing.T) {
 		proposeCommand(t, client, "first")
 		var pending sync.WaitGroup
 		defer pending.Wait()
-		for _, slowCount := range []int{8, 2 * maxQueryWorkers} {
+		for _, slowCount := range []int{8, 2 * maxRunningQueries} {
 			for range slowCount {
 				pending.Go(func() {
 					if _, err := client.Read(t.Context(), testGroup, []byte("slow")); err != nil {
@@ -101,7 +101,7 @@ func TestSlowQueriesDelayNoOtherRequest(t *testing.T) {
 			time.Sleep(slowQueryDuration / 10)
 			startedAt := time.Now()
 			proposeCommand(t, client, "next")
-			if slowCount < maxQueryWorkers {
+			if slowCount < maxRunningQueries {
 				_, err := client.Read(t.Context(), testGroup, []byte("quick"))
 				require.NoError(t, err)
 			}
