@@ -27,10 +27,15 @@ func (h *Host) DescribeHost(ctx context.Context, id HostID) (ClusterHost, error)
 	if !isKnown {
 		return ClusterHost{}, wrapError(cmp.Or(err, ErrHostNotFound), "describe host %d", id)
 	}
-	return describeHostRecord(&record), nil
+	return h.describeHostRecord(record), nil
 }
 
-func describeHostRecord(record *catalog.HostRecord) ClusterHost {
+// describeHostRecord omits the addresses with which a copy of a cluster would send its clients to the original.
+func (h *Host) describeHostRecord(record catalog.HostRecord) ClusterHost {
+	if h.registry.MayLeadToOriginal(record.ID, record.Address) {
+		record.Address = ""
+		record.Metadata = nil
+	}
 	return ClusterHost{
 		ID: HostID(record.ID), State: HostState(record.State), Address: record.Address, Zone: record.Zone,
 		Metadata: maps.Clone(record.Metadata), MaxProtocolVersion: record.MaxProtocolVersion,

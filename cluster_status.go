@@ -72,13 +72,13 @@ func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalog.G
 		status.PartialReason = err.Error()
 		records = known.LocalGroups
 	}
-	status.addRecords(known.Hosts, records)
+	h.addRecords(&status, known.Hosts, records)
 	return status, records, nil
 }
 
-func (s *ClusterStatus) addRecords(hosts []catalog.HostRecord, groups []*catalog.GroupRecord) {
+func (h *Host) addRecords(s *ClusterStatus, hosts []catalog.HostRecord, groups []*catalog.GroupRecord) {
 	for _, record := range hosts {
-		s.Hosts = append(s.Hosts, describeHostRecord(&record))
+		s.Hosts = append(s.Hosts, h.describeHostRecord(record))
 	}
 	for _, record := range groups {
 		if record.State == catalog.GroupCreated {

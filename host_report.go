@@ -136,7 +136,10 @@ func (r *hostReporter) encodeReport() []byte {
 
 func (h *Host) readLeaderlessCatalog() (status ClusterStatus) {
 	if replica := h.GetCatalogStatus().Replica; replica != nil && replica.Leader == 0 {
-		h.agent.Use(func(agent *catalog.Agent) { status.addRecords(agent.ReadLocalReplica()) })
+		h.agent.Use(func(agent *catalog.Agent) {
+			hosts, groups := agent.ReadLocalReplica()
+			h.addRecords(&status, hosts, groups)
+		})
 	}
 	return status
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -64,6 +65,16 @@ func (r *Registry) IsCopy() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.content.IsCopy
+}
+
+// MayLeadToOriginal reports whether this host is a copy, and has not confirmed the catalog's address of host.
+func (r *Registry) MayLeadToOriginal(host wire.HostID, address string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if host == r.config.Host {
+		return r.content.IsCopy && address != r.config.Address
+	}
+	return r.content.IsCopy && !slices.Contains(r.listAddresses(host), address)
 }
 
 // HasNewAddress reports whether the host's previous run announced another address.

@@ -16,12 +16,15 @@ import (
 // defect replaces the only occurrence of original in file, which is relative to the directory internal.
 type defect struct{ name, file, original, replacement string }
 
-const simulatorPackage = "internal/sim"
+const simulatorPackage, integrationPackage = "internal/sim", "test/integration"
 
 // getTestPackage returns the directory of the tests that must catch the defect.
 func (d *defect) getTestPackage() string {
 	if slices.Contains(unitDefects, *d) {
 		return filepath.Join("internal", filepath.Dir(d.file))
+	}
+	if slices.Contains(wholeHostDefects, *d) {
+		return integrationPackage
 	}
 	return simulatorPackage
 }
@@ -98,6 +101,8 @@ func (o *options) runTests(testPackage string, d *defect, threadCount int) (resu
 	stages, parseOutput := [][]string{nil}, parseAssertionFailure
 	if testPackage == simulatorPackage {
 		stages, parseOutput = o.simulatorStages, parseFailure
+	} else if testPackage == integrationPackage {
+		stages = [][]string{{"-test.run=" + wholeHostTests}}
 	}
 	directory, err := os.MkdirTemp("", "termraft-mutation-")
 	if err != nil {

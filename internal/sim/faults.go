@@ -14,6 +14,7 @@ type faults struct {
 	// suspendedUntil keeps the cluster healthy while a host compares its history with its peers'.
 	suspendedUntil        time.Duration
 	triggeredCount        int
+	processCount          uint64
 	hasStartedRetiredHost bool
 }
 
@@ -94,6 +95,8 @@ var faultKinds = []faultKind{
 	{name: "move and adopt", inject: onForgetfulHost(injectMove)},
 	{name: "missing volume", inject: onForgetfulHost(injectMissingVolume)},
 	{name: "missing volumes of all", inject: injectMissingVolumes},
+	{name: "clone", inject: injectClone},
+	{name: "copied volume", inject: injectCopiedVolume},
 	{name: "reimaged initial voters", inject: onReplica(injectReimage)},
 
 	{name: "repeated init", inject: injectRepeatedInit},

@@ -39,7 +39,7 @@ func TestSeeds(t *testing.T) {
 		"duplicate", "audit", "excluded from the bare majority", "record applied from its batch",
 		"record excluded from a batch's acknowledgement", "record excluded from a batch's commit",
 		"InitCluster", "interrupted InitCluster", "refused InitCluster", "CreateGroup", "DestroyGroup", "RebuildCatalog",
-		"refused RebuildCatalog",
+		"refused RebuildCatalog", "refused clone", "copy with stored addresses",
 		"DeclareHostLost", "group id reused", "destroyed replica deleted", "catalog founded", "catalog outage",
 		"refused handshake", "restarted without a catalog", "started without any volume", "initial voter has left",
 		"move: repair", "move: requested", "move: voter count", "move: zones", "move: balance", "moved replica deleted",

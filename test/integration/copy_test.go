@@ -77,6 +77,10 @@ func TestCopyOfAClusterNeverDialsTheOriginal(t *testing.T) {
 			copied.commitCommand(1, 1, "drill")
 			time.Sleep(recoveryBound)
 			expectEqual(c.T, "dials of the original", dialCount.Load(), 0)
+			for _, host := range copied.describeCluster(1).Hosts {
+				isCopy := host.Address == copied.getAddress(host.ID)
+				expectTrue(c.T, isCopy || host.ID == 3 && host.Address == "", "the copy tells its clients of %+v", host)
+			}
 			c.startHosts(1, 2)
 			c.waitForVoters(c.hostIDs...)
 			c.expectCommandsEverywhere("first")

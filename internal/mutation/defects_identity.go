@@ -1,0 +1,38 @@
+package main
+
+// identityDefects removes the rules for directories, clones, copies and rebuilds.
+var identityDefects = []defect{
+	{"empty run outdates the real directory", "peer/output.go", "p.state.FindWatermark(p.directory)", "p.state.Watermark"},
+	{"empty run erases the real watermark", "wire/peer_state.go", " && s.Watermark.Boot != 0 {", " && false {"},
+	{"echo of another directory counts", "peer/rollback.go", "if t.isEchoMisdirected(info) {", "if false {"},
+
+	{"clone at a new address is admitted", "catalog/registry_process.go", `if newcomer.Address != "" && `, `if false && `},
+	{"clone at the same address is admitted", "catalog/registry_process.go", "if isKnown { //", "if false { //"},
+	{"copy is not detected", "catalog/registry.go", "content.isProbablyCopied(&config)", "false"},
+	{"copy keeps announced addresses", "catalog/registry_copy.go", `peer.Announced = ""`, ""},
+	{"copy uses the catalog's addresses", "catalog/registry_copy.go", `peer.Registered = ""`, ""},
+	{"empty host confirms a copy", "catalog/registry_copy.go", "!g.IsCopy && !g.IsNew", "!g.IsCopy"},
+	{"empty host does not join a copy", "catalog/registry_copy.go", " || r.content.IsNew && g.IsCopy", ""},
+
+	{"rebuild takes silence for loss", "catalog/rebuild.go", "rebuildDelayTimeouts) || err != nil", "rebuildDelayTimeouts)"},
+	{"census counts an empty directory", "catalog/census.go", "IsEmpty: a.stored.IsNew, ", ""},
+	{"rebuild ignores a majority", "catalog/rebuild.go", "if hasCatalogMajority(answers) {", "if false {"},
+	{"rebuild counts a vote with a new id", "catalog/rebuild.go", "answers[voter.Host].Replica != voter.Replica", "answers[voter.Host].Replica == 0"},
+	{"rebuild uses the caller's copy", "catalog/rebuild.go", "version.IsNewerThan(newest) || version == newest && ", ""},
+	{"rebuild imports nothing", "catalog/state.go", "s.applyImport(c.Import)", ""},
+	{"rebuild announces before the import", "catalog/catalog_replica.go", " && !a.isRebuildUnfinished()", ""},
+	{"rebuild forgets the saved copy", "catalog/rebuild_founder.go", "cmp.Or(a.stored.SavedCatalog, &savedCatalog{})", "cmp.Or(&savedCatalog{})"},
+}
+
+// wholeHostTests selects the tests that must catch wholeHostDefects.
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|Rebuilt)"
+
+// wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
+var wholeHostDefects = []defect{
+	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
+	{"recovery counts an emptied directory", "catalog/recovery.go", "stored.CatalogLineage == 0 || ", "true || "},
+	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
+	{"recovery is reported before its census", "catalog/recovery.go", "return stored != nil && r.summary", "return false && r.summary"},
+	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
+	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},
+}

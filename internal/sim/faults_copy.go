@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The simulated network has one process for each host id. So a second one is only its registry, which decides whom it
+// dials and what it says in a handshake. No frame may follow.
+
+func (w *world) countProcess() uint64 {
+	w.faults.processCount++
+	return w.faults.processCount
+}
+
+// answers reports whether h would answer a handshake of dialer at once.
+func (h *host) answers(dialer *host) bool {
+	return h.process != nil && h.world.now >= h.process.pausedUntil && !h.world.isSilent(dialer, h)
+}
+
+// fetchGreetings implements catalog.RegistryConfig.FetchGreetings.
+func (h *host) fetchGreetings(peer wire.HostID, addresses []string, greeting []byte) [][]byte {
+	target := h.world.hosts[peer-1]
+	if !slices.Contains(addresses, formatAddress(peer)) || !target.answers(h) ||
+		target.process.runner.registry.CheckGreeting(h.id, greeting) != nil {
+		return nil
+	}
+	return [][]byte{target.process.runner.registry.GetGreeting()}
+}
+
+// openImage returns the registry of a process that starts on an image of the volume of h, or nil.
+func (h *host) openImage(address string, peers map[wire.HostID]string) *catalog.Registry {
+	options := h.getLogOptions()
+	options.FS = h.disk.memory.Clone()
+	_, stored, err := wal.Open(options)
+	if err != nil {
+		return nil
+	}
+	return h.world.newRegistry(h.id, address, peers, &stored.State)
+}
+
+func (w *world) newRegistry(
+	id wire.HostID, address string, peers map[wire.HostID]string, state *wire.HostState,
+) *catalog.Registry {
+	registry, err := catalog.NewRegistry(catalog.RegistryConfig{
+		Host: id, Address: address, Peers: peers, OnChange: func() {}, Process: w.countProcess(),
+	}, state)
+	if err != nil {
+		w.fail("recovery", "a copy of host %d cannot read its registry: %v", id, err)
+	}
+	return registry
+}
+
+// injectClone lets a clone of h, at its own address or announcing that of h, dial the peers that h is connected to.
+func injectClone(h *host, _ time.Duration) {
+	w := h.world
+	clone := h.openImage(pick(w.random, "clone", formatAddress(h.id)), h.peers)
+	for _, peer := range w.hosts {
+		connected := w.getRoute(h.id, peer.id).connection
+		if clone == nil || peer == h || !h.answers(peer) || connected.dialer != h.process || connected.acceptor != peer.process {
+			continue
+		}
+		if peer.process.runner.registry.CheckGreeting(h.id, clone.GetGreeting()) == nil {
+			w.fail("clone", "host %d accepts a clone of host %d, which answers", peer.id, h.id)
+		}
+		w.count("refused clone")
+	}
+}
+
+// injectCopiedVolume starts an image of h for a test cluster, lets an empty host join it, and checks whom it would dial.
+func injectCopiedVolume(h *host, _ time.Duration) {
+	w := h.world
+	peers := map[wire.HostID]string{}
+	for _, i := range w.random.Perm(len(w.hosts))[:w.random.IntN(len(w.hosts))] {
+		peers[w.hosts[i].id] = "copy-" + formatAddress(w.hosts[i].id)
+	}
+	copied := h.openImage("copy-"+formatAddress(h.id), peers)
+	if copied == nil {
+		return
+	}
+	emptyID := wire.HostID(len(w.hosts) + 1)
+	empty := w.newRegistry(emptyID, "empty", nil, &wire.HostState{})
+	if copied.CheckGreeting(emptyID, empty.GetGreeting()) != nil || empty.CheckGreeting(h.id, copied.GetGreeting()) != nil {
+		w.fail("copy", "an empty host cannot join the copy of host %d", h.id)
+	}
+	for _, other := range w.hosts {
+		if other != h && slices.Contains(copied.GetAddresses(other.id), formatAddress(other.id)) {
+			w.fail("copy", "the copy of host %d would dial the original host %d", h.id, other.id)
+		}
+	}
+	if copied.IsCopy() {
+		w.count("copy with stored addresses")
+		if !empty.IsCopy() {
+			w.fail("copy", "an empty host that joins the copy of host %d would use the catalog's addresses", h.id)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// loseHosts keeps hosts down until emptyLostHosts.
+func (s *script) loseHosts(ids ...wire.HostID) {
+	for _, id := range ids {
+		h := s.getHost(id)
+		h.crash(false)
+		h.isOffline = true
+		h.isLost = true
+	}
+}
+
+func (s *script) emptyLostHosts() {
+	for _, h := range s.hosts {
+		if h.isLost {
+			h.isOffline = false
+			h.isLost = false
+			injectWipe(h, 0)
+		}
+	}
+}
+
+// requireDestroyedRecord checks that the catalog has the destruction, of which no replica has a trace.
+func (s *script) requireDestroyedRecord() {
+	s.runFor(3 * electionTimeout)
+	record := s.getRecord()
+	s.require(record.State == catalog.GroupDestroyed, "the rebuilt catalog has %+v, expected a destroyed group", record)
+}
+
+func TestRebuildStartsFromTheNewestCopy(t *testing.T) {
+	runScript(t, getCatalogSettings(5, 1), 2, func(s *script) {
+		s.crashHosts(4)
+		s.requireDestruction(2, operationDestroy)
+		s.runFor(electionTimeout)
+		s.loseHosts(1, 2, 3)
+		s.getHost(4).start()
+		s.requireRebuild(4, 1, 2, 3)
+		s.requireDestroyedRecord()
+		s.emptyLostHosts()
+	})
+}
+
+// The founder has the only copy, and loses power after each of its first writes in turn.
+func TestRebuildSurvivesACrashAtEveryWrite(t *testing.T) {
+	variants := map[string]int{}
+	for _, name := range []string{"1", "2", "3", "4", "5", "6", "7", "8", "9"} {
+		variants["write "+name] = len(variants) + 1
+	}
+	runVariants(t, getCatalogSettings(3, 1), 1, variants, func(s *script, writeCount int) {
+		s.requireDestruction(2, operationDestroy)
+		s.runFor(electionTimeout)
+		s.loseHosts(1, 2)
+		founder := s.getHost(3)
+		s.operator.hasRequestedRebuild = true
+		founder.callAgent(time.Hour, func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(1, 2) }, func(error) {})
+		s.runFor(5*electionTimeout - time.Millisecond)
+		lastWrite := founder.disk.writeCount + writeCount
+		s.runUntil(electionTimeout, func() bool { return founder.disk.writeCount >= lastWrite })
+		founder.crash(true)
+		founder.start()
+		err := s.runRebuild(3, 1, 2)
+		s.require(err == nil || errors.Is(err, catalog.ErrCatalogHasMajority), "the second rebuild returned %v", err)
+		s.requireDestroyedRecord()
+		s.emptyLostHosts()
+	})
+}
+
+func TestRebuildTakesNoEmptyDirectoryForAnAnswer(t *testing.T) {
+	runScript(t, getCatalogSettings(3, 3), 2, func(s *script) {
+		injectMissingVolume(s.getHost(2), 12*electionTimeout)
+		injectMissingVolume(s.getHost(3), 12*electionTimeout)
+		err := s.runRebuild(1)
+		s.require(errors.Is(err, errCancelled), "the rebuild returned %v, expected it to wait", err)
+		s.runFor(5 * electionTimeout)
+	})
+}
+
+// Host 6 reaches every host, but the voters do not reach each other.
+func TestRebuildIsRefusedWhileAMajorityHasItsVotes(t *testing.T) {
+	runScript(t, getCatalogSettings(6, 1), 2, func(s *script) {
+		for id := range wire.HostID(5) {
+			s.cutRoutes(id+1, 1, 2, 3, 4, 5)
+		}
+		s.runFor(2 * electionTimeout)
+		err := s.runRebuild(6)
+		s.require(errors.Is(err, catalog.ErrCatalogHasMajority), "the rebuild returned %v, expected a refusal", err)
+	})
+}
+
+func TestRunWithoutAVolumeCostsNoReplicaIDAndHidesNoRollback(t *testing.T) {
+	runVariants(t, getScriptSettings(3), 2, map[string]bool{"intact": false, "rolled back": true},
+		func(s *script, isRolledBack bool) {
+			h := s.getHost(3)
+			image := h.disk.memory.Clone()
+			s.commitEntries(1, 5)
+			s.runFor(electionTimeout)
+			injectMissingVolume(h, 5*electionTimeout)
+			s.runFor(5*electionTimeout - time.Millisecond)
+			s.waitUntil(electionTimeout, "the volume", func() bool { return h.detached == nil })
+			if isRolledBack {
+				h.revertDisk(image, 0)
+			}
+			s.runFor(3 * electionTimeout)
+			hasReset := s.getStats(3).IdentityResets.Load() > 0
+			s.require(hasReset == isRolledBack, "host 3 has taken new ids: %t, expected %t", hasReset, isRolledBack)
+		})
+}
