@@ -21,6 +21,7 @@ type HostReport struct {
 	Draining, Congested, DiskFull bool
 	DiskError, CertificateError   string
 	StuckJobs                     int
+	Impairment                    Impairment
 
 	Load HostLoad
 	// Replicas holds the running replicas that have not been removed from their group, except the catalog's.
@@ -42,6 +43,7 @@ type HostLoad struct {
 	// LoopUtilization is the part of the time in which the event loop has worked, from 0 to 1.
 	LoopUtilization float64 `json:"loop_utilization"`
 	// These are as in [Stats].
+	FrozenShare   float64        `json:"frozen_share"`
 	CommitLatency LatencySummary `json:"commit_latency"`
 	SyncLatency   LatencySummary `json:"sync_latency"`
 	ApplyLatency  LatencySummary `json:"apply_latency"`
@@ -118,8 +120,9 @@ func (r *hostReporter) encodeReport() []byte {
 		Zone: config.Zone, Metadata: config.Metadata, AppVersion: config.AppVersion,
 		Draining: stats.Draining, Congested: stats.Congested, DiskFull: stats.DiskFull, StuckJobs: stats.StuckJobs,
 		DiskError: abbreviateError(stats.DiskErr), CertificateError: abbreviateError(stats.Certificate.Err),
-		Load:     computeHostLoad(&start.host, stats, end.takenAt.Sub(start.takenAt)),
-		Replicas: make([]ReplicaSummary, 0, len(groups)), CatalogCopy: r.host.readLeaderlessCatalog(),
+		Impairment: stats.Impairment,
+		Load:       computeHostLoad(&start.host, stats, end.takenAt.Sub(start.takenAt)),
+		Replicas:   make([]ReplicaSummary, 0, len(groups)), CatalogCopy: r.host.readLeaderlessCatalog(),
 	}
 	for _, group := range groups {
 		if group.handle.GetView().Removed {
@@ -197,6 +200,7 @@ func computeHostLoad(start, end *Stats, period time.Duration) HostLoad {
 		FailureRate:     float64(failureCount) / period.Seconds(),
 		ElectionRate:    float64(end.LeaderChanges-start.LeaderChanges) / period.Seconds(),
 		LoopUtilization: computeUtilization(end.LoopBusyTime-start.LoopBusyTime, period),
+		FrozenShare:     end.FrozenShare,
 		CommitLatency:   summarizeLatency(&start.CommitLatency, &end.CommitLatency),
 		SyncLatency:     summarizeLatency(&start.SyncLatency, &end.SyncLatency),
 		ApplyLatency:    summarizeLatency(&start.ApplyLatency, &end.ApplyLatency),

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -26,11 +27,12 @@ type SlowProposal struct {
 	// reached is zero.
 	Duration time.Duration
 	// QueueTime lasts until the proposal is appended or forwarded for the last time. It covers the wait for the event
-	// loop, for a leader and for the group's earlier proposals, and any attempt that a leader change has lost.
+	// loop, for a leader and for the commit of the group's earlier proposals, and any attempt that a leader change has lost.
 	QueueTime time.Duration
 	// CommitTime lasts until this host knows of the commit. It covers the network and the disks of a majority.
 	CommitTime time.Duration
-	// ApplyTime lasts until the result. It covers [StateMachine].Apply of this entry and of earlier ones.
+	// ApplyTime lasts until the result. It covers [StateMachine].Apply of this entry and of earlier ones. While the
+	// state machine is the bottleneck, the proposal waits for those before it is appended, and that counts here too.
 	ApplyTime time.Duration
 	// DroppedCount is the number of reports that were dropped since the previous one, because the callback was busy.
 	DroppedCount uint64
@@ -53,6 +55,11 @@ func (g *Group) reportIfSlow(ctx context.Context, call *request.Request) {
 		EntryBytes: len(call.Data), Duration: duration,
 	}
 	report.QueueTime, report.CommitTime, report.ApplyTime = call.SplitDuration(duration)
+	if utilization := g.replica.GetApplyUtilization(); utilization >= apply.SaturatedUtilization {
+		waitTime := time.Duration(utilization * float64(report.QueueTime))
+		report.QueueTime -= waitTime
+		report.ApplyTime += waitTime
+	}
 	config.OnSlowProposal(ctx, report)
 }
 

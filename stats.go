@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
@@ -59,6 +60,19 @@ func readHistogram(source *health.Histogram) Histogram {
 	return histogram
 }
 
+// Impairment is why a host that runs and answers is a worse choice than its peers. It is empty for a healthy host.
+type Impairment string
+
+// The impairments.
+const (
+	// ImpairmentSlow says that the host's links or its disk are much slower than those of its peers.
+	ImpairmentSlow = Impairment(leadership.ImpairmentSlow)
+	// ImpairmentFreezing says that the process has recently been paused, or has waited for a core, a fifth of the time.
+	ImpairmentFreezing = Impairment(leadership.ImpairmentFreezing)
+	// ImpairmentRestarting says that several runs in a row have ended soon after their start, and this one is still young.
+	ImpairmentRestarting = Impairment(leadership.ImpairmentRestarting)
+)
+
 // Stats holds a host's counters, which start at zero in [Open], and its gauges.
 type Stats struct {
 	// Groups counts the running replicas, and Leaders those that lead.
@@ -69,6 +83,10 @@ type Stats struct {
 	Suspicions uint64
 	// Draining says that [Host.Drain] is in effect.
 	Draining bool
+	// Impairment is the host's own verdict on its health. FrozenShare, from 0 to 1, is the part of about the last ten
+	// seconds that the process has lost in pauses of 60 ms or more.
+	Impairment  Impairment
+	FrozenShare float64
 
 	// Committed, NotLeader and Unknown count, by outcome, the valid proposals made on this host. Refused counts the
 	// calls that this host did not admit, with [ErrOverloaded].
@@ -129,6 +147,10 @@ func (h *Host) Stats() Stats {
 		DiskFull:    s.IsDiskFull.Load(),
 		Certificate: h.getCertificateStatus(),
 	}
+	if impairment := s.Impairment.Load(); impairment != nil {
+		stats.Impairment = Impairment(*impairment)
+	}
+	stats.FrozenShare = float64(s.FrozenPermille.Load()) / 1000
 	if err := s.DiskErr.Load(); err != nil {
 		stats.DiskErr = *err
 	}
@@ -141,10 +163,15 @@ type GroupStats struct {
 	AppliedEntries, AppliedBytes uint64
 	// ApplyTime is the time spent applying entries. The state machine is saturated if it rises as fast as the clock.
 	ApplyTime time.Duration
+	// ApplyUtilization, from 0 to 1, is the part of about the last second that was spent so.
+	ApplyUtilization float64
 }
 
 // Stats returns the replica's counters. It does not wait for the state machine.
 func (g *Group) Stats() GroupStats {
 	load := g.replica.GetLoad()
-	return GroupStats{AppliedEntries: load.EntryCount, AppliedBytes: load.EntryBytes, ApplyTime: load.ApplyTime}
+	return GroupStats{
+		AppliedEntries: load.EntryCount, AppliedBytes: load.EntryBytes, ApplyTime: load.ApplyTime,
+		ApplyUtilization: g.replica.GetApplyUtilization(),
+	}
 }

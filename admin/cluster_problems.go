@@ -48,6 +48,7 @@ func (m *clusterModel) diagnoseReport(host *clusterHost) {
 	addFinding(r.CertificateError != "", ProblemCertificate, "bad certificate", "has an unusable certificate",
 		r.CertificateError)
 	addFinding(r.StuckJobs > 0, ProblemJobStuck, "stuck job", "has a job that ignores its cancellation", "")
+	addFinding(r.Impairment != "", ProblemSlowHost, string(r.Impairment), describeImpairment(r.Impairment, r.Load.FrozenShare), "")
 	addFinding(r.Congested && r.Load.FailureRate > 0, ProblemOverloaded, "overloaded",
 		"gets more proposals than a group can finish", "")
 	addFinding(r.Draining, ProblemDraining, "draining", "is drained and avoids leadership", "")
@@ -103,6 +104,8 @@ func diagnoseMember(member *OverviewMember, replica *termraft.ReplicaSummary) (k
 		return ProblemReplicaError, "does not serve or lead: " + firstLine
 	case replica.Recovering:
 		return ProblemRecovering, "has data that was lost, damaged, rolled back or copied"
+	case isApplyBottleneck(replica.ApplyUtilization):
+		return ProblemSlowApply, slowApplyPredicate
 	case member.Lag >= laggingEntryCount:
 		return ProblemLagging, "has yet to apply many committed entries"
 	}

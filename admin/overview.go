@@ -38,6 +38,7 @@ var (
 		"sync":      func(h *clusterHost) float64 { return float64(h.Load.SyncLatency.Mean) },
 		"apply":     func(h *clusterHost) float64 { return float64(h.Load.ApplyLatency.Mean) },
 		"loop":      func(h *clusterHost) float64 { return h.Load.LoopUtilization },
+		"frozen":    func(h *clusterHost) float64 { return h.Load.FrozenShare },
 		"lag":       func(h *clusterHost) float64 { return float64(h.MaxLag) },
 	}
 )

@@ -77,7 +77,7 @@ func (p *page) ListHostColumns() []column {
 	return p.listColumns(hostTable, [][2]string{
 		{"Host", "id"}, {"State", ""}, {"Leads", "leaders"}, {"Replicas", "replicas"}, {"Proposals/s", "proposals"},
 		{"Failed/s", "failures"}, {"Elections/s", "elections"}, {"Commit", "commit"}, {"Disk sync", "sync"},
-		{"Apply", "apply"}, {"Loop", "loop"}, {"Lag", "lag"},
+		{"Apply", "apply"}, {"Loop", "loop"}, {"Frozen", "frozen"}, {"Lag", "lag"},
 	})
 }
 

@@ -31,6 +31,8 @@ const (
 	ProblemJobFailing     ProblemKind = "job_failing"
 	ProblemRecovering     ProblemKind = "recovering"
 	ProblemLagging        ProblemKind = "lagging"
+	ProblemSlowHost       ProblemKind = "slow_host"
+	ProblemSlowApply      ProblemKind = "slow_apply"
 	ProblemDraining       ProblemKind = "draining"
 	ProblemLearner        ProblemKind = "learner"
 	ProblemRemoved        ProblemKind = "removed"
@@ -75,6 +77,8 @@ var problemClasses = []problemClass{
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
 	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host."},
+	{ProblemSlowHost, SeverityWarning, "Check that host's cores, memory, disk and network. Other hosts lead meanwhile."},
+	{ProblemSlowApply, SeverityWarning, "Make Apply faster, implement BatchApplier, or split the group."},
 	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},
 	{ProblemOverloaded, SeverityWarning, "Sort the groups by their rate or apply time to find the cause."},
 	{ProblemNoReport, SeverityWarning, "The host or its link is very busy. Its own page has its state."},
@@ -143,6 +147,7 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	addFinding(replica.IsAtRisk(), ProblemAtRisk, "Groups led by this host would not survive one more failure")
 	addFinding(replica.Recovering, ProblemRecovering, "This host's data was lost, damaged, rolled back or copied")
 	addFinding(replica.ApplyLag >= laggingEntryCount, ProblemLagging, "This host's state machine is behind its log")
+	addFinding(isApplyBottleneck(row.applyUtilization), ProblemSlowApply, "This host "+slowApplyPredicate)
 	for i, member := range replica.Members {
 		addMemberFinding := func(isPresent bool, kind ProblemKind, predicate string) {
 			if isPresent {

@@ -46,11 +46,12 @@ func (q *query) matchGroup(
 
 // groupRow is one group before paging, which converts only the rows that it keeps.
 type groupRow struct {
-	id       termraft.GroupID
-	replica  diagnosis.Replica
-	jobs     []termraft.JobStatus
-	problems []ProblemKind
-	rank     int // the position of its most severe problem in problemClasses
+	id               termraft.GroupID
+	replica          diagnosis.Replica
+	jobs             []termraft.JobStatus
+	applyUtilization float64
+	problems         []ProblemKind
+	rank             int // the position of its most severe problem in problemClasses
 }
 
 func (r *groupRow) getLag() uint64 { return max(r.replica.ApplyLag, r.replica.GetReplicationLag()) }
@@ -173,6 +174,10 @@ func newStatusBuilder(host *termraft.Host) *statusBuilder {
 		b.diskErr = termraft.ErrDiskFull
 		b.problems.addFinding(finding{ProblemDisk, "This host refuses proposals", b.diskErr}, 0)
 	}
+	if stats.Impairment != "" {
+		summary := "This host " + describeImpairment(stats.Impairment, stats.FrozenShare)
+		b.problems.addFinding(finding{kind: ProblemSlowHost, summary: summary}, 0)
+	}
 	if stats.Draining {
 		b.problems.addFinding(finding{kind: ProblemDraining, summary: "This host is drained and avoids leadership"}, 0)
 	}
@@ -189,7 +194,7 @@ func (b *statusBuilder) getHost(id termraft.HostID) *Host {
 func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
 	row := &groupRow{
 		id: group.ID(), replica: diagnosis.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
-		rank: len(problemClasses),
+		rank: len(problemClasses), applyUtilization: group.Stats().ApplyUtilization,
 	}
 	for _, f := range b.diagnoseReplica(row) {
 		b.problems.addFinding(f, row.id)

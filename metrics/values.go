@@ -42,6 +42,7 @@ func listHostValues(s *hostSample) []value {
 		newGauge("groups", s.Groups, "Running replicas."),
 		newGauge("leaders", s.Leaders, "Replicas that lead their group."),
 		newCounter("leader_changes_total", s.LeaderChanges, "Elections that this host has won, including transfers."),
+		newGauge("impaired", convertBool(s.Impairment != ""), "1 while the host freezes, keeps restarting or is slow."),
 		newGauge("draining", convertBool(s.Draining), "1 while the host is drained."),
 		newGauge("leaderless_groups", s.leaderless, "Replicas that know no leader."),
 		newGauge("degraded_groups", s.degraded, "Groups led here that have an unreachable voter."),

@@ -17,10 +17,11 @@ type Mailbox struct {
 	// isBusy says that a worker runs the machine, or that a job for its backlog is queued.
 	isBusy bool
 	// isFast says that the machine's last run took less than maxFastRunTime.
-	isFast  bool
-	backlog *fifo.Queue[task.ApplyItem] // nil if empty
-	drained chan struct{}
-	load    Load
+	isFast      bool
+	backlog     *fifo.Queue[task.ApplyItem] // nil if empty
+	drained     chan struct{}
+	load        Load
+	utilization utilization
 
 	Machine Machine
 }

@@ -220,7 +220,7 @@ func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 			p.lateUntil = 0
 		}
 		m.isFast = now-memory.runStartedAt < maxFastRunTime
-		p.recordRun(m, memory.items, now-memory.runStartedAt)
+		p.recordRun(m, memory.items, memory.runStartedAt, now)
 		memory.runStartedAt = now
 		p.finishRun(m)
 	}()

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 )
 
@@ -33,6 +34,8 @@ type unstableRuns struct {
 	FirstStart uint64 `json:"first_start,omitempty"`
 }
 
+func (r unstableRuns) hasManyRuns() bool { return r.Count > unwatchedRunCount+minCrashCount }
+
 // conditionReporter decides when the host has failed in a way that no probe can see.
 type conditionReporter struct {
 	// current is the loop's condition with the host's Fault, or nil.
@@ -40,6 +43,7 @@ type conditionReporter struct {
 	// measured is the loop's condition from which current was made.
 	measured      *placement.Condition
 	hasCountedRun bool
+	isRestarting  bool // the value of the last loop.SetRestarting
 	// fullSince is valid while measured says that the disk is full.
 	fullSince, nextReportAt time.Duration
 }
@@ -48,6 +52,10 @@ type conditionReporter struct {
 func (a *Agent) maintainCondition() {
 	c, measured := &a.condition, a.host.Condition
 	isCrashing := a.countUnstableRuns()
+	if isRestarting := a.stored.UnstableRuns.hasManyRuns(); isRestarting != c.isRestarting {
+		c.isRestarting = isRestarting
+		a.environment.PostEvent(loop.SetRestarting{IsRestarting: isRestarting})
+	}
 	if measured == nil {
 		return
 	}
@@ -93,7 +101,7 @@ func (a *Agent) countUnstableRuns() (isCrashing bool) {
 	}
 	untilStart := time.Duration(int64(a.environment.GetUnixMicroseconds()-runs.FirstStart))*time.Microsecond -
 		(a.now - a.startedAt)
-	return runs.Count > unwatchedRunCount+minCrashCount && untilStart >= a.config.DeadHostTimeout
+	return runs.hasManyRuns() && untilStart >= a.config.DeadHostTimeout
 }
 
 // buildConditionReport returns nil unless the catalog's record of the condition is outdated.

@@ -43,7 +43,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 	case replicaConfirmRecord, replicaKeep:
 	}
 	// The record of a removed replica is not sent before the next change that concerns all hosts.
-	if action == replicaConfirmRecord || a.countRemovedLog(summary) > 0 || summary.IsRemoved {
+	// A leader that crashed while it removed itself is not marked as removed.
+	isRemoved := summary.IsRemoved || summary.Latest != nil && !summary.Latest.HasHost(a.self)
+	if action == replicaConfirmRecord || isRemoved {
 		a.scheduleConfirmation(r)
 	}
 	isMissing := action == replicaStart

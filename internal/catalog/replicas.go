@@ -55,9 +55,6 @@ type replicas struct {
 	reviewedPhase clientPhase
 	// creationErr is why no group could be created at the last review, or nil.
 	creationErr error
-	// removedCount is the number of replicas that keep a log after their removal. They cause an exchange at syncAt.
-	removedCount int
-	syncAt       time.Duration
 	// memberHosts caches listMemberHosts, and is nil if a membership has changed since.
 	memberHosts []wire.HostID
 }
@@ -99,7 +96,6 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.record.Lineage == r.summary.Latest.Lineage {
 		r.record = nil // the deleted log knew better
 	}
-	a.replicas.removedCount += a.countRemovedLog(summary) - a.countRemovedLog(&r.summary)
 	if !hasLeftGroup(summary) {
 		r.leftAt = 0
 	} else if r.leftAt == 0 || summary.Group != r.summary.Group || summary.Latest != r.summary.Latest ||
@@ -110,18 +106,6 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 	r.isStored = true
 	a.reconcileReplica(r)
 }
-
-// countRemovedLog includes the log of a leader that crashed while it removed itself, which is not marked as removed.
-func (a *Agent) countRemovedLog(summary *loop.ReplicaSummary) int {
-	if summary.Latest != nil && (summary.IsRemoved || !summary.Latest.HasHost(a.self)) {
-		return 1
-	}
-	return 0
-}
-
-// removedSyncTimeouts is the interval, in election timeouts, at which a host with a removed replica asks whether its
-// group was destroyed. Such a host may share no group with any other, so that no frame brings it the catalog's stamp.
-const removedSyncTimeouts = 60
 
 func (a *Agent) handleContactedGroup(contact loop.Contact) {
 	if contact.Group == wire.CatalogGroup {
@@ -164,10 +148,6 @@ func (a *Agent) listMemberHosts() []wire.HostID {
 func (a *Agent) reviewReplicas() {
 	s := &a.replicas
 	a.compactTombstones()
-	if s.removedCount > 0 && a.isDue(s.syncAt) {
-		s.syncAt = a.scheduleStep(removedSyncTimeouts * a.config.ElectionTimeout)
-		a.client.isSyncDue = true
-	}
 	phase := clientPhase{
 		isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll(), isCatalogComplete: a.isCatalogComplete(),
 	}

@@ -10,3 +10,8 @@ func (h *Host) GetApplyLatency() *health.Histogram { return h.pool.GetLatency() 
 
 // GetLoad returns the counters of the replica's state machine.
 func (r *Replica) GetLoad() apply.Load { return r.host.pool.GetLoad(getMailbox(r.Handle)) }
+
+// GetApplyUtilization is apply.Pool.GetUtilization for the replica's state machine.
+func (r *Replica) GetApplyUtilization() float64 {
+	return r.host.pool.GetUtilization(getMailbox(r.Handle))
+}

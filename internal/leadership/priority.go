@@ -12,13 +12,29 @@ import (
 // waitsPerCommit is how often a round trip and a log write wait for a core.
 const waitsPerCommit = 6
 
-// Standing derives the priority of one host.
-type Standing struct {
+// Impairment is why a host that runs and answers is a worse choice than its peers. Leadership, placement and the operator
+// all get it from the PriorityTracker.
+type Impairment string
+
+// The impairments. The zero value is none.
+const (
+	ImpairmentSlow       Impairment = "slow"
+	ImpairmentFreezing   Impairment = "freezing"
+	ImpairmentRestarting Impairment = "restarting"
+)
+
+// A host is freezing from minFrozenShare of health.Sample.FrozenShare, and until that has fallen to a quarter.
+const minFrozenShare = 0.2
+
+// PriorityTracker derives the impairment and the priority of one host.
+type PriorityTracker struct {
 	ElectionTimeout time.Duration
 	// IgnoresSlowness keeps the groups on a host that is only slow.
 	IgnoresSlowness bool
 	// The owner sets these.
-	IsDraining, HasDiskFault, IsDiskFull bool
+	IsDraining, HasDiskFault, IsDiskFull, IsRestarting bool
+
+	isFreezing bool
 
 	slow, failure penalty
 	// roundTripTest finds long links, even among busy hosts. delayTest finds lossy links and slow disks.
@@ -27,12 +43,25 @@ type Standing struct {
 	unstableUntil time.Duration
 }
 
-func (s *Standing) getPenaltyEnd() time.Duration {
+func (s *PriorityTracker) getPenaltyEnd() time.Duration {
 	return max(s.slow.until, s.failure.until, s.unstableUntil)
 }
 
+// GetImpairment returns the host's impairment at now.
+func (s *PriorityTracker) GetImpairment(now time.Duration) Impairment {
+	switch {
+	case s.isFreezing:
+		return ImpairmentFreezing
+	case s.IsRestarting:
+		return ImpairmentRestarting
+	case now < s.slow.until:
+		return ImpairmentSlow
+	}
+	return ""
+}
+
 // GetPriority returns the host's priority at now, and its reason.
-func (s *Standing) GetPriority(now time.Duration) (priority wire.Priority, reason string) {
+func (s *PriorityTracker) GetPriority(now time.Duration) (priority wire.Priority, reason string) {
 	switch {
 	case s.HasDiskFault:
 		return wire.PriorityIneligible, "its disk fails or stalls"
@@ -40,8 +69,12 @@ func (s *Standing) GetPriority(now time.Duration) (priority wire.Priority, reaso
 		return wire.PriorityIneligible, "its disk is full"
 	case s.IsDraining:
 		return wire.PriorityIneligible, "it is draining"
+	case now < s.slow.until && s.isFreezing:
+		return wire.PrioritySlow, "it freezes often, and its peers do not"
 	case now < s.slow.until:
 		return wire.PrioritySlow, "it is much slower than its peers"
+	case s.IsRestarting:
+		return wire.PriorityRecovering, "it has restarted several times in a row"
 	case now < s.getPenaltyEnd():
 		return wire.PriorityRecovering, "it was slow, paused, cut off or without a disk recently"
 	}
@@ -49,11 +82,12 @@ func (s *Standing) GetPriority(now time.Duration) (priority wire.Priority, reaso
 }
 
 // RecordFailure notes that the host could not serve at now. A requested step-down is no failure.
-func (s *Standing) RecordFailure(now time.Duration) { s.failure.extend(now, s.ElectionTimeout) }
+func (s *PriorityTracker) RecordFailure(now time.Duration) { s.failure.extend(now, s.ElectionTimeout) }
 
 // Update compares the host with its peers. The comparison does not depend on leadership, so a host that has handed over
 // its groups knows when it has recovered. Where all hosts are equally slow, none is an outlier.
-func (s *Standing) Update(now time.Duration, sample *health.Sample) {
+func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
+	s.isFreezing = sample.FrozenShare >= minFrozenShare || s.isFreezing && sample.FrozenShare > minFrozenShare/4
 	if sample.PeerCount == 0 {
 		return
 	}
@@ -67,7 +101,9 @@ func (s *Standing) Update(now time.Duration, sample *health.Sample) {
 	}
 	isDistant := s.roundTripTest.addPeriod(roundTrip, sample.PeerJitter/2, sample.Elapsed)
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
-	if (isDistant || isDelayed) && !s.IgnoresSlowness {
+	// The tests above discount the host's own lateness. If its peers freeze too, it sees their silences.
+	isFreezingAlone := s.isFreezing && sample.Silence < health.MinFreeze
+	if (isDistant || isDelayed || isFreezingAlone) && !s.IgnoresSlowness {
 		s.slow.extend(now, s.ElectionTimeout)
 	}
 }

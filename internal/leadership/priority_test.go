@@ -30,7 +30,7 @@ func TestHostIsSlowOnlyRelativeToItsPeers(t *testing.T) {
 			Lateness: 5 * time.Millisecond,
 		}, 5},
 	} {
-		s := Standing{ElectionTimeout: time.Second}
+		s := PriorityTracker{ElectionTimeout: time.Second}
 		test.sample.Elapsed = period
 		test.sample.PeerCount = 2
 		periodCount := 0
@@ -45,7 +45,7 @@ func TestHostIsSlowOnlyRelativeToItsPeers(t *testing.T) {
 }
 
 func TestPenaltyDoublesWithEachFailure(t *testing.T) {
-	s := Standing{ElectionTimeout: time.Second}
+	s := PriorityTracker{ElectionTimeout: time.Second}
 	now := time.Hour
 	for _, expected := range []time.Duration{minPenalty, 2 * minPenalty, 4 * minPenalty} {
 		s.RecordFailure(now)
@@ -54,6 +54,17 @@ func TestPenaltyDoublesWithEachFailure(t *testing.T) {
 		after, _ := s.GetPriority(now)
 		if before != wire.PriorityRecovering || after != wire.PriorityNormal {
 			t.Errorf("the priority goes from %v to %v after %v, expected the penalty to end", before, after, expected)
+		}
+	}
+}
+
+func TestFreezingHostHandsOverOnlyIfItsPeersDoNotFreeze(t *testing.T) {
+	for silence, expected := range map[time.Duration]wire.Priority{0: wire.PrioritySlow, time.Second: wire.PriorityNormal} {
+		tracker := PriorityTracker{ElectionTimeout: time.Second}
+		tracker.Update(time.Hour, &health.Sample{PeerCount: 2, FrozenShare: 0.5, Silence: silence})
+		priority, _ := tracker.GetPriority(time.Hour)
+		if impairment := tracker.GetImpairment(time.Hour); priority != expected || impairment != ImpairmentFreezing {
+			t.Errorf("with silences of %v, the priority is %v and the impairment %q", silence, priority, impairment)
 		}
 	}
 }

@@ -238,14 +238,14 @@ func (l *Loop) tickDisk() {
 		})
 	}
 	l.updateDiskFull()
-	l.standing.IsDiskFull = e.Space.IsFull
+	l.priority.IsDiskFull = e.Space.IsFull
 }
 
 func (l *Loop) setDiskError(err error) {
 	l.disk.err = err
 	l.environment.DiskFaulty = err != nil
 	l.stats.DiskErr.Store(&err)
-	l.standing.HasDiskFault = err != nil
+	l.priority.HasDiskFault = err != nil
 	l.updatePriority()
 	l.endIdleness()
 }

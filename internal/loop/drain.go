@@ -8,7 +8,7 @@ type SetDraining struct {
 }
 
 func (event SetDraining) handle(l *Loop) {
-	l.standing.IsDraining = event.Draining
+	l.priority.IsDraining = event.Draining
 	l.stats.IsDraining.Store(event.Draining)
 	l.updatePriority()
 	l.countHandovers()

@@ -25,8 +25,25 @@ func (l *Loop) tickLeadership() {
 	}
 	sample := l.monitor.TakeSample(e.Now, time.Duration(l.stats.BusyNanoseconds.Load()), writeAge, l.activeLinks)
 	e.RetryInterval = sample.RetryInterval
-	l.standing.Update(e.Now, sample)
+	l.priority.Update(e.Now, sample)
+	l.publishImpairment()
 	l.updatePriority()
+}
+
+// SetRestarting says whether the host's last runs have all ended soon after their start.
+type SetRestarting struct{ IsRestarting bool }
+
+func (event SetRestarting) handle(l *Loop) {
+	l.priority.IsRestarting = event.IsRestarting
+	l.updatePriority()
+}
+
+func (l *Loop) publishImpairment() {
+	impairment := l.priority.GetImpairment(l.environment.Now)
+	if previous := l.stats.Impairment.Load(); previous == nil || *previous != impairment {
+		l.stats.Impairment.Store(new(impairment))
+	}
+	l.stats.FrozenPermille.Store(int64(1000 * l.monitor.GetSample().FrozenShare))
 }
 
 // isActive reports whether p has shared a group with this host, and has sent a frame, within timeout.
@@ -39,7 +56,7 @@ func (l *Loop) isActive(p *peer.Peer, timeout time.Duration) bool {
 // updatePriority passes a change of the host's priority to its replicas and its peers.
 func (l *Loop) updatePriority() {
 	e := &l.environment
-	priority, reason := l.standing.GetPriority(e.Now)
+	priority, reason := l.priority.GetPriority(e.Now)
 	if priority == e.Priority {
 		return
 	}

@@ -152,7 +152,7 @@ type Loop struct {
 	condition    conditionMonitor
 	receiver     *transfer.Receiver
 	monitor      health.Monitor
-	standing     leadership.Standing
+	priority     leadership.PriorityTracker
 	balancer     leadership.Balancer
 	housekeeping housekeeping
 	stats        Stats
@@ -179,7 +179,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l.environment.Boot = boot
 	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
 	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
-	l.standing = leadership.Standing{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
+	l.priority = leadership.PriorityTracker{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
 	for i := range stored.Groups {
 		l.addReplica(&stored.Groups[i])
 	}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 )
 
 // Stats holds the host's counters and gauges. Any goroutine may read them.
@@ -20,6 +21,9 @@ type Stats struct {
 	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
 	IsWriting, IsDraining atomic.Bool
 	DiskErr               atomic.Pointer[error]
+	// Impairment and FrozenPermille are those of the latest tick.
+	Impairment     atomic.Pointer[leadership.Impairment]
+	FrozenPermille atomic.Int64
 	// These come from the latest SpaceReport. IsDiskFull says that the host refuses commands.
 	DiskCapacityBytes, DiskAvailableBytes atomic.Int64
 	IsDiskFull                            atomic.Bool
@@ -38,7 +42,7 @@ func (l *Loop) publishStats() {
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
 	hasTicked := l.timers.ticks[0].time == e.Now
 	hasHandedOverAll := e.LeaderCount == 0 && !e.LeadsCatalog && s.Handovers.Load() > 0
-	if l.standing.IsDraining && (hasNewLeaderCount || hasTicked || hasHandedOverAll) {
+	if l.priority.IsDraining && (hasNewLeaderCount || hasTicked || hasHandedOverAll) {
 		l.countHandovers()
 	}
 	if hasTicked {

@@ -47,7 +47,7 @@ func (l *Loop) recordBrokenLink(p *peer.Peer) {
 }
 
 func (l *Loop) recordFailure() {
-	l.standing.RecordFailure(l.environment.Now)
+	l.priority.RecordFailure(l.environment.Now)
 	l.updatePriority()
 }
 

@@ -75,7 +75,6 @@ var catalogDefects = []defect{
 		"destroyed leader deletes its successor", "loop/frame_input.go",
 		" && envelope.Term >= r.raft.GetMembership().Position.Term", "",
 	},
-	{"removed replica never asks", "catalog/replicas.go", "s.removedCount > 0", "false"},
 	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
 	{"stored group waits for the catalog", "catalog/replicas.go", "if !isPeriodic && ",
 		"if !phase.hasAnswer || !isPeriodic && "},

@@ -139,3 +139,30 @@ func TestFailingSlowProposalCallbackDoesNotAffectHost(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowProposalCountsTheWaitForASaturatedStateMachineAsApplyTime(t *testing.T) {
+	var queueTime, applyTime atomic.Int64
+	o := withSlowProposalCallback(func(_ context.Context, proposal termraft.SlowProposal) {
+		queueTime.Add(int64(proposal.QueueTime))
+		applyTime.Add(int64(proposal.ApplyTime))
+	})
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		c.GetStateMachine(1, 1).setHook(stepApply, func() error {
+			time.Sleep(2 * time.Millisecond)
+			return nil
+		})
+		offerLoad := func() {
+			for range 3000 {
+				leader.ProposeAsync(newPayload(0))
+				time.Sleep(time.Millisecond)
+			}
+		}
+		offerLoad()
+		queueTime.Store(0)
+		applyTime.Store(0)
+		offerLoad()
+		expectTrue(t, applyTime.Load() > 10*queueTime.Load(), "the reports blame the queue for %v, and Apply for %v",
+			time.Duration(queueTime.Load()), time.Duration(applyTime.Load()))
+	})
+}

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func (s *script) getImpairment(id wire.HostID) leadership.Impairment {
+	return *s.getStats(id).Impairment.Load()
+}
+
+// freezeRepeatedly pauses host id for half of each period, until duration has passed.
+func (s *script) freezeRepeatedly(id wire.HostID, period, duration time.Duration) {
+	for delay := s.drawDuration(period); delay < duration; delay += period {
+		s.schedule(delay, func() { s.getHost(id).process.pause(period / 2) })
+	}
+}
+
+func TestHostThatFreezesIsImpairedAndLeadsNothing(t *testing.T) {
+	periods := map[string]time.Duration{"short": 160 * time.Millisecond, "medium": 600 * time.Millisecond, "long": 6 * time.Second}
+	runVariants(t, getBalancedSettings(15), 2, periods, func(s *script, period time.Duration) {
+		s.startClients()
+		s.freezeRepeatedly(2, period, 40*time.Second)
+		s.waitUntil(25*time.Second, "the verdict", func() bool { return s.getImpairment(2) == leadership.ImpairmentFreezing })
+		s.runFor(period + electionTimeout)
+		s.requireAlways(8*time.Second, "only host 2 is impaired, and leads no group", func() bool {
+			return s.getImpairment(2) == leadership.ImpairmentFreezing && s.getStats(2).Leaders.Load() == 0 &&
+				s.getImpairment(1) == ""
+		})
+		s.clients.isStopped = true
+		s.waitUntil(2*time.Minute, "the recovery", func() bool { return s.getImpairment(2) == "" })
+	})
+}
+
+func TestOneLongPauseIsNoImpairment(t *testing.T) {
+	runScript(t, getBalancedSettings(5), 1, func(s *script) {
+		s.getHost(2).process.pause(30 * time.Second)
+		s.requireAlways(35*time.Second, "no verdict", func() bool { return s.getImpairment(2) != leadership.ImpairmentFreezing })
+	})
+}
+
+func TestHostThatKeepsRestartingIsGivenNoLeadership(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 2, func(s *script) {
+		for range 6 {
+			s.getHost(2).restart(false, electionTimeout)
+			s.runFor(3 * electionTimeout)
+		}
+		s.requireAlways(20*electionTimeout, "host 2 is impaired, and leads no group", func() bool {
+			return s.getImpairment(2) == leadership.ImpairmentRestarting && s.getStats(2).Leaders.Load() == 0
+		})
+		s.waitUntil(2*time.Minute, "the return of leaders", func() bool { return s.getStats(2).Leaders.Load() >= 2 })
+	})
+}
