@@ -92,11 +92,7 @@ func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.Gr
 				"run `termraft decommission %d` instead", errRefused, location.ID, c.host)
 		}
 	}
-	// A request to another host changes such a group, and only that one learns whether it has failed.
-	return slices.DeleteFunc(managed, func(location termraft.GroupLocation) bool {
-		_, isRunning := h.host.Group(location.ID)
-		return !isRunning && changesVoters(location)
-	}), nil
+	return managed, nil
 }
 
 // pinGroups pins locations, and lets their moves finish.

@@ -18,6 +18,9 @@ import (
 
 const changeExitCodes = `Exit codes: 0 done, 1 error, 3 failed or pending in some group. Repeating it is safe.`
 
+// unpinTimeout bounds the work after a failed change, whose own timeout may have passed.
+const unpinTimeout = 3 * time.Second
+
 // groupSelection is the choice between --group and --all-groups.
 type groupSelection struct {
 	ids   []termraft.GroupID
@@ -74,6 +77,7 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	}
 	deadline := time.Now().Add(c.flags.timeout)
 	err = c.sendRequests(command.Context(), clients, statuses, &report)
+	err = errors.Join(err, report.unpinFailedGroups(command.Context(), clients[0]))
 	err = errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
 	if err == nil && c.shouldWait && c.selection.isAll && c.leaving != 0 {
 		return waitForCatalogMove(command, clients, c.leaving, deadline)
@@ -140,6 +144,36 @@ func (c *groupChange) sendRequests(
 		if c.selection.isAll || len(result.Succeeded) > 0 || len(result.Failures) > 0 {
 			report.Results = append(report.Results, result)
 		}
+	}
+	return nil
+}
+
+// unpinFailedGroups lets the cluster manage the groups again that one host has pinned, and another has failed to change.
+func (r *changeReport) unpinFailedGroups(ctx context.Context, client *adminClient) error {
+	hasFailed := map[termraft.GroupID]bool{}
+	for _, result := range r.Results { // a later host's result replaces an earlier one's
+		for _, failure := range result.Failures {
+			for _, id := range failure.Groups {
+				hasFailed[id] = !failure.Pending
+			}
+		}
+		for _, id := range result.Succeeded {
+			delete(hasFailed, id)
+		}
+	}
+	var ids []termraft.GroupID
+	for _, result := range r.Results {
+		ids = append(ids, slices.DeleteFunc(slices.Clone(result.Pinned), func(id termraft.GroupID) bool { return !hasFailed[id] })...)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	managed, err := client.runChange(ctx, admin.ActionManageGroups, url.Values{"groups": {joinValues(ids, ",")}}, unpinTimeout)
+	if err != nil {
+		return fmt.Errorf("groups that were not changed stay pinned: %w", err)
+	}
+	for _, result := range r.Results {
+		result.Pinned = slices.DeleteFunc(result.Pinned, func(id termraft.GroupID) bool { return slices.Contains(managed.Succeeded, id) })
 	}
 	return nil
 }

@@ -101,8 +101,8 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	}
 	isDistant := s.roundTripTest.addPeriod(roundTrip, sample.PeerJitter/2, sample.Elapsed)
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
-	// The tests above discount the host's own lateness. If its peers freeze too, it sees their silences.
-	isFreezingAlone := s.isFreezing && sample.Silence < health.MinFreeze
+	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
+	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
 	if (isDistant || isDelayed || isFreezingAlone) && !s.IgnoresSlowness {
 		s.slow.extend(now, s.ElectionTimeout)
 	}

@@ -61,7 +61,7 @@ func TestPenaltyDoublesWithEachFailure(t *testing.T) {
 func TestFreezingHostHandsOverOnlyIfItsPeersDoNotFreeze(t *testing.T) {
 	for silence, expected := range map[time.Duration]wire.Priority{0: wire.PrioritySlow, time.Second: wire.PriorityNormal} {
 		tracker := PriorityTracker{ElectionTimeout: time.Second}
-		tracker.Update(time.Hour, &health.Sample{PeerCount: 2, FrozenShare: 0.5, Silence: silence})
+		tracker.Update(time.Hour, &health.Sample{PeerCount: 2, FrozenShare: 0.5, UsualSilence: silence})
 		priority, _ := tracker.GetPriority(time.Hour)
 		if impairment := tracker.GetImpairment(time.Hour); priority != expected || impairment != ImpairmentFreezing {
 			t.Errorf("with silences of %v, the priority is %v and the impairment %q", silence, priority, impairment)
