@@ -107,6 +107,8 @@ func (g *Group) Snapshot(ctx context.Context) (index uint64, err error) {
 //
 // If the replica has no snapshot, Stop first takes one, for at most half an election timeout. The next start then begins
 // with Restore, so it may use the same state machine. Without a snapshot, [Host.StartGroup] needs a new one.
+// A [PersistentStateMachine] needs that snapshot only for a backup while the group is stopped on all hosts. If it is
+// large, call [Group.Snapshot] first.
 func (g *Group) Stop(ctx context.Context) error {
 	return g.replica.Stop(ctx)
 }

@@ -22,7 +22,8 @@ type BatchApplier interface {
 }
 
 // PersistentStateMachine is an optional interface of a [StateMachine] that keeps its state in a database of its own.
-// A restart then needs no Restore, and Snapshot is called only for another replica, a backup or [Group.Snapshot].
+// A restart then needs no Restore, and Snapshot is called only for another replica, a backup, [Group.Stop] or
+// [Group.Snapshot].
 //
 // Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. That
 // holds for a call that panics too, because a backup then calls LoadAppliedIndex and Snapshot. A snapshot includes the

@@ -6,7 +6,6 @@ import (
 	_ "embed"
 	"encoding/base64"
 	"html/template"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 var (
@@ -81,17 +81,8 @@ func writeHTML[T any](writer http.ResponseWriter, statusCode int, templateName s
 	return nil
 }
 
-// getPageURL returns the URL that host has published, or "" if it has none that a browser can open.
 func getPageURL(host OverviewHost) string {
-	target, err := url.Parse(host.Metadata[URLMetadataKey])
-	if err != nil || target.Scheme != "http" && target.Scheme != "https" || target.Port() == "0" {
-		return ""
-	}
-	if name := target.Hostname(); name == "" || net.ParseIP(name).IsUnspecified() {
-		peerName, _, _ := net.SplitHostPort(host.Address)
-		target.Host = net.JoinHostPort(peerName, target.Port())
-	}
-	return target.String()
+	return diagnosis.ResolveURL(host.Metadata[URLMetadataKey], host.Address)
 }
 
 // textWithCode is a sentence that may contain one command.

@@ -97,7 +97,7 @@ func newProgressPrinter(command *cobra.Command) func(termraft.BackupProgress) {
 	return func(progress termraft.BackupProgress) {
 		if time.Since(printedAt) >= progressInterval {
 			printedAt = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "%d of %d groups, %d MiB\n",
+			_, _ = fmt.Fprintf(command.ErrOrStderr(), "%d of %d groups, %d MiB\n",
 				progress.FinishedGroupCount, max(progress.GroupCount, progress.FinishedGroupCount), progress.Bytes>>20)
 		}
 	}

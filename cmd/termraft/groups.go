@@ -61,26 +61,17 @@ func parseGroupID(text string) (termraft.GroupID, error) {
 func newCreateGroupCommand(flags *adminFlags) *cobra.Command {
 	var placement placementFlags
 	command := &cobra.Command{
-		Use:   "create GROUP_ID (--voter-count N | --voters HOST_ID,...)",
-		Short: "Create an empty group",
-		Long: `Create an empty group, and wait until each of its voters has stored a replica. The ID must be new,
-or that of a destroyed group. A request that times out stays in the catalog until it is fulfilled,
-replaced by another one, or destroyed.
+		Use:   "create GROUP_ID... (--voter-count N | --voters HOST_ID,...)",
+		Short: "Create empty groups",
+		Long: `Create empty groups in turn, and wait until each of their voters has stored a replica. An ID must be
+new, or that of a destroyed group. The first failure ends the command. A request that times out stays
+in the catalog until it is fulfilled, replaced by another one, or destroyed.
 
 ` + clusterExitCodes,
-		Example: "  termraft groups create 301 --voter-count 3\n  termraft groups create 302 --voters 1,2,3",
-		Args:    cobra.ExactArgs(1),
+		Example: "  termraft groups create 301 302 303 --voter-count 3\n  termraft groups create 304 --voters 1,2,3",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			id, err := parseGroupID(arguments[0])
-			if err != nil {
-				return err
-			}
-			change := clusterChange{
-				flags: flags, action: admin.ActionCreateGroup, successText: fmt.Sprintf("Group %d is created.", id),
-				parameters: placement.formatParameters(command),
-			}
-			change.parameters.Set("group", fmt.Sprint(id))
-			return change.execute(command)
+			return runCreateGroups(command, flags, &placement, arguments)
 		},
 	}
 	placement.addVoterCountFlag(command)
@@ -88,6 +79,26 @@ replaced by another one, or destroyed.
 	command.MarkFlagsOneRequired("voter-count", "voters")
 	command.MarkFlagsMutuallyExclusive("voter-count", "voters")
 	return command
+}
+
+func runCreateGroups(command *cobra.Command, flags *adminFlags, placement *placementFlags, idTexts []string) (err error) {
+	ids := make([]termraft.GroupID, len(idTexts))
+	for i, text := range idTexts {
+		if ids[i], err = parseGroupID(text); err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		change := clusterChange{
+			flags: flags, action: admin.ActionCreateGroup, successText: fmt.Sprintf("Group %d is created.", id),
+			parameters: placement.formatParameters(command),
+		}
+		change.parameters.Set("group", fmt.Sprint(id))
+		if err = change.execute(command); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func newDestroyGroupCommand(flags *adminFlags) *cobra.Command {

@@ -225,6 +225,7 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 	}
 	all, second := cluster.urls, cluster.urls[1] // group 1 is on hosts 2, 3 and 4
 	runCommand(0, "lease-expiry", "status --group 1 --wait healthy", all...)
+	runCommand(0, `"host_id": 5`, "status --all-hosts --json --wait healthy", second)
 	runCommand(0, "succeeded in group 1", "transfer --group 1 --to 4", all...)
 	runCommand(0, "host 4: step-down succeeded", "transfer --group 1 --step-down", all...)
 	runCommand(3, "host 1 is not a voter", "transfer --group 1 --to 1", all...)
@@ -253,4 +254,5 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 		t.Fatalf("the backup has %d groups in the files %v (error: %v), expected 5 in one",
 			len(info.Groups), entries, err)
 	}
+	runCommand(0, "Group 7 is created.\nGroup 8 is created.", "groups create 7 8 --voters 2", second)
 }

@@ -17,8 +17,9 @@ import (
 
 type statusFlags struct {
 	adminFlags
-	groups  []termraft.GroupID
-	waitFor string
+	groups     []termraft.GroupID
+	waitFor    string
+	isAllHosts bool
 }
 
 func newStatusCommand() *cobra.Command {
@@ -28,8 +29,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show what is unhealthy on running hosts, and their groups, leaders and lag",
 		Long: `Show what is unhealthy on the hosts of --address and why, then their groups, leaders and lag.
 
-A host reports what it knows. Only leaders know the state of the other members, so list every host
-for the whole cluster.
+A host reports what it knows. Only leaders know the state of the other members, so for the whole
+cluster list every host, or pass --all-hosts.
 
 "--wait ready" waits until every replica on the hosts is a caught-up voter, and "--wait healthy"
 until they report no problem. Both retry a host that is still starting.
@@ -38,6 +39,7 @@ Exit codes: 0 healthy, 1 error or no host answered, 3 a host is unhealthy or doe
 With "--wait ready", 0 means ready, and 3 means not ready within --timeout.`,
 		Example: `  termraft status
   termraft status --address 127.0.0.1:7101,127.0.0.1:7102,127.0.0.1:7103
+  termraft status --all-hosts
   termraft status --group 7 --json
   termraft status --address beta:7101 --wait ready --timeout 5m`,
 		Args:              cobra.NoArgs,
@@ -47,6 +49,7 @@ With "--wait ready", 0 means ready, and 3 means not ready within --timeout.`,
 	f.addTo(command, time.Minute)
 	addGroupFlag(command, &f.groups, "also show the replicas and jobs of these group `IDs`")
 	command.Flags().StringVar(&f.waitFor, "wait", "", "first wait for this `condition`: ready or healthy")
+	command.Flags().BoolVar(&f.isAllHosts, "all-hosts", false, "ask every host that the catalog lists, at its published URL")
 	addCompletions(command, "wait", "ready", "healthy")
 	return command
 }
@@ -79,6 +82,11 @@ func newStatusReport(statuses []*admin.Status, errs []error) *statusReport {
 func runStatus(command *cobra.Command, flags *statusFlags) error {
 	if !slices.Contains([]string{"", "ready", "healthy"}, flags.waitFor) {
 		return fmt.Errorf("--wait is %q, expected ready or healthy", flags.waitFor)
+	}
+	if flags.isAllHosts {
+		if err := flags.discoverAddresses(command.Context()); err != nil {
+			return fmt.Errorf("--all-hosts: %w", err)
+		}
 	}
 	clients, err := flags.newClients()
 	if err != nil {

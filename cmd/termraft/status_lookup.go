@@ -8,7 +8,35 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
+
+// discoverAddresses replaces --address by the URLs of all hosts that are neither decommissioned nor declared lost.
+func (f *adminFlags) discoverAddresses(ctx context.Context) error {
+	client, _, err := f.selectClient(ctx, 0)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.describeCluster(ctx)
+	if err != nil {
+		return err
+	}
+	if cluster.PartialReason != "" {
+		return fmt.Errorf("%s; list the hosts in --address", sanitizeText(cluster.PartialReason))
+	}
+	f.addresses = nil
+	for _, host := range cluster.Hosts {
+		switch address := diagnosis.ResolveURL(host.Metadata[admin.URLMetadataKey], host.Address); {
+		case host.State == termraft.HostDecommissioned || host.State == termraft.HostLost:
+		case address == "":
+			return fmt.Errorf("host %d has published no URL in Config.Metadata[%q]; list the hosts in --address",
+				host.ID, admin.URLMetadataKey)
+		default:
+			f.addresses = append(f.addresses, address)
+		}
+	}
+	return nil
+}
 
 // newGroupQuery returns the query of a status that lists only the groups with the ids.
 func newGroupQuery(ids []termraft.GroupID) url.Values {

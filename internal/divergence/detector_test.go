@@ -42,3 +42,24 @@ func TestLateHashesCountOnlyAtTheSameIndex(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredStateIsConfirmedByAMajorityOrByTooFewHashes(t *testing.T) {
+	// A key holds the hashes that hosts 1 to 3 of five voters report.
+	for hashes, expected := range map[[3]uint64]Confirmation{
+		{7, 7, 7}: ConfirmationComplete,
+		{0, 7, 7}: ConfirmationComplete,
+		{7, 7, 8}: ConfirmationPending,
+		{7, 7, 0}: ConfirmationPending,
+		{7, 0, 0}: ConfirmationPending,
+	} {
+		d := NewDetector(1, time.Second, time.Hour)
+		d.HandleRestore()
+		for i, hash := range hashes {
+			d.RecordHash(wire.HostID(i+1), wire.StateHash{Index: 10, Hash: hash}, time.Hour)
+		}
+		d.TakeVerdict(voters, 2*time.Hour)
+		if actual := d.GetConfirmation(2 * time.Hour); actual != expected {
+			t.Errorf("hashes %v give confirmation %d, expected %d", hashes, actual, expected)
+		}
+	}
+}

@@ -81,7 +81,8 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	return r
 }
 
-// Stop is StopAndWait, but first takes a snapshot if the replica has none.
+// Stop is StopAndWait, but first takes a snapshot if the replica has none. A database gets one too, because no
+// backup can read it once the replica has stopped.
 func (r *Replica) Stop(ctx context.Context) error {
 	r.ensureSnapshot(ctx)
 	return r.StopAndWait(ctx)
@@ -90,14 +91,16 @@ func (r *Replica) Stop(ctx context.Context) error {
 func (r *Replica) ensureSnapshot(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.host.config.ElectionTimeout/2)
 	defer cancel()
-	if !r.Handle.HasDatabase && ctx.Err() == nil && r.beginCall(request.KindSnapshot, 1).waitForResult(ctx).Index > 0 {
+	if ctx.Err() == nil && r.beginCall(request.KindSnapshot, 1).waitForResult(ctx).Index > 0 {
 		r.hasSnapshot.Store(true)
 	}
 }
 
 // stopForTakeover stops the replica. A restore may take any time, but a job that ignores its cancellation is given up.
 func (r *Replica) stopForTakeover() {
-	r.ensureSnapshot(context.Background())
+	if !r.Handle.HasDatabase {
+		r.ensureSnapshot(context.Background())
+	}
 	r.isStopRequested.Store(true)
 	r.beginStop()
 	select {

@@ -152,6 +152,17 @@ func TestBackupHoldsTheStateOfADatabase(t *testing.T) {
 		for _, host := range c.GetHostIDs() {
 			requireNoError(t, c.GetGroup(host, databaseGroup).Stop(t.Context()))
 		}
+		info, err = c.GetHost(2).Backup(t.Context(), &backup, selection)
+		requireNoError(t, err)
+		expectTrue(t, info.Groups[1].Bytes > 32 && !info.Groups[1].Stale, "the stopped group is %+v", info.Groups[1])
+
+		for _, host := range c.GetHostIDs() {
+			c.startDatabaseGroup(host)
+		}
+		time.Sleep(6 * electionTimeout) // a checkpoint replaces each snapshot
+		for _, host := range c.GetHostIDs() {
+			c.RestartHost(host)
+		}
 		selection.AllowStale = true
 		_, err = c.GetHost(2).Backup(t.Context(), &backup, selection)
 		expectTrue(t, err != nil && strings.Contains(err.Error(), "database"), "the backup gave %v", err)

@@ -1,0 +1,39 @@
+# A backup of the whole cluster
+
+## Problem
+
+A backup held the groups of one host. Once a managed cluster had more hosts than voters in a group, the runbook's backup held
+25 of 30 groups, and the backup, its verification and the restore all exited with 0. A restore also pinned every group.
+
+## Options
+
+Only the chosen ones were built. The others were compared on paper.
+
+| Question | Option | Result |
+|---|---|---|
+| Who gathers | The command, from every host's admin port | Rejected. The library call would stay partial, and a host need not serve that port |
+| | Any host, over the peer connections | Chosen |
+| Transfer | The snapshot fetcher of the loop | Rejected. It writes a file on the receiver, and cannot carry a log or a database's export |
+| | A new kind of connection | Rejected. It would need its own relays, greeting and version |
+| | A window of 2 MiB over the existing lossy messages (`internal/pull`) | Chosen. The previous release drops these messages as malformed JSON |
+| Retransmission | After a timeout | Rejected: on a slow link it adds load. A status on the lane of the chunks proves a loss instead |
+| A source fails within a group | Stage each group on the gatherer's disk | Rejected. That host would need room for the largest group, and write everything twice |
+| | A discard record, after which the group follows again | Chosen |
+| A stopped or halted group | Require `AllowStale`, as before | Rejected. A log that could win an election among the answers holds every committed entry, so it is not stale |
+| Placement after a restore | Calls that manage each group once the catalog is filled | Rejected. A host that returns late would undo an operator's pin |
+| | The restored registry holds the voter counts, and a group's first report carries its count | Chosen |
+| A stopped database | Keep its state machine, and read it later | Rejected. After `Stop` the program may have closed it |
+| | `Stop` takes a snapshot within its usual half election timeout | Chosen. A large database, or one that has not been started since `Open`, still needs a running replica on some host |
+
+## Measured
+
+One run of `bench/backup` on a busy machine: 10 GiB in 43 s with 134 MiB on the gathering host, while 14 replicas moved and a host
+was killed. The first bytes came only after several seconds: the sources write their snapshots at `SnapshotBytesPerSecond`,
+which they shared with the moves.
+
+## Wrong guesses
+
+- `AllowStale` first meant only "a fallback for a group without a majority". That broke the rescue of a host whose log conflicts
+  with its group's: the backup took the other side. That host's own replica now comes first.
+- With `Voters` set, a restored group first kept the smaller of its voter count and their number. A cluster of one host that was
+  restored onto three then shrank every group back to one voter. The count is now that of `Voters`.
