@@ -62,7 +62,7 @@ inline finish_wait() {
 #ifndef LATE_CONTACT
 		!IS_CONTACT_DUE ->
 #endif
-		printf("one election timeout has passed\n");
+		printf("the wait for contact has ended\n");
 		has_waited = true
 	}
 }

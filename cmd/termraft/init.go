@@ -29,8 +29,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Initialize a new cluster. Until then, its hosts create no group.
 
 The command waits for the hosts of --address, which may still be starting, and for the five lowest
-hosts of their --peers. It can be repeated after an interruption, and is refused if a host that
-answers is initialized.
+hosts of their --peers. It can be repeated after an interruption. It is refused if a host that
+answers, or that makes contact in their first two election timeouts, is initialized.
 
 Never put it in a start script. Empty data directories also result from lost disks and missing
 volumes, and a cluster that is initialized again has lost its data.

@@ -1,0 +1,47 @@
+# Rebuild, recovery and init: silence is no evidence
+
+## Problem
+
+Each of these went ahead after a timeout, and each has a test that fails at 7fc4405.
+
+| Step | It waited for | Result |
+|---|---|---|
+| `catalog rebuild` | 5 ET | With three of five volumes missing, it created their groups again, empty. On a host that was cut off, it replaced a healthy catalog |
+| A recovered replica | 3 ET | A former member led beside the running group |
+| `InitCluster` | Its `Peers` | The emptied first host of a grown cluster began a second one |
+
+## The census
+
+A rebuild and a recovered replica now ask every known host, until each has answered from its data or was named as lost. Answers
+name further hosts and their addresses, so any host reaches all of a large cluster. It is the only exchange in which one host
+contacts all others, so a recovery skips it while the catalog that it knew before still answers.
+
+Wrong guesses, and what showed them:
+
+- *A voter that answers is a vote.* Four of 1,500 simulator seeds could never rebuild: a rolled-back replica was a voter in its own
+  old log, under an id that the others had replaced. Votes are now compared by replica id, in the view of every voter.
+- *A host that never reached a catalog cannot rebuild one.* Three seeds lost the catalog within a round trip of its first commit,
+  so that no host had. Such a host may now call, if it is named as lost.
+- *The fill of a recovered catalog is evidence.* Hosts without their volumes join that catalog and complete its fill. A directory
+  that joined after the recovery now counts as empty.
+- *A recovery can be reported at once.* The recovered catalog then recorded it, and halted the real group when its volumes
+  returned. The report now waits for the census.
+
+## Starting from the newest copy
+
+| Option | Verdict |
+|---|---|
+| Every host reports its copy during the fill | A host deletes its copy when it hears of the new catalog, so a crash loses it |
+| Promote the old log while it runs, as `recover` does offline | Every stored membership needs the new lineage, which the loop cannot rewrite |
+| Store the copy as the first snapshot | It needs file I/O beside the agent, which the simulator cannot run |
+| **The host with the newest copy saves it in its registry, and imports it in commands before it tells anyone** | Chosen |
+
+A founder that resumed by itself after a crash could replace a catalog whose hosts had returned meanwhile. So it works only while the
+caller keeps asking, and otherwise deletes the unfinished log and keeps the saved copy. A script cuts its power after each of its
+first nine writes. Before an upgrade is finalized, older hosts could not apply the import, so the catalog starts empty.
+
+## The waits that remain
+
+A host that knows nobody can only wait to be contacted. The catalog's leader contacts former members every ET/2, so an
+initialization and a recovered replica wait 2 ET from the start of the process. That delays every new cluster by as much. A sole
+voter's wait for a witness of a rollback rose from ET/2 to ET, since a heartbeat interval and a redial's backoff can exceed ET/2.
