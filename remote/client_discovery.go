@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -48,7 +50,7 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 	route.refreshAt = now.Add(refreshElectionTimeouts * c.config.ElectionTimeout)
 	question := &call{request: Request{Group: route.group}, opcode: opcodeLocateGroup}
 	c.sendLookup(&route.lookup, question, source, now, func(_ *endpoint, reply *Reply) bool {
-		route.lookupErr = reply.Err
+		route.recordLookup(reply.Err, now)
 		var replicas []*endpoint
 		for data := reply.Value.Data; len(data) > 0; {
 			var host uint64
@@ -71,6 +73,23 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 		c.releaseBlockedCalls(route)
 		return true
 	})
+}
+
+// recordLookup notes the result of the lookup that was sent at sentAt.
+func (r *route) recordLookup(err error, sentAt time.Time) {
+	r.lookupErr = err
+	if errors.Is(err, ErrGroupNotFound) {
+		r.missingSince, r.missingAt = cmp.Or(r.missingSince, sentAt), sentAt
+	} else {
+		r.missingSince, r.missingAt = time.Time{}, time.Time{}
+	}
+}
+
+// isGroupMissing reports whether the catalog has denied the group of call for an election timeout of the call's life.
+// That outlasts the hosts' caches, and the creation of a group that has just been started.
+func (c *Client) isGroupMissing(call *call) bool {
+	deniedSince := call.route.missingAt.Add(-c.config.ElectionTimeout)
+	return deniedSince.After(call.startedAt) && deniedSince.After(call.route.missingSince)
 }
 
 // resolveHost asks for the address of target, unless it has done so recently.

@@ -63,7 +63,8 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		return
 	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
-	if remaining <= 0 || isPermanent(call.lastErr) || call.missingValueCount >= len(call.route.replicas) {
+	if remaining <= 0 || isPermanent(call.lastErr) || call.missingValueCount >= len(call.route.replicas) ||
+		errors.Is(call.lastErr, ErrGroupNotFound) && c.isGroupMissing(call) {
 		c.failCall(call, nil)
 		return
 	}
@@ -179,7 +180,7 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 		return false
 	}
 	first := route.blocked[0]
-	if first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout {
+	if first.isDone || now.Sub(first.startedAt) >= c.config.RetryTimeout || c.isGroupMissing(first) {
 		first.lastErr = cmp.Or(first.lastErr, route.getBlockingError())
 		c.expireCall(first)
 	} else {

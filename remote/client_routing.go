@@ -55,7 +55,9 @@ type route struct {
 	sequencer         sequencer
 	lookup            lookup
 	lookupErr         error
-	refreshAt         time.Time
+	// From missingSince to missingAt, every answer to a lookup has said that the group does not exist.
+	missingSince, missingAt time.Time
+	refreshAt               time.Time
 }
 
 var errNoHostAnswered = fmt.Errorf("%w: no host has answered", termraft.ErrTimeout)

@@ -123,7 +123,7 @@ func (c *Client) handleRegistration(route *route, window int, reply *Reply) {
 		s.current = registered
 	} else {
 		for _, waiting := range s.waiting {
-			if waiting.lastErr = err; isPermanent(err) {
+			if waiting.lastErr = err; isPermanent(err) || c.isGroupMissing(waiting) {
 				c.failCall(waiting, nil)
 			}
 		}

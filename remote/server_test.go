@@ -194,13 +194,22 @@ func TestQueriesArriveWhole(t *testing.T) {
 func TestSeedReportsAMissingGroupAndARefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
-		_, err := c.newClient(ClientConfig{}, 1).Propose(t.Context(), 9, nil)
-		if !errors.Is(err, ErrGroupNotFound) || !errors.Is(err, termraft.ErrNotLeader) {
-			t.Errorf("the error is %v, expected ErrGroupNotFound and ErrNotLeader", err)
+		for _, client := range []*Client{
+			c.newClient(ClientConfig{}, 1),
+			c.newClient(ClientConfig{Addresses: map[termraft.HostID]string{1: getServerAddress(1)}}),
+		} {
+			for _, operation := range []Operation{OperationPropose, OperationRead} {
+				startedAt := time.Now()
+				err := client.Do(t.Context(), Request{Group: 9, Operation: operation}).Err
+				if elapsed := time.Since(startedAt); !errors.Is(err, ErrGroupNotFound) ||
+					!errors.Is(err, termraft.ErrNotLeader) || elapsed > 5*time.Second {
+					t.Errorf("the error is %v after %v, expected ErrGroupNotFound and ErrNotLeader within 5s", err, elapsed)
+				}
+			}
 		}
 		c.options.Authorize = nil // the in-memory network is not loopback
 		c.restartServer(1)
-		if _, err = c.newClient(ClientConfig{}, 1).Read(t.Context(), testGroup, nil); !errors.Is(err, access.ErrForbidden) {
+		if _, err := c.newClient(ClientConfig{}, 1).Read(t.Context(), testGroup, nil); !errors.Is(err, access.ErrForbidden) {
 			t.Errorf("the error is %v, expected ErrForbidden", err)
 		}
 	})
