@@ -150,5 +150,29 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 		}
 		view.Groups = append(view.Groups, group)
 	}
+	if len(conditions) > 0 {
+		chargeUnreportedReplicas(view, conditions)
+	}
 	return view
+}
+
+// chargeUnreportedReplicas lowers the spare space of the hosts that have gained replicas since their reports. A repair
+// can finish a move well before the next report, and would otherwise be given the same space again.
+func chargeUnreportedReplicas(view *placement.View, conditions map[wire.HostID]*placement.Condition) {
+	type usage struct{ replicaCount, totalBytes int64 }
+	usages := make(map[wire.HostID]usage, len(conditions))
+	for i := range view.Groups {
+		g := &view.Groups[i]
+		for _, hosts := range [...][]wire.HostID{g.Voters, g.NonVoters} {
+			for _, host := range hosts {
+				usages[host] = usage{usages[host].replicaCount + 1, usages[host].totalBytes + g.ReplicaBytes}
+			}
+		}
+	}
+	for i := range view.Hosts {
+		h := &view.Hosts[i]
+		if u := usages[h.ID]; h.HasSpaceLimit && u.replicaCount > int64(conditions[h.ID].ReplicaCount) {
+			h.SpareBytes -= (u.replicaCount - int64(conditions[h.ID].ReplicaCount)) * (u.totalBytes / u.replicaCount)
+		}
+	}
 }

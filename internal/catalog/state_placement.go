@@ -120,10 +120,12 @@ func (s *State) assignVoters(a *action) {
 	}
 }
 
-// recordMove drops a move that was planned before the last change of its group, or before its destination left.
+// recordMove drops a move that was planned before the last change of its group, or before its destination left or
+// used up its space.
 func (s *State) recordMove(a *action) {
 	record, destination := s.getGroup(a.Group), s.Hosts[a.Move.Add]
-	if record.Version <= a.Since && !destination.IsLeaving && !destination.IsDecommissioned {
+	hasSpace := destination.getCondition().SpareBytes >= 0 || slices.Contains(record.NonVoters, a.Move.Add)
+	if record.Version <= a.Since && !destination.IsLeaving && !destination.IsDecommissioned && hasSpace {
 		record.Move = &RecordedMove{Move: a.Move, Lineage: record.Lineage, Index: record.Index}
 		s.putGroup(record)
 	}

@@ -21,6 +21,8 @@ type Condition struct {
 	// MarginBytes is zero if the size of the volume is unknown. SpareBytes is the space for commands less that margin.
 	MarginBytes int64 `json:"margin,omitempty"`
 	SpareBytes  int64 `json:"spare,omitempty"`
+	// ReplicaCount is the number of replicas whose space SpareBytes takes into account.
+	ReplicaCount int `json:"replicas,omitempty"`
 	// Sizes holds the largest replicas, in ascending order of their groups. MeanBytes is the mean size of the others.
 	Sizes     []ReplicaSize `json:"sizes,omitempty"`
 	MeanBytes int64         `json:"mean,omitempty"`
@@ -47,6 +49,7 @@ func NewCondition(capacityBytes, availableBytes int64, sizes []ReplicaSize, halt
 	}
 	c.MarginBytes = min(capacityBytes/marginDivisor, maxMarginBytes)
 	c.SpareBytes = availableBytes - c.MarginBytes
+	c.ReplicaCount = len(sizes)
 	var totalBytes int64
 	for _, size := range sizes {
 		totalBytes += size.Bytes

@@ -34,15 +34,19 @@ func drawView(random *rand.Rand) *View {
 	hostCount := 1 + random.IntN(1+random.IntN(40))
 	view := newRingView(hostCount, 0, 0, random.IntN(120), 0)
 	zoneCount, faultRate := random.IntN(5), random.IntN(3)
+	hasSpaceLimits := random.IntN(3) == 0
 	for i := range view.Hosts {
 		h := &view.Hosts[i]
 		h.Zone = []string{"", "a", "b", "c", "d"}[random.IntN(zoneCount+1)]
 		if random.IntN(10) < faultRate {
-			h.Availability = []Availability{Stalled, Silent, Dead}[random.IntN(3)]
+			h.Availability = []Availability{Stalled, Silent, Dead, Full, Crashing}[random.IntN(5)]
 		}
 		h.IsSpare = random.IntN(4) == 0
 		h.IsLeaving = random.IntN(20) < faultRate
 		h.AcceptsReplicas = random.IntN(20) >= faultRate
+		if h.HasSpaceLimit = hasSpaceLimits; hasSpaceLimits {
+			h.SpareBytes = random.Int64N(200) - 20
+		}
 	}
 	drawHosts := func(count int) (ids []wire.HostID) {
 		for _, i := range random.Perm(count) {
@@ -59,6 +63,7 @@ func drawView(random *rand.Rand) *View {
 		} else if len(spare) > 0 && random.IntN(8) == 0 {
 			g.Learners = []wire.Learner{{Host: spare[0], Replaces: g.Voters[0]}}
 		}
+		g.ReplicaBytes = random.Int64N(20)
 		if kind := random.IntN(8); kind == 0 {
 			g.Target = drawHosts(hostCount)[:min(1+random.IntN(5), hostCount)]
 		} else if kind > 1 {
@@ -94,6 +99,7 @@ func applyMoves(t testing.TB, view *View, moves []Move) {
 		if len(g.Learners) > 0 && hasMajority(view, g) &&
 			(g.VoterCount == 0 || view.Hosts[g.Learners[0].Host-1].Availability == Live) {
 			g.Voters = append(removeID(g.Voters, g.Learners[0].Replaces), g.Learners[0].Host)
+			view.Hosts[g.Learners[0].Host-1].SpareBytes -= g.ReplicaBytes
 			g.Learners = nil
 		}
 	}
@@ -101,6 +107,9 @@ func applyMoves(t testing.TB, view *View, moves []Move) {
 		g := &view.Groups[move.Group-1]
 		if problem := findProblem(view, g, move); problem != "" {
 			t.Fatalf("move %+v of group %+v %s; hosts: %+v", move, *g, problem, view.Hosts)
+		}
+		if move.Add != 0 && !slices.Contains(g.NonVoters, move.Add) {
+			view.Hosts[move.Add-1].SpareBytes -= g.ReplicaBytes
 		}
 		g.Voters = removeID(g.Voters, move.Remove)
 		g.NonVoters = removeID(removeID(g.NonVoters, move.Remove), move.Add)
@@ -120,6 +129,9 @@ func findProblem(view *View, g *Group, move Move) string {
 		return "adds a member"
 	case move.Add != 0 && !view.Hosts[move.Add-1].IsDestination() && !isRequested:
 		return "adds an unavailable host"
+	case move.Add != 0 && view.Hosts[move.Add-1].HasSpaceLimit && view.Hosts[move.Add-1].SpareBytes < 2*g.ReplicaBytes &&
+		!slices.Contains(g.NonVoters, move.Add):
+		return "adds a host without space"
 	case move.Remove != 0 && !slices.Contains(g.Voters, move.Remove) && !isLeaving:
 		return "removes a host that is no voter"
 	case g.VoterCount == 0 && g.Target == nil && !isLeaving:

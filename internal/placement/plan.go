@@ -129,6 +129,9 @@ func compareBooleans(x, y bool) int {
 }
 
 func (l *layout) removeExcessVoters(g *group) {
+	if !g.hasMajority && g.VoterCount > 0 && len(g.voters) > g.VoterCount {
+		l.blockGroup(g, ReasonVoterCount)
+	}
 	for g.hasMajority && g.VoterCount > 0 && len(g.voters) > g.VoterCount {
 		l.addMove(g, slices.MaxFunc(g.voters, func(x, y *host) int {
 			return cmp.Or(g.getRemovalPriority(x)-g.getRemovalPriority(y), g.compareSurplus(x, y))

@@ -22,10 +22,17 @@ func (m *catalogMachine) recordPlacement() {
 			w.log("g%d move %+v", g.id, *record.Move)
 			w.count("move: " + string(record.Move.Reason))
 			g.moves = append(g.moves, *record.Move)
+			condition := content.Hosts[record.Move.Add].Condition
+			if condition != nil && condition.SpareBytes < 0 && !slices.Contains(record.NonVoters, record.Move.Add) {
+				w.fail("placement", "move %+v begins although its destination has reported %+v", *record.Move, *condition)
+			}
 			w.interruptMove(record.Move)
 		}
 	}
 	for _, h := range w.hosts {
+		if condition := content.Hosts[h.id].Condition; condition != nil && condition.Fault != placement.Live {
+			w.count("reported as " + condition.Fault.String())
+		}
 		if !content.Hosts[h.id].IsDecommissioned || h.isDecommissioned {
 			continue
 		}

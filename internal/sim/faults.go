@@ -143,7 +143,8 @@ func (w *world) healFaults() {
 		}
 		d := &h.disk
 		d.crashCountdown, d.errorUntil, d.stalledUntil, d.fullUntil, d.slowUntil = 0, 0, 0, 0, 0
-		d.memory.SetCapacity(0)
+		d.memory.SetCapacity(w.settings.volumeBytes)
+		h.removeForeignFile()
 	}
 	for _, h := range w.hosts {
 		h.start()

@@ -178,6 +178,7 @@ func (h *host) start() {
 	for _, record := range h.groups[1:] {
 		p.resumeGroup(record)
 	}
+	p.measureVolume()
 	w.fireTrigger(triggerStart, h)
 }
 

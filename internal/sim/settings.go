@@ -25,6 +25,8 @@ type settings struct {
 	// isManaged lets the catalog place the groups. hasOnlyPlannedChanges says that nothing else changes their members.
 	isManaged, hasOnlyPlannedChanges bool
 	deadHostTimeout                  time.Duration
+	// volumeBytes, if positive, is the size of each host's volume, which the production code then measures.
+	volumeBytes int64
 	// fanout is that of the tree of hosts, or zero for the default.
 	fanout int
 	// initCallCount is the number of concurrent InitCluster calls at the start.

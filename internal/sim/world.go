@@ -58,6 +58,9 @@ func runWithSettings(draw func(*rand.Rand) settings, seed uint64, trace io.Write
 	s := draw(random)
 	if seed%managedSeedInterval == 0 && !s.isGraceful {
 		s.enablePlacement(random)
+		if seed%limitedSeedInterval == 0 && s.hasOnlyPlannedChanges {
+			s.limitVolumes(random)
+		}
 	}
 	w := newWorld(s, random, trace)
 	return w.execute(func() {
