@@ -6,7 +6,7 @@ import (
 
 var defects = slices.Concat(
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
-	placementDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
+	placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
 )
 
 var protocolDefects = []defect{

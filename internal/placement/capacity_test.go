@@ -23,9 +23,10 @@ func TestRepairBeyondTheSpareSpaceIsBlocked(t *testing.T) {
 		limitSpace(view, 30, 10) // two replicas, and the next snapshot of one
 		view.Hosts[0].Availability = Dead
 		plan := settleView(t, view)
-		if expected := 120 - 2*(hostCount-1); len(plan.Blocked) != expected || plan.ReplicaCounts[0] != expected {
-			t.Errorf("%d hosts: %d groups are blocked and the dead host keeps %d, expected %d",
-				hostCount, len(plan.Blocked), plan.ReplicaCounts[0], expected)
+		// Two hosts may have all the groups of the dead one already.
+		if count := len(plan.Moves); count < 2*(hostCount-3) || len(plan.Blocked) != plan.ReplicaCounts[0] {
+			t.Errorf("%d hosts: %d replicas move, %d groups are blocked, and the dead host keeps %d",
+				hostCount, count, len(plan.Blocked), plan.ReplicaCounts[0])
 		} else if blocked := plan.Blocked[0]; blocked.Need != ReasonRepair || blocked.Cause != CauseNoSpace {
 			t.Errorf("%d hosts: a blocked group is %+v, expected a repair without space", hostCount, blocked)
 		}

@@ -74,7 +74,6 @@ func newLayout(view *View, baseLoads []int) *layout {
 		h.groupCursor = len(h.groups) * (i * 5 % 8) / 8
 	}
 	l.rankDestinations()
-	l.plan.IsMassFailure = l.hasMassFailure()
 	for i := range l.groups {
 		l.resolveLearners(&l.groups[i])
 	}
@@ -114,10 +113,12 @@ func (l *layout) hasMassFailure() bool {
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
+func (h *host) isUnusedSpare() bool { return h.IsSpare && len(h.groups) == 0 }
+
 // withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a voter.
 func (l *layout) withdrawUnusedSpares() {
 	for _, h := range l.hosts {
-		h.AcceptsReplicas = h.AcceptsReplicas && (!h.IsSpare || len(h.groups) > 0)
+		h.AcceptsReplicas = h.AcceptsReplicas && !h.isUnusedSpare()
 		h.zone.destinations = nil
 	}
 	l.zones = nil

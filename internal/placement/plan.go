@@ -20,6 +20,9 @@ func MakePlan(view *View) Plan {
 	} else {
 		setLimits := l.assignVoterSets()
 		l.addRequiredMoves()
+		if slices.ContainsFunc(l.hosts, (*host).isUnusedSpare) {
+			setLimits = l.assignVoterSets() // the first sets may include it
+		}
 		// Each accepted round lowers the cost, so this ends. The last round is what the next plan would begin with.
 		for hasMoved := l.approachVoterSets(setLimits) || len(l.plan.Moves) > 0; hasMoved; {
 			hasMoved = l.approachVoterSets(l.assignVoterSets())
@@ -59,16 +62,18 @@ func (l *layout) resolveLearners(g *group) {
 }
 
 func (l *layout) addRequiredMoves() {
-	for _, step := range []func(*group){l.removeExcessVoters, l.approachTarget, l.replaceVoters, l.addMissingVoters} {
-		for i := range l.groups {
-			step(&l.groups[i])
+	runSteps := func(steps ...func(*group)) {
+		for _, step := range steps {
+			for i := range l.groups {
+				step(&l.groups[i])
+			}
 		}
 	}
-	l.withdrawUnusedSpares()
+	runSteps(l.removeExcessVoters, l.approachTarget)
 	l.plan.IsMassFailure = l.hasMassFailure()
-	for i := range l.groups {
-		l.spreadOverZones(&l.groups[i])
-	}
+	runSteps(l.replaceVoters, l.addMissingVoters)
+	l.withdrawUnusedSpares()
+	runSteps(l.spreadOverZones)
 }
 
 func (l *layout) blockGroup(g *group, need Reason) {

@@ -117,8 +117,7 @@ func (l *layout) describeShareProblem(current []*voterSet) *shareProblem {
 	participantCount, fixedLoad := 0, 0
 	for i, h := range l.hosts {
 		described := h.Host
-		isUnusedSpare := h.IsSpare && len(h.groups) == 0 && !needsVoter
-		described.AcceptsReplicas = h.AcceptsReplicas && h.hasSpaceFor(meanGroup) && !isUnusedSpare
+		described.AcceptsReplicas = h.AcceptsReplicas && h.hasSpaceFor(meanGroup) && (needsVoter || !h.isUnusedSpare())
 		described.HasSpaceLimit, described.IsSpare = false, false
 		p.hosts = append(p.hosts, described)
 		p.isParticipant = append(p.isParticipant, described.IsDestination() || h.isStaying() && setLoads[i] > 0)
