@@ -34,7 +34,7 @@ var plannerDefects = []defect{
 	{"planner adds a host without space", "placement/layout.go", "h.SpareBytes >= 2*g.ReplicaBytes", "true"},
 	{"planner charges no added replica", "placement/layout.go", "added.SpareBytes -= g.ReplicaBytes", ""},
 	{"planner pauses for full hosts", "placement/layout.go", " && !h.IsDiskFull", ""},
-	{"planner keeps too many sets", "placement/voter_sets.go", " || slices.ContainsFunc(set.hosts, isAtLimit)", " || isAtLimit == nil"},
+	{"planner keeps too many sets", "placement/shares.go", " || slices.ContainsFunc(set.hosts, isAtLimit)", " || isAtLimit == nil"},
 	{"planner prefers no peers", "placement/destination.go", "l.peerLoadLimit == 0", "true"},
 	{"planner rounds up the same hosts", "placement/set_quotas.go", "exchangeQuotas(sets, open, len(hosts))", ""},
 }

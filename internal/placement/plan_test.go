@@ -40,10 +40,10 @@ func TestGrowthIsEvenAndMovesOnlyToNewHosts(t *testing.T) {
 	}
 }
 
-// The catalog's leader may change after any part of a plan's moves, and the next one plans again. A group that is half
-// way to another voter set may then get a third one, so a large cluster loses more work.
+// The catalog's leader may change after any part of a plan's moves, and the next one plans again. It may then choose other
+// hosts to be left over by the disjoint voter sets, which loses more work.
 func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
-	for hostCount, extraPercent := range map[int]int{9: 10, 60: 25} {
+	for hostCount, extraPercent := range map[int]int{9: 10, 60: 25, 22: 100, 28: 100} {
 		random := rand.New(rand.NewPCG(1, 0))
 		view := newRingView(hostCount, hostCount/2+1, 3, 30*hostCount, 5)
 		moves := MakePlan(view).Moves
@@ -59,7 +59,11 @@ func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
 				t.Fatalf("%d hosts need over %d%% more moves than the first plan has", hostCount, extraPercent)
 			}
 		}
-		requireEvenCounts(t, MakePlan(view).ReplicaCounts)
+		if counts := MakePlan(view).ReplicaCounts; hostCount <= maxMeshHostCount || hostCount%5 == 0 {
+			requireEvenCounts(t, counts)
+		} else {
+			requireLoadsNearMean(t, view, counts)
+		}
 	}
 }
 

@@ -5,11 +5,27 @@ import (
 	"slices"
 )
 
+// The unit of a layout's weight is the square of one replica.
+const (
+	// One more voter set on a host weighs as much as a load that differs from the mean by setWeightShare of it.
+	setWeightShare = 1.0 / 8
+	// A load outside these shares of the mean weighs outlierFactor times more, so that none stays there to save sets.
+	minLoadShare, maxLoadShare = 0.6, 1.1
+	outlierFactor              = 64
+	// moveWeight keeps groups from moving for a gain that the next few creations would undo.
+	moveWeight = 0.5
+)
+
 // layoutCost orders layouts, by excessSetCount first.
 type layoutCost struct {
 	// excessSetCount sums, over the hosts, the voter sets beyond their limits.
 	excessSetCount int
-	squaredLoads   int
+	// weight sums the squared loads, and the weights of the hosts' voter sets and of the moves.
+	weight float64
+}
+
+func (c layoutCost) isLowerThan(other layoutCost) bool {
+	return cmp.Or(c.excessSetCount-other.excessSetCount, cmp.Compare(c.weight, other.weight)) < 0
 }
 
 // approachVoterSets moves the groups to their voter sets, and reports true, if that lowers the cost of the layout.
@@ -19,8 +35,8 @@ func (l *layout) approachVoterSets(setLimits []int) bool {
 	if len(moving) == 0 {
 		return false
 	}
-	before, after := l.computeCost(nil, setLimits), l.computeCost(moving, setLimits)
-	if cmp.Or(after.excessSetCount-before.excessSetCount, after.squaredLoads-before.squaredLoads) >= 0 {
+	before := l.computeCost(func(*group) bool { return false }, setLimits)
+	if !l.computeCost(func(g *group) bool { return moving[g] }, setLimits).isLowerThan(before) {
 		return false
 	}
 	loads := make([]int, len(l.hosts))
@@ -81,16 +97,19 @@ func listMissingHosts(hosts, present []*host) (missing []*host) {
 	return missing
 }
 
-// computeCost returns the cost of the layout in which the groups of moving have reached their voter sets.
-func (l *layout) computeCost(moving map[*group]bool, setLimits []int) (cost layoutCost) {
+// computeCost returns the cost of the layout in which the groups that satisfy isMoving have reached their voter sets.
+func (l *layout) computeCost(isMoving func(*group) bool, setLimits []int) (cost layoutCost) {
 	var index setIndex
 	loadChanges, setCounts := make([]int, len(l.hosts)), make([]int, len(l.hosts))
 	for i := range l.groups {
-		if g := &l.groups[i]; moving[g] {
+		if g := &l.groups[i]; isMoving(g) {
 			index.getSet(g.VoterCount, g.voterSet)
-			for j := range g.voters {
-				loadChanges[g.voters[j].position]--
-				loadChanges[g.voterSet[j].position]++
+			cost.weight += moveWeight * float64(len(listMissingHosts(g.voterSet, g.voters)))
+			for _, h := range g.voters {
+				loadChanges[h.position]--
+			}
+			for _, h := range g.voterSet {
+				loadChanges[h.position]++
 			}
 		} else if g.isInVoterSets() {
 			index.getSet(g.VoterCount, g.voters)
@@ -101,9 +120,17 @@ func (l *layout) computeCost(moving map[*group]bool, setLimits []int) (cost layo
 			setCounts[h.position]++
 		}
 	}
+	totalLoad := 0
 	for i, h := range l.hosts {
+		totalLoad += h.load + loadChanges[i]
+	}
+	meanLoad := float64(totalLoad) / float64(max(countHosts(l.hosts, (*host).isStaying), 1))
+	square := func(value float64) float64 { return value * value }
+	for i, h := range l.hosts {
+		load := float64(h.load + loadChanges[i])
+		outlier := max(load-maxLoadShare*meanLoad-1, minLoadShare*meanLoad-1-load, 0)
 		cost.excessSetCount += max(setCounts[i]-setLimits[i], 0)
-		cost.squaredLoads += (h.load + loadChanges[i]) * (h.load + loadChanges[i])
+		cost.weight += square(load) + outlierFactor*square(outlier) + float64(setCounts[i])*square(setWeightShare*meanLoad)
 	}
 	return cost
 }

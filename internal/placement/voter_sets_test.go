@@ -90,6 +90,10 @@ func TestHostsKeepFewVoterSetsThroughRepairsAndGrowth(t *testing.T) {
 						requireLoadsNearMean(t, view, settleView(t, view).ReplicaCounts)
 						requireFewSets(t, view)
 					})
+					// No host is left over. Small groups are not always worth the moves.
+					if count := measureScatter(view).setCount; groupsPerHost > 2 && count > 1 {
+						t.Errorf("a host ends with %d voter sets, expected 1", count)
+					}
 				})
 			}
 		}
