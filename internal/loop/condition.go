@@ -23,6 +23,9 @@ type conditionMonitor struct {
 	nextAt time.Duration
 	// wasFull says that the host has refused commands at some time since the last measurement.
 	wasFull bool
+	// replicaCount is that of the last measurement, and hasSpaceReport says that a SpaceReport has arrived since.
+	replicaCount   int
+	hasSpaceReport bool
 	// unfitSince holds when each stopped or stuck replica was first found to be so.
 	unfitSince map[wire.GroupID]time.Duration
 }
@@ -30,7 +33,7 @@ type conditionMonitor struct {
 func (l *Loop) measureCondition() {
 	e, m := &l.environment, &l.condition
 	m.wasFull = m.wasFull || e.Space.IsFull
-	if e.Now < m.nextAt {
+	if e.Now < m.nextAt || e.Space.IsLimited && !m.hasSpaceReport {
 		return
 	}
 	m.nextAt = e.Now + e.ElectionTimeout + time.Duration(len(l.replicas))*conditionDelayPerReplica
@@ -56,10 +59,14 @@ func (l *Loop) measureCondition() {
 	}
 	condition := placement.NewCondition(l.stats.DiskCapacityBytes.Load(), e.Space.AvailableBytes, sizes, halted)
 	condition.IsFull = m.wasFull
+	if m.latest != nil { // the latest SpaceReport may be older than the replicas that have arrived since
+		condition.ReplicaCount = min(condition.ReplicaCount, m.replicaCount)
+	}
 	if m.latest == nil || condition.Outdates(m.latest) {
 		m.latest = condition
 	}
-	m.unfitSince, m.wasFull = unfitSince, false
+	m.unfitSince, m.replicaCount = unfitSince, len(sizes)
+	m.wasFull, m.hasSpaceReport = false, false
 }
 
 // estimateDiskBytes returns the space that a copy of r needs: its state, and the longest log that it has had.

@@ -26,6 +26,7 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 		l.endIdleness() // idle groups give up their retained log too
 	}
 	space.IsScarce = event.IsScarce
+	l.condition.hasSpaceReport = true
 	l.stats.DiskCapacityBytes.Store(event.CapacityBytes)
 	l.stats.DiskAvailableBytes.Store(max(event.AvailableBytes, 0))
 	l.updateDiskFull()

@@ -86,18 +86,32 @@ func (c *Condition) IsHalted(group wire.GroupID) bool {
 	return isListed
 }
 
+// estimateBytes returns the disk space of replicaCount replicas of the mean size.
+func (c *Condition) estimateBytes(replicaCount int) int64 {
+	totalBytes := c.MeanBytes * int64(max(c.ReplicaCount-len(c.Sizes), 0))
+	for _, size := range c.Sizes {
+		totalBytes += size.Bytes
+	}
+	return totalBytes / int64(max(c.ReplicaCount, 1)) * int64(replicaCount)
+}
+
+// hasChanged reports whether two sizes differ by more than resolution, and by more than a quarter.
+func hasChanged(size, otherSize, resolution int64) bool {
+	low, high := min(size, otherSize), max(size, otherSize)
+	return high-low > max(resolution, low/4, -high/4)
+}
+
 // Outdates reports whether c differs enough from reported to be worth a catalog command. A size must have changed by a
 // quarter, so the number of reports grows only with the logarithm of a disk's growth.
 func (c *Condition) Outdates(reported *Condition) bool {
-	hasChanged := func(size, reportedSize, resolution int64) bool {
-		return max(size-reportedSize, reportedSize-size) > max(resolution, min(size, reportedSize)/4, -max(size, reportedSize)/4)
-	}
+	// The planner charges the replicas that a host has gained since its report.
+	assumedBytes := reported.SpareBytes - c.estimateBytes(max(c.ReplicaCount-reported.ReplicaCount, 0))
 	hasResized := func(size ReplicaSize) bool {
 		return hasChanged(c.GetReplicaBytes(size.Group), reported.GetReplicaBytes(size.Group), c.getResolution()/4)
 	}
 	return c.IsFull != reported.IsFull || c.Fault != reported.Fault || !slices.Equal(c.Halted, reported.Halted) ||
 		(c.MarginBytes == 0) != (reported.MarginBytes == 0) ||
-		hasChanged(c.SpareBytes, reported.SpareBytes, c.getResolution()) ||
+		hasChanged(c.SpareBytes, assumedBytes, c.getResolution()) ||
 		// The error in the mean adds up over the moves that a host gets at once.
 		hasChanged(c.MeanBytes, reported.MeanBytes, c.getResolution()/64) ||
 		slices.ContainsFunc(c.Sizes, hasResized) || slices.ContainsFunc(reported.Sizes, hasResized)

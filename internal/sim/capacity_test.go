@@ -45,7 +45,7 @@ func (s *script) commitEverywhere() {
 }
 
 func TestCapacity_RepairUsesOnlyTheSpareSpace(t *testing.T) {
-	runScript(t, getCapacitySettings(4, 32), 2, func(s *script) {
+	runScript(t, getCapacitySettings(4, 32), 4, func(s *script) {
 		s.commitEverywhere()
 		s.runFor(5 * electionTimeout)
 		volumeBytes := s.settings.volumeBytes
