@@ -30,7 +30,7 @@ type snapshotSpace struct {
 // hasNoHeadroom reports whether the host refuses commands or is about to, so that freeing the log comes first.
 func (l *Loop) hasNoHeadroom() bool {
 	space := &l.environment.Space
-	return space.IsFull || space.AvailableBytes < space.HeadroomBytes
+	return space.IsFull || space.IsLimited && space.AvailableBytes < space.HeadroomBytes
 }
 
 // mayUseReserve reports whether r's next snapshot may take as much of the reserve as it frees afterwards, although

@@ -25,7 +25,7 @@ type DiskSpace struct {
 }
 
 // IsNearlyFull reports whether less than twice the headroom is available.
-func (s *DiskSpace) IsNearlyFull() bool { return s.AvailableBytes < 2*s.HeadroomBytes }
+func (s *DiskSpace) IsNearlyFull() bool { return s.IsLimited && s.AvailableBytes < 2*s.HeadroomBytes }
 
 // hasSpaceFor counts all entries in memory as unwritten, which is an upper bound that needs no accounting.
 func (e *Environment) hasSpaceFor(byteCount int64) bool {
