@@ -11,13 +11,15 @@ const (
 	minGain = 5 * time.Millisecond
 	// requiredEvidence is the cumulative excess, in units of the noise, that shows a host to be slow.
 	requiredEvidence = 30
+	// maxPeriodEvidence keeps one stall from showing that.
+	maxPeriodEvidence = requiredEvidence / 2
 )
 
 // slownessTest is a cumulative sum (CUSUM) test of whether one delay of this host exceeds the median peer's. A large or
 // steady excess is detected within a few measurements, and a small or noisy one takes many.
 type slownessTest struct {
-	evidence      float64
-	previousDelay time.Duration
+	evidence float64
+	previous health.Comparison
 }
 
 // computeExcess returns the part of delay that is worth a handover, and that noise does not explain.
@@ -28,11 +30,11 @@ func computeExcess(delay, peerDelay, noise time.Duration) time.Duration {
 // addPeriod adds the measurements of a period of length elapsed, and reports whether the host is slow.
 func (t *slownessTest) addPeriod(c health.Comparison, noise, elapsed time.Duration) (isSlow bool) {
 	// The peers' reports are up to a period old, so they cannot yet show a slowdown that has just hit every host.
-	delay := min(c.Own, t.previousDelay)
-	t.previousDelay = c.Own
+	delay, count := t.previous.Own, t.previous.Count
+	t.previous = c
 	// Measurements that overlap in time share their cause, and count as one.
-	independentCount := min(float64(c.Count), float64(elapsed)/float64(delay+1))
+	independentCount := min(float64(count), float64(elapsed)/float64(delay+1))
 	score := float64(computeExcess(delay, c.Peer, noise)) / float64(max(noise, minGain))
-	t.evidence = min(max(t.evidence+independentCount*score, 0), requiredEvidence)
+	t.evidence = min(max(t.evidence+min(independentCount*score, maxPeriodEvidence), 0), requiredEvidence)
 	return score > 0 && t.evidence == requiredEvidence
 }

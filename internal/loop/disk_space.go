@@ -37,7 +37,10 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 }
 
 func (l *Loop) chargeWrittenBatch() {
-	l.environment.Space.AvailableBytes -= int64(l.disk.batch.Len()) + FrameOverheadBytes // until the next SpaceReport
+	// No SpaceReport would correct the charge on a volume of unknown size, which would then look full for good.
+	if space := &l.environment.Space; space.IsLimited {
+		space.AvailableBytes -= int64(l.disk.batch.Len()) + FrameOverheadBytes
+	}
 }
 
 // updateDiskFull renews or ends the refusal of commands, and reports a change.

@@ -155,7 +155,7 @@ func TestBalancerMovesTheBusyGroupsFirst(t *testing.T) {
 		}
 		s.waitUntil(electionTimeout, "a transfer", func() bool { return s.getElectionCount() > electionCount })
 		s.require(slices.ContainsFunc(busyGroups, func(g *groupRecord) bool {
-			return !s.getHost(1).getReplica(g).getRaft().IsLeader()
+			return s.findLeader(g).getHostID() != 1 // host 1 may not have heard of its successor yet
 		}), "an idle group has moved first")
 	})
 }
