@@ -29,17 +29,17 @@ var leaderlessErrors = [...]error{
 		"the status of the voters says whether the group has lost its majority"),
 }
 
-// getLeaderlessError returns why r cannot get a leader, or nil.
-func (l *Loop) getLeaderlessError(r *replica) error {
-	if r.raft.GetLeader() != 0 {
-		return nil
+// getStatusError returns why r does not serve, or nil. It holds the order of all causes, the most specific first.
+func (l *Loop) getStatusError(r *replica) error {
+	var groupErr, hostErr, creationErr, lastErr error
+	if r.raft.GetLeader() == 0 {
+		reason := r.raft.GetLeaderlessReason()
+		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
+		if reason == raft.LeaderlessNotVoter { // it names no cause
+			groupErr, lastErr = nil, groupErr
+		} else if r.raft.GetLastIndex() == 0 || r.raft.GetRecoveredPosition().Index != 0 {
+			creationErr = r.creationErr
+		}
 	}
-	reason := r.raft.GetLeaderlessReason()
-	if reason == raft.LeaderlessNotVoter { // it names no cause, so an error of this host comes first
-		return cmp.Or(l.cluster.err, l.getDiskError(r), leaderlessErrors[reason])
-	}
-	if r.raft.GetLastIndex() > 0 && r.raft.GetRecoveredPosition().Index == 0 {
-		return cmp.Or(leaderlessErrors[reason], l.cluster.err)
-	}
-	return cmp.Or(leaderlessErrors[reason], l.cluster.err, r.creationErr)
+	return cmp.Or(l.getFitnessError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
 }

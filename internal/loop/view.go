@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -47,17 +48,12 @@ func (l *Loop) publishView(r *replica, isThorough bool) {
 		Term: urgent.term, Leader: urgent.leader, Membership: urgent.membership,
 		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
 		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved,
-		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getFitnessError(r),
+		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getStatusError(r),
 		IsMembershipCommitted: urgent.membership.Position.Index <= r.publishedCommit,
 	}
-	if state.Err == nil {
-		state.Err = l.getLeaderlessError(r)
-	}
-	if state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error()) {
+	isNew := state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error())
+	if isNew && !errors.Is(state.Err, l.getDiskError(r)) { // that one is logged once for the host
 		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "replica is not serving", Group: r.id, Err: state.Err})
-	}
-	if state.Err == nil {
-		state.Err = l.getDiskError(r)
 	}
 	if state != view.State {
 		l.replaceView(group, state)
