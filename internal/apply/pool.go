@@ -32,8 +32,8 @@ type Pool struct {
 	mutex sync.Mutex
 	jobs  fifo.Queue[job]
 	items fifo.Queue[task.ApplyItem] // of jobs, in the same order
-	// hasSeeker says that a worker will look at the queue without running user code first.
-	hasSeeker bool
+	// hasPollingWorker says that a worker will look at the queue without running user code first.
+	hasPollingWorker bool
 	// fastCount is the number of workers that run a fast machine, and have not been overdue at a check.
 	fastCount int
 	idleCount int
@@ -100,9 +100,9 @@ func (p *Pool) WaitDrained(m *Mailbox) {
 // ensureProgress makes sure that the queued jobs, if there are any, get a worker.
 func (p *Pool) ensureProgress() {
 	switch {
-	case p.hasSeeker || p.jobs.GetLength() == 0:
+	case p.hasPollingWorker || p.jobs.GetLength() == 0:
 	case p.fastCount == 0:
-		p.startSeeker()
+		p.startPollingWorker()
 	case !p.isChecking:
 		p.isChecking = true
 		p.dueCount = p.takenCount + uint64(p.jobs.GetLength())
@@ -122,17 +122,17 @@ func (p *Pool) checkProgress() {
 	p.ensureProgress()
 }
 
-func (p *Pool) startSeeker() {
-	p.hasSeeker = true
+func (p *Pool) startPollingWorker() {
+	p.hasPollingWorker = true
 	if p.idleCount > 0 && !p.isClosed {
 		p.idleCount--
-		p.wake <- struct{}{} // never blocks: there is at most one seeker
+		p.wake <- struct{}{} // never blocks: there is at most one polling worker
 	} else {
 		go p.runWorker()
 	}
 }
 
-// runWorker starts as the seeker.
+// runWorker starts as the polling worker.
 func (p *Pool) runWorker() {
 	for p.runJobs() {
 		if _, isOpen := <-p.wake; !isOpen {
@@ -148,7 +148,7 @@ func (p *Pool) runJobs() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer p.ensureProgress() // replaces a worker that a state machine ends with runtime.Goexit
-	p.hasSeeker = false
+	p.hasPollingWorker = false
 	memory.runStartedAt = time.Since(p.startedAt)
 	for p.jobs.GetLength() > 0 {
 		p.runFirst(memory)

@@ -55,8 +55,8 @@ type Agent struct {
 	stored *registryContent
 	// postedRevision is the last revision of the registry that was passed to the loop.
 	postedRevision uint64
-	// givenUpHosts lists the hosts that a recovery of this directory has declared lost.
-	givenUpHosts []wire.HostID
+	// revokedHosts lists the hosts that a recovery of this directory has declared lost.
+	revokedHosts []wire.HostID
 	// isDeclaredLost and isDecommissioned say that a peer has refused this host for that reason.
 	isDeclaredLost, isDecommissioned bool
 
@@ -66,24 +66,24 @@ type Agent struct {
 	host                               loop.HostSummary
 	ownMessages                        []*message // sent to this host
 
-	replicas       replicas
-	surveys        surveys
-	client         client
-	server         server
-	callers        callers
-	tree           treeCache
-	poller         poller
-	planner        planner
-	placementJob   placementJob
-	condition      conditionReporter
-	sightings      map[wire.HostID]sighting
-	initialization initialization
-	offer          offer
-	founding       survey
-	founder        founder
-	recovery       recovery
-	calls          []*Call
-	clusterErrText string
+	replicas                 replicas
+	surveys                  surveys
+	client                   client
+	server                   server
+	callers                  callers
+	tree                     treeCache
+	poller                   poller
+	planner                  planner
+	placementJob             placementJob
+	condition                conditionReporter
+	availabilityObservations map[wire.HostID]availabilityObservation
+	initialization           initialization
+	offer                    offer
+	founding                 survey
+	founder                  founder
+	recovery                 recovery
+	calls                    []*Call
+	clusterErrText           string
 }
 
 // NewAgent returns the agent of a host that has recovered stored. now is the loop's monotonic time.
@@ -94,15 +94,15 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
 		poller: newPoller(),
-		client: client{hosts: map[wire.HostID]HostRecord{}}, sightings: map[wire.HostID]sighting{},
+		client: client{hosts: map[wire.HostID]HostRecord{}}, availabilityObservations: map[wire.HostID]availabilityObservation{},
 	}
 	for _, peer := range stored.Peers {
 		if peer.Watermark.IsRevocation() {
-			a.givenUpHosts = append(a.givenUpHosts, peer.Host)
+			a.revokedHosts = append(a.revokedHosts, peer.Host)
 		}
 	}
 	if recovery := a.stored.Recovery; recovery != nil {
-		a.givenUpHosts = sortHosts(append(a.givenUpHosts, recovery.LostHosts...))
+		a.revokedHosts = sortHosts(append(a.revokedHosts, recovery.LostHosts...))
 	}
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a

@@ -82,5 +82,5 @@ func (a *Agent) isCatalogLogObsolete(lineage uint64) bool {
 
 // isAbandonedCatalog reports whether lineage is that of an initialization other than the cluster's.
 func (a *Agent) isAbandonedCatalog(lineage uint64) bool {
-	return a.isInitialized() && !needsFill(lineage) && lineage != a.host.Incarnation
+	return a.isInitialized() && !needsReconstruction(lineage) && lineage != a.host.Incarnation
 }

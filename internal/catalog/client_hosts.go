@@ -20,11 +20,11 @@ func (a *Agent) buildRegistration() *registration {
 			hosts = append(hosts, host)
 		}
 	}
-	for _, host := range sortHosts(append(hosts, a.givenUpHosts...)) {
+	for _, host := range sortHosts(append(hosts, a.revokedHosts...)) {
 		named := HostRecord{ID: host, State: HostAwaited, Exclusion: peers[host].Exclusion}
 		named.Address = a.registry.getSharedAddress(host)
 		// A host that an earlier catalog listed as lost may have rejoined since, so it is awaited.
-		if slices.Contains(a.givenUpHosts, host) {
+		if slices.Contains(a.revokedHosts, host) {
 			named.State = HostLost
 		}
 		// Otherwise every host would write every other one to the catalog's log.
@@ -85,7 +85,7 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 
 func (a *Agent) storePeer(record *HostRecord) {
 	if record.State == HostActive {
-		a.givenUpHosts = slices.DeleteFunc(a.givenUpHosts, func(host wire.HostID) bool { return host == record.ID })
+		a.revokedHosts = slices.DeleteFunc(a.revokedHosts, func(host wire.HostID) bool { return host == record.ID })
 	}
 	var hasNewAddress, hasNewExclusion bool
 	a.registry.updatePeer(record.ID, func(peer *peerRecord) {

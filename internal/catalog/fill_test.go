@@ -101,7 +101,7 @@ func TestFirstRegistrationOfUpgradedHostBeginsRound(t *testing.T) {
 
 func TestGivenUpHostRepeatsOutdatedRegistration(t *testing.T) {
 	f := newFillFixture(t, 2)
-	f.agents[1].givenUpHosts = []wire.HostID{2}
+	f.agents[1].revokedHosts = []wire.HostID{2}
 	f.runExchanges(1)
 	f.assertHostState(t, 2, HostLost)
 	f.runExchanges(2, 2)
@@ -111,7 +111,7 @@ func TestGivenUpHostRepeatsOutdatedRegistration(t *testing.T) {
 func TestGivingUpHostBeginsRound(t *testing.T) {
 	f := newFillFixture(t, 3)
 	f.runExchanges(1, 2, 2, 1)
-	f.agents[1].givenUpHosts = []wire.HostID{3}
+	f.agents[1].revokedHosts = []wire.HostID{3}
 	f.runExchanges(1)
 	f.assertHostState(t, 3, HostLost)
 	f.assertHostState(t, 2, HostAwaited)
@@ -119,7 +119,7 @@ func TestGivingUpHostBeginsRound(t *testing.T) {
 
 func TestFillAwaitsGivenUpHostThatHasReturned(t *testing.T) {
 	f := newFillFixture(t, 3)
-	f.agents[1].givenUpHosts = []wire.HostID{2}
+	f.agents[1].revokedHosts = []wire.HostID{2}
 	f.runExchanges(2, 1, 1)
 	f.assertHostState(t, 2, HostAwaited)
 }

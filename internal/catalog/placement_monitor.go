@@ -50,9 +50,9 @@ type monitoredHost struct {
 	stallCount int
 }
 
-// sighting is when an agent first saw a host's availability with the given version. It outlasts the agent's term, so
+// availabilityObservation is when an agent first saw a host's availability with the given version. It outlasts the agent's term, so
 // that frequent elections do not postpone a repair for ever.
-type sighting struct {
+type availabilityObservation struct {
 	version uint64
 	seenAt  time.Duration
 }
@@ -137,7 +137,7 @@ func (a *Agent) countMissingHosts(known *presence) (count int) {
 
 // isAlmostDead reports whether the probes are due that must fail before a silent host is dead.
 func (a *Agent) isAlmostDead(record *HostRecord) bool {
-	seen := a.sightings[record.ID]
+	seen := a.availabilityObservations[record.ID]
 	probingTime := (silentProbeCount + 1) * a.config.ElectionTimeout / 2
 	return record.Availability == placement.Silent && seen.version == record.AvailabilityVersion &&
 		a.now+probingTime >= seen.seenAt+a.config.DeadHostTimeout
@@ -211,10 +211,10 @@ var availabilityMessages = map[placement.Availability]string{
 // that the last hosts of a zone get the whole timeout when the others return.
 func (a *Agent) observeAvailability(record *HostRecord, h *monitoredHost) time.Duration {
 	if record.Availability == placement.Live {
-		delete(a.sightings, record.ID)
+		delete(a.availabilityObservations, record.ID)
 		return 0
 	}
-	isNew := a.sightings[record.ID].version != record.AvailabilityVersion
+	isNew := a.availabilityObservations[record.ID].version != record.AvailabilityVersion
 	if isNew {
 		a.logAboutHost(record.ID, slog.LevelWarn, availabilityMessages[record.Availability])
 	}
@@ -222,9 +222,9 @@ func (a *Agent) observeAvailability(record *HostRecord, h *monitoredHost) time.D
 		h.stallCount = min(h.stallCount+1, maxStallCount)
 	}
 	if isNew || a.placementJob.plan.IsMassFailure && record.Availability == placement.Silent {
-		a.sightings[record.ID] = sighting{version: record.AvailabilityVersion, seenAt: a.now}
+		a.availabilityObservations[record.ID] = availabilityObservation{version: record.AvailabilityVersion, seenAt: a.now}
 	}
-	return a.now - a.sightings[record.ID].seenAt
+	return a.now - a.availabilityObservations[record.ID].seenAt
 }
 
 func (a *Agent) logAboutHost(host wire.HostID, level slog.Level, text string) {

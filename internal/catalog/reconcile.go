@@ -125,7 +125,7 @@ func (a *Agent) isProgramStarting() bool { return a.now < a.startedAt+a.config.E
 // isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
 // its predecessor, whose leader makes contact twice in each election timeout.
 func (a *Agent) isCatalogComplete() bool {
-	return !needsFill(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isFilling
+	return !needsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isFilling
 }
 
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.
@@ -141,7 +141,7 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if isWithheld {
 		membership = nil
 	}
-	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).isUnused() && needsFill(a.stored.Catalog.Lineage) {
+	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).isUnused() && needsReconstruction(a.stored.Catalog.Lineage) {
 		membership = tombstoneMembership
 	}
 	if a.client.version == 0 || membership == nil || membership == r.reported {
@@ -183,7 +183,7 @@ func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
 	if r.summary.Group != nil {
 		enrollment.VoterCount = r.summary.Group.VoterCount
 	}
-	if needsFill(a.stored.Catalog.Lineage) {
+	if needsReconstruction(a.stored.Catalog.Lineage) {
 		enrollment.MinTerm = max(a.environment.GetUnixMicroseconds(), r.summary.EmptyTerm+storage.RecoveryIncrement)
 	}
 	return enrollment

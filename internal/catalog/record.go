@@ -207,9 +207,9 @@ func (r *GroupRecord) describeWait(voters []wire.HostID) error {
 	return fmt.Errorf("the group is created once all its initial voters run it; waiting for hosts %v", missingHosts)
 }
 
-// needsFill reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage
+// needsReconstruction reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage
 // whose counter is zero.
-func needsFill(lineage uint64) bool { return lineage>>wire.LineageCounterShift > 0 }
+func needsReconstruction(lineage uint64) bool { return lineage>>wire.LineageCounterShift > 0 }
 
 // sortHosts sorts hosts in place and drops duplicates.
 func sortHosts(hosts []wire.HostID) []wire.HostID {

@@ -27,7 +27,7 @@ func (a *Agent) getVersioning() versioning {
 // first command finalizes it.
 func (s *State) selectRules(c *command) {
 	minVersion := c.FinalizedVersion
-	if s.Version == 1 && !needsFill(c.CatalogLineage) {
+	if s.Version == 1 && !needsReconstruction(c.CatalogLineage) {
 		minVersion = c.Rules
 	}
 	if minVersion > s.MinProtocolVersion {

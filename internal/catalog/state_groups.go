@@ -159,7 +159,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record := s.getGroup(reported.Group)
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.
-		isLate := needsFill(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
+		isLate := needsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
 		if isLate || s.IsFilling && record.isUnused() {
 			record.State = GroupCreated
 			record.dropRequest()

@@ -46,7 +46,7 @@ func (s *State) setVacated(id wire.HostID, isVacated bool) {
 // lack groups, so every host must report again.
 func (s *State) beginLineage(c *command) {
 	s.Lineage = c.CatalogLineage
-	s.IsFilling = needsFill(s.Lineage)
+	s.IsFilling = needsReconstruction(s.Lineage)
 	if !s.IsFilling {
 		return
 	}

@@ -21,9 +21,9 @@ type applier struct {
 	// isRestoreRequired says that a restore has started and none has succeeded since, so the state may be partial.
 	isRestoreRequired bool
 	// isCapturing says that StateMachine.Snapshot has yet to return. Entries wait in the log, which can evict them.
-	isCapturing bool
-	hasPortion  bool   // replica.portion counts against the replay budget
-	portionEnd  uint64 // the last index of the latest portion of entries
+	isCapturing    bool
+	hasReplayChunk bool   // replica.replayChunk counts against the replay budget
+	replayChunkEnd uint64 // the last index of the latest chunk of entries
 
 	// lagIndex was the commit index at lagSince, a value of Loop.getRunningTime, and has not been applied yet.
 	lagIndex uint64
@@ -46,8 +46,8 @@ func (l *Loop) observeApplied(r *replica) {
 		return
 	}
 	r.raft.SetApplied(applied)
-	if r.applier.hasPortion && applied >= r.applier.dispatched {
-		l.setPortionSize(r, 0)
+	if r.applier.hasReplayChunk && applied >= r.applier.dispatched {
+		l.setReplayChunkSize(r, 0)
 	}
 	r.calls.HandleApplied(r.applier.isRestoreRequired, !r.applier.isAwaited && applied == r.applier.dispatched)
 	if r.raft.ExceedsEvictionThreshold() {
@@ -72,11 +72,11 @@ func (l *Loop) watchApply(r *replica) {
 // an apply.
 func (r *replica) needsApplyProgress() bool {
 	return r.hasCalls && r.calls.NeedsApplyProgress() ||
-		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasPortion ||
+		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasReplayChunk ||
 		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.ExceedsEvictionThreshold() || r.raft.HasApplyBacklog()
 }
 
-// dispatchApply hands the state machine the next committed entries from memory, or asks for a replay portion.
+// dispatchApply hands the state machine the next committed entries from memory, or asks for a replay chunk.
 func (l *Loop) dispatchApply(r *replica) {
 	a := &r.applier
 	if a.dispatched == 0 {
@@ -87,7 +87,7 @@ func (l *Loop) dispatchApply(r *replica) {
 		return
 	}
 	r.publishCommit() // before the applied index can pass it
-	if entries := r.raft.GetEntries(a.dispatched + 1); entries != nil && !a.isRestoreRequired && !r.needsPortions() {
+	if entries := r.raft.GetEntries(a.dispatched + 1); entries != nil && !a.isRestoreRequired && !r.needsReplayChunks() {
 		l.dispatchEntries(r, entries[:commit-a.dispatched])
 		// Evicting now keeps the tail short: it stays in the CPU cache, and the garbage collector has little to mark.
 		l.observeApplied(r)
@@ -98,7 +98,7 @@ func (l *Loop) dispatchApply(r *replica) {
 		return
 	}
 	a.isWaiting = true
-	l.replays.RequestPortion(r.group)
+	l.replays.RequestChunk(r.group)
 }
 
 // dispatchEntries queues entries for the state machine, each with the call that waits for its result, if any.
@@ -126,7 +126,7 @@ func (l *Loop) handleApplyRead(r *replica, work *task.ReadEntries) {
 		r.applier.err = nil
 		r.raft.SetRepairIndex(0)
 		if r.raft.ObserveEntries(work.Entries) {
-			l.dispatchPortion(r, work.Entries)
+			l.dispatchReplayChunk(r, work.Entries)
 		} else {
 			// Entries of the other leader may already follow these, so no state can be built from the log.
 			r.applier.haltErr = newHaltError(r.raft.GetHaltError())
@@ -155,7 +155,7 @@ func (l *Loop) handleRestored(work *task.Restore) {
 	}
 	a := &r.applier
 	a.isWaiting = false
-	l.setPortionSize(r, 0)
+	l.setReplayChunkSize(r, 0)
 	l.markDirty(r)
 	switch {
 	case work.Err == nil:

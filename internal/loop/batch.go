@@ -85,7 +85,7 @@ func (r *replica) enterFastPath() {
 		return
 	}
 	a := &r.applier
-	isHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.hasPortion || a.haltErr != nil
+	isHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.hasReplayChunk || a.haltErr != nil
 	isAwaited := r.hasCalls && r.calls.AwaitsOtherEntries()
 	r.raft.EnterFastPath(!isAwaited && !isHeld && a.dispatched == r.raft.GetCommit() && !r.group.HasApplyBacklog.Load())
 }

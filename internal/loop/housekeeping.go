@@ -99,7 +99,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	r.hasCalls = r.calls.CountRequests() > 0
 	r.calls.EnableRetries()
 	r.evictEntries()
-	l.expirePortion(r)
+	l.expireReplayChunk(r)
 	l.maintainSnapshots(r)
 	l.maintainStateMachine(r)
 	l.receiver.Maintain(r.id)

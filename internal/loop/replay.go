@@ -5,27 +5,27 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func (l *Loop) setPortionSize(r *replica, size int) {
-	l.replays.SetSize(&r.portion, size, l.environment.Now)
-	r.applier.hasPortion = size > 0
+func (l *Loop) setReplayChunkSize(r *replica, size int) {
+	l.replays.SetSize(&r.replayChunk, size, l.environment.Now)
+	r.applier.hasReplayChunk = size > 0
 }
 
-func (l *Loop) expirePortion(r *replica) {
-	if e := &l.environment; r.applier.hasPortion && r.portion.IsOverdue(e.Now, e.ElectionTimeout) {
-		l.setPortionSize(r, 0)
+func (l *Loop) expireReplayChunk(r *replica) {
+	if e := &l.environment; r.applier.hasReplayChunk && r.replayChunk.IsOverdue(e.Now, e.ElectionTimeout) {
+		l.setReplayChunkSize(r, 0)
 	}
 }
 
 func (l *Loop) startReplays() {
 	for group := l.replays.TakeNext(); group != nil; group = l.replays.TakeNext() {
 		if r := l.findRunning(group); r != nil {
-			l.startPortion(r)
+			l.startReplayChunk(r)
 		}
 	}
 }
 
-// startPortion continues r's state machine: from memory, with a snapshot, or from disk.
-func (l *Loop) startPortion(r *replica) {
+// startReplayChunk continues r's state machine: from memory, with a snapshot, or from disk.
+func (l *Loop) startReplayChunk(r *replica) {
 	a := &r.applier
 	maxBytes := l.config.Limits.AppendBytes
 	next := a.dispatched + 1
@@ -36,7 +36,7 @@ func (l *Loop) startPortion(r *replica) {
 	case next >= r.raft.GetFirstInMemory() && !a.isRestoreRequired:
 		a.isWaiting = false
 		entries := r.raft.GetCommittedEntries(next, maxBytes)
-		l.dispatchPortion(r, entries[:min(uint64(len(entries)), last-a.dispatched)])
+		l.dispatchReplayChunk(r, entries[:min(uint64(len(entries)), last-a.dispatched)])
 		l.watchApply(r)
 	case r.raft.GetSnapshot().Position.Index >= next || a.isRestoreRequired:
 		l.startRestore(r)
@@ -48,15 +48,15 @@ func (l *Loop) startPortion(r *replica) {
 	}
 }
 
-func (l *Loop) dispatchPortion(r *replica, entries []wire.Entry) {
+func (l *Loop) dispatchReplayChunk(r *replica, entries []wire.Entry) {
 	r.publishCommit() // before the applied index can pass it
 	l.dispatchEntries(r, entries)
-	l.setPortionSize(r, wire.SumSizes(entries))
-	r.applier.portionEnd = r.applier.dispatched
+	l.setReplayChunkSize(r, wire.SumSizes(entries))
+	r.applier.replayChunkEnd = r.applier.dispatched
 }
 
-// needsPortions reports whether even the entries that are in memory must wait for the replay budget.
-func (r *replica) needsPortions() bool {
+// needsReplayChunks reports whether even the entries that are in memory must wait for the replay budget.
+func (r *replica) needsReplayChunks() bool {
 	return r.raft.ExceedsEvictionThreshold() && r.raft.IsCatchingUp()
 }
 
@@ -75,10 +75,10 @@ func (r *replica) evictEntries() {
 func (r *replica) canEvictUnapplied() bool {
 	a := &r.applier
 	first := r.raft.GetFirstInMemory()
-	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsPortions()
-	// The state machine's queue keeps dispatched entries in memory. Unless they are a portion, only the log counts
+	isDispatchHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.dispatched+1 < first || r.needsReplayChunks()
+	// The state machine's queue keeps dispatched entries in memory. Unless they are a chunk, only the log counts
 	// them.
-	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.applier.portionEnd)
+	isCountedByLog := a.dispatched >= first && a.dispatched > max(r.raft.GetApplied(), r.applier.replayChunkEnd)
 	return isDispatchHeld && !isCountedByLog || a.haltErr != nil
 }
 

@@ -38,7 +38,7 @@ type replica struct {
 	meter       leadership.Meter
 	snapshots   snapshots
 	machine     machineState
-	portion     replay.Portion
+	replayChunk replay.Chunk
 	summary     ReplicaSummary // the last one in an output
 	creationErr error          // see SetHint
 	leaderLoss  leaderLoss
@@ -85,7 +85,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.group = group
 	r.publishedCommit = 0
 	r.applier = applier{}
-	r.portion = replay.Portion{}
+	r.replayChunk = replay.Chunk{}
 	r.creationErr = nil
 	r.published = urgentState{}
 	r.leaderLoss = leaderLoss{lostAt: l.environment.Now}
@@ -109,7 +109,7 @@ func (l *Loop) stopReplica(r *replica) {
 	r.raft.Stop()
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)
-	l.setPortionSize(r, 0)
+	l.setReplayChunkSize(r, 0)
 	r.snapshots.isSaving = false
 	r.snapshots.isRequested = false
 	group := r.group

@@ -30,7 +30,7 @@ func (l *Loop) startRestore(r *replica) {
 		r.raft.MarkStateDirty()
 		l.queueWrite(r)
 	default:
-		l.setPortionSize(r, int(min(snapshot.Size, uint64(l.config.Limits.AppendBytes)))) // about the reader's buffer
+		l.setReplayChunkSize(r, int(min(snapshot.Size, uint64(l.config.Limits.AppendBytes)))) // about the reader's buffer
 		l.dispatchItem(r, task.ApplyItem{
 			Work: &task.Restore{Group: r.group, Snapshot: *snapshot, KeepsState: keepsState},
 		})

@@ -23,16 +23,16 @@ func (r *replica) publishCommit() {
 	}
 }
 
-// publishView replaces the group's view if its state has changed. Unless isThorough is set, it looks only at what must
+// publishView replaces the group's view if its state has changed. Unless isFullRefresh is set, it looks only at what must
 // be seen at once.
-func (l *Loop) publishView(r *replica, isThorough bool) {
+func (l *Loop) publishView(r *replica, isFullRefresh bool) {
 	group := r.group
 	p := &r.raft
 	urgent := urgentState{
 		term: p.GetTerm(), leader: p.GetLeader(), membership: p.GetMembership(),
 		isServing: p.IsServingLeader(), isCampaigning: p.IsCampaigning(), isRemoved: p.IsRemoved(),
 	}
-	if !isThorough && urgent == r.published {
+	if !isFullRefresh && urgent == r.published {
 		return
 	}
 	if urgent.leader != r.published.leader || urgent.term != r.published.term {

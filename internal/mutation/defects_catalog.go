@@ -81,7 +81,7 @@ var catalogDefects = []defect{
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},
 
 	// The fill.
-	{"new catalog is not filled", "catalog/state_hosts.go", "s.IsFilling = needsFill(s.Lineage)", ""},
+	{"new catalog is not filled", "catalog/state_hosts.go", "s.IsFilling = needsReconstruction(s.Lineage)", ""},
 	{
 		"lost host starts no round", "catalog/state_hosts.go",
 		"s.putHost(id, record)\n\ts.beginRound()", "s.putHost(id, record)",

@@ -1,7 +1,7 @@
 // Package replay schedules the work of state machines that are behind their logs. It is pure.
 //
-// A state machine that is behind its log gets its work in portions: a restore, or up to Limits.AppendBytes of entries.
-// The rest waits on disk, and the portions of all groups share one budget. So memory depends neither on the length of
+// A state machine that is behind its log gets its work in chunks: a restore, or up to Limits.AppendBytes of entries.
+// The rest waits on disk, and the chunks of all groups share one budget. So memory depends neither on the length of
 // the logs nor on the number of groups, and a replica keeps storing entries however long its state machine takes.
 package replay
 
@@ -13,29 +13,29 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Scheduler gives out portions in the order of the requests. The catalog goes first: its log grows with the number of
-// groups, so each of its many portions would otherwise wait for all of them.
+// Scheduler gives out chunks in the order of the requests. The catalog goes first: its log grows with the number of
+// groups, so each of its many chunks would otherwise wait for all of them.
 type Scheduler struct {
-	// No portion starts while BudgetBytes are in use, or while disk reads of MaxReadBytes are in flight.
+	// No chunk starts while BudgetBytes are in use, or while disk reads of MaxReadBytes are in flight.
 	BudgetBytes, MaxReadBytes int
 
 	waiting, waitingCatalogs fifo.Queue[*task.Group]
 	usedBytes, readBytes     int
 }
 
-// Portion is a replica's part of the budget.
-type Portion struct {
+// Chunk is a replica's part of the budget.
+type Chunk struct {
 	size      int
 	startedAt time.Duration
 }
 
 // IsOverdue reports whether p should stop counting, so that blocked state machines do not stop the other groups.
-func (p *Portion) IsOverdue(now, electionTimeout time.Duration) bool {
+func (p *Chunk) IsOverdue(now, electionTimeout time.Duration) bool {
 	return now-p.startedAt >= electionTimeout/2
 }
 
-// RequestPortion queues group.
-func (s *Scheduler) RequestPortion(group *task.Group) {
+// RequestChunk queues group.
+func (s *Scheduler) RequestChunk(group *task.Group) {
 	if group.ID == wire.CatalogGroup {
 		s.waitingCatalogs.Push(group)
 	} else {
@@ -43,7 +43,7 @@ func (s *Scheduler) RequestPortion(group *task.Group) {
 	}
 }
 
-// TakeNext returns the next group that may start a portion, or nil.
+// TakeNext returns the next group that may start a chunk, or nil.
 func (s *Scheduler) TakeNext() *task.Group {
 	queue := &s.waiting
 	if s.waitingCatalogs.GetLength() > 0 {
@@ -58,9 +58,9 @@ func (s *Scheduler) TakeNext() *task.Group {
 }
 
 // SetSize makes p count as size bytes from now on. Zero releases it.
-func (s *Scheduler) SetSize(p *Portion, size int, now time.Duration) {
+func (s *Scheduler) SetSize(p *Chunk, size int, now time.Duration) {
 	s.usedBytes += size - p.size
-	*p = Portion{size: size, startedAt: now}
+	*p = Chunk{size: size, startedAt: now}
 }
 
 // A step of the loop completes at most the reads that are in flight, so more of them run at once if logs are short.

@@ -8,7 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestPortionsStartInOrderWithinBothLimits(t *testing.T) {
+func TestChunksStartInOrderWithinBothLimits(t *testing.T) {
 	s := Scheduler{BudgetBytes: 100, MaxReadBytes: 1}
 	checkNext := func(expected *task.Group) {
 		t.Helper()
@@ -18,34 +18,34 @@ func TestPortionsStartInOrderWithinBothLimits(t *testing.T) {
 	}
 	first := task.NewGroup(1, nil)
 	second := task.NewGroup(2, nil)
-	s.RequestPortion(first)
-	s.RequestPortion(second)
+	s.RequestChunk(first)
+	s.RequestChunk(second)
 	checkNext(first)
 	maxBytes := s.BeginRead(1)
 	checkNext(nil)
 	s.EndRead(maxBytes)
-	var portion Portion
-	s.SetSize(&portion, 100, time.Hour)
+	var chunk Chunk
+	s.SetSize(&chunk, 100, time.Hour)
 	checkNext(nil)
-	s.SetSize(&portion, 0, time.Hour)
+	s.SetSize(&chunk, 0, time.Hour)
 	checkNext(second)
 	checkNext(nil)
 }
 
-func TestPortionIsOverdueAfterHalfAnElectionTimeout(t *testing.T) {
+func TestChunkIsOverdueAfterHalfAnElectionTimeout(t *testing.T) {
 	var s Scheduler
-	var portion Portion
-	s.SetSize(&portion, 1, time.Hour)
-	if dueAt := time.Hour + time.Second/2; portion.IsOverdue(dueAt-1, time.Second) ||
-		!portion.IsOverdue(dueAt, time.Second) {
-		t.Error("the portion does not become overdue after exactly 500 ms")
+	var chunk Chunk
+	s.SetSize(&chunk, 1, time.Hour)
+	if dueAt := time.Hour + time.Second/2; chunk.IsOverdue(dueAt-1, time.Second) ||
+		!chunk.IsOverdue(dueAt, time.Second) {
+		t.Error("the chunk does not become overdue after exactly 500 ms")
 	}
 }
 
 func TestCatalogReplaysBeforeOtherGroups(t *testing.T) {
 	s := Scheduler{BudgetBytes: 1, MaxReadBytes: 1}
-	s.RequestPortion(task.NewGroup(1, nil))
-	s.RequestPortion(task.NewGroup(wire.CatalogGroup, nil))
+	s.RequestChunk(task.NewGroup(1, nil))
+	s.RequestChunk(task.NewGroup(wire.CatalogGroup, nil))
 	if id := s.TakeNext().ID; id != wire.CatalogGroup {
 		t.Fatalf("TakeNext returns group %d, expected the catalog", id)
 	}
@@ -55,9 +55,9 @@ func TestShortLogsAllowMoreConcurrentReads(t *testing.T) {
 	for logBytes, expected := range map[uint64]int{100: 64, 64 << 10: 16, 1 << 40: 4} {
 		s := Scheduler{BudgetBytes: 1, MaxReadBytes: 1 << 20}
 		readCount := 0
-		for s.RequestPortion(task.NewGroup(1, nil)); s.TakeNext() != nil; readCount++ {
+		for s.RequestChunk(task.NewGroup(1, nil)); s.TakeNext() != nil; readCount++ {
 			s.BeginRead(logBytes)
-			s.RequestPortion(task.NewGroup(1, nil))
+			s.RequestChunk(task.NewGroup(1, nil))
 		}
 		if readCount != expected {
 			t.Errorf("%d reads start from logs of %d bytes, expected %d", readCount, logBytes, expected)
