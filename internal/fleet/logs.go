@@ -13,7 +13,7 @@ import (
 
 const (
 	// The limits of the part of each log that is kept. A fleet's outputs are collected from many machines.
-	localLogBytes, fleetLogBytes = 4 << 20, 2 << 10
+	localLogBytes, fleetLogBytes = 4 << 20, 64 << 10
 	// A crash log starts crashContextBytes before the crash, and the report quotes crashExcerptBytes of it.
 	fleetCrashLogBytes, crashContextBytes, crashExcerptBytes = 12 << 10, 2 << 10, 600
 )
