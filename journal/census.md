@@ -26,6 +26,8 @@ Wrong guesses, and what showed them:
   that joined after the recovery now counts as empty.
 - *A recovery can be reported at once.* The recovered catalog then recorded it, and halted the real group when its volumes
   returned. The report now waits for the census.
+- *A recovered catalog does no harm.* A drill with real processes recovered a former member, whose outdated catalog then replaced the
+  running one and moved replicas back to that host. It is now announced only after the census, and deleted if that finds a better one.
 
 ## Starting from the newest copy
 

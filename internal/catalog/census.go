@@ -120,7 +120,7 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	}
 	answer.Decommissioned = newHostSet(decommissioned)
 	answer.Copy, _ = a.findCatalogCopy()
-	if s := &a.server; a.hasWorkingCatalogReplica() {
+	if s := &a.server; a.isCatalogReplicaWorking() && s.summary.Latest.Lineage == a.stored.Catalog.Lineage {
 		view := s.group.GetView()
 		isReplaying := s.group.AppliedIndex.Load() < s.group.CommitIndex.Load()
 		answer.IsLoading = answer.IsLoading || isReplaying && view.Leader == 0 && !s.summary.IsLeaderOverdue
@@ -133,11 +133,9 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	m.SurveyAnswer.Census = answer
 }
 
-// hasWorkingCatalogReplica reports whether this host runs a replica of the catalog to which it is bound.
-func (a *Agent) hasWorkingCatalogReplica() bool {
+func (a *Agent) isCatalogReplicaWorking() bool {
 	s := &a.server
-	return s.group != nil && s.summary.Latest != nil && s.summary.Latest.Lineage == a.stored.Catalog.Lineage &&
-		!errors.Is(s.group.GetView().Err, request.ErrHalted)
+	return s.group != nil && s.summary.Latest != nil && !errors.Is(s.group.GetView().Err, request.ErrHalted)
 }
 
 // storeCensusAnswer keeps the part of answer that a census needs, which the answers to other surveys do not replace.

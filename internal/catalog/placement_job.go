@@ -52,7 +52,7 @@ func (a *Agent) maintainPlacement() {
 	}
 	view := s.group.GetView()
 	stamp, _ := s.state.getProgress()
-	if !view.IsServing || stamp.Lineage != a.stored.Catalog.Lineage {
+	if !view.IsServing || stamp.Lineage != a.stored.Catalog.Lineage || a.hasUnannouncedCatalog() {
 		return
 	}
 	if view.Term != j.term || s.state != j.state {

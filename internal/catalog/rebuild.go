@@ -147,12 +147,15 @@ func (a *Agent) bootstrapCatalog() {
 		return // its first entry is about to commit
 	}
 	if summary.Latest != nil {
-		a.rememberHosts(a.server.state.listHosts())
-		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: summary.Latest.Lineage})
+		a.discardCatalogLog()
 	} else if summary.EmptyID != 0 {
 		counter := a.stored.Catalog.Lineage>>wire.LineageCounterShift + 1
 		a.beginCatalogLog(counter, []wire.Member{{Host: a.self, Replica: summary.EmptyID}})
 	}
+}
+
+func (a *Agent) discardCatalogLog() {
+	a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: a.server.summary.Latest.Lineage})
 }
 
 // hasUnannouncedCatalog reports whether this host stores a catalog to which it has not bound itself, nor anyone else.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -39,6 +38,8 @@ type founder struct {
 	// isFinished that it covers the end of the rebuild.
 	revision             uint64
 	hasSaved, isFinished bool
+	// replacedLineage is that of the host's log of the catalog when it saved its copy.
+	replacedLineage uint64
 	// imports holds what state, that of the new replica, still lacks. proposal is the last command, or nil.
 	state    *State
 	imports  []*recordImport
@@ -61,13 +62,20 @@ func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *State) {
 	if saved := a.stored.SavedCatalog; saved != nil {
 		version = saved.Version
 	}
-	if a.hasWorkingCatalogReplica() {
-		stamp, commandCount := a.server.state.getProgress()
-		if stamp.Epoch = commandCount; stamp.Lineage != 0 && stamp.IsNewerThan(version) {
-			return stamp, a.server.state
-		}
+	if running := a.getRunningCopy(); running.IsNewerThan(version) {
+		return running, a.server.state
 	}
 	return version, nil
+}
+
+// getRunningCopy returns the version of this host's replica of the catalog, or zero if its state is unusable.
+func (a *Agent) getRunningCopy() wire.CatalogStamp {
+	if a.isCatalogReplicaWorking() {
+		if stamp, version := a.server.state.getProgress(); stamp.Lineage != 0 && stamp.Lineage == a.stored.Catalog.Lineage {
+			return wire.CatalogStamp{Lineage: stamp.Lineage, Epoch: version}
+		}
+	}
+	return wire.CatalogStamp{}
 }
 
 func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest) {
@@ -82,9 +90,11 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 	f.requestedUntil = a.now + rebuildLeaseTimeouts*a.config.ElectionTimeout
 }
 
-// isRebuildUnfinished reports whether this host's replica of the catalog must stay unknown to the cluster.
+// isRebuildUnfinished reports whether this host's rebuilt or recovered catalog must stay unknown to the cluster.
 func (a *Agent) isRebuildUnfinished() bool {
-	return a.hasUnannouncedCatalog() && (a.stored.SavedCatalog != nil || a.host.DurableRevision < a.founder.revision)
+	awaitsCensus := a.stored.Recovery != nil && !a.recovery.isCatalogConfirmed && !a.founder.isFinished
+	return a.hasUnannouncedCatalog() &&
+		(awaitsCensus || a.stored.SavedCatalog != nil || a.host.DurableRevision < a.founder.revision)
 }
 
 // advanceFounder takes the next step of a requested rebuild, or undoes one that is no longer requested.
@@ -97,12 +107,13 @@ func (a *Agent) advanceFounder() {
 	case f.isFinished || a.host.DurableRevision < f.revision:
 	case f.requestedUntil == 0 || a.isDue(f.requestedUntil):
 		a.abandonRebuild()
-	case !f.hasSaved && a.hasUnannouncedCatalog(): // of an earlier request, which may have named other hosts
-		a.abandonRebuild()
 	case !f.hasSaved:
 		f.hasSaved = true
+		f.replacedLineage = cmp.Or(a.server.summary.Latest, tombstoneMembership).Lineage
 		saved := a.saveCatalogCopy()
 		f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = saved })
+	case a.hasUnannouncedCatalog() && a.server.summary.Latest.Lineage == f.replacedLineage:
+		a.discardCatalogLog() // of a recovery or an earlier request, which may have named other hosts
 	case a.hasUnannouncedCatalog() && a.server.group != nil && a.server.group.GetView().IsServing:
 		a.fillRebuiltCatalog()
 	default:
@@ -118,7 +129,7 @@ func (a *Agent) abandonRebuild() {
 	switch {
 	case saved == nil:
 	case a.hasUnannouncedCatalog():
-		a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: a.server.summary.Latest.Lineage})
+		a.discardCatalogLog()
 	case saved.Snapshot == nil || hasAnswer && answered.IsNewerThan(saved.Version):
 		a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
 	}

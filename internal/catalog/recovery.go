@@ -9,7 +9,8 @@ import (
 )
 
 // A recovered replica may be a former member of a group that runs elsewhere. So it leads only on evidence: from the
-// catalog that it knew before the recovery, or else from a census.
+// catalog that it knew before the recovery, or else from a census. A recovered catalog would supersede a running one,
+// so it is announced only after a census too.
 
 // storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
 type storedRecovery struct {
@@ -47,6 +48,8 @@ type recovery struct {
 	// isComplete says that the census has all its answers. Otherwise err says why, once it has begun.
 	isComplete bool
 	err        error
+	// isCatalogConfirmed says that the census has found no better catalog than the recovered one.
+	isCatalogConfirmed bool
 	// advancedHosts maps a group to the hosts that have a later membership than the recovered log.
 	advancedHosts map[wire.GroupID][]wire.HostID
 }
@@ -60,7 +63,7 @@ func (a *Agent) advanceRecovery() {
 		return
 	}
 	state.groups = map[wire.GroupID]wire.Position{}
-	needsCensus := false
+	needsCensus := a.hasUnannouncedCatalog()
 	for _, r := range a.replicas.list {
 		if r.summary.RecoveredAfter.Index != 0 {
 			state.groups[r.id] = r.summary.RecoveredAfter
@@ -68,7 +71,7 @@ func (a *Agent) advanceRecovery() {
 				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
 		}
 	}
-	if len(state.groups) == 0 {
+	if len(state.groups) == 0 && !needsCensus {
 		a.registry.update(func(content *registryContent) { content.Recovery = nil })
 		return
 	}
@@ -86,14 +89,31 @@ func (a *Agent) advanceRecovery() {
 	}
 	state.isComplete = isComplete
 	state.err = err
+	maps.DeleteFunc(answers, func(host wire.HostID, _ *censusAnswer) bool { return slices.Contains(state.census.lostHosts, host) })
 	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
 		for _, id := range answers[host].Advanced {
-			if !slices.Contains(state.census.lostHosts, host) {
-				state.advancedHosts[id] = append(state.advancedHosts[id], host)
-			}
+			state.advancedHosts[id] = append(state.advancedHosts[id], host)
 		}
 	}
+	if isComplete && !state.isCatalogConfirmed && a.hasUnannouncedCatalog() && a.stored.SavedCatalog == nil {
+		a.judgeRecoveredCatalog(answers)
+	}
+}
+
+// judgeRecoveredCatalog deletes the recovered catalog if the old one has moved on to hosts that still have it.
+func (a *Agent) judgeRecoveredCatalog(answers map[wire.HostID]*censusAnswer) {
+	own := a.getRunningCopy()
+	isOutdated := hasCatalogMajority(answers)
+	for host, answer := range answers {
+		isOutdated = isOutdated || host != a.self && answer.Copy.IsNewerThan(own)
+	}
+	if isOutdated {
+		a.discardCatalogLog()
+		return
+	}
+	a.recovery.isCatalogConfirmed = true
+	a.scheduleStep(0)
 }
 
 // listRecoveryLostHosts returns the hosts that the operator has named as lost, in the recovery or to a catalog.

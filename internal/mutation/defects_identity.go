@@ -33,6 +33,8 @@ var wholeHostDefects = []defect{
 	{"recovery counts an emptied directory", "catalog/recovery.go", "stored.CatalogLineage == 0 || ", "true || "},
 	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
 	{"recovery is reported before its census", "catalog/recovery.go", "return stored != nil && r.summary", "return false && r.summary"},
+	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},
+	{"recovered catalog replaces a running one", "catalog/recovery.go", "if isOutdated {", "if false {"},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},
 }

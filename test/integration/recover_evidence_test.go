@@ -62,7 +62,9 @@ func TestRecoveryGoesAheadOnceTheSilentHostAnswersOrIsNamed(t *testing.T) {
 			expectTrue(c.T, err == nil && plan.AddsLostHosts, "the plan is %+v, with error %v", plan, err)
 			c.startHosts(1)
 		},
-		"it is declared lost": func(c *directoryCluster) { c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 6)) },
+		"a rebuild names it": func(c *directoryCluster) {
+			c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), listHosts(2, 6)...))
+		},
 	}, func(t *testing.T, resolve func(c *directoryCluster)) {
 		runDeployment(t, 6, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
 			c.stopAllHosts()
@@ -73,6 +75,27 @@ func TestRecoveryGoesAheadOnceTheSilentHostAnswersOrIsNamed(t *testing.T) {
 			c.waitWithin(recoveryBound, "host 1 leads", func() bool { return c.getGroup(1, 1).Status().Leader == 1 })
 			c.expectCommands(1, 1, "first")
 		})
+	})
+}
+
+// Host 1 has missed that the catalog moved, and that it has since destroyed group 3.
+func TestRecoveredCatalogDoesNotReplaceTheRunningOne(t *testing.T) {
+	oldHosts, newHosts := listHosts(1, 3), listHosts(4, 6)
+	runDeployment(t, 3, placement{2: oldHosts, 3: {2}}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.hostIDs = listHosts(1, 6)
+		c.startHosts(newHosts...)
+		c.waitForVoters(newHosts...)
+		c.moveGroup(2, oldHosts, newHosts)
+		c.checkError(c.hosts[4].DestroyGroup(c.newContext(), 3))
+		c.wipeHosts(2, 3)
+		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		c.startHosts(1)
+		c.expectNoAnswers(2, 1)
+		for _, host := range []hostID{1, 4} {
+			_, err := c.hosts[host].LocateGroup(c.newContext(), 3)
+			expectError(c.T, err, termraft.ErrGroupNotFound)
+		}
 	})
 }
 

@@ -180,10 +180,10 @@ func TestDestinationOfAnInterruptedMoveDropsItsEmptyReplica(t *testing.T) {
 
 func TestDecommissionIsRefusedWhileTheCatalogIsBeingFilled(t *testing.T) {
 	runManagedDeployment(t, 8, func(c *directoryCluster) {
-		c.stopHosts(6, 7, 8) // the voters of group 1
-		c.stopHosts(1, 2, 3, 4, 5)
-		c.expectRecovery(4, nil, []hostID{1, 2, 3, 5}, 0, 0)
-		c.startHosts(4)
+		c.wipeHosts(1, 2, 3)
+		// The voters of group 1 answer the census, and fail before they report to the new catalog.
+		time.AfterFunc(2*electionTimeout, func() { c.partitionHosts(listHosts(4, 5), listHosts(6, 8)) })
+		c.checkError(c.hosts[4].RebuildCatalog(c.newContext(), 1, 2, 3))
 		err := c.hosts[4].DecommissionHost(c.newContext(), 7)
 		expectError(c.T, err, termraft.ErrInvalidChange)
 		expectMessage(c.T, err, "may not know all groups")
