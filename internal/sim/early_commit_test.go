@@ -23,6 +23,7 @@ func TestOriginCommitsBeforeItsLeaderAndSurvivesIt(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
 		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
 		commit := s.getRaft(1).GetCommit()
+		s.getHost(5).stallDisk(commitDelay) // a commit that precedes the origin's own write leaves the fast path
 		s.commitEntries(2, 1)
 		s.require(s.getRaft(1).GetCommit() == commit, "the leader has committed without an acknowledgement")
 		s.require(s.report.Counts["call applied from its batch"] > 0, "the entry has left the fast path")
