@@ -45,6 +45,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 	// The record of a removed replica is not sent before the next change that concerns all hosts.
 	// A leader that crashed while it removed itself is not marked as removed.
 	isRemoved := summary.IsRemoved || summary.Latest != nil && !summary.Latest.HasHost(a.self)
+	if summary.IsRemoved && facts.isRecordConfirmed && record.needsHost(a.self) {
+		r.leftAt = a.now // the catalog has yet to hear of the removal, or has recorded a move back that may never begin
+	}
 	if action == replicaConfirmRecord || isRemoved {
 		a.scheduleConfirmation(r)
 	}

@@ -88,3 +88,21 @@ func TestLifecycle_TombstoneKeepsItsTerm(t *testing.T) {
 		s.require(state.Tombstone && state.Term == term, "the state is %+v, expected a tombstone of term %d", state, term)
 	})
 }
+
+func TestLifecycle_RemovedReplicaIsDeletedAfterAMoveBackThatNeverBegins(t *testing.T) {
+	runScript(t, getPlacementSettings(8, 1), 2, func(s *script) {
+		s.moveGroup(7) // which is no member of the catalog, so that its requests can be held
+		s.moveGroup(8)
+		requests := s.holdFrames(isMoveRequest)
+		s.placeGroup(0, 7)
+		s.runFor(4 * electionTimeout)
+		s.require(s.getHost(7).keepsMovedReplica(s.group), "host 7 has deleted a replica that a move needs")
+		s.placeGroup(0, 6)
+		s.runFor(electionTimeout)
+		s.settings.hasOnlyPlannedChanges = false
+		s.waitForSuccess(s.changeMember(8, wire.ChangeAddNonVoter, 5)) // supersedes the recorded move
+		s.runFor(electionTimeout)
+		requests.stop()
+		s.waitUntil(20*electionTimeout, "the deletion", func() bool { return !s.getHost(7).keepsMovedReplica(s.group) })
+	})
+}
