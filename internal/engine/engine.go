@@ -79,7 +79,9 @@ func Start(config Config) (*Engine, error) {
 	e.Storage.SetPace(e.GetTime, e.config.SnapshotBytesPerSecond)
 	config.Transport.Deliver = e.inbox.postFrame
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
-	config.Transport.PeerProgress = func(peer wire.HostID) { e.PostEvent(loop.PeerProgress{Peer: peer}) }
+	config.Transport.PeerProgress = func(peer wire.HostID, lane wire.Lane) {
+		e.PostEvent(loop.PeerProgress{Peer: peer, Lane: lane})
+	}
 	var err error
 	if e.Transport, err = transport.New(config.Transport); err != nil {
 		return nil, err
@@ -187,7 +189,8 @@ func (e *Engine) dispatch(output *loop.Output) {
 		e.writes <- output.Write // the loop has one write in flight
 	}
 	for _, frame := range output.Frames {
-		e.Transport.Send(frame.Peer, frame.Lane, frame.Data)
+		attachment := transport.Attachment{Offset: frame.AttachmentOffset, Data: frame.Attachment}
+		e.Transport.SendWithAttachment(frame.Peer, frame.Lane, frame.Data, attachment)
 	}
 	for _, peer := range output.GroupPeers {
 		e.Transport.SetSharedGroup(peer.Peer, peer.Members)

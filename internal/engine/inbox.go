@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -33,8 +34,9 @@ type inbox struct {
 }
 
 type inputBuffer struct {
-	input loop.Input
-	arena []byte // holds the frames' data
+	input      loop.Input
+	arena      []byte // holds the data of the frames that are not owned
+	frameBytes int
 }
 
 func (b *inbox) initialize() {
@@ -86,7 +88,7 @@ func (b *inbox) take(planStep func(time.Duration, []loop.Event) loop.Holds) (inp
 		// The held submissions move to the buffer that fills next, ahead of the later ones.
 		spare.input.Submissions, taken.input.Submissions = taken.input.Submissions, spare.input.Submissions
 	}
-	if len(taken.arena) >= maxInboxFrameBytes {
+	if taken.frameBytes >= maxInboxFrameBytes {
 		b.hasSpace.Broadcast()
 	}
 	return &taken.input, !b.isClosed
@@ -106,7 +108,7 @@ func (buffer *inputBuffer) reset() {
 	input := &buffer.input
 	input.Events, input.Applied = loop.Reuse(input.Events), loop.Reuse(input.Applied)
 	input.Frames, input.Submissions = loop.Reuse(input.Frames), loop.Reuse(input.Submissions)
-	buffer.arena = buffer.arena[:0]
+	buffer.arena, buffer.frameBytes = buffer.arena[:0], 0
 	if cap(buffer.arena) > 2*maxInboxFrameBytes {
 		buffer.arena = nil
 	}
@@ -119,13 +121,18 @@ func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
 		limit *= 2
 	}
 	b.mutex.Lock()
-	for len(b.filling.arena) >= limit && !b.isClosed {
+	for b.filling.frameBytes >= limit && !b.isClosed {
 		b.hasSpace.Wait()
 	}
 	if buffer := b.filling; !b.isClosed {
-		start := len(buffer.arena)
-		buffer.arena = append(buffer.arena, data...)
-		frame := loop.Frame{Peer: from, Lane: lane, Data: buffer.arena[start:], ReceivedAt: receivedAt}
+		frame := loop.Frame{
+			Peer: from, Lane: lane, Data: data, IsOwned: len(data) >= transport.OwnedFrameBytes, ReceivedAt: receivedAt,
+		}
+		if start := len(buffer.arena); !frame.IsOwned {
+			buffer.arena = append(buffer.arena, data...)
+			frame.Data = buffer.arena[start:]
+		}
+		buffer.frameBytes += len(data)
 		buffer.input.Frames = append(buffer.input.Frames, frame)
 	}
 	b.signalAndUnlock()

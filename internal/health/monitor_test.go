@@ -33,3 +33,15 @@ func TestRoundTripAcrossAPauseDelaysNoCampaignBeyondTheElectionTimeout(t *testin
 		t.Errorf("RetryInterval is %v, expected 1s", interval)
 	}
 }
+
+func TestBulkTransferIsNoEvidenceOfSlowness(t *testing.T) {
+	c := newConnection(time.Millisecond)
+	c.RecordBulkTransfer(c.now + 1)
+	for period, isExpected := range []bool{false, false, true} {
+		c.receiveAnswer(c.sendFrame(), 50*time.Millisecond, 0)
+		sample := c.TakeSample(c.now, 0, 0, []*Link{&c.local})
+		if hasEvidence := sample.Delay.Count+sample.LeastRoundTrip.Count > 0; hasEvidence != isExpected {
+			t.Errorf("period %d has evidence: %t, expected %t", period, hasEvidence, isExpected)
+		}
+	}
+}

@@ -22,7 +22,11 @@ func (l *Loop) handleFrame(frame *Frame) {
 	if err == nil {
 		l.handleFrameInfo(p, frame, &info)
 		if !l.peers.MayHideRollback(&info) {
+			if frame.IsOwned {
+				l.environment.OwnedFrameBytes = len(frame.Data)
+			}
 			err = l.handleMessages(p, messages)
+			l.environment.OwnedFrameBytes = 0
 		}
 	}
 	if err != nil {

@@ -16,7 +16,7 @@ func (l *Loop) finishFrames() {
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)
 		holdsData := l.holdsData(link)
-		if !holdsData && (len(link.Buffers[wire.LaneData]) > 0 || link.IsAwaited) {
+		if !holdsData && (len(link.Buffers[wire.LaneData])+len(link.Full[wire.LaneData]) > 0 || link.IsAwaited) {
 			checkAt := l.monitor.ExpectAnswer(&p.Health, e.Now, link.IsAwaited || link.GetInflightBytes() > 0)
 			l.timers.linkCheckAt = min(l.timers.linkCheckAt, checkAt)
 		}

@@ -106,7 +106,7 @@ func (d *driver) step(delay time.Duration, frames ...loop.Frame) (hasNotice bool
 		d.Fatalf("a step allocated %d bytes, expected at most %d", allocatedBytes, maxBytes)
 	}
 	for _, frame := range output.Frames {
-		if !parseFrame(frame.Data, d.observeMessage) {
+		if !parseFrame(frame.JoinAttachment().Data, d.observeMessage) {
 			d.Fatalf("the loop sent the malformed frame %x", frame.Data)
 		}
 	}

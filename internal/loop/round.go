@@ -53,7 +53,7 @@ func (l *Loop) measureHold(wasHeld, isHeld bool, since *time.Duration) {
 // holdsData reports whether the data lane's messages to link wait for a later step. A full frame gains nothing by that,
 // and entries on the bulk lane would overtake the held ones before them.
 func (l *Loop) holdsData(link *raft.Link) bool {
-	hasLargeFrame := len(link.Full[wire.LaneData])+len(link.Buffers[wire.LaneBulk]) > 0
+	hasLargeFrame := len(link.Full[wire.LaneData])+len(link.Full[wire.LaneBulk])+len(link.Buffers[wire.LaneBulk]) > 0
 	return l.holds.Frames && !hasLargeFrame
 }
 

@@ -67,11 +67,17 @@ func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 }
 
 // PeerProgress reports that a part of a frame from or to Peer has arrived.
-type PeerProgress struct{ Peer wire.HostID }
+type PeerProgress struct {
+	Peer wire.HostID
+	Lane wire.Lane
+}
 
 func (event PeerProgress) handle(l *Loop) {
 	p := l.peers.GetPeer(l.environment.GetLink(event.Peer))
 	l.monitor.RecordProgress(&p.Health, l.environment.Now)
+	if event.Lane == wire.LaneBulk {
+		l.monitor.RecordBulkTransfer(l.environment.Now)
+	}
 	l.reviewLink(p)
 }
 

@@ -25,6 +25,12 @@ var transportDefects = []defect{
 	{"blocked Deliver counts as silence", "transport/connection.go", "c.readBytesAtTick || c.isDelivering.Load()", "c.readBytesAtTick"},
 	{"keepalives take their own packets", "transport/writer.go", "w.hasKeepaliveSinceTick.Store(true)", ""},
 	{"keepalive answers a keepalive", "transport/reader.go", "c.reportedBytes.Store(c.socket.readBytes.Load())", ""},
+	{"fragments ignore the queue", "transport/fragment.go", "if queueDelay >= targetQueueDelay/2 {", "if false {"},
+	{"fragment window never grows", "transport/fragment.go", "factor := 2.0", "factor := 1.0"},
+	{"longer route counts as a queue", "transport/fragment.go", "w.baseRoundTrip += queueDelay / baseAdaptationRounds", ""},
+	{"fragments are not confirmed", "transport/fragment.go", "c.requestKeepalive(0)", ""},
+	{"end precedes the last fragment", "transport/writer.go", "w.isLastBatch && isFinished && ", "w.isLastBatch && "},
+	{"owned frame is overwritten", "transport/reader.go", "frame = bytes.Clone(frame)", "_ = bytes.MinRead"},
 	{"sender learns of no progress", "transport/reader.go", "c.requestKeepalive(keepaliveProgress)", ""},
 }
 
@@ -34,6 +40,7 @@ var healthDefects = []defect{
 	{"progress ends the wait of a call", "health/suspicion.go", "if m.isAwaited(l) {\n\t\tl.awaitedAt = now\n\t}\n", ""},
 	{"one working direction is progress", "health/suspicion.go", "convertToMicroseconds(l.unansweredSince)", "convertToMicroseconds(l.silentSince)"},
 	{"peer that has received nothing makes progress", "health/suspicion.go", "timing.Echo != 0 && ", ""},
+	{"own transfer makes a host slow", "health/monitor.go", "m.bulkTransferAt > m.sampledAt-s.Elapsed", "false"},
 	{"overdue answer ends a suspicion", "health/suspicion.go", "if l.isSuspected && now-time.Duration(echo)", "if false && now-time.Duration(echo)"},
 	{"suspicion ignores the round trip", "health/suspicion.go", "*2/3 + 2*l.roundTrip", " * 2 / 3"},
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -11,8 +12,22 @@ type Frame struct {
 	Peer wire.HostID
 	Lane wire.Lane
 	Data []byte
+	// Attachment, which is immutable, belongs into the Data of an outgoing frame at AttachmentOffset.
+	Attachment       []byte
+	AttachmentOffset int
+	// IsOwned says that nothing else uses the Data of an incoming frame, ever.
+	IsOwned bool
 	// ReceivedAt is the time at which an incoming frame was read. Zero stands for the time of the step.
 	ReceivedAt time.Duration
+}
+
+// JoinAttachment returns the same frame with all its bytes in Data.
+func (f Frame) JoinAttachment() Frame {
+	if f.Attachment != nil {
+		f.Data = slices.Concat(f.Data[:f.AttachmentOffset], f.Attachment, f.Data[f.AttachmentOffset:])
+		f.Attachment = nil
+	}
+	return f
 }
 
 // RequestFrame makes a frame to p due on lane, even one without messages.
@@ -55,7 +70,7 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holds
 func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.FrameInfo) []Frame {
 	e := t.environment
 	link := p.Link
-	if len(link.Buffers[lane]) == 0 && !p.isFrameDue[lane] {
+	if len(link.Buffers[lane])+len(link.Full[lane]) == 0 && !p.isFrameDue[lane] {
 		return frames
 	}
 	roundSteps := info.RoundSteps
@@ -66,9 +81,11 @@ func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.Fr
 	} else {
 		info.Suspects = link.Suspected
 	}
-	for _, messages := range link.Full[lane] {
-		frames = append(frames, p.finishFrame(lane, messages, &info))
-		e.SpareBuffers = append(e.SpareBuffers, frames[len(frames)-1].Data)
+	for _, full := range link.Full[lane] {
+		frame := p.finishFrame(lane, full.Messages, &info)
+		frame.Attachment, frame.AttachmentOffset = full.Attachment, len(full.Messages)
+		frames = append(frames, frame)
+		e.SpareBuffers = append(e.SpareBuffers, frame.Data)
 	}
 	link.Full[lane] = nil
 	info.Hello = p.isHelloDue[lane]

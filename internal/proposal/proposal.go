@@ -168,7 +168,9 @@ func (t *Tracker) forwardProposals() {
 	size := 0
 	sendEntries := func() {
 		if len(t.host.entries) > 0 {
-			raft.SendToLeader(t.raft, t.proposals.forwardLane, wire.Forward{Entries: t.host.entries})
+			entries, data := t.host.Environment.DetachLargeData(t.host.entries)
+			raft.SendToLeader(t.raft, t.proposals.forwardLane, wire.Forward{Entries: entries})
+			t.host.Environment.AttachData(t.raft.GetLeaderLink(), t.proposals.forwardLane, data)
 			t.host.entries = slices.Delete(t.host.entries, 0, len(t.host.entries))
 			size = 0
 		}
@@ -218,7 +220,7 @@ func (t *Tracker) selectForwardLane(isLarge bool) (lane wire.Lane, isReady bool)
 
 // HandleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
 func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.Envelope, m wire.Forward) {
-	wire.CloneData(m.Entries)
+	h.Environment.RetainData(m.Entries)
 	for i := range m.Entries {
 		entry := &m.Entries[i]
 		reason := wire.RejectionRetry

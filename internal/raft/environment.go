@@ -42,8 +42,9 @@ type Environment struct {
 	ResumeAt time.Duration
 	// FrameSequence is the FrameInfo.Sequence of the frame being processed.
 	FrameSequence uint64
-	// FrameLane is the lane of that frame.
-	FrameLane wire.Lane
+	// FrameLane is the lane of that frame, and OwnedFrameBytes its size if the host may keep its data, or else zero.
+	FrameLane       wire.Lane
+	OwnedFrameBytes int
 	// Priority is the host's. DiskFaulty says that it cannot store a vote.
 	Priority   wire.Priority
 	DiskFaulty bool
@@ -69,6 +70,9 @@ type Environment struct {
 	FlushDue []wire.GroupID
 	// ApplyRecord passes a committed record to its state machine. If it is nil, the host sends no batches.
 	ApplyRecord func(record BypassedRecord)
+
+	// lastMessageOffset is where the latest message starts in its buffer.
+	lastMessageOffset int
 
 	sender   batchSender
 	receiver batchReceiver
@@ -151,7 +155,7 @@ type Link struct {
 
 	// Buffers holds the messages of the open frame of each lane, and Full the frames before those.
 	Buffers [wire.LaneCount][]byte
-	Full    [wire.LaneCount][][]byte
+	Full    [wire.LaneCount][]FullFrame
 	// Queued says that the link is in Environment.Outgoing.
 	Queued bool
 
@@ -197,14 +201,22 @@ func Send[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wir
 
 func addMessage[B wire.Body](e *Environment, link *Link, lane wire.Lane, envelope *wire.Envelope, body B) {
 	if len(link.Buffers[lane]) >= e.Limits.FrameBytes {
-		link.Full[lane] = append(link.Full[lane], link.Buffers[lane])
-		link.Buffers[lane] = nil
-		if count := len(e.SpareBuffers); count > 0 {
-			link.Buffers[lane] = e.SpareBuffers[count-1][:0]
-			e.SpareBuffers = slices.Delete(e.SpareBuffers, count-1, count)
-		}
+		e.closeFrame(link, lane, nil)
 	}
+	e.lastMessageOffset = len(link.Buffers[lane])
 	link.Buffers[lane] = wire.AppendMessage(link.Buffers[lane], envelope, body)
+}
+
+// FullFrame holds the messages of a frame that takes no further one. The last ends with Attachment, which is immutable.
+type FullFrame struct{ Messages, Attachment []byte }
+
+func (e *Environment) closeFrame(link *Link, lane wire.Lane, attachment []byte) {
+	link.Full[lane] = append(link.Full[lane], FullFrame{Messages: link.Buffers[lane], Attachment: attachment})
+	link.Buffers[lane] = nil
+	if count := len(e.SpareBuffers); count > 0 {
+		link.Buffers[lane] = e.SpareBuffers[count-1][:0]
+		e.SpareBuffers = slices.Delete(e.SpareBuffers, count-1, count)
+	}
 }
 
 // releaseWindow returns bytes to window, and wakes the groups that wait for it.

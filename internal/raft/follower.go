@@ -136,7 +136,7 @@ func (r *Replica) appendAsFollower(entries []wire.Entry) bool {
 	if entries[0].Index <= r.log.last && !r.truncateLog(entries[0].Index-1) {
 		return false
 	}
-	wire.CloneData(entries)
+	r.environment.RetainData(entries)
 	for i := range entries {
 		entry := &entries[i]
 		r.log.append(entry)

@@ -42,6 +42,37 @@ func (f *follower) waitsForLane(isLarge bool) bool {
 	return !isReady
 }
 
+// The loop does not copy the data of a large entry into or out of a frame, which would stop all groups for milliseconds.
+
+// DetachLargeData returns entries for a message, and the data that it must be completed with by AttachData, or nil.
+func (e *Environment) DetachLargeData(entries []wire.Entry) (_ []wire.Entry, data []byte) {
+	last := len(entries) - 1
+	if last < 0 || !e.Limits.IsLarge(len(entries[last].Data)) {
+		return entries, nil
+	}
+	entries = slices.Clone(entries)
+	data, entries[last].Data = entries[last].Data, nil
+	return entries, data
+}
+
+// AttachData completes the latest message, which was sent on lane of link, with the result of DetachLargeData.
+func (e *Environment) AttachData(link *Link, lane wire.Lane, data []byte) {
+	if data != nil {
+		link.Buffers[lane] = wire.ReserveData(link.Buffers[lane], e.lastMessageOffset, len(data))
+		e.closeFrame(link, lane, data)
+	}
+}
+
+// RetainData makes entries, which are from the current frame, valid beyond it. An entry keeps the whole frame only if
+// it is most of it.
+func (e *Environment) RetainData(entries []wire.Entry) {
+	if last := len(entries) - 1; last >= 0 && e.OwnedFrameBytes > 0 && len(entries[last].Data) > e.OwnedFrameBytes*3/4 {
+		entries[last].Data = slices.Clip(entries[last].Data)
+		entries = entries[:last]
+	}
+	wire.CloneData(entries)
+}
+
 // linkWindow holds the unacknowledged entries of all groups to one peer, and the groups that wait for space. Large
 // entries have a window of their own, because two of them would fill the common one.
 type linkWindow struct {

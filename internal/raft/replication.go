@@ -200,10 +200,12 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 	if lane == wire.LaneBulk {
 		r.environment.Await(f.link)
 	}
+	entries, data := r.environment.DetachLargeData(entries)
 	SendTo(r, f.link, f.replica, lane, wire.Append{
 		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
 		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries, RefusesCommands: r.isRefusingCommands(),
 	})
+	r.environment.AttachData(f.link, lane, data)
 	f.sentCommit = r.commit
 	if len(entries) > 0 {
 		r.recordSent(f, len(entries), inflightAppend{size: size, lane: lane, isLarge: isLarge})
@@ -302,7 +304,9 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	if m.Busy {
 		f.withheldBytes = int32(r.environment.Limits.GroupWindowBytes - 1)
 	} else if wasOnBulkLane && r.isCommitWaitingFor(f) {
-		// Probes do not wait behind these entries, so only their loss shows that they do not pass.
+		// Probes do not wait behind these entries, so only their loss shows that they do not pass. That has taken a
+		// whole silence timeout, and counts as a repeated stall.
+		f.stallCount++
 		r.recordStall(f)
 	}
 }

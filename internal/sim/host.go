@@ -327,7 +327,7 @@ func (p *process) step() {
 	}
 	p.runner.observe(&output.Observations)
 	for _, frame := range output.Frames {
-		w.send(p, frame)
+		w.send(p, frame.JoinAttachment())
 	}
 	if output.Write.Batch != nil {
 		p.startWrite(output.Write)

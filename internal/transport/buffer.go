@@ -7,7 +7,7 @@ import (
 
 const (
 	smallBufferBytes     = 8 << 10
-	maxPooledBufferBytes = 16 << 20
+	maxPooledBufferBytes = 4 << 20
 )
 
 // largeArrays is shared by all connections, so an idle connection holds no large array, and the garbage collector

@@ -44,8 +44,8 @@ type Config struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// Deliver receives each frame on the goroutine that read it. Calls for one peer and lane never overlap, and are in
-	// the order sent, even across reconnects. The frame is valid only during the call. Deliver may block, but must be
-	// unblocked before Close.
+	// the order sent, even across reconnects. A frame below OwnedFrameBytes is valid only during the call. Deliver may
+	// block, but must be unblocked before Close.
 	Deliver func(from wire.HostID, lane wire.Lane, frame []byte)
 	// PeerDown, which must not block, is called after a dial in which every candidate refused the connection, or reset
 	// or closed it before the handshake had finished. A candidate at which another host or cluster answers counts only
@@ -56,7 +56,7 @@ type Config struct {
 	PeerUnreachable func(peer wire.HostID, refusal wire.RefusalError)
 	// PeerProgress, which must not block, is called about every 10 ms while a frame from or to peer is arriving slowly,
 	// on another lane than the control lane. It is optional.
-	PeerProgress func(peer wire.HostID)
+	PeerProgress func(peer wire.HostID, lane wire.Lane)
 	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
 	GetGreeting func() []byte
 	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
@@ -134,7 +134,7 @@ func (c *Config) setDefaults() {
 		c.PeerDown = func(wire.HostID) {}
 	}
 	if c.PeerProgress == nil {
-		c.PeerProgress = func(wire.HostID) {}
+		c.PeerProgress = func(wire.HostID, wire.Lane) {}
 	}
 	if c.PeerUnreachable == nil {
 		c.PeerUnreachable = func(wire.HostID, wire.RefusalError) {}

@@ -50,6 +50,7 @@ type connection struct {
 	hasUnreportedFrame, isKeepaliveDue, hasKeepaliveSinceTick atomic.Bool
 	pendingFlags                                              atomic.Uint64 // of the next keepalive
 	isDelivering                                              atomic.Bool
+	isSendingFragments                                        atomic.Bool
 	// isProbed makes the next read set keepaliveActive. isActive says that the peer has set that, or makes progress.
 	isProbed, isActive atomic.Bool
 	// isEnding makes the writer send signalEnd. The other two say what the peer has sent.

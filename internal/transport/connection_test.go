@@ -237,7 +237,7 @@ func TestBlockedDeliverDoesNotMakeTheOwnFramesLookLost(t *testing.T) {
 func TestBothHostsLearnOfAFrameThatArrivesSlowly(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		var counts [3]atomic.Int64 // by host id
-		countProgress := func(c *Config) { c.PeerProgress = func(wire.HostID) { counts[c.HostID].Add(1) } }
+		countProgress := func(c *Config) { c.PeerProgress = func(wire.HostID, wire.Lane) { counts[c.HostID].Add(1) } }
 		source := startHost(t, network, 1, countProgress, withSlowLink(1000, time.Millisecond))
 		target := startHost(t, network, 2, countProgress)
 		large := strings.Repeat("x", 500_000)

@@ -89,7 +89,7 @@ func parseFrame(input []byte, maxFrameBytes int) (payload []byte, size int, err 
 	lengthField := binary.LittleEndian.Uint32(input)
 	length := lengthField &^ signalLengthBit
 	if length != lengthField {
-		maxFrameBytes = maxSignalBytes
+		maxFrameBytes = maxSignalBytes + maxFragmentBytes
 	}
 	switch {
 	case binary.LittleEndian.Uint32(input[8:]) != wire.UpdateChecksum(0, input[:8]):

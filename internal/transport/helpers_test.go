@@ -163,16 +163,7 @@ func startHost(t testing.TB, network *memnet.Network, id wire.HostID, options ..
 }
 
 func withWriteHook(write netfault.WriteFunc) func(*Config) {
-	return func(config *Config) {
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error) {
-			conn, err := dial(ctx, peer, address)
-			return netfault.HookWrites(conn, write), err
-		}
-		config.Listener = netfault.HookAccepts(config.Listener, func(conn net.Conn) net.Conn {
-			return netfault.HookWrites(conn, write)
-		})
-	}
+	return withConnectionHook(func(conn net.Conn) net.Conn { return netfault.HookWrites(conn, write) })
 }
 
 // withDeliverGate blocks Deliver until gate is closed.

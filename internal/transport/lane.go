@@ -13,11 +13,6 @@ import (
 // maxRedialsPerTimeout limits the dials that follow the losses of one lane's connections.
 const maxRedialsPerTimeout = 10
 
-type frameQueue struct {
-	buffer
-	frameCount uint64
-}
-
 // laneState holds the queue and the connections of one lane to one peer. Transport.mutex guards it, except for queue.
 //
 // A host sends on one connection at a time, the sender, and delivers from one, the receiver. They are the same unless
@@ -42,18 +37,6 @@ type laneState struct {
 	lostAt, dialAt time.Time
 	// nextSilenceTimeout is that of the last sender, and raised if that was closed as silent.
 	nextSilenceTimeout time.Duration
-}
-
-// enqueueFrame queues frame, and reports false if the queue is full. The caller holds l.queueMutex.
-func (l *laneState) enqueueFrame(frame []byte) bool {
-	size := frameHeaderBytes + len(frame)
-	if l.queue.frameCount > 0 && len(l.queue.data)+size > l.peer.transport.config.MaxQueueBytes {
-		return false
-	}
-	l.queue.reserve(size + maxSignalBytes)
-	l.queue.data = appendFrame(l.queue.data, frame)
-	l.queue.frameCount++
-	return true
 }
 
 // takeQueue exchanges the queue with batch, which is empty, if c is the sender, and reports whether it is. A replaced

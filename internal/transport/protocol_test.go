@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
 	"testing"
@@ -76,6 +77,8 @@ func TestBadFrameClosesConnectionWithCause(t *testing.T) {
 		"header checksum mismatch":       flipBit(1),
 		"checksum mismatch in a payload": flipBit(frameHeaderBytes),
 		"exceeds the limit":              appendFrameHeader(nil, 1<<30, 0),
+		"in fragments exceeds":           appendSignal(nil, signalFragment, wire.AppendUvarint(nil, uint64(math.MaxUint64))),
+		"between fragments":              appendSignal(nil, signalFragment, []byte{1, 0}),
 		"invalid signal 63":              appendSignal(nil, 99, nil),
 		"invalid signal 01":              appendSignal(nil, signalKeepalive, nil),
 		"invalid signal 02":              startSignal{}.encode(),

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ type readerState struct {
 	frames frameReader
 	// isReceiving says that the connection has been its lane's receiver.
 	isReceiving bool
+	// assembly holds the fragments of the incomplete frame.
+	assembly []byte
 	// progressAt is when the reader last waited between two frames, or reported progress.
 	progressAt time.Time
 }
@@ -33,15 +36,27 @@ func (c *connection) readFrames() error {
 			err = c.handleVersion4Frame(frame, isSignal)
 		case isSignal:
 			err = c.handleSignal(frame)
-		case !c.isReceiving:
-			err = fmt.Errorf("%w: frame before the start signal", errBadFrame)
+		case !c.isReceiving || c.assembly != nil:
+			err = fmt.Errorf("%w: frame before the start signal or between fragments", errBadFrame)
 		default:
-			err = c.deliverFrame(frame)
+			err = c.deliverFromBuffer(frame)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// deliverFromBuffer delivers a frame whose array the next read overwrites.
+func (c *connection) deliverFromBuffer(frame []byte) error {
+	// Fragments may wait for the confirmation of the frames before them.
+	if c.lane.index == wire.LaneBulk && c.socket.readBytes.Load()-c.reportedBytes.Load() >= minFragmentBytes/2 {
+		c.requestKeepalive(0)
+	}
+	if len(frame) >= OwnedFrameBytes {
+		frame = bytes.Clone(frame)
+	}
+	return c.deliverFrame(frame)
 }
 
 func (c *connection) deliverFrame(frame []byte) (err error) {
@@ -81,7 +96,7 @@ func (c *connection) Read(output []byte) (int, error) {
 
 // trackProgress precedes each read. If the previous one has ended within a frame, both hosts learn that bytes arrive.
 func (c *connection) trackProgress() {
-	if now := time.Now(); !c.frames.hasPartialFrame() {
+	if now := time.Now(); !c.frames.hasPartialFrame() && c.assembly == nil {
 		c.progressAt = now
 	} else if now.Sub(c.progressAt) >= progressInterval {
 		c.progressAt = now
@@ -92,11 +107,14 @@ func (c *connection) trackProgress() {
 
 func (c *connection) reportProgress() {
 	c.isActive.Store(true)
-	c.lane.peer.transport.config.PeerProgress(c.lane.peer.id)
+	c.lane.peer.transport.config.PeerProgress(c.lane.peer.id, c.lane.index)
 }
 
 func (c *connection) handleKeepalive(value keepalive) {
 	c.confirmedBytes.Store(uint64(value &^ keepaliveFlags))
+	if c.isSendingFragments.Load() {
+		signal(c.wake)
+	}
 	if value&keepaliveActive != 0 {
 		c.isActive.Store(true)
 	}

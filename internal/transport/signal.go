@@ -13,6 +13,7 @@ const (
 	signalStart
 	signalEnd             // the sender sends no further frame on this connection
 	signalEndAcknowledged // the sender has delivered every frame before the other side's signalEnd
+	signalFragment        // a part of a large frame
 )
 
 // A keepalive holds the number of bytes that its sender has read from the socket, and these flags.
@@ -38,12 +39,19 @@ type startSignal struct {
 	isRelayed      bool
 }
 
-func appendSignal(output []byte, kind byte, body []byte) []byte {
-	start := len(output)
-	output = append(append(append(output, make([]byte, frameHeaderBytes)...), kind), body...)
+func beginSignal(output []byte, kind byte) []byte {
+	return append(append(output, make([]byte, frameHeaderBytes)...), kind)
+}
+
+// finishSignal writes the header of the signal that beginSignal has begun at start.
+func finishSignal(output []byte, start int) []byte {
 	payload := output[start+frameHeaderBytes:]
 	appendFrameHeader(output[:start], signalLengthBit|uint32(len(payload)), wire.UpdateChecksum(0, payload))
 	return output
+}
+
+func appendSignal(output []byte, kind byte, body []byte) []byte {
+	return finishSignal(append(beginSignal(output, kind), body...), len(output))
 }
 
 func (s startSignal) encode() []byte {
@@ -71,6 +79,10 @@ func (c *connection) handleSignal(payload []byte) error {
 	case signalStart:
 		if start := decodeStartSignal(&d); d.Err() == nil && !c.isReceiving {
 			return c.startReceiving(start)
+		}
+	case signalFragment:
+		if remainingBytes := d.ReadUvarint(); d.Err() == nil && c.isReceiving {
+			return c.handleFragment(remainingBytes, payload[len(payload)-d.Len():])
 		}
 	case signalEnd:
 		c.isEnding.Store(true)

@@ -92,9 +92,15 @@ func New(config Config) (*Transport, error) {
 
 // Send queues a copy of frame, or drops it. It never blocks, and does no I/O.
 func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
-	if len(frame) > t.config.MaxFrameBytes {
+	t.SendWithAttachment(peer, lane, frame, Attachment{})
+}
+
+// SendWithAttachment is Send for a frame with a large part that is not copied. It travels in fragments, at the rate of
+// the link.
+func (t *Transport) SendWithAttachment(peer wire.HostID, lane wire.Lane, frame []byte, attachment Attachment) {
+	if size := len(frame) + len(attachment.Data); size > t.config.MaxFrameBytes {
 		t.framesDropped.Add(1)
-		t.warnings.logWarning("dropped an oversize frame", peer, "bytes", len(frame), "limit", t.config.MaxFrameBytes)
+		t.warnings.logWarning("dropped an oversize frame", peer, "bytes", size, "limit", t.config.MaxFrameBytes)
 		return
 	}
 	t.mutex.Lock()
@@ -111,7 +117,7 @@ func (t *Transport) Send(peer wire.HostID, lane wire.Lane, frame []byte) {
 		p.startDials()
 	}
 	t.mutex.Unlock()
-	isQueued := l.enqueueFrame(frame)
+	isQueued := l.queue.addFrame(frame, attachment, t.config.MaxQueueBytes)
 	l.queueMutex.Unlock()
 	if !isQueued {
 		t.framesDropped.Add(1)

@@ -32,6 +32,33 @@ func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 	})
 }
 
+func TestAttachmentsArriveInTheirFramesAndLargeFramesAreOwned(t *testing.T) {
+	for _, option := range []func(*Config){withVersions(5, 5), withVersions(4, 4), withPrefixCodec} {
+		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+			var owned [][]byte
+			source := startHost(t, network, 1, option, func(c *Config) { c.MaxQueueBytes = 64 << 20 })
+			target := startHost(t, network, 2, option, func(c *Config) {
+				deliver := c.Deliver
+				c.Deliver = func(from wire.HostID, lane wire.Lane, frame []byte) {
+					if deliver(from, lane, frame); len(frame) >= OwnedFrameBytes {
+						owned = append(owned, frame)
+					}
+				}
+			})
+			var expected []string
+			for index, size := range []int{3 << 20, 1, 0, OwnedFrameBytes - 8, OwnedFrameBytes - 9, 300 << 10, 0} {
+				data := strings.Repeat(string(rune('a'+index)), size)
+				source.SendWithAttachment(2, wire.LaneBulk, []byte("headtail"), Attachment{Offset: 4, Data: []byte(data)})
+				expected = append(expected, "head"+data+"tail")
+			}
+			source.Close()
+			target.expectFrames(t, expected...)
+			isIntact := len(owned) == 2 && string(owned[0]) == expected[0] && string(owned[1]) == expected[3]
+			expectEqual(t, "the owned frames are intact", isIntact, true)
+		})
+	}
+}
+
 func TestConnectionsFollowUseRatherThanAddressBook(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source := startHost(t, network, 1)

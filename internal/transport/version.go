@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"math"
 	"net"
 )
 
@@ -75,8 +76,7 @@ func (p *peer) encodeBatch(batch *frameQueue, encode func(frame []byte) ([]byte,
 			t.warnings.logWarning("dropped a frame that cannot be encoded", p.id, "error", err)
 			continue
 		}
-		encoded.data = appendFrame(encoded.data, frame)
-		encoded.frameCount++
+		encoded.addFrame(frame, Attachment{}, math.MaxInt)
 	}
 	batch.reset()
 	*batch = encoded

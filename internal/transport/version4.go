@@ -37,7 +37,7 @@ func (c *connection) handleVersion4Frame(frame []byte, isSignal bool) error {
 			return err
 		}
 	}
-	return c.deliverFrame(frame)
+	return c.deliverFromBuffer(frame)
 }
 
 // appendVersion4Signals is appendSignals for version 4.

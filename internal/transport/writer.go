@@ -3,19 +3,27 @@ package transport
 import (
 	"encoding/binary"
 	"math"
+	"time"
 )
 
 // writer is the state of a connection's writing goroutine.
 type writer struct {
 	*connection
-	batch                                           frameQueue
-	hasWrittenStart, hasWrittenEnd, hasAcknowledged bool
+	// batch holds the frames in progress. isLastBatch says that the end of the connection follows them.
+	batch       frameQueue
+	isLastBatch bool
+	// fragments holds the part of batch that the current write takes, if batch has large frames.
+	fragments buffer
+	window    fragmentWindow
+
+	isSender, hasWrittenStart, hasWrittenEnd, hasAcknowledged bool
 }
 
 // writeFrames writes signals, and the frames of the lane while c is its sender, until the connection is closed.
 func (c *connection) writeFrames() {
 	t := c.lane.peer.transport
 	w := writer{connection: c}
+	defer func() { t.framesDropped.Add(w.batch.frameCount) }()
 	for c.ctx.Err() == nil {
 		hasWritten, err := w.writeBatch()
 		switch {
@@ -44,46 +52,75 @@ func (c *connection) handleWriteError(err error) {
 	}
 }
 
-// writeBatch writes the queued frames and the signals that are due in one call, and reports whether there were any.
-func (w *writer) writeBatch() (hasWritten bool, err error) {
-	t := w.lane.peer.transport
-	isEnding := w.isEnding.Load() && !w.hasWrittenEnd // read before the queue, so that a flush includes its last frame
-	isSender := !w.hasWrittenEnd && w.lane.takeQueue(w.connection, &w.batch)
-	if encode := t.config.Codecs[w.version].Encode; encode != nil && w.batch.frameCount > 0 {
+// takeBatch takes the queue of the lane, once the previous batch has been written.
+func (w *writer) takeBatch() {
+	w.isLastBatch = w.isEnding.Load() // read before the queue, so that a flush includes its last frame
+	w.isSender = w.lane.takeQueue(w.connection, &w.batch)
+	encode := w.lane.peer.transport.config.Codecs[w.version].Encode
+	if encode != nil || w.isVersion4() {
+		w.batch.joinLargeFrames()
+	}
+	if encode != nil && w.batch.frameCount > 0 {
 		w.lane.peer.encodeBatch(&w.batch, encode)
 	}
-	frameCount, frameBytes := w.batch.frameCount, len(w.batch.data)
-	isStarting := isSender && !w.hasWrittenStart && !w.isVersion4()
-	needsConfirmation := isStarting || frameCount > 0 || isEnding
-	if w.isVersion4() {
-		w.batch.data = w.appendVersion4Signals(w.batch.data, isEnding)
-	} else {
-		w.batch.data = w.appendSignals(w.batch.data, needsConfirmation, isEnding)
+	if hasLargeFrames := len(w.batch.largeFrames) > 0; w.isSendingFragments.Swap(hasLargeFrames) && !hasLargeFrames {
+		w.window = fragmentWindow{}
 	}
-	w.hasWrittenEnd = w.hasWrittenEnd || isEnding
-	data := w.batch.data
+}
+
+// writeBatch writes the frames and signals that are due in one call, and reports whether there were any.
+func (w *writer) writeBatch() (hasWritten bool, err error) {
+	if w.batch.frameCount == 0 && !w.hasWrittenEnd {
+		w.takeBatch()
+	}
+	output, isFinished := &w.batch.buffer, true
+	hasFragments := len(w.batch.largeFrames) > 0
+	if hasFragments {
+		freeBytes := w.window.getFreeBytes(time.Now(), w.confirmedBytes.Load(), w.frameEndBytes.Load())
+		output = &w.fragments
+		isFinished = w.batch.appendFragments(output, min(freeBytes, maxReadBytes))
+	}
+	isStarting := w.isSender && !w.hasWrittenStart && !w.isVersion4()
+	isEnding := w.isLastBatch && isFinished && !w.hasWrittenEnd
+	needsConfirmation := isStarting || len(output.data) > 0 || isEnding
+	if w.isVersion4() {
+		output.data = w.appendVersion4Signals(output.data, isEnding)
+	} else {
+		output.data = w.appendSignals(output.data, needsConfirmation, isEnding)
+	}
+	data := output.data
 	if isStarting {
-		w.hasWrittenStart = true
 		data = append(w.start.encode(), data...)
 	}
+	w.hasWrittenStart, w.hasWrittenEnd = w.hasWrittenStart || isStarting, w.hasWrittenEnd || isEnding
+	err = w.writeData(data, needsConfirmation, hasFragments)
+	w.fragments.reset()
+	if isFinished && err == nil {
+		w.lane.peer.transport.bytesSent.Add(uint64(w.batch.frameBytes))
+		w.batch.clearFrames()
+	}
+	return len(data) > 0, err
+}
+
+func (w *writer) writeData(data []byte, needsConfirmation, hasFragments bool) error {
 	if len(data) == 0 {
-		return false, nil
+		return nil
 	}
-	if needsConfirmation {
-		w.frameEndBytes.Store(math.MaxUint64) // TLS has not determined the size yet
+	if !needsConfirmation {
+		return w.socket.writeBatch(w.stream, data)
 	}
-	err = w.socket.writeBatch(w.stream, data)
-	if needsConfirmation {
-		w.frameEndBytes.Store(w.socket.writtenBytes.Load())
+	var sentAt time.Time
+	if hasFragments {
+		sentAt = time.Now()
 	}
-	if err != nil {
-		t.framesDropped.Add(frameCount)
-	} else {
-		t.bytesSent.Add(uint64(frameBytes))
+	w.frameEndBytes.Store(math.MaxUint64) // TLS has not determined the size yet
+	startBytes := w.socket.writtenBytes.Load()
+	err := w.socket.writeBatch(w.stream, data)
+	w.frameEndBytes.Store(w.socket.writtenBytes.Load())
+	if hasFragments { // the first confirmation of any of them is the one that their own size delays least
+		w.window.sent = append(w.window.sent, sentFragments{endBytes: startBytes + 1, sentAt: sentAt})
 	}
-	w.batch.reset()
-	w.batch.frameCount = 0
-	return true, err
+	return err
 }
 
 // appendSignals appends the signals that follow a batch. needsConfirmation says that the write has other content.

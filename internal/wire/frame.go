@@ -98,6 +98,16 @@ func AppendMessage[B Body](buffer []byte, envelope *Envelope, body B) []byte {
 	return buffer
 }
 
+// ReserveData changes the message from offset to the end of buffer, whose last field is an empty byte string, into one in
+// which that field has dataBytes. The data is not appended, but must follow the result in the frame.
+func ReserveData(buffer []byte, offset, dataBytes int) []byte {
+	d := NewDecoder(buffer[offset:])
+	bodyOffset := len(buffer) - len(DecodeMessage(&d, new(Envelope)))
+	buffer = AppendUvarint(buffer[:len(buffer)-1], uint64(dataBytes))
+	binary.LittleEndian.PutUint32(buffer[bodyOffset-4:], uint32(len(buffer)-bodyOffset+dataBytes))
+	return buffer
+}
+
 // DecodeMessage reads the next message into envelope and returns its encoded body.
 func DecodeMessage(d *Decoder, envelope *Envelope) []byte {
 	envelope.Kind = MessageKind(d.ReadUint8())

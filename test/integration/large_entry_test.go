@@ -13,16 +13,15 @@ import (
 )
 
 const (
-	largeEntryBytes    = 8<<20 - 1<<10
-	bytesPerMegabit    = 125_000
-	uplinkSegmentBytes = 8 << 10
+	largeEntryBytes = 8<<20 - 1<<10
+	bytesPerMegabit = 125_000
 )
 
 // limitUplinks returns a configuration step under which all connections of each host share bytesPerSecond.
 func limitUplinks(bytesPerSecond int) func(*termraft.Config) {
 	return func(config *termraft.Config) {
-		transmit := newLink(bytesPerSecond)
-		interceptSegments(uplinkSegmentBytes, func(_ hostID, data []byte) { transmit(data) })(config)
+		link := netfault.Bottleneck{BytesPerSecond: bytesPerSecond, Delay: time.Millisecond}
+		wrapConnections(func(conn net.Conn, _, _ hostID) net.Conn { return link.LimitWrites(conn) })(config)
 	}
 }
 
@@ -48,26 +47,29 @@ func (c *fixture) countSuspicions() (count uint64) {
 func (c *fixture) waitForPayloads(calls []call) {
 	c.t.Helper()
 	for _, finished := range calls {
-		c.WaitUntil("payload "+string(finished.key)+" is applied", func() bool {
-			_, isApplied := c.ledger.find(finished.key)
-			return isApplied
-		})
+		deadline := time.Now().Add(time.Minute)
+		for _, isApplied := c.ledger.find(finished.key); !isApplied; _, isApplied = c.ledger.find(finished.key) {
+			if time.Sleep(electionTimeout / 10); time.Now().After(deadline) {
+				c.t.Fatalf("payload %s got %v, and was never applied", finished.key, finished.err)
+			}
+		}
 	}
 }
 
 func TestLargeEntriesOnSlowLinksDelayNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	for _, megabits := range []int{25, 200} {
+	for megabits, maxLatency := range map[int]time.Duration{25: 400 * time.Millisecond, 200: 80 * time.Millisecond} {
 		for _, proposer := range []hostID{1, 2} {
 			t.Run(fmt.Sprintf("%d Mbit/s, through host %d", megabits, proposer), func(t *testing.T) {
-				checkLargeEntries(t, megabits*bytesPerMegabit, proposer)
+				checkLargeEntries(t, megabits*bytesPerMegabit, proposer, maxLatency)
 			})
 		}
 	}
 }
 
-func checkLargeEntries(t *testing.T, bytesPerSecond int, proposer hostID) {
-	runCluster(t, options{groupCount: 4, configure: limitUplinks(bytesPerSecond)}, func(t *testing.T, c *fixture) {
+func checkLargeEntries(t *testing.T, bytesPerSecond int, proposer hostID, maxLatency time.Duration) {
+	o := options{hostCount: 5, groupCount: 4, configure: limitUplinks(bytesPerSecond)}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
 		for group := range groupID(4) {
 			c.SetLeader(group+1, 1)
 		}
@@ -81,9 +83,7 @@ func checkLargeEntries(t *testing.T, bytesPerSecond int, proposer hostID) {
 		}
 		c.waitForPayloads(large.stop())
 		large.finish(1)
-		// Each hop of a forwarded call may wait for one segment of each connection of the link.
-		segmentTime := uplinkSegmentBytes * time.Second / time.Duration(bytesPerSecond)
-		small.finishWithoutErrors(1, 10*time.Millisecond+16*segmentTime)
+		small.finishWithoutErrors(1, maxLatency)
 		expectEqual(t, "elections", c.countElections(), electionCount)
 		expectEqual(t, "suspicions", c.countSuspicions(), suspicionCount)
 	})

@@ -144,13 +144,9 @@ func wrapConnections(wrap func(conn net.Conn, from, to hostID) net.Conn) func(*t
 // interceptWrites returns a configuration step that calls beforeWrite ahead of each segment that a host writes.
 // Segments let connections share a limited link as they do under TCP.
 func interceptWrites(beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
-	return interceptSegments(32<<10, beforeWrite)
-}
-
-func interceptSegments(segmentBytes int, beforeWrite func(to hostID, data []byte)) func(*termraft.Config) {
 	return wrapConnections(func(conn net.Conn, _, to hostID) net.Conn {
 		return netfault.HookWrites(conn, func(conn net.Conn, data []byte) (written int, err error) {
-			for segment := range slices.Chunk(data, segmentBytes) {
+			for segment := range slices.Chunk(data, 32<<10) {
 				beforeWrite(to, segment)
 				count, err := conn.Write(segment)
 				if written += count; err != nil {
@@ -164,25 +160,12 @@ func interceptSegments(segmentBytes int, beforeWrite func(to hostID, data []byte
 
 // limitBandwidth returns a configuration step under which all connections to host share bytesPerSecond.
 func limitBandwidth(host hostID, bytesPerSecond int) func(*termraft.Config) {
-	transmit := newLink(bytesPerSecond)
+	link := netfault.Bottleneck{BytesPerSecond: bytesPerSecond}
 	return interceptWrites(func(to hostID, data []byte) {
 		if to == host {
-			transmit(data)
+			time.Sleep(link.Transmit(len(data)))
 		}
 	})
-}
-
-// newLink returns a function that waits until data has passed a link of bytesPerSecond.
-func newLink(bytesPerSecond int) (transmit func(data []byte)) {
-	var mutex sync.Mutex
-	var freeAt time.Time
-	return func(data []byte) {
-		mutex.Lock()
-		delay := max(time.Until(freeAt), 0) + time.Duration(len(data))*time.Second/time.Duration(bytesPerSecond)
-		freeAt = time.Now().Add(delay)
-		mutex.Unlock()
-		time.Sleep(delay)
-	}
 }
 
 // addLatency is a configuration step that makes each write take a millisecond, so that faults meet messages in flight.

@@ -24,6 +24,7 @@ type DelayFunc func() time.Duration
 type segment struct {
 	data       []byte
 	deliveryAt time.Time
+	err        error // of the read that returned an inbound segment
 }
 
 // connection delays the data of a socket. While no fault is active, Read and Write go straight to the socket.
@@ -31,9 +32,7 @@ type connection struct {
 	net.Conn
 
 	readMutex        sync.Mutex
-	drawInboundDelay DelayFunc
-	held             segment // read from the socket, not yet delivered
-	heldError        error
+	drawInboundDelay DelayFunc // called by Read, or by receiveSegments while that runs
 
 	writeMutex sync.Mutex
 
@@ -43,6 +42,9 @@ type connection struct {
 	queue                       []segment
 	queuedBytes                 int
 	isFlushing, isClosed        bool
+	received                    []segment // read from the socket, not yet delivered
+	receivedBytes               int
+	isReceiving                 bool
 	writeError                  error
 	readDeadline, writeDeadline time.Time
 }
@@ -91,32 +93,73 @@ func (c *connection) waitLocked(wakeTime, deadline time.Time) error {
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	if len(c.held.data) == 0 && c.heldError == nil {
-		count, err := c.Conn.Read(buffer)
-		c.mutex.Lock()
-		isClosed := c.isClosed
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.received) == 0 && !c.isReceiving {
 		c.mutex.Unlock()
-		if isClosed {
+		count, err := c.Conn.Read(buffer)
+		delay := c.drawInboundDelay()
+		c.mutex.Lock()
+		if c.isClosed {
 			return 0, net.ErrClosed
 		}
-		delay := c.drawInboundDelay()
 		if delay == 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		c.held, c.heldError = segment{bytes.Clone(buffer[:count]), time.Now().Add(delay)}, err
+		if c.isReceiving = c.receiveLocked(buffer[:count], delay, err); c.isReceiving {
+			go c.receiveSegments()
+		}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for time.Now().Before(c.held.deliveryAt) {
-		if err := c.waitLocked(c.held.deliveryAt, c.readDeadline); err != nil {
+	for len(c.received) == 0 || time.Now().Before(c.received[0].deliveryAt) {
+		var wakeTime time.Time
+		if len(c.received) > 0 {
+			wakeTime = c.received[0].deliveryAt
+		}
+		if err := c.waitLocked(wakeTime, c.readDeadline); err != nil {
 			return 0, err
 		}
 	}
-	count := copy(buffer, c.held.data)
-	if c.held.data = c.held.data[count:]; count > 0 {
-		return count, nil
+	first := &c.received[0]
+	count := copy(buffer, first.data)
+	first.data = first.data[count:]
+	c.receivedBytes -= count
+	c.notifyLocked()
+	if count == 0 && first.err != nil {
+		return 0, first.err
 	}
-	return 0, c.heldError
+	if len(first.data) == 0 && first.err == nil {
+		c.received = c.received[1:]
+	}
+	return count, nil
+}
+
+// receiveLocked queues the result of a read of the socket, and reports whether the next one must be read ahead.
+func (c *connection) receiveLocked(data []byte, delay time.Duration, err error) bool {
+	isDelayed := delay > 0 || len(c.received) > 0
+	if errors.Is(err, os.ErrDeadlineExceeded) { // Read has the same deadline
+		err = nil
+	}
+	c.received = append(c.received, segment{data: bytes.Clone(data), deliveryAt: time.Now().Add(delay), err: err})
+	c.receivedBytes += len(data)
+	c.notifyLocked()
+	return isDelayed && err == nil && len(data) > 0
+}
+
+// receiveSegments reads ahead while data is delayed. Otherwise each delay would begin only after the previous one, and
+// the inbound direction would be slower than the outbound one.
+func (c *connection) receiveSegments() {
+	buffer := make([]byte, 64<<10)
+	for isReceiving := true; isReceiving; {
+		count, err := c.Conn.Read(buffer)
+		delay := c.drawInboundDelay()
+		c.mutex.Lock()
+		isReceiving = c.receiveLocked(buffer[:count], delay, err)
+		for isReceiving && c.receivedBytes >= SendBufferBytes {
+			isReceiving = c.waitLocked(time.Time{}, time.Time{}) == nil
+		}
+		c.isReceiving = isReceiving
+		c.mutex.Unlock()
+	}
 }
 
 // Write sends data, or queues it behind the data that the outbound link has not yet delivered.
@@ -154,7 +197,7 @@ func (c *connection) enqueueLocked(data []byte) bool {
 	if delay == 0 && !c.isFlushing {
 		return false
 	}
-	c.queue = append(c.queue, segment{bytes.Clone(data), time.Now().Add(delay)})
+	c.queue = append(c.queue, segment{data: bytes.Clone(data), deliveryAt: time.Now().Add(delay)})
 	c.queuedBytes += len(data)
 	if !c.isFlushing {
 		c.isFlushing = true
