@@ -27,7 +27,7 @@ var transportDefects = []defect{
 	{"keepalive answers a keepalive", "transport/reader.go", "c.reportedBytes.Store(c.socket.readBytes.Load())", ""},
 	{"fragments ignore the queue", "transport/fragment.go", "if queueDelay >= targetQueueDelay/2 {", "if false {"},
 	{"fragment window never grows", "transport/fragment.go", "factor := 2.0", "factor := 1.0"},
-	{"longer route counts as a queue", "transport/fragment.go", "w.baseRoundTrip += queueDelay / baseAdaptationRounds", ""},
+	{"longer route counts as a queue", "transport/fragment.go", "w.minimalRoundCount >= maxMinimalRounds", "false"},
 	{"fragments are not confirmed", "transport/fragment.go", "c.requestKeepalive(0)", ""},
 	{"end precedes the last fragment", "transport/writer.go", "w.isLastBatch && isFinished && ", "w.isLastBatch && "},
 	{"owned frame is overwritten", "transport/reader.go", "frame = bytes.Clone(frame)", "_ = bytes.MinRead"},

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -19,8 +20,9 @@ const (
 	maxWindowBytes   = 16 << 20
 	// targetQueueDelay exceeds the scheduling delay that every fragment of a round meets on a busy host.
 	targetQueueDelay = 10 * time.Millisecond
-	// baseAdaptationRounds is the time constant with which a delay that even the least window sees becomes the base.
-	baseAdaptationRounds = 32
+	// Once all windows of the host have been at their minimum for maxMinimalRounds, the delay is not theirs, but that of a
+	// longer route or of other traffic. If each window judged alone, each would take the others' queue for its base.
+	maxMinimalRounds = 32
 )
 
 // OwnedFrameBytes is the size from which a received frame has an array of its own, which Config.Deliver may keep. It
@@ -43,6 +45,9 @@ type fragmentWindow struct {
 	roundEndBytes uint64
 	// baseRoundTrip is the shortest round trip of the transfer, and leastRoundTrip that of the round. Zero is none.
 	baseRoundTrip, leastRoundTrip time.Duration
+	// minimalRoundCount counts the rounds since openRoundCount was last seen to change.
+	minimalRoundCount int
+	openRoundCount    uint64
 }
 
 func keepShorter(least *time.Duration, roundTrip time.Duration) {
@@ -51,30 +56,37 @@ func keepShorter(least *time.Duration, roundTrip time.Duration) {
 	}
 }
 
-// getFreeBytes processes the confirmation of confirmedBytes of writtenBytes, and returns how many more may be written.
-func (w *fragmentWindow) getFreeBytes(now time.Time, confirmedBytes, writtenBytes uint64) int {
+// getFreeBytes processes the confirmations of c, and returns how many more bytes may be written.
+func (w *fragmentWindow) getFreeBytes(c *connection) int {
+	now, confirmedBytes, writtenBytes := time.Now(), c.confirmedBytes.Load(), c.frameEndBytes.Load()
 	w.bytes = max(w.bytes, minWindowBytes)
 	for ; len(w.sent) > 0 && w.sent[0].endBytes <= confirmedBytes; w.sent = w.sent[1:] {
 		keepShorter(&w.leastRoundTrip, max(now.Sub(w.sent[0].sentAt), 1))
 	}
 	if w.leastRoundTrip != 0 && confirmedBytes >= w.roundEndBytes {
-		w.finishRound()
+		w.finishRound(&c.lane.peer.transport.openRoundCount)
 		w.roundEndBytes = writtenBytes + 1
 	}
 	return w.bytes - int(writtenBytes-min(confirmedBytes, writtenBytes))
 }
 
-func (w *fragmentWindow) finishRound() {
+// finishRound adjusts the window. openRoundCount is Transport.openRoundCount.
+func (w *fragmentWindow) finishRound(openRoundCount *atomic.Uint64) {
 	roundTrip := w.leastRoundTrip
 	w.leastRoundTrip = 0
+	if w.bytes > minWindowBytes {
+		openRoundCount.Add(1)
+	}
+	if w.minimalRoundCount++; w.openRoundCount != openRoundCount.Load() {
+		w.minimalRoundCount, w.openRoundCount = 0, openRoundCount.Load()
+	} else if w.minimalRoundCount >= maxMinimalRounds {
+		w.baseRoundTrip = roundTrip
+	}
 	keepShorter(&w.baseRoundTrip, roundTrip)
 	queueDelay := roundTrip - w.baseRoundTrip
 	factor := 2.0
 	if queueDelay >= targetQueueDelay/2 {
 		factor = max(float64(w.baseRoundTrip+targetQueueDelay)/float64(roundTrip), 0.5)
-	}
-	if w.bytes == minWindowBytes && factor < 1 { // the route has become longer, or the queue is that of other traffic
-		w.baseRoundTrip += queueDelay / baseAdaptationRounds
 	}
 	w.bytes = min(max(int(float64(w.bytes)*factor), minWindowBytes), maxWindowBytes)
 }

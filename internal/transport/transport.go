@@ -50,6 +50,8 @@ type Transport struct {
 
 	bytesSent, bytesReceived, framesDropped atomic.Uint64
 	lastSequence                            atomic.Uint64 // see connection.sequence
+	// openRoundCount counts the rounds that any fragmentWindow has spent above its minimum.
+	openRoundCount atomic.Uint64
 
 	watchdog watchdog
 

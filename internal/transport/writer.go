@@ -76,7 +76,7 @@ func (w *writer) writeBatch() (hasWritten bool, err error) {
 	output, isFinished := &w.batch.buffer, true
 	hasFragments := len(w.batch.largeFrames) > 0
 	if hasFragments {
-		freeBytes := w.window.getFreeBytes(time.Now(), w.confirmedBytes.Load(), w.frameEndBytes.Load())
+		freeBytes := w.window.getFreeBytes(w.connection)
 		output = &w.fragments
 		isFinished = w.batch.appendFragments(output, min(freeBytes, maxReadBytes))
 	}

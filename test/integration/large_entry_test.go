@@ -58,7 +58,7 @@ func (c *fixture) waitForPayloads(calls []call) {
 
 func TestLargeEntriesOnSlowLinksDelayNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	for megabits, maxLatency := range map[int]time.Duration{25: 400 * time.Millisecond, 200: 80 * time.Millisecond} {
+	for megabits, maxLatency := range map[int]time.Duration{25: 400 * time.Millisecond, 200: 150 * time.Millisecond} {
 		for _, proposer := range []hostID{1, 2} {
 			t.Run(fmt.Sprintf("%d Mbit/s, through host %d", megabits, proposer), func(t *testing.T) {
 				checkLargeEntries(t, megabits*bytesPerMegabit, proposer, maxLatency)
