@@ -28,6 +28,7 @@ var transportDefects = []defect{
 	{"fragments ignore the queue", "transport/fragment.go", "if queueDelay >= targetQueueDelay/2 {", "if false {"},
 	{"fragment window never grows", "transport/fragment.go", "factor := 2.0", "factor := 1.0"},
 	{"longer route counts as a queue", "transport/fragment.go", "w.minimalRoundCount >= maxMinimalRounds", "false"},
+	{"jitter shrinks the fragment window", "transport/fragment.go", "factor = max(factor, 1)", ""},
 	{"fragments are not confirmed", "transport/fragment.go", "c.requestKeepalive(0)", ""},
 	{"end precedes the last fragment", "transport/writer.go", "w.isLastBatch && isFinished && ", "w.isLastBatch && "},
 	{"owned frame is overwritten", "transport/reader.go", "frame = bytes.Clone(frame)", "_ = bytes.MinRead"},

@@ -18,8 +18,10 @@ const (
 	// minFragmentBytes leaves room in that window for the bytes that the peer confirms only at its next tick.
 	minFragmentBytes = minWindowBytes / 2
 	maxWindowBytes   = 16 << 20
-	// targetQueueDelay exceeds the scheduling delay that every fragment of a round meets on a busy host.
 	targetQueueDelay = 10 * time.Millisecond
+	// A window shrinks only if every fragment has exceeded that for standingQueueTime, as in CoDel (RFC 8289). A busy host
+	// delays most fragments by as much, but not all.
+	standingQueueTime = 100 * time.Millisecond
 	// Once all windows of the host have been at their minimum for maxMinimalRounds, the delay is not theirs, but that of a
 	// longer route or of other traffic. If each window judged alone, each would take the others' queue for its base.
 	maxMinimalRounds = 32
@@ -45,6 +47,8 @@ type fragmentWindow struct {
 	roundEndBytes uint64
 	// baseRoundTrip is the shortest round trip of the transfer, and leastRoundTrip that of the round. Zero is none.
 	baseRoundTrip, leastRoundTrip time.Duration
+	// shortQueueAt is the end of the last round within targetQueueDelay.
+	shortQueueAt time.Time
 	// minimalRoundCount counts the rounds since openRoundCount was last seen to change.
 	minimalRoundCount int
 	openRoundCount    uint64
@@ -64,14 +68,14 @@ func (w *fragmentWindow) getFreeBytes(c *connection) int {
 		keepShorter(&w.leastRoundTrip, max(now.Sub(w.sent[0].sentAt), 1))
 	}
 	if w.leastRoundTrip != 0 && confirmedBytes >= w.roundEndBytes {
-		w.finishRound(&c.lane.peer.transport.openRoundCount)
+		w.finishRound(now, &c.lane.peer.transport.openRoundCount)
 		w.roundEndBytes = writtenBytes + 1
 	}
 	return w.bytes - int(writtenBytes-min(confirmedBytes, writtenBytes))
 }
 
 // finishRound adjusts the window. openRoundCount is Transport.openRoundCount.
-func (w *fragmentWindow) finishRound(openRoundCount *atomic.Uint64) {
+func (w *fragmentWindow) finishRound(now time.Time, openRoundCount *atomic.Uint64) {
 	roundTrip := w.leastRoundTrip
 	w.leastRoundTrip = 0
 	if w.bytes > minWindowBytes {
@@ -84,9 +88,15 @@ func (w *fragmentWindow) finishRound(openRoundCount *atomic.Uint64) {
 	}
 	keepShorter(&w.baseRoundTrip, roundTrip)
 	queueDelay := roundTrip - w.baseRoundTrip
+	if queueDelay <= targetQueueDelay {
+		w.shortQueueAt = now
+	}
 	factor := 2.0
 	if queueDelay >= targetQueueDelay/2 {
 		factor = max(float64(w.baseRoundTrip+targetQueueDelay)/float64(roundTrip), 0.5)
+	}
+	if now.Sub(w.shortQueueAt) < standingQueueTime {
+		factor = max(factor, 1)
 	}
 	w.bytes = min(max(int(float64(w.bytes)*factor), minWindowBytes), maxWindowBytes)
 }

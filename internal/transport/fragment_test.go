@@ -92,6 +92,24 @@ func TestLargeFramesPassInBothDirectionsAtOnce(t *testing.T) {
 	})
 }
 
+func TestJitterDoesNotSlowALargeFrame(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		var writeCount atomic.Int64
+		source := startHost(t, network, 1, withConnectionHook(func(conn net.Conn) net.Conn {
+			return netfault.AddDelays(conn, func() time.Duration {
+				return []time.Duration{1, 25, 25}[writeCount.Add(1)%3] * time.Millisecond
+			}, func() time.Duration { return 0 })
+		}))
+		target := startHost(t, network, 2)
+		source.sendLargeFrame(2)
+		if elapsed := waitForFrames(t, func() {}, target); elapsed > testTimeout*3/2 {
+			t.Errorf("the frame took %v", elapsed)
+		}
+		source.Close()
+		time.Sleep(testTimeout)
+	})
+}
+
 func TestLargeFrameRecoversFromALongerRoute(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		var delay atomic.Int64
