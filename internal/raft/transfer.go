@@ -73,10 +73,21 @@ func (r *Replica) YieldToBetterHost() {
 	case r.shouldHandOver():
 		r.StepDown()
 	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
-		if successor := r.selectSuccessor(); successor != nil && successor.link.Priority > wire.PrioritySlow {
+		successor := r.selectSuccessor()
+		if successor != nil && successor.link.Priority > wire.PrioritySlow && !r.awaitsBetterSuccessor(successor) {
 			r.transferTo(successor)
 		}
 	}
+}
+
+// awaitsBetterSuccessor reports whether the term is so young that a follower on a better host may only not have answered
+// its first entry yet. The first answer would otherwise choose the successor.
+func (r *Replica) awaitsBetterSuccessor(successor *follower) bool {
+	isBetter := func(f *follower) bool {
+		return f.link.Priority > successor.link.Priority && r.isEligible(f) && !f.link.Down
+	}
+	return r.environment.Now-r.leadership.startedAt < r.environment.ElectionTimeout/2 &&
+		slices.ContainsFunc(r.leadership.followers, isBetter)
 }
 
 // OfferLeadership starts a transfer to the best follower if accept returns true for the group's weight and that host's
