@@ -78,9 +78,7 @@ var streamDefects = []defect{
 	{"read misses an origin's commit", "raft/read.go", "read.exposed > r.commit", "false"},
 
 	// Taking over deferred records.
-	{"vote ignores deferred records", "raft/voter.go", "r.leaveFastPath()", ""},
-	{"campaign ignores deferred records", "raft/candidate.go", "r.leaveFastPath()\n\trequest", "request"},
-	{"TimeoutNow ignores deferred records", "raft/candidate.go", "r.leaveFastPath()\n\tif", "if"},
+	{"vote or campaign ignores deferred records", "raft/fast_path.go", "r.leaveFastPath()\n\treturn wire.Position", "return wire.Position"},
 	{"append ignores deferred records", "raft/follower.go", "r.leaveFastPath()\n\tf :=", "f :="},
 	{
 		"new term or stop keeps deferred records", "raft/replica.go",

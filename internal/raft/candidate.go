@@ -32,9 +32,8 @@ func (r *Replica) startVote(transfer bool) {
 
 func (r *Replica) startCampaign(request wire.VoteRequest) {
 	e := r.environment
-	r.leaveFastPath()
 	request.Campaign = e.DrawID()
-	request.Last = r.log.getLastPosition()
+	request.Last = r.getLastPosition()
 	r.timer.awaited = nil
 	r.campaign = &campaign{
 		request: request, expiresAt: e.Now + e.ElectionTimeout + r.computeStagger(),
@@ -153,8 +152,7 @@ func (r *Replica) hasWon() bool {
 }
 
 func (r *Replica) handleTimeoutNow(m wire.TimeoutNow) {
-	r.leaveFastPath()
-	if r.log.getLastPosition() == m.Last && r.canCampaign(causeTransfer) {
+	if r.getLastPosition() == m.Last && r.canCampaign(causeTransfer) {
 		r.startVote(true)
 		r.campaign.pinned = m.Pinned
 	}

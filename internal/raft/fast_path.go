@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -15,7 +16,8 @@ import (
 //
 // Bypassed records are durable and committed, and have gone straight to the state machine. To the replica, both kinds
 // are appends that are still on their way. Since the host has acknowledged them, the replica must take them over with
-// leaveFastPath before it votes, campaigns, or changes its term, its id or its log.
+// leaveFastPath before it votes, campaigns, or changes its term, its id or its log. Votes and campaigns do so through
+// getLastPosition, and assertFastPath checks the rest before anything is written.
 type hotState struct {
 	leader         *Link // nil unless the replica is on the fast path
 	term           uint64
@@ -205,6 +207,40 @@ func (r *Replica) leaveFastPath() {
 		r.isOnFastPath = false
 		*r.getHotState() = hotState{replica: r}
 	}
+}
+
+// getLastPosition returns the end of the whole log. It is the only way to compare logs, so that no vote or campaign can
+// miss an acknowledged record.
+func (r *Replica) getLastPosition() wire.Position {
+	r.leaveFastPath()
+	return wire.Position{Index: r.log.last, Term: r.log.lastTerm}
+}
+
+// assertFastPath checks that the replica is still the follower for which its records were deferred, and that they still
+// continue its log.
+func (r *Replica) assertFastPath() bool {
+	if !r.isOnFastPath {
+		return true
+	}
+	hot := r.getHotState()
+	next := hot.last + 1
+	if hot.oldest != nil {
+		next = hot.oldest.first
+	}
+	isSameFollower := hot.term == r.state.Term && r.IsVoter() && r.campaign == nil && r.leadership == nil
+	if isSameFollower && r.log.lastTerm == hot.term && max(r.log.last, hot.bypassed)+1 == next {
+		return true
+	}
+	cause := fmt.Errorf("the records of term %d from index %d do not continue the replica's term %d and last index %d",
+		hot.term, next, r.state.Term, r.log.last)
+	// The halt would take them over.
+	for hot.oldest != nil {
+		hot.dropOldest()
+	}
+	r.isOnFastPath = false
+	*hot = hotState{replica: r}
+	r.haltWithCause(cause)
+	return false
 }
 
 // handleRecord handles the Append that the encoded record stands for. A replica that cannot tell that it is the

@@ -51,10 +51,6 @@ func newLog(environment *Environment, stored *wire.StoredGroup) log {
 
 func (l *log) getFirstInMemory() uint64 { return l.last + 1 - uint64(l.tail.GetLength()) }
 
-func (l *log) getLastPosition() wire.Position {
-	return wire.Position{Index: l.last, Term: l.lastTerm}
-}
-
 // getTerm returns the term of the entry at index, which must be in [base.Index, last].
 func (l *log) getTerm(index uint64) uint64 {
 	if index >= l.lastTermIndex {

@@ -94,7 +94,7 @@ func compareLog(t *testing.T, l *log, m *logModel) {
 	actual := []uint64{
 		l.base.Index, l.getFirstInMemory(), l.submitted, l.durable, uint64(l.tailBytes),
 		uint64(l.environment.MemoryBytes),
-		l.getLastPosition().Index, l.getLastPosition().Term, l.getMembership().Position.Index,
+		l.last, l.lastTerm, l.getMembership().Position.Index,
 	}
 	expected := []uint64{
 		m.base, m.firstInMemory, m.submitted, m.durable, size, size, last, m.entries[last].Term, m.memberships[last],
@@ -137,7 +137,7 @@ func TestLogMatchesModel(t *testing.T) {
 		for range 300 {
 			changeLog(random, &l, m)
 			compareLog(t, &l, m)
-			last := l.getLastPosition()
+			last := wire.Position{Index: l.last, Term: l.lastTerm}
 			for range 5 {
 				compareSearch(t, &l, m, wire.Position{
 					Index: last.Index + 2 - min(last.Index+2, random.Uint64N(20)),

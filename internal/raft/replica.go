@@ -180,7 +180,7 @@ func (r *Replica) isSteady() bool {
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.
 func (r *Replica) Flush() {
-	if r.haltErr != nil || !r.assertMonotonic() {
+	if r.haltErr != nil || !r.assertFastPath() || !r.assertMonotonic() {
 		return
 	}
 	if r.isOnFastPath && !r.canStayOnFastPath() {

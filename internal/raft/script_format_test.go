@@ -133,7 +133,7 @@ func formatRole(r *Replica) string {
 
 func formatStatus(r *Replica) string {
 	return fmt.Sprintf("role=%s term=%d leader=%d commit=%d last=%s members=%s", formatRole(r), r.GetTerm(),
-		r.GetLeader(), r.GetCommit(), formatPosition(r.log.getLastPosition()), formatMembership(r.GetMembership()))
+		r.GetLeader(), r.GetCommit(), formatPosition(wire.Position{Index: r.log.last, Term: r.log.lastTerm}), formatMembership(r.GetMembership()))
 }
 
 // formatDetails returns the values that only the command "expect" uses.

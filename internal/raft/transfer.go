@@ -223,7 +223,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	t.deadline = e.Now + e.ElectionTimeout/2
 	r.sealStream()
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
-		Last: r.log.getLastPosition(), Pinned: t.pinned,
+		Last: r.getLastPosition(), Pinned: t.pinned,
 	})
 	e.Await(target.link)
 }

@@ -25,7 +25,6 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.VoteResponse{Campaign: m.Campaign, IsHalted: true})
 		return
 	}
-	r.leaveFastPath()
 	granted := r.decideVote(from, envelope, &m)
 	if granted && !m.PreVote {
 		r.grant = grant{candidate: from, campaign: m.Campaign}
@@ -53,7 +52,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		r.timer.awaited = nil
 		r.timer.deadline = min(r.timer.deadline, e.Now+e.GetHeartbeatInterval()+r.computeStagger())
 	}
-	if r.log.getLastPosition().IsNewerThan(m.Last) {
+	if r.getLastPosition().IsNewerThan(m.Last) {
 		r.requireCampaign()
 		return false
 	}
@@ -117,7 +116,7 @@ func (r *Replica) requireCampaign() {
 func (r *Replica) yieldTo(candidate *Link, m *wire.VoteRequest) {
 	e := r.environment
 	c := r.campaign
-	isBetter := m.Last.IsNewerThan(r.log.getLastPosition()) || r.isOutrankedBy(candidate)
+	isBetter := m.Last.IsNewerThan(r.getLastPosition()) || r.isOutrankedBy(candidate)
 	if r.timer.yielded || c != nil && (!c.request.PreVote || !isBetter) {
 		return
 	}
