@@ -21,6 +21,7 @@ type schedule struct {
 	deletionFrame   uint64 // the last frame when Maintain last deleted a file, or found no surplus
 	resumeFrame     uint64 // after an error, NeedsMaintenance is false before this frame
 	metadataIsStale bool
+	demand          demand
 }
 
 // getIntervalFrames returns the number of frames between periodic steps: 256 with the default options.
@@ -30,8 +31,40 @@ func (l *Log) isMarkerDue() bool {
 	return l.lastFrame.number >= l.schedule.markedFrame+l.getIntervalFrames()
 }
 
-// hasSurplus leaves room for the number of needed segments to double, so that a steady load deletes no file.
-func (l *Log) hasSurplus() bool { return len(l.spares) > len(l.index.segments)+2*preparedSpareCount }
+// demand remembers how many segments the log has needed. Snapshots free them in bursts, so under a steady load their
+// number keeps falling to a fraction of its peak.
+type demand struct {
+	// peakCount is the highest number in the current window, which ends at the segment endNumber.
+	peakCount, previousPeakCount int
+	endNumber                    uint64
+	// hasDeleted says that a surplus file has been deleted. The peak before that may be one of the start, and not recur.
+	hasDeleted bool
+}
+
+// demandWindowTurns is the length of a window, in multiples of the peak: a load that repeats does so sooner.
+const demandWindowTurns = 4
+
+// recordSegment notes that the segment with number has begun, and that count are needed now.
+func (d *demand) recordSegment(number uint64, count int) {
+	if !d.hasDeleted {
+		return
+	}
+	if number > d.endNumber {
+		d.endNumber = number + uint64(demandWindowTurns*max(d.peakCount, count))
+		d.previousPeakCount, d.peakCount = d.peakCount, 0
+	}
+	d.peakCount = max(d.peakCount, count)
+}
+
+// hasSurplus leaves room for the number of needed segments to double or to return to its recent peak, so that a steady
+// load deletes no file. That peak is void once the log is quiet, or a group has been deleted.
+func (l *Log) hasSurplus() bool {
+	keptCount := 2 * len(l.index.segments)
+	if d := &l.schedule.demand; !l.reclamation.isQuiet && !l.index.hasDeletion {
+		keptCount = max(keptCount, d.peakCount, d.previousPeakCount)
+	}
+	return len(l.index.segments)+len(l.spares) > keptCount+2*preparedSpareCount
+}
 
 // findUnpreparedSpare returns one of the spares that are used next, if it is too small or needs zero-filling.
 func (l *Log) findUnpreparedSpare() *segmentFile {
@@ -90,6 +123,7 @@ func (l *Log) Maintain() error {
 		l.schedule.deletionFrame = l.lastFrame.number
 	} else if isIdleCall || l.lastFrame.number >= l.schedule.deletionFrame+4*l.getIntervalFrames() {
 		l.schedule.deletionFrame = l.lastFrame.number
+		l.schedule.demand.hasDeleted = true
 		l.discardFile(l.spares[len(l.spares)-1])
 	}
 	l.mutex.Unlock()

@@ -135,6 +135,7 @@ func (l *Log) commitFrame(written *writtenFrame) {
 	if written.offset == 0 {
 		l.index.segments = append(l.index.segments,
 			&segment{file: file, number: written.segmentNumber, firstFrame: written.number})
+		l.schedule.demand.recordSegment(written.segmentNumber, len(l.index.segments))
 	}
 	l.lastFrame, l.writeOffset = written.frameHeader, written.offset+written.countFrameBytes()
 	l.writtenBytes, l.usedSegmentBytes = l.writtenBytes+written.countFrameBytes(), l.writeOffset
