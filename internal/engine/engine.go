@@ -184,6 +184,8 @@ func (e *Engine) dispatch(output *loop.Output) {
 	for _, group := range output.Changed {
 		group.Driver.HandleView()
 	}
+	// Go runs the goroutine that was woken last first. That should be a sender, and not the apply worker, which wakes callers.
+	e.config.EnqueueApplies(output.Applies)
 	if output.Write.Batch != nil {
 		e.round.recordWrite()
 		e.writes <- output.Write // the loop has one write in flight
@@ -198,7 +200,6 @@ func (e *Engine) dispatch(output *loop.Output) {
 	for _, suspicion := range output.Suspicions {
 		e.Transport.SetSuspected(suspicion.Peer, suspicion.IsSuspected)
 	}
-	e.config.EnqueueApplies(output.Applies)
 	for _, work := range output.Tasks {
 		e.StartTask(work)
 	}

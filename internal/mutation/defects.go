@@ -73,7 +73,7 @@ var protocolDefects = []defect{
 		"if r.state.Vote != 0 &&",
 		"if r.state.Vote = 0; r.state.Vote != 0 &&",
 	},
-	{"vote for an older log", "raft/voter.go", "if r.getLastPosition().IsNewerThan(m.Last) {", "if false {"},
+	{"vote for an older log", "raft/voter.go", "if hasNewerLog {", "if hasNewerLog && false {"},
 	{"campaign id is ignored", "raft/candidate.go", "c == nil || m.Campaign != c.request.Campaign", "c == nil"},
 	{"newest log does not campaign", "raft/voter.go", "r.timer.mustCampaign = true", "r.timer.mustCampaign = false"},
 	{"no check-quorum", "raft/leader.go", "&& !r.hasRecentQuorum()", "&& false"},

@@ -35,6 +35,7 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
+	hasNewerLog := r.getLastPosition().IsNewerThan(m.Last)
 	// A candidate that this replica has encouraged has raised its term, which ends the leadership anyway.
 	isEncouraged := !m.PreVote && r.following.challenger == from
 	if r.isSticky() && !m.Transfer && !isEncouraged {
@@ -52,7 +53,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		r.timer.awaited = nil
 		r.timer.deadline = min(r.timer.deadline, e.Now+e.GetHeartbeatInterval()+r.computeStagger())
 	}
-	if r.getLastPosition().IsNewerThan(m.Last) {
+	if hasNewerLog {
 		r.requireCampaign()
 		return false
 	}

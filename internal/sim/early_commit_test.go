@@ -15,6 +15,15 @@ func (s *script) holdAcknowledgements(receiver wire.HostID, senders ...wire.Host
 	})
 }
 
+// commitThroughOrigin commits an entry of host 2, which gets the acknowledgements once it has the batch on its disk.
+func (s *script) commitThroughOrigin() {
+	toOrigin := s.holdAcknowledgements(2, 3, 4, 5)
+	c := s.getReplica(2).propose(0)
+	s.runFor(commitDelay)
+	s.releaseFrames(toOrigin)
+	s.waitForSuccess(c)
+}
+
 func (s *script) requireNoResult(c *call) {
 	s.requireAlways(2*commitDelay, "a call without a result", func() bool { return !c.request.IsDone() })
 }
@@ -23,8 +32,7 @@ func TestOriginCommitsBeforeItsLeaderAndSurvivesIt(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
 		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
 		commit := s.getRaft(1).GetCommit()
-		s.getHost(5).stallDisk(commitDelay) // a commit that precedes the origin's own write leaves the fast path
-		s.commitEntries(2, 1)
+		s.commitThroughOrigin()
 		s.require(s.getRaft(1).GetCommit() == commit, "the leader has committed without an acknowledgement")
 		s.require(s.report.Counts["call applied from its batch"] > 0, "the entry has left the fast path")
 		s.getHost(1).crash(true)
@@ -37,7 +45,7 @@ func TestOriginCommitsBeforeItsLeaderAndSurvivesIt(t *testing.T) {
 func TestReadWaitsForAnEntryThatAnOriginMayHaveCommitted(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
 		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
-		s.commitEntries(2, 1)
+		s.commitThroughOrigin()
 		reads := []*call{s.submitRead(1), s.submitRead(3)}
 		s.requireNoResult(reads[0])
 		s.releaseFrames(held)

@@ -30,7 +30,7 @@ func TestFilesAreKeptBetweenCompactionsAndDeletedOnceTheLoadFalls(t *testing.T) 
 			require.NoError(t, errors.Join(log.Write(&batch), log.Maintain()))
 		}
 	}
-	writeCycles(2, 500)
+	writeCycles(3, 500)
 	peakBytes := log.DiskBytes()
 	removalCount = 0
 	if writeCycles(12, 500); removalCount > 0 {
