@@ -11,8 +11,8 @@ every penalty. `PriorityTracker` now has one `Impairment`, from which the priori
 | Whether the peers freeze too | The silences that this host sees | Wrong: with freezes of 80 ms, its own made it see silences, and it kept its groups. The lesser of its own and the median peer's works |
 | Restarts | The count of short runs that placement stores in the registry | Kept, so there is one count |
 
-Placement replaces a host that keeps crashing, from that count. It does not act on freezes: refusing such hosts as
-destinations would block every repair in a fleet whose machines are all short of cores.
+Placement replaces a host that keeps crashing, from that count. It balances no replica onto one that freezes or
+restarts, but still repairs onto it: refusing it altogether would block every repair in a fleet whose machines are all short of cores.
 
 ## The slowness test
 

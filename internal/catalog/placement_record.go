@@ -103,6 +103,7 @@ func (r *HostRecord) DescribeForPlanner() placement.Host {
 		AcceptsReplicas: r.StartsGroups && r.State == HostActive && !r.IsCordoned, IsSpare: r.IsSpare,
 	}
 	condition := r.getCondition()
+	host.IsImpaired = condition.IsImpaired
 	host.HasSpaceLimit, host.SpareBytes, host.IsDiskFull = condition.MarginBytes > 0, condition.SpareBytes, condition.IsFull
 	switch {
 	case r.State == HostLost || r.IsDecommissioned || r.IsCrashConfirmed || r.Availability == placement.Dead:

@@ -3,6 +3,7 @@ package loop
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -59,6 +60,9 @@ func (l *Loop) measureCondition() {
 	}
 	condition := placement.NewCondition(l.stats.DiskCapacityBytes.Load(), e.Space.AvailableBytes, sizes, halted)
 	condition.IsFull = m.wasFull
+	// Slowness comes and goes within seconds, which is no reason to change a plan.
+	impairment := l.priority.GetImpairment(e.Now)
+	condition.IsImpaired = impairment == leadership.ImpairmentFreezing || impairment == leadership.ImpairmentRestarting
 	if m.latest != nil { // the latest SpaceReport may be older than the replicas that have arrived since
 		condition.ReplicaCount = min(condition.ReplicaCount, m.replicaCount)
 	}

@@ -30,6 +30,8 @@ type Condition struct {
 	Halted []wire.GroupID `json:"halted,omitempty"`
 	// IsFull says that the host refuses commands.
 	IsFull bool `json:"full,omitempty"`
+	// IsImpaired is that of Host.
+	IsImpaired bool `json:"impaired,omitempty"`
 	// Fault is Full or Crashing once that has lasted for DeadHostTimeout, and otherwise Live.
 	Fault Availability `json:"fault,omitempty"`
 }
@@ -109,7 +111,8 @@ func (c *Condition) Outdates(reported *Condition) bool {
 	hasResized := func(size ReplicaSize) bool {
 		return hasChanged(c.GetReplicaBytes(size.Group), reported.GetReplicaBytes(size.Group), c.getResolution()/4)
 	}
-	return c.IsFull != reported.IsFull || c.Fault != reported.Fault || !slices.Equal(c.Halted, reported.Halted) ||
+	return c.IsFull != reported.IsFull || c.IsImpaired != reported.IsImpaired ||
+		c.Fault != reported.Fault || !slices.Equal(c.Halted, reported.Halted) ||
 		(c.MarginBytes == 0) != (reported.MarginBytes == 0) ||
 		hasChanged(c.SpareBytes, assumedBytes, c.getResolution()) ||
 		// The error in the mean adds up over the moves that a host gets at once.

@@ -115,10 +115,11 @@ func (l *layout) hasMassFailure() bool {
 
 func (h *host) isUnusedSpare() bool { return h.IsSpare && len(h.groups) == 0 }
 
-// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a voter.
+// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a voter, and
+// from impaired hosts.
 func (l *layout) withdrawUnusedSpares() {
 	for _, h := range l.hosts {
-		h.AcceptsReplicas = h.AcceptsReplicas && !h.isUnusedSpare()
+		h.AcceptsReplicas = h.AcceptsReplicas && !h.isUnusedSpare() && !h.IsImpaired
 		h.zone.destinations = nil
 	}
 	l.zones = nil

@@ -39,6 +39,8 @@ type Host struct {
 	AcceptsReplicas bool
 	// IsSpare says that the host's first voter must be one that a group needs, not one that evens out the loads.
 	IsSpare bool
+	// IsImpaired says that the host freezes or keeps restarting. It gets only replicas that a group needs.
+	IsImpaired bool
 	// IsLeaving says that the host must lose all its replicas, also those of groups without a VoterCount.
 	IsLeaving bool
 	// SpareBytes, which may be negative, is the disk space that added replicas may take, if HasSpaceLimit is set.

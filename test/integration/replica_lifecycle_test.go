@@ -201,3 +201,25 @@ func TestRestoredGroupStaysManaged(t *testing.T) {
 		expectEqual(c.T, "the voter count", location.VoterCount, 3)
 	})
 }
+
+func TestHostThatKeepsRestartingGetsNoReplicaForBalance(t *testing.T) {
+	runEmptyDeployment(t, 4, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.deployGroups(nil)
+		for id := range groupID(8) {
+			c.createGroup(1, id+1, 1, 2, 3)
+		}
+		for range 6 {
+			c.restartHosts(4)
+			time.Sleep(2 * electionTimeout)
+		}
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "the impairment", c.hosts[4].Stats().Impairment, termraft.ImpairmentRestarting)
+		for id := range groupID(8) {
+			c.checkError(c.hosts[1].ManageGroup(c.newContext(), id+1))
+		}
+		time.Sleep(4 * recoveryBound)
+		c.expectReplicaCounts(8, 8, 8, 0)
+		c.waitWithin(2*time.Minute, "host 4 has replicas", func() bool { return len(c.hosts[4].Groups()) > 0 })
+	})
+}
