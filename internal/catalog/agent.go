@@ -139,6 +139,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.reviewReplicas()
 		a.maintainCondition()
 		a.lookUpRemovedReplicas()
+		a.resolveMemberAddresses()
 		a.advanceUplink()
 		a.maintainCatalogVoters()
 		a.maintainPlacement()

@@ -91,7 +91,8 @@ func (a *Agent) acceptRequests(from wire.HostID, m *message) {
 		s.list = append(s.list, &caller{host: from, receivedAt: a.now, noticeAt: a.now + timeout/4})
 	}
 	c := s.list[i]
-	c.mayForward = m.MayForward && from > a.self
+	// Each forwarder can double the time of a request. Hosts that disagree about the tree would form long chains of them.
+	c.mayForward = from > a.self && m.Depth > len(a.listOwnForwarders())
 	s.requestCount += len(requests)
 	for _, received := range requests {
 		c.requests = append(c.requests, a.startRequest(c, received))

@@ -50,6 +50,8 @@ type client struct {
 	hosts map[wire.HostID]HostRecord
 	// unresolvedHosts lists the hosts without an address, for the next query.
 	unresolvedHosts []wire.HostID
+	// resolvedMemberHosts lists the group peers at the last check of their addresses.
+	resolvedMemberHosts []wire.HostID
 }
 
 // maxExchangeReplicas bounds a command to about 100 KiB.
@@ -76,6 +78,7 @@ func (a *Agent) abandonExchange() {
 // resolveHosts asks the catalog for the records of hosts.
 func (a *Agent) resolveHosts(hosts []wire.HostID) {
 	if c := &a.client; len(hosts) > 0 {
+		a.scheduleStep(0)
 		c.isSyncDue = true
 		c.unresolvedHosts = sortHosts(append(c.unresolvedHosts, hosts...))
 	}

@@ -121,3 +121,12 @@ func (a *Agent) describeFill() error {
 		"check that they run and are reachable",
 		listAwaitedHosts(a.client.hosts))
 }
+
+// resolveMemberAddresses fetches the addresses of new group peers. Otherwise a follower would first miss one during an
+// election, when it has to reach the other followers.
+func (a *Agent) resolveMemberAddresses() {
+	if hosts := a.listMemberHosts(); !slices.Equal(hosts, a.client.resolvedMemberHosts) {
+		a.client.resolvedMemberHosts = hosts
+		a.resolveHosts(slices.DeleteFunc(slices.Clone(hosts), a.hasAddress))
+	}
+}

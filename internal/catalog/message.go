@@ -18,11 +18,11 @@ type message struct {
 	// Relayed holds messages that the receiver passes on.
 	Relayed map[wire.HostID]*message `json:"relayed,omitempty"`
 
-	// Request is the sender's own exchange, and Forwarded holds those of its callers. MayForward asks a receiver that is
-	// no member of the catalog to pass them on.
-	Request    *exchangeRequest    `json:"request,omitempty"`
-	Forwarded  []*forwardedRequest `json:"forwarded,omitempty"`
-	MayForward bool                `json:"may_forward,omitempty"`
+	// Request is the sender's own exchange, and Forwarded holds those of its callers. Depth, unless zero, asks a receiver
+	// that is no member of the catalog to pass them on. It is the number of the sender's forwarders.
+	Request   *exchangeRequest    `json:"request,omitempty"`
+	Forwarded []*forwardedRequest `json:"forwarded,omitempty"`
+	Depth     int                 `json:"depth,omitempty"`
 	// Response and ForwardedResponses answer them. IsForwarder says that a failure is not that of the sender.
 	Response           *exchangeResponse   `json:"response,omitempty"`
 	ForwardedResponses []*exchangeResponse `json:"forwarded_responses,omitempty"`

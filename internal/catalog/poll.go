@@ -41,6 +41,9 @@ type poller struct {
 	missingTickCounts map[wire.HostID]int
 	// unreachablePeers holds the group peers that have not answered since a failed dial.
 	unreachablePeers map[wire.HostID]*unreachablePeer
+	// usedServer is the last host that has answered. Its connection is closed at releaseAt.
+	usedServer wire.HostID
+	releaseAt  time.Duration
 	pollState
 }
 
@@ -66,7 +69,6 @@ const (
 	// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
 	pollTimeouts = 3
 	// idleConnectionTimeouts is the time, in election timeouts, after which the transport closes an unused connection.
-	// One that would not last until the next poll is closed at once, so an idle forwarder holds none.
 	idleConnectionTimeouts = 5
 )
 
@@ -151,6 +153,7 @@ func (a *Agent) advancePoll() {
 		return
 	}
 	a.watchUnreachablePeers()
+	a.releaseServer()
 	var leader wire.HostID
 	if a.server.group != nil && slices.Contains(a.stored.Catalog.Voters, a.self) {
 		if leader = a.server.group.GetView().Leader; leader == 0 || leader == a.self {
@@ -181,6 +184,23 @@ func (a *Agent) advancePoll() {
 	}
 }
 
+func (p *poller) scheduleRelease(server wire.HostID, releaseAt time.Duration) {
+	if server != p.usedServer || releaseAt > p.releaseAt {
+		p.usedServer = server
+		p.releaseAt = releaseAt
+	}
+}
+
+// releaseServer closes a connection that the next poll would not use, so that an idle forwarder holds none.
+func (a *Agent) releaseServer() {
+	p := &a.poller
+	if p.usedServer != 0 && a.getPollInterval() > idleConnectionTimeouts*a.config.ElectionTimeout &&
+		a.isDue(p.releaseAt) && !a.hasAttempt() {
+		a.environment.Release(p.usedServer)
+		p.usedServer = 0
+	}
+}
+
 // finishPoll reports whether the last poll has been answered or has failed. After a failure the next server is due.
 func (a *Agent) finishPoll() bool {
 	p, timeout := &a.poller, a.config.ElectionTimeout
@@ -188,9 +208,8 @@ func (a *Agent) finishPoll() bool {
 	case c.answer.ID >= p.surveyID:
 		p.failureCount = 0
 		a.client.silentSince = 0
-		if !a.hasAttempt() && p.nextAt > a.now+idleConnectionTimeouts*timeout {
-			a.environment.Release(p.server)
-		}
+		p.scheduleRelease(p.server, a.now)
+		a.releaseServer()
 	case c.unreachableAt > p.sentAt || a.isDue(p.sentAt+pollTimeouts*timeout):
 		if !a.hasAttempt() { // an attempt judges its server itself
 			a.avoidServer(p.server, failureSilence)

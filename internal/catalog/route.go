@@ -63,9 +63,20 @@ func (a *Agent) selectServer() (server wire.HostID, isForwarder bool) {
 	}
 	first := slices.Index(members, a.self)
 	if first < 0 {
-		first = int(uint64(a.self) % uint64(len(members)))
+		first = slices.Index(members, a.selectFirstMember(members))
 	}
 	return members[(first+index-len(forwarders))%len(members)], false
+}
+
+// selectFirstMember prefers the configured members, to which a starting host has a connection already.
+func (a *Agent) selectFirstMember(members []wire.HostID) wire.HostID {
+	configured := slices.DeleteFunc(slices.Clone(members), func(host wire.HostID) bool {
+		return !a.getTree().configuredHosts.hasHost(host)
+	})
+	if len(configured) > 0 {
+		members = configured
+	}
+	return members[uint64(a.self)%uint64(len(members))]
 }
 
 // avoidServer selects the next server, unless another one than host is selected already.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -53,20 +54,37 @@ func (t hostTree) listForwarders(host wire.HostID) (forwarders []wire.HostID) {
 // treeCache holds the tree of the configured and the known hosts, without the decommissioned ones.
 type treeCache struct {
 	hostTree
-	ownForwarders []wire.HostID
-	// configuredHosts are those of the settings. The tree was built from them, and from knownHosts at epoch.
-	configuredHosts, knownHosts hostSet
-	epoch                       uint64
+	ownForwarders   []wire.HostID
+	configuredHosts hostSet
+	// latestHosts follows from knownHosts at epoch, and last changed at changedAt. The tree has lacked it since outdatedAt.
+	latestHosts, knownHosts hostSet
+	epoch                   uint64
+	changedAt, outdatedAt   time.Duration
 }
 
+// A new id shifts the rank of every higher one, so hosts disagree about the tree while many register. The tree follows
+// the ids once they have not changed for stableTimeouts election timeouts, and after maxOutdatedTimeouts in any case.
+const stableTimeouts, maxOutdatedTimeouts = 4, 60
+
 func (a *Agent) getTree() *treeCache {
-	t := &a.tree
-	if t.hosts != nil && t.epoch == a.stored.Epoch && slices.Equal(t.knownHosts, a.stored.KnownHosts) {
-		return t
-	}
+	t, timeout := &a.tree, a.config.ElectionTimeout
 	if t.hosts == nil {
 		t.configuredHosts = newHostSet(slices.AppendSeq([]wire.HostID{a.self}, maps.Keys(a.registry.config.Peers)))
 	}
+	if t.hosts == nil || t.epoch != a.stored.Epoch || !slices.Equal(t.knownHosts, a.stored.KnownHosts) {
+		a.updateLatestHosts()
+	}
+	isDue := a.now >= min(t.changedAt+stableTimeouts*timeout, t.outdatedAt+maxOutdatedTimeouts*timeout)
+	if t.hosts == nil || isDue && !slices.Equal(t.hosts, t.latestHosts) {
+		t.hostTree = hostTree{hosts: t.latestHosts, fanout: a.config.Fanout}
+		t.ownForwarders = t.listForwarders(a.self)
+		a.resolveHosts(slices.DeleteFunc(slices.Clone(t.ownForwarders), a.hasAddress))
+	}
+	return t
+}
+
+func (a *Agent) updateLatestHosts() {
+	t := &a.tree
 	var decommissioned []wire.HostID
 	for host, peer := range a.registry.getPeers() {
 		if peer.IsDecommissioned && host != a.self {
@@ -75,11 +93,14 @@ func (a *Agent) getTree() *treeCache {
 	}
 	t.epoch = a.stored.Epoch
 	t.knownHosts = a.stored.KnownHosts
-	t.hosts = mergeRanges(t.configuredHosts, t.knownHosts).subtract(newHostSet(decommissioned))
-	t.fanout = a.config.Fanout
-	t.ownForwarders = t.listForwarders(a.self)
-	a.resolveHosts(slices.DeleteFunc(slices.Clone(t.ownForwarders), a.hasAddress))
-	return t
+	hosts := mergeRanges(t.configuredHosts, t.knownHosts).subtract(newHostSet(decommissioned))
+	if slices.Equal(t.hosts, t.latestHosts) {
+		t.outdatedAt = a.now
+	}
+	if !slices.Equal(hosts, t.latestHosts) {
+		t.latestHosts = hosts
+		t.changedAt = a.now
+	}
 }
 
 func (a *Agent) hasAddress(host wire.HostID) bool { return len(a.registry.GetAddresses(host)) > 0 }

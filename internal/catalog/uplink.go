@@ -70,16 +70,21 @@ func (a *Agent) advanceUplink() {
 	if len(m.listRequests(a.self)) > 1 {
 		u.combineUntil = a.now + a.config.ElectionTimeout/combinedAttemptsPerTimeout
 	}
-	u.server, m.MayForward = a.selectServer()
+	server, isForwarder := a.selectServer()
+	if isForwarder {
+		m.Depth = len(a.getTree().ownForwarders)
+	}
+	u.server = server
 	u.wait = nil
-	u.resendAt = a.scheduleStep(a.getAttemptTimeout(m.MayForward) + a.drawBackoff())
+	u.resendAt = a.scheduleStep(a.getAttemptTimeout(isForwarder) + a.drawBackoff())
 	a.send(u.server, m)
 }
 
 // getAttemptTimeout returns the time for a server's response or its first waitNotice. Passing over a forwarder opens
-// connections nearer to the catalog, so it gets more time, and more after each failure.
+// connections nearer to the catalog, so it gets more time, and more after each failure. So does the first request of a
+// new host, which may be one of thousands that know no forwarder yet.
 func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
-	if isForwarder {
+	if isForwarder || a.stored.IsNew && a.stored.Catalog.Lineage == 0 {
 		return a.config.ElectionTimeout << min(a.client.failureCount, 2)
 	}
 	return a.config.ElectionTimeout / 2
@@ -159,6 +164,7 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		u.silentSince = 0
 		u.wait = nil
 		u.progressAt = a.now
+		a.poller.scheduleRelease(from, a.now+a.config.ElectionTimeout)
 	}
 	if hasFailure {
 		a.handleServerFailure(from, failure)

@@ -24,6 +24,7 @@ const (
 	voterCount      = 5
 	// The first members of the catalog need these times for a connection and for a write, as on a saturated machine.
 	slowAcceptTime, slowWriteTime = 10 * time.Millisecond, 50 * time.Millisecond
+	slowBytesPerSecond            = 10 << 20
 	// phaseTimeout is the target for the first start.
 	phaseTimeout = 60 * time.Second
 )
@@ -42,6 +43,9 @@ type node struct {
 	disk    *vfs.Memory
 	host    *termraft.Host // nil while the node is off
 	isOff   atomic.Bool
+
+	mutex     sync.Mutex
+	busyUntil time.Time
 }
 
 func (n *node) isSlow() bool { return n.id <= voterCount }
@@ -58,6 +62,10 @@ type cluster struct {
 	// peers and deadHostTimeout are the hosts' settings.
 	peers           map[termraft.HostID]string
 	deadHostTimeout time.Duration
+	// hasSparsePeers restricts the Peers of a host to its initial voters and one of the first hosts.
+	hasSparsePeers bool
+	// hasSlowLinks delays each write to a connection, and limits the rate of the slow hosts.
+	hasSlowLinks bool
 	// writeTime is that of the slow hosts. The first dial between two hosts takes up to firstContactDelay.
 	writeTime         atomic.Int64
 	firstContactDelay time.Duration
@@ -107,6 +115,24 @@ func (c *cluster) runOnNodes(nodes []*node, run func(context.Context, *node) err
 	}
 }
 
+func (c *cluster) getPeers(n *node) map[termraft.HostID]string {
+	if !c.hasSparsePeers {
+		return c.peers
+	}
+	peers := map[termraft.HostID]string{1 + n.id%voterCount: c.peers[1+n.id%voterCount]}
+	for _, voter := range c.listInitialVoters(n) {
+		peers[voter] = c.peers[voter]
+	}
+	return peers
+}
+
+func (c *cluster) listInitialVoters(n *node) (voters []termraft.HostID) {
+	for _, voter := range c.nodes[int(n.id-1)/voterCount*voterCount:][:voterCount] {
+		voters = append(voters, voter.id)
+	}
+	return voters
+}
+
 func (c *cluster) openHost(n *node) error {
 	listener, err := c.network.Listen(n.address)
 	if err != nil {
@@ -114,7 +140,7 @@ func (c *cluster) openHost(n *node) error {
 	}
 	n.isOff.Store(false)
 	n.host, err = termraft.Open(termraft.Config{
-		ClusterID: "scale", HostID: n.id, Peers: c.peers, AdvertiseAddr: n.address, DataDir: "/data", InsecurePlaintext: true,
+		ClusterID: "scale", HostID: n.id, Peers: c.getPeers(n), AdvertiseAddr: n.address, DataDir: "/data", InsecurePlaintext: true,
 		DeadHostTimeout: c.deadHostTimeout, Logger: slog.New(slog.DiscardHandler),
 		Metadata: map[string]string{remote.AddressKey: n.getClientAddress()},
 		Listener: &countedListener{Listener: listener, own: n, cluster: c},
@@ -135,11 +161,7 @@ func (c *cluster) openHost(n *node) error {
 }
 
 func (c *cluster) startInitialGroups(n *node) error {
-	setIndex, setCount := int(n.id-1)/voterCount, len(c.nodes)/voterCount
-	var voters []termraft.HostID
-	for _, voter := range c.nodes[setIndex*voterCount:][:voterCount] {
-		voters = append(voters, voter.id)
-	}
+	setIndex, setCount, voters := int(n.id-1)/voterCount, len(c.nodes)/voterCount, c.listInitialVoters(n)
 	for index := setIndex; index < c.groupCount; index += setCount {
 		if _, err := n.host.StartGroup(termraft.GroupConfig{
 			ID: termraft.GroupID(index + 1), InitialVoters: voters, VoterCount: voterCount, StateMachine: emptyMachine{},

@@ -3,7 +3,6 @@ package scale_test
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,14 +33,23 @@ func TestSlowFirstContactsDoNotDriveHostsToTheCatalog(t *testing.T) {
 	})
 }
 
-// Such hosts can reach nobody else at first, but later use the tree too.
-func TestHostsThatKnowOnlyTheFirstMembersFormACluster(t *testing.T) {
+// The hosts register in random order, so each has another view of the tree until all have. If they used these views,
+// their requests would pass through chains of forwarders, and some groups would wait for a minute.
+func TestHostsThatKnowFewPeersFormTheirGroupsAndKeepThem(t *testing.T) {
 	runCluster(t, 300, func(t *testing.T, c *cluster) {
-		maps.DeleteFunc(c.peers, func(id termraft.HostID, _ string) bool { return id > voterCount })
-		c.measurePhase(initPhase)
-		time.Sleep(10 * electionTimeout) // the first connections close
+		c.hasSparsePeers, c.hasSlowLinks = true, true
+		c.groupCount *= 4
+		p := initPhase
+		p.timeLimit = 10 * time.Second
+		c.measurePhase(p)
+		time.Sleep(10 * electionTimeout) // the hosts leave the members, which were all that they knew at first
 		if count := c.measurePhase(allPhases[1]).socketCount; count > maxSocketCount {
 			t.Errorf("an idle host has %d sockets, expected at most %d", count, maxSocketCount)
+		}
+		for _, n := range c.nodes {
+			if count := len(n.host.Groups()); count != 4 {
+				t.Fatalf("host %d runs %d groups, expected the 4 with which it began", n.id, count)
+			}
 		}
 	})
 }

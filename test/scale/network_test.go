@@ -26,22 +26,47 @@ var agentMessageMarker = []byte(`{"catalog":`)
 type countedConn struct {
 	net.Conn
 	own, peer *node
+	isSlow    bool
 	closeOnce sync.Once
 }
 
-func newCountedConn(conn net.Conn, own, peer *node) *countedConn {
+func (c *cluster) newCountedConn(conn net.Conn, own, peer *node) *countedConn {
 	count := own.socketCount.Add(1)
 	for peak := own.peakSocketCount.Load(); count > peak && !own.peakSocketCount.CompareAndSwap(peak, count); {
 		peak = own.peakSocketCount.Load()
 	}
-	return &countedConn{Conn: conn, own: own, peer: peer}
+	return &countedConn{Conn: conn, own: own, peer: peer, isSlow: c.hasSlowLinks}
 }
 
 func (c *countedConn) Write(data []byte) (int, error) {
 	c.own.byteCount.Add(int64(len(data)))
 	c.peer.byteCount.Add(int64(len(data)))
 	c.peer.messageCount.Add(int64(bytes.Count(data, agentMessageMarker)))
+	if c.isSlow {
+		arrivalTime := time.Now().Add(drawLinkDelay() + c.own.reserveTime(len(data)) + c.peer.reserveTime(len(data)))
+		time.Sleep(time.Until(arrivalTime.Truncate(10 * time.Millisecond))) // virtual instants run one after another
+	}
 	return c.Conn.Write(data)
+}
+
+// drawLinkDelay imitates the links of small virtual machines.
+func drawLinkDelay() time.Duration {
+	if rand.N(200) == 0 {
+		return 300 * time.Millisecond
+	}
+	return 5*time.Millisecond + rand.N(25*time.Millisecond)
+}
+
+// reserveTime returns when a slow host will have processed byteCount further bytes.
+func (n *node) reserveTime(byteCount int) time.Duration {
+	if !n.isSlow() {
+		return 0
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delay := max(time.Until(n.busyUntil), 0) + time.Second*time.Duration(byteCount)/slowBytesPerSecond
+	n.busyUntil = time.Now().Add(delay)
+	return delay
 }
 
 func (c *countedConn) Close() error {
@@ -64,7 +89,7 @@ func (l *countedListener) Accept() (net.Conn, error) {
 	if l.own.isSlow() {
 		time.Sleep(slowAcceptTime)
 	}
-	return newCountedConn(conn, l.own, l.cluster.nodesByAddress[conn.RemoteAddr().String()]), nil
+	return l.cluster.newCountedConn(conn, l.own, l.cluster.nodesByAddress[conn.RemoteAddr().String()]), nil
 }
 
 // dialPeer gets no answer at all if either host is switched off.
@@ -88,5 +113,5 @@ func (c *cluster) dialPeer(ctx context.Context, own, peer *node) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return newCountedConn(conn, own, peer), nil
+	return c.newCountedConn(conn, own, peer), nil
 }
