@@ -130,7 +130,6 @@ func (e *Engine) runPass(now time.Duration, input *loop.Input) {
 	if input.Holds.Frames {
 		return
 	}
-	demand.CallCount = max(demand.CallCount, len(input.Submissions))
 	if e.round.finishSend(demand); e.round.phase == phaseIdle {
 		e.inbox.endHold(input.Holds.Write)
 	}

@@ -22,6 +22,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 		return
 	}
 	l.markDirty(r)
+	l.environment.CountNewCall()
 	if !r.hasCalls {
 		r.hasCalls = true
 		r.callsSince = l.environment.Now

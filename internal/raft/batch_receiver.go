@@ -129,7 +129,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 		b.records[i].slot = x.slots[b.records[i].group]
 	}
 	from.batchAt = e.Now
-	e.arrivalCount += len(b.records)
+	e.arrivalCount += max(len(b.records), len(b.ownEntries))
 	x.live.Push(b)
 	x.uncommitted[b.number] = b
 	x.unwritten.Push(b)

@@ -47,6 +47,7 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 		r.appendAsLeader(entry)
 	}
 	if origin != nil {
+		r.environment.CountNewCall()
 		origin.awaitedCommit = r.log.last
 		origin.forwarding.lastIndex = r.log.last
 	}

@@ -76,16 +76,20 @@ type Environment struct {
 
 	sender   batchSender
 	receiver batchReceiver
-	// arrivalCount counts the received records since TakeCallCount, and readCount the leaders' pending reads.
-	arrivalCount, readCount int
-	linksByHost             map[wire.HostID]*Link
+	// newCallCount and arrivalCount, of the calls in received batches, begin at the last TakeCallCount. readCount is the
+	// number of the leaders' pending reads.
+	newCallCount, arrivalCount, readCount int
+	linksByHost                           map[wire.HostID]*Link
 }
 
-// TakeCallCount returns a lower bound of the calls in flight that this host serves: its undecided records and reads as
-// a leader, and the records that it has received since the previous call. Those of a lone call count as one.
+// CountNewCall notes a call that has reached this host, from its caller or from a follower.
+func (e *Environment) CountNewCall() { e.newCallCount++ }
+
+// TakeCallCount returns a lower bound of the calls in flight that this host serves. A lone call counts as one, even if
+// it has many entries. The new calls may be among the undecided records and reads, so those two are not added.
 func (e *Environment) TakeCallCount() int {
-	count := e.sender.undecidedCount + e.readCount + e.arrivalCount
-	e.arrivalCount = 0
+	count := max(e.sender.undecidedCount+e.readCount, e.newCallCount) + e.arrivalCount
+	e.arrivalCount, e.newCallCount = 0, 0
 	return count
 }
 
