@@ -109,7 +109,7 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 // reaches every host of a large cluster.
 func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	answer := &censusAnswer{
-		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified, JoinedAt: a.stored.JoinedAt,
+		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(), JoinedAt: a.stored.JoinedAt,
 		KnownHosts: newHostSet(a.listCensusHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
 	}
 	var decommissioned []wire.HostID
@@ -121,16 +121,30 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	answer.Decommissioned = newHostSet(decommissioned)
 	answer.Copy, _ = a.findCatalogCopy()
 	if s := &a.server; a.isCatalogReplicaWorking() && s.summary.Latest.Lineage == a.stored.Catalog.Lineage {
-		view := s.group.GetView()
-		isReplaying := s.group.AppliedIndex.Load() < s.group.CommitIndex.Load()
-		answer.IsLoading = answer.IsLoading || isReplaying && view.Leader == 0 && !s.summary.IsLeaderOverdue
-		if view.IsVoter && !view.Removed {
+		if view := s.group.GetView(); view.IsVoter && !view.Removed {
 			answer.VoterSets = [][]wire.Member{s.summary.Latest.Voters, s.summary.Latest.Outgoing}
 			answer.Replica = s.summary.CatalogReplica
 		}
 	}
 	a.addAddresses(m, slices.Concat(a.registry.ListContacts(), a.listMemberHosts()))
 	m.SurveyAnswer.Census = answer
+}
+
+// isCatalogReplicaLoading reports whether this host's copy of the catalog still lacks entries of its own log. That
+// includes the time between the agent's start of the replica and the loop's, in which its commit index reads zero.
+// A caller must ask before it reads the state, which may advance between the two.
+func (a *Agent) isCatalogReplicaLoading() bool {
+	s := &a.server
+	if s.summary.Latest == nil || s.summary.IsLeaderOverdue || s.summary.IsRemoved {
+		return false
+	}
+	if s.group == nil || s.summary.Group != s.group {
+		return true
+	}
+	view, applied := s.group.GetView(), s.group.AppliedIndex.Load()
+	isBehind := applied < s.group.CommitIndex.Load() || applied == 0 && s.summary.Committed != nil
+	isLive := view.IsServing || view.Leader != 0 && !view.IsLeader
+	return isBehind && !isLive && a.isCatalogReplicaWorking()
 }
 
 func (a *Agent) isCatalogReplicaWorking() bool {

@@ -99,9 +99,10 @@ func parseAssertionFailure(output string) *failure {
 // runTests builds the tests of testPackage, with d if that is not nil, and runs them until one reports a violation.
 func (o *options) runTests(testPackage string, d *defect, threadCount int) (result *failure, err error) {
 	stages, parseOutput := [][]string{nil}, parseAssertionFailure
-	if testPackage == simulatorPackage {
+	switch testPackage {
+	case simulatorPackage:
 		stages, parseOutput = o.simulatorStages, parseFailure
-	} else if testPackage == integrationPackage {
+	case integrationPackage:
 		stages = [][]string{{"-test.run=" + wholeHostTests}}
 	}
 	directory, err := os.MkdirTemp("", "termraft-mutation-")

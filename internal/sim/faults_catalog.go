@@ -44,7 +44,9 @@ func (h *host) rebuildCatalog() {
 	w := h.world
 	var lostHosts []wire.HostID
 	for _, other := range w.hosts {
-		if other.isLost || other.detached == nil && other.hasNewDirectory() {
+		// During an initialization every directory is new.
+		hasNoData := other.detached == nil && other.hasNewDirectory() && (other.hasForgotten || w.isCatalogLost())
+		if other.isLost || hasNoData {
 			lostHosts = append(lostHosts, other.id)
 			w.operator.declaredHosts = append(w.operator.declaredHosts, other)
 		}

@@ -47,7 +47,8 @@ func (s *PeerState) FindWatermark(directory DirectoryID) (watermark Watermark) {
 	for _, earlier := range s.Earlier {
 		if earlier.Directory == directory {
 			return earlier.Watermark
-		} else if earlier.Directory == 0 {
+		}
+		if earlier.Directory == 0 {
 			watermark = earlier.Watermark
 		}
 	}
