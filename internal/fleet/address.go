@@ -94,8 +94,8 @@ func (m *machine) listSeedHosts(host int) (seeds []int) {
 		return []int{m.Scenario.FindOperatorHost() % m.Scenario.Hosts} // the others may be retired by then
 	}
 	count := min(initialHostCount, m.Scenario.Hosts)
-	for seed := range count {
-		if host < count || seed == (host+1)%count {
+	for seed := range m.Scenario.Hosts {
+		if m.Scenario.ListsAllPeers || seed < count && (host < count || seed == (host+1)%count) {
 			seeds = append(seeds, seed)
 		}
 	}

@@ -62,6 +62,7 @@ type Scenario struct {
 	Load               LoadMode     `json:"load"`
 	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
+	ListsAllPeers      bool         `json:"all_peers,omitzero"`
 	IsManaged          bool         `json:"managed,omitzero"`
 	Zones              int          `json:"zones,omitzero"`
 	DeadHostTimeout    Seconds      `json:"dead_host_timeout_s,omitzero"`
