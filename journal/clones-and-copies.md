@@ -37,7 +37,7 @@ The check above does not protect an original that is down, so the copy must not 
 Two rules were missing from the first description, and the model fails without either. An empty host that joins the copy has nothing to compare, would take
 the original's addresses from the copied catalog, and would also confirm the copy; it now inherits the mark and confirms nothing.
 Reading the callers of `Metadata` showed a third path: the copy's `remote` server sent clients to the original's port for a host that
-had not started.
+had not started. A fourth was the address that the catalog's leader attaches to a move.
 
 The price: a cluster that moves as a whole stays marked. Its hosts still find each other through their peers, but publish no
 `Metadata` of a host whose address they have not heard.

@@ -166,9 +166,10 @@ func (a *Agent) findRelay(host wire.HostID) wire.HostID {
 	return 0
 }
 
+// findRegisteredAddress returns an address that other hosts may be told, so on a copy none of the original.
 func (a *Agent) findRegisteredAddress(host wire.HostID) string {
 	if a.server.state != nil {
-		if address := a.server.state.getHost(host).Address; address != "" {
+		if address := a.server.state.getHost(host).Address; address != "" && !a.registry.MayLeadToOriginal(host, address) {
 			return address
 		}
 	}

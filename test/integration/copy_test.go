@@ -152,3 +152,23 @@ func TestHostsThatAllChangeTheirAddressesKeepWorking(t *testing.T) {
 			})
 		})
 }
+
+// The images hold a move to host 4, whose address the catalog's leader sends to the group's voters.
+func TestCopyOfAClusterMovesNoReplicaToTheOriginal(t *testing.T) {
+	runEmptyDeployment(t, 4, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.deployGroups(placement{1: {2, 3}})
+		c.stopHosts(2) // so that the move cannot begin
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(2, 4)}))
+		time.Sleep(electionTimeout)
+		copied := c.copyCluster()
+		dialCount := copied.countDialsOfOriginals()
+		copied.hostIDs, copied.usesCallback = listHosts(1, 3), true
+		copied.startHosts(1, 2, 3)
+		copied.waitWithin(recoveryBound, "the copy has added host 4", func() bool {
+			return len(copied.getGroup(2, 1).Status().Members) == 3
+		})
+		time.Sleep(2 * recoveryBound)
+		expectEqual(c.T, "dials of the original", dialCount.Load(), 0)
+	})
+}
