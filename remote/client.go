@@ -130,8 +130,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 		client.contacts[i], client.contacts[j] = client.contacts[j], client.contacts[i]
 	})
 	client.contacts = slices.AppendSeq(client.contacts, maps.Values(client.endpoints))
-	interval := client.getMonitorInterval()
-	client.monitor = monitor{ticker: time.NewTicker(interval), checks: checkCounter{interval: interval}}
+	client.monitor.ticker = time.NewTicker(time.Hour)
 	client.monitor.ticker.Stop()
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.runTimers)

@@ -140,6 +140,24 @@ func TestFailingGroupGetsAboutTwoAttemptsForEachRequest(t *testing.T) {
 	}
 }
 
+func TestWorkerAddsLittleLoadToHostsThatAreAllSlow(t *testing.T) {
+	const requestCount, latency = 200, 800 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		var receivedCount atomic.Int64
+		host := func(conn net.Conn, reply wireReply) {
+			receivedCount.Add(1)
+			time.AfterFunc(latency+time.Duration(reply.id), func() { commitRequest(conn, reply) })
+		}
+		client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
+		counter := countConnections(client)
+		counter.runWorker(t, client, requestCount)
+		if receivedCount.Load() > requestCount*5/4 || counter.dialCount.Load() > 3 {
+			t.Errorf("%d requests took %d attempts, probes and lookups, and %d dials; expected at most %d and 3",
+				requestCount, receivedCount.Load(), counter.dialCount.Load(), requestCount*5/4)
+		}
+	})
+}
+
 func TestUnknownOutcomeDoesNotMatchARefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, _, _ := newMockClient(t, ClientConfig{RetryTimeout: time.Second}, func(conn net.Conn, reply wireReply) {

@@ -165,6 +165,9 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 	}
 	c.updateRoute(call.route, source, reply, attempt.sentAt, now)
 	if reply.Err == nil {
+		if !call.isDone {
+			c.recordCompletion(now.Sub(attempt.sentAt), now)
+		}
 		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
 			call.route.window.duplicateSucceededAt = now
 		}

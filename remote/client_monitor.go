@@ -12,6 +12,10 @@ const (
 	checksPerElectionTimeout = 20
 	// stalledCheckLimit is the number of checks without a successful reply after which a host is unhealthy.
 	stalledCheckLimit = checksPerElectionTimeout / 4
+	// maxStalledCheckLimit is what slow replies raise that to. A running host answers within it.
+	maxStalledCheckLimit = 2 * checksPerElectionTimeout
+	// latencyDecayCount is the number of quick replies after which a slow one has about a third of its weight.
+	latencyDecayCount = 8
 	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
 	// answers every request within two election timeouts.
 	silentCheckLimit = 3 * checksPerElectionTimeout
@@ -26,6 +30,10 @@ type monitor struct {
 	ticker    *time.Ticker
 	isRunning bool
 	checks    checkCounter
+	// stride is the number of checks that the next tick stands for, and quietCount counts those since the last success.
+	stride, quietCount int
+	// recentLatency is a decaying maximum over the attempts that have completed calls.
+	recentLatency time.Duration
 }
 
 func (c *Client) getMonitorInterval() time.Duration {
@@ -56,10 +64,31 @@ func (k *checkCounter) countCheck(now time.Time) bool {
 
 func (c *Client) startMonitor(now time.Time) {
 	if m := &c.monitor; !m.isRunning {
-		m.isRunning = true
-		m.checks.previousAt = now
-		m.ticker.Reset(m.checks.interval)
+		m.isRunning, m.quietCount = true, 0
+		c.setStride(1, now)
 	}
+}
+
+func (c *Client) setStride(stride int, now time.Time) {
+	m := &c.monitor
+	m.stride, m.checks.interval, m.checks.previousAt = stride, time.Duration(stride)*c.getMonitorInterval(), now
+	m.ticker.Reset(m.checks.interval)
+}
+
+// recordCompletion notes the latency of the attempt that has completed a call.
+func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
+	m := &c.monitor
+	m.recentLatency = max(latency, m.recentLatency-m.recentLatency/latencyDecayCount)
+	if m.quietCount = 0; m.stride > 1 {
+		c.setStride(1, now)
+	}
+}
+
+// getStalledCheckLimit returns the number of checks without a success after which a host is unhealthy. It follows the
+// latency, as TCP's retransmission timeout does. When all hosts are slow, thousands of clients with one request each
+// would otherwise all dial another host, probe the first and send the request twice, and so keep the hosts slow.
+func (c *Client) getStalledCheckLimit() int {
+	return min(max(int(2*c.monitor.recentLatency/c.getMonitorInterval()), stalledCheckLimit), maxStalledCheckLimit)
 }
 
 // stopTimersIfIdle spares a client that sends a few requests a second two wake-ups for each.
@@ -102,12 +131,21 @@ func (c *Client) runChecks() {
 	defer c.unlockAndRunCallbacks()
 	now := time.Now()
 	c.checkBlockedRoutes()
-	if checks := &c.monitor.checks; checks.countCheck(now) {
+	m := &c.monitor
+	if m.checks.countCheck(now) {
 		c.checkConnections()
-		if checks.count%stalledCheckLimit == 0 {
+		if m.stride > 1 || m.checks.count%stalledCheckLimit == 0 {
 			c.followLeaderChanges()
 			c.closeSurplusConnections(now)
 		}
+	}
+	// After its first failover, a client with few requests has no need for frequent checks.
+	stride := 1
+	if m.quietCount++; m.quietCount > stalledCheckLimit && c.inFlightCount < callsPerBackoffShare {
+		stride = stalledCheckLimit
+	}
+	if stride != m.stride {
+		c.setStride(stride, now)
 	}
 	c.stopTimersIfIdle(now)
 }
@@ -120,8 +158,8 @@ func (c *Client) checkConnections() {
 		if !connection.isWaiting() {
 			continue
 		}
-		connection.silentCheckCount++
-		if connection.stalledCheckCount++; connection.stalledCheckCount > stalledCheckLimit {
+		connection.silentCheckCount += c.monitor.stride
+		if connection.stalledCheckCount += c.monitor.stride; connection.stalledCheckCount > c.getStalledCheckLimit() {
 			connection.setHealth(false)
 			stalled = append(stalled, connection)
 		}
@@ -163,7 +201,7 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 // links or a slow state machine hands over its groups, but it completes enough requests to stay healthy.
 func (c *Client) followLeaderChanges() {
 	now := time.Now()
-	sentBefore := now.Add(-stalledCheckLimit * c.getMonitorInterval())
+	sentBefore := now.Add(-time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval())
 	for connection := range c.connections {
 		for _, attempt := range connection.attempts {
 			call := attempt.call

@@ -12,7 +12,7 @@ const (
 	// seedCount is the number of addresses that a worker starts with.
 	seedCount = 3
 	// workerGCPercent makes collections rare. Each scans the stacks of thousands of clients, which real workers do not share.
-	workerGCPercent = 800
+	workerGCPercent = 300
 )
 
 // workerClients gives each worker a client of its own while the load runs, as if it were a process on another machine.
