@@ -16,7 +16,7 @@ was written after the first version of the function, and found no further one.
 
 | Question | Options | Chosen |
 |---|---|---|
-| How to tell a leftover from a replica that waits to be added | Treat every empty replica of a managed group as a leftover: that closes the handle of a program which is about to call `AddNonVoter`. Leave empty replicas out of `StoredGroups`: that does nothing for a host that was only cut off | Evidence of an earlier membership: a term, a tombstone, or the record's `Departed`, which now also lists the destination of a move that never committed |
+| How to tell a leftover from a replica that waits to be added | Treat every empty replica of a managed group as a leftover: that closes the handle of a program which is about to call `AddNonVoter`. Leave empty replicas out of `StoredGroups`: that does nothing for a host that was only cut off | Evidence of an earlier membership: a term, a tombstone, or the record's `Departed`, which now also lists the destination of a move that never committed. `FormerOthers` does that for members removed by hand |
 | An outdated member's vote requests start a stopped replica again | Stop it once for each version of the record, as before: the second run stays for good | A candidate's message does not start a replica that has moved away. A leader's does, so a membership change needs no catalog |
 | Whom to tell when the deleted replica was not running | Call the next run's `OnDeleted` and let that run continue: the scheduler then releases a live shard, and the Pebble example's store stays unusable. A new callback in `Config`: existing programs would not get it | The previous run of this process; else a run from `OnUnknownGroup`; else the next run. The loop stops such a run at once, which a program cannot tell from a deletion just after its start |
 | How the host learns of a deletion | One event for each: a refused run's event can arrive after its report, and the next stop then deletes a live database | A flag in the summary, which is a level |

@@ -103,7 +103,8 @@ func (f *replicaFacts) isWaitingToJoin() bool {
 	summary := f.summary
 	isInitialVoter := summary.Group != nil && slices.Contains(summary.Group.InitialVoters, f.self)
 	return summary.Latest == nil && !summary.IsTombstone && summary.EmptyTerm == 0 && !isInitialVoter &&
-		!f.record.hasHost(f.self) && !slices.Contains(f.record.Departed, f.self)
+		!f.record.hasHost(f.self) && !slices.Contains(f.record.FormerOthers, f.self) &&
+		!slices.Contains(f.record.Departed, f.self)
 }
 
 // shouldRun reports whether the host is a member of the group. The log decides that, and the record if there is no log.

@@ -114,6 +114,9 @@ type GroupRecord struct {
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
 	GroupRestore
+	// FormerOthers lists the learners and non-voters that were removed by hand. Such a host may have an empty replica
+	// that no message has reached.
+	FormerOthers []wire.HostID `json:"former_others,omitempty"`
 	// FormerVoterCount is the VoterCount of the destroyed group with this id. A restore of that group keeps it.
 	FormerVoterCount int `json:"former_voter_count,omitempty"`
 	// RequestedVoters and RequestID are those of the last request to create the group.

@@ -182,6 +182,9 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record.State = GroupCreated
 	record.Members = reported.Members
 	record.followMembership(&previous)
+	if s.rules.hasCurrentRules() {
+		record.recordFormerOthers(&previous)
+	}
 	record.Replicas = nil
 	record.Enrollments = nil
 	if reported.IsDestroyed {
@@ -190,6 +193,16 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	} else {
 		s.putGroup(record)
 	}
+}
+
+// recordFormerOthers updates FormerOthers after Members has replaced previous.
+func (r *GroupRecord) recordFormerOthers(previous *Members) {
+	hosts := slices.Concat(r.FormerOthers, previous.NonVoters)
+	for _, learner := range previous.Learners {
+		hosts = append(hosts, learner.Host)
+	}
+	isCovered := func(id wire.HostID) bool { return r.hasHost(id) || slices.Contains(r.Departed, id) }
+	r.FormerOthers = slices.DeleteFunc(sortHosts(hosts), isCovered)
 }
 
 // dropRequest forgets a request that has not created the group.

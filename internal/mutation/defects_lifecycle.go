@@ -5,7 +5,7 @@ var lifecycleDefects = []defect{
 	{"lifecycle stops a replica that waits to join", "catalog/lifecycle.go", "return !f.isWaitingToJoin()", "return true"},
 	{
 		"lifecycle takes a departed host for a joining one", "catalog/lifecycle.go",
-		" && !slices.Contains(f.record.Departed, f.self)", "",
+		"!slices.Contains(f.record.Departed, f.self)", "true",
 	},
 	{"lifecycle deletes a replica of a pinned group", "catalog/lifecycle.go", " || !isPlaced", " || !isPlaced && false"},
 	{"lifecycle never confirms a record", "catalog/reconcile.go", "a.replicas.confirmations.Push(r)", ""},

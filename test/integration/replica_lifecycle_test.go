@@ -223,3 +223,22 @@ func TestHostThatKeepsRestartingGetsNoReplicaForBalance(t *testing.T) {
 		c.waitWithin(2*time.Minute, "host 4 has replicas", func() bool { return len(c.hosts[4].Groups()) > 0 })
 	})
 }
+
+func TestLearnerOfAPinnedGroupThatWasRemovedBeforeItsFirstMessageLearnsOfThat(t *testing.T) {
+	runEmptyDeployment(t, 4, func(c *directoryCluster) {
+		var isInterrupting atomic.Bool
+		c.usesCallback = true
+		c.configure = c.interruptOnStart(&isInterrupting)
+		c.deployGroups(nil)
+		c.createGroup(1, 1, 1, 2, 3)
+		isInterrupting.Store(true)
+		c.checkError(c.getGroup(1, 1).AddMember(c.newContext(), 4))
+		c.waitWithin(recoveryBound, "host 4 runs the group", func() bool { return c.getGroup(4, 1) != nil })
+		time.Sleep(silenceBound)
+		c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 4))
+		time.Sleep(silenceBound)
+		c.network.HealAll()
+		c.waitWithin(2*recoveryBound, "host 4 knows of its removal", func() bool { return c.getGroup(4, 1).Status().Removed })
+		c.waitForVoters(4)
+	})
+}
