@@ -94,7 +94,7 @@ func (a *Agent) buildExchange() *exchange {
 		if c.registeredRevision == 0 && a.replicas.queue.GetLength() == 0 {
 			e.request.Command.Registration = a.buildRegistration()
 		}
-		if c.registeredRevision != 0 || e.request.Command.Registration != nil {
+		if a.canEnroll() && a.replicas.queue.GetLength() == 0 {
 			e.request.Command.Condition = a.buildConditionReport()
 		}
 		if !c.isSyncDue && len(e.replicas)+len(e.calls) == 0 && e.request.Command.isEmpty() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 
 // conditionReport is a host's condition, as of the catalog's version Since.
 type conditionReport struct {
-	*placement.Condition
-	Since uint64 `json:"since"`
+	Condition *placement.Condition `json:"condition"`
+	Since     uint64               `json:"since"`
 }
 
 // unstableRuns counts a host's runs since the last one that was found stable, including the present one.
@@ -107,10 +108,25 @@ func (a *Agent) countUnstableRuns() (isCrashing bool) {
 // buildConditionReport returns nil unless the catalog's record of the condition is outdated.
 func (a *Agent) buildConditionReport() *conditionReport {
 	c, own := &a.condition, a.client.hosts[a.self]
-	if c.current == nil || !a.registry.IsUpgradeFinalized() || own.IsDecommissioned ||
-		!c.current.Outdates(own.getCondition()) || !a.isDue(c.nextReportAt) {
+	if c.current == nil || !a.registry.IsUpgradeFinalized() || own.IsDecommissioned {
+		return nil
+	}
+	isDue := own.Condition != nil && c.current.Outdates(own.Condition) || own.Condition == nil && a.hasStartedGroups()
+	if !isDue || !a.isDue(c.nextReportAt) {
 		return nil
 	}
 	c.nextReportAt = a.now + conditionIntervalTimeouts*a.config.ElectionTimeout
 	return &conditionReport{Condition: c.current, Since: a.client.version}
+}
+
+// hasStartedGroups reports whether the program has probably started all the groups that it starts by itself. It does
+// that after Open, when the host may have registered already, and nothing says that it has finished.
+func (a *Agent) hasStartedGroups() bool {
+	lastStartAt := a.startedAt
+	for _, r := range a.replicas.list {
+		if r.summary.Group != nil && r.id != wire.CatalogGroup && len(r.summary.Group.InitialVoters) > 0 {
+			lastStartAt = max(lastStartAt, r.startedAt)
+		}
+	}
+	return a.isDue(lastStartAt + a.config.ElectionTimeout)
 }

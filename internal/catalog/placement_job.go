@@ -24,15 +24,8 @@ type placementJob struct {
 	command           *jobCommand // nil unless one is in progress
 	commandVersion    uint64      // of the state after the last command
 	monitor           hostMonitor
-	// groupCount is the number of created groups at grownAt, when that had last risen by a tenth.
-	groupCount int
-	grownAt    time.Duration
-	// createdCount is the latest number of created groups, which last rose at createdAt. hasEnrollments says that some
-	// voters of another group have enrolled.
-	createdCount   int
-	createdAt      time.Duration
-	hasEnrollments bool
-	sentMoves      map[wire.GroupID]sentMove
+	formation         formation
+	sentMoves         map[wire.GroupID]sentMove
 	// cancellationCounts counts, for each group, the learners that have not caught up in time since one last has.
 	cancellationCounts map[wire.GroupID]int
 	// notifiedGenerations holds the generation of each pending group whose initial voters have been notified.
@@ -83,34 +76,6 @@ func (a *Agent) maintainPlacement() {
 	if hasNews || isTick || !j.monitor.hasSurveyed {
 		a.submitJobCommand(a.listJobActions(isTick))
 	}
-}
-
-func (j *placementJob) recordGrowth(now time.Duration) {
-	count, hasEnrollments := 0, false
-	for _, record := range j.records.groups {
-		if record.State == GroupCreated {
-			count++
-		}
-		hasEnrollments = hasEnrollments || len(record.Enrollments) > 0
-	}
-	if count > j.createdCount {
-		j.createdAt = now
-	}
-	j.createdCount, j.hasEnrollments = count, hasEnrollments
-	if count > j.groupCount+j.groupCount/10 {
-		j.groupCount = count
-		j.grownAt = now
-	}
-}
-
-// enrollmentTimeouts is the time, in election timeouts after the last creation, for which the other voters of a pending
-// group are taken to be on their way. At the first start of a large cluster, their hosts look empty until then.
-const enrollmentTimeouts = 30
-
-// isCreatingGroups reports whether an imbalance may be that of the first groups of many, which the others will remove.
-func (a *Agent) isCreatingGroups() bool {
-	j, timeout := &a.placementJob, a.config.ElectionTimeout
-	return a.now < j.grownAt+timeout || j.hasEnrollments && a.now < j.createdAt+enrollmentTimeouts*timeout
 }
 
 // listJobActions requests the recorded moves, and returns the next decisions. A change of a host's availability

@@ -119,6 +119,7 @@ func (a *Agent) countMoves() moveCounts {
 // selectMoves returns the planned moves that can begin now: the first of each group, within the bounds of its hosts.
 func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	j := &a.placementJob
+	isIncomplete := a.isClusterForming()
 	isConsidered := map[wire.GroupID]bool{}
 	for _, move := range j.schedule.moves {
 		if len(actions) == maxExchangeReplicas {
@@ -127,7 +128,7 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 		isFirst := !isConsidered[move.Group]
 		isConsidered[move.Group] = true
 		isOptional := move.Reason == placement.ReasonBalance || move.Reason == placement.ReasonRegroup
-		if !isFirst || isOptional && a.isCreatingGroups() || !a.hasCapacityFor(move, counts) {
+		if !isFirst || isOptional && isIncomplete || !a.hasCapacityFor(move, counts) {
 			continue
 		}
 		record := findGroup(j.records.groups, move.Group)

@@ -22,6 +22,9 @@ type HostPlacement struct {
 	// Condition, which may be nil, is the host's last report, and ConditionVersion the version of the state at that.
 	Condition        *placement.Condition `json:"condition,omitempty"`
 	ConditionVersion uint64               `json:"condition_version,omitempty"`
+	// IsStarting says that the host has registered, and has yet to make its first report. It makes that once it has
+	// enrolled its own groups, so until then it may have more replicas than the catalog knows of.
+	IsStarting bool `json:"starting,omitempty"`
 	// IsCrashConfirmed says that an operator has confirmed the repair while Condition said that the host is crashing.
 	IsCrashConfirmed bool `json:"crash_confirmed,omitempty"`
 }
@@ -74,7 +77,12 @@ func (r *GroupRecord) allowsMove(move placement.Move) bool {
 		return false
 	}
 	isCancellation := move.Add == 0 && r.hasLearner(move.Remove)
-	return isCancellation || len(r.Learners) == 0 && (r.Move == nil || r.Move.Add == 0)
+	return isCancellation || len(r.Learners) == 0 && (r.Move == nil || r.Move.Add == 0) && r.fitsMove(move)
+}
+
+// fitsMove reports whether move removes a member, if any, and adds a host that does not vote.
+func (r *GroupRecord) fitsMove(move placement.Move) bool {
+	return (move.Remove == 0 || r.hasHost(move.Remove)) && !slices.Contains(r.Voters, move.Add)
 }
 
 // followMembership updates the placement after Members has replaced previous.
@@ -136,6 +144,8 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 		case r.isMoveWaiting() && r.Move.Add != 0:
 			group.Learners = []wire.Learner{{Host: r.Move.Add, Replaces: r.Move.Remove}}
 		case len(r.Voters) > 0:
+		case r.State == GroupPending && r.VoterCount == 0 && (r.RequestedVoters != nil || len(r.Enrollments) > 0):
+			group = r.describeFormation()
 		case r.State != GroupPending || r.VoterCount == 0:
 			continue
 		case r.RequestedVoters != nil && !slices.ContainsFunc(r.RequestedVoters, isUnfit):
@@ -155,6 +165,16 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 		chargeUnreportedReplicas(view, conditions)
 	}
 	return view
+}
+
+// describeFormation returns a pending group whose voters a request, or its own hosts, have named.
+func (r *GroupRecord) describeFormation() placement.Group {
+	group := placement.Group{ID: r.ID, Voters: r.RequestedVoters, IsForming: true}
+	if group.Voters == nil {
+		group.Voters = r.Enrollments[0].Voters
+		group.VoterCount = r.Enrollments[0].VoterCount
+	}
+	return group
 }
 
 // chargeUnreportedReplicas lowers the spare space of the hosts that have gained replicas since their reports. A repair

@@ -25,6 +25,8 @@ type schedule struct {
 	assignments []action
 	moves       []placement.Move
 	moveLimit   int
+	// removals holds the groups that had a recorded removal. The plan takes that for withdrawn, but it may still happen.
+	removals map[wire.GroupID]bool
 	// isOutdated says that the records have changed in a way that the plan has not foreseen.
 	isOutdated bool
 	// planAt is the earliest time for replacing an outdated plan, and reviewAt for replacing any other.
@@ -37,7 +39,7 @@ func (a *Agent) refreshRecords() {
 	previous := j.records
 	j.records = j.state.copyRecords(previous.groups)
 	j.refreshAt = a.now + time.Duration(len(j.records.groups))*refreshDelayPerGroup
-	j.recordGrowth(a.now)
+	a.observeFormation()
 	j.isActive = j.records.needPlacement()
 	if !j.isActive {
 		j.plan, j.schedule = placement.Plan{}, schedule{}
@@ -51,8 +53,9 @@ func (a *Agent) refreshRecords() {
 		return x.DescribeForPlanner() == y.DescribeForPlanner() && x.Condition == y.Condition ||
 			!hasMoves && x.isSameExceptForSizes(&y)
 	}
+	isSameGroup := func(x, y *GroupRecord) bool { return x == y || !s.removals[x.ID] && isPlannedChange(x, y) }
 	s.isOutdated = s.isOutdated || s.version == 0 || !slices.EqualFunc(previous.hosts, j.records.hosts, isSameHost) ||
-		!slices.EqualFunc(previous.groups, j.records.groups, isPlannedChange)
+		!slices.EqualFunc(previous.groups, j.records.groups, isSameGroup)
 	s.dropFinishedSteps(j.records.groups)
 }
 
@@ -64,15 +67,13 @@ func (r *HostRecord) isSameExceptForSizes(other *HostRecord) bool {
 
 // isPlannedChange reports whether a plan that was made for previous still holds for current.
 func isPlannedChange(previous, current *GroupRecord) bool {
-	if previous == current {
-		return true
-	}
 	if previous.ID != current.ID || previous.PlacementVersion != current.PlacementVersion ||
 		previous.VoterCount != current.VoterCount || !slices.Equal(previous.NonVoters, current.NonVoters) {
 		return false
 	}
 	isNewMove := current.Move != nil && (previous.Move == nil || *previous.Move != *current.Move)
-	isAssignment := previous.State == GroupPending && previous.RequestedVoters == nil && current.State != GroupDestroyed &&
+	isAssignment := previous.State == GroupPending && previous.RequestedVoters == nil && previous.VoterCount > 0 &&
+		current.State != GroupDestroyed &&
 		current.RequestID == previous.RequestID && current.Generation == previous.Generation+1
 	return isNewMove || isAssignment || slices.Equal(previous.listFutureVoters(), current.listFutureVoters())
 }
@@ -80,6 +81,9 @@ func isPlannedChange(previous, current *GroupRecord) bool {
 // listFutureVoters returns, in ascending order, the voters that the group has once its changes have finished.
 func (r *GroupRecord) listFutureVoters() []wire.HostID {
 	if r.State == GroupPending {
+		if r.RequestedVoters == nil && len(r.Enrollments) > 0 {
+			return r.Enrollments[0].Voters
+		}
 		return r.RequestedVoters
 	}
 	voters, learners := slices.Clone(r.Voters), r.Learners
@@ -108,7 +112,12 @@ func (a *Agent) maintainPlan() bool {
 	delay := time.Duration(len(j.records.groups)) * planDelayPerGroup
 	*s = schedule{
 		version: j.records.version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
-		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay,
+		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay, removals: map[wire.GroupID]bool{},
+	}
+	for _, record := range j.records.groups {
+		if record.Move != nil && record.Move.Add == 0 {
+			s.removals[record.ID] = true
+		}
 	}
 	initialVoters := map[wire.GroupID][]wire.HostID{}
 	for _, move := range j.plan.Moves {

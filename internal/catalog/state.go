@@ -84,6 +84,9 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	if c.Registration != nil {
 		s.applyRegistration(c.Host, c.Registration)
 	}
+	if c.Registration != nil && c.hasCurrentRules() {
+		s.awaitCondition(c.Host)
+	}
 	if c.Condition != nil && c.hasCurrentRules() {
 		s.applyCondition(c.Host, c.Condition)
 	}

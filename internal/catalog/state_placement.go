@@ -42,12 +42,18 @@ func (s *State) confirmRepair(sinceVersion uint64) {
 	}
 }
 
+// awaitCondition follows a host's registration.
+func (s *State) awaitCondition(id wire.HostID) {
+	s.updateHostPlacement(id, func(p *HostPlacement) { p.IsStarting = p.Condition == nil })
+}
+
 // applyCondition has no effect if the host has made another report after this one.
 func (s *State) applyCondition(id wire.HostID, reported *conditionReport) {
 	s.updateHostPlacement(id, func(p *HostPlacement) {
 		if p.ConditionVersion <= reported.Since {
 			p.Condition = reported.Condition
 			p.ConditionVersion = s.Version
+			p.IsStarting = false
 			p.IsCrashConfirmed = p.IsCrashConfirmed && p.getCondition().Fault == placement.Crashing
 		}
 	})

@@ -15,7 +15,7 @@ const FrameOverheadBytes = 4 << 10
 func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	space := &l.environment.Space
 	space.IsLimited = event.CapacityBytes > 0
-	space.AvailableBytes = event.AvailableBytes
+	space.AvailableBytes = l.discountTrials(&event)
 	l.disk.shortage.reserveBytes = event.ReserveBytes
 	if l.environment.Now < l.disk.shortage.withdrawnUntil {
 		space.AvailableBytes = min(space.AvailableBytes, -event.ReserveBytes)

@@ -49,6 +49,10 @@ func (s *snapshots) hasWork(now time.Duration) bool {
 type saveScheduler struct {
 	waiting fifo.Queue[*replica]
 	active  []*task.SaveSnapshot
+	// trials holds the saves that use the reserve although the host had headroom. wasTrialRunning says that one has run
+	// since the last SpaceReport, so that the next may still count its file.
+	trials          []*task.SaveSnapshot
+	wasTrialRunning bool
 }
 
 // maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
@@ -173,7 +177,8 @@ func (l *Loop) startSaves() {
 }
 
 func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
-	l.saves.active = slices.DeleteFunc(l.saves.active, func(other *task.SaveSnapshot) bool { return other == work })
+	isFinished := func(other *task.SaveSnapshot) bool { return other == work }
+	l.saves.active, l.saves.trials = slices.DeleteFunc(l.saves.active, isFinished), slices.DeleteFunc(l.saves.trials, isFinished)
 	r := l.findRunning(work.Group)
 	if r != nil {
 		r.snapshots.isSaving = false

@@ -33,9 +33,9 @@ func (l *Loop) hasNoHeadroom() bool {
 	return space.IsFull || space.IsLimited && space.AvailableBytes < space.HeadroomBytes
 }
 
-// mayUseReserve reports whether r's next snapshot may take as much of the reserve as it frees afterwards, although
-// commands are refused meanwhile. The size of a snapshot is known only once it is written. So while the host has
-// headroom, one that has failed gets that chance once, when its log threatens to fill the disk.
+// mayUseReserve reports whether r's next snapshot may take as much of the reserve as it frees afterwards. The size of
+// a snapshot is known only once it is written. So while the host has headroom, one that has failed gets that chance
+// once, when its log threatens to fill the disk.
 func (l *Loop) mayUseReserve(r *replica) bool {
 	space, s := &l.environment.Space, &r.snapshots.space
 	return l.hasNoHeadroom() ||
@@ -54,7 +54,22 @@ func (l *Loop) limitSnapshot(r *replica, work *task.SaveSnapshot) {
 	work.IsLimitedToSpareSpace = space.IsLimited && !isIndispensable
 	if l.mayUseReserve(r) {
 		work.CreditBytes = int64(r.raft.GetSnapshot().Size) + r.countLogBytes() + FrameOverheadBytes
+		if !l.hasNoHeadroom() {
+			l.saves.trials = append(l.saves.trials, work)
+			l.saves.wasTrialRunning = true
+		}
 	}
+}
+
+// discountTrials returns the available space for report. While a snapshot tries the reserve, commands use the part of it
+// that no snapshot may take, so that the trial refuses nothing.
+func (l *Loop) discountTrials(report *task.SpaceReport) (availableBytes int64) {
+	wasRunning := l.saves.wasTrialRunning
+	l.saves.wasTrialRunning = len(l.saves.trials) > 0
+	if !wasRunning {
+		return report.AvailableBytes
+	}
+	return max(report.AvailableBytes, min(l.environment.Space.AvailableBytes, report.HeadroomBytes/2))
 }
 
 func (l *Loop) recordSnapshotSpace(r *replica, work *task.SaveSnapshot) {

@@ -65,7 +65,9 @@ func (l *layout) addRequiredMoves() {
 	runSteps := func(steps ...func(*group)) {
 		for _, step := range steps {
 			for i := range l.groups {
-				step(&l.groups[i])
+				if !l.groups[i].IsForming {
+					step(&l.groups[i])
+				}
 			}
 		}
 	}
@@ -222,7 +224,7 @@ func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
 // spreadOverZones moves voters until no zone with a destination has two voters fewer than another.
 func (l *layout) spreadOverZones(g *group) {
 	isUnsettled := func(h *host) bool { return !g.isWorkingOn(h) || !h.isStaying() }
-	g.isMovable = g.VoterCount > 0 && !g.IsForming && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
+	g.isMovable = g.VoterCount > 0 && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
 	for g.isMovable && len(g.voters) > 1 {
 		source := slices.MaxFunc(g.voters, g.compareSurplus)
 		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source) - 1}
