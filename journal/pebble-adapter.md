@@ -15,6 +15,9 @@ host recovered the panic, and the other 29 groups blocked. `termrafttest` never 
 
 Pebble reserves its memtables in the block cache, so the cache is sized as those plus `CacheBytes`.
 
+With the adapter, the example's `BenchmarkFiveHosts` committed all of 60,000 writes a second for 30 s, in one run. The machine
+had a load average of about 100, so its latencies (p50 10 ms, p99 50 ms) say nothing about the adapter.
+
 ## The test kit
 
 | Option | Result |

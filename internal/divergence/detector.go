@@ -159,7 +159,7 @@ func (d *Detector) countVoters(voters []wire.Member, hash wire.StateHash) (count
 func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time.Duration) bool {
 	interval := checkInterval * d.electionTimeout
 	// A request, or the check itself, is lost with its leader. The backoff bounds the checks while voters are down.
-	backoff := min(d.electionTimeout<<min(d.requestCount, checkInterval)/2, interval)
+	backoff := min(time.Duration(d.requestCount)*d.electionTimeout, interval)
 	isDue := d.isUnconfirmed && (d.requestCount == 0 || now-d.requestedAt >= backoff)
 	hasChanged := appliedIndex > d.own.Index && (appliedIndex > d.seenIndex || !d.SkipsIdleChecks)
 	d.seenIndex = appliedIndex

@@ -286,3 +286,31 @@ func TestReaderResumesOnAnyReplicaWithinTheRetention(t *testing.T) {
 		}
 	})
 }
+
+func TestReadEntriesRefusesAPositionThatARecoveryOrARestoreHasLost(t *testing.T) {
+	for name, loseEntries := range map[string]func(c *directoryCluster, backup []byte) *directoryCluster{
+		"restore": (*directoryCluster).startRestoredCluster,
+		"recovery": func(c *directoryCluster, _ []byte) *directoryCluster {
+			c.stopHosts(2, 3)
+			c.wipeHosts(2, 3)
+			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+			c.startHosts(1, 2, 3)
+			c.waitForVoters(1, 2, 3)
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+				backup := c.takeBackup(1, termraft.BackupOptions{})
+				c.stopHosts(1)
+				lost := c.commitCommand(2, 1, "lost")
+				next := &restoreFixture{directoryCluster: loseEntries(c, backup)}
+				for range 30 {
+					next.proposeToGroups(1, "new")
+				}
+				_, err := next.readNextEntry(1, termraft.Position{Index: lost.Index, Term: lost.Term})
+				expectError(c.T, err, termraft.ErrUnknownPosition)
+			})
+		})
+	}
+}
