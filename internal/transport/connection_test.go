@@ -33,7 +33,7 @@ func exchangeNumbers(first, second *testHost, count int, afterSend func()) (numb
 		afterSend()
 		time.Sleep(time.Millisecond)
 	}
-	time.Sleep(testTimeout)
+	time.Sleep(testTimeout / 2)
 	return numbers
 }
 
@@ -83,7 +83,7 @@ func TestOnlyGroupPeersKeepTheirConnections(t *testing.T) {
 		expectEqual(t, "dial count while one host shares a group", first.getDialCount()+second.getDialCount(), 3)
 
 		first.SetSharedGroup(2, nil)
-		time.Sleep(first.config.getIdleTimeout() + 2*testTimeout)
+		time.Sleep(2 * testTimeout)
 		expectEqual(t, "endpoint count without a shared group", network.CountEndpoints(), 0)
 	})
 }
@@ -186,11 +186,12 @@ func TestFramesOfBothHostsStayOrderedWhileRoutesChange(t *testing.T) {
 func TestVersion4PeerIsDialedBackAndKeepsItsConnections(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		current, previous := startHost(t, network, 1), startHost(t, network, 2, withVersions(4, 4))
-		numbers := exchangeNumbers(current, previous, 5000, func() {})
+		var endpointCount int
+		numbers := exchangeNumbers(current, previous, 5000, func() { endpointCount = network.CountEndpoints() })
 		current.expectFrames(t, numbers...)
 		previous.expectFrames(t, numbers...)
-		expectEqual(t, "endpoint count", network.CountEndpoints(), 4)
-		time.Sleep(current.config.getIdleTimeout() + testTimeout)
+		expectEqual(t, "endpoint count", endpointCount, 4)
+		time.Sleep(2 * testTimeout)
 		expectEqual(t, "endpoint count when idle", network.CountEndpoints(), 0)
 		expectEqual(t, "dial count", current.getDialCount()+previous.getDialCount(), 2)
 	})

@@ -21,12 +21,12 @@ func TestResetOfIdleConnectionReportsPeerDownAtOnce(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, target := startHost(t, network, 1), startHost(t, network, 2)
 		source.sendText(2, "frame")
-		time.Sleep(3 * testTimeout)
+		time.Sleep(testTimeout / 2)
 		network.Reset(formatAddress(2))
 		synctest.Wait()
 		expectEqual(t, "PeerDown count while the peer listens", source.getPeerDownCount(), 0)
 		expectEqual(t, "dial count", source.getDialCount(), 2)
-		time.Sleep(testTimeout)
+		time.Sleep(testTimeout / 2)
 		expectEqual(t, "error", target.config.Listener.Close(), nil)
 		network.Reset(formatAddress(2))
 		target.expectFrames(t, "frame")
@@ -106,12 +106,13 @@ func TestTrafficResumesWithinTimeoutOfHeal(t *testing.T) {
 func TestSilenceTimeoutReturnsToItsMinimum(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source := startHost(t, network, 1)
-		startHost(t, network, 2)
-		for dialCount := 2; dialCount <= 3; dialCount++ {
+		shareGroup(source, startHost(t, network, 2))
+		for range 2 {
 			source.sendHeartbeats(silenceTimeoutResetTime+testTimeout, "before")
+			stalled := source.getSender(2, wire.LaneData)
 			network.Stall(formatAddress(1), formatAddress(2))
 			source.sendHeartbeats(testTimeout*14/10, "during")
-			expectEqual(t, "dial count", source.getDialCount(), dialCount)
+			expectEqual(t, "the connection is replaced", source.getSender(2, wire.LaneData) != stalled, true)
 		}
 	})
 }
@@ -137,8 +138,9 @@ func TestSlowLinkKeepsItsConnection(t *testing.T) {
 		authority := makeAuthority(testClusterID)
 		source := startHost(t, network, 1, withTLS(authority, 1), withSlowLink(1000, testTimeout/2))
 		target := startHost(t, network, 2, withTLS(authority, 2))
+		shareGroup(source, target)
 		source.sendText(2, "first")
-		time.Sleep(5 * testTimeout)
+		time.Sleep(10 * testTimeout)
 		dialCount, large := source.getDialCount(), strings.Repeat("x", 100_000)
 		source.sendText(2, large)
 		time.Sleep(60 * testTimeout)

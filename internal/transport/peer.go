@@ -7,12 +7,22 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// idleTimeoutCount timeouts without a frame close a connection that is not permanent. A catalog member answers within
-// four, on the connection of the request.
-const idleTimeoutCount = 5
+const (
+	// bulkIdleTimeoutCount timeouts without a frame close a connection of the bulk lane. A catalog member answers within
+	// four, on the connection of the request.
+	bulkIdleTimeoutCount = 5
+	// minIdleTimeout keeps a short Config.Timeout from causing a handshake for every message.
+	minIdleTimeout = 250 * time.Millisecond
+)
 
-// getIdleTimeout has a floor, so that a short Config.Timeout does not cause a handshake for every message.
-func (c *Config) getIdleTimeout() time.Duration { return max(idleTimeoutCount*c.Timeout, time.Second) }
+// isIdle reports whether c has been unused for one timeout, the longer of the two hosts', or more on the bulk lane.
+func (c *connection) isIdle() bool {
+	timeout := max(c.minSilenceTimeout, minIdleTimeout)
+	if c.lane.index == wire.LaneBulk {
+		timeout *= bulkIdleTimeoutCount
+	}
+	return c.idleTime >= timeout
+}
 
 // peer is the state of one other host, while it shares a group or is in use. Transport.mutex guards it.
 type peer struct {
@@ -102,20 +112,20 @@ func (p *peer) listConnections(yield func(*connection) bool) {
 // handleTick ticks the connections, ends the idle ones, and removes p once only an outdated backoff is left of it.
 func (p *peer) handleTick(interval time.Duration) {
 	t := p.transport
-	idleTimeout := t.config.getIdleTimeout()
-	hasConnection, isPeerIdle := false, true
+	hasConnection, hasHeartbeats := false, false
 	for c := range p.listConnections {
 		c.handleTick(interval)
-		hasConnection, isPeerIdle = true, isPeerIdle && c.idleTime >= idleTimeout
+		hasConnection = true
+		hasHeartbeats = hasHeartbeats || c.lane.index == wire.LaneControl && !c.isIdle()
 	}
 	for c := range p.listSenders {
 		// A peer that takes this host for a group peer sends heartbeats, and would dial an idle data lane again.
-		isIdle := isPeerIdle || c.lane.index == wire.LaneBulk && c.idleTime >= idleTimeout
-		if isIdle && !c.lane.isPermanent() {
+		isNeeded := c.lane.isPermanent() || c.lane.index == wire.LaneData && hasHeartbeats
+		if c.isIdle() && !isNeeded {
 			c.endGracefully()
 		}
 	}
-	if !hasConnection && !p.isGroupPeer && !p.dials.isRunning && time.Since(p.dials.failedAt) >= idleTimeout {
+	if !hasConnection && !p.isGroupPeer && !p.dials.isRunning && time.Since(p.dials.failedAt) >= t.config.Timeout {
 		delete(t.peers, p.id)
 	}
 }
