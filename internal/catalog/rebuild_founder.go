@@ -44,14 +44,13 @@ type founder struct {
 	state    *State
 	imports  []*recordImport
 	proposal *request.Request
-	waker    stepWaker
 }
 
 // stepWaker schedules a step of the agent when a request is done.
 type stepWaker struct{ environment Environment }
 
 // HandleDone implements request.Listener.
-func (w *stepWaker) HandleDone() { w.environment.Wake() }
+func (w stepWaker) HandleDone() { w.environment.Wake() }
 
 // findCatalogCopy returns this host's newest copy of the catalog, if it has a usable one: its replica's state, or else
 // nil for the saved copy. A catalog that older hosts may join cannot import one.
@@ -85,7 +84,7 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 		return
 	}
 	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
-		*f = founder{request: *received, waker: stepWaker{a.environment}}
+		*f = founder{request: *received}
 	}
 	f.requestedUntil = a.now + rebuildLeaseTimeouts*a.config.ElectionTimeout
 }
@@ -169,7 +168,7 @@ func (a *Agent) fillRebuiltCatalog() {
 		}
 	}
 	f.proposal = &request.Request{Kind: request.KindPropose, Data: encodeJSON(&c)}
-	f.proposal.SetListener(&f.waker)
+	f.proposal.SetListener(stepWaker{a.environment})
 	a.environment.Submit(s.group, f.proposal)
 }
 
