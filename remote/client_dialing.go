@@ -24,7 +24,7 @@ const (
 
 // parallelDialChecks holds the wait before another dial, by the number of connections that are open or being dialled. It
 // grows quickly, so that hosts that are slow because all clients connect at once get few further dials.
-var parallelDialChecks = [...]time.Duration{0, stalledCheckLimit, checksPerElectionTimeout, 2 * checksPerElectionTimeout}
+var parallelDialChecks = [...]int{0, stalledCheckLimit, checksPerElectionTimeout, 2 * checksPerElectionTimeout}
 
 var errSurplusConnection = errors.New("the client has a connection to another host")
 
@@ -95,7 +95,8 @@ func (c *Client) hasWaitedForConnections(endpoints []*endpoint, now time.Time) b
 			}
 		}
 	}
-	return now.Sub(newestAt) >= parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]*c.getMonitorInterval()
+	checkCount := parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]
+	return now.Sub(newestAt) >= time.Duration(checkCount)*c.getMonitorInterval()
 }
 
 // dialReplica starts a connection to target if that is due and allowed, with a probe if the host has failed.

@@ -21,7 +21,7 @@ const maxInFlightPerConnection = 1 << 16
 var errConnectionOverloaded = fmt.Errorf("%w: the connection has %d requests in flight",
 	termraft.ErrOverloaded, maxInFlightPerConnection)
 
-var frameReaderPool = sync.Pool{New: func() any { return newFrameReader(nil) }}
+var frameReaderPool = sync.Pool{New: func() any { return new(newFrameReader(nil)) }}
 
 // serverCall is a request that waits for its future.
 type serverCall struct {
@@ -61,7 +61,7 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 	if len(prefix) > 0 {
 		input = io.MultiReader(bytes.NewReader(prefix), input)
 	}
-	frames, _ := frameReaderPool.Get().(frameReader)
+	frames, _ := frameReaderPool.Get().(*frameReader)
 	frames.input.Reset(input)
 	defer func() {
 		frames.input.Reset(nil)
@@ -90,7 +90,7 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 
 // takeDecryptedInput reports whether package tls had records that it has already taken from the socket, for which the
 // poller would report nothing. A read after the deadline returns those, and makes no system call.
-func (c *serverConnection) takeDecryptedInput(frames frameReader) (bool, error) {
+func (c *serverConnection) takeDecryptedInput(frames *frameReader) (bool, error) {
 	if _, isTLS := c.conn.(*tls.Conn); !isTLS || c.poller == nil {
 		return false, nil
 	}

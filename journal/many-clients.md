@@ -1,0 +1,63 @@
+# A client for each of 20,000 workers
+
+## Problem
+
+Every benchmark shared one client among thousands of workers. With a client for each, 7fc4405 stopped: each client opened
+seven connections, those took every file descriptor, the log could not open a file, and all hosts gave up their leaderships.
+Retries then sent 16-21 proposals for each renewal. Below the limit, a connection cost a host 16 KiB and two goroutines: 520 MiB
+and a p99 of 83 ms at 10,000 clients. Options without numbers below were rejected by reasoning, and not built.
+
+The figures are from `scenarios/workers/` on a 32-core VM, with two pinned cores for each of five hosts, and from single runs.
+
+## The descriptors
+
+| Option | Result |
+|---|---|
+| A `MaxConnections` option | Not safe by default, and each listener knows only its own |
+| A counter for the process | Global state. It misses the application's descriptors, and needs a wrapper that hides `*tls.Conn` |
+| The host holds spare descriptors, and closes one before each open | Any accept can take the free one first |
+| **Refuse a client whose descriptor's number is in the top eighth** | The kernel assigns the lowest free number, so that counts the whole process, with no state |
+
+A refusal has to read the handshake, or the reset discards the reason. It therefore holds a descriptor, so a listener has few
+refusals in progress, and the rest wait in the backlog. HTTP and probes have slightly higher limits than the workers: otherwise
+a full host would lock out its operator, and be restarted by its supervisor.
+
+## The server
+
+A worker sends three requests a second, so nothing batches. A request needs one `read` and one `write`, which cost 6 and 18 µs
+on this VM's loopback. That is 0.29 cores at a host's 12,000 requests a second; package `remote` took 0.5 in the first profile.
+
+| Option | Result |
+|---|---|
+| One goroutine for each connection | 4,000 to 10,000 stacks, which every collection scans |
+| One goroutine polls, reads and writes for all | The fewest hand-offs. But TLS cannot read or write without blocking, and a slow `Validate` would stop all clients |
+| An epoll set, and `go` for each ready connection | Stack growth and goroutine exits were 8% of a host's CPU time. In a storm, 1,600 runnable goroutines were ahead of the event loop |
+| The same with 64 idle goroutines | The fleet tool's check for growth failed, rightly |
+| **An epoll set, a task queue, and one spare worker** | 400 goroutines on a host, with or without 4,000 clients |
+
+The spare worker replaces a watchdog timer: if a task blocks, the Go scheduler runs the spare. Queries use the same queue, so a
+slow one no longer delays its connection. Arming the socket again costs 3.6 µs for each request, and could be saved for plaintext.
+
+Package `tls` reads ahead, and the poller does not see what it has buffered. A read after the deadline returns that without a
+system call. TLS connections are admitted at 500 a second for each core, and those that the client has abandoned are skipped.
+
+## The client
+
+| Step | Connections of all hosts, at the peak of the start | Result |
+|---|---|---|
+| One seed, which becomes the host's connection; dials need a reason; surplus ones close | 20,000 afterwards | With TLS, 3,049 requests failed and two leases expired |
+| Cancel parallel dials; wait 6 ET in a backlog; lookups answered by the reader; a 512-byte buffer | 49,000; with TLS 24,000 | None failed. A client that gave up after 3 ET had gone to the end of the backlog again |
+| The stall timeout follows the latency | | See below |
+
+Following the leader is optional, because any replica forwards. With three changes a second it would take 60,000 dials a second,
+so such dials are paid for by replies. The old client also ran a 20 Hz timer for ever, which is 400,000 wake-ups a second for all.
+
+**A wrong guess:** that a budget of one retry for each request, with the existing limit on duplicates, was enough. That limit was
+four for each check and group, which is no limit for a client with one request. On a VM that got half of its CPU time, all hosts
+were slower than ET/4, so every worker dialled, probed and sent twice. The cluster stayed at 60,000-76,000 connections and 2.5
+attempts for each request until the load ended. The timeout now follows the latency, as TCP's does.
+
+## Naming a worker
+
+The name in `termraft://worker/CLUSTER/NAME` was documented as a label, and any caller as free to act for any worker. Binding it
+would have broken a shared certificate during a rolling upgrade. So new certificates carry a further URI, which old hosts ignore.
