@@ -90,7 +90,7 @@ type PlacementStatus struct {
 	ActiveMoves       []Move          `json:"active_moves"`
 	PlannedMoves      []Move          `json:"planned_moves"`
 	BlockedGroups     []BlockedGroup  `json:"blocked_groups"`
-	// RepairPaused says that at least two hosts, and a tenth of all, are silent. Their replicas are not replaced, and
+	// RepairPaused says that at least two hosts, and a tenth of all, are silent or crashing. Their replicas are not replaced, and
 	// none are balanced, until fewer are silent or [Host.ConfirmRepair] is called.
 	RepairPaused bool `json:"repair_paused"`
 }

@@ -27,9 +27,10 @@ func (a *Agent) observeFormation() {
 	})
 	createdCount, namedAt := 0, map[wire.HostID]time.Duration{}
 	for _, record := range r.groups {
-		if record.State == GroupCreated {
+		switch record.State {
+		case GroupCreated:
 			createdCount++
-		} else if record.State == GroupPending {
+		case GroupPending:
 			for _, host := range record.listFutureVoters() {
 				if state := findHost(r.hosts, host).State; state == "" || state == HostAwaited {
 					namedAt[host] = a.now

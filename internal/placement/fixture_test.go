@@ -42,6 +42,7 @@ func drawView(random *rand.Rand) *View {
 			h.Availability = []Availability{Stalled, Silent, Dead, Full, Crashing}[random.IntN(5)]
 		}
 		h.IsSpare = random.IntN(4) == 0
+		h.IsImpaired = random.IntN(20) < faultRate
 		h.IsLeaving = random.IntN(20) < faultRate
 		h.AcceptsReplicas = random.IntN(20) >= faultRate
 		if h.HasSpaceLimit = hasSpaceLimits; hasSpaceLimits {

@@ -113,13 +113,13 @@ func (l *layout) hasMassFailure() bool {
 	return silentCount > 1 && 10*silentCount >= len(staying)
 }
 
-func (h *host) isUnusedSpare() bool { return h.IsSpare && len(h.groups) == 0 }
+// takesOnlyNeededVoters reports whether the host is an impaired one, or a spare without a voter.
+func (h *host) takesOnlyNeededVoters() bool { return h.IsImpaired || h.IsSpare && len(h.groups) == 0 }
 
-// withdrawUnusedSpares keeps the remaining moves, which no group needs, away from the spares without a voter, and
-// from impaired hosts.
-func (l *layout) withdrawUnusedSpares() {
+// restrictDestinations precedes the moves that no group needs.
+func (l *layout) restrictDestinations() {
 	for _, h := range l.hosts {
-		h.AcceptsReplicas = h.AcceptsReplicas && !h.isUnusedSpare() && !h.IsImpaired
+		h.AcceptsReplicas = h.AcceptsReplicas && !h.takesOnlyNeededVoters()
 		h.zone.destinations = nil
 	}
 	l.zones = nil

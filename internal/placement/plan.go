@@ -20,7 +20,7 @@ func MakePlan(view *View) Plan {
 	} else {
 		setLimits := l.assignVoterSets()
 		l.addRequiredMoves()
-		if slices.ContainsFunc(l.hosts, (*host).isUnusedSpare) {
+		if slices.ContainsFunc(l.hosts, (*host).takesOnlyNeededVoters) {
 			setLimits = l.assignVoterSets() // the first sets may include it
 		}
 		// Each accepted round lowers the cost, so this ends. The last round is what the next plan would begin with.
@@ -74,7 +74,7 @@ func (l *layout) addRequiredMoves() {
 	runSteps(l.removeExcessVoters, l.approachTarget)
 	l.plan.IsMassFailure = l.hasMassFailure()
 	runSteps(l.replaceVoters, l.addMissingVoters)
-	l.withdrawUnusedSpares()
+	l.restrictDestinations()
 	runSteps(l.spreadOverZones)
 }
 

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRandomViewsSettleSafelyInOnePlan(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2000) {
 		view := drawView(rand.New(rand.NewPCG(seed, 0)))
 		first := MakePlan(view)

@@ -46,8 +46,8 @@ func (l *layout) describeShareProblem(current []*voterSet, sharesPerHost int) *s
 	participantCount, fixedLoad := 0, 0
 	for i, h := range l.hosts {
 		described := h.Host
-		described.AcceptsReplicas = h.AcceptsReplicas && h.hasSpaceFor(meanGroup) && (needsVoter || !h.isUnusedSpare())
-		described.HasSpaceLimit, described.IsSpare = false, false
+		described.AcceptsReplicas = h.AcceptsReplicas && h.hasSpaceFor(meanGroup) && (needsVoter || !h.takesOnlyNeededVoters())
+		described.HasSpaceLimit, described.IsSpare, described.IsImpaired = false, false, false
 		p.hosts = append(p.hosts, described)
 		p.isParticipant = append(p.isParticipant, described.IsDestination() || h.isStaying() && setLoads[i] > 0)
 		if p.isParticipant[i] {

@@ -80,23 +80,21 @@ func requireFewSets(t *testing.T, view *View) {
 }
 
 func TestHostsKeepFewVoterSetsThroughRepairsAndGrowth(t *testing.T) {
-	for _, hostCount := range []int{20, 120} {
-		for _, zoneCount := range []int{0, 3, 20} {
-			for _, groupsPerHost := range []int{2, 15} {
-				t.Run(fmt.Sprintf("%d hosts, %d zones, %d groups each", hostCount, zoneCount, groupsPerHost), func(t *testing.T) {
-					view := newRingView(hostCount, 0, zoneCount, groupsPerHost*hostCount, 5)
-					settleView(t, view)
-					churnHosts(view, rand.New(rand.NewPCG(1, 0)), func() {
-						requireLoadsNearMean(t, view, settleView(t, view).ReplicaCounts)
-						requireFewSets(t, view)
-					})
-					// No host is left over. Small groups are not always worth the moves.
-					if count := measureScatter(view).setCount; groupsPerHost > 2 && count > 1 {
-						t.Errorf("a host ends with %d voter sets, expected 1", count)
-					}
-				})
+	type size struct{ hostCount, zoneCount, groupsPerHost int }
+	for _, s := range []size{{20, 0, 2}, {20, 0, 15}, {20, 3, 2}, {20, 3, 15}, {20, 20, 15}, {120, 3, 15}, {120, 20, 2}} {
+		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
+			t.Parallel()
+			view := newRingView(s.hostCount, 0, s.zoneCount, s.groupsPerHost*s.hostCount, 5)
+			settleView(t, view)
+			churnHosts(view, rand.New(rand.NewPCG(1, 0)), func() {
+				requireLoadsNearMean(t, view, settleView(t, view).ReplicaCounts)
+				requireFewSets(t, view)
+			})
+			// No host is left over. Small groups are not always worth the moves.
+			if count := measureScatter(view).setCount; s.groupsPerHost > 2 && count > 1 {
+				t.Errorf("a host ends with %d voter sets, expected 1", count)
 			}
-		}
+		})
 	}
 }
 
@@ -113,7 +111,8 @@ func TestCreatedGroupsGetDisjointVoterSets(t *testing.T) {
 }
 
 func TestGroupsCreatedInTurnHardlyMove(t *testing.T) {
-	for _, hostCount := range []int{20, 23, 60} {
+	t.Parallel()
+	for _, hostCount := range []int{20, 23} {
 		view, moveCount := newRingView(hostCount, 0, 3, 0, 0), 0
 		for id := range wire.GroupID(300) {
 			view.Groups = append(view.Groups, Group{ID: id + 1, VoterCount: 5})

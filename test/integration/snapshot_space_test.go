@@ -19,7 +19,7 @@ func (c *fixture) leaveAvailableSpace(byteCount int64, hosts ...hostID) {
 	for _, host := range hosts {
 		file, err := c.GetDisk(host).Create(foreignPath)
 		requireNoError(c.t, err)
-		requireNoError(c.t, vfs.ExtendFile(file, 0, int64(c.GetHost(host).Stats().DiskAvailableBytes)-byteCount))
+		requireNoError(c.t, vfs.ExtendFile(file, 0, c.GetHost(host).Stats().DiskAvailableBytes-byteCount))
 		requireNoError(c.t, errors.Join(file.Sync(), file.Close(), c.GetDisk(host).SyncDirectory("/")))
 	}
 	time.Sleep(2 * time.Second)
