@@ -99,7 +99,7 @@ func (a *Agent) isRebuildUnfinished() bool {
 // advanceFounder takes the next step of a requested rebuild, or undoes one that is no longer requested.
 func (a *Agent) advanceFounder() {
 	f := &a.founder
-	if f.request.Lineage != a.stored.Catalog.Lineage {
+	if f.request.Lineage != a.stored.Catalog.Lineage || f.isFinished && !a.hasUnannouncedCatalog() {
 		*f = founder{}
 	}
 	switch {
