@@ -88,9 +88,9 @@ func (a *Agent) resolveHosts(hosts []wire.HostID) {
 func (a *Agent) buildExchange() *exchange {
 	c := &a.client
 	e := &exchange{request: exchangeRequest{Command: command{Host: a.self}, Query: query{Since: c.version}}}
+	a.addCalls(e)
 	if c.version != 0 { // the first answer says what the catalog lacks
 		a.addReplicas(e)
-		a.addCalls(e)
 		if c.registeredRevision == 0 && a.replicas.queue.GetLength() == 0 {
 			e.request.Command.Registration = a.buildRegistration()
 		}
@@ -117,6 +117,9 @@ func (a *Agent) addCalls(e *exchange) {
 	for _, call := range a.calls {
 		if call.handleAnswer == nil || call.isDone || !a.isDue(call.nextAt) {
 			continue
+		}
+		if call.action != nil && a.client.version == 0 {
+			continue // an uninitialized host is not bound to the catalog yet, which would refuse the command
 		}
 		e.calls = append(e.calls, call)
 		q.Groups = append(q.Groups, call.query.Groups...)

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // discoverCatalog asks other hosts for the catalog while this one knows no member that answers.
 func (a *Agent) discoverCatalog() {
@@ -11,6 +15,12 @@ func (a *Agent) discoverCatalog() {
 	hosts := append(a.registry.ListContacts(), a.listMemberHosts()...)
 	if !a.isInitialized() {
 		hosts = append(hosts, a.findFirstParent()...)
+	}
+	if a.isOneOfManyCallers() { // its attempts ask the members, with backoff; an empty host needs its seed to know them
+		members, configured := a.listMembers(), a.getTree().configuredHosts
+		hosts = slices.DeleteFunc(hosts, func(host wire.HostID) bool {
+			return slices.Contains(members, host) && (a.isInitialized() || !configured.hasHost(host))
+		})
 	}
 	if a.advanceSurvey(&a.surveys.discovery, sortHosts(hosts), surveyRequest{}) {
 		a.bootstrapInheritedCatalog()

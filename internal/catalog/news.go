@@ -52,6 +52,9 @@ func (a *Agent) hasCompleteNews() bool { return a.client.version != 0 && !a.clie
 
 // fetchNews asks peer, whose stamp is newer. Its answer also carries the catalog's members.
 func (a *Agent) fetchNews(peer wire.HostID) {
+	if slices.Contains(a.stored.Catalog.Voters, peer) && a.isOneOfManyCallers() {
+		return // its next answer or poll brings the news
+	}
 	request := surveyRequest{}
 	if a.hasCompleteNews() && a.registry.IsUpgradeFinalized() {
 		request.NewsSince = new(a.stored.Epoch)

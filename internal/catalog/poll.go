@@ -167,6 +167,10 @@ func (a *Agent) advancePoll() {
 	if p.surveyID != 0 && !a.finishPoll() || !a.isDue(p.nextAt) {
 		return
 	}
+	if t := a.getTree(); a.isOneOfManyCallers() && (a.hasAttempt() || !slices.Equal(t.hosts, t.latestHosts)) {
+		p.nextAt = a.scheduleStep(timeout) // it will soon have a forwarder, or the members are busy
+		return
+	}
 	report := a.collectPresence(false)
 	p.server = leader
 	report.IsForLeader = leader != 0

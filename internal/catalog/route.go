@@ -134,3 +134,19 @@ func (a *Agent) reviewRoute() {
 		}
 	}
 }
+
+// isOneOfManyCallers reports whether this host calls a member itself, and thousands of others may be doing the same.
+// That is so for hosts that know only a seed, until they have a place in the tree.
+func (a *Agent) isOneOfManyCallers() bool {
+	members, t := a.listMembers(), a.getTree()
+	_, isForwarder := a.selectServer()
+	switch {
+	case isForwarder || slices.Contains(members, a.self) || a.hasOperatorCall():
+		return false
+	case !a.stored.IsNew && !a.registry.IsUpgradeFinalized():
+		return false // the cluster has no tree yet, and worked without one
+	case a.stored.IsNew && slices.ContainsFunc(members, func(host wire.HostID) bool { return !t.configuredHosts.hasHost(host) }):
+		return true
+	}
+	return len(hostTree{hosts: t.latestHosts, fanout: t.fanout}.listForwarders(a.self)) > 0
+}

@@ -21,6 +21,8 @@ type uplink struct {
 	failureCount int
 	// combineUntil is the earliest time for the attempt after one that has combined requests.
 	combineUntil time.Duration
+	// directPauseUntil is the same after an answer to one of many callers.
+	directPauseUntil time.Duration
 	// progressAt is the time of the last sign that the catalog serves.
 	progressAt time.Duration
 }
@@ -55,7 +57,7 @@ func (a *Agent) advanceUplink() {
 			a.failAttempt(failureSilence)
 		}
 	}
-	if len(a.listMembers()) == 0 || len(a.callers.list) > 0 && !a.hasAttempt() && !a.isDue(u.combineUntil) {
+	if len(a.listMembers()) == 0 || !a.hasAttempt() && a.isPaced() {
 		return
 	}
 	if c.current == nil && a.host.DurableRevision >= c.requiredRevision {
@@ -80,20 +82,34 @@ func (a *Agent) advanceUplink() {
 	a.send(u.server, m)
 }
 
+// isPaced reports whether a new attempt has to wait.
+func (a *Agent) isPaced() bool {
+	u := &a.client.uplink
+	return len(a.callers.list) > 0 && !a.isDue(u.combineUntil) ||
+		a.now < u.directPauseUntil && a.isOneOfManyCallers() && !a.isDue(u.directPauseUntil)
+}
+
 // getAttemptTimeout returns the time for a server's response or its first waitNotice. Passing over a forwarder opens
-// connections nearer to the catalog, so it gets more time, and more after each failure. So does the first request of a
-// new host, which may be one of thousands that know no forwarder yet.
+// connections nearer to the catalog, so it gets more time, and more after each failure.
 func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
-	if isForwarder || a.stored.IsNew && a.stored.Catalog.Lineage == 0 {
-		return a.config.ElectionTimeout << min(a.client.failureCount, 2)
+	switch timeout := a.config.ElectionTimeout; {
+	case isForwarder:
+		return timeout << min(a.client.failureCount, 2)
+	case a.isOneOfManyCallers():
+		return maxWaitTimeouts * timeout
+	default:
+		return timeout / 2
 	}
-	return a.config.ElectionTimeout / 2
 }
 
 // drawBackoff returns a delay that grows with the failures, to at most one election timeout. A server without a leader
 // holds a request for longer than the time between two attempts, so one is waiting when the catalog has recovered.
+// One of many callers waits for 0.5 to 16 election timeouts, or their attempts would keep the members from recovering.
 func (a *Agent) drawBackoff() time.Duration {
 	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 5)
+	if a.isOneOfManyCallers() {
+		delay = a.config.ElectionTimeout / 2 << min(a.client.failureCount, 4)
+	}
 	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
 }
 
@@ -113,6 +129,10 @@ func (a *Agent) handleServerFailure(host wire.HostID, failure serverFailure) {
 	}
 	a.failAttempt(failure)
 	delay := a.drawBackoff()
+	if a.isOneOfManyCallers() {
+		u.resendAt = a.now + delay
+		return
+	}
 	if len(a.listOwnForwarders()) == 0 {
 		delay /= maxVoterCount // the next member may work, so all of them are tried within one backoff
 	}
@@ -164,7 +184,10 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		u.silentSince = 0
 		u.wait = nil
 		u.progressAt = a.now
-		a.poller.scheduleRelease(from, a.now+a.config.ElectionTimeout)
+		if a.isOneOfManyCallers() {
+			u.directPauseUntil = a.now + a.drawBackoff()
+		}
+		a.poller.scheduleRelease(from, max(a.now, u.directPauseUntil)+a.config.ElectionTimeout)
 	}
 	if hasFailure {
 		a.handleServerFailure(from, failure)

@@ -40,7 +40,7 @@ func TestHostsThatKnowFewPeersFormTheirGroupsAndKeepThem(t *testing.T) {
 		c.hasSparsePeers, c.hasSlowLinks = true, true
 		c.groupCount *= 4
 		p := initPhase
-		p.timeLimit = 10 * time.Second
+		p.timeLimit = 20 * time.Second
 		c.measurePhase(p)
 		time.Sleep(10 * electionTimeout) // the hosts leave the members, which were all that they knew at first
 		if count := c.measurePhase(allPhases[1]).socketCount; count > maxSocketCount {

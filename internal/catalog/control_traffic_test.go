@@ -1,0 +1,223 @@
+package catalog
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// recordingEnvironment keeps the messages that an agent sends.
+type recordingEnvironment struct {
+	passiveEnvironment
+	messages map[wire.HostID][]*message
+}
+
+func (e *recordingEnvironment) Release(wire.HostID) {}
+
+func (e *recordingEnvironment) PostEvent(event loop.Event) {
+	if sent, isMessage := event.(loop.SendCatalogMessage); isMessage {
+		var m message
+		_ = json.Unmarshal(sent.Message.Data, &m)
+		e.messages[sent.Peer] = append(e.messages[sent.Peer], &m)
+	}
+}
+
+// trafficFixture is the state of a new catalog with 300 hosts, whose member is host 1.
+type trafficFixture struct {
+	t     *testing.T
+	state *State
+	peers map[wire.HostID]string
+}
+
+const trafficLineage = 7
+
+func newTrafficFixture(t *testing.T) *trafficFixture {
+	f := &trafficFixture{t: t, state: newState(func() {}), peers: map[wire.HostID]string{}}
+	for host := wire.HostID(1); host <= 300; host++ {
+		f.peers[host] = "unused"
+		f.applyCommand(command{Host: host, Registration: &registration{}})
+	}
+	return f
+}
+
+func (f *trafficFixture) applyCommand(c command) {
+	c.CatalogLineage, c.Rules = trafficLineage, currentRules
+	f.state.Apply(wire.Position{}, encodeJSON(&c))
+}
+
+// startAgent returns the agent of host, which is registered and has nothing to ask.
+func (f *trafficFixture) startAgent(host wire.HostID) (*Agent, *recordingEnvironment) {
+	stored := &wire.StoredHost{State: wire.HostState{Incarnation: trafficLineage}}
+	registry, err := NewRegistry(RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, &stored.State)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	e := &recordingEnvironment{messages: map[wire.HostID][]*message{}}
+	a := NewAgent(Config{
+		ElectionTimeout: time.Second, DeadHostTimeout: time.Minute, Random: rand.New(rand.NewPCG(1, uint64(host))),
+		Registry: registry, Environment: e,
+	}, stored, time.Hour)
+	a.learnCatalog(&Members{Lineage: trafficLineage, Voters: []wire.HostID{1}})
+	a.host.DurableRevision = 1 << 30
+	f.synchronize(a)
+	return a, e
+}
+
+func (f *trafficFixture) synchronize(a *Agent) {
+	a.client.isSyncDue = true
+	a.client.current = a.buildExchange()
+	a.handleAnswer(f.state.answerQuery(a.self, &a.client.current.request.Query))
+}
+
+func buildRequest(id uint64, depth int) *message {
+	return &message{Catalog: Members{Lineage: trafficLineage}, Request: &exchangeRequest{ID: id}, Depth: depth}
+}
+
+func TestForwarderCombinesRequestsAndHasOneAttemptAtATime(t *testing.T) {
+	a, e := newTrafficFixture(t).startAgent(19)
+	for child := wire.HostID(20); child < 36; child++ {
+		a.acceptRequests(child, buildRequest(uint64(child), 4))
+		a.advanceUplink()
+	}
+	if len(e.messages) != 1 || len(e.messages[1]) != 1 {
+		t.Fatalf("the forwarder has sent %v, expected one message to host 1", e.messages)
+	}
+	a.handleResponses(1, &message{
+		Catalog: a.stored.Catalog, ForwardedResponses: []*exchangeResponse{{ID: 20, Answer: &answer{}}},
+	})
+	a.answerCallers()
+	a.advanceUplink()
+	if len(e.messages[20]) != 1 || e.messages[20][0].Response.Answer == nil {
+		t.Errorf("host 20 has received %v, expected its answer", e.messages[20])
+	}
+	if len(e.messages[1]) != 2 || len(e.messages[1][1].Forwarded) != 15 {
+		t.Errorf("host 1 has received %v, expected a second message with 15 requests", e.messages[1])
+	}
+}
+
+func TestForwarderRefusesACallerThatIsNotBelowIt(t *testing.T) {
+	a, e := newTrafficFixture(t).startAgent(19)
+	a.acceptRequests(20, buildRequest(20, len(a.listOwnForwarders())))
+	a.acceptRequests(18, buildRequest(18, 9))
+	a.answerCallers()
+	for _, caller := range []wire.HostID{18, 20} {
+		if sent := e.messages[caller]; len(sent) != 1 || sent[0].Response.Answer != nil || sent[0].IsForwarder {
+			t.Errorf("host %d has received %v, expected a refusal", caller, sent)
+		}
+	}
+}
+
+func TestFullQueueShedsRequestsWithGrowingDelays(t *testing.T) {
+	a, e := newTrafficFixture(t).startAgent(19)
+	const firstCaller, lastCaller = 1000, 1000 + 3*maxQueuedRequests
+	for caller := wire.HostID(firstCaller); caller <= lastCaller; caller++ {
+		a.acceptRequests(caller, buildRequest(uint64(caller), 4))
+	}
+	if a.callers.requestCount != maxQueuedRequests {
+		t.Fatalf("%d requests are queued, expected %d", a.callers.requestCount, maxQueuedRequests)
+	}
+	first, last := e.messages[firstCaller+maxQueuedRequests][0].Wait, e.messages[lastCaller][0].Wait
+	if first.Delay <= 0 || last.Delay < 4*first.Delay {
+		t.Errorf("the first shed request returns after %v and the last after %v", first.Delay, last.Delay)
+	}
+}
+
+func TestWaitNoticeKeepsACallerAtItsServer(t *testing.T) {
+	a, e := newTrafficFixture(t).startAgent(20)
+	a.FetchHosts(1)
+	for range 10 {
+		a.advanceUplink()
+		a.handleWaitNotice(19, &waitNotice{Delay: 4 * time.Second})
+		a.now += 5 * time.Second
+	}
+	if len(e.messages) != 1 || len(e.messages[19]) != 10 || a.describeUnavailability() != nil {
+		t.Errorf("the host has sent %v, and has the error %v; expected 10 messages to host 19 and no error",
+			e.messages, a.describeUnavailability())
+	}
+}
+
+func TestOnlyAnOperatorCallPassesOverSilentForwardersAtOnce(t *testing.T) {
+	for _, isOperator := range []bool{false, true} {
+		a, e := newTrafficFixture(t).startAgent(299)
+		if a.FetchHosts(1); isOperator {
+			a.Synchronize(false)
+		}
+		for endAt := a.now + 3*time.Second; a.now < endAt; a.now += time.Millisecond {
+			a.advanceUplink()
+			a.handleServerFailure(a.client.server, failureSilence)
+		}
+		if hasCalledMember := len(e.messages[1]) > 0; hasCalledMember != isOperator {
+			t.Errorf("with an operator's call: %t, the host has called the member: %t", isOperator, hasCalledMember)
+		}
+	}
+}
+
+func TestNewsOfAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
+	f := newTrafficFixture(t)
+	f.applyCommand(command{Reports: []report{{Group: 9, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
+	peer, _ := f.startAgent(20)
+	bystander, _ := f.startAgent(21)
+	member, _ := f.startAgent(22)
+	member.ensureReplica(9)
+	f.applyCommand(command{Host: 301, Registration: &registration{}})
+	f.applyCommand(command{Actions: []action{{Kind: actionDecommission, Host: 150}}})
+	f.applyCommand(command{Actions: []action{*f.state.Groups[9].buildAction(actionDestroy)}})
+	f.synchronize(peer)
+	bystander.storeNews(peer.buildNews(bystander.stored.Epoch))
+	if bystander.client.isSyncDue || bystander.stored.Epoch != f.state.Epoch ||
+		!bystander.registry.IsDecommissioned(150) || !bystander.stored.KnownHosts.hasHost(301) {
+		t.Errorf("the host has stored %+v, and asks the catalog: %t", bystander.stored, bystander.client.isSyncDue)
+	}
+	epoch := member.stored.Epoch
+	if member.storeNews(bystander.buildNews(epoch)); !member.client.isSyncDue || member.stored.Epoch != epoch {
+		t.Error("a host that stores the destroyed group does not ask the catalog")
+	}
+	restarted, _ := f.startAgent(23)
+	restarted.client.version = 0
+	if f.synchronize(restarted); restarted.buildNews(epoch).Epoch != 0 {
+		t.Error("a host tells news from before its restart, whose records it lacks")
+	}
+}
+
+func TestLeaderProbesASilentHostAgainBeforeItIsDead(t *testing.T) {
+	a, _ := newTrafficFixture(t).startAgent(1)
+	a.placementJob.records.hosts = []HostRecord{{
+		ID: 2, HostPlacement: HostPlacement{Availability: placement.Silent, AvailabilityVersion: 1},
+	}}
+	runTicks := func(count int) (actions []action) {
+		for range count {
+			a.now += a.config.ElectionTimeout / 2
+			a.probeHosts()
+			actions = a.judgeHosts(a.countMoves())
+		}
+		return actions
+	}
+	runTicks(40)
+	a.now += a.config.DeadHostTimeout // the leader is paused, and the host may return meanwhile
+	if actions := runTicks(silentProbeCount); len(actions) > 0 {
+		t.Fatalf("the actions are %+v, expected none before the probes have failed", actions)
+	}
+	if actions := runTicks(1); len(actions) != 1 || actions[0].Availability != placement.Dead {
+		t.Errorf("the actions are %+v, expected the host to be dead", actions)
+	}
+}
+
+// Thousands of such hosts start at once, and the members of the catalog must get time to recover.
+func TestHostThatKnowsOnlyASeedRetriesRarely(t *testing.T) {
+	f := newTrafficFixture(t)
+	f.peers = map[wire.HostID]string{2: "unused"}
+	a, e := f.startAgent(299)
+	a.FetchHosts(1)
+	for endAt := a.now + 2*time.Minute; a.now < endAt; a.now += 10 * time.Millisecond {
+		a.advanceUplink()
+		a.handleServerFailure(1, failureRefusal)
+	}
+	if count := len(e.messages[1]); count < 5 || count > 20 {
+		t.Errorf("the member has received %d requests in two minutes, expected 5 to 20", count)
+	}
+}
