@@ -137,7 +137,10 @@ func TestHostThatKeepsRestartingLosesItsReplicas(t *testing.T) {
 		expectEqual(c.T, "host 4", fmt.Sprint(status.Availability, " ", status.ReplicaCount), "crashing 0")
 		c.expectCommits()
 
-		c.waitForPlacement() // it has stayed up
+		c.waitWithin(time.Minute, "host 4 has stayed up, and gets replicas", func() bool {
+			return c.getHostPlacement(4).ReplicaCount > 0
+		})
+		c.waitForPlacement()
 		c.expectReplicaCounts(6, 6, 6, 6)
 	})
 }
