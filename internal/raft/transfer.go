@@ -33,7 +33,7 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 	case r.leadership != nil:
 		t := &r.leadership.transfer
 		f := r.leadership.findFollower(target)
-		if t.target != target && !t.timeoutSent && f != nil && r.isEligible(f) {
+		if t.target != target && !t.timeoutSent && f != nil && r.mayBecomeEligible(f) {
 			*t = transfer{} // the later request wins
 		}
 		r.startTransfer(target, true)
@@ -84,7 +84,7 @@ func (r *Replica) YieldToBetterHost() {
 // its first entry yet. The first answer would otherwise choose the successor.
 func (r *Replica) awaitsBetterSuccessor(successor *follower) bool {
 	isBetter := func(f *follower) bool {
-		return f.link.Priority > successor.link.Priority && r.isEligible(f) && !f.link.Down
+		return f.link.Priority > successor.link.Priority && r.mayBecomeEligible(f) && !f.link.Down
 	}
 	return r.environment.Now-r.leadership.startedAt < r.environment.ElectionTimeout/2 &&
 		slices.ContainsFunc(r.leadership.followers, isBetter)
@@ -129,12 +129,13 @@ func (r *Replica) isReturnAwaited(f *follower) bool {
 	return e.Now-awaitedSince < 10*e.ElectionTimeout
 }
 
-// HasSuccessor reports whether a follower could take over now, or after it has answered the term's first entry.
+// HasSuccessor reports whether a follower could take over now, or after it has answered the term's first entry and
+// applied its backlog.
 func (r *Replica) HasSuccessor() bool {
 	l := r.leadership
 	return l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool {
 		isNew := f.contactAt == 0 && !f.link.Down && r.environment.Now-l.startedAt < r.environment.ElectionTimeout/2
-		return r.isEligible(f) && (isNew || r.isResponsive(f))
+		return r.mayBecomeEligible(f) && (isNew || r.isResponsive(f))
 	})
 }
 
@@ -228,11 +229,14 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	e.Await(target.link)
 }
 
-// isEligible reports whether f may be given the leadership. Every response says whether its state machine can serve, so
-// that is known before its first heartbeat response of the term.
-func (r *Replica) isEligible(f *follower) bool {
-	canServe := f.level != policy.LevelLastResort && (f.canApply || f.contactAt == 0)
-	return canServe && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
+// isEligible reports whether f may be given the leadership now. Every response says whether its state machine can serve,
+// so that is known before its first heartbeat response of the term.
+func (r *Replica) isEligible(f *follower) bool { return f.canApply && r.mayBecomeEligible(f) }
+
+// mayBecomeEligible also holds for a follower that has not answered yet, or whose state machine has a backlog and has not
+// been stuck for long enough to count as faulty.
+func (r *Replica) mayBecomeEligible(f *follower) bool {
+	return f.level != policy.LevelLastResort && !f.link.Suspected && f.link.Priority != wire.PriorityIneligible &&
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 

@@ -8,14 +8,14 @@ import (
 const slowRestoreTime = 8 * electionTimeout
 
 // restartWithSlowRestore returns once the host has joined its groups again, whose state machines it is still restoring.
-func (c *fixture) restartWithSlowRestore(host hostID) {
+func (c *fixture) restartWithSlowRestore(host hostID, restoreTime time.Duration) {
 	c.commit(1, 8)
 	_, err := c.getReplica(host).Snapshot(c.t.Context())
 	requireNoError(c.t, err)
 	c.StopHost(host)
 	c.startPrepared(host, func(m *machine) {
 		m.setHook(stepRestore, func() error {
-			time.Sleep(slowRestoreTime)
+			time.Sleep(restoreTime)
 			return nil
 		})
 	})
@@ -30,7 +30,7 @@ func TestReplicaThatIsBeingRestoredIsGivenNoLeadership(t *testing.T) {
 	}, func(t *testing.T, c *fixture, endLeadership func(*fixture)) {
 		c.setLeader(1)
 		for _, host := range []hostID{2, 3, 4} { // so that only host 5 can take over
-			c.restartWithSlowRestore(host)
+			c.restartWithSlowRestore(host, slowRestoreTime)
 		}
 		endLeadership(c)
 		for range 50 {
@@ -39,5 +39,15 @@ func TestReplicaThatIsBeingRestoredIsGivenNoLeadership(t *testing.T) {
 			expectTrue(t, leader == 0 || leader == 1 || leader == 5, "host %d leads during its restore", leader)
 		}
 		time.Sleep(slowRestoreTime)
+	})
+}
+
+func TestDrainWaitsForASuccessorThatIsAboutToFinishItsRestore(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.restartWithSlowRestore(2, electionTimeout/2)
+		c.StopHost(3)
+		requireNoError(t, c.GetHost(1).Drain(t.Context()))
+		expectEqual(t, "the leaderships of the drained host", c.GetHost(1).Stats().Leaders, 0)
 	})
 }
