@@ -27,6 +27,8 @@ These were decided by reasoning. Only the `--join` row was seen to fail: the rep
 
 ## The planner
 
+[Voter sets](voter-sets.md) have since replaced the second pass that is described here.
+
 A host's fair share depends on the zones and on the groups that cannot move. Instead of solving for it, the planner runs
 twice: a plain greedy plan finds each host's share, and a second one reaches it while it prefers hosts that are peers already.
 The second takes the whole excess of one host at a time. After doubling 1,500 hosts, a host has 22 peers; 50 replicas on
@@ -80,4 +82,4 @@ move onto a leaving host, and expected a decommissioned host to drop a suspended
 ## Left out
 
 - A rebuilt or restored catalog forgets which groups were managed. The voter count would have to be in the group's own log.
-- Replicas count alike. The catalog knows neither their size nor their traffic.
+- Replicas count alike. The catalog does not know their traffic, and uses their [size](capacity.md) only as a limit.

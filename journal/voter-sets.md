@@ -1,0 +1,85 @@
+# Voter sets
+
+## Problem
+
+A batch serves the groups that have the same followers, and a host pays for each peer. The planner preferred hosts that were
+peers already, one replica at a time. After a quarter of 120 hosts were replaced in turn, and 60 added, a host had 85 peers and
+47 voter sets on average, for 50 replicas: nearly every group had its own batch.
+
+## Decision
+
+Above 16 hosts, the planner divides the hosts into disjoint voter sets. It cuts each into four shares, and gives the hosts
+that are left over their part of the shares. The groups are then divided among the shares. Sets and shares are placed by the
+same code as the groups of a small cluster, so zones, spares and failed hosts need no second implementation.
+
+No record holds the sets. The planner finds them again from the groups' voters, heaviest first, and makes the moves that no
+group needs only if they lower one cost: sets beyond the limit, then squared loads, sets and moves.
+
+## The alternatives
+
+All were built. **One** leaves up to four hosts empty. **Four** gives every host four different sets. **Drifting** began with
+disjoint sets, and only bounded them at four; it is commit da3a551. **Peers** is the earlier planner.
+
+Twenty two-core virtual machines, 300 groups of five, load from clients, the same build for every layout, alternating runs.
+Drifting and Peers have the layout that results from replacing three of 14 hosts and adding six.
+
+| Layout | Sets, peers of a host | 100,000/s, even: p50; p99, in ms | 60,000/s, zipf 0.99: p99 |
+|---|---|---|---|
+| One, and the chosen planner | 1, 4 | 14-17; 43, 44, 61 | 37, 35, 35 |
+| Four | 4, 7.6 | 22-24; 75, 76, 79 | 49, 57, 50 |
+| Drifting | 4, 11 | 34-37; 132, 114, 148 | 86, 75, 103 |
+| Peers | 68, 19 | 47-52; 193, 162, 170 | 141, 159, 91 |
+
+The next tables are computed from the planners' layouts: three zones, 15 groups for each initial host, a quarter of the hosts
+replaced one at a time, and then half as many added. The hot host is the busiest one under zipf 0.99, over the mean, in 200
+random rankings. A loss is the chance that random simultaneous failures take some group's majority, with the groups that it
+then takes, in 40,000 draws. The repair is that of one host with 50 replicas.
+
+| 20 hosts, then 30 | Peers, sets (most) | Hot host | Loss, 3 hosts | Repair: most to one host; all moves | Moves in all |
+|---|---|---|---|---|---|
+| Chosen | 4, 1 | 1.71 | 1.4%, 50 | 23; 119 | 3,040 |
+| One | 4, 1 | 1.76 | 1.4%, 50 | 11; 251 | 4,240 |
+| Four | 14, 4 | 2.03 | 5.5%, 13 | 16; 98 | 2,347 |
+| Drifting | 14, 4 | 2.03 | 5.5%, 13 | 17; 103 | 2,404 |
+| Peers | 29, 50 | 2.07 | 38%, 2 | 4; 53 | 1,593 |
+
+| 120 hosts, then 180 | Peers, sets (most) | Hot host | Loss, 18 hosts | Repair: most to one host; all moves | Moves in all |
+|---|---|---|---|---|---|
+| Chosen | 4, 1 | 5.2 | 25%, 54 | 22; 126 | 21,852 |
+| One | 4, 1 | 5.1 | 25%, 54 | 3; 250 | 25,680 |
+| Four | 16, 4 | 5.7 | 62%, 22 | 19; 116 | 15,382 |
+| Drifting | 16, 4 | 5.7 | 62%, 22 | 16; 115 | 15,735 |
+| Peers | 126, 51 | 5.8 | 99.99%, 13 | 3; 55 | 9,608 |
+
+With 23 hosts, One leaves three empty and the others 16% above the mean. The chosen planner has 2.0 sets a host, at most four,
+and no host is over 4% above the mean. A repair there sends up to 59 of 75 replicas to one host.
+
+The price is about twice the moves, and a repair that goes to fewer hosts. On the 20 machines, at 40,000/s and with a timeout of
+5 s, a lost host's 75 small replicas were replaced after 11.2, 10.7 and 11.1 s, against 9.6, 9.8 and 9.6 s for the previous release
+on a ring. It made 144 moves against 76. p99 during the repair was 30-32 ms against 48-50, which includes that release's other
+differences. Repairs of large groups were not timed; they should take longer in proportion to the column "most to one host".
+
+## Wrong guesses
+
+- "At most four sets is nearly as good as one." Drifting met that bound, and lost over half of the gain. Peers cost as much as sets.
+- "Disjoint sets concentrate hot groups." The hottest group dominates any layout, and overlapping sets add others to its hosts.
+- "Planning the disjoint sets afresh converges." When a plan was cut short and made again, 22 hosts moved for ever: which hosts
+  were left over changed with the weights. Three changes were needed. Sets are cut in the order of their hosts. A leftover's
+  set claims only the shares that it weighs. The layout that keeps the heaviest sets competes. With only the first two, 10 of 96 cases did
+  not end in 300 plans; with only the last, 2 of 32 in 400. With all, every case ended, most with 1.0 to 1.7 times the
+  first plan's moves, and the worst with 5.4 times. There is no proof.
+- "Squared loads and sets make a sufficient cost." One host stayed 42% above the mean to save sets, and after that was fixed, a
+  new one stayed empty. Loads far from the mean now weigh more.
+- "A host without recorded groups is empty." At the first start of 1,000 hosts, the job began 3,759 moves towards hosts whose groups
+  were still pending. Those now count, and a host says when it has enrolled its own. One timeout remains, because nothing tells
+  when a program has made its last `StartGroup` call.
+
+## Cost of planning
+
+A plan for 10,000 hosts and 100,000 groups takes 0.2 to 1.1 s. Making the planner itself incremental was not tried. Instead the job
+follows a plan while the catalog changes only by that plan's own steps, and plans again at most every 15 µs for each group.
+It still compares all records with their previous copies, by pointer. About 1 in 4,000 random clusters needs a second plan.
+
+## Left out
+
+Clusters of up to 16 hosts are placed replica by replica as before. Four shares cannot balance them: six hosts need six sets.
