@@ -22,8 +22,8 @@ Wrong guesses, and what showed them:
   old log, under an id that the others had replaced. Votes are now compared by replica id, in the view of every voter.
 - *A host that never reached a catalog cannot rebuild one.* Three seeds lost the catalog within a round trip of its first commit,
   so that no host had. Such a host may now call, if it is named as lost.
-- *The fill of a recovered catalog is evidence.* Hosts without their volumes join that catalog and complete its fill. A directory
-  that joined after the recovery now counts as empty.
+- *The fill of a recovered catalog is evidence.* Hosts without their volumes join that catalog and complete its fill. The census
+  counts them as silent.
 - *A recovery can be reported at once.* The recovered catalog then recorded it, and halted the real group when its volumes
   returned. The report now waits for the census.
 - *A recovered catalog does no harm.* A drill with real processes recovered a former member, whose outdated catalog then replaced the

@@ -22,10 +22,9 @@ type censusRequest struct {
 }
 
 type censusAnswer struct {
-	// IsEmpty and JoinedAt describe the directory. IsLoading says that the answer is incomplete.
-	IsEmpty   bool              `json:"empty,omitempty"`
-	IsLoading bool              `json:"loading,omitempty"`
-	JoinedAt  wire.CatalogStamp `json:"joined_at,omitzero"`
+	// IsEmpty says that the directory has reached no catalog, and IsLoading that the answer is incomplete.
+	IsEmpty   bool `json:"empty,omitempty"`
+	IsLoading bool `json:"loading,omitempty"`
 	// KnownHosts and Decommissioned extend and limit the census.
 	KnownHosts     hostSet `json:"known_hosts,omitempty"`
 	Decommissioned hostSet `json:"decommissioned,omitempty"`
@@ -42,9 +41,7 @@ type censusAnswer struct {
 type census struct {
 	// lostHosts are asked, but not awaited.
 	lostHosts []wire.HostID
-	// isEvidence, if set, restricts the answers that count.
-	isEvidence func(*censusAnswer) bool
-	survey     survey
+	survey    survey
 }
 
 // advanceCensus asks the hosts that have given no evidence yet. It returns the others' answers, and why the census is
@@ -58,7 +55,7 @@ func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer,
 		if c.survey.firstID == 0 || contact.censusID < c.survey.firstID {
 			answer = nil
 		}
-		isEmpty := answer != nil && (answer.IsEmpty || c.isEvidence != nil && !c.isEvidence(answer))
+		isEmpty := answer != nil && answer.IsEmpty
 		if answer != nil && !isEmpty && !answer.IsLoading {
 			answers[host] = answer
 			continue
@@ -109,7 +106,7 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 // reaches every host of a large cluster.
 func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	answer := &censusAnswer{
-		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(), JoinedAt: a.stored.JoinedAt,
+		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(),
 		KnownHosts: newHostSet(a.listCensusHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
 	}
 	var decommissioned []wire.HostID

@@ -79,9 +79,6 @@ func (a *Agent) advanceRecovery() {
 		return
 	}
 	state.census.lostHosts = a.listRecoveryLostHosts()
-	state.census.isEvidence = func(answer *censusAnswer) bool {
-		return stored.CatalogLineage == 0 || answer.JoinedAt.Lineage <= stored.CatalogLineage
-	}
 	answers, err := a.advanceCensus(&state.census)
 	isComplete := err == nil && a.hasWaitedForContact()
 	if isComplete != state.isComplete || getErrorText(err) != getErrorText(state.err) {

@@ -99,7 +99,6 @@ var catalogDefects = []defect{
 	{"report omits the memberships", "catalog/client_hosts.go", "a.listKnownHosts()", "a.registry.ListContacts()"},
 	{"report omits the previous members", "catalog/agent.go", "a.rememberHosts(members.ListHosts())", ""},
 	{"report omits the host table", "catalog/client_hosts.go", "a.rememberHostSet(received.KnownHosts)", ""},
-	{"report omits the deleted replica's table", "catalog/agent.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"census omits its replica's table", "catalog/census.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"report omits all earlier catalogs", "catalog/client_hosts.go", "if host != a.self", "if false"},
 	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},

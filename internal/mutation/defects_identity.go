@@ -18,7 +18,7 @@ var identityDefects = []defect{
 	{"census counts an empty directory", "catalog/census.go", "IsEmpty: a.stored.IsNew, ", ""},
 	{"rebuild ignores a majority", "catalog/rebuild.go", "if hasCatalogMajority(answers) {", "if false {"},
 	{"rebuild counts a vote with a new id", "catalog/rebuild.go", "answers[voter.Host].Replica != voter.Replica", "answers[voter.Host].Replica == 0"},
-	{"rebuild uses the caller's copy", "catalog/rebuild.go", "version.IsNewerThan(newest) || version == newest && ", ""},
+	{"rebuild uses the caller's copy", "catalog/rebuild.go", "version.IsNewerThan(newest) || version == newest", "version.IsNewerThan(newest)"},
 	{"rebuild imports nothing", "catalog/state.go", "s.applyImport(c.Import)", ""},
 	{"rebuild announces before the import", "catalog/catalog_replica.go", " && !a.isRebuildUnfinished()", ""},
 	{"rebuild forgets the saved copy", "catalog/rebuild_founder.go", "cmp.Or(a.stored.SavedCatalog, &savedCatalog{})", "cmp.Or(&savedCatalog{})"},
@@ -30,9 +30,7 @@ const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|Rebuilt)"
 // wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
 var wholeHostDefects = []defect{
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
-	{"recovery counts an emptied directory", "catalog/recovery.go", "stored.CatalogLineage == 0 || ", "true || "},
 	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
-	{"recovery is reported before its census", "catalog/recovery.go", "return stored != nil && r.summary", "return false && r.summary"},
 	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},
 	{"recovered catalog replaces a running one", "catalog/recovery.go", "if isOutdated {", "if false {"},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},

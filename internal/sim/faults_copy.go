@@ -55,13 +55,17 @@ func (w *world) newRegistry(
 	return registry
 }
 
-// injectClone lets a clone of h, at its own address or announcing that of h, dial the peers that h is connected to.
+// injectClone lets a clone of h dial the peers that reach h. One that announces the address of h is recognized only by
+// a peer that has met h.
 func injectClone(h *host, _ time.Duration) {
 	w := h.world
-	clone := h.openImage(pick(w.random, "clone", formatAddress(h.id)), h.peers)
+	address := pick(w.random, "clone", formatAddress(h.id))
+	clone := h.openImage(address, h.peers)
 	for _, peer := range w.hosts {
 		connected := w.getRoute(h.id, peer.id).connection
-		if clone == nil || peer == h || !h.answers(peer) || connected.dialer != h.process || connected.acceptor != peer.process {
+		isRecognizable := address != formatAddress(h.id) || connected.dialer == h.process && connected.acceptor == peer.process
+		if clone == nil || peer == h || peer.process == nil || !h.answers(peer) || !isRecognizable ||
+			len(peer.process.runner.registry.GetAddresses(h.id)) == 0 {
 			continue
 		}
 		if peer.process.runner.registry.CheckGreeting(h.id, clone.GetGreeting()) == nil {

@@ -32,6 +32,7 @@ func (s *script) emptyLostHosts() {
 // requireDestroyedRecord checks that the catalog has the destruction, of which no replica has a trace.
 func (s *script) requireDestroyedRecord() {
 	s.runFor(3 * electionTimeout)
+	s.dropUnknownCatalog() // an abandoned one may have drawn the higher lineage
 	record := s.getRecord()
 	s.require(record.State == catalog.GroupDestroyed, "the rebuilt catalog has %+v, expected a destroyed group", record)
 }
@@ -64,7 +65,8 @@ func TestRebuildSurvivesACrashAtEveryWrite(t *testing.T) {
 		founder.callAgent(time.Hour, func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(1, 2) }, func(error) {})
 		s.runFor(5*electionTimeout - time.Millisecond)
 		lastWrite := founder.disk.writeCount + writeCount
-		s.runUntil(electionTimeout, func() bool { return founder.disk.writeCount >= lastWrite })
+		end := s.now + electionTimeout
+		s.waitUntil(2*electionTimeout, "the write", func() bool { return founder.disk.writeCount >= lastWrite || s.now > end })
 		founder.crash(true)
 		founder.start()
 		err := s.runRebuild(3, 1, 2)
@@ -113,4 +115,34 @@ func TestRunWithoutAVolumeCostsNoReplicaIDAndHidesNoRollback(t *testing.T) {
 			hasReset := s.getStats(3).IdentityResets.Load() > 0
 			s.require(hasReset == isRolledBack, "host 3 has taken new ids: %t, expected %t", hasReset, isRolledBack)
 		})
+}
+
+// No copy survives, and host 6 knows host 7 only from the old catalog's table.
+func TestEmptyRebuiltCatalogAwaitsAHostThatFailsAfterTheCensus(t *testing.T) {
+	runScript(t, getCatalogSettings(7, 2), 2, func(s *script) {
+		s.requireAgentCall(6, func(a *catalog.Agent) *catalog.Call { return a.Synchronize(false) })
+		s.removeAddress(6, 7)
+		s.loseHosts(1, 2, 3, 4, 5)
+		s.schedule(2*electionTimeout, func() { s.crashHosts(7) })
+		s.requireRebuild(6, 1, 2, 3, 4, 5)
+		s.require(s.readCatalog().Hosts[7].State == catalog.HostAwaited, "the fill does not wait for host 7")
+		s.getHost(6).process.runner.registry.SetAddress(7, formatAddress(7))
+		s.emptyLostHosts()
+	})
+}
+
+func TestFirstCatalogAwaitsAHostThatOnlyAMembershipNames(t *testing.T) {
+	runScript(t, getCatalogSettings(4, 2), 2, func(s *script) {
+		s.upgradeCluster()
+		s.crashHosts(2)
+		others := hostIDs{1, 3, 4}
+		for _, id := range others {
+			s.removeAddress(id, 2)
+		}
+		s.runFor(6 * electionTimeout)
+		s.require(s.readCatalog().Hosts[2].State == catalog.HostAwaited, "the fill does not wait for host 2")
+		for _, id := range others {
+			s.getHost(id).process.runner.registry.SetAddress(2, formatAddress(2))
+		}
+	})
 }

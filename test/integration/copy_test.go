@@ -158,6 +158,7 @@ func TestCopyOfAClusterMovesNoReplicaToTheOriginal(t *testing.T) {
 	runEmptyDeployment(t, 4, func(c *directoryCluster) {
 		c.usesCallback = true
 		c.deployGroups(placement{1: {2, 3}})
+		c.setPeerAddresses(c.hostIDs...)
 		c.stopHosts(2) // so that the move cannot begin
 		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(2, 4)}))
 		time.Sleep(electionTimeout)

@@ -1,0 +1,13 @@
+package sim
+
+import "testing"
+
+func TestRestartedPeerRefusesACloneBeforeItMeetsTheOriginal(t *testing.T) {
+	runScript(t, getScriptSettings(3), 1, func(s *script) {
+		clone := s.getHost(3).openImage("clone", s.getHost(3).peers)
+		s.crashHosts(1)
+		s.getHost(1).start()
+		err := s.getHost(1).process.runner.registry.CheckGreeting(3, clone.GetGreeting())
+		s.require(err != nil, "host 1 accepts a clone of host 3")
+	})
+}
