@@ -1,5 +1,7 @@
 # Routes around a dead link
 
+[connections.md](connections.md) has since limited relays to group peers, one at a time.
+
 When two hosts cannot reach each other, calls on one cannot reach leaders on the other. The transport can tunnel such a
 connection through a third host (`Config.EnableRelays`). A hello with lane 255, and the target's id after the greeting,
 requests the tunnel. After the relay's reply, the two ends run their own TLS and handshake over it.

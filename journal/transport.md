@@ -1,5 +1,7 @@
 # Transport
 
+[connections.md](connections.md) has since made each connection carry both directions, with one dial loop for each peer.
+
 ## Problem
 
 Three requirements conflict. A killed peer must be noticed in about a millisecond. A silently cut connection must be
