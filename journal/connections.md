@@ -51,7 +51,25 @@ The right column includes the other changes of those days. The injector delayed 
 previous one, which had not mattered while only keepalives came that way. It now reads ahead. The gap beside lossy hosts is
 still about 50 ms longer than it was, and the cause is not isolated.
 
-IDLE_SECTION
+Eight chains and ten stars among the generated seeds 5001 to 5100 passed, in one run each on a busy machine. The median gap of the
+chains was 418 ms, against 367 ms at 7fc4405, and that of the stars 315 ms, against 514 ms.
+
+## Packets and the idle cost
+
+Five hosts with 300 groups in one process, on loopback, before and after this change alone. One run on each of five VMs.
+
+| | Before | After |
+|---|--:|--:|
+| Sockets of a host, without its listener | 16 | 8 |
+| Goroutines of all hosts | 257 | 137 |
+| Packets for one proposal of a sequential caller | 16.0-16.3 | 12.3-12.8 |
+| Packets a second when idle, less the VM's own 708 | 307-320 | 199-202 |
+| Cores when idle | 0.021-0.032 | 0.019-0.034 |
+
+An idle pair must exchange heartbeats and responses every 0.3 election timeouts. That takes three writes if one host's response
+shares a write with its heartbeats, and otherwise four: 100 to 133 a second for five hosts. In virtual time they make 117, of
+which 2.4 are keepalives. The other packets are TCP's acknowledgements. The CPU time did not fall measurably.
+
 ## Wrong guesses
 
 - **A backoff of one election timeout is harmless, because a restarted host dials by itself.** It dials only hosts that it

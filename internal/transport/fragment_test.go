@@ -97,7 +97,10 @@ func TestJitterDoesNotSlowALargeFrame(t *testing.T) {
 		var writeCount atomic.Int64
 		source := startHost(t, network, 1, withConnectionHook(func(conn net.Conn) net.Conn {
 			return netfault.AddDelays(conn, func() time.Duration {
-				return []time.Duration{1, 25, 25}[writeCount.Add(1)%3] * time.Millisecond
+				if writeCount.Add(1)%3 == 0 {
+					return time.Millisecond
+				}
+				return 25 * time.Millisecond
 			}, func() time.Duration { return 0 })
 		}))
 		target := startHost(t, network, 2)

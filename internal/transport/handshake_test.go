@@ -82,13 +82,13 @@ func TestDisconnectAlsoClosesConnectionsInGreetingCheck(t *testing.T) {
 			sendFrames("before")
 			var expected []string
 			if isEstablished {
-				time.Sleep(testTimeout)
+				time.Sleep(testTimeout / 2)
 				expected = []string{"before"}
 			}
 			isRefusing.Store(true)
 			host.Disconnect(2)
 			sendFrames("after")
-			time.Sleep(testTimeout)
+			time.Sleep(testTimeout / 2)
 			host.expectFrames(t, expected...)
 			peer.expectFrames(t, expected...)
 			other.expectFrames(t, "before", "after")

@@ -36,7 +36,8 @@ func TestAttachmentsArriveInTheirFramesAndLargeFramesAreOwned(t *testing.T) {
 	for _, option := range []func(*Config){withVersions(5, 5), withVersions(4, 4), withPrefixCodec} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			var owned [][]byte
-			source := startHost(t, network, 1, option, func(c *Config) { c.MaxQueueBytes = 64 << 20 })
+			delay := withWriteDelay(time.Microsecond) // so that Close begins before the first fragment
+			source := startHost(t, network, 1, option, delay, func(c *Config) { c.MaxQueueBytes = 64 << 20 })
 			target := startHost(t, network, 2, option, func(c *Config) {
 				deliver := c.Deliver
 				c.Deliver = func(from wire.HostID, lane wire.Lane, frame []byte) {
