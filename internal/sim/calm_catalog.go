@@ -213,7 +213,9 @@ func (h *host) findUnsettledAgent() string {
 		if h.storesEndedLineage(g) {
 			return fmt.Sprintf("it stores destroyed group %d", g.id)
 		}
-		if r := h.getReplica(g); r != nil && r.handle.GetView().Leader == 0 && !r.handle.GetView().Removed {
+		// The record of a group without a majority may list a removed replica for good, which then keeps asking for it.
+		if r := h.getReplica(g); r != nil && r.handle.GetView().Leader == 0 &&
+			(!r.handle.GetView().Removed || !w.hasIntactMajority(g)) {
 			needsTimer = true
 		}
 		if protocol := h.getRaft(g); protocol != nil && protocol.GetLastIndex() > 0 &&
