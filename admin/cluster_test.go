@@ -61,6 +61,7 @@ func TestStatusFollowsTheCatalogThroughARebuild(t *testing.T) {
 			return bytes.Contains(expectBody(t, host, http.MethodGet, "/api/status", http.StatusOK), []byte("catalog_filling"))
 		})
 		cluster.StartHost(1)
+		cluster.SetLeader(1, 1) // the group's leader reports the loss of host 3
 		if status := waitForProblems(t, cluster, 2, ""); status.Catalog.State != "available" {
 			t.Fatalf("the catalog is %v, expected it to be available", status.Catalog)
 		}
