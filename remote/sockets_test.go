@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,22 +123,20 @@ func TestRunningClientFollowsAReplacedAuthority(t *testing.T) {
 	writeClientFiles(oldAuthority)
 	clientTLS, err := certs.LoadTLSConfig(files)
 	require.NoError(t, err)
-	address, conns := make(chan string, 1), make(chan net.Conn, 100)
-	address <- serveOnLoopback(t, host, oldTLS)
+	var address atomic.Pointer[string]
+	var latestConn atomic.Pointer[net.Conn]
+	address.Store(new(serveOnLoopback(t, host, oldTLS)))
 	client := newTestClient(t, ClientConfig{
 		Addresses: map[termraft.HostID]string{1: "localhost:1"}, TLS: clientTLS,
 		Dial: func(ctx context.Context, _ termraft.HostID, _ string) (net.Conn, error) {
-			current := <-address
-			address <- current
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", current)
-			conns <- conn
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", *address.Load())
+			latestConn.Store(&conn)
 			return conn, err
 		},
 	})
 	proposeCommand(t, client, "a")
 	writeClientFiles(replacement)
-	<-address
-	address <- serveOnLoopback(t, host, replacementTLS)
-	require.NoError(t, (<-conns).Close())
+	address.Store(new(serveOnLoopback(t, host, replacementTLS)))
+	require.NoError(t, (*latestConn.Load()).Close())
 	proposeCommand(t, client, "b")
 }
