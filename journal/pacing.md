@@ -1,5 +1,7 @@
 # Immediate or paced batching
 
+This describes the pacer and the write hold, which [rounds](rounds.md) have replaced.
+
 ## The problem
 
 At 60,000 proposals a second the hosts used 6.5-6.9 cores, against 6.3 for etcd/raft, and half of that was system

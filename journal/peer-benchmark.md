@@ -147,3 +147,14 @@ rest of the trial. Jittered exponential backoff (2 to 512 ms) was not enough, wh
 up, so with 3,000 groups at 450,000/s a backlog still caused 3.5 to 7 million refusals a second, and 190,000 commits. A
 token bucket now limits a host's retries to its rate of new requests. We kept the first backoff at 2 ms, because a longer
 one would add to the peers' latency during leader changes.
+
+## The same placement for each peer
+
+The ratio of a forwarded call used to be taken against peers on their leaders. It is now taken only against `etcd-any` and `dragonboat-any`.
+etcd/raft's p99 at 60,000/s is about twice as high when it forwards.
+
+The state machine returns one byte that depends on the request and its index, and the caller recomputes it from `Result.Index`. A larger value
+would allocate, and a table of indexes would cost a cache miss for each call.
+
+The log reuses its files after about 18 s at 60,000/s. Before that, zero-filling took a tenth of the hosts' CPU time on small VMs, so
+the default warm-up is 20 s. The peers' logs are preallocated.

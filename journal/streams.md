@@ -51,3 +51,13 @@ whose own gains were not separated here. p99 in ms:
   a third of that profile, and the callers' goroutines are another third.
 - **That the first version's accounting was complete.** A review found that deferred bytes did not count against a nearly full disk,
   that a halted replica could still be given records, and that a database waited for a flush that never came.
+
+## One accessor, and an assertion
+
+Every vote, campaign and change of the log had its own call to leave the fast path, and a forgotten one would lose an acknowledged entry.
+The end of the log is now readable only through an accessor that leaves the fast path. Each flush asserts that the deferred records still
+continue the same follower's log, so any other missing call halts that replica before it writes. The first assertion also required a clean
+hard state, and failed in 1% of the seeds: the loop rewrites an unchanged one after a change of identity.
+
+A record used to count as its leader's whichever host had sent it. It now stands for an `Append` from the voter on the sending host, so a second
+leader halts the follower in both encodings.

@@ -188,3 +188,13 @@ buffer, which copies only payloads. `BenchmarkReadEntries`, in ns an entry, thre
 | `wire.CloneData` | 355, 361, 323 | 1,436, 1,543, 1,732 |
 
 Reads of both groups allocate about 13% fewer bytes. A sparse group pays one allocation for each read system call (250 instead of 7).
+
+## Files that were deleted and soon created again
+
+The log kept room for its needed segments to double. Snapshots free segments in bursts, so under a steady load it deleted files at each trough,
+and created and zero-filled others a moment later. In a test with twelve equal cycles it deleted 1,404 files. It now keeps the files of its
+recent peak, and deletes none there. We did not measure the effect on latency.
+
+Two attempts failed an existing test. Counting the peak from the start kept the files of a first burst that never recurs. Replacing the
+doubling by the peak deleted and created files around relocations, which recur more slowly than the window. So both rules apply, and
+the peak counts only once a file has been deleted.

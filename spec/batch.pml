@@ -9,6 +9,9 @@
  *   committed_apply  it gets only committed entries;
  *   readable_entry   an entry that bypasses the log in memory is on the disk.
  *
+ * An origin that commits on the followers' acknowledgements is commit_entry, which needs no live leader, and a commit
+ * report. What that means to reads is outside this model.
+ *
  * A message that was sent can be delivered at any later time, any number of times. A batch has one record of one entry,
  * and its number is that entry's position. A report that excludes the record has no effect on the group.
  */
