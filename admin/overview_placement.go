@@ -36,6 +36,9 @@ func (m *clusterModel) addPlacement(status *termraft.PlacementStatus) {
 		if host != nil && placement.Leaving {
 			host.Notes = append(host.Notes, "leaving")
 		}
+		if host != nil && (placement.Availability == "full" || placement.Availability == "crashing") {
+			host.Notes = append(host.Notes, placement.Availability)
+		}
 		if host != nil && placement.PlannedReplicaCount != placement.ReplicaCount {
 			host.Notes = append(host.Notes, formatQuantity(placement.PlannedReplicaCount, "replica")+" planned")
 		}

@@ -38,8 +38,8 @@ The size of a snapshot is known only once it is written, so the writer takes fro
 
 | Tried | Result |
 |---|---|
-| After a failure, try once without any limit | A snapshot that freed no log fitted into the reserve, and would have left the host full. It may now take only what it frees |
-| Let that trial refuse other groups while it runs | Other groups got `ErrDiskFull` in a few percent of the runs of one test. Commands now use the part of the reserve that no snapshot may take: 100 of 100 runs pass |
+| After a failure, try once without any limit | Dropped by reasoning: a snapshot that frees no log could fit into the reserve, and leave the host full. It may now take only what it frees |
+| Let that trial refuse other groups while it runs | Other groups got `ErrDiskFull` in occasional runs of one test. Commands now use the part of the reserve that no snapshot may take: 100 of 100 runs pass |
 | No trial while the host has headroom | Not built. A group that only the reserve could compact would be refused for good |
 | Refuse a group without a snapshot as soon as space is scarce | It was refused with a log of a few entries. It now has the trial first |
 

@@ -37,7 +37,7 @@ then takes, in 40,000 draws. The repair is that of one host with 50 replicas.
 
 | 20 hosts, then 30 | Peers, sets (most) | Hot host | Loss, 3 hosts | Repair: most to one host; all moves | Moves in all |
 |---|---|---|---|---|---|
-| Chosen | 4, 1 | 1.71 | 1.4%, 50 | 23; 119 | 3,040 |
+| Chosen | 4, 1 | 1.73 | 1.5%, 50 | 19; 104 | 2,916 |
 | One | 4, 1 | 1.76 | 1.4%, 50 | 11; 251 | 4,240 |
 | Four | 14, 4 | 2.03 | 5.5%, 13 | 16; 98 | 2,347 |
 | Drifting | 14, 4 | 2.03 | 5.5%, 13 | 17; 103 | 2,404 |
@@ -45,14 +45,14 @@ then takes, in 40,000 draws. The repair is that of one host with 50 replicas.
 
 | 120 hosts, then 180 | Peers, sets (most) | Hot host | Loss, 18 hosts | Repair: most to one host; all moves | Moves in all |
 |---|---|---|---|---|---|
-| Chosen | 4, 1 | 5.2 | 25%, 54 | 22; 126 | 21,852 |
+| Chosen | 4, 1 | 5.2 | 25%, 54 | 20; 116 | 18,652 |
 | One | 4, 1 | 5.1 | 25%, 54 | 3; 250 | 25,680 |
 | Four | 16, 4 | 5.7 | 62%, 22 | 19; 116 | 15,382 |
 | Drifting | 16, 4 | 5.7 | 62%, 22 | 16; 115 | 15,735 |
 | Peers | 126, 51 | 5.8 | 99.99%, 13 | 3; 55 | 9,608 |
 
 With 23 hosts, One leaves three empty and the others 16% above the mean. The chosen planner has 2.0 sets a host, at most four,
-and no host is over 4% above the mean. A repair there sends up to 59 of 75 replicas to one host.
+and no host is over 4% above the mean. A repair there sends on average 61 of 75 replicas to one host.
 
 The price is about twice the moves, and a repair that goes to fewer hosts. On the 20 machines, at 40,000/s and with a timeout of
 5 s, a lost host's 75 small replicas were replaced after 11.2, 10.7 and 11.1 s, against 9.6, 9.8 and 9.6 s for the previous release
