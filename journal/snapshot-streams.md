@@ -113,3 +113,10 @@ to 43–63 ms.
 
 - The search costs about four round trips, so a transfer of less than 20 round trips stays below 80%.
 - A writer encodes, writes and syncs in turn. Overlapping them needs a second task for each file.
+
+## The first step under jitter
+
+In the first epoch the jitter is unknown, so one late chunk gave the least step, and later steps are bounded by its square.
+The first step is now at least 2. In the simulator, 8 MiB over 2 MiB/s with up to 40 ms of delay take a median of 4.3 s either
+way. Of 400 seeds, two took over 5 s before, and none does now; the longest takes 5.0 s, so the tail is shorter but not gone.
+A larger allowance for jitter, a longer memory of it, and an exponent of 3/4 each lengthened a queue in the link tests.

@@ -10,6 +10,7 @@ const (
 	initialWindowBytes = 32 << 10
 	// A window changes by a factor between minStep and maxStep, or more on a long link; see estimateStep.
 	minStep, maxStep = 1.2, 8
+	minFirstStep     = 2
 	// A chunk takes about chunkDuration on the link, since a small entry may wait behind it. A window holds enough
 	// chunks to overlap their reads, and few enough that their overhead is small.
 	chunkDuration                          = 2 * time.Millisecond
@@ -139,7 +140,11 @@ func (w *window) estimateStep() float64 {
 		windowDuration = min(windowDuration, float64(delay+w.jitter+w.referenceRoundTrip/4)/addedShare)
 	}
 	safeStep := max(float64(w.maxRoundTrip)/windowDuration, 2)
-	return max(min(step, w.step*w.step, safeStep, stepLimit), minStep)
+	leastStep := minStep
+	if w.epoch == 1 { // the jitter is not known yet, so all of it has been taken for delay
+		leastStep = minFirstStep
+	}
+	return max(min(step, w.step*w.step, safeStep, stepLimit), leastStep)
 }
 
 func (w *window) beginEpoch(step float64, referenceRoundTrip time.Duration) {
