@@ -36,9 +36,9 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRequest) bool {
 	e := r.environment
 	hasNewerLog := r.getLastPosition().IsNewerThan(m.Last)
-	// A candidate that this replica has encouraged has raised its term, which ends the leadership anyway.
-	isEncouraged := !m.PreVote && r.following.challenger == from
-	if r.isSticky() && !m.Transfer && !isEncouraged {
+	// A candidate to which this replica has granted a pre-vote has raised its term, which ends the leadership anyway.
+	wasGrantedPreVote := !m.PreVote && r.following.challenger == from
+	if r.isSticky() && !m.Transfer && !wasGrantedPreVote {
 		r.AwaitLeader()
 		if m.PreVote {
 			r.timer.refused = &refusedPreVote{from: from, envelope: *envelope, request: *m, receivedAt: e.Now}
