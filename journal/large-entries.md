@@ -59,6 +59,8 @@ are faulted in, and lose their groups. On a busy 32-core machine the same load h
 ## The price
 
 - A change of lane waits for the group's answers, so a large entry in a busy group takes one more round trip.
-- A transfer starts with 16 KiB, so 8 MiB take at least nine round trips.
+- A transfer starts with 16 KiB, so 8 MiB take at least nine round trips. For a sequential caller on loopback, in three alternating
+  runs on a busy machine, a call with 300 KiB went from 4.3-5.1 to 6.8-7.7 ms, one with 1 MiB from 10-12 to 14-17 ms, and one
+  with 8 MiB from 79-86 to 62-69 ms. Eight callers of 1 MiB were about as fast as before.
 - A leader whose large entries do not pass, while its small ones do, is replaced after an election timeout instead of 60 ms.
 - A host is not judged slow while a large entry or a snapshot passes one of its links slowly.
