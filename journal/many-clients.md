@@ -47,7 +47,7 @@ system call. TLS connections are admitted at 500 a second for each core, and tho
 |---|---|---|
 | One seed, which becomes the host's connection; dials need a reason; surplus ones close | 20,000 afterwards | With TLS, 3,049 requests failed and two leases expired |
 | Cancel parallel dials; wait 6 ET in a backlog; lookups answered by the reader; a 512-byte buffer | 49,000; with TLS 24,000 | None failed. A client that gave up after 3 ET had gone to the end of the backlog again |
-| The stall timeout follows the latency | | See below |
+| A task queue in the server; the stall timeout follows the latency | 36,000; with TLS 23,000 | The largest resident set fell from 197-214 to 125-136 MiB (three runs). The two were not measured apart |
 
 Following the leader is optional, because any replica forwards. With three changes a second it would take 60,000 dials a second,
 so such dials are paid for by replies. The old client also ran a 20 Hz timer for ever, which is 400,000 wake-ups a second for all.
@@ -56,6 +56,18 @@ so such dials are paid for by replies. The old client also ran a 20 Hz timer for
 four for each check and group, which is no limit for a client with one request. On a VM that got half of its CPU time, all hosts
 were slower than ET/4, so every worker dialled, probed and sent twice. The cluster stayed at 60,000-76,000 connections and 2.5
 attempts for each request until the load ended. The timeout now follows the latency, as TCP's does.
+
+The starved VM was not available again, so that fix is shown only in virtual time: 200 requests to slow hosts took 733 attempts and
+168 dials at 7fc4405, and now take at most 250 and 3. With three changes of leader a second in every group, p99 was 12 ms.
+
+## What was missed
+
+- **150 MiB with TLS:** 187-199 MiB. A `tls.Conn` keeps about 10 KiB, and the collector doubles that.
+- **200,000 workers,** with 20 two-core hosts and ten four-core machines for the clients, failed twice in the load generator. It
+  spent 60% of its CPU time in `connect`, and ran up to 34 s late, so that it still sent when the hosts' machines ended. The guess
+  was the search for a free port, but 48,000 connections from a script took 45 µs each: the cause is not known. The hosts admitted
+  all workers, with at most 128 MiB each, and no call on them took longer than 1.7 s. `scenarios/workers/machines-30.json` needs
+  larger machines for its clients.
 
 ## Naming a worker
 
