@@ -14,7 +14,9 @@ A forwarded call took four message delays: to the leader, to the followers, back
 | The same, and the leader reports its own write too | 3 | Estimated at 0.6 ms less with five voters. Not built: it needs the leader's writes tracked by batch |
 | Move leaderships to the callers | 2 | Calls on one group come from all hosts |
 
-In a round, the copies travel in frames that leave anyway. A lone forwarded call pays three more packets for one delay less.
+In a round, the copies travel in frames that leave anyway. A lone forwarded call paid three more packets for one delay less: 15.2
+instead of 12.4 on loopback. Large fleets of small machines are short of packets at just such rates, so a lone call among nearby peers
+now takes the four delays.
 
 ## Why it is as safe
 
@@ -30,7 +32,7 @@ What changes is that **the leader's commit index no longer covers every result.*
   thought of it; an existing integration test failed.
 
 The simulator's commit rule said that a leader is the first to commit an entry. A follower may now be, but only if a majority has sent
-acknowledgements of that index in that term, and the check of a durable quorum is unchanged. Six planted defects are caught.
+acknowledgements of that index in that term, and the check of a durable quorum is unchanged. Seven planted defects are caught.
 
 ## Gain
 

@@ -149,7 +149,7 @@ func (e *Engine) runSteps(now time.Duration, input *loop.Input) loop.Demand {
 	for {
 		part := takeStepInput(&remaining)
 		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
-		part.Holds = input.Holds
+		part.Holds, part.SavesPackets = input.Holds, e.round.savesPackets()
 		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.isTimed()
 		output := e.loop.Step(now, &part)
 		if e.dispatch(output); isLast {

@@ -15,6 +15,7 @@ import (
 type round struct {
 	// interval is the result of hold.ComputeInterval at the last send. While it is zero, nothing is held.
 	interval  time.Duration
+	roundCost time.Duration // that of the interval
 	startedAt time.Duration
 	phase     phase
 	// hasWritten says that a write has started in this round, and isWriting that the last write has no result yet.
@@ -36,6 +37,13 @@ func (r *round) getWriteDeadline() time.Duration {
 
 // isTimed reports whether the next round waits for a timer. Otherwise it begins once this one has sent its frames.
 func (r *round) isTimed() bool { return r.interval >= hold.TimerResolution }
+
+// distantRoundCost is more than a round costs within a site.
+const distantRoundCost = 2 * hold.MaxInterval
+
+// savesPackets reports whether the host serves a lone call among nearby peers. The copies of the acknowledgements would
+// then share no frame, and add a quarter to its packets.
+func (r *round) savesPackets() bool { return r.interval == 0 && r.roundCost < distantRoundCost }
 
 func (r *round) recordWrite() { r.hasWritten, r.isWriting = true, true }
 
@@ -64,6 +72,7 @@ func (r *round) finishSend(demand loop.Demand) {
 	if !demand.HasSentData && !r.hasWritten {
 		return
 	}
+	r.roundCost = demand.RoundCost
 	if r.interval = hold.ComputeInterval(demand.CallCount, demand.RoundCost); r.isTimed() {
 		r.phase = phaseSent
 	}

@@ -94,3 +94,16 @@ func TestCheapRoundWaitsOnlyForItsWrite(t *testing.T) {
 		{now: 1100 * microsecond, hasWriteResult: true, startsWrite: true, callCount: 100, expectedDeadline: noDeadline},
 	})
 }
+
+func TestOnlyALoneCallAmongNearbyPeersSavesPackets(t *testing.T) {
+	for demand, expected := range map[loop.Demand]bool{
+		{CallCount: 1, RoundCost: time.Millisecond}:      true,
+		{CallCount: 2, RoundCost: time.Millisecond}:      false,
+		{CallCount: 1, RoundCost: 10 * time.Millisecond}: false,
+	} {
+		r := round{hasWritten: true}
+		if r.finishSend(demand); r.savesPackets() != expected {
+			t.Errorf("after %+v, savesPackets is %t", demand, !expected)
+		}
+	}
+}

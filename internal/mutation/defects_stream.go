@@ -75,6 +75,7 @@ var streamDefects = []defect{
 	{"origin counts a follower twice", "raft/early_commit.go", " || slices.Contains(b.early.reporters, from)", " || slices.Contains(b.early.reporters, nil)"},
 	{"origin waits for the leader", "raft/early_commit.go", "b.awaitedBy == 0 ||", "true ||"},
 	{"origins are announced to an earlier release", "raft/early_commit.go", "!e.IsUpgradeFinalized || ", ""},
+	{"redundancy check misses an origin's commit", "raft/redundancy.go", "max(r.commit, l.reads.exposed)", "r.commit"},
 	{"read misses an origin's commit", "raft/read.go", "read.exposed > r.commit", "false"},
 
 	// Taking over deferred records.

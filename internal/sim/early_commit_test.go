@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -50,6 +51,17 @@ func TestReadWaitsForAnEntryThatAnOriginMayHaveCommitted(t *testing.T) {
 		s.requireNoResult(reads[0])
 		s.releaseFrames(held)
 		s.waitForSuccess(reads...)
+	})
+}
+
+func TestRedundancyCheckCoversAnEntryThatAnOriginMayHaveCommitted(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
+		s.commitThroughOrigin()
+		check := s.submitCall(2, request.KindCheckRedundancy)
+		s.requireNoResult(check)
+		s.releaseFrames(held)
+		s.waitForSuccess(check)
 	})
 }
 
