@@ -84,7 +84,9 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
 //
 // A promoted replica serves only once the catalog, or else every host that is not in LostHosts, has confirmed that its
-// group has not moved on. An empty data directory confirms nothing. [Status].Err names the hosts that it waits for; to
+// group has not moved on. An empty data directory confirms nothing. If one of LostHosts still runs as a voter when the
+// survivor starts, the recovery has no effect on other hosts until the call is repeated.
+// [Status].Err names the hosts that it waits for; to
 // give up more of them, repeat the call with a longer list.
 //
 // A group of which no survivor has any trace is forgotten, so [GroupConfig].InitialVoters creates it again, empty.

@@ -28,6 +28,9 @@ Wrong guesses, and what showed them:
   returned. The report now waits for the census.
 - *A recovered catalog does no harm.* A drill with real processes recovered a former member, whose outdated catalog then replaced the
   running one and moved replicas back to that host. It is now announced only after the census, and deleted if that finds a better one.
+- *A host that is named as lost is off.* A review ran `recover` beside two healthy hosts. Its fence took their votes at the first
+  frame, and every write since was lost. The fence, the report and the first term now wait 2 ET for an objection. One is stored,
+  because a later partition would otherwise look like the loss.
 
 ## Starting from the newest copy
 

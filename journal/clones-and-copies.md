@@ -39,6 +39,10 @@ the original's addresses from the copied catalog, and would also confirm the cop
 Reading the callers of `Metadata` showed a third path: the copy's `remote` server sent clients to the original's port for a host that
 had not started. A fourth was the address that the catalog's leader attaches to a move.
 
+A review on real processes left one original address in the copy's `Peers`. The copy was refused while the originals ran, and was
+admitted when one restarted. A refusal is evidence, so a directory at a new address now stores it, and connects only to other copies
+until it is emptied or adopted. A host that has kept its address never does, since the original can be refused too.
+
 The price: a cluster that moves as a whole stays marked. Its hosts still find each other through their peers, but publish no
 `Metadata` of a host whose address they have not heard.
 

@@ -59,6 +59,7 @@ type Agent struct {
 	revokedHosts []wire.HostID
 	// isDeclaredLost and isDecommissioned say that a peer has refused this host for that reason.
 	isDeclaredLost, isDecommissioned bool
+	hasDisconnectedClone             bool
 
 	// joinedAt is when this run has learned its incarnation.
 	now, startedAt, joinedAt, deadline time.Duration
@@ -144,6 +145,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainCatalogVoters()
 		a.maintainPlacement()
 	}
+	a.disconnectClone()
 	a.publishClusterError()
 	a.isIdle = a.deadline == raft.Never
 	a.advancePoll()

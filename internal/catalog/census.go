@@ -19,6 +19,8 @@ import (
 type censusRequest struct {
 	// Recovered maps each group that the asker has recovered to the last entry from before that recovery.
 	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
+	// Replaced is storedRecovery.Replaced.
+	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
 }
 
 type censusAnswer struct {
@@ -35,6 +37,8 @@ type censusAnswer struct {
 	Replica   wire.ReplicaID  `json:"replica,omitempty"`
 	// Advanced lists the groups of the request of which the host has a later membership.
 	Advanced []wire.GroupID `json:"advanced,omitempty"`
+	// VotesInReplaced says that the host is still a voter in one of the lineages that the asker has replaced.
+	VotesInReplaced bool `json:"votes,omitempty"`
 }
 
 // census is one run. Its zero value has not started.
@@ -108,6 +112,7 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	answer := &censusAnswer{
 		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(),
 		KnownHosts: newHostSet(a.listCensusHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
+		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
 	var decommissioned []wire.HostID
 	for host, peer := range a.registry.getPeers() {

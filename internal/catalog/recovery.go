@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,21 +18,42 @@ type storedRecovery struct {
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
 	CatalogLineage uint64 `json:"catalog_lineage,omitempty"`
+	// Replaced maps each group whose replica the recovery has promoted or discarded to the lineage that it had.
+	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
+	// IsChecked says that no lost host has objected in time. Until then the recovery has no effect on other hosts.
+	// ObjectingHosts still vote in a replaced group. Their later silence proves nothing, so only the operator clears it.
+	IsChecked      bool          `json:"checked,omitempty"`
+	ObjectingHosts []wire.HostID `json:"objecting,omitempty"`
 }
 
-// RecordRecovery adds lostHosts to the recovery in state. Unless isNew is set, it changes only a state that has one.
-func RecordRecovery(state *wire.HostState, lostHosts []wire.HostID, isNew bool) (hasChanged bool, err error) {
+// RecordRecovery adds lostHosts and replaced to the recovery in state. If replaced is empty, it changes only a state
+// that has one.
+func RecordRecovery(state *wire.HostState, lostHosts []wire.HostID, replaced map[wire.GroupID]uint64) (hasChanged bool, err error) {
 	content, err := decodeRegistry(state)
-	if err != nil || content.Recovery == nil && !isNew {
+	if err != nil || content.Recovery == nil && len(replaced) == 0 {
 		return false, err
 	}
-	if content.Recovery == nil {
-		content.Recovery = &storedRecovery{CatalogLineage: content.Catalog.Lineage}
+	previous := cmp.Or(content.Recovery, &storedRecovery{CatalogLineage: content.Catalog.Lineage})
+	next := &storedRecovery{
+		LostHosts: sortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
+		Replaced: map[wire.GroupID]uint64{},
 	}
-	previous := content.Recovery.LostHosts
-	content.Recovery.LostHosts = sortHosts(slices.Concat(previous, lostHosts))
+	maps.Copy(next.Replaced, previous.Replaced)
+	maps.Copy(next.Replaced, replaced)
+	content.Recovery = next
 	state.Registry = encodeJSON(&content)
-	return isNew || len(content.Recovery.LostHosts) > len(previous), nil
+	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(previous.ObjectingHosts) > 0, nil
+}
+
+func (c *registryContent) isRecoveryUnchecked() bool {
+	return c.Recovery != nil && !c.Recovery.IsChecked
+}
+
+// IsRecoveryUnchecked reports whether the host must not show its fences yet, which take the votes of the lost hosts.
+func (r *Registry) IsRecoveryUnchecked() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.content.isRecoveryUnchecked()
 }
 
 // ListStoredHosts returns the hosts of which state records that they are part of the cluster.
@@ -45,6 +67,8 @@ type recovery struct {
 	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
 	groups map[wire.GroupID]wire.Position
 	census census
+	// lostSurvey asks the lost hosts whether they still vote.
+	lostSurvey survey
 	// isComplete says that the census has all its answers. Otherwise err says why, once it has begun.
 	isComplete bool
 	err        error
@@ -62,6 +86,9 @@ func (a *Agent) advanceRecovery() {
 	if stored == nil {
 		return
 	}
+	if !stored.IsChecked {
+		a.checkLostHosts()
+	}
 	state.groups = map[wire.GroupID]wire.Position{}
 	needsCensus := a.hasUnannouncedCatalog()
 	for _, r := range a.replicas.list {
@@ -70,6 +97,9 @@ func (a *Agent) advanceRecovery() {
 			needsCensus = needsCensus || !r.hint.IsSuperseded &&
 				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
 		}
+	}
+	if !stored.IsChecked {
+		return
 	}
 	if len(state.groups) == 0 && !needsCensus {
 		a.registry.update(func(content *registryContent) { content.Recovery = nil })
@@ -96,6 +126,41 @@ func (a *Agent) advanceRecovery() {
 	if isComplete && !state.isCatalogConfirmed && a.hasUnannouncedCatalog() && a.stored.SavedCatalog == nil {
 		a.judgeRecoveredCatalog(answers)
 	}
+}
+
+// checkLostHosts gives the hosts that were named as lost the time to object, as those of a healthy cluster do when the
+// recovery has run on the wrong one.
+func (a *Agent) checkLostHosts() {
+	stored, s := a.stored.Recovery, &a.recovery.lostSurvey
+	if len(stored.ObjectingHosts) > 0 {
+		return
+	}
+	a.advanceSurvey(s, stored.LostHosts, surveyRequest{Census: &censusRequest{Replaced: stored.Replaced}})
+	objecting := slices.DeleteFunc(slices.Clone(stored.LostHosts), func(host wire.HostID) bool {
+		c := a.getContact(host)
+		return c.censusID < s.firstID || !c.census.VotesInReplaced
+	})
+	if len(objecting) > 0 || a.hasWaitedForContact() && a.hasWaitedSince(s.startedAt, 1) {
+		a.registry.update(func(*registryContent) {
+			stored.ObjectingHosts = objecting
+			stored.IsChecked = len(objecting) == 0
+		})
+		a.replicas.reviewedPhase = clientPhase{}
+	}
+}
+
+// votesInAny reports whether this host is a voter of one of the groups with the given lineages.
+func (a *Agent) votesInAny(lineages map[wire.GroupID]uint64) bool {
+	for id, lineage := range lineages {
+		summary := &a.server.summary
+		if r := a.replicas.byID[id]; r != nil {
+			summary = &r.summary
+		}
+		if summary.ID == id && summary.IsCommittedVoter && !summary.IsRemoved && summary.Committed.Lineage == lineage {
+			return true
+		}
+	}
+	return false
 }
 
 // judgeRecoveredCatalog deletes the recovered catalog if the old one has moved on to hosts that still have it.
@@ -142,7 +207,10 @@ func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (id
 // not know the running group, and would record the recovery and make that group halt.
 func (a *Agent) isRecoveryWithheld(r *replica) bool {
 	stored, state := a.stored.Recovery, &a.recovery
-	return stored != nil && r.summary.RecoveredAfter.Index != 0 && a.stored.Catalog.Lineage != stored.CatalogLineage &&
+	if stored == nil || r.summary.RecoveredAfter.Index == 0 {
+		return false
+	}
+	return !stored.IsChecked || a.stored.Catalog.Lineage != stored.CatalogLineage &&
 		(!state.isComplete || len(state.advancedHosts[r.id]) > 0)
 }
 
@@ -155,6 +223,12 @@ func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool
 	isRecorded := r.summary.IsCommittedVoter && record.Lineage == r.summary.Committed.Lineage && a.isCatalogComplete()
 	stored, state := a.stored.Recovery, &a.recovery
 	switch {
+	case stored != nil && len(stored.ObjectingHosts) > 0:
+		return false, fmt.Errorf("this replica was recovered without hosts %v, but they have since run with their data, so "+
+			"it does not serve; empty this host's data directory to let it rejoin them; only to give them up all the same, "+
+			"stop them and repeat the recovery", stored.ObjectingHosts)
+	case a.stored.isRecoveryUnchecked():
+		return false, nil
 	case stored == nil || isRecorded && a.stored.Catalog.Lineage == stored.CatalogLineage:
 	case len(state.advancedHosts[r.id]) > 0:
 		return false, fmt.Errorf("this replica was recovered, but hosts %v have later entries of the group; it does not "+

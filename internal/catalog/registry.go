@@ -67,6 +67,8 @@ type registryContent struct {
 	Address string `json:"address,omitempty"`
 	// IsCopy says that the host may be part of a copy of its cluster, so that the stored addresses lead to the original.
 	IsCopy bool `json:"copy,omitempty"`
+	// IsClone says that the host is known to be a copy, because its original ran at the same time. It implies IsCopy.
+	IsClone bool `json:"clone,omitempty"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
@@ -175,7 +177,7 @@ func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	// Both terms of the sum only rise, so a change of the catalog's members spreads like any other.
 	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
 	return loop.StoreRegistry{
-		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp,
+		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
 		IsUpgradeFinalized: r.content.MinProtocolVersion >= currentRules,
 	}, true
 }

@@ -50,7 +50,7 @@ func (c *registryContent) markAsCopy() {
 func (r *Registry) compareCopyStatus(g *greeting) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasMetOriginal = r.hasMetOriginal || !g.IsCopy && !g.IsNew
+	r.hasMetOriginal = r.hasMetOriginal || !g.IsCopy && !g.IsNew && !r.content.IsClone
 	isCopy := !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
 	if isCopy != r.content.IsCopy {
 		r.content.IsCopy = isCopy

@@ -15,8 +15,9 @@ type greeting struct {
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
 	// Process is random for each run of the host. Protocol version 4 has none.
 	Process uint64 `json:"process,omitempty"`
-	// IsCopy is registryContent.IsCopy.
-	IsCopy bool `json:"copy,omitempty"`
+	// IsCopy and IsClone are those of registryContent.
+	IsCopy  bool `json:"copy,omitempty"`
+	IsClone bool `json:"clone,omitempty"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
 }
@@ -27,7 +28,7 @@ func (r *Registry) GetGreeting() []byte {
 	defer r.mutex.Unlock()
 	return encodeJSON(&greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
-		Process: r.config.Process, IsCopy: r.content.IsCopy,
+		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
 	})
 }
 
@@ -43,6 +44,9 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 		return nil
 	}
 	if err := r.checkAdmission(host, &g); err != nil {
+		return err
+	}
+	if err := r.checkCloneStatus(host, &g); err != nil {
 		return err
 	}
 	if err := r.admitProcess(host, g.getProcess()); err != nil {

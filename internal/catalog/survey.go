@@ -122,6 +122,9 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 		a.isDeclaredLost = true
 		a.replicas.reviewedPhase = clientPhase{}
 	}
+	if refusal.Code == wire.RefusalDuplicateID {
+		a.registry.markAsClone()
+	}
 	a.isDecommissioned = a.isDecommissioned || refusal.Code == wire.RefusalDecommissioned
 	// The members of a group must find each other even while the catalog has no majority.
 	if !a.hasAddress(host) && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {

@@ -116,7 +116,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits:         limits,
-			AdmissionDelay: h.getAdmissionDelay(),
+			AdmissionDelay: h.getAdmissionDelay(), HoldsFences: h.Registry.IsRecoveryUnchecked(),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

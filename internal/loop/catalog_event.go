@@ -44,14 +44,17 @@ func (event SendCatalogMessage) handle(l *Loop) {
 
 // StoreRegistry replaces wire.HostState.Registry, and the stamp that the host's frames carry.
 type StoreRegistry struct {
-	Data     []byte
-	Revision uint64
-	Stamp    wire.CatalogStamp
+	// HoldsFences says that a recovery has yet to check that its lost hosts do not run.
+	HoldsFences bool
+	Data        []byte
+	Revision    uint64
+	Stamp       wire.CatalogStamp
 	// IsUpgradeFinalized is that of raft.Environment.
 	IsUpgradeFinalized bool
 }
 
 func (event StoreRegistry) handle(l *Loop) {
+	l.peers.HoldFences(event.HoldsFences)
 	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
 	l.environment.IsUpgradeFinalized = event.IsUpgradeFinalized

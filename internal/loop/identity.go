@@ -15,6 +15,7 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 		isSoleVoter = isSoleVoter || len(voters) == 1 && voters[0].Host == l.config.Host
 	}
 	l.peers = peer.NewTable(&l.environment, boot, stored, l.config.Contacts, isSoleVoter)
+	l.peers.HoldFences(l.config.HoldsFences)
 	l.peers.ExtendVerification(l.config.AdmissionDelay)
 	for _, r := range l.listReplicas() {
 		if stored.State.Incarnation == 0 && r.id != wire.CatalogGroup {

@@ -37,8 +37,10 @@ func (l *Loop) getStatusError(r *replica) error {
 		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
 		if reason == raft.LeaderlessNotVoter { // it names no cause
 			groupErr, lastErr = nil, groupErr
-		} else if r.raft.GetLastIndex() == 0 || r.raft.GetRecoveredPosition().Index != 0 {
+		} else if r.raft.GetLastIndex() == 0 {
 			creationErr = r.creationErr
+		} else if r.raft.GetRecoveredPosition().Index != 0 {
+			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery is unconfirmed
 		}
 	}
 	return cmp.Or(l.getFitnessError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)

@@ -35,6 +35,8 @@ import (
 // Config configures a Loop.
 type Config struct {
 	Host wire.HostID
+	// HoldsFences is the first value of StoreRegistry.HoldsFences.
+	HoldsFences bool
 	// AdmissionDelay is the time for which peers may hold back their first frames, because the host has a new address.
 	AdmissionDelay time.Duration
 	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.

@@ -25,7 +25,7 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|Rebuilt)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|CopyThat|Rebuilt)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
 var wholeHostDefects = []defect{
@@ -33,6 +33,10 @@ var wholeHostDefects = []defect{
 	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
 	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},
 	{"recovered catalog replaces a running one", "catalog/recovery.go", "if isOutdated {", "if false {"},
+	{"recovery ignores a running lost host", "catalog/census.go", "a.votesInAny(asked.Replaced)", "false"},
+	{"recovery shows its fence at once", "peer/output.go", "if t.holdsFences && ", "if false && "},
+	{"refused copy keeps trying", "catalog/registry_clone.go", "if r.hasNewAddress && ", "if false && "},
+	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},

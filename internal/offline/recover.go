@@ -77,7 +77,13 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	}
 	plan := &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}
 	state := own.Log.Host.State
-	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, plan.changesReplicas())
+	replaced := map[wire.GroupID]uint64{}
+	for i, decision := range decisions {
+		if decision.Action != Keep {
+			replaced[own.Replicas[i].Group] = own.Replicas[i].Lineage
+		}
+	}
+	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, replaced)
 	plan.recovery.Registry = state.Registry
 	plan.AddsLostHosts = hasChanged && !plan.changesReplicas()
 	return plan, err

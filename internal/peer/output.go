@@ -55,6 +55,9 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holds
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
 	info.Echo = p.state.FindWatermark(p.directory)
+	if t.holdsFences && info.Echo.IsRevocation() {
+		info.Echo = wire.Watermark{}
+	}
 	info.Directory = t.identity.directory
 	if p.state.Directory != 0 {
 		info.EchoDirectory = p.directory

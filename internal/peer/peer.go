@@ -41,7 +41,11 @@ type Table struct {
 	boot        wire.BootID
 	peers       []*Peer // by raft.Link.Index
 	identity    identity
+	holdsFences bool
 }
+
+// HoldFences sets whether the watermarks that a recovery has stored are kept from the hosts that it has given up.
+func (t *Table) HoldFences(isHeld bool) { t.holdsFences = isHeld }
 
 // ListPeers returns the peers in the order of their links. The caller must not modify the slice.
 func (t *Table) ListPeers() []*Peer { return t.peers }

@@ -10,8 +10,9 @@ import (
 )
 
 // Adopt declares a copied directory to be the current one. If a host has already started on the copy and taken new
-// replica ids, each replica that its group has not accepted yet gets its old id back.
-func Adopt(options wal.Options) error {
+// replica ids, each replica that its group has not accepted yet gets its old id back. adoptState reports whether it
+// has changed the host state.
+func Adopt(options wal.Options, adoptState func(*wire.HostState) bool) error {
 	// This comes first, because no later start knows that the files are copies.
 	if err := snapshot.SyncFiles(options.FS, options.Directory); err != nil {
 		return err
@@ -31,6 +32,9 @@ func Adopt(options wal.Options) error {
 			state.Replica, state.PreviousReplica = state.PreviousReplica, 0
 			batch.PutHardState(group.ID, state)
 		}
+	}
+	if stored.Loss == wire.LossNone && adoptState(&stored.State) { // the host state would acknowledge a loss
+		batch.PutHostState(stored.State)
 	}
 	if batch.Len() > 0 {
 		batch.SetSequence(stored.Sequence)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -34,7 +35,7 @@ func (s *testStorage) copyWithoutSync() *vfs.Memory {
 
 func TestCopiedSnapshotFileSurvivesPowerLossAfterFirstUse(t *testing.T) {
 	for name, use := range map[string]func(wal.Options) error{
-		"adoption": Adopt,
+		"adoption": func(options wal.Options) error { return Adopt(options, func(*wire.HostState) bool { return false }) },
 		"recovery": func(options wal.Options) error { return Recover(options, &Recovery{}) },
 		"start": func(options wal.Options) error {
 			_, _, err := Open(options, testInlineBytes)

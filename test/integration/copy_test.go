@@ -89,6 +89,27 @@ func TestCopyOfAClusterNeverDialsTheOriginal(t *testing.T) {
 	})
 }
 
+func TestCopyThatIsGivenAnAddressOfTheOriginalNeverJoinsIt(t *testing.T) {
+	runVariants(t, map[string][]hostID{"all originals run": nil, "one is down at first": {1}}, func(t *testing.T, down []hostID) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			copied := c.copyCluster()
+			delete(copied.addresses, 3)
+			c.stopHosts(down...)
+			copied.startHosts(1, 2)
+			time.Sleep(recoveryBound)
+			c.stopHosts(1, 2)
+			copied.restartHosts(2)
+			for range 3 {
+				_, _ = copied.getGroup(1, 1).Propose(c.Context(), []byte("drill"))
+				time.Sleep(recoveryBound)
+			}
+			c.startHosts(1, 2)
+			c.waitForVoters(c.hostIDs...)
+			c.expectCommandsEverywhere("first")
+		})
+	})
+}
+
 func TestCloneOfARunningHostIsRefused(t *testing.T) {
 	runVariants(t, map[string]string{
 		"it announces its own address": "", "it announces the original's": "host4.invalid:1",
@@ -109,7 +130,8 @@ func TestCloneOfARunningHostIsRefused(t *testing.T) {
 			clone.startHosts(4)
 			clone.startGroup(4, 1, nil)
 			clone.expectNoAnswers(1, 4)
-			expectMessage(c.T, clone.hosts[4].GetCatalogStatus().Err, "two processes have host id 4")
+			expectMessage(c.T, clone.hosts[4].GetCatalogStatus().Err, "the handshake with host")
+			expectTrue(c.T, clone.logs.hasLine("two processes have host id 4"), "the clone does not report its original")
 			expectTrue(c.T, c.logs.hasLine("another process has this host's id"), "the original does not report its clone")
 			c.commitCommand(4, 1, "third")
 			c.expectNoIdentityResets()
@@ -117,10 +139,18 @@ func TestCloneOfARunningHostIsRefused(t *testing.T) {
 				expectEqual(c.T, "address of host 4", c.hosts[host].Info().Peers[4], c.getAddress(4))
 			}
 
+			if announced != "" {
+				return
+			}
 			c.stopHosts(4)
-			clone.waitWithin(2*recoveryBound, "the clone serves", func() bool {
-				return announced != "" || clone.getGroup(4, 1).ReadBarrier(c.Context()) == nil
-			})
+			clone.restartHosts(4)
+			clone.startGroup(4, 1, nil)
+			clone.expectNoAnswers(1, 4)
+			clone.stopHosts(4)
+			c.checkError(termraft.AdoptDataDirFS(clone.disks[4], clone.getDataDir(4)))
+			clone.startHosts(4)
+			clone.startGroup(4, 1, nil)
+			clone.waitForVoters(4)
 		})
 	})
 }

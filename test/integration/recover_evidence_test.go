@@ -99,6 +99,36 @@ func TestRecoveredCatalogDoesNotReplaceTheRunningOne(t *testing.T) {
 	})
 }
 
+func TestRecoveryThatNamesRunningHostsAsLostHasNoEffect(t *testing.T) {
+	runVariants(t, map[string]int{"the catalog is recovered too": 3, "the catalog is kept": 5}, func(t *testing.T, hostCount int) {
+		runDeployment(t, hostCount, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+			c.restartHosts(2, 3) // a fence takes no vote from a host that still runs its first boot
+			c.waitForVoters(c.hostIDs...)
+			c.stopHosts(1)
+			c.commitCommand(2, 1, "second")
+			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+			c.startHosts(1)
+			c.expectNoAnswers(1, 1)
+			expectMessage(c.T, c.getGroup(1, 1).Status().Err, "have since run with their data")
+			c.partitionHosts([]hostID{1}, c.hostIDs[1:])
+			c.restartHosts(1)
+			c.expectNoAnswers(1, 1)
+			c.network.HealAll()
+			time.Sleep(recoveryBound)
+			c.expectNoIdentityResets()
+			c.expectCommandsOn([]hostID{2, 3}, 1, "first", "second")
+
+			c.stopHosts(1, 2, 3)
+			c.expectRecovery(1, nil, []hostID{2, 3}, 0, 0)
+			c.startHosts(1)
+			c.waitForVoters(1)
+			c.expectCommands(1, 1, "first")
+			c.startHosts(2)
+			c.waitWithin(recoveryBound, "host 2 is fenced", func() bool { return c.hosts[2].Stats().IdentityResets == 1 })
+		})
+	})
+}
+
 func TestEmptiedFirstHostRefusesInitFromItsStartScript(t *testing.T) {
 	runVariants(t, map[string]bool{"it is a member": false, "it has left": true}, func(t *testing.T, hasLeft bool) {
 		runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {

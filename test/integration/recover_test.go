@@ -207,7 +207,9 @@ func TestRecoverIsNotUndoneByRollbackDetection(t *testing.T) {
 			c.Fatalf("the condition is %q, expected copied", condition)
 		}
 		c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 2, 0)
-		c.startHosts(1, 2)
+		c.startHosts(1)
+		c.waitForVoters(1)
+		c.startHosts(2)
 		time.Sleep(5 * time.Second)
 		c.proposeToGroups(1, "recovered")
 		if count := c.hosts[1].Stats().IdentityResets; count != 0 {

@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A copy whose Peers has an address of the original looks like a host that has moved, and would be admitted as soon as
+// its original restarts. But a directory that is at a new address while its id runs elsewhere is certainly a copy. It
+// stores that, and from then on connects only to other copies.
+
+// markAsClone handles the evidence that another process has this host's id, or that of a peer with which it has moved.
+// A host that has kept its address is the original, and an empty one only replaces a machine that is still running.
+func (r *Registry) markAsClone() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.hasNewAddress && !r.content.IsNew && !r.content.IsClone {
+		r.content.markAsCopy()
+		r.content.IsClone = true
+		r.hasMetOriginal = false
+		r.contacts = nil
+		r.revision++
+		r.config.OnChange()
+	}
+}
+
+func (r *Registry) isClone() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.content.IsClone
+}
+
+// checkCloneStatus fails if one of this host and host, which has sent g, is a clone, and the other is no copy.
+func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
+	if g.IsClone && g.Address == r.config.Peers[host] {
+		r.markAsClone()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch own := &r.content; {
+	case own.IsClone && !g.IsCopy && !g.IsNew:
+		return describeClone(r.config.Host)
+	case g.IsClone && !own.IsCopy && (!own.IsNew || r.hasMetOriginal):
+		return describeClone(host)
+	}
+	return nil
+}
+
+func describeClone(host wire.HostID) error {
+	return fmt.Errorf("host %d is a copy that has run beside its original, so it connects only to other copies; if it is "+
+		"to replace the original, stop both, and empty its data directory or run `termraft adopt` (AdoptDataDir) on it", host)
+}
+
+// disconnectClone ends the connections that the host had made before it was found to be a clone.
+func (a *Agent) disconnectClone() {
+	if !a.hasDisconnectedClone && a.registry.isClone() {
+		a.hasDisconnectedClone = true
+		for _, host := range slices.Sorted(maps.Keys(a.registry.getPeers())) {
+			a.environment.Disconnect(host)
+		}
+	}
+}
+
+// adoptedAddress is no host's address, so the next run of an adopted clone can be found to be one again.
+const adoptedAddress = "adopted"
+
+// AdoptClone lets the host of state try to replace its original. It reports whether that has changed state.
+func AdoptClone(state *wire.HostState) (hasChanged bool) {
+	content, err := decodeRegistry(state)
+	if err != nil || !content.IsClone {
+		return false
+	}
+	content.IsClone = false
+	content.Address = adoptedAddress
+	state.Registry = encodeJSON(&content)
+	return true
+}
