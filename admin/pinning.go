@@ -109,7 +109,8 @@ func (h *handler) pinGroups(ctx context.Context, locations []termraft.GroupLocat
 		}
 		isPinned[t.id] = true
 	}
-	return waitUntil(ctx, completionInterval, func() bool {
+	const placementInterval = time.Second // each call transfers every record of the catalog
+	return waitUntil(ctx, placementInterval, func() bool {
 		status, _ := h.host.DescribePlacement(ctx) // without the catalog, the change proceeds
 		return !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return isPinned[move.Group] })
 	})

@@ -8,6 +8,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -219,5 +221,26 @@ func TestHostThatKnowsOnlyASeedRetriesRarely(t *testing.T) {
 	}
 	if count := len(e.messages[1]); count < 5 || count > 20 {
 		t.Errorf("the member has received %d requests in two minutes, expected 5 to 20", count)
+	}
+}
+
+func (*recordingEnvironment) Submit(*task.Group, *request.Request) {}
+
+// The forwarder has not heard of the exclusions, so its handshake has admitted the hosts.
+func TestMemberRefusesForwardedRequestsOfExcludedHosts(t *testing.T) {
+	f := newTrafficFixture(t)
+	const decommissioned, lost, active = 30, 31, 32
+	f.applyCommand(command{Actions: []action{
+		{Kind: actionDecommission, Host: decommissioned},
+		{Kind: actionDeclareLost, Host: lost, Generation: f.state.Hosts[lost].Version},
+	}})
+	a, _ := f.startAgent(1)
+	a.server = server{group: task.NewGroup(wire.CatalogGroup, nil), state: f.state}
+	a.server.group.PublishState(task.State{Membership: &wire.Membership{Lineage: trafficLineage}})
+	for _, host := range []wire.HostID{decommissioned, lost, active} {
+		r := a.startRequest(&caller{host: 19}, forwardedRequest{Host: host, Lineage: trafficLineage, Request: &exchangeRequest{}})
+		if isServed := r.served != nil; isServed != (host == active) {
+			t.Errorf("the request of host %d is served: %t", host, isServed)
+		}
 	}
 }

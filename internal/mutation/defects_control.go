@@ -3,6 +3,7 @@ package main
 var controlDefects = []defect{
 	{"forwarder accepts any caller", "catalog/callers.go", " && m.Depth > len(a.listOwnForwarders())", ""},
 	{"forwarder accepts a lower id", "catalog/callers.go", "from > a.self && ", ""},
+	{"forwarded request of an excluded host is served", "catalog/callers.go", "r.Host != c.host &&", "false &&"},
 	{"queue of requests has no bound", "catalog/callers.go", "s.requestCount >= maxQueuedRequests", "false"},
 	{"wait notice counts as a failure", "catalog/uplink.go", " && u.wait == nil", ""},
 	{"host passes over forwarders at once", "catalog/route.go", "r.routeIndex >= a.countPermittedServers()", "false"},

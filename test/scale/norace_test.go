@@ -2,4 +2,4 @@
 
 package scale_test
 
-var defaultHostCounts = []int{300, 1000}
+var comparedHostCounts = []int{300, 1000}

@@ -23,7 +23,7 @@ type phase struct {
 }
 
 var (
-	initPhase    = phase{name: "init", duration: 13 * time.Second, timeLimit: 60 * time.Second, run: (*cluster).initialize}
+	initPhase    = phase{name: "init", duration: 15 * time.Second, timeLimit: 60 * time.Second, run: (*cluster).initialize}
 	restartPhase = phase{
 		name: "cold restart", duration: 10 * time.Second, timeLimit: 15 * time.Second, run: (*cluster).restartHosts,
 		startsStopped: true,

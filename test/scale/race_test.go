@@ -3,4 +3,4 @@
 package scale_test
 
 // The race detector multiplies the time and the memory of each host.
-var defaultHostCounts = []int{300}
+var comparedHostCounts = []int{300}

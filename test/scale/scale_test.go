@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	largeHostCount = flag.Int("hosts", 0, "number of hosts, a multiple of 5, to compare with 100 instead of 300 and 1000")
+	largeHostCount = flag.Int("hosts", 0, "number of hosts, a multiple of 5, of one cluster to run instead of the comparison")
 	groupsPerSet   = flag.Int("groups-per-set", 1, "number of groups for each five hosts")
 )
 
@@ -71,12 +71,12 @@ func measureCluster(t *testing.T, hostCount int) (costs []cost) {
 
 func TestCostOfAHostDoesNotGrowWithTheCluster(t *testing.T) {
 	const baseHostCount, maxGrowth = 100, 2
-	hostCounts := defaultHostCounts
 	if *largeHostCount != 0 {
-		hostCounts = []int{*largeHostCount}
+		measureCluster(t, *largeHostCount)
+		return
 	}
 	baseCosts := measureCluster(t, baseHostCount)
-	for _, hostCount := range hostCounts {
+	for _, hostCount := range comparedHostCounts {
 		for i, actual := range measureCluster(t, hostCount) {
 			base := baseCosts[i]
 			checkCount := func(name string, count, limit int64) {
@@ -86,7 +86,9 @@ func TestCostOfAHostDoesNotGrowWithTheCluster(t *testing.T) {
 			}
 			checkCount("sockets", actual.socketCount, maxGrowth*base.socketCount)
 			checkCount("dials", actual.dialCount, maxGrowth*base.dialCount)
-			checkCount("messages", actual.messageCount, maxGrowth*base.messageCount)
+			// Below 273 hosts no forwarder has 16 forwarders as its children. One that has gets twice the messages at a
+			// restart, which varies by a tenth with the order of the goroutines.
+			checkCount("messages", actual.messageCount, base.messageCount*5/2)
 			checkCount("bytes on the median host", actual.medianByteCount, maxGrowth*base.medianByteCount)
 			// The catalog's members store a record of every host, and its nearest forwarders carry them.
 			checkCount("bytes", actual.byteCount, maxGrowth*base.byteCount*int64(hostCount)/baseHostCount)
