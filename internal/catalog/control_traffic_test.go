@@ -244,3 +244,16 @@ func TestMemberRefusesForwardedRequestsOfExcludedHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestSubstituteOfATopHostCallsTheMembersWithoutAPause(t *testing.T) {
+	f := newTrafficFixture(t)
+	a, e := f.startAgent(275)
+	a.FetchHosts(1)
+	a.advanceUplink()
+	a.handleServerFailure(274, failureSilence)
+	a.now += a.config.ElectionTimeout / 8
+	a.advanceUplink()
+	if len(e.messages[1]) != 1 {
+		t.Errorf("the host has sent %v, expected a request to the member after the failure of its parent", e.messages)
+	}
+}

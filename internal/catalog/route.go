@@ -140,9 +140,12 @@ func (a *Agent) reviewRoute() {
 func (a *Agent) isOneOfManyCallers() bool {
 	members, t := a.listMembers(), a.getTree()
 	_, isForwarder := a.selectServer()
+	forwarderCount := len(a.listOwnForwarders())
 	switch {
 	case isForwarder || slices.Contains(members, a.self) || a.hasOperatorCall():
 		return false
+	case forwarderCount > 0 && forwarderCount <= 1+substituteCount:
+		return false // it replaces a host at the top of the tree, whose whole subtree would wait with it
 	case !a.stored.IsNew && !a.registry.IsUpgradeFinalized():
 		return false // the cluster has no tree yet, and worked without one
 	case a.stored.IsNew && slices.ContainsFunc(members, func(host wire.HostID) bool { return !t.configuredHosts.hasHost(host) }):
