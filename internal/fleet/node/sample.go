@@ -91,7 +91,7 @@ func (h *host) waitForDirectRoutes(ctx context.Context) {
 	}
 }
 
-// countPlannedSockets counts the listeners, the control and data lanes to and from each host that shares a group, and
+// countPlannedSockets counts the listeners, the control and data lanes of each host that shares a group, and
 // one connection from each machine that sends load to the host's groups.
 func (h *host) countPlannedSockets() int64 {
 	peers, drivers := map[termraft.HostID]bool{}, map[int]bool{}
@@ -108,7 +108,7 @@ func (h *host) countPlannedSockets() int64 {
 		addPeers(catalog.Members)
 	}
 	delete(peers, h.raft.ID())
-	count := 4*len(peers) + 1
+	count := 2*len(peers) + 1
 	if h.server != nil {
 		count += 1 + len(drivers)
 	}
