@@ -19,7 +19,7 @@ type GroupRestoreOptions struct {
 	LastIndex uint64
 	// UsedTerm is that of [RestoreOptions].
 	UsedTerm uint64
-	// AllowOtherCluster accepts a backup with another cluster id, such as that of the cluster before a restore.
+	// AllowOtherCluster accepts a backup of another cluster, such as the one before a restore or an earlier initialization.
 	AllowOtherCluster bool
 }
 

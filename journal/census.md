@@ -43,7 +43,9 @@ Wrong guesses, and what showed them:
 
 A founder that resumed by itself after a crash could replace a catalog whose hosts had returned meanwhile. So it works only while the
 caller keeps asking, and otherwise deletes the unfinished log and keeps the saved copy. A script cuts its power after each of its
-first nine writes. Before an upgrade is finalized, older hosts could not apply the import, so the catalog starts empty.
+first nine writes. Before an upgrade is finalized, older hosts could not apply the import. The catalog at first started empty then,
+and a drill with real processes found that hosts without their volumes created a group again. The founder now reports each group of
+its copy as a tombstone, which both releases apply alike. Finalizing the upgrade in the rebuild would have ended the rollback.
 
 ## The waits that remain
 

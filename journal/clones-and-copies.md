@@ -57,4 +57,8 @@ One whose groups have all replaced the directory would drop the watermark, and t
 another group still needs. A peer instead keeps nine, and drops the directory that has written least: twelve empty runs in a row
 leave the real disk's in place.
 
+A restored directory is the exception to the random first boot. Its replica ids are derived from the backup, so a repeated restore
+brought them back under a new directory id, of which no peer had a watermark, and a drill lost committed entries. Its first boot is
+now derived from the cluster id and the host id, so the repetition looks like the rollback that it is.
+
 The simulator used to excuse new replica ids after a missing volume. It no longer does.

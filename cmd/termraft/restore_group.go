@@ -40,7 +40,7 @@ After an interruption, repeat the command with the same --address and --voters.
 	flags := command.Flags()
 	flags.Var(newDecimalListValue(&f.Voters), "voters", "host `IDs` of the voters, instead of the backup's")
 	flags.Var(newDecimalValue(&f.LastIndex, 0), "last-index", "drop the backup's entries after this `index`")
-	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup with another cluster ID")
+	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup of another cluster")
 	addUsedTermFlag(command, &f.UsedTerm)
 	return command
 }

@@ -37,10 +37,21 @@ func (a *Agent) getRestoredVoterCount(id wire.GroupID) int {
 	return a.registry.content.RestoredVoterCounts[id]
 }
 
-// forgetRestoredVoterCount follows the catalog's first record of the group, so that a later catalog does not undo an
+// forgetRestoredVoterCount follows the answer to this host's report of r, so that a later catalog does not undo an
 // operator's change.
-func (a *Agent) forgetRestoredVoterCount(record *GroupRecord) {
-	if record.State != GroupPending && a.getRestoredVoterCount(record.ID) > 0 {
-		a.registry.update(func(content *registryContent) { delete(content.RestoredVoterCounts, record.ID) })
+func (a *Agent) forgetRestoredVoterCount(r *replica) {
+	isObsolete := r.record.State != GroupPending && r.reported != nil || r.record.Generation > 0
+	if isObsolete && a.getRestoredVoterCount(r.id) > 0 {
+		a.registry.update(func(content *registryContent) { delete(content.RestoredVoterCounts, r.id) })
+	}
+}
+
+// adoptRestoredVoterCount completes a record whose first report came from a voter that was started empty, and so does
+// not know the placement. It leaves a placement that an operator has set since.
+func (s *State) adoptRestoredVoterCount(record *GroupRecord, reported *report) {
+	isUnplaced := record.VoterCount == 0 && record.PlacementVersion == 0 && record.Generation == 0
+	if reported.VoterCount > 0 && isUnplaced && record.Lineage == reported.Lineage {
+		record.VoterCount = reported.VoterCount
+		s.putGroup(*record)
 	}
 }

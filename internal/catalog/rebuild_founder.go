@@ -53,11 +53,8 @@ type stepWaker struct{ environment Environment }
 func (w stepWaker) HandleDone() { w.environment.Wake() }
 
 // findCatalogCopy returns this host's newest copy of the catalog, if it has a usable one: its replica's state, or else
-// nil for the saved copy. A catalog that older hosts may join cannot import one.
+// nil for the saved copy.
 func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *State) {
-	if !a.registry.IsUpgradeFinalized() {
-		return version, nil
-	}
 	if saved := a.stored.SavedCatalog; saved != nil {
 		version = saved.Version
 	}
@@ -157,7 +154,11 @@ func (a *Agent) fillRebuiltCatalog() {
 		f.imports = a.stored.SavedCatalog.listImports(f.request.LostHosts)
 	}
 	c := command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, versioning: a.getVersioning()}
-	if stamp, _ := s.state.getProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
+	if stamp, _ := s.state.getProgress(); len(f.imports) > 0 && !a.registry.IsUpgradeFinalized() {
+		c.CatalogLineage = s.summary.Latest.Lineage
+		c.Reports = f.imports[0].listCreatedGroups()
+		f.imports = f.imports[1:]
+	} else if stamp.Lineage == 0 && len(f.imports) > 0 {
 		c.Import = f.imports[0]
 		f.imports = f.imports[1:]
 	} else if c.CatalogLineage = s.summary.Latest.Lineage; stamp.Lineage != 0 {
@@ -191,6 +192,17 @@ type recordImport struct {
 	Groups      []*GroupRecord `json:"groups,omitempty"`
 	Hosts       []HostRecord   `json:"hosts,omitempty"`
 	PastMembers []wire.HostID  `json:"past_members,omitempty"`
+}
+
+// listCreatedGroups replaces the import in a catalog that older hosts may join, which could not apply one. Reports of
+// tombstones tell every release that the groups have existed, so that none is created again, empty.
+func (r *recordImport) listCreatedGroups() (reports []report) {
+	for _, record := range r.Groups {
+		if record.State == GroupCreated {
+			reports = append(reports, report{Group: record.ID})
+		}
+	}
+	return reports
 }
 
 // maxImportRecords bounds a command to about 100 KiB.

@@ -151,7 +151,7 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 		return nil
 	}
 	if r.record != nil && membership != tombstoneMembership && r.record.Lineage == membership.Lineage &&
-		(r.summary.Committed == nil || r.record.Index >= membership.Position.Index) {
+		(r.summary.Committed == nil || r.record.Index >= membership.Position.Index) && a.getRestoredVoterCount(r.id) == 0 {
 		return nil
 	}
 	return membership

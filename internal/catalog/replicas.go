@@ -226,7 +226,7 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 			r := a.ensureReplica(record.ID)
 			r.record = record
 			r.recordAt = a.now
-			a.forgetRestoredVoterCount(record)
+			a.forgetRestoredVoterCount(r)
 			a.reconcileReplica(r)
 		}
 	}

@@ -167,6 +167,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		}
 		return
 	}
+	s.adoptRestoredVoterCount(&record, reported)
 	if !s.acceptsReport(host, &record, reported) {
 		return
 	}

@@ -164,7 +164,8 @@ func (s *State) filterNewReports(reports []report) []report {
 	defer s.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(reports), func(reported report) bool {
 		record := s.getGroup(reported.Group)
-		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index
+		addsPlacement := reported.VoterCount > 0 && record.VoterCount == 0
+		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index && !addsPlacement
 	})
 }
 

@@ -59,7 +59,8 @@ func (h *Host) GatherBackup(ctx context.Context, config backup.Config, groups []
 		case <-ctx.Done():
 		}
 	}()
-	config.Cluster = backupCluster{host: h, incarnation: h.getIncarnation()}
+	config.Header.Incarnation = h.getIncarnation()
+	config.Cluster = backupCluster{host: h, incarnation: config.Header.Incarnation}
 	config.ElectionTimeout = h.config.ElectionTimeout
 	err := backup.Gather(ctx, config, groups, storage.ContextWriter{Context: ctx, Writer: output})
 	if err != nil && h.isClosed.Load() {

@@ -43,11 +43,24 @@ func (h *Host) StageGroup(
 	if err != nil {
 		return nil, err
 	}
-	if clusterID := reader.Header.ClusterID; clusterID != h.config.ClusterID && !allowsOtherCluster {
-		return nil, fmt.Errorf("%w: the backup is of cluster %q, but this is cluster %q; to use it all the same, set "+
-			"AllowOtherCluster (--allow-other-cluster)", request.ErrInvalidChange, clusterID, h.config.ClusterID)
+	if err := h.checkBackupCluster(&reader.Header); err != nil && !allowsOtherCluster {
+		return nil, fmt.Errorf("%w: %w; to use it all the same, set AllowOtherCluster (--allow-other-cluster)",
+			request.ErrInvalidChange, err)
 	}
 	return h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
+}
+
+// checkBackupCluster fails if header is of another cluster. Clusters that keep the default cluster id differ only in
+// their incarnations.
+func (h *Host) checkBackupCluster(header *storage.BackupHeader) error {
+	if header.ClusterID != h.config.ClusterID {
+		return fmt.Errorf("the backup is of cluster %q, but this is cluster %q", header.ClusterID, h.config.ClusterID)
+	}
+	if incarnation := h.getIncarnation(); header.Incarnation != 0 && header.Incarnation != incarnation {
+		return fmt.Errorf("the backup is of another cluster with the id %q: its incarnation is %x, expected %x",
+			header.ClusterID, header.Incarnation, incarnation)
+	}
+	return nil
 }
 
 // DiscardStagedGroup removes the file of staged. If that fails, the next start does.

@@ -32,7 +32,7 @@ const (
 type backupRecordKind uint8
 
 const (
-	backupRecordHeader backupRecordKind = iota + 1 // cluster id, host id, Unix time in nanoseconds, completeness, number of groups
+	backupRecordHeader backupRecordKind = iota + 1 // the fields of BackupHeader, with the number of its groups
 	backupRecordGroup                              // the fields of BackupGroup
 	backupRecordData
 	backupRecordEnd
@@ -51,6 +51,8 @@ type BackupHeader struct {
 	ClusterID       string
 	Host            wire.HostID
 	UnixNanoseconds int64
+	// Incarnation separates clusters with one ClusterID. It is zero in a backup of an earlier version.
+	Incarnation uint64
 	// IsComplete says that Groups holds every group of the cluster.
 	IsComplete bool
 	// Groups ascends by id. It is empty in a backup of an earlier version.
@@ -83,7 +85,8 @@ func NewBackupWriter(writer io.Writer, header BackupHeader) *BackupWriter {
 	_, w.err = writer.Write(binary.LittleEndian.AppendUint32([]byte(backupMagic), backupVersion))
 	body := wire.AppendUvarint(wire.AppendBytes(nil, []byte(header.ClusterID)), header.Host)
 	body = wire.AppendBool(wire.AppendFixed64(body, uint64(header.UnixNanoseconds)), header.IsComplete)
-	w.writeRecord(backupRecordHeader, wire.AppendUvarint(body, uint64(len(header.Groups))))
+	body = wire.AppendUvarint(body, uint64(len(header.Groups)))
+	w.writeRecord(backupRecordHeader, wire.AppendFixed64(body, header.Incarnation))
 	w.writeList(header.Groups)
 	return w
 }
@@ -177,6 +180,7 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 	var groupCount uint64
 	if r.version > unlistedVersion {
 		r.Header.IsComplete, groupCount = d.ReadBool(), d.ReadUvarint()
+		r.Header.Incarnation = d.ReadFixed64()
 	}
 	if kind != backupRecordHeader || d.Err() != nil {
 		return nil, r.newDamageError("the header record is malformed")

@@ -237,15 +237,22 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 	for _, host := range hosts {
 		seed = wire.AppendUvarint(seed, host)
 	}
-	deriveID := func(host wire.HostID) uint64 {
-		digest := sha256.Sum256(wire.AppendFixed64(seed, host))
-		return binary.LittleEndian.Uint64(digest[:]) | 1
-	}
-	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: deriveID(0)}
+	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: deriveID(seed, 0)}
 	for _, host := range hosts {
-		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(host))})
+		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(seed, host))})
 	}
 	return membership
+}
+
+// deriveFirstBoot gives every restore of this host the same directory id. A repeated restore brings back the replica ids
+// of the first without the entries that those have acknowledged, so the peers must detect it as a rollback.
+func (r *restorer) deriveFirstBoot() wire.Boot {
+	return wire.Boot{ID: wire.BootID(deriveID([]byte(r.options.ClusterID), r.options.HostID))}
+}
+
+func deriveID(seed []byte, host wire.HostID) uint64 {
+	digest := sha256.Sum256(wire.AppendFixed64(seed, host))
+	return binary.LittleEndian.Uint64(digest[:]) | 1
 }
 
 // encodeGroups yields one batch, refilled after each use. Every restored entry is committed.
@@ -276,9 +283,11 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 				batch.AppendEntries(group.ID, entries, entries[len(entries)-1].Index)
 			}
 		}
+		state := wire.HostState{Boots: []wire.Boot{r.deriveFirstBoot()}, Incarnation: wire.InheritedIncarnation}
 		if r.EncodeRegistry != nil {
-			batch.PutHostState(wire.HostState{Registry: r.EncodeRegistry(voterCounts)})
+			state.Registry = r.EncodeRegistry(voterCounts)
 		}
+		batch.PutHostState(state)
 		yield(&batch)
 	}
 }

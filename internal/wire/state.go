@@ -249,7 +249,7 @@ type StoredHost struct {
 	IsMigrated bool
 }
 
-// Migrate gives a directory that has groups from format 1, or from a backup, its incarnation. It changes only h: the
+// Migrate gives a directory that has groups from format 1, or an earlier restore, its incarnation. It changes only h: the
 // host stores the result in its first batch, so a crash repeats the migration. A directory that has lost its host state
 // to damage stays without an incarnation, and learns it from its groups.
 func (h *StoredHost) Migrate() {
