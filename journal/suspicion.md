@@ -10,7 +10,7 @@ replaced. The scheduler's client kept using a lossy host, because it completed e
 
 An election fails no call, so leadership moves on little evidence. Hosts suspect a silent data lane within round trips.
 A host that has failed is Recovering, and an outlier is Slow. The client sends second copies and avoids the hosts that lose
-to them. [faults.md](../docs/faults.md#degraded-networks) has the current figures.
+to them. [earlier-figures.md](earlier-figures.md#degraded-networks) has the figures.
 
 Up to "Real machines", figures are from one 32-core VM that other work held at a load average of 60 to 115. The data was in memory, to
 keep the shared disk out of them. Differences under a factor of three in p99 are noise; the counts are reliable.
