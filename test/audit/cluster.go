@@ -74,6 +74,7 @@ type cluster struct {
 	mutex       sync.Mutex
 	lastBoot    uint64
 	cuts        []*cut
+	latencies   node.Latencies
 	linkVersion uint64
 	isQuiet     bool
 	// voters is the expected membership of each group that has formed and has not lost its majority.

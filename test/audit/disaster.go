@@ -47,7 +47,7 @@ func (c *cluster) runDisasterScenario(random *rand.Rand) {
 	c.runSteps(steps...)
 }
 
-// takeBackups backs up each group on a random member, during faults.
+// takeBackups backs up each group on a random host, member or not, during faults.
 func (s *disasterScenario) takeBackups() {
 	groups := s.getGroups()
 	s.backups = make([]backup, len(groups))
@@ -57,7 +57,7 @@ func (s *disasterScenario) takeBackups() {
 		calls.Go(func() {
 			s.sleepUpTo(random, 3)
 			s.retryUntilSuccess("backup", func() (err error) {
-				s.backups[i], err = s.takeBackup(drawElement(random, s.getMembers(group)...), group)
+				s.backups[i], err = s.takeBackup(drawElement(random, s.hosts...), group)
 				return err
 			})
 		})

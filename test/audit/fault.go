@@ -198,8 +198,9 @@ func (c *cluster) writeNoQuorum(rule string, start time.Duration, hosts []*host,
 	}
 }
 
-func (c *cluster) stallDisks(random *rand.Rand) {
-	hosts := c.drawHosts(random)
+func (c *cluster) stallDisks(random *rand.Rand) { c.stallDisksOfHosts(random, c.drawHosts(random)) }
+
+func (c *cluster) stallDisksOfHosts(random *rand.Rand, hosts []*host) {
 	defer c.lockHosts(hosts...)()
 	defer c.enableFault(hosts, node.StallDisk)()
 	var withoutQuorum []*host

@@ -62,6 +62,9 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 			defer c.partitionHosts(random, hosts[:3], current)()
 		}
 		heal()
+		if name != "wiped disk" && random.IntN(2) == 0 {
+			c.runWithoutVolume(random, victim)
+		}
 		c.restartHost(random, victim)
 		if isWorstCase {
 			c.recordNoQuorum(random, "P5 vote", hosts[:3])
@@ -73,6 +76,18 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 			c.restartHost(random, victim)
 		}
 	}
+}
+
+// runWithoutVolume runs the stopped host h on an empty directory, and then gives it its own back. The peers must not
+// forget what they have seen of that one.
+func (c *cluster) runWithoutVolume(random *rand.Rand, h *host) {
+	unmountedPath := h.dataDirectory + "-unmounted"
+	c.recordDataLoss("missing volume", h, os.Rename(h.dataDirectory, unmountedPath))
+	c.startHost(h, false)
+	time.Sleep(c.ElectionTimeout)
+	c.sleepUpTo(random, 4)
+	c.killHost(h)
+	c.abortOnError(errors.Join(os.RemoveAll(h.dataDirectory), os.Rename(unmountedPath, h.dataDirectory)))
 }
 
 func (c *cluster) recordDataLoss(name string, h *host, err error) {

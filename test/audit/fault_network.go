@@ -19,7 +19,7 @@ type cut struct {
 
 // getLinks combines the cuts that affect the connections that h dials. The caller holds c.mutex.
 func (c *cluster) getLinks(h *host) node.Links {
-	links := node.Links{Version: c.linkVersion, ByPeer: map[termraft.HostID]netfault.Link{}}
+	links := node.Links{Version: c.linkVersion, ByPeer: map[termraft.HostID]netfault.Link{}, Latencies: c.latencies}
 	for _, active := range c.cuts {
 		if link := links.ByPeer[active.peer.id]; active.dialer == h {
 			link.Outbound = max(link.Outbound, active.link.Outbound)
@@ -42,6 +42,14 @@ func (c *cluster) updateCuts(added, removed []*cut) {
 		c.mutex.Unlock()
 		_, _ = c.sendCommand(h, node.Command{Action: node.SetLinks, Links: links})
 	})
+}
+
+// setLatencies returns once every running host has applied latencies.
+func (c *cluster) setLatencies(latencies node.Latencies) {
+	c.mutex.Lock()
+	c.latencies = latencies
+	c.mutex.Unlock()
+	c.updateCuts(nil, nil)
 }
 
 func drawCut(random *rand.Rand) netfault.Cut {
@@ -82,8 +90,9 @@ func (c *cluster) cutRandomLinks(random *rand.Rand) {
 				if [...]bool{dialer == target, peer == target, random.IntN(3) == 0}[shape] {
 					kind := drawCut(random)
 					outbound, inbound := netfault.Link{Outbound: kind}, netfault.Link{Inbound: kind}
-					link := drawElement(random, outbound, outbound, inbound)
-					cuts = append(cuts, &cut{dialer, peer, link})
+					// Either host may have dialed the connection, so only the first choice cuts a whole direction.
+					direction := []*cut{{dialer, peer, outbound}, {peer, dialer, inbound}}
+					cuts = append(cuts, drawElement(random, direction, direction, direction[:1], []*cut{{dialer, peer, inbound}})...)
 				}
 			}
 		}

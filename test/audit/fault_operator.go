@@ -18,8 +18,7 @@ import (
 func (c *cluster) moveLeader(random *rand.Rand, group termraft.GroupID) bool {
 	members := c.getMembers(group)
 	caller, target := drawElement(random, members...), drawElement(random, members...)
-	reply, _ := c.sendCommand(caller, node.Command{Action: node.GetStatus, Group: group})
-	leaders := c.getHosts([]termraft.HostID{reply.Status.Leader})
+	leaders := c.askForLeader(caller, group)
 	if len(leaders) == 0 {
 		return false
 	}

@@ -61,6 +61,11 @@ func TestOperationsFindNoViolation(t *testing.T) {
 	)
 }
 
+func TestForwardedCallsFindNoViolation(t *testing.T) {
+	runNewSeed(t, options{electionTimeout: 300 * time.Millisecond, stageNames: []string{"forwarding"}},
+		"faults: uneven latencies", "faults: power loss", "successful reads")
+}
+
 // TestReplicaChangesFindNoViolation runs one round of one of the remaining stages, since all would take half a minute.
 func TestReplicaChangesFindNoViolation(t *testing.T) {
 	expectedCounts := map[string][]string{

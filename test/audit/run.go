@@ -88,6 +88,7 @@ var stages = []stage{
 	{"replicas", newRemoteCluster, (*cluster).runReplicaRound, 0.125, false},
 	{"many-groups", newManyGroupsCluster, (*cluster).runManyGroupsRound, 0.125, false},
 	{"placement", newManagedCluster, (*cluster).runPlacementScenario, 0.125, true},
+	{"forwarding", newForwardingCluster, (*cluster).runForwardingRound, 0.25, false},
 }
 
 // stagesWithoutDatabases create groups again, for which an operator must empty the databases of persistent groups.
@@ -98,7 +99,8 @@ func (s stage) mergeSettings(settings, own node.Settings) node.Settings {
 	settings.MaxPendingBytes = cmp.Or(own.MaxPendingBytes, settings.MaxPendingBytes)
 	settings.CallInterval = max(own.CallInterval, settings.CallInterval)
 	settings.SnapshotPaddingBytes = cmp.Or(own.SnapshotPaddingBytes, settings.SnapshotPaddingBytes)
-	settings.IsManaged = own.IsManaged
+	settings.IsManaged, settings.HasLatencies = own.IsManaged, own.HasLatencies
+	settings.DisableLeaderBalancing = settings.DisableLeaderBalancing || own.DisableLeaderBalancing
 	if slices.Contains(stagesWithoutDatabases, s.name) {
 		settings.PersistentGroups = 0
 	}

@@ -102,7 +102,9 @@ func (r *replica) executeOperation(command Command, reply *Reply) error {
 	ctx, call := context.Background(), record.Event{Operation: command.Operation}
 	switch command.Operation {
 	case record.Propose:
-		return r.recordProposal(r.newProposal(record.Propose, 0), func(payload []byte) (termraft.Result, error) {
+		call = r.newProposal(record.Propose, 0)
+		call.Bytes = max(call.Bytes, command.Bytes)
+		return r.recordProposal(call, func(payload []byte) (termraft.Result, error) {
 			return r.group.Propose(ctx, payload)
 		})
 	case record.ProposeOnce:

@@ -92,7 +92,7 @@ func (n *node) openHost() (err error) {
 	n.lastID.Store(n.Boot << 32)
 	n.payloadLimit.Store(int64(n.MaxPayloadBytes))
 	n.setQuiet(n.IsQuiet)
-	n.network = &network{links: n.Links}
+	n.network = &network{host: n.Host, hasLatencies: n.HasLatencies, links: n.Links}
 	if n.LosePowerAtOpen {
 		n.schedulePowerLoss(rand.Int64N(16), time.Millisecond)
 	}

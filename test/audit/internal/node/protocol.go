@@ -30,6 +30,8 @@ type Settings struct {
 	PersistentGroups uint64
 	// IsManaged says that the cluster places its groups, and that hosts join and leave.
 	IsManaged bool
+	// HasLatencies makes the connections follow Links.Latencies.
+	HasLatencies bool
 }
 
 // IsPersistent reports whether group has a PersistentStateMachine.
