@@ -225,8 +225,8 @@ func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool
 	switch {
 	case stored != nil && len(stored.ObjectingHosts) > 0:
 		return false, fmt.Errorf("this replica was recovered without hosts %v, but they have since run with their data, so "+
-			"it does not serve; empty this host's data directory to let it rejoin them; only to give them up all the same, "+
-			"stop them and repeat the recovery", stored.ObjectingHosts)
+			"it does not serve; if every group commits on them, empty this host's data directory to let it rejoin; "+
+			"otherwise it may have the only copy of committed entries, so stop them and repeat the recovery", stored.ObjectingHosts)
 	case a.stored.isRecoveryUnchecked():
 		return false, nil
 	case stored == nil || isRecorded && a.stored.Catalog.Lineage == stored.CatalogLineage:

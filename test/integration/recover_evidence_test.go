@@ -109,7 +109,7 @@ func TestRecoveryThatNamesRunningHostsAsLostHasNoEffect(t *testing.T) {
 			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
 			c.startHosts(1)
 			c.expectNoAnswers(1, 1)
-			expectMessage(c.T, c.getGroup(1, 1).Status().Err, "have since run with their data")
+			expectMessage(c.T, c.getGroup(1, 1).Status().Err, "have since run with their data", "if every group commits on them")
 			c.partitionHosts([]hostID{1}, c.hostIDs[1:])
 			c.restartHosts(1)
 			c.expectNoAnswers(1, 1)
