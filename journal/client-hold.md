@@ -45,4 +45,18 @@ The server therefore holds nothing. These were tried in later, noisier runs, in 
 
 The client's allocations fell from 41 to 17 MB a second, half of it in the fleet tool, with no gain that could be measured.
 
+## Result: the goal is missed
+
+Alternating runs, in two series of three pairs on each set. All passed the fleet tool's checks.
+
+| Set and commit | p99 at 7fc4405 | p99 now | Ratio of the medians |
+|---|---|---|--:|
+| B, 7eb1ae0 | 48.4, 43.3, 63.2 | 24.5, 23.3, 21.8 | 0.48 |
+| B, 05668b3 | 47.9, 45.1, 43.5 | 26.6, 30.5, 30.0 | 0.66 |
+| A, 7eb1ae0 | 158, 58.4, 50.2 | 39.2, 38.7, 62.7 | 0.67 |
+| A, 05668b3 | 59.4, 59.4, 108 | 47.6, 48.6, 77.8 | 0.80 |
+
+p50 fell from 15-23 to 11-15. The hold and the rounds are the same in the two commits. In A, one machine was about 80% busy with
+either version, and the others 30-75%.
+
 Not tried: timing the client's write to arrive just before the leader's round, which would make its hold free.
