@@ -75,7 +75,7 @@ the measured hold time, and the interval is at most a fiftieth of the election t
 | [The origin commits](early-commit.md) | 2 ms of p50 |
 | Own entries stay on the fast path | Not separated here. In a prototype, 15-23% fewer bytes allocated |
 | Blocking calls reuse their channels | They were 12% of a host's allocated bytes. No gain in latency that we could resolve |
-| The senders are woken after the apply worker, so they run first | A lower p99 in 6 of 9 pairs, and equal in one: within the noise |
+| The senders are woken after the apply worker, so they run first | A lower p99 in 5 of 9 pairs, and equal in one: within the noise |
 | The apply worker yields after 16 or 32 results | None; not kept |
 | `GOMAXPROCS` 1; 3 | p99 45; 28, against 26 |
 
