@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
@@ -128,9 +129,16 @@ func (d database) LoadLabel() (string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}
-	return string(label), err
+	return strings.TrimRight(string(label), " "), err
 }
 
+// StoreLabel overwrites the file in one write, because a kill after a truncation would leave a database without its
+// label. The padding covers a longer earlier one.
 func (d database) StoreLabel(label string) error {
-	return os.WriteFile(d.getPath()+".label", []byte(label), 0o600)
+	file, err := os.OpenFile(d.getPath()+".label", os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "%-512s", label)
+	return errors.Join(err, file.Close())
 }
