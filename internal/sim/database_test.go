@@ -242,7 +242,9 @@ func TestSnapshotFailsWhileNoLeaderCanConfirmTheDatabase(t *testing.T) {
 	runVariants(t, getDatabaseSettings(), 2, variants, func(s *script, isRemoved bool) {
 		s.commitEntries(1, 5)
 		s.waitForCheckpoint(3)
-		s.runFor(electionTimeout / 20) // a write in flight would delay the next entry until its commit can be stored with it
+		// Host 3 must store the next entry before that commits, or it would store the commit index with it.
+		s.getHost(1).stallDisk(electionTimeout / 50)
+		s.getHost(2).stallDisk(electionTimeout / 50)
 		s.commitEntries(3, 1)
 		h := s.getHost(3)
 		h.crash(false)

@@ -85,7 +85,8 @@ func TestHeartbeatsDoNotDelayASuspicion(t *testing.T) {
 		s.getReplica(2).propose(0)
 		suspicionCount := s.getStats(2).Suspicions.Load()
 		s.waitUntil(75*time.Millisecond, "the suspicion", func() bool {
-			return s.getStats(2).Suspicions.Load() > suspicionCount
+			// Once a majority has suspected and replaced the leader, host 2 has nothing left to probe it for.
+			return s.getStats(2).Suspicions.Load() > suspicionCount || s.getRaft(2).GetLeader() > 1
 		})
 	})
 }
