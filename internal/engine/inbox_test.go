@@ -40,29 +40,17 @@ func holdNothing(time.Duration, []loop.Event) loop.Holds { return loop.Holds{} }
 func holdFrames(time.Duration, []loop.Event) loop.Holds { return loop.Holds{Frames: true} }
 
 func TestHeldSubmissionsAreReleasedInOrder(t *testing.T) {
-	for name, release := range map[string]func(b *inbox) *loop.Input{
-		"the round sends": func(b *inbox) *loop.Input {
-			b.wakeLoop()
-			input, _ := b.take(holdNothing)
-			return input
-		},
-		"the round ends": func(b *inbox) *loop.Input {
-			b.endHold(false)
-			input, _ := b.take(holdNothing)
-			return input
-		},
-		"the engine closes": func(b *inbox) *loop.Input {
-			b.close()
-			input, _ := b.take(holdFrames)
-			return input
-		},
+	for name, release := range map[string]func(b *inbox){
+		"the round sends":   (*inbox).wakeLoop,
+		"the round ends":    func(b *inbox) { b.endHold(false) },
+		"the engine closes": (*inbox).close,
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { checkRelease(t, release) }) })
 	}
 }
 
-// checkRelease submits calls during a hold, and expects all of them in the result of release.
-func checkRelease(t *testing.T, release func(b *inbox) *loop.Input) {
+// checkRelease submits calls during a hold, and expects all of them in the first input after release.
+func checkRelease(t *testing.T, release func(b *inbox)) {
 	e := &Engine{startedAt: time.Now()}
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
@@ -82,7 +70,14 @@ func checkRelease(t *testing.T, release func(b *inbox) *loop.Input) {
 			t.Fatalf("the input during the hold is %+v, expected only the frame", input)
 		}
 	}
-	if input := release(&e.inbox); !slices.Equal(input.Submissions, expected) || input.Holds != (loop.Holds{}) {
+	if release(&e.inbox); len(e.inbox.wake) == 0 {
+		t.Fatal("the release has not woken the loop")
+	}
+	planStep := holdNothing
+	if e.inbox.isClosed {
+		planStep = holdFrames // the last step must ignore it
+	}
+	if input, _ := e.inbox.take(planStep); !slices.Equal(input.Submissions, expected) || input.Holds != (loop.Holds{}) {
 		t.Errorf("the released input is %+v, expected the submissions %v", input, expected)
 	}
 }
