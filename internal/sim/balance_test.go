@@ -265,6 +265,7 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 func TestShortageOfCPUCausesNoElectionStorm(t *testing.T) {
 	variants := map[string][]wire.HostID{"one host": {2}, "all hosts": {1, 2, 3, 4, 5}}
 	runVariants(t, getBalancedSettings(15), 8, variants, func(s *script, hosts []wire.HostID) {
+		s.waitForInitialBalance()
 		s.startProposals(new([]*call), func(*host) bool { return true })
 		s.runFor(5 * electionTimeout)
 		endAt, maxElectionCount := s.now+20*electionTimeout, s.getElectionCount()

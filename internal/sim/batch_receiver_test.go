@@ -60,7 +60,9 @@ func TestRecordIsAcknowledgedAndBypassedOnlyOnceDurable(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
 		s.getHost(3).disk.extraDelay = slowWriteTime
 		last := s.getLastIndex(1)
-		s.commitBatches(2)
+		s.commitBatches(1)
+		s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch
+		s.commitBatches(1)
 		for index := last; index < last+2; index++ {
 			s.runFor(commitDelay / 2)
 			s.require(s.getApplied(3) == index && s.getMatch(3) == index,

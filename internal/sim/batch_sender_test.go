@@ -180,7 +180,9 @@ func TestReportsIgnoreRecordOfEndedLeadership(t *testing.T) {
 func TestBatchesExpireWithoutTheirReports(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
 		s.getHost(3).disk.stalledUntil = s.now + 3*electionTimeout
-		s.commitBatches(4)
+		s.commitBatches(1)
+		s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch
+		s.commitBatches(3)
 		s.deferEntry(2)
 		defer s.holdMessages(wire.KindHeartbeat, 1, 2).stop()
 		countBatches := func(id wire.HostID) int { return s.getHost(id).process.loop.CountBatches() }
