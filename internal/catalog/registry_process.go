@@ -26,7 +26,8 @@ func (r *Registry) admitProcess(host wire.HostID, newcomer process) error {
 	if addresses := r.listRivalAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
 		for _, data := range r.config.FetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
 			var answer greeting
-			isValid := json.Unmarshal(data, &answer) == nil
+			// A process that is refused anyway, such as another cluster's, is no original of which newcomer could be a copy.
+			isValid := json.Unmarshal(data, &answer) == nil && r.checkAdmission(host, &answer) == nil
 			// A clone that was admitted while its original was down must not keep that out.
 			if isValid && answer.getProcess() != newcomer && (!answer.IsClone || r.IsCopy()) {
 				return describeDuplicate(host, answer.Address, newcomer.Address)

@@ -25,7 +25,7 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|CopyThat|Rebuilt|Repeated)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|CopyThat|MovedHost|Rebuilt|Repeated)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
 var wholeHostDefects = []defect{
@@ -37,6 +37,7 @@ var wholeHostDefects = []defect{
 	{"recovery shows its fence at once", "peer/output.go", "if t.holdsFences && ", "if false && "},
 	{"refused copy keeps trying", "catalog/registry_clone.go", "if r.hasNewAddress && ", "if false && "},
 	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
+	{"another cluster's host keeps a moved one out", "catalog/registry_process.go", " && r.checkAdmission(host, &answer) == nil", ""},
 	{"rebuild before a finalization forgets groups", "catalog/rebuild_founder.go", "c.Reports = f.imports[0].listCreatedGroups()", ""},
 	{"repeated restore is another directory", "storage/restore.go", "r.deriveFirstBoot()}", "{ID: wire.BootID(r.options.Random.Uint64())}}"},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},

@@ -167,6 +167,24 @@ func TestHostReplacesASilentMachine(t *testing.T) {
 	})
 }
 
+// The other cluster has the same cluster id, as all have that keep the default, and its host has the same host id.
+func TestMovedHostIsNoCopyOfAnotherClustersHostAtItsOldAddress(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.stopHosts(3)
+		other := newDirectoryCluster(c.T, c.clusterID, 0, 0)
+		other.hostIDs, other.usesMemory = []hostID{3}, true
+		other.startNewCluster(3)
+		other.stopHosts(3)
+		other.network = c.network
+		other.startHosts(3)
+
+		c.addresses[3] = "moved3.invalid:1"
+		c.startHosts(3)
+		c.waitWithin(recoveryBound, "host 3 serves", func() bool { return c.getGroup(3, 1).ReadBarrier(c.Context()) == nil })
+		c.expectNoIdentityResets()
+	})
+}
+
 func TestHostsThatAllChangeTheirAddressesKeepWorking(t *testing.T) {
 	runVariants(t, map[string][]hostID{"Peers lists all": listHosts(1, 4), "Peers lists a seed": {1}},
 		func(t *testing.T, peers []hostID) {
