@@ -10,7 +10,7 @@
  *   readable_entry   an entry that bypasses the log in memory is on the disk.
  *
  * An origin that commits on the followers' acknowledgements is commit_entry, which needs no live leader, and a commit
- * report. What that means to reads is outside this model.
+ * report. origin.pml shows what that means to elections and reads.
  *
  * A message that was sent can be delivered at any later time, any number of times. A batch has one record of one entry,
  * and its number is that entry's position. A report that excludes the record has no effect on the group.
