@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 var (
@@ -52,9 +54,17 @@ func runHost(ctx context.Context, id termraft.HostID) error {
 		err = joinGroup(ctx, group, id)
 	}
 	if err == nil {
-		err = http.ListenAndServe(*httpAddress, access.Protect(newMux(host, group)))
+		err = serveHTTP(access.Protect(newMux(host, group)))
 	}
 	return errors.Join(err, host.Close())
+}
+
+func serveHTTP(handler http.Handler) error {
+	listener, err := net.Listen("tcp", *httpAddress)
+	if err != nil {
+		return err
+	}
+	return http.Serve(remote.LimitHTTPListener(listener), handler)
 }
 
 func newMux(host *termraft.Host, group *termraft.Group) *http.ServeMux {

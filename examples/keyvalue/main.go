@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 func main() {
@@ -54,10 +56,15 @@ func runHost(id termraft.HostID, isNew bool) (err error) {
 
 	mux := newMux(group, state)
 	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{})))
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 7600+id))
+	if err != nil {
+		return err
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- http.ListenAndServe(fmt.Sprint("127.0.0.1:", 7600+id), access.Protect(mux)) }()
+	// The limit keeps clients from taking the file descriptors that the log needs.
+	go func() { serveErr <- http.Serve(remote.LimitHTTPListener(listener), access.Protect(mux)) }()
 	select {
 	case err := <-serveErr:
 		return err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -22,6 +23,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
+	"github.com/lorimer-scheduling/termraft/remote"
 )
 
 var (
@@ -71,9 +73,12 @@ func runHost(addHandlers func(*node, *http.ServeMux)) (err error) {
 	mux.HandleFunc("POST /keys/{key}", n.newWriteHandler(operationAppend))
 	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(n.host, admin.Options{})))
 	addHandlers(n, mux)
-	address := cmp.Or(*httpAddress, fmt.Sprint("127.0.0.1:", 7610+*hostID))
+	listener, err := net.Listen("tcp", cmp.Or(*httpAddress, fmt.Sprint("127.0.0.1:", 7610+*hostID)))
+	if err != nil {
+		return err
+	}
 	serveErr := make(chan error, 1)
-	go func() { serveErr <- http.ListenAndServe(address, access.Protect(mux)) }()
+	go func() { serveErr <- http.Serve(remote.LimitHTTPListener(listener), access.Protect(mux)) }()
 	select {
 	case err := <-serveErr:
 		return err

@@ -111,11 +111,15 @@ func serveClients(ctx context.Context, host *termraft.Host, id int) error {
 	if err != nil {
 		return err
 	}
+	adminListener, err := net.Listen("tcp", formatAddress(adminOffset, id))
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	server := remote.NewServer(host, remote.ServerOptions{})
 	handler := http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{}))
 	serveErrors := make(chan error, 2)
 	go func() { serveErrors <- server.Serve(listener) }()
-	go func() { serveErrors <- http.ListenAndServe(formatAddress(adminOffset, id), handler) }()
+	go func() { serveErrors <- http.Serve(remote.LimitHTTPListener(adminListener), handler) }()
 	select {
 	case err := <-serveErrors:
 		return err
