@@ -65,8 +65,8 @@ The starved VM was not available again, so that fix is shown only in virtual tim
 - **150 MiB with TLS:** 187-199 MiB. A `tls.Conn` keeps about 10 KiB, and the collector doubles that.
 - **200,000 workers,** with 20 two-core hosts and ten four-core machines for the clients, failed twice in the load generator. It
   spent 60% of its CPU time in `connect`, and ran up to 34 s late, so that it still sent when the hosts' machines ended. The guess
-  was the search for a free port, but 48,000 connections from a script took 45 µs each: the cause is not known. The hosts admitted
-  all workers, with at most 128 MiB each, and no call on them took longer than 1.7 s. `scenarios/workers/machines-30.json` needs
+  was the search for a free port, but 48,000 connections from a script took 45 µs each: the cause is not known. The hosts refused
+  some connections at their limit of descriptors ([late-load.md](late-load.md)), used at most 128 MiB each, and no call on them took longer than 1.7 s. `scenarios/workers/machines-30.json` needs
   larger machines for its clients.
 
 ## Naming a worker

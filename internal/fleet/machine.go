@@ -107,7 +107,11 @@ func (m *machine) run(ctx context.Context, startAt time.Time) (err error) {
 // checkHistory checks and summarizes the finished run.
 func (m *machine) checkHistory(ctx context.Context) (*report.Summary, error) {
 	m.printProgress("checking the history")
-	return report.Summarize(ctx, m.describeRun())
+	summary, err := report.Summarize(ctx, m.describeRun())
+	if err == nil {
+		m.explainRecoveryFailure(summary)
+	}
+	return summary, err
 }
 
 func (m *machine) runProcesses(ctx context.Context, startAt time.Time) error {
@@ -253,8 +257,7 @@ func (m *machine) finishRun(ctx context.Context) error {
 			_ = sleepUntil(ctx, stageEnd)
 		}
 	}
-	// A slow answer is for the checker to judge, so the deadlines of the steps only bound the run.
-	_ = m.runStep(ctx, node.StepFinish, max(requestsEnd, history.Now()).Add(localStepTimeout), "fleet")
+	m.finishLoad(ctx, requestsEnd)
 	m.journal.appendRecord(record{End: history.Now()})
 	waitForFleet(requestsEnd)
 	if m.count == 1 {
@@ -280,20 +283,25 @@ func (m *machine) runStep(ctx context.Context, step node.Step, deadline history.
 	}
 	for _, supervisor := range m.supervisors {
 		if p := supervisor.process; p != nil {
-			group.Go(func() error {
-				err := p.runStep(stepCtx, node.Command{Step: step, Start: m.start, Deadline: deadline})
-				if err == nil {
-					return nil
-				}
-				err = fmt.Errorf("%s: %s: %w", p.name, step, err)
-				if !errors.Is(err, errProcessExited) && stepCtx.Err() == nil {
-					m.reportViolation(promise, err.Error())
-				}
-				return err
-			})
+			group.Go(func() error { return m.runProcessStep(stepCtx, p, step, deadline, promise) })
 		}
 	}
 	return group.Wait()
+}
+
+// runProcessStep runs a step in p. A failure is a violation of promise, unless p has exited or ctx is done.
+func (m *machine) runProcessStep(
+	ctx context.Context, p *process, step node.Step, deadline history.Time, promise string,
+) error {
+	err := p.runStep(ctx, node.Command{Step: step, Start: m.start, Deadline: deadline})
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%s: %s: %w", p.name, step, err)
+	if !errors.Is(err, errProcessExited) && ctx.Err() == nil {
+		m.reportViolation(promise, err.Error())
+	}
+	return err
 }
 
 func (m *machine) reportViolation(promise, detail string) {

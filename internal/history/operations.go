@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// recoveryLimit is the bound of P4.
-const recoveryLimit = 5 * time.Second
+// RecoveryLimit is the bound of P4.
+const RecoveryLimit = 5 * time.Second
 
 // Operation is a request as its client experienced it.
 type Operation struct {
@@ -110,12 +110,12 @@ func (g *groupChecker) checkRecovery() {
 		g.recovery = longest.Duration()
 	}
 	commits := g.operations.commits
-	if longest.Duration() > recoveryLimit {
+	if longest.Duration() > RecoveryLimit {
 		g.addViolation(RuleRecovery, 0, "a write was waiting and none committed from %s to %s, with no fault after %s",
 			g.formatTime(longest.Start), g.formatTime(longest.End), g.formatTime(calmStart))
 	} else if len(commits) == 0 || commits[len(commits)-1] < calmStart {
 		g.findings.AddUnverified(RuleRecovery, 1, "group %d: no write committed after %s, and none waited for %v",
-			g.summary.Group, g.formatTime(calmStart), recoveryLimit)
+			g.summary.Group, g.formatTime(calmStart), RecoveryLimit)
 		return
 	}
 	g.findings[RuleRecovery].Checked++

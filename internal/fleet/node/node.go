@@ -30,6 +30,7 @@ type node struct {
 	start      atomic.Int64 // history.Time of time 0, or 0
 	generator  sync.WaitGroup
 	loadResult chan error
+	stopLoad   context.CancelFunc
 	profile    profile
 
 	outputMutex sync.Mutex
@@ -205,6 +206,7 @@ func (n *node) beginLoad(ctx context.Context, start history.Time) error {
 	}
 	if n.driver != nil {
 		n.loadResult = make(chan error, 1)
+		ctx, n.stopLoad = context.WithCancel(ctx)
 		n.generator.Go(func() {
 			if n.host != nil && n.Start != 0 {
 				// Like a service behind a readiness probe, a restarted host takes load once it has caught up.
@@ -230,6 +232,7 @@ func (n *node) finishLoad(ctx context.Context) error {
 			return err
 		}
 	case <-ctx.Done():
+		n.stopLoad()
 		return fmt.Errorf("the load generator is behind its schedule: %w", ctx.Err())
 	}
 	return n.driver.Finish(ctx, n.getOrigin())

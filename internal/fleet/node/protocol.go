@@ -78,6 +78,9 @@ type Command struct {
 	Start, Deadline history.Time
 }
 
+// GeneratorLatenessName is the prefix of the extras for the time from a request's intended time until it was sent.
+const GeneratorLatenessName = "generator_lateness"
+
 // Progress has the cumulative counts of one incarnation of a process.
 type Progress struct {
 	Incarnation        int

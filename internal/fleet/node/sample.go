@@ -48,7 +48,7 @@ func (n *node) addDriverProgress(progress *Progress) {
 		extra := report.Extra{Name: name, Value: float64(count), Merge: report.MergeSum}
 		progress.Extras = append(progress.Extras, extra)
 	}
-	progress.Extras = appendPercentiles(progress.Extras, "generator_lateness", &statistics.Lateness)
+	progress.Extras = appendPercentiles(progress.Extras, GeneratorLatenessName, &statistics.Lateness)
 }
 
 func (h *host) takeSample(stage report.Stage) *report.Sample {

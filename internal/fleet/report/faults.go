@@ -13,6 +13,8 @@ const (
 	UnexpectedExit = "unexpected exit"
 	// CrashViolation is the Promise of the violation that reports such an exit.
 	CrashViolation = "crash"
+	// LateLoadViolation is the Promise of the violation that reports a load that was behind its schedule.
+	LateLoadViolation = "load"
 )
 
 // maxLanesPerKind bounds the height of a large fleet's chart. Further faults overlap, and the table has them all.

@@ -68,14 +68,21 @@ func (s *Summary) addMachine(other *Summary) error {
 	return nil
 }
 
-// listViolations returns the described violations of the rules, then those of the run.
+// listViolations returns the described violations of the rules, then those of the run. One violation for a late load
+// precedes them, because it can be the cause of the others.
 func (s *Summary) listViolations() []history.Violation {
-	violations := []history.Violation{}
+	violations, runViolations := []history.Violation{}, slices.Clone(s.Violations)
+	if index := slices.IndexFunc(runViolations, isLateLoad); index >= 0 {
+		violations = append(violations, runViolations[index])
+		runViolations = slices.Delete(runViolations, index, index+1)
+	}
 	for _, tally := range s.Findings {
 		violations = append(violations, tally.Violations...)
 	}
-	return append(violations, s.Violations[:min(len(s.Violations), maxRunViolations)]...)
+	return append(violations, runViolations[:min(len(runViolations), maxRunViolations)]...)
 }
+
+func isLateLoad(violation history.Violation) bool { return violation.Promise == LateLoadViolation }
 
 func (s *Summary) buildReport() *Report {
 	report := &Report{

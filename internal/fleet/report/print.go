@@ -45,6 +45,11 @@ func (r *Report) describeVerdict() string {
 	switch {
 	case r.Passed:
 		return "PASSED"
+	case slices.ContainsFunc(r.Violations, isLateLoad):
+		if slices.ContainsFunc(r.Violations, func(v history.Violation) bool { return !isLateLoad(v) }) {
+			return "FAILED: the load was behind its schedule, and other checks failed"
+		}
+		return "FAILED: the load was behind its schedule"
 	case slices.ContainsFunc(r.Violations, func(v history.Violation) bool { return v.Promise != CrashViolation }):
 		return "FAILED: a promise was broken"
 	case len(r.Violations) > 0:
