@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
@@ -17,6 +18,8 @@ func TestInitWaitsForStartingHostsAndRunsOnce(t *testing.T) {
 	c.processes[1].waitForOutput("termraft init")
 	c.runCommand(3, "not initialized", "status", 1)
 	c.runCommand(3, "waiting for hosts", "init --timeout 3s", 1)
+	// The interrupted call may still take effect for one election timeout, and the next one would then be refused.
+	time.Sleep(2 * time.Second)
 	initialization := startBackgroundProcess(t, "init", "--address="+strings.Join(c.ports[1:3], ","))
 	c.startHost(2)
 	c.startHost(3)
