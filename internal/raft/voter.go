@@ -25,6 +25,10 @@ func (r *Replica) handleVoteRequest(from *Link, envelope *wire.Envelope, m wire.
 		SendTo(r, from, envelope.From, wire.LaneControl, wire.VoteResponse{Campaign: m.Campaign, IsHalted: true})
 		return
 	}
+	if m.PreVote && r.log.last > 0 && !r.membership.HasHost(from.Host) {
+		// The candidate queries the members only after its campaign has failed, by when its calls have timed out.
+		r.HandleMemberQuery(from, envelope)
+	}
 	granted := r.decideVote(from, envelope, &m)
 	if granted && !m.PreVote {
 		r.grant = grant{candidate: from, campaign: m.Campaign}
