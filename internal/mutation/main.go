@@ -41,7 +41,7 @@ func main() {
 func listDefects() []defect { return slices.Concat(defects, unitDefects) }
 
 // selectDefects returns the defects to run, and their fingerprints.
-func (o *options) selectDefects(caught record) (selected []defect, fingerprints record, err error) {
+func (o *options) selectDefects(caught record) (selected []defect, fingerprints map[string]string, err error) {
 	selector, err := regexp.Compile(o.pattern)
 	if err != nil {
 		return nil, nil, fmt.Errorf("-run %q: %w", o.pattern, err)
@@ -50,13 +50,13 @@ func (o *options) selectDefects(caught record) (selected []defect, fingerprints 
 	if len(selected) == 0 {
 		return nil, nil, fmt.Errorf("-run %q matches no defect", o.pattern)
 	}
-	fingerprints = record{}
+	fingerprints = map[string]string{}
 	for _, d := range selected {
 		if fingerprints[d.name], err = d.computeFingerprint(); err != nil {
 			return nil, nil, err
 		}
 	}
-	isUnchanged := func(d defect) bool { return o.isChangedOnly && caught[d.name] == fingerprints[d.name] }
+	isUnchanged := func(d defect) bool { return o.isChangedOnly && caught[d.name].fingerprint == fingerprints[d.name] }
 	return slices.DeleteFunc(selected, isUnchanged), fingerprints, nil
 }
 
@@ -79,7 +79,7 @@ func (o *options) checkDefects() error {
 	for i := range selected {
 		slots <- struct{}{}
 		workers.Go(func() {
-			failures[i], errs[i] = o.runTests(selected[i].getTestPackage(), &selected[i], 2)
+			failures[i], errs[i] = o.runTests(selected[i].getTestPackage(), &selected[i], caught[selected[i].name].function, 2)
 			<-slots
 		})
 	}
@@ -87,7 +87,7 @@ func (o *options) checkDefects() error {
 	if o.updatesRecord {
 		for i, d := range selected {
 			if delete(caught, d.name); failures[i] != nil {
-				caught[d.name] = fingerprints[d.name]
+				caught[d.name] = recordLine{fingerprint: fingerprints[d.name], function: failures[i].function}
 			}
 		}
 		err = os.WriteFile(recordPath, []byte(caught.format(listDefects())), 0o644)
@@ -103,7 +103,7 @@ func (o *options) checkUnmodifiedCode(selected []defect) error {
 	}
 	slices.Sort(packages)
 	for _, testPackage := range slices.Compact(packages) {
-		if failure, err := o.runTests(testPackage, nil, runtime.GOMAXPROCS(0)); err != nil {
+		if failure, err := o.runTests(testPackage, nil, "", runtime.GOMAXPROCS(0)); err != nil {
 			return fmt.Errorf("unmodified code: %w", err)
 		} else if failure != nil {
 			return fmt.Errorf("unmodified code fails %s: [%s] %s", failure.test, failure.rule, failure.detail)

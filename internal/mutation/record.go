@@ -10,11 +10,14 @@ import (
 	"strings"
 )
 
-// recordPath holds a line for each defect that was caught: its fingerprint at that time, and its name.
+// recordPath holds a line for each defect that was caught: its fingerprint at that time, the test function that caught
+// it, and its name.
 const recordPath = "internal/mutation/caught.txt"
 
-// record maps the name of a defect to its fingerprint.
-type record map[string]string
+// record has the lines of recordPath, by the name of their defect.
+type record map[string]recordLine
+
+type recordLine struct{ fingerprint, function string }
 
 // computeFingerprint returns a value that changes with the defect and with any part of its file.
 func (d *defect) computeFingerprint() (string, error) {
@@ -26,8 +29,9 @@ func (d *defect) computeFingerprint() (string, error) {
 func parseRecord(text string) record {
 	r := record{}
 	for line := range strings.Lines(text) {
-		fingerprint, name, _ := strings.Cut(strings.TrimSpace(line), " ")
-		r[name] = fingerprint
+		if fields := strings.SplitN(strings.TrimSpace(line), " ", 3); len(fields) == 3 {
+			r[fields[2]] = recordLine{fingerprint: fields[0], function: fields[1]}
+		}
 	}
 	return r
 }
@@ -37,7 +41,7 @@ func (r record) format(existing []defect) string {
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(r)) {
 		if slices.ContainsFunc(existing, func(d defect) bool { return d.name == name }) {
-			fmt.Fprintln(&text, r[name], name)
+			fmt.Fprintln(&text, r[name].fingerprint, r[name].function, name)
 		}
 	}
 	return text.String()

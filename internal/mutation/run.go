@@ -54,24 +54,29 @@ func (d *defect) writeOverlay(directory string) (string, error) {
 	return indexPath, err
 }
 
-// listStages returns the arguments of each run of the test binary. The first seeds catch most defects at little cost.
+// listStages returns the arguments of each run of the simulator's test binary, the cheapest first.
 func listStages(seedCount int, seedsOnly bool) [][]string {
-	const quickSeedCount = 200
-	getSeedStage := func(first, count int) []string {
-		return []string{"-test.run=^TestSeeds$", "-first-seed=" + strconv.Itoa(first), "-seeds=" + strconv.Itoa(count)}
+	const quickSeedCount, commonSeedCount = 50, 200
+	listSeedStages := func(previous, last int) [][]string {
+		if last = min(last, seedCount); last <= previous {
+			return nil
+		}
+		return [][]string{{"-test.run=^TestSeeds$", fmt.Sprint("-first-seed=", previous+1), fmt.Sprint("-seeds=", last-previous)}}
 	}
-	stages := [][]string{getSeedStage(1, min(seedCount, quickSeedCount))}
-	if !seedsOnly {
-		stages = append(stages, []string{"-test.skip=^Test(Seed|Scale)"})
+	if seedsOnly {
+		return listSeedStages(0, seedCount)
 	}
-	if seedCount > quickSeedCount {
-		stages = append(stages, getSeedStage(1+quickSeedCount, seedCount-quickSeedCount))
-	}
-	return stages
+	const skipSeeds = "-test.skip=^Test(Seed|StateMachineSeeds|Scale)"
+	return slices.Concat(listSeedStages(0, quickSeedCount), [][]string{{skipSeeds, "-script-seeds=1"}},
+		listSeedStages(quickSeedCount, commonSeedCount), [][]string{{skipSeeds}, {"-test.run=^TestStateMachineSeeds$"}},
+		listSeedStages(commonSeedCount, seedCount))
 }
 
 // failure is the first violation that a test reported.
-type failure struct{ test, rule, detail string }
+type failure struct {
+	function           string // the test function, without a subtest
+	test, rule, detail string
+}
 
 var violationPattern = regexp.MustCompile(`--- FAIL: (\S+).*\n.*?(seed \d+): \[(.+?)\] at \S+: (.*)`)
 
@@ -82,7 +87,8 @@ func parseFailure(output string) *failure {
 		return nil
 	}
 	test, _, _ := strings.Cut(strings.TrimPrefix(match[1], "Test"), "_")
-	return &failure{test: test + ", " + match[2], rule: match[3], detail: match[4]}
+	function, _, _ := strings.Cut(match[1], "/")
+	return &failure{function: function, test: test + ", " + match[2], rule: match[3], detail: match[4]}
 }
 
 var assertionPattern = regexp.MustCompile(`--- FAIL: Test(\S+).*\n(?:\s*--- FAIL.*\n)*\s*\w+\.go:\d+: (.*)`)
@@ -93,17 +99,22 @@ func parseAssertionFailure(output string) *failure {
 	if match == nil {
 		return nil
 	}
-	return &failure{test: match[1], rule: "assertion", detail: match[2]}
+	return &failure{function: "Test" + match[1], test: match[1], rule: "assertion", detail: match[2]}
 }
 
-// runTests builds the tests of testPackage, with d if that is not nil, and runs them until one reports a violation.
-func (o *options) runTests(testPackage string, d *defect, threadCount int) (result *failure, err error) {
+// runTests builds the tests of testPackage, with d if that is not nil, and runs them until one reports a violation. It
+// begins with firstFunction, unless that is empty.
+func (o *options) runTests(testPackage string, d *defect, firstFunction string, threadCount int) (result *failure, err error) {
 	stages, parseOutput := [][]string{nil}, parseAssertionFailure
 	switch testPackage {
 	case simulatorPackage:
 		stages, parseOutput = o.simulatorStages, parseFailure
 	case integrationPackage:
 		stages = [][]string{{"-test.run=" + wholeHostTests}}
+	}
+	// The stages limit the number of seeds of TestSeeds, and begin with it anyway.
+	if firstFunction != "" && firstFunction != "TestSeeds" {
+		stages = slices.Concat([][]string{{"-test.run=^" + firstFunction + "$"}}, stages)
 	}
 	directory, err := os.MkdirTemp("", "termraft-mutation-")
 	if err != nil {
@@ -126,12 +137,30 @@ func (o *options) runTests(testPackage string, d *defect, threadCount int) (resu
 		command := exec.Command(binary, append([]string{"-test.failfast", "-test.timeout=10m"}, stage...)...)
 		command.Dir = testPackage
 		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
-		if output, err := command.CombinedOutput(); err != nil {
-			if result = parseOutput(string(output)); result == nil {
-				return nil, fmt.Errorf("tests failed without a violation: %w\n%.2000s", err, output)
+		output := &testOutput{command: command, stopsAtViolation: testPackage == simulatorPackage}
+		command.Stdout, command.Stderr = output, output
+		if err := command.Run(); err != nil {
+			if result = parseOutput(output.text.String()); result == nil {
+				return nil, fmt.Errorf("tests failed without a violation: %w\n%.2000s", err, output.text.String())
 			}
 			break
 		}
 	}
 	return result, nil
+}
+
+// testOutput collects the output of command. It can kill the process at the first violation, because -test.failfast
+// still runs every parallel test.
+type testOutput struct {
+	command          *exec.Cmd
+	stopsAtViolation bool
+	text             strings.Builder
+}
+
+func (o *testOutput) Write(data []byte) (int, error) {
+	o.text.Write(data)
+	if text := o.text.String(); o.stopsAtViolation && strings.HasSuffix(text, "\n") && parseFailure(text) != nil {
+		_ = o.command.Process.Kill() // it may have exited
+	}
+	return len(data), nil
 }

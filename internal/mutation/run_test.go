@@ -34,7 +34,7 @@ func TestApplyRequiresOneOccurrence(t *testing.T) {
 
 func TestParseFailure(t *testing.T) {
 	actual := parseFailure("--- FAIL: TestF14_Reads (0.1s)\n    a_test.go:9: seed 7: [P6] at 1.5s: stale read\nFAIL\n")
-	if expected := (failure{"F14, seed 7", "P6", "stale read"}); actual == nil || *actual != expected {
+	if expected := (failure{"TestF14_Reads", "F14, seed 7", "P6", "stale read"}); actual == nil || *actual != expected {
 		t.Errorf("parseFailure = %+v, expected %+v", actual, expected)
 	}
 	if actual := parseFailure("panic: test timed out after 10m0s\n"); actual != nil {
@@ -49,8 +49,12 @@ func TestChangedSelectsTheDefectsWhoseFingerprintIsNotRecorded(t *testing.T) {
 	if err != nil || len(all) != len(listDefects()) {
 		t.Fatalf("an empty record selects %d of %d defects: %v", len(all), len(listDefects()), err)
 	}
-	caught := parseRecord(fingerprints.format(all))
-	caught[all[0].name] = "outdated"
+	caught := record{}
+	for name, fingerprint := range fingerprints {
+		caught[name] = recordLine{fingerprint: fingerprint, function: "TestSeeds"}
+	}
+	caught[all[0].name] = recordLine{fingerprint: "outdated", function: "TestSeeds"}
+	caught = parseRecord(caught.format(all))
 	if selected, _, err := o.selectDefects(caught); err != nil || len(selected) != 1 || selected[0] != all[0] {
 		t.Errorf("selected %v with the error %v, expected only %q", selected, err, all[0].name)
 	}

@@ -49,7 +49,7 @@ func TestSeedsWithSharedBatches(t *testing.T) {
 		if report.Err != nil {
 			t.Errorf("seed %d: %v", seed, report.Err)
 		}
-		return true
+		return !t.Failed()
 	})
 	for _, name := range []string{"batch of more than eight groups", "record excluded after the first byte"} {
 		if totals[name] == 0 && *seedCount == 0 {

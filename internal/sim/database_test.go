@@ -26,7 +26,7 @@ func TestStateMachineSeeds(t *testing.T) {
 		if report.Err != nil {
 			t.Errorf("seed %d: %v", seed, report.Err)
 		}
-		return true
+		return !t.Failed()
 	})
 }
 

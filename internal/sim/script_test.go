@@ -15,7 +15,10 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-var traceSeed = flag.Int("trace-seed", 0, "print the trace of this seed of the selected scripted test")
+var (
+	traceSeed       = flag.Int("trace-seed", 0, "print the trace of this seed of the selected scripted test")
+	scriptSeedLimit = flag.Int("script-seeds", maxScriptSeeds, "largest number of seeds for each scripted test")
+)
 
 // electionTimeout is that of getDefaultSettings.
 const electionTimeout = time.Second
@@ -54,7 +57,7 @@ func runScript(t *testing.T, settings settings, seedCount int, body func(s *scri
 func runFromStart(t *testing.T, settings settings, seedCount int, body func(s *script)) {
 	t.Helper()
 	t.Parallel()
-	for seed := 1; seed <= min(seedCount, maxScriptSeeds); seed++ {
+	for seed := 1; seed <= min(seedCount, *scriptSeedLimit); seed++ {
 		var trace io.Writer
 		if seed == *traceSeed {
 			trace = os.Stdout

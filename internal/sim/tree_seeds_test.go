@@ -29,6 +29,6 @@ func TestSeedsWithForwarders(t *testing.T) {
 		if report.Err != nil {
 			t.Errorf("seed %d: %v", seed, report.Err)
 		}
-		return true
+		return !t.Failed()
 	})
 }
