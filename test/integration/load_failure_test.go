@@ -105,7 +105,13 @@ func (c *fixture) flapLeadership(job *flappingJob, flapCount int) {
 func TestF02StepDownRacesProposalsBehindABacklog(t *testing.T) {
 	for name, isRealTime := range clocks {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, options{isRealTime: isRealTime}, func(t *testing.T, c *fixture) {
+			o := options{isRealTime: isRealTime}
+			if isRealTime {
+				// A call ends after two election timeouts. With the default, this case would require 10,000 commits a second
+				// of a busy machine with the race detector. The case in virtual time checks the time bounds.
+				o.electionTimeout = 5 * electionTimeout
+			}
+			runCluster(t, o, func(t *testing.T, c *fixture) {
 				const backlogCount = 10_000
 				replica, l := c.setLeader(1), c.newLoad()
 				release, queue := c.blockApply(1, 1), termraft.NewCompletionQueue[[]byte]()
