@@ -44,7 +44,7 @@ func (event DiscardGroup) handle(l *Loop) {
 		return
 	}
 	if r.group != nil {
-		l.stopReplica(r)
+		l.stopReplica(r, event.RemovedAt != nil || r.raft.IsRemoved()) // the replica may have missed its removal
 	}
 	state := r.raft.GetHardState()
 	l.deleteReplica(r, &request.Request{})
@@ -91,7 +91,7 @@ func (l *Loop) admitRun(r *replica, event StartGroup) bool {
 		r.raft.SetDeletionUnreported(false)
 		return true
 	}
-	l.publishStop(r, event.Group)
+	l.publishStop(r, event.Group, false)
 	return false
 }
 

@@ -104,8 +104,8 @@ func (event StartGroup) handle(l *Loop) {
 }
 
 // stopReplica ends every call on a running replica. Its handle is detached from here on, so completions of the work
-// that it has started are ignored.
-func (l *Loop) stopReplica(r *replica) {
+// that it has started are ignored. isRemoved is the Removed of the handle's last view.
+func (l *Loop) stopReplica(r *replica, isRemoved bool) {
 	r.raft.Stop()
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)
@@ -122,13 +122,13 @@ func (l *Loop) stopReplica(r *replica) {
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount--
 	}
-	l.publishStop(r, group)
+	l.publishStop(r, group, isRemoved)
 }
 
-func (l *Loop) publishStop(r *replica, group *task.Group) {
+func (l *Loop) publishStop(r *replica, group *task.Group, isRemoved bool) {
 	group.IsStopped.Store(true)
 	l.replaceView(group, task.State{
-		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true,
+		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true, Removed: isRemoved,
 	})
 	l.markDirty(r)
 }

@@ -15,7 +15,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 		call.Abort(request.ErrClosed)
 		return
 	case call.Kind == request.KindStop:
-		l.stopReplica(r)
+		l.stopReplica(r, false)
 		call.Complete(wire.Position{}, nil, nil)
 		return
 	case !r.calls.EnforceFence(call):
