@@ -42,7 +42,8 @@ These gains include those of the [connections](transport.md), which changed at t
 10,000 hosts with 100,000 groups ran once, at 9c60d8b, before the last five changes below and with a restart at one instant. They
 formed in 13.9 s, restarted in 4.4 s, and had a new leader of the catalog answer every host after 4.1 s. The busiest host had 199
 sockets. **The rack failure failed:** the rack's voters were replaced, but a replica on host 9997 then accepted no proposal before the
-phase's 60 s had passed. The cause is unknown, and the run, which took 53 minutes and 37 GiB, was not repeated.
+phase's 60 s had passed. The run, which took 53 minutes and 37 GiB, was not repeated. [Voter sets](voter-sets.md#a-replica-that-accepted-no-proposal)
+has the probable cause.
 
 ## What went wrong on the way
 

@@ -74,6 +74,56 @@ differences. Repairs of large groups were not timed; they should take longer in 
   were still pending. Those now count, and a host says when it has enrolled its own. One timeout remains, because nothing tells
   when a program has made its last `StartGroup` call.
 
+## Peers while groups move
+
+All the figures above are for layouts after the last move. With 300 hosts and 50 groups for each set, a survivor of five failed hosts
+had 247 peers and over 500 sockets during the moves. The plan was right: 295 hosts make 59 sets, so it dissolved one, and gave its
+50 groups to 50 others. But each group's repair already took its new voters from its future set, and all groups moved at once.
+Filling a new set has the same shape.
+
+Three changes were made:
+
+1. **Repair sets.** The groups of a set get the same new voters, unless one move takes a group to its future set.
+2. **Deferral.** An optional move waits if it would give a host that has other moves more than 16 peers. A host without other moves
+   always accepts one, so the plan ends. A host with over 32 peers is scattered already, and defers nothing.
+3. **Continuation.** A new plan keeps the previous one's unfinished optional moves. If the usable hosts have changed, it keeps only
+   those of groups that have begun.
+
+The table is from `TestHostsKeepFewPeersWhileGroupsMove`, for 60 hosts with 50 replicas, of which five fail. A round is one move of
+each group that may proceed, and a new plan.
+
+| Changes | Most peers, sets | Moves | Rounds |
+|---|---|---|---|
+| None | 44, 28 | 395 | 12 |
+| 1 and 3 | 39, 25 | 475 | 19 |
+| 2 and 3 | 28, 25 | 391 | 59 |
+| All | 13, 7 | 480 | 50 |
+
+In 150 random clusters of 20 to 49 hosts, with up to two failed and three added, of which 130 had moves, one reached 17 peers and one 18.
+**The limit of four sets does not hold during moves:** 100 exceeded it, and the worst had 14. A group changes one voter at a time, so it
+passes through up to four other sets, and a host that has four sets cannot exchange one without a fifth.
+
+The price is time. In `test/scale`, with 60 hosts and 11 groups for each set, the layout settles 123 s after the failure. Before, it took
+28 to 30 s with 20 groups for each set. Until then the hosts that took the repairs have up to twice the replicas. The repair itself
+took 25.0 s with 300 hosts, against 21.6 s, and the busiest host had 48 sockets, against 511 (one run each).
+
+What failed:
+
+- **One step at a time for each host,** with all groups of a step in lockstep. It had at most 9 sets and 20 peers in the random
+  clusters. But 20 hosts, of which five were replaced, no longer settled within the minute that an integration test allows.
+- **"Deferral only changes the order."** Plans are made again while groups move. A group that has made one move is still closest to
+  the set that it left, so the next plan sent it back, for ever. Without change 3, two of the 150 clusters do not end in 600 rounds.
+  With one step at a time, continuing only the groups that had begun was not enough, nor was merging each group's moves as well.
+- **Counting the optional moves behind a repair as in progress.** Their hosts then seemed to be peers already: 35 peers.
+
+## A replica that accepted no proposal
+
+The run with 10,000 hosts ([control traffic](control-traffic.md)) failed because one replica accepted no proposal for 60 s. The
+same symptom appeared with 60 hosts, in three of seven runs, once the test proposed on every replica while a set was dissolved.
+The replica had moved away, and its host had deleted it. The last status of a stopped replica always had `Removed` false, so a
+caller that retried until `Removed` never ended. Now the deletion sets it. The large run logged no status, so it is not proven
+that it had this cause.
+
 ## Cost of planning
 
 A plan for 10,000 hosts and 100,000 groups takes 0.2 to 1.1 s. Making the planner itself incremental was not tried. Instead the job

@@ -99,6 +99,31 @@ func (a *Agent) isMoveOverdue(record *GroupRecord) bool {
 	return record.isMoveWaiting() && waitingTime >= moveStartTimeouts*a.config.ElectionTimeout
 }
 
+// canCommit reports whether a majority of the group's voters answers, and no move of the group is overdue.
+func (a *Agent) canCommit(record *GroupRecord) bool {
+	answering := slices.DeleteFunc(slices.Clone(record.Voters), a.placementJob.monitor.isSilent)
+	return len(answering) > len(record.Voters)/2 && !a.isMoveOverdue(record)
+}
+
+// listTransfers returns the moves in progress and the planned ones, by group. It leaves out the groups that cannot
+// proceed, which must not hold up the others.
+func (a *Agent) listTransfers() (transfers []placement.Transfer) {
+	j := &a.placementJob
+	plannedMoves := j.schedule.collectMovesByGroup()
+	for _, record := range j.records.groups {
+		moves := plannedMoves[record.ID]
+		if record.Move != nil && (len(moves) == 0 || moves[0] != record.Move.Move) {
+			moves = slices.Insert(moves, 0, record.Move.Move)
+		}
+		if len(moves) > 0 && (record.Move != nil || record.allowsMove(moves[0])) && a.canCommit(record) {
+			transfers = append(transfers, placement.Transfer{
+				Voters: record.Voters, Moves: moves, IsInProgress: record.Move != nil, HasBegun: j.schedule.begunGroups[record.ID],
+			})
+		}
+	}
+	return transfers
+}
+
 // countMoves leaves out the moves of groups that cannot commit, and those whose learner has caught up.
 func (a *Agent) countMoves() moveCounts {
 	j := &a.placementJob
@@ -106,8 +131,7 @@ func (a *Agent) countMoves() moveCounts {
 	counts.cancellations = map[wire.HostID]int{}
 	for id, sent := range j.sentMoves {
 		record := findGroup(j.records.groups, id)
-		answering := slices.DeleteFunc(slices.Clone(record.Voters), j.monitor.isSilent)
-		if len(answering) > len(record.Voters)/2 && !a.isMoveOverdue(record) && !record.hasOutgoingVoters() {
+		if a.canCommit(record) && !record.hasOutgoingVoters() {
 			counts.cancellations[sent.Add] = max(counts.cancellations[sent.Add], j.cancellationCounts[id])
 			counts.incoming[sent.Add]++
 			counts.outgoing[sent.Remove]++
@@ -119,7 +143,10 @@ func (a *Agent) countMoves() moveCounts {
 // selectMoves returns the planned moves that can begin now: the first of each group, within the bounds of its hosts.
 func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	j := &a.placementJob
-	isIncomplete := a.isClusterForming()
+	if len(j.schedule.moves) == 0 {
+		return nil
+	}
+	isIncomplete, isDeferred := a.isClusterForming(), j.plan.FindDeferredGroups(a.listTransfers())
 	isConsidered := map[wire.GroupID]bool{}
 	for _, move := range j.schedule.moves {
 		if len(actions) == maxExchangeReplicas {
@@ -127,8 +154,7 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 		}
 		isFirst := !isConsidered[move.Group]
 		isConsidered[move.Group] = true
-		isOptional := move.Reason == placement.ReasonBalance || move.Reason == placement.ReasonRegroup
-		if !isFirst || isOptional && isIncomplete || !a.hasCapacityFor(move, counts) {
+		if !isFirst || move.Reason.IsOptional() && (isIncomplete || isDeferred[move.Group]) || !a.hasCapacityFor(move, counts) {
 			continue
 		}
 		record := findGroup(j.records.groups, move.Group)
@@ -136,6 +162,8 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 		if record.allowsMove(move) && isSuperseding {
 			counts.incoming[move.Add]++
 			counts.outgoing[move.Remove]++
+			j.schedule.begunGroups[move.Group] = move.Reason.IsOptional()
+			j.schedule.hasBegun = j.schedule.hasBegun || move.Reason.IsOptional()
 			actions = append(actions, action{Kind: actionMove, Group: move.Group, Move: move, Since: j.records.version})
 		}
 	}

@@ -25,12 +25,22 @@ type schedule struct {
 	assignments []action
 	moves       []placement.Move
 	moveLimit   int
+	execution
 	// removals holds the groups that had a recorded removal. The plan takes that for withdrawn, but it may still happen.
 	removals map[wire.GroupID]bool
 	// isOutdated says that the records have changed in a way that the plan has not foreseen.
 	isOutdated bool
 	// planAt is the earliest time for replacing an outdated plan, and reviewAt for replacing any other.
 	planAt, reviewAt time.Duration
+}
+
+// execution is the progress of the optional moves of a plan, and of the earlier plans that it continues.
+type execution struct {
+	// usableHosts holds the hosts for which the moves were planned.
+	usableHosts []wire.HostID
+	// hasBegun says that any group has begun an optional move, and begunGroups says it of each group.
+	hasBegun    bool
+	begunGroups map[wire.GroupID]bool
 }
 
 // refreshRecords copies the state, and compares it with the plan.
@@ -108,11 +118,14 @@ func (a *Agent) maintainPlan() bool {
 	if s.version == j.records.version || !a.isDue(dueAt) {
 		return false
 	}
-	j.plan = placement.MakePlan(BuildView(j.records.hosts, j.records.groups))
+	view := BuildView(j.records.hosts, j.records.groups)
+	continued := s.carryOverMoves(view, j.records.groups, a.isClusterForming())
+	j.plan = placement.MakePlan(view)
 	delay := time.Duration(len(j.records.groups)) * planDelayPerGroup
 	*s = schedule{
 		version: j.records.version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
 		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay, removals: map[wire.GroupID]bool{},
+		execution: continued,
 	}
 	for _, record := range j.records.groups {
 		if record.Move != nil && record.Move.Add == 0 {
@@ -136,6 +149,29 @@ func (a *Agent) maintainPlan() bool {
 	}
 	j.plan.Moves = nil
 	return true
+}
+
+func (s *schedule) collectMovesByGroup() map[wire.GroupID][]placement.Move {
+	moves := map[wire.GroupID][]placement.Move{}
+	for _, move := range s.moves {
+		moves[move.Group] = append(moves[move.Group], move)
+	}
+	return moves
+}
+
+// carryOverMoves sets FinalVoters in view, and returns the next schedule's part that continues this one. The groups that
+// have not begun to move are planned anew if the usable hosts have changed, or if isForming is set.
+func (s *schedule) carryOverMoves(view *placement.View, groups []*GroupRecord, isForming bool) execution {
+	next := execution{usableHosts: view.ListUsableHosts(), begunGroups: map[wire.GroupID]bool{}}
+	next.hasBegun = s.hasBegun && len(s.moves) > 0 && !isForming && slices.Equal(s.usableHosts, next.usableHosts)
+	moves := s.collectMovesByGroup()
+	for i := range view.Groups {
+		if g := &view.Groups[i]; len(moves[g.ID]) > 0 && (next.hasBegun || s.begunGroups[g.ID]) {
+			g.FinalVoters = placement.ComputeFinalVoters(findGroup(groups, g.ID).listFutureVoters(), moves[g.ID])
+			next.begunGroups[g.ID] = s.begunGroups[g.ID]
+		}
+	}
+	return next
 }
 
 func (s *schedule) dropFinishedSteps(groups []*GroupRecord) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/placement"
@@ -37,6 +38,38 @@ func TestOnlyUnplannedChangesOutdateThePlan(t *testing.T) {
 	} {
 		if isPlannedChange(&change[0], &change[1]) {
 			t.Errorf("%s: the plan still holds", name)
+		}
+	}
+}
+
+func TestANewPlanContinuesTheMovesThatHaveBegun(t *testing.T) {
+	voters, hosts := []wire.HostID{1, 2, 3}, []wire.HostID{1, 2, 3, 4}
+	for name, c := range map[string]struct {
+		previous  execution
+		isForming bool
+		expected  []wire.GroupID
+	}{
+		"no move has begun": {execution{usableHosts: hosts}, false, nil},
+		"same hosts":        {execution{hosts, true, map[wire.GroupID]bool{1: true}}, false, []wire.GroupID{1, 2}},
+		"added host":        {execution{voters, true, map[wire.GroupID]bool{1: true}}, false, []wire.GroupID{1}},
+		"forming cluster":   {execution{hosts, true, map[wire.GroupID]bool{1: true}}, true, []wire.GroupID{1}},
+	} {
+		s, view := schedule{execution: c.previous}, &placement.View{}
+		for _, id := range hosts {
+			view.Hosts = append(view.Hosts, placement.Host{ID: id, AcceptsReplicas: true})
+		}
+		var records []*GroupRecord
+		for i, reason := range []placement.Reason{placement.ReasonBalance, placement.ReasonRegroup, placement.ReasonRepair} {
+			id := wire.GroupID(i + 1)
+			s.moves = append(s.moves, placement.Move{Group: id, Add: 4, Remove: 3, Reason: reason})
+			records = append(records, &GroupRecord{ID: id, State: GroupCreated, Members: Members{Voters: voters}})
+			view.Groups = append(view.Groups, placement.Group{ID: id})
+		}
+		s.carryOverMoves(view, records, c.isForming)
+		for _, g := range view.Groups {
+			if slices.Equal(g.FinalVoters, []wire.HostID{1, 2, 4}) != slices.Contains(c.expected, g.ID) {
+				t.Errorf("%s: group %d has FinalVoters %v, expected [1 2 4] only for groups %v", name, g.ID, g.FinalVoters, c.expected)
+			}
 		}
 	}
 }

@@ -152,6 +152,15 @@ func (l *layout) changeLoad(h *host, delta int) {
 	l.zones.setLoad(&h.zone.rank, h.zone.destinations[0].load)
 }
 
+// listLoads returns the loads by position.
+func (l *layout) listLoads() []int {
+	loads := make([]int, len(l.hosts))
+	for i, h := range l.hosts {
+		loads[i] = h.load
+	}
+	return loads
+}
+
 // replaceVoter changes the voters of g. Either host may be nil.
 func (l *layout) replaceVoter(g *group, removed, added *host) {
 	if i := slices.Index(g.voters, removed); i >= 0 {
@@ -199,6 +208,11 @@ func (g *group) canAdd(h *host) bool { return h.IsDestination() && !g.hasMember(
 // isWorkingOn reports whether the replica of g on h counts towards a majority.
 func (g *group) isWorkingOn(h *host) bool {
 	return h.Availability.IsReachable() && !slices.Contains(g.Halted, h.ID)
+}
+
+// hasSettledVoters reports whether all voters of g work and stay.
+func (g *group) hasSettledVoters() bool {
+	return !slices.ContainsFunc(g.voters, func(h *host) bool { return !g.isWorkingOn(h) || !h.isStaying() })
 }
 
 func (g *group) hasMember(h *host) bool {

@@ -18,10 +18,13 @@ func MakePlan(view *View) Plan {
 		l.addRequiredMoves()
 		l.balanceLoads()
 	} else {
+		l.plan.compactHosts = l.findCompactHosts()
+		l.continueTransfers()
 		setLimits := l.assignVoterSets()
+		hasRepairSets := l.assignRepairSets()
 		l.addRequiredMoves()
-		if slices.ContainsFunc(l.hosts, (*host).takesOnlyNeededVoters) {
-			setLimits = l.assignVoterSets() // the first sets may include it
+		if hasRepairSets || slices.ContainsFunc(l.hosts, (*host).takesOnlyNeededVoters) {
+			setLimits = l.assignVoterSets() // the first sets have been replaced, or may include such a host
 		}
 		// Each accepted round lowers the cost, so this ends. The last round is what the next plan would begin with.
 		for hasMoved := l.approachVoterSets(setLimits) || len(l.plan.Moves) > 0; hasMoved; {
@@ -223,8 +226,7 @@ func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
 
 // spreadOverZones moves voters until no zone with a destination has two voters fewer than another.
 func (l *layout) spreadOverZones(g *group) {
-	isUnsettled := func(h *host) bool { return !g.isWorkingOn(h) || !h.isStaying() }
-	g.isMovable = g.VoterCount > 0 && !l.plan.IsMassFailure && !slices.ContainsFunc(g.voters, isUnsettled)
+	g.isMovable = g.VoterCount > 0 && !l.plan.IsMassFailure && g.hasSettledVoters()
 	for g.isMovable && len(g.voters) > 1 {
 		source := slices.MaxFunc(g.voters, g.compareSurplus)
 		o := opening{group: g, replaced: source, maxZoneCount: g.countVotersInZone(source.zone, source) - 1}

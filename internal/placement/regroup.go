@@ -39,10 +39,7 @@ func (l *layout) approachVoterSets(setLimits []int) bool {
 	if !l.computeCost(func(g *group) bool { return moving[g] }, setLimits).isLowerThan(before) {
 		return false
 	}
-	loads := make([]int, len(l.hosts))
-	for i, h := range l.hosts {
-		loads[i] = h.load
-	}
+	loads := l.listLoads()
 	for i := range l.groups {
 		if g := &l.groups[i]; moving[g] {
 			l.moveToVoterSet(g, loads)
@@ -139,6 +136,9 @@ func (l *layout) computeCost(isMoving func(*group) bool, setLimits []int) (cost 
 // the loads before this round, which tell the moves that balance from those that only regroup.
 func (l *layout) moveToVoterSet(g *group, loads []int) {
 	added, removed := listMissingHosts(g.voterSet, g.voters), listMissingHosts(g.voters, g.voterSet)
+	// Groups that have the same voters and the same voterSet then pass through the same sets.
+	slices.SortFunc(added, compareHosts)
+	slices.SortFunc(removed, compareHosts)
 	compareLoads := func(x, y *host) int { return loads[x.position] - loads[y.position] }
 	reason := ReasonRegroup
 	if exceedsTolerance(loads[slices.MaxFunc(removed, compareLoads).position],

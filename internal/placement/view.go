@@ -64,6 +64,8 @@ type Group struct {
 	// moves only off leaving hosts.
 	VoterCount int
 	Target     []wire.HostID
+	// FinalVoters, if set, is where the unfinished optional moves of the previous plan lead. Small clusters ignore it.
+	FinalVoters []wire.HostID
 	// IsForming says that Voters have been chosen, but have not created the group, so that it cannot move yet.
 	IsForming bool
 	// Halted lists the hosts whose replica has halted or is stopped.
@@ -128,4 +130,7 @@ type Plan struct {
 	ReplicaCounts []int
 	// IsMassFailure says that so many hosts are silent that none of them may be taken for dead without an operator.
 	IsMassFailure bool
+	// compactHosts holds, for each host that stays and has at most scatteredPeerCount peers, the hosts of its voter sets.
+	// It is empty in a small cluster.
+	compactHosts map[wire.HostID][]wire.HostID
 }

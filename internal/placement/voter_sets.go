@@ -30,9 +30,9 @@ type voterSet struct {
 	minQuota, maxQuota int
 }
 
-func compareSets(x, y *voterSet) int {
-	return slices.CompareFunc(x.hosts, y.hosts, func(a, b *host) int { return a.position - b.position })
-}
+func compareHosts(x, y *host) int { return x.position - y.position }
+
+func compareSets(x, y *voterSet) int { return slices.CompareFunc(x.hosts, y.hosts, compareHosts) }
 
 // setIndex collects voter sets, in the order of their first use.
 type setIndex struct {
@@ -45,7 +45,7 @@ type setIndex struct {
 
 func (x *setIndex) getSet(voterCount int, hosts []*host) *voterSet {
 	x.hosts = append(x.hosts[:0], hosts...)
-	slices.SortFunc(x.hosts, func(a, b *host) int { return a.position - b.position })
+	slices.SortFunc(x.hosts, compareHosts)
 	x.key = binary.AppendUvarint(x.key[:0], uint64(voterCount))
 	for _, h := range x.hosts {
 		x.key = binary.AppendUvarint(x.key, uint64(h.position))

@@ -189,6 +189,19 @@ func (c *cluster) switchOff(nodes ...*node) {
 	})
 }
 
+// proposeUntilRemoved returns nil once a proposal has succeeded, or the replica has been removed.
+func proposeUntilRemoved(ctx context.Context, group *termraft.Group) error {
+	for !group.Status().Removed {
+		if _, err := group.Propose(ctx, []byte("command")); err == nil {
+			break
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("group %d with status %+v: %w", group.ID(), group.Status(), err)
+		}
+		time.Sleep(electionTimeout / 10)
+	}
+	return nil
+}
+
 // waitForCommits returns once every running host is ready, and has committed an entry in each of its groups.
 func (c *cluster) waitForCommits() {
 	c.t.Helper()
@@ -198,14 +211,11 @@ func (c *cluster) waitForCommits() {
 			return err
 		}
 		for _, group := range n.host.Groups() {
-			_, isTaken := committed.LoadOrStore(group.ID(), true)
-			for !isTaken && !group.Status().Removed {
-				if _, err := group.Propose(ctx, []byte("command")); err == nil {
-					break
-				} else if ctx.Err() != nil {
-					return err
-				}
-				time.Sleep(electionTimeout / 10)
+			if _, isTaken := committed.LoadOrStore(group.ID(), true); isTaken {
+				continue
+			}
+			if err := proposeUntilRemoved(ctx, group); err != nil {
+				return err
 			}
 		}
 		return nil

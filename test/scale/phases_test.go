@@ -119,21 +119,25 @@ func (c *cluster) replaceCatalogLeader() {
 // rackHosts includes forwarders at every size, and at most two voters of each group.
 var rackHosts = []termraft.HostID{18, 19, 35, 36, 52}
 
-// failRack returns once the catalog has replaced the rack's voters.
-func (c *cluster) failRack() {
+func (c *cluster) switchOffRack() {
 	var rack []*node
 	for _, id := range rackHosts {
 		rack = append(rack, c.nodes[id-1])
 	}
 	c.switchOff(rack...)
+}
+
+func (n *node) hasPeerInRack() bool {
+	peers := n.collectPeers()
+	return slices.ContainsFunc(rackHosts, func(id termraft.HostID) bool { return peers[id] })
+}
+
+// failRack returns once the catalog has replaced the rack's voters.
+func (c *cluster) failRack() {
+	c.switchOffRack()
 	time.Sleep(deadHostTimeout)
-	isInRack := func(member termraft.Member) bool { return slices.Contains(rackHosts, member.HostID) }
 	c.waitUntil(fmt.Sprintf("no group lists hosts %v", rackHosts), func() bool {
-		return !slices.ContainsFunc(c.listRunningNodes(), func(n *node) bool {
-			return slices.ContainsFunc(n.host.Groups(), func(group *termraft.Group) bool {
-				return !group.Status().Removed && slices.ContainsFunc(group.Status().Members, isInRack)
-			})
-		})
+		return !slices.ContainsFunc(c.listRunningNodes(), (*node).hasPeerInRack)
 	})
 	c.waitForCommits()
 }
