@@ -48,8 +48,9 @@ func (h *Host) InitCluster(ctx context.Context) error {
 // unknown or answers.
 //
 // The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions, and learns the
-// rest from the hosts. If no copy survives, or before [Host.FinalizeUpgrade], it starts empty. Every group is then pinned,
-// and one of which no host has any data is forgotten, so a program that starts it with InitialVoters creates it again.
+// rest from the hosts. Before [Host.FinalizeUpgrade] it keeps only the copy's group ids, and every group is pinned.
+// If no copy survives, it starts empty. A group of which no host has any data is then forgotten, so a program that starts
+// it with InitialVoters creates it again.
 func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
 	var ids []wire.HostID
 	for _, id := range lostHosts {
