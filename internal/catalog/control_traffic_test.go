@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,6 +157,23 @@ func TestOnlyAnOperatorCallPassesOverSilentForwardersAtOnce(t *testing.T) {
 		if hasCalledMember := len(e.messages[1]) > 0; hasCalledMember != isOperator {
 			t.Errorf("with an operator's call: %t, the host has called the member: %t", isOperator, hasCalledMember)
 		}
+	}
+}
+
+func TestHostMovesUpALevelOnlyAfterItsNearestForwardersHaveStayedSilent(t *testing.T) {
+	a, _ := newTrafficFixture(t).startAgent(299)
+	nearest, startedAt := a.listOwnForwarders()[:1+substituteCount], a.now
+	for range 100 {
+		server, _ := a.selectServer()
+		if !slices.Contains(nearest, server) {
+			break
+		}
+		a.avoidServer(server, failureSilence)
+		a.now += a.config.ElectionTimeout / 4
+	}
+	limit := levelTimeouts * a.config.ElectionTimeout
+	if elapsed := a.now - startedAt; elapsed < limit || elapsed > 2*limit {
+		t.Errorf("the host has called only hosts %v for %v, expected %v to %v", nearest, elapsed, limit, 2*limit)
 	}
 }
 

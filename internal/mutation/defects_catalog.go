@@ -30,7 +30,6 @@ var catalogDefects = []defect{
 	{"incarnation binds from any agent", "loop/observation.go", "if m.IsConfirmed {", "if true {"},
 	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "if isRunning &&", "if false && isRunning &&"},
 	{"handshake ignores the incarnation", "catalog/registry_greeting.go", "g.Incarnation != r.incarnation", "false"},
-	{"frame of another incarnation is read", "loop/frame_input.go", "l.peers.IsForeignIncarnation(info.Incarnation)", "false"},
 	{
 		"uninitialized host keeps its ids", "loop/identity.go",
 		"stored.State.Incarnation == 0 && r.id != wire.CatalogGroup", "false",

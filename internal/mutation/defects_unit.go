@@ -2,9 +2,14 @@ package main
 
 import "slices"
 
-// unitDefects are in code that the simulator replaces, or that affects only speed. The tests of the defect's own
-// package must catch each.
+// unitDefects are in code that the simulator replaces or rarely reaches, or that affects only speed. The tests of the
+// defect's own package must catch each.
 var unitDefects = slices.Concat(
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
-	roundDefects,
+	roundDefects, frameDefects,
 )
+
+// frameDefects needs a frame that the simulator's handshakes almost always prevent.
+var frameDefects = []defect{
+	{"frame of another incarnation is read", "loop/frame_input.go", "l.peers.IsForeignIncarnation(info.Incarnation)", "false"},
+}

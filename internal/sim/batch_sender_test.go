@@ -193,7 +193,11 @@ func TestBatchesExpireWithoutTheirReports(t *testing.T) {
 }
 
 func TestCommitReportIsPostponedOnlyWithoutCall(t *testing.T) {
-	runBatchScript(t, getBatchSettings(3), func(s *script) {
+	variants := map[string]bool{"origin commits": true, "leader commits": false}
+	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, isFinalized bool) {
+		leader := s.getHost(1).process
+		leader.registry.IsUpgradeFinalized = isFinalized
+		leader.PostEvent(leader.registry)
 		proposal := s.getReplica(3).propose(0)
 		s.waitUntil(commitDelay/3, "the forwarded proposal", proposal.isCommitted)
 		s.require(s.getApplied(2) < s.getLastIndex(1), "the report to host 2 was not postponed")
