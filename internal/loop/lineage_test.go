@@ -68,13 +68,13 @@ func TestSnapshotOfAnotherLineageIsNotInstalled(t *testing.T) {
 
 // A connection from before either host had its incarnation has passed the handshake, so the loop must check each frame.
 func TestFrameOfAnotherIncarnationIsDropped(t *testing.T) {
-	for sender, expectedLast := range map[uint64]uint64{incarnation: 2, incarnation + 1: 0} {
+	for sender, expectedTerm := range map[uint64]uint64{incarnation: 9, incarnation + 1: 0} {
 		d := newDriver(t, 1)
-		envelope := wire.Envelope{Group: groupID, Term: 1, From: 2, To: d.replica.GetHardState().Replica, Lineage: 2}
+		envelope := wire.Envelope{Group: groupID, Term: 9, From: 2, To: d.replica.GetHardState().Replica, Lineage: 2}
 		info := wire.FrameInfo{Boot: 2, Sequence: 1, Incarnation: sender}
-		d.step(0, loop.Frame{Peer: 2, Data: wire.FinishFrame(wire.AppendMessage(nil, &envelope, newFirstAppend(2)), &info)})
-		if last := d.replica.GetLastIndex(); last != expectedLast {
-			t.Errorf("after a frame of incarnation %d, the last index is %d, expected %d", sender, last, expectedLast)
+		d.step(0, loop.Frame{Peer: 2, Data: wire.FinishFrame(wire.AppendMessage(nil, &envelope, wire.VoteRequest{}), &info)})
+		if term := d.replica.GetTerm(); term != expectedTerm {
+			t.Errorf("after a vote request of incarnation %d, the term is %d, expected %d", sender, term, expectedTerm)
 		}
 	}
 }
