@@ -36,11 +36,17 @@ func (c *cluster) runManyGroupsRound(random *rand.Rand) {
 		}
 	}
 	c.recordFault("many blocked state machines", hosts[0])
+	start := record.GetTime()
 	setBlocked(true)
 	runConcurrently(groups[:blockedGroupCount], func(group termraft.GroupID) {
 		_ = c.makeCall(hosts[0], record.Propose, group) // its entry occupies a worker
 	})
 	runConcurrently(groups[blockedGroupCount:], func(group termraft.GroupID) { c.commitBesideOverload(group, hosts) })
-	c.runDuringFaults(random, transientFaults, func() { setBlocked(false) })
+	c.runDuringFaults(random, transientFaults, func() {
+		setBlocked(false) // one group at a time, each waiting for the hosts that restart
+		for _, h := range hosts {
+			c.writeEvent(record.Event{Kind: record.StuckApply, Host: uint64(h.id), Start: start})
+		}
+	})
 	c.waitForRecovery()
 }
