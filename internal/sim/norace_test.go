@@ -3,6 +3,7 @@
 package sim
 
 const (
+	checksSeedCoverage    = true
 	seedsPerCore          = 600
 	maxScriptSeeds        = 1000
 	defaultFleetHostCount = 1000

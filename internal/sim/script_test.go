@@ -56,6 +56,9 @@ func runScript(t *testing.T, settings settings, seedCount int, body func(s *scri
 // runFromStart is runScript for a body that starts before any group has formed.
 func runFromStart(t *testing.T, settings settings, seedCount int, body func(s *script)) {
 	t.Helper()
+	if *scriptSeedLimit == 0 {
+		t.Skip("-script-seeds is 0, as it is by default with the race detector")
+	}
 	t.Parallel()
 	for seed := 1; seed <= min(seedCount, *scriptSeedLimit); seed++ {
 		var trace io.Writer

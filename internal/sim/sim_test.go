@@ -51,7 +51,7 @@ func TestSeeds(t *testing.T) {
 		expected = append(expected, "trigger: "+trigger.name)
 	}
 	for _, name := range expected {
-		if totals[name] == 0 && !t.Failed() && *seedCount == 0 {
+		if totals[name] == 0 && !t.Failed() && *seedCount == 0 && checksSeedCoverage {
 			t.Errorf("no seed reached %q", name)
 		}
 	}

@@ -4,3 +4,5 @@ package scale_test
 
 // The race detector multiplies the time and the memory of each host.
 var comparedHostCounts = []int{300}
+
+const hasRaceDetector = true

@@ -39,6 +39,9 @@ func (c *cluster) proposeOnAllReplicas() {
 
 // The rack leaves three hosts of one voter set, which replace the rack's other hosts. Their groups go to all other sets.
 func TestHostsKeepFewPeersWhileAVoterSetIsDissolved(t *testing.T) {
+	if hasRaceDetector {
+		t.Skip("with the race detector it takes more than five minutes; test/integration repairs and balances with it")
+	}
 	const hostCount, groupsPerSet, maxPeerCount, maxGroupCount = 60, 11, 16, 14
 	const balanceTimeout = 10 * time.Minute
 	runCluster(t, hostCount, func(t *testing.T, c *cluster) {
