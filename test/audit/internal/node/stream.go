@@ -54,6 +54,10 @@ func (s *streamReader) copyState() {
 	}
 }
 
+// maxPausingLag is the number of unread entries above which a reader stays in its loop. With a pause of up to ET/4 after
+// every 200 entries, it would read at most 1,600 a second, and so take over 40 s for a log that it replays from the start.
+const maxPausingLag = 5000
+
 // readEntries is sometimes a slow reader, and sometimes leaves the loop with nil.
 func (s *streamReader) readEntries() error {
 	lastIndex := uint64(math.MaxUint64)
@@ -77,7 +81,7 @@ func (s *streamReader) readEntries() error {
 			})
 		}
 		switch draw := rand.IntN(200); {
-		case draw == 0 || entry.Index >= lastIndex:
+		case draw == 0 && appliedCount <= next.Count+maxPausingLag || entry.Index >= lastIndex:
 			return nil
 		case draw == 1:
 			time.Sleep(rand.N(s.node.CallInterval))
