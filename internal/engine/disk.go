@@ -16,6 +16,8 @@ const measurementIntervalBytes = 1 << 20
 // maintenance is the state of runMaintenance.
 type maintenance struct {
 	due chan struct{}
+	// reportRequests carries channels that are closed once a new measurement has been posted.
+	reportRequests chan chan struct{}
 	// awaitsWrite says that maintenance continues after the next write.
 	awaitsWrite atomic.Bool
 	// hasSpaceError says that the last management of disk space has failed, and that this has been logged.
@@ -25,6 +27,7 @@ type maintenance struct {
 // startDisk starts the goroutines that write the log. The loop's first step already knows the free space.
 func (e *Engine) startDisk() {
 	e.maintenance.due = make(chan struct{}, 1)
+	e.maintenance.reportRequests = make(chan chan struct{})
 	e.PostCompletion(e.manageSpace())
 	e.diskUsers.Go(e.runWriter)
 	e.diskUsers.Go(e.runMaintenance)
@@ -34,6 +37,16 @@ func (e *Engine) wakeMaintenance() {
 	select {
 	case e.maintenance.due <- struct{}{}:
 	default:
+	}
+}
+
+// waitForSpaceReport returns once the loop has been sent a measurement that began after the call, or the engine stops.
+func (e *Engine) waitForSpaceReport() {
+	posted := make(chan struct{})
+	select {
+	case e.maintenance.reportRequests <- posted:
+		<-posted
+	case <-e.stopping:
 	}
 }
 
@@ -82,7 +95,9 @@ func (e *Engine) runMaintenance() {
 	wasLimited := true
 	for {
 		isPeriodic := false
+		var posted chan struct{}
 		select {
+		case posted = <-e.maintenance.reportRequests:
 		case <-e.maintenance.due:
 		case <-ticker.C:
 			isPeriodic = true
@@ -93,6 +108,9 @@ func (e *Engine) runMaintenance() {
 		if report := e.manageSpace(); wasLimited || report.CapacityBytes > 0 {
 			wasLimited = report.CapacityBytes > 0
 			e.PostCompletion(report)
+		}
+		if posted != nil {
+			close(posted)
 		}
 		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
 			err := log.Maintain()

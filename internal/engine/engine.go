@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -216,6 +217,11 @@ func (e *Engine) StartTask(work task.Task) {
 		e.Storage.Run(work)
 		if _, freesSpace := work.(*task.DiscardSnapshot); freesSpace {
 			e.wakeMaintenance()
+		}
+		// The last report may count the file that the failure has removed. The loop would then find no headroom, and
+		// at once give the reserve to another snapshot, which stops the commands of all groups.
+		if save, isSave := work.(*task.SaveSnapshot); isSave && reserve.IsVolumeFull(save.Err) {
+			e.waitForSpaceReport()
 		}
 		e.PostCompletion(work)
 	})
