@@ -90,7 +90,9 @@ func TestManualChangePinsGroupsUntilTheyAreManagedAgain(t *testing.T) {
 func TestFailedChangeOfVotersLeavesTheGroupManaged(t *testing.T) {
 	t.Parallel()
 	c := startRunbookCluster(t, 3)
+	// Host 1 must lead and get the call: on a follower, a forward in flight at the deadline makes the outcome unknown.
+	c.runCommand(0, "leads 0 groups", "drain", 3)
 	c.stopHost(2, syscall.SIGKILL)
-	c.runCommand(3, "failed", "members remove 3 --group 1 --timeout 3s") // hosts 1 and 2 would have no majority
+	c.runCommand(3, "failed", "members remove 3 --group 1 --timeout 3s", 1) // hosts 1 and 2 would have no majority
 	c.runCommand(0, "managed, voter count 3", "groups locate 1")
 }
