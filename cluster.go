@@ -32,9 +32,9 @@ var (
 // any host, as an operator's act and never from a service's start code: empty directories also result from lost disks
 // and missing volumes, and a cluster that is initialized again has lost its data.
 //
-// It waits, for as long as ctx allows, for the five lowest hosts in [Config].Peers, and until they have run for two
-// election timeouts, in which an existing cluster would contact them. It can be repeated after an interruption, and
-// fails with [ErrClusterExists] if this host, or a peer that answers, is initialized.
+// It waits, for as long as ctx allows, for the five lowest hosts in [Config].Peers, and until this host and the lowest
+// one have run for two election timeouts, in which an existing cluster would contact them. It can be repeated after an
+// interruption, and fails with [ErrClusterExists] if this host, or a peer that answers, is initialized.
 func (h *Host) InitCluster(ctx context.Context) error {
 	_, err := h.callAgent(ctx, (*catalog.Agent).InitCluster)
 	return wrapError(err, "initialize cluster %q", h.config.ClusterID)
