@@ -140,7 +140,7 @@ func (c *Config) applyDefaults() {
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
 	c.Logger = guard.WrapLogger(cmp.Or(c.Logger, slog.Default())).With("host", uint64(c.HostID))
-	c.SlowProposalThreshold = cmp.Or(c.SlowProposalThreshold, c.ElectionTimeout/10)
+	c.SlowProposalThreshold = cmp.Or(c.SlowProposalThreshold, defaultSlowProposalThreshold.ToDuration(c.ElectionTimeout))
 	if c.OnSlowProposal != nil {
 		c.OnSlowProposal = wrapSlowProposalCallback(c.OnSlowProposal, c.Logger)
 	}

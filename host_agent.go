@@ -14,7 +14,7 @@ func (h *Host) callAgent(ctx context.Context, begin host.AgentCall) ([]*catalog.
 
 // limitContext returns a context that ends with ErrTimeout early enough for a return within two election timeouts.
 func (h *Host) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, h.config.ElectionTimeout*3/2, ErrTimeout)
+	return context.WithTimeoutCause(ctx, agentCallTimeout.ToDuration(h.config.ElectionTimeout), ErrTimeout)
 }
 
 // listCatalogRuns returns the runs of the catalog's replica that have not finished stopping.

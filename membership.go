@@ -133,7 +133,7 @@ func promoteMembers(ctx context.Context, term *Term) {
 		if err := term.changeMembership(ctx, wire.ChangePromote); err != nil && !errors.Is(err, ErrTimeout) {
 			// The group is overloaded or closing.
 			select {
-			case <-time.After(term.group.host.config.ElectionTimeout / 10):
+			case <-time.After(promotionRetryDelay.ToDuration(term.group.host.config.ElectionTimeout)):
 			case <-ctx.Done():
 			}
 		}

@@ -128,7 +128,8 @@ type CheckResult struct {
 func (h *handler) newCheckHandler(check func(ctx context.Context) error) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		p := parseParameters(request, "timeout")
-		ctx, cancel := context.WithTimeout(request.Context(), p.getTimeout(2*h.host.Info().ElectionTimeout))
+		timeout := p.getTimeout(checkTimeout.ToDuration(h.host.Info().ElectionTimeout))
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
 		if p.err != nil {
 			return p.err

@@ -28,7 +28,8 @@ func NewProbeHandler(host *termraft.Host) http.Handler {
 	} {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
 			_, err, _ := checks.Do(path, func() (any, error) {
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), 2*host.Info().ElectionTimeout)
+				timeout := checkTimeout.ToDuration(host.Info().ElectionTimeout)
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), timeout)
 				defer cancel()
 				return nil, check(ctx)
 			})
@@ -81,7 +82,7 @@ func (h *handler) checkReplicasApply(ctx context.Context) error {
 		}
 		return false
 	}
-	timeout := h.host.Info().ElectionTimeout / 2
+	timeout := diagnosisTimeout.ToDuration(h.host.Info().ElectionTimeout)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if hasReplica && (len(laggingGroups) == 0 || waitUntil(ctx, timeout/progressPollCount, hasProgress) != nil) {

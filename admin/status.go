@@ -119,7 +119,7 @@ func isHealthy(problems []Problem) bool {
 
 // diagnoseHost runs the checks that may wait, and returns a builder with their results.
 func diagnoseHost(ctx context.Context, host *termraft.Host, groups []*termraft.Group) *statusBuilder {
-	timeout := host.Info().ElectionTimeout / 2
+	timeout := diagnosisTimeout.ToDuration(host.Info().ElectionTimeout)
 	wasLeaderless := make(chan map[termraft.GroupID]bool, 1)
 	go func() { wasLeaderless <- findLeaderless(ctx, groups, timeout) }()
 	catalog, findings := diagnoseCatalog(ctx, host, timeout)

@@ -89,9 +89,9 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 
 // scheduleRetry adds call to c.retries. A call that excludes no host was refused for overload.
 func (c *Client) scheduleRetry(call *call, now time.Time) {
-	delay := c.config.ElectionTimeout / 200
+	delay := minRetryDelay.ToDuration(c.config.ElectionTimeout)
 	if call.excluded == nil {
-		delay = c.config.ElectionTimeout / 20
+		delay = minOverloadRetryDelay.ToDuration(c.config.ElectionTimeout)
 	}
 	delay = min(delay<<min(call.attemptCount+call.deferralCount-1, 8), c.config.ElectionTimeout)
 	delay = min(delay/2+rand.N(delay/2), c.config.RetryTimeout-now.Sub(call.startedAt))

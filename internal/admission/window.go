@@ -150,7 +150,7 @@ type target struct {
 
 // newTarget returns a target with weight times the usual queueing delay. It stays below the deadline of a call.
 func newTarget(electionTimeout time.Duration, c *Completion, weight float64) target {
-	maxBase := electionTimeout * 5 / 4
+	maxBase := maxTargetLatency.ToDuration(electionTimeout)
 	base := min(max(c.BaseLatency, c.FixedLatency), maxBase)
 	delay := max(time.Duration(weight*float64(electionTimeout/queueingDelayDivisor)), min(base, maxBase-base)/2)
 	return target{latency: base + delay, delay: delay, fixedLatency: c.FixedLatency}

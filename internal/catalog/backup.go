@@ -11,7 +11,7 @@ func (a *Agent) ListGroups() *Call {
 		if call.Err = a.describeFill(); call.Err == nil && a.isCatalogComplete() {
 			call.finish(nil)
 		} else {
-			call.nextAt = a.now + a.config.ElectionTimeout/2
+			call.nextAt = a.now + maxCallPollInterval.ToDuration(a.config.ElectionTimeout)
 		}
 	}})
 }

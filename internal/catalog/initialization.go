@@ -69,7 +69,7 @@ func (a *Agent) InitCluster() *Call {
 		}
 		call.Err = errors.New(status.Reason)
 		if a.isDue(nextRequestAt) {
-			nextRequestAt = a.scheduleStep(a.config.ElectionTimeout / 8)
+			nextRequestAt = a.scheduleStep(operatorRetryInterval.ToDuration(a.config.ElectionTimeout))
 			a.send(coordinator, &message{IsInitRequest: true})
 		}
 	})

@@ -24,7 +24,7 @@ type destroyRequest struct {
 
 // startGroupCall starts a call that passes the record of id to handleRecord after each of its exchanges.
 func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, record *GroupRecord)) *Call {
-	pollInterval := a.config.ElectionTimeout / 256
+	pollInterval := minCallPollInterval.ToDuration(a.config.ElectionTimeout)
 	return a.startCall(&Call{
 		query: query{Groups: []wire.GroupID{id}}, isRoutine: true,
 		handleAnswer: func(call *Call, received *answer) {
@@ -32,7 +32,7 @@ func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, re
 			handleRecord(call, cmp.Or(findGroup(received.Groups, id), &GroupRecord{ID: id, State: GroupPending}))
 			if call.action == nil {
 				call.nextAt = a.now + pollInterval
-				pollInterval = min(2*pollInterval, a.config.ElectionTimeout/2)
+				pollInterval = min(2*pollInterval, maxCallPollInterval.ToDuration(a.config.ElectionTimeout))
 			}
 		},
 	})

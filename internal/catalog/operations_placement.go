@@ -98,7 +98,8 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			groups := slices.DeleteFunc(slices.Clone(received.Groups), func(r *GroupRecord) bool { return !r.needsHost(host) })
 			obstacle := cmp.Or(a.describeFillForDecommission(), findDecommissionObstacle(host, BuildView(received.Hosts, groups)))
 			call.Err = cmp.Or(obstacle, a.describeDecommissionWait(host, len(groups)))
-			call.nextAt = a.now + a.config.ElectionTimeout/8 + time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
+			call.nextAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout) +
+				time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
 			call.action = nil
 			switch record := a.client.hosts[host]; {
 			case record.IsDecommissioned:

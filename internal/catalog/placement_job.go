@@ -70,7 +70,7 @@ func (a *Agent) maintainPlacement() {
 	hasNews = a.maintainPlan() || hasNews
 	isTick := a.isDue(j.tickAt)
 	if isTick {
-		j.tickAt = a.scheduleStep(a.config.ElectionTimeout / 2)
+		j.tickAt = a.scheduleStep(placementTickInterval.ToDuration(a.config.ElectionTimeout))
 		a.probeHosts()
 	}
 	if hasNews || isTick || !j.monitor.hasSurveyed {

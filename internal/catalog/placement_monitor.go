@@ -107,14 +107,14 @@ func (a *Agent) probeHosts() {
 		}
 		isLive := record.Availability.IsReachable() && h.probeCount == 0
 		h.hasAnswered = h.hasAnswered || isPresent && isLive
-		missingTime := time.Duration(a.poller.missingTickCounts[record.ID]) * timeout / 2
+		missingTime := time.Duration(a.poller.missingTickCounts[record.ID]) * placementTickInterval.ToDuration(timeout)
 		isSuspected := !isLive || missingTime > absenceDelay || missingTime > reportDelay && known.Silent.hasHost(record.ID)
 		switch {
 		case h.probeCount > 0 && h.probeCount <= silentProbeCount || a.isAlmostDead(record):
 			a.probeHost(record.ID, h)
 		case isSuspected && budget > 0 && a.now >= h.probedAt+h.probeDelay:
 			budget--
-			h.probeDelay = min(max(2*h.probeDelay, timeout/2), a.config.DeadHostTimeout/4)
+			h.probeDelay = min(max(2*h.probeDelay, placementTickInterval.ToDuration(timeout)), a.config.DeadHostTimeout/4)
 			a.probeHost(record.ID, h)
 		}
 	}
@@ -138,7 +138,7 @@ func (a *Agent) countMissingHosts(known *presence) (count int) {
 // isAlmostDead reports whether the probes are due that must fail before a silent host is dead.
 func (a *Agent) isAlmostDead(record *HostRecord) bool {
 	seen := a.availabilityObservations[record.ID]
-	probingTime := (silentProbeCount + 1) * a.config.ElectionTimeout / 2
+	probingTime := (silentProbeCount + 1) * placementTickInterval.ToDuration(a.config.ElectionTimeout)
 	return record.Availability == placement.Silent && seen.version == record.AvailabilityVersion &&
 		a.now+probingTime >= seen.seenAt+a.config.DeadHostTimeout
 }

@@ -86,7 +86,7 @@ func (a *Agent) getPollInterval() time.Duration {
 // expeditePoll passes a change on soon, but combines those of half an election timeout.
 func (a *Agent) expeditePoll() {
 	if p := &a.poller; p.failureCount == 0 {
-		p.nextAt = min(p.nextAt, p.sentAt+a.config.ElectionTimeout/2)
+		p.nextAt = min(p.nextAt, p.sentAt+minPollInterval.ToDuration(a.config.ElectionTimeout))
 	}
 }
 

@@ -55,7 +55,7 @@ func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 			case r.founder == 0:
 				a.selectFounder(call, &r)
 			case a.isDue(r.nextRequestAt):
-				r.nextRequestAt = a.scheduleStep(a.config.ElectionTimeout / 8)
+				r.nextRequestAt = a.scheduleStep(operatorRetryInterval.ToDuration(a.config.ElectionTimeout))
 				call.hasSentChange = true
 				call.Err = fmt.Errorf("host %d, which has the newest copy, has not begun the new catalog", r.founder)
 				a.send(r.founder, &message{Rebuild: &rebuildRequest{Lineage: r.lineage, LostHosts: lostHosts}})

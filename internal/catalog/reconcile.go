@@ -59,7 +59,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	// The catalog sends every change of a record to the hosts that have enrolled in it.
 	isEnrolling := a.canEnroll() && len(a.listCreationVoters(r)) > 0
 	if needsLookup && !isEnrolling && a.now >= r.lookupAt {
-		r.lookupAt = a.now + 3*a.config.ElectionTimeout
+		r.lookupAt = a.now + recordLookupInterval.ToDuration(a.config.ElectionTimeout)
 		a.queueReplica(r)
 	}
 	if a.findUnreported(r) != nil || a.findMissingEnrollment(r) != nil {
@@ -123,7 +123,9 @@ func (a *Agent) listOfferedIDs(r *replica) []wire.ReplicaID {
 }
 
 // isProgramStarting reports whether the program still gets time to start its groups itself.
-func (a *Agent) isProgramStarting() bool { return a.now < a.startedAt+a.config.ElectionTimeout/2 }
+func (a *Agent) isProgramStarting() bool {
+	return a.now < a.startedAt+programStartTimeout.ToDuration(a.config.ElectionTimeout)
+}
 
 // isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
 // its predecessor, whose leader makes contact twice in each election timeout.

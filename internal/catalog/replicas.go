@@ -157,7 +157,7 @@ func (a *Agent) reviewReplicas() {
 	}
 	s.reviewedPhase = phase
 	s.hasUnsettled = false
-	s.reviewAt = a.scheduleStep(a.config.ElectionTimeout / 2)
+	s.reviewAt = a.scheduleStep(replicaReviewInterval.ToDuration(a.config.ElectionTimeout))
 	_, s.creationErr = a.GetHealth()
 	lacksGroup := !phase.hasAnswer
 	for _, r := range s.list {

@@ -106,9 +106,9 @@ func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
 // holds a request for longer than the time between two attempts, so one is waiting when the catalog has recovered.
 // One of many callers waits for 0.5 to 16 election timeouts, or their attempts would keep the members from recovering.
 func (a *Agent) drawBackoff() time.Duration {
-	delay := a.config.ElectionTimeout / 64 << min(a.client.failureCount, 5)
+	delay := minBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 5)
 	if a.isOneOfManyCallers() {
-		delay = a.config.ElectionTimeout / 2 << min(a.client.failureCount, 4)
+		delay = minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 4)
 	}
 	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
 }

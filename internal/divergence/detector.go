@@ -134,7 +134,7 @@ func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict
 		d.releasedIndex = max(d.releasedIndex, d.own.Index)
 	case 2*otherCount > len(voters):
 		verdict = VerdictDiverged
-	case !d.isAwaited || now-d.hashedAt < d.electionTimeout/2:
+	case !d.isAwaited || now-d.hashedAt < hashReportTimeout.ToDuration(d.electionTimeout):
 		return VerdictNone, 0
 	case otherCount >= max(ownCount, 1):
 		verdict = VerdictDisputed
@@ -193,7 +193,7 @@ func (d *Detector) ReleaseSnapshots(neededIndex uint64, now time.Duration) uint6
 		d.requestedAt = 0
 	case d.isDisputed:
 		d.isRequested = true
-	case !d.isAwaited && now-d.neededSince >= d.electionTimeout/2:
+	case !d.isAwaited && now-d.neededSince >= hashReportTimeout.ToDuration(d.electionTimeout):
 		d.releasedIndex = neededIndex
 	}
 	return d.releasedIndex

@@ -56,7 +56,7 @@ func (e *Engine) runWriter() {
 	unmeasuredBytes := 0
 	for write := range e.writes {
 		unmeasuredBytes += write.Batch.Len() + loop.FrameOverheadBytes
-		for backoff := timeout / 32; ; backoff = min(2*backoff, timeout/2) {
+		for backoff := minDiskBackoff.ToDuration(timeout); ; backoff = min(2*backoff, maxDiskBackoff.ToDuration(timeout)) {
 			startedAt := e.GetTime()
 			postResult := func(err error) {
 				duration := e.GetTime() - startedAt
@@ -119,7 +119,7 @@ func (e *Engine) runMaintenance() {
 			}
 			if err != nil {
 				e.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "log maintenance failed", Err: err})
-				e.sleep(e.config.Loop.ElectionTimeout / 2)
+				e.sleep(maxDiskBackoff.ToDuration(e.config.Loop.ElectionTimeout))
 				break
 			}
 		}

@@ -93,7 +93,7 @@ func (m *Monitor) getProbeDelay(l *Link, isAwaited bool) time.Duration {
 func (m *Monitor) getProbeTime(l *Link) time.Duration {
 	isAwaited := m.isAwaited(l)
 	delay := m.getProbeDelay(l, isAwaited)
-	if l.silentSince == 0 || !isAwaited && delay > m.electionTimeout/2 {
+	if l.silentSince == 0 || !isAwaited && delay > maxUnawaitedProbeDelay.ToDuration(m.electionTimeout) {
 		return Never
 	}
 	return l.silentSince + delay
@@ -156,7 +156,7 @@ func (m *Monitor) GetCheckTime(l *Link, now time.Duration) time.Duration {
 func (m *Monitor) getRemainingProbeTime(l *Link, now time.Duration) time.Duration {
 	timeout := m.sample.SuspicionTimeout*2/3 + 2*l.roundTrip
 	if l.answeredAt == 0 || l.probedAt-l.answeredAt > silenceMemory {
-		timeout = max(timeout, m.electionTimeout/2) // the lane may need a new connection
+		timeout = max(timeout, reconnectTimeout.ToDuration(m.electionTimeout))
 	}
 	return l.probedAtRunning + timeout - m.GetRunningTime(now)
 }
@@ -176,7 +176,8 @@ func (m *Monitor) Check(l *Link, now time.Duration) (needsProbe bool) {
 		return false
 	}
 	// A reconnect loses the probe. The next one follows within an eighth of the silence.
-	l.nextProbeAt = now + min(max(l.getProbeAge(now)/8, m.sample.SuspicionTimeout/3), m.electionTimeout/10)
+	interval := max(l.getProbeAge(now)/8, m.sample.SuspicionTimeout/3)
+	l.nextProbeAt = now + min(interval, maxProbeInterval.ToDuration(m.electionTimeout))
 	l.lastSentAt = convertToMicroseconds(now)
 	return true
 }

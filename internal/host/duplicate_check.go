@@ -19,9 +19,10 @@ type duplicateCheck struct {
 	engineStarted chan struct{}
 }
 
-// getDuplicateCheckTimeout returns how long a silent previous address delays a host that has moved. It is less than the
-// time that the transport allows for a handshake.
-func (c *Config) getDuplicateCheckTimeout() time.Duration { return c.ElectionTimeout / 2 }
+// getDuplicateCheckTimeout returns how long a silent previous address delays a host that has moved.
+func (c *Config) getDuplicateCheckTimeout() time.Duration {
+	return duplicateCheckTimeout.ToDuration(c.ElectionTimeout)
+}
 
 // getAdmissionDelay returns how much later than usual the peers may admit this host.
 func (h *Host) getAdmissionDelay() time.Duration {

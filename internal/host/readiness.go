@@ -23,7 +23,7 @@ func (h *Host) WaitReady(ctx context.Context) error {
 	defer synchronization.Wait()
 	var reason error
 	barriers := make(readinessBarriers)
-	err := h.WaitUntil(ctx, h.config.ElectionTimeout/20, func() bool {
+	err := h.WaitUntil(ctx, statusPollInterval.ToDuration(h.config.ElectionTimeout), func() bool {
 		if reason = h.checkGroupsReady(ctx, barriers); reason == nil {
 			synchronization.Wait()
 		}

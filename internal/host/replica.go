@@ -89,7 +89,7 @@ func (r *Replica) Stop(ctx context.Context) error {
 }
 
 func (r *Replica) ensureSnapshot(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, r.host.config.ElectionTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, finalSnapshotTimeout.ToDuration(r.host.config.ElectionTimeout))
 	defer cancel()
 	if ctx.Err() == nil && r.beginCall(request.KindSnapshot, 1).waitForResult(ctx).Index > 0 {
 		r.hasSnapshot.Store(true)

@@ -123,7 +123,7 @@ func (h *Host) waitForRestoredGroup(ctx context.Context, id wire.GroupID) error 
 			return fmt.Errorf("the group is created, but cannot apply its backup: %w", err)
 		}
 		select {
-		case <-time.After(h.config.ElectionTimeout / 20):
+		case <-time.After(statusPollInterval.ToDuration(h.config.ElectionTimeout)):
 		case <-h.closed:
 			cause = request.ErrClosed
 		case <-ctx.Done():

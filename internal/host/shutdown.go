@@ -34,11 +34,11 @@ func (h *Host) shutDown() error {
 	h.mutex.Lock()
 	h.isClosed.Store(true)
 	h.mutex.Unlock()
-	runBounded(2*timeout, func(ctx context.Context) error {
+	runBounded(pendingCallsTimeout.ToDuration(timeout), func(ctx context.Context) error {
 		return h.WaitUntil(ctx, time.Millisecond, func() bool { return h.Quota.Bytes.Load() == 0 })
 	})
 	// The successors may still need this host's votes, which leave once they are durable.
-	runBounded(timeout/10, func(ctx context.Context) error {
+	runBounded(finalWriteTimeout.ToDuration(timeout), func(ctx context.Context) error {
 		return h.WaitUntil(ctx, time.Millisecond, func() bool { return !h.Engine.Stats.IsWriting.Load() })
 	})
 	replicas := append(h.ListReplicas(), h.ListCatalogRuns()...)

@@ -12,9 +12,6 @@ const (
 	// conditionDelayPerReplica lengthens the interval between two measurements of the host's condition, which is
 	// otherwise one election timeout.
 	conditionDelayPerReplica = 100 * time.Microsecond
-	// haltedTimeouts is the time, in election timeouts, after which a stopped or stuck replica counts as halted. A
-	// start or a burst of load ends sooner, and so causes no report.
-	haltedTimeouts = 10
 )
 
 // conditionMonitor measures what the planner needs to know about the host.
@@ -54,7 +51,8 @@ func (l *Loop) measureCondition() {
 			since = e.Now
 		}
 		unfitSince[id] = since
-		if r.applier.haltErr != nil || r.applier.assertionErr != nil || e.Now-since >= haltedTimeouts*e.ElectionTimeout {
+		if r.applier.haltErr != nil || r.applier.assertionErr != nil ||
+			e.Now-since >= haltedTimeout.ToDuration(e.ElectionTimeout) {
 			halted = append(halted, id)
 		}
 	}

@@ -15,7 +15,7 @@ func (l *Loop) tickLeadership() {
 	e := &l.environment
 	l.activeLinks = l.activeLinks[:0]
 	for _, p := range l.peers.ListPeers() {
-		if l.isActive(p, 3*e.ElectionTimeout) {
+		if l.isActive(p, activePeerTimeout.ToDuration(e.ElectionTimeout)) {
 			l.activeLinks = append(l.activeLinks, &p.Health)
 		}
 	}
@@ -89,7 +89,7 @@ func (l *Loop) rebalance() {
 	}
 	l.peerLoads = l.peerLoads[:0]
 	for _, p := range l.peers.ListPeers() {
-		if l.isActive(p, e.ElectionTimeout/2) && p.Link.Priority == wire.PriorityNormal {
+		if l.isActive(p, peerLoadLifetime.ToDuration(e.ElectionTimeout)) && p.Link.Priority == wire.PriorityNormal {
 			l.peerLoads = append(l.peerLoads, p.Link.Load)
 		}
 	}

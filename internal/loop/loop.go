@@ -240,7 +240,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 func (l *Loop) beginStep(now time.Duration) {
 	e := &l.environment
 	o := &l.output
-	if now-e.Now > e.ElectionTimeout/2 {
+	if now-e.Now > pauseThreshold.ToDuration(e.ElectionTimeout) {
 		// The process was paused, so the peers' silence means nothing until their frames have been read.
 		e.ResumeAt = now + 2*e.GetHeartbeatInterval()
 	}

@@ -167,7 +167,7 @@ func (l *Loop) compareStamp(p *peer.Peer, stamp wire.CatalogStamp) {
 	c := &l.cluster
 	e := &l.environment
 	if stamp.IsNewerThan(c.stamp) && e.Now >= c.nextComparisonAt {
-		c.nextComparisonAt = e.Now + e.ElectionTimeout/2
+		c.nextComparisonAt = e.Now + stampComparisonInterval.ToDuration(e.ElectionTimeout)
 		l.output.Observations.NewerPeer = p.Link.Host
 	}
 }

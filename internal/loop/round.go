@@ -24,10 +24,6 @@ type Demand struct {
 	HasSentData bool
 }
 
-// maxRoundCostDivisor bounds Demand.RoundCost by a fraction of the election timeout. The holds of a forwarded call then
-// stay within the queueing delay that admission allows.
-const maxRoundCostDivisor = 100
-
 // holdState holds the Holds of the latest step, and the times since which each has been in force.
 type holdState struct {
 	Holds
@@ -65,7 +61,7 @@ func (l *Loop) reportDemand() {
 	}
 	e := &l.environment
 	l.output.Demand.CallCount = e.TakeCallCount()
-	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, e.ElectionTimeout/maxRoundCostDivisor)
+	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, maxRoundCost.ToDuration(e.ElectionTimeout))
 	for i := range l.output.Frames {
 		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData
 	}

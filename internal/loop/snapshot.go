@@ -70,7 +70,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex = current.Position.Index
 		s.compactAppendedBytes = s.appendedBytes
-		s.compactAt = e.Now + 2*e.ElectionTimeout
+		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout)
 	}
 	switch {
 	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce:
@@ -82,7 +82,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot.
-		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= 2*e.ElectionTimeout
+		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= minCheckpointInterval.ToDuration(e.ElectionTimeout)
 	} else {
 		isDue = isDue && s.compactIndex == 0
 	}
@@ -100,7 +100,7 @@ func (l *Loop) getOverdueLogBytes(snapshotBytes uint64) uint64 {
 // take it from a follower or a backup that has yet to read it.
 func (l *Loop) isSnapshotInUse(r *replica) bool {
 	e := &l.environment
-	isBeingFetched := r.snapshots.servedAt != 0 && e.Now-r.snapshots.servedAt < 3*e.ElectionTimeout
+	isBeingFetched := r.snapshots.servedAt != 0 && e.Now-r.snapshots.servedAt < snapshotFetchTimeout.ToDuration(e.ElectionTimeout)
 	isAwaited := r.applier.hasDatabase && (r.raft.IsSnapshotNeeded() || r.group.BackupCount.Load() > 0)
 	return r.raft.GetSnapshot().HasState() && (isBeingFetched || isAwaited)
 }
@@ -151,7 +151,7 @@ func (l *Loop) startSaves() {
 		return
 	}
 	scheduler.active = slices.DeleteFunc(scheduler.active, func(work *task.SaveSnapshot) bool {
-		return e.Now-work.StartedAt >= e.ElectionTimeout/2
+		return e.Now-work.StartedAt >= saveSlotTimeout.ToDuration(e.ElectionTimeout)
 	})
 	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.GetLength() > 0 {
 		r := scheduler.waiting.GetItems()[0]

@@ -28,7 +28,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 	switch hasEnded, isCurrent := l.receiver.HandleWritten(work); {
 	case !hasEnded:
 	case work.Err != nil:
-		r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout/2
+		r.snapshots.retryAt = l.environment.Now + snapshotRetryDelay.ToDuration(l.environment.ElectionTimeout)
 		l.addLogRecord(LogRecord{
 			Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err,
 		})

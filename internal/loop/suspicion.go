@@ -36,7 +36,7 @@ func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	for _, other := range l.peers.ListPeers() {
 		if l.isShared(other.Link) {
 			peerCount++
-			if other.Link.WasBrokenSince(e.Now - e.ElectionTimeout/2) {
+			if other.Link.WasBrokenSince(e.Now - brokenLinkWindow.ToDuration(e.ElectionTimeout)) {
 				brokenCount++
 			}
 		}

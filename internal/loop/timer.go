@@ -136,7 +136,7 @@ func (l *Loop) watchTimers(r *replica) {
 }
 
 func (l *Loop) scheduleCommitNotices() {
-	l.timers.noticeAt = min(l.timers.noticeAt, l.environment.Now+l.environment.ElectionTimeout/200)
+	l.timers.noticeAt = min(l.timers.noticeAt, l.environment.Now+commitNoticeDelay.ToDuration(l.environment.ElectionTimeout))
 }
 
 // A host with many groups serves a share of them at each tick, so that a round of heartbeats takes up to
@@ -185,7 +185,7 @@ func (l *Loop) tick() {
 			}
 		}
 		// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
-		if isDue || r.hasCalls && e.Now-r.callsSince >= e.ElectionTimeout/2 && !r.applier.isWaiting {
+		if isDue || r.hasCalls && e.Now-r.callsSince >= minExpiringCallAge.ToDuration(e.ElectionTimeout) && !r.applier.isWaiting {
 			l.queueHousekeeping(r)
 		}
 	}

@@ -50,7 +50,7 @@ func (t *Table) ConsiderIncarnation(p *Peer) {
 		return
 	}
 	for _, other := range t.peers {
-		isRunning := !other.Link.Down && e.Now-other.contactAt < 3*e.ElectionTimeout
+		isRunning := !other.Link.Down && e.Now-other.contactAt < runningPeerTimeout.ToDuration(e.ElectionTimeout)
 		if isRunning && other.incarnation != 0 && other.incarnation != p.incarnation {
 			return
 		}

@@ -86,7 +86,7 @@ func (t *Table) beginVerification(contacts []wire.HostID) {
 	own := &t.identity
 	e := t.environment
 	own.verifyDeadline = e.Now + e.ElectionTimeout
-	own.contactDeadline = e.Now + e.ElectionTimeout/2
+	own.contactDeadline = e.Now + contactTimeout.ToDuration(e.ElectionTimeout)
 	own.memberLinkCount = len(e.Links)
 	for _, host := range contacts {
 		e.GetLink(host)

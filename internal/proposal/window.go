@@ -34,7 +34,8 @@ func (t *Tracker) refuseLateProposals() {
 		return
 	}
 	e := t.host.Environment
-	cutoff := t.getExpiryCutoff() + min(latency, e.ElectionTimeout/2) + e.ElectionTimeout/4
+	cutoff := t.getExpiryCutoff() + min(latency, maxExpectedLatency.ToDuration(e.ElectionTimeout)) +
+		latencyMargin.ToDuration(e.ElectionTimeout)
 	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
 		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
 		p.pending.Drop(1)
@@ -46,7 +47,8 @@ func (t *Tracker) refuseLateProposals() {
 func (t *Tracker) mayHaveLostAttempts() bool {
 	e := t.host.Environment
 	attempts := t.proposals.attempts.GetItems()
-	return len(attempts) > 0 && e.Now-attempts[len(attempts)-1].dispatchedAt >= e.ElectionTimeout/4 &&
+	return len(attempts) > 0 &&
+		e.Now-attempts[len(attempts)-1].dispatchedAt >= lostAttemptTimeout.ToDuration(e.ElectionTimeout) &&
 		t.proposals.committed.GetLength() == 0 && !t.raft.IsLeader()
 }
 

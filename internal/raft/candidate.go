@@ -93,7 +93,7 @@ func (r *Replica) recordRefusal(voter wire.Member) {
 	if c.request.PreVote {
 		return
 	}
-	backoff := e.ElectionTimeout / 8
+	backoff := splitVoteBackoff.ToDuration(e.ElectionTimeout)
 	if !hasQuorum(r.membership, func(m wire.Member) bool {
 		return !slices.Contains(c.refused, m) && (m.Host == e.Host || e.GetLink(m.Host).isAnswering())
 	}) {

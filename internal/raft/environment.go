@@ -101,7 +101,9 @@ func (e *Environment) GetRoundInterval() time.Duration {
 }
 
 // GetHeartbeatInterval returns the time between two heartbeat frames to one peer, unless the host is idle.
-func (e *Environment) GetHeartbeatInterval() time.Duration { return e.ElectionTimeout / 10 }
+func (e *Environment) GetHeartbeatInterval() time.Duration {
+	return heartbeatInterval.ToDuration(e.ElectionTimeout)
+}
 
 // GetLink returns the link to host, and creates it on first use.
 func (e *Environment) GetLink(host wire.HostID) *Link {

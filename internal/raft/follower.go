@@ -265,7 +265,7 @@ func (r *Replica) tickFollower() {
 	}
 	f.leaderCommitAtTick = f.leaderCommit
 	now := r.environment.Now
-	isOverdue := now-f.lagSince > r.environment.ElectionTimeout/2
+	isOverdue := now-f.lagSince > maxFollowerLag.ToDuration(r.environment.ElectionTimeout)
 	if f.verified >= f.lagIndex {
 		f.isKeepingUp = !isOverdue && f.lagIndex != 0 && f.refusedBytes == 0
 		f.lagIndex = f.leaderCommit

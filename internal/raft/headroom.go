@@ -12,10 +12,6 @@ import (
 const (
 	// headroomShare is the part of the group's rate that it gives up.
 	headroomShare = 0.25
-	// The headroom ends if the lag has not shrunk for headroomStallTimeouts election timeouts, so that a blocked replica
-	// cannot slow its group. It is tried again after headroomRetryTimeouts.
-	headroomStallTimeouts = 2
-	headroomRetryTimeouts = 30
 	// A state machine is saturated if the entries of this fraction of an election timeout wait for it. That is a quarter
 	// of the queue that admission aims for.
 	saturationDivisor = 64
@@ -88,9 +84,9 @@ func (r *Replica) reviewHeadroom() {
 		h.follower = nil
 	case lag < h.minLag:
 		h.minLag, h.shrunkAt = lag, e.Now
-	case e.Now-h.shrunkAt >= headroomStallTimeouts*e.ElectionTimeout:
+	case e.Now-h.shrunkAt >= headroomStallTimeout.ToDuration(e.ElectionTimeout):
 		h.follower = nil
-		h.retryAt = e.Now + headroomRetryTimeouts*e.ElectionTimeout
+		h.retryAt = e.Now + headroomRetryDelay.ToDuration(e.ElectionTimeout)
 	}
 }
 

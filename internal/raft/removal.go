@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// removalTimeouts is the time, in election timeouts, after which every call of a removed host has timed out.
-const removalTimeouts = 2
-
 // forwarding is what a leader needs to give a removed follower the results of the proposals that it has forwarded.
 type forwarding struct {
 	// lastIndex is the index of the last of their entries.
@@ -21,7 +18,7 @@ type forwarding struct {
 func (r *Replica) retainRemovedFollower(f *follower) bool {
 	e := r.environment
 	if f.forwarding.releaseAt == 0 {
-		f.forwarding.releaseAt = e.Now + removalTimeouts*e.ElectionTimeout
+		f.forwarding.releaseAt = e.Now + removedHostCallTimeout.ToDuration(e.ElectionTimeout)
 	}
 	return f.match < f.forwarding.lastIndex && e.Now < f.forwarding.releaseAt
 }

@@ -69,7 +69,8 @@ type LogRead struct {
 }
 
 func (r *Replica) isResponsive(f *follower) bool {
-	return f.contactAt != 0 && !f.link.Down && r.environment.Now-f.contactAt < r.environment.ElectionTimeout/2
+	e := r.environment
+	return f.contactAt != 0 && !f.link.Down && e.Now-f.contactAt < responseTimeout.ToDuration(e.ElectionTimeout)
 }
 
 func (r *Replica) isCaughtUp(f *follower) bool {

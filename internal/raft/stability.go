@@ -7,10 +7,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// stabilityTimeouts is the number of election timeouts for which a replica must work without interruption before its
-// promotion may make a quorum harder to reach. See journal/stable-members.md.
-const stabilityTimeouts = 2
-
 // stability measures for how long a replica has followed leaders and applied their entries. The replica measures that
 // itself, because each new leader would start from zero, and short terms would never promote it.
 type stability struct {
@@ -34,7 +30,7 @@ func (r *Replica) refreshStability() {
 
 func (r *Replica) isStable() bool {
 	s := r.stability
-	return s != nil && s.duration >= stabilityTimeouts*r.environment.ElectionTimeout && !s.isInterrupted
+	return s != nil && s.duration >= minStableDuration.ToDuration(r.environment.ElectionTimeout) && !s.isInterrupted
 }
 
 func (r *Replica) tickStability() {
@@ -46,7 +42,7 @@ func (r *Replica) tickStability() {
 	elapsed := e.Now - s.tickAt
 	s.tickAt = e.Now
 	s.contactAt = max(s.contactAt, r.following.contactAt)
-	switch maxSilence := e.ElectionTimeout / 2; {
+	switch maxSilence := responseTimeout.ToDuration(e.ElectionTimeout); {
 	case elapsed >= maxSilence || r.log.last == 0 || !r.canApply():
 		s.duration = 0
 	case e.Now-s.contactAt >= maxSilence:
@@ -102,8 +98,9 @@ func (r *Replica) tickLearners() {
 		l.learners = nil
 	}
 	for _, learner := range r.membership.Learners {
-		if f := l.findFollower(learner.Host); f != nil && e.Now-max(f.contactAt, f.progressAt) >= e.ElectionTimeout/2 {
-			l.ensureLearnerRecord(learner.Host).unstableUntil = e.Now + stabilityTimeouts*e.ElectionTimeout
+		f := l.findFollower(learner.Host)
+		if f != nil && e.Now-max(f.contactAt, f.progressAt) >= responseTimeout.ToDuration(e.ElectionTimeout) {
+			l.ensureLearnerRecord(learner.Host).unstableUntil = e.Now + minStableDuration.ToDuration(e.ElectionTimeout)
 		}
 	}
 }

@@ -63,8 +63,8 @@ func (r *Replica) GetDurableID() wire.ReplicaID {
 
 // IsLeaderOverdue reports whether the replica has been without a leader for longer than an election takes.
 func (r *Replica) IsLeaderOverdue() bool {
-	since := r.timer.leaderlessSince
-	return since != 0 && r.environment.Now-since > 3*r.environment.ElectionTimeout && !r.state.Removed
+	e, since := r.environment, r.timer.leaderlessSince
+	return since != 0 && e.Now-since > leaderOverdueTimeout.ToDuration(e.ElectionTimeout) && !r.state.Removed
 }
 
 // IsRecovering reports whether the replica replaces one that lost data, and does not vote yet.

@@ -142,7 +142,7 @@ func (r *Replica) IsForeignSnapshot(snapshot *wire.Snapshot) bool {
 func (r *Replica) CanCompact(index uint64) bool {
 	if r.leadership != nil {
 		for _, f := range r.leadership.followers {
-			hasProgressed := r.environment.Now-f.progressAt < 5*r.environment.ElectionTimeout
+			hasProgressed := r.environment.Now-f.progressAt < compactionHoldTimeout.ToDuration(r.environment.ElectionTimeout)
 			if f.match < index && r.isResponsive(f) && hasProgressed {
 				return false
 			}

@@ -120,7 +120,7 @@ func (r *Replica) challengeLeader() {
 		r.startPreVote()
 	}
 	r.timer.failedCampaigns++
-	backoff := min(e.RetryInterval<<min(r.timer.failedCampaigns/4, 6), e.ElectionTimeout/4)
+	backoff := min(e.RetryInterval<<min(r.timer.failedCampaigns/4, 6), maxSuspicionBackoff.ToDuration(e.ElectionTimeout))
 	r.timer.deadline = e.Now + max(backoff, e.RetryInterval)
 }
 

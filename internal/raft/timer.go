@@ -90,7 +90,7 @@ func (r *Replica) expireLeader() {
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()
 	if r.log.last > 0 && r.IsVoter() && r.GetEligibility().Level != policy.LevelEligible {
-		r.timer.deadline += e.ElectionTimeout / 2
+		r.timer.deadline += deferredCampaignDelay.ToDuration(e.ElectionTimeout)
 	}
 	if r.following.leader != nil {
 		r.campaign = nil // a challenge, whose backoff must not carry over
@@ -113,7 +113,9 @@ func (r *Replica) computeStagger() time.Duration {
 	return time.Duration(rank) * r.getStaggerStep()
 }
 
-func (r *Replica) getStaggerStep() time.Duration { return r.environment.ElectionTimeout / 64 }
+func (r *Replica) getStaggerStep() time.Duration {
+	return staggerStep.ToDuration(r.environment.ElectionTimeout)
+}
 
 // isOutrankedBy reports whether the replica on the host of link campaigns before this one.
 func (r *Replica) isOutrankedBy(link *Link) bool {

@@ -86,7 +86,7 @@ func (r *Replica) awaitsBetterSuccessor(successor *follower) bool {
 	isBetter := func(f *follower) bool {
 		return f.link.Priority > successor.link.Priority && r.mayBecomeEligible(f) && !f.link.Down
 	}
-	return r.environment.Now-r.leadership.startedAt < r.environment.ElectionTimeout/2 &&
+	return r.environment.Now-r.leadership.startedAt < responseTimeout.ToDuration(r.environment.ElectionTimeout) &&
 		slices.ContainsFunc(r.leadership.followers, isBetter)
 }
 
@@ -96,8 +96,8 @@ func (r *Replica) awaitsBetterSuccessor(successor *follower) bool {
 func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) bool {
 	e := r.environment
 	l := r.leadership
-	if l == nil || l.pinned || l.transfer.deadline != 0 || e.Now-l.startedAt < 3*e.ElectionTimeout || r.weight == 0 ||
-		slices.ContainsFunc(l.followers, r.isReturnAwaited) {
+	if l == nil || l.pinned || l.transfer.deadline != 0 || r.weight == 0 ||
+		e.Now-l.startedAt < minLeadershipAge.ToDuration(e.ElectionTimeout) || slices.ContainsFunc(l.followers, r.isReturnAwaited) {
 		return false
 	}
 	successor := r.selectSuccessor()
@@ -126,24 +126,23 @@ func (r *Replica) isReturnAwaited(f *follower) bool {
 	} else if id := findVoterID(r.membership, f.link.Host); id == 0 || id == f.replica {
 		return false
 	}
-	return e.Now-awaitedSince < 10*e.ElectionTimeout
+	return e.Now-awaitedSince < memberReturnTimeout.ToDuration(e.ElectionTimeout)
 }
 
 // HasSuccessor reports whether a follower could take over now, or after it has answered the term's first entry and
 // applied its backlog.
 func (r *Replica) HasSuccessor() bool {
-	l := r.leadership
+	e, l := r.environment, r.leadership
 	return l != nil && slices.ContainsFunc(l.followers, func(f *follower) bool {
-		isNew := f.contactAt == 0 && !f.link.Down && r.environment.Now-l.startedAt < r.environment.ElectionTimeout/2
+		isNew := f.contactAt == 0 && !f.link.Down && e.Now-l.startedAt < responseTimeout.ToDuration(e.ElectionTimeout)
 		return r.mayBecomeEligible(f) && (isNew || r.isResponsive(f))
 	})
 }
 
 func (r *Replica) startTransfer(target wire.HostID, pinned bool) {
 	if l := r.leadership; l != nil && l.transfer.deadline == 0 {
-		l.transfer = transfer{
-			deadline: r.environment.Now + r.environment.ElectionTimeout/2, target: target, pinned: pinned,
-		}
+		e := r.environment
+		l.transfer = transfer{deadline: e.Now + transferTimeout.ToDuration(e.ElectionTimeout), target: target, pinned: pinned}
 	}
 }
 
@@ -165,7 +164,7 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	if r.hasWorkBeforeTransfer() {
-		t.deadline = r.environment.Now + r.environment.ElectionTimeout/2
+		t.deadline = r.environment.Now + transferTimeout.ToDuration(r.environment.ElectionTimeout)
 		return
 	}
 	if t.target == 0 {
@@ -221,7 +220,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	}
 	t.target = target.link.Host
 	t.timeoutSent = true
-	t.deadline = e.Now + e.ElectionTimeout/2
+	t.deadline = e.Now + transferTimeout.ToDuration(e.ElectionTimeout)
 	r.sealStream()
 	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
 		Last: r.getLastPosition(), Pinned: t.pinned,

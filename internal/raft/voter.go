@@ -92,12 +92,11 @@ func (r *Replica) reconsiderPreVote() {
 	}
 }
 
-// isSticky reports whether the replica has a leader that it believes to be alive. The window is a little shorter than
-// the election timeout, because followers last heard from a failed leader at slightly different times.
+// isSticky reports whether the replica has a leader that it believes to be alive.
 func (r *Replica) isSticky() bool {
 	e := r.environment
 	return r.leadership != nil || r.following.leader != nil && !r.following.leader.Suspected &&
-		(e.Now-r.following.contactAt < e.ElectionTimeout*8/10 || e.Now < e.ResumeAt)
+		(e.Now-r.following.contactAt < stickyLeaderTimeout.ToDuration(e.ElectionTimeout) || e.Now < e.ResumeAt)
 }
 
 // requireCampaign lets the newest log win: a replica that blocks a candidate must campaign itself, or the group stalls.

@@ -31,7 +31,7 @@ type Chunk struct {
 
 // IsOverdue reports whether p should stop counting, so that blocked state machines do not stop the other groups.
 func (p *Chunk) IsOverdue(now, electionTimeout time.Duration) bool {
-	return now-p.startedAt >= electionTimeout/2
+	return now-p.startedAt >= chunkTimeout.ToDuration(electionTimeout)
 }
 
 // RequestChunk queues group.

@@ -19,10 +19,6 @@ const (
 	// receiveSlots bounds the transfers into one host. A snapshot above Receiver.chunkBytes takes largeReceiveSlots.
 	receiveSlots      = 16
 	largeReceiveSlots = 6
-	// A transfer without answers gives up its slots after suspensionTimeouts election timeouts, and its partial file
-	// after expiryTimeouts.
-	suspensionTimeouts = 4
-	expiryTimeouts     = 300
 )
 
 // Receiver runs the incoming transfers of one host, at most one for each group.
@@ -86,7 +82,7 @@ func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *
 	if s == nil {
 		return false
 	}
-	timeout := e.ElectionTimeout/2 + 2*s.source.window.latestRoundTrip
+	timeout := sourceSwitchTimeout.ToDuration(e.ElectionTimeout) + 2*s.source.window.latestRoundTrip
 	hasFailed := s.source.link.Down || s.otherOfferAt != 0 && e.Now-s.otherOfferAt >= timeout
 	switch {
 	case s.write != nil:
@@ -197,15 +193,15 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 		return
 	}
 	silence := e.Now - s.waitingSince
-	allowance := 2 * cmp.Or(s.source.window.latestRoundTrip, e.ElectionTimeout/4)
+	allowance := 2 * cmp.Or(s.source.window.latestRoundTrip, defaultRoundTrip.ToDuration(e.ElectionTimeout))
 	isObsolete := s.snapshot.Position.Index <= s.replica.GetCommit() && !s.replica.NeedsRepair()
 	isSuspended := s.slots == 0 && !s.isQueued
-	isResumable := s.writer != nil && !s.replica.IsRemoved() && silence < expiryTimeouts*e.ElectionTimeout
+	isResumable := s.writer != nil && !s.replica.IsRemoved() && silence < expiryTimeout.ToDuration(e.ElectionTimeout)
 	switch {
 	case isObsolete || s.replica.IsForeignSnapshot(&s.snapshot) || isSuspended && !isResumable:
 		r.Abandon(group)
 	case s.missingCount == 0:
-	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeouts*e.ElectionTimeout+allowance):
+	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
 		r.suspendStream(s)
 	default:
 		s.repeatLostRequests()

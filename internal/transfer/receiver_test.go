@@ -78,7 +78,7 @@ func TestChunksAreWrittenOnceAndInOrder(t *testing.T) {
 
 func TestUnansweredTransferFreesItsSlots(t *testing.T) {
 	r := startTransfers(3, 2*testChunkBytes)
-	r.maintainFor(suspensionTimeouts * time.Second)
+	r.maintainFor(suspensionTimeout.ToDuration(time.Second))
 	if r.transfers[3].slots != 0 {
 		t.Fatal("three large transfers run at once")
 	}
@@ -123,7 +123,7 @@ func TestSuspendedTransferResumesAtItsOffset(t *testing.T) {
 func TestUnusablePartialFileIsDiscarded(t *testing.T) {
 	other := &wire.Snapshot{Position: wire.Position{Index: testIndex}, Size: 3 * testChunkBytes, Checksum: 1}
 	for name, run := range map[string]func(*testReceiver){
-		"no offer": func(r *testReceiver) { r.maintainFor(expiryTimeouts * time.Second) },
+		"no offer": func(r *testReceiver) { r.maintainFor(expiryTimeout.ToDuration(time.Second)) },
 		"the replica has joined another lineage": func(r *testReceiver) {
 			first := wire.Position{Index: 1, Term: 1}
 			r.transfers[1].replica.InstallSnapshot(&wire.Snapshot{Position: first, Membership: &wire.Membership{Lineage: 2}})

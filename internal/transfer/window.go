@@ -42,7 +42,7 @@ type window struct {
 func newWindow(maxBytes int, electionTimeout time.Duration) window {
 	return window{
 		sizeBytes: initialWindowBytes, maxBytes: max(maxBytes, initialWindowBytes), epoch: 1, step: maxStep,
-		maxRoundTrip: electionTimeout * 3 / 4,
+		maxRoundTrip: maxChunkRoundTrip.ToDuration(electionTimeout),
 	}
 }
 

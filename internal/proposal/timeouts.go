@@ -1,0 +1,14 @@
+package proposal
+
+import "github.com/lorimer-scheduling/termraft/internal/timing"
+
+const (
+	// maxExpectedLatency bounds the time that a waiting proposal is expected to need, so that one slow commit does not
+	// refuse them all.
+	maxExpectedLatency = timing.ET / 2
+	// latencyMargin refuses a waiting proposal while its outcome is certain, if it would probably end as Unknown.
+	latencyMargin = timing.ET / 4
+	// lostAttemptTimeout is the age at which a forwarded attempt may have been lost. It leaves time to repeat the
+	// attempt.
+	lostAttemptTimeout = timing.ET / 4
+)
