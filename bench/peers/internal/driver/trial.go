@@ -24,7 +24,7 @@ const (
 	// finishTimeout bounds the wait for the hosts' reports after the load, and then for equal replicas.
 	finishTimeout = 20 * time.Second
 	pollInterval  = 100 * time.Millisecond
-	// maxDiskBytes aborts a trial. It leaves room below 15 GiB for what is written during one diskPollInterval.
+	// maxDiskBytes aborts a trial. It does not include one snapshot of each replica.
 	maxDiskBytes     = 12 << 30
 	diskPollInterval = time.Second
 )
@@ -113,9 +113,10 @@ func (t *trial) runWithCleanup(ctx context.Context, run func(context.Context) er
 }
 
 func (t *trial) monitorDisk(ctx context.Context, cancel context.CancelCauseFunc) (peakBytes int64) {
+	limitBytes := maxDiskBytes + int64(len(t.localHosts)*t.config.GroupCount)*int64(t.config.StateBytes)
 	for sleepUnlessDone(ctx, diskPollInterval) == nil {
-		if peakBytes = max(peakBytes, t.cluster.measureDiskBytes()); peakBytes > maxDiskBytes {
-			cancel(fmt.Errorf("the hosts' data occupies %d MiB, limit %d MiB", peakBytes>>20, maxDiskBytes>>20))
+		if peakBytes = max(peakBytes, t.cluster.measureDiskBytes()); peakBytes > limitBytes {
+			cancel(fmt.Errorf("the hosts' data occupies %d MiB, limit %d MiB", peakBytes>>20, limitBytes>>20))
 		}
 	}
 	return peakBytes

@@ -80,6 +80,11 @@ func ListWorkloads() []Workload {
 				c.LargePayloadBytes = 8 << 20
 				c.Duration = 15 * time.Second
 			}),
+		define("large-state", "with snapshots of 10 MiB for each group", []string{"termraft"}, runOnce,
+			func(c *load.Config) {
+				c.StateBytes = 10 << 20
+				c.Duration = 15 * time.Second
+			}),
 		define("one-group", "closed loop on one group", all, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate, c.Window, c.WarmUp = 1, 0, 65536, time.Second }),
 		define("idle-300", "no requests", all, runOnce, func(c *load.Config) { c.Rate, c.WarmUp = 0, time.Second }),

@@ -23,6 +23,8 @@ type Config struct {
 	LargePayloadBytes int
 	// HeapBytes is the size of the pointers that each host keeps alive, as the application around a library would.
 	HeapBytes int
+	// StateBytes is the size that each snapshot of termraft has besides its Digest.
+	StateBytes int
 	// Rate is the number of proposals per second over all hosts, in an open loop.
 	Rate float64
 	// Window, if positive, selects a closed loop with this many outstanding proposals per host that has load.

@@ -72,7 +72,29 @@ func (m *StateMachine) GetDigest() Digest {
 	return m.digest
 }
 
-// Restore replaces the state with a snapshot written by Digest.WriteTo.
+// TakeSnapshot returns the current digest, followed by Config.StateBytes of filler.
+func (m *StateMachine) TakeSnapshot() io.WriterTo {
+	return snapshotView{digest: m.GetDigest(), filler: m.tracker.filler, fillerBytes: m.tracker.config.StateBytes}
+}
+
+type snapshotView struct {
+	digest      Digest
+	filler      []byte
+	fillerBytes int
+}
+
+func (v snapshotView) WriteTo(writer io.Writer) (int64, error) {
+	totalBytes, err := v.digest.WriteTo(writer)
+	for remainingBytes := v.fillerBytes; remainingBytes > 0 && err == nil; {
+		var count int
+		count, err = writer.Write(v.filler[:min(remainingBytes, len(v.filler))])
+		remainingBytes -= count
+		totalBytes += int64(count)
+	}
+	return totalBytes, err
+}
+
+// Restore replaces the state with a snapshot that starts with the output of Digest.WriteTo.
 func (m *StateMachine) Restore(reader io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
