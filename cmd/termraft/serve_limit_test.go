@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,12 +32,28 @@ func requestAndKeepConnection(t *testing.T, address, path string) (status int, b
 	return response.StatusCode, string(data)
 }
 
+// keepConnectionOpen connects to address and sends one byte, repeatedly until ctx is done or a dial fails.
+func keepConnectionOpen(ctx context.Context, address string) {
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return
+		}
+		cancelClose := context.AfterFunc(ctx, func() { _ = conn.Close() })
+		_, _ = conn.Write([]byte{0})
+		_, _ = io.Copy(io.Discard, conn)
+		cancelClose()
+		_ = conn.Close()
+	}
+}
+
 func TestClientsCannotTakeTheDescriptorsOfTheLog(t *testing.T) {
 	t.Parallel()
 	const descriptorLimit = 256
 	addresses, probeAddress := reserveAddresses(t), reserveAddresses(t)[0]
 	httpAddress, clientAddress := addresses[0], addresses[1]
-	command := newTermraftCommand(t, "serve", "--id=1", "--peers=1=127.0.0.1:0", "--groups=1", "--data-dir="+t.TempDir(),
+	peerAddress := reserveAddresses(t)[0]
+	command := newTermraftCommand(t, "serve", "--id=1", "--peers=1="+peerAddress, "--groups=1", "--data-dir="+t.TempDir(),
 		"--http-address="+httpAddress, "--client-address="+clientAddress, "--probe-address="+probeAddress)
 	shell, err := exec.LookPath("sh")
 	require.NoError(t, err)
@@ -71,6 +88,10 @@ func TestClientsCannotTakeTheDescriptorsOfTheLog(t *testing.T) {
 	}
 	if status, body := requestAndKeepConnection(t, probeAddress, "/ready"); status != http.StatusOK {
 		t.Errorf("the probe got %d %q, expected 200", status, body)
+	}
+	// Each connection to the peer port sends an incomplete handshake, and is replaced when the host closes it.
+	for range descriptorLimit / 2 {
+		go keepConnectionOpen(t.Context(), peerAddress)
 	}
 	// These entries fill more than one segment, so the log has to open files.
 	for index := range 40 {

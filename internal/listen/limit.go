@@ -25,6 +25,8 @@ const (
 	// reserveShareCount divides the reserve into the shares that each Tier adds. Refusals use half a share.
 	reserveShareCount = 16
 	maxRefusalCount   = 256
+	// The handshakes on the peer port use peerHandshakeShareCount shares.
+	peerHandshakeShareCount, maxPeerHandshakeCount = 4, 1024
 	// refusalTimeout bounds the time for which a refused client holds a descriptor.
 	refusalTimeout  = 2 * time.Second
 	warningInterval = 10 * time.Second
@@ -44,6 +46,13 @@ const (
 )
 
 func getReserve(limit int) int { return min(max(limit/reserveDivisor, minReserve), limit/2) }
+
+// GetPeerHandshakeLimit returns the number of connections to a peer port that may be unidentified at a time. Their
+// descriptors are part of the reserve, so that peers can connect while clients hold all the others.
+func GetPeerHandshakeLimit() int {
+	count := peerHandshakeShareCount * getReserve(getDescriptorLimit()) / reserveShareCount
+	return min(max(count, 1), maxPeerHandshakeCount)
+}
 
 // checkDescriptor returns an error that matches termraft.ErrOverloaded if a client of the tier must not hold descriptor.
 func (t Tier) checkDescriptor(descriptor int) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -18,6 +19,7 @@ const maxDrainBytes = 64 << 10
 var errTLSRequired = errors.New("the acceptor requires TLS, but the dialer sent plaintext")
 
 func (t *Transport) acceptConnections() {
+	slots := newHandshakeSlots(listen.GetPeerHandshakeLimit())
 	for {
 		conn, err := guard.CallForValue(t.config.Listener.Accept)
 		switch {
@@ -26,7 +28,12 @@ func (t *Transport) acceptConnections() {
 			return
 		case err == nil:
 			sequence := t.lastSequence.Add(1)
-			t.goroutines.Go(func() { t.serveInbound(&socket{Conn: conn}, sequence) })
+			accepted := &socket{Conn: conn}
+			if !slots.acquireSlot(accepted, t.config.Timeout/silenceDivisor, t.closing) {
+				accepted.abort()
+				return
+			}
+			t.goroutines.Go(func() { t.serveInbound(accepted, sequence, slots) })
 		case t.isClosing():
 			return
 		default:
@@ -42,7 +49,8 @@ func (t *Transport) acceptConnections() {
 	}
 }
 
-func (t *Transport) serveInbound(conn *socket, sequence uint64) {
+func (t *Transport) serveInbound(conn *socket, sequence uint64, slots *handshakeSlots) {
+	defer slots.releaseSlot(conn)
 	defer conn.abort()
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
@@ -72,6 +80,7 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64) {
 	response.greeting = string(t.config.GetGreeting())
 	sendReply := func() bool {
 		_, err := stream.Write(response.encode())
+		slots.releaseSlot(conn)
 		return err == nil && handshakeTimer.Stop() && ctx.Err() == nil
 	}
 	if request.lane == laneTunnel {
