@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strings"
@@ -32,6 +33,16 @@ var bodyDecoders = map[wire.MessageKind]func(*wire.Decoder) wire.Body{
 	wire.KindReadResponse:        decodeAsBody(wire.DecodeReadResponse),
 	wire.KindRedundancyRequest:   decodeAsBody(wire.DecodeRedundancyRequest),
 	wire.KindRedundancyResponse:  decodeAsBody(wire.DecodeRedundancyResponse),
+	wire.KindBatch:               decodeAsBody(wire.DecodeBatch),
+	wire.KindBatchDurable:        decodeAsBody(wire.DecodeBatchDurable),
+	wire.KindBatchCommitted:      decodeAsBody(wire.DecodeBatchCommitted),
+}
+
+// getPlainKind returns the name of the message's type, or of the one that it stands for in a batch.
+func (m *scriptMessage) getPlainKind() string {
+	name := m.decodeBody().Type().Name()
+	plainNames := map[string]string{"Batch": "Append", "BatchDurable": "AppendResponse", "BatchCommitted": "CommitNotice"}
+	return cmp.Or(plainNames[name], name)
 }
 
 func (m *scriptMessage) decodeBody() reflect.Value {
@@ -132,8 +143,9 @@ func formatRole(r *Replica) string {
 }
 
 func formatStatus(r *Replica) string {
+	last, commit := r.GetStreamedIndexes()
 	return fmt.Sprintf("role=%s term=%d leader=%d commit=%d last=%s members=%s", formatRole(r), r.GetTerm(),
-		r.GetLeader(), r.GetCommit(), formatPosition(wire.Position{Index: r.log.last, Term: r.log.lastTerm}), formatMembership(r.GetMembership()))
+		r.GetLeader(), commit, formatPosition(wire.Position{Index: last, Term: r.log.lastTerm}), formatMembership(r.GetMembership()))
 }
 
 // formatDetails returns the values that only the command "expect" uses.

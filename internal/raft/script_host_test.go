@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,6 +38,9 @@ func (d *scriptDisk) storeWrite(write *scriptWrite) {
 	if len(write.Entries) > 0 || write.HasCommit {
 		d.commit = write.Commit
 	}
+	for _, record := range write.records {
+		d.storeWrite(&scriptWrite{Write: Write{Entries: record.Entries, Commit: record.Commit}})
+	}
 }
 
 func (d *scriptDisk) recoverGroup() *wire.StoredGroup {
@@ -64,6 +68,7 @@ func decodeEntryMembership(entry *wire.Entry) *wire.Membership {
 type scriptWrite struct {
 	Write
 	snapshot *wire.Snapshot // replaces the log
+	records  []wire.Record  // of batches
 }
 
 // scriptHost does for one replica what the event loop does, but only when a script says so.
@@ -74,6 +79,7 @@ type scriptHost struct {
 	disk, image scriptDisk
 	installed   *wire.Snapshot // waits for the next write
 	writing     *scriptWrite
+	usesBatches bool
 }
 
 // restart drops everything that has not been synced, and starts a replica from the disk.
@@ -82,17 +88,38 @@ func (h *scriptHost) restart(now time.Duration, limits Limits, random *rand.Rand
 		Host: h.id, ElectionTimeout: time.Second, Limits: limits, Random: random, TicksPerRound: 1, Now: now,
 		GroupCount: 1,
 	}
+	if h.usesBatches {
+		h.environment.Boot = wire.BootID(1 + h.id) // no entry is the host's own
+		h.environment.ApplyRecord = func(record BypassedRecord) { record.ReleasedCount.Add(1) }
+	}
 	h.installed = nil
 	h.writing = nil
 	h.replica = NewReplica(h.environment, h.disk.recoverGroup())
 	h.replica.Start()
 }
 
+func (h *scriptHost) flushReplica() {
+	r := h.replica
+	r.TakeBypassed()
+	r.Flush()
+	h.environment.ReportCommits()
+	h.environment.SealBatches()
+	if h.usesBatches {
+		r.EnterFastPath(r.applied == r.commit)
+	}
+}
+
+func (h *scriptHost) hasWrite() bool { return h.replica.HasWrite() || h.environment.HasBatchWrite() }
+
 func (h *scriptHost) startWrite() {
-	if h.writing == nil && (h.replica.HasWrite() || h.installed != nil) {
+	if h.writing == nil && (h.hasWrite() || h.installed != nil) {
 		h.writing = &scriptWrite{Write: h.replica.TakeWrite(), snapshot: h.installed}
 		h.writing.Entries = slices.Clone(h.writing.Entries)
 		h.installed = nil
+		h.environment.TakeBatchWrite(math.MaxInt, func(encoded []byte) {
+			decoder := wire.NewDecoder(slices.Clone(encoded))
+			h.writing.records = append(h.writing.records, wire.DecodeRecord(&decoder))
+		})
 	}
 }
 
@@ -106,6 +133,7 @@ func (h *scriptHost) syncWrite() bool {
 	h.writing = nil
 	h.replica.SetSnapshot(&h.disk.snapshot)
 	h.replica.HandleWritten()
+	h.environment.HandleBatchesWritten()
 	return true
 }
 

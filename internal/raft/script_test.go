@@ -18,29 +18,46 @@ import (
 //
 // "go test ./internal/raft -rewrite" updates that output. The command "expect" fails even then, so it states the rule
 // that a script is about.
+//
+// Each script also runs with batches and the fast path. They are only an encoding, so every command must leave the same
+// statuses and meet the same expectations.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		var s script
+		var plain, batched script
 		datadriven.RunTest(t, path, func(t *testing.T, data *datadriven.TestData) string {
 			if data.Cmd == "init" {
-				s = script{now: time.Second, random: rand.New(rand.NewPCG(1, 1))}
+				plain, batched = newScript(false), newScript(true)
 			}
-			s.t = t
-			s.command = data
-			s.output = nil
-			before := s.listStatuses()
-			s.runCommand()
-			for _, m := range s.flushHosts() {
-				s.output = append(s.output, m.String())
+			plain.execute(t, data)
+			batched.execute(t, data)
+			if expected, actual := plain.listStatuses(), batched.listStatuses(); !slices.Equal(actual, expected) {
+				data.Fatalf(t, "with batches the statuses are\n%s\nexpected\n%s",
+					strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 			}
-			for i, status := range s.listStatuses()[:len(before)] {
-				if status != before[i] {
-					s.output = append(s.output, status)
-				}
-			}
-			return strings.Join(s.output, "\n")
+			return strings.Join(plain.output, "\n")
 		})
 	})
+}
+
+func newScript(usesBatches bool) script {
+	return script{now: time.Second, random: rand.New(rand.NewPCG(1, 1)), usesBatches: usesBatches}
+}
+
+// execute runs command, and sets s.output.
+func (s *script) execute(t *testing.T, command *datadriven.TestData) {
+	s.t = t
+	s.command = command
+	s.output = nil
+	before := s.listStatuses()
+	s.runCommand()
+	for _, m := range s.flushHosts() {
+		s.output = append(s.output, m.String())
+	}
+	for i, status := range s.listStatuses()[:len(before)] {
+		if status != before[i] {
+			s.output = append(s.output, status)
+		}
+	}
 }
 
 // script is one group whose hosts, network and clock act only on commands.
@@ -49,6 +66,7 @@ type script struct {
 	command *datadriven.TestData
 	output  []string
 
+	usesBatches  bool
 	now          time.Duration
 	random       *rand.Rand
 	limits       Limits
@@ -78,7 +96,7 @@ func (s *script) listStatuses() (statuses []string) {
 func (s *script) flushHosts() []*scriptMessage {
 	count := len(s.network)
 	for _, h := range s.hosts {
-		h.replica.Flush()
+		h.flushReplica()
 		for _, peer := range s.hosts {
 			link := h.environment.GetLink(peer.id)
 			for frame := wire.NewDecoder(slices.Concat(link.Buffers[:]...)); frame.Len() > 0; {
@@ -108,7 +126,16 @@ func (s *script) deliverMessages(messages []*scriptMessage) {
 	for _, m := range messages {
 		h := s.hosts[m.to-1]
 		body := wire.NewDecoder(m.body)
-		h.replica.Step(h.environment.GetLink(m.from), &m.envelope, &body)
+		switch e, from := h.environment, h.environment.GetLink(m.from); m.envelope.Kind {
+		case wire.KindBatch:
+			e.HandleBatch(from, wire.DecodeBatch(&body))
+		case wire.KindBatchDurable:
+			e.HandleBatchDurable(from, wire.DecodeBatchDurable(&body))
+		case wire.KindBatchCommitted:
+			e.HandleBatchCommitted(from, wire.DecodeBatchCommitted(&body))
+		default:
+			h.replica.Step(from, &m.envelope, &body)
+		}
 		if err := body.Err(); err != nil {
 			s.command.Fatalf(s.t, "%v is refused: %v", m, err)
 		}
@@ -122,12 +149,12 @@ func (s *script) settleHosts(hosts []*scriptHost) {
 		hasProgress := false
 		for _, h := range hosts {
 			hasProgress = h.syncWrite() || h.readLog(false) || hasProgress
-			h.replica.Flush()
+			h.flushReplica()
 			h.replica.SendCommitNotices()
 			if !h.replica.faults.HasApplyFault {
 				h.applyEntries()
 			}
-			hasProgress = hasProgress || h.replica.HasWrite() || len(h.replica.logReads) > 0
+			hasProgress = hasProgress || h.hasWrite() || len(h.replica.logReads) > 0
 		}
 		s.flushHosts()
 		messages := s.takeMessages(func(m *scriptMessage) bool {
@@ -156,5 +183,20 @@ func (s *script) expireTimer(h *scriptHost) {
 		isWaiting = r.GetLeader() != 0 || r.timer.awaited != nil
 		s.advanceClock(r.GetDeadline())
 		r.HandleDeadline()
+	}
+}
+
+func TestScriptWithBatchesReachesTheFastPath(t *testing.T) {
+	s := newScript(true)
+	for _, line := range []string{"init voters=3", "elect 1 2 3", "propose 1 data=a", "deliver 1 2 kind=Append"} {
+		command, arguments, err := datadriven.ParseLine(line)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.execute(t, &datadriven.TestData{Cmd: command, CmdArgs: arguments})
+	}
+	r := s.hosts[1].replica
+	if last, _ := r.GetStreamedIndexes(); last != 3 || r.log.last != 2 {
+		t.Errorf("the follower's records end at %d and its own log at %d, expected 3 and 2", last, r.log.last)
 	}
 }
