@@ -8,7 +8,7 @@ var controlDefects = []defect{
 	{"wait notice counts as a failure", "catalog/uplink.go", " && u.wait == nil", ""},
 	{"host passes over forwarders at once", "catalog/route.go", "r.routeIndex >= a.countPermittedServers()", "false"},
 	{"operator's call waits for forwarders", "catalog/route.go", "a.hasOperatorCall() || ", ""},
-	{"many callers retry like a few", "catalog/uplink.go", "minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 4)", "ElectionTimeout / 2"},
+	{"many callers retry like a few", "catalog/uplink.go", "minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 4)", "a.config.ElectionTimeout / 2"},
 	{"news hides a destroyed group", "catalog/news.go", "a.replicas.byID[id] != nil", "id == 0"},
 	{"news covers changes from before a restart", "catalog/news.go", " || since < c.newsLog.since", ""},
 	{"host is dead without a recent probe", "catalog/placement_monitor.go", " && h.streakCount > silentProbeCount", ""},

@@ -1,8 +1,8 @@
-// Command mutation shows that the tests can fail. It builds the simulator's tests, or a package's own, once for each
-// deliberate defect, with the defect applied through a build overlay, and prints the test and the rule that catch it.
+// Command mutation shows that the tests can fail. It runs the simulator's tests, or a package's own, with each deliberate
+// defect, and prints the test and the rule that catch it.
 //
-// It fails if a defect survives, if a defect's text no longer matches the source, or if the unmodified code fails.
-// Run it from the repository root.
+// It fails if a defect survives, if a defect's text no longer matches the source, or if the test that catches a defect
+// also fails without it. Run it from the repository root.
 package main
 
 import (
@@ -13,25 +13,25 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"sync"
 	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 type options struct {
-	pattern                      string
-	isChangedOnly, updatesRecord bool
-	simulatorStages              [][]string
+	pattern                        string
+	seedCount                      int
+	isSeedsOnly, updatesFirstTests bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.pattern, "run", "", "regular expression that selects defects by name")
-	flag.BoolVar(&o.isChangedOnly, "changed", false, "omit the defects whose file is as it was when they were last recorded")
-	flag.BoolVar(&o.updatesRecord, "record", false, "record the caught defects in "+recordPath)
-	seedCount := flag.Int("seeds", 3000, "number of seeds that a defect may survive")
-	seedsOnly := flag.Bool("seeds-only", false, "omit the scripted tests, to measure the random schedules alone")
+	flag.BoolVar(&o.updatesFirstTests, "record", false, "store the test that catches each defect in "+firstTestsPath)
+	flag.IntVar(&o.seedCount, "seeds", 10000, "number of seeds that a defect may survive")
+	flag.BoolVar(&o.isSeedsOnly, "seeds-only", false, "omit the scripted tests, to measure the random schedules alone")
 	flag.Parse()
-	o.simulatorStages = listStages(*seedCount, *seedsOnly)
 	if err := o.checkDefects(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
@@ -40,92 +40,78 @@ func main() {
 
 func listDefects() []defect { return slices.Concat(defects, unitDefects) }
 
-// selectDefects returns the defects to run, and their fingerprints.
-func (o *options) selectDefects(caught record) (selected []defect, fingerprints map[string]string, err error) {
+func (o *options) selectDefects() ([]defect, error) {
 	selector, err := regexp.Compile(o.pattern)
 	if err != nil {
-		return nil, nil, fmt.Errorf("-run %q: %w", o.pattern, err)
+		return nil, fmt.Errorf("-run %q: %w", o.pattern, err)
 	}
-	selected = slices.DeleteFunc(listDefects(), func(d defect) bool { return !selector.MatchString(d.name) })
+	selected := slices.DeleteFunc(listDefects(), func(d defect) bool { return !selector.MatchString(d.name) })
 	if len(selected) == 0 {
-		return nil, nil, fmt.Errorf("-run %q matches no defect", o.pattern)
+		return nil, fmt.Errorf("-run %q matches no defect", o.pattern)
 	}
-	fingerprints = map[string]string{}
-	for _, d := range selected {
-		if fingerprints[d.name], err = d.computeFingerprint(); err != nil {
-			return nil, nil, err
-		}
-	}
-	isUnchanged := func(d defect) bool { return o.isChangedOnly && caught[d.name].fingerprint == fingerprints[d.name] }
-	return slices.DeleteFunc(selected, isUnchanged), fingerprints, nil
+	return selected, nil
 }
 
-func (o *options) checkDefects() error {
-	text, err := os.ReadFile(recordPath)
+// result has a failure if the defect is caught, and an error otherwise.
+type result struct {
+	failure  *failure
+	err      error
+	duration time.Duration
+}
+
+func (o *options) checkDefects() (err error) {
+	selected, err := o.selectDefects()
 	if err != nil {
 		return err
 	}
-	caught := parseRecord(string(text))
-	selected, fingerprints, err := o.selectDefects(caught)
+	text, err := os.ReadFile(firstTestsPath)
 	if err != nil {
 		return err
 	}
-	if err := o.checkUnmodifiedCode(selected); err != nil {
+	tests := parseFirstTests(string(text))
+	directory, err := os.MkdirTemp("", "termraft-mutation-")
+	if err != nil {
 		return err
 	}
-	failures, errs := make([]*failure, len(selected)), make([]error, len(selected))
-	slots := make(chan struct{}, runtime.GOMAXPROCS(0))
-	var workers sync.WaitGroup
-	for i := range selected {
-		slots <- struct{}{}
-		workers.Go(func() {
-			failures[i], errs[i] = o.runTests(selected[i].getTestPackage(), &selected[i], caught[selected[i].name].function, 2)
-			<-slots
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	r, err := newRunner(o, directory, selected)
+	if err != nil {
+		return err
+	}
+	results := make([]result, len(selected))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, d := range selected {
+		workers.Go(func() error {
+			startedAt := time.Now()
+			failure, err := r.catchDefect(d, tests[d.name])
+			results[i] = result{failure: failure, err: err, duration: time.Since(startedAt)}
+			return nil
 		})
 	}
-	workers.Wait()
-	if o.updatesRecord {
+	err = workers.Wait()
+	if o.updatesFirstTests {
 		for i, d := range selected {
-			if delete(caught, d.name); failures[i] != nil {
-				caught[d.name] = recordLine{fingerprint: fingerprints[d.name], function: failures[i].function}
+			if results[i].err == nil {
+				tests[d.name] = results[i].failure.function
 			}
 		}
-		err = os.WriteFile(recordPath, []byte(caught.format(listDefects())), 0o644)
+		err = os.WriteFile(firstTestsPath, []byte(tests.format(listDefects())), 0o644)
 	}
-	return errors.Join(err, printResults(selected, failures, errs))
+	return errors.Join(err, printResults(selected, results))
 }
 
-// checkUnmodifiedCode is the control. It also fills the build cache.
-func (o *options) checkUnmodifiedCode(selected []defect) error {
-	var packages []string
-	for _, d := range selected {
-		packages = append(packages, d.getTestPackage())
-	}
-	slices.Sort(packages)
-	for _, testPackage := range slices.Compact(packages) {
-		if failure, err := o.runTests(testPackage, nil, "", runtime.GOMAXPROCS(0)); err != nil {
-			return fmt.Errorf("unmodified code: %w", err)
-		} else if failure != nil {
-			return fmt.Errorf("unmodified code fails %s: [%s] %s", failure.test, failure.rule, failure.detail)
+func printResults(selected []defect, results []result) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	text := "SECONDS\tDEFECT\tRULE\tTEST\tDETAIL\n"
+	var errs []error
+	for i, r := range results {
+		if name, f := selected[i].name, r.failure; r.err != nil {
+			errs = append(errs, fmt.Errorf("defect %q: %w", name, r.err))
+		} else {
+			text += fmt.Sprintf("%.1f\t%s\t%s\t%s\t%.70s\n", r.duration.Seconds(), name, f.rule, f.describeTest(), f.detail)
 		}
 	}
-	return nil
-}
-
-func printResults(selected []defect, failures []*failure, errs []error) error {
-	table, caughtCount := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0), 0
-	text := "DEFECT\tRULE\tTEST\tDETAIL\n"
-	for i, f := range failures {
-		switch name := selected[i].name; {
-		case errs[i] != nil:
-			errs[i] = fmt.Errorf("defect %q: %w", name, errs[i])
-		case f == nil:
-			errs[i] = fmt.Errorf("defect %q SURVIVED", name)
-		default:
-			caughtCount++
-			text += fmt.Sprintf("%s\t%s\t%s\t%.70s\n", name, f.rule, f.test, f.detail)
-		}
-	}
-	_, err := fmt.Fprintf(table, "%s%d of %d defects caught\n", text, caughtCount, len(selected))
+	_, err := fmt.Fprintf(table, "%s%d of %d defects caught\n", text, len(selected)-len(errs), len(selected))
 	return errors.Join(append(errs, err, table.Flush())...)
 }

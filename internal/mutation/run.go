@@ -1,16 +1,17 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // defect replaces the only occurrence of original in file, which is relative to the directory internal.
@@ -18,10 +19,12 @@ type defect struct{ name, file, original, replacement string }
 
 const simulatorPackage, integrationPackage = "internal/sim", "test/integration"
 
+func (d *defect) getPath() string { return filepath.Join("internal", d.file) }
+
 // getTestPackage returns the directory of the tests that must catch the defect.
 func (d *defect) getTestPackage() string {
 	if slices.Contains(unitDefects, *d) {
-		return filepath.Join("internal", filepath.Dir(d.file))
+		return filepath.Dir(d.getPath())
 	}
 	if slices.Contains(wholeHostDefects, *d) {
 		return integrationPackage
@@ -37,116 +40,183 @@ func (d *defect) apply(source string) (string, error) {
 	return strings.Replace(source, d.original, d.replacement, 1), nil
 }
 
-// writeOverlay writes the files for "go build -overlay" to directory, and returns the path of the index.
-func (d *defect) writeOverlay(directory string) (string, error) {
-	path := filepath.Join("internal", d.file)
-	source, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	mutated, err := d.apply(string(source))
-	if err != nil {
-		return "", err
-	}
-	sourcePath, indexPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
-	index, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
-	err = errors.Join(err, os.WriteFile(sourcePath, []byte(mutated), 0o600), os.WriteFile(indexPath, index, 0o600))
-	return indexPath, err
+// stage is one run of a test binary.
+type stage struct {
+	arguments []string
+	// usesAllCores is for the long stages, which few defects reach.
+	usesAllCores bool
 }
 
-// listStages returns the arguments of each run of the simulator's test binary, the cheapest first.
-func listStages(seedCount int, seedsOnly bool) [][]string {
+func selectFunction(name string) string { return "-test.run=^" + name + "$" }
+
+// listSeedStages returns the stage for the seeds after previous up to last, unless the limit of seeds leaves none.
+func (o *options) listSeedStages(previous, last int) []stage {
+	if last = min(last, o.seedCount); last <= previous {
+		return nil
+	}
+	return []stage{{
+		arguments:    []string{selectFunction("TestSeeds"), fmt.Sprint("-first-seed=", previous+1), fmt.Sprint("-seeds=", last-previous)},
+		usesAllCores: previous > 0,
+	}}
+}
+
+// listStages returns the runs of the binary of testPackage, the cheapest first. firstFunction may be empty.
+func (o *options) listStages(testPackage, firstFunction string) []stage {
 	const quickSeedCount, commonSeedCount = 50, 200
-	listSeedStages := func(previous, last int) [][]string {
-		if last = min(last, seedCount); last <= previous {
-			return nil
-		}
-		return [][]string{{"-test.run=^TestSeeds$", fmt.Sprint("-first-seed=", previous+1), fmt.Sprint("-seeds=", last-previous)}}
-	}
-	if seedsOnly {
-		return listSeedStages(0, seedCount)
-	}
 	const skipSeeds = "-test.skip=^Test(Seed|StateMachineSeeds|Scale)"
-	return slices.Concat(listSeedStages(0, quickSeedCount), [][]string{{skipSeeds, "-script-seeds=1"}},
-		listSeedStages(quickSeedCount, commonSeedCount), [][]string{{skipSeeds}, {"-test.run=^TestStateMachineSeeds$"}},
-		listSeedStages(commonSeedCount, seedCount))
+	var first []stage
+	if firstFunction != "" && firstFunction != "TestSeeds" { // which the simulator's stages begin with anyway
+		first = []stage{{arguments: []string{selectFunction(firstFunction)}}}
+	}
+	switch {
+	case testPackage == integrationPackage:
+		return append(first, stage{arguments: []string{"-test.run=" + wholeHostTests}})
+	case testPackage != simulatorPackage:
+		return append(first, stage{})
+	case o.isSeedsOnly:
+		return o.listSeedStages(0, o.seedCount)
+	}
+	return slices.Concat(first, o.listSeedStages(0, quickSeedCount),
+		[]stage{{arguments: []string{skipSeeds, "-script-seeds=1"}}},
+		o.listSeedStages(quickSeedCount, commonSeedCount),
+		[]stage{
+			{arguments: []string{skipSeeds}, usesAllCores: true},
+			{arguments: []string{selectFunction("Test(StateMachineSeeds|SeedsWithSharedBatches)")}, usesAllCores: true},
+		},
+		o.listSeedStages(commonSeedCount, o.seedCount))
 }
 
-// failure is the first violation that a test reported.
+// failure is the first violation or failed assertion that a test reported.
 type failure struct {
-	function           string // the test function, without a subtest
-	test, rule, detail string
+	function     string // the test function, without a subtest
+	seed         string // empty outside the simulator
+	rule, detail string
 }
 
-var violationPattern = regexp.MustCompile(`--- FAIL: (\S+).*\n.*?(seed \d+): \[(.+?)\] at \S+: (.*)`)
-
-// parseFailure returns nil unless output reports a violation. A crash or a timeout of the test binary is not one.
-func parseFailure(output string) *failure {
-	match := violationPattern.FindStringSubmatch(output)
-	if match == nil {
-		return nil
+func (f *failure) describeTest() string {
+	test, _, _ := strings.Cut(strings.TrimPrefix(f.function, "Test"), "_")
+	if f.seed == "" {
+		return test
 	}
-	test, _, _ := strings.Cut(strings.TrimPrefix(match[1], "Test"), "_")
-	function, _, _ := strings.Cut(match[1], "/")
-	return &failure{function: function, test: test + ", " + match[2], rule: match[3], detail: match[4]}
+	return test + ", seed " + f.seed
 }
 
-var assertionPattern = regexp.MustCompile(`--- FAIL: Test(\S+).*\n(?:\s*--- FAIL.*\n)*\s*\w+\.go:\d+: (.*)`)
-
-// parseAssertionFailure returns nil unless output reports a failed assertion.
-func parseAssertionFailure(output string) *failure {
-	match := assertionPattern.FindStringSubmatch(output)
-	if match == nil {
-		return nil
+// getControlStage returns the stage that repeats the failed test.
+func (f *failure) getControlStage() stage {
+	arguments := []string{selectFunction(f.function)}
+	if f.function == "TestSeeds" {
+		arguments = append(arguments, "-first-seed="+f.seed, "-seeds=1")
 	}
-	return &failure{function: "Test" + match[1], test: match[1], rule: "assertion", detail: match[2]}
+	return stage{arguments: arguments}
 }
 
-// runTests builds the tests of testPackage, with d if that is not nil, and runs them until one reports a violation. It
-// begins with firstFunction, unless that is empty.
-func (o *options) runTests(testPackage string, d *defect, firstFunction string, threadCount int) (result *failure, err error) {
-	stages, parseOutput := [][]string{nil}, parseAssertionFailure
-	switch testPackage {
-	case simulatorPackage:
-		stages, parseOutput = o.simulatorStages, parseFailure
-	case integrationPackage:
-		stages = [][]string{{"-test.run=" + wholeHostTests}}
+var (
+	violationPattern = regexp.MustCompile(`--- FAIL: (\w+).*\n.*?seed (\d+): \[(.+?)\] at \S+: (.*)`)
+	assertionPattern = regexp.MustCompile(`--- FAIL: (Test\w+).*\n(?:\s*--- FAIL.*\n)*\s*\w+\.go:\d+: (.*)`)
+)
+
+// parseFailure returns nil unless output reports a violation of the simulator's rules, or in another testPackage a failed
+// assertion. A crash or a timeout of the test binary is neither.
+func parseFailure(testPackage, output string) *failure {
+	if testPackage == simulatorPackage {
+		if match := violationPattern.FindStringSubmatch(output); match != nil {
+			return &failure{function: match[1], seed: match[2], rule: match[3], detail: match[4]}
+		}
+	} else if match := assertionPattern.FindStringSubmatch(output); match != nil {
+		return &failure{function: match[1], rule: "assertion", detail: match[2]}
 	}
-	// The stages limit the number of seeds of TestSeeds, and begin with it anyway.
-	if firstFunction != "" && firstFunction != "TestSeeds" {
-		stages = slices.Concat([][]string{{"-test.run=^" + firstFunction + "$"}}, stages)
+	return nil
+}
+
+// runner builds and runs the test binaries. Its methods may be called concurrently.
+type runner struct {
+	*options
+	directory string
+	separate  map[defect]overlay
+	// sharedBinaries builds the binary with the shared overlay once for each test package.
+	sharedBinaries map[string]func() (string, error)
+	// controls has a func() error for each control run, because one test can catch many defects.
+	controls sync.Map
+}
+
+func newRunner(o *options, directory string, defects []defect) (*runner, error) {
+	shared, separate, err := buildOverlays(defects)
+	r := &runner{options: o, directory: directory, separate: separate, sharedBinaries: map[string]func() (string, error){}}
+	for _, d := range defects {
+		testPackage := d.getTestPackage()
+		r.sharedBinaries[testPackage] = sync.OnceValues(func() (string, error) { return r.buildBinary(testPackage, shared) })
 	}
-	directory, err := os.MkdirTemp("", "termraft-mutation-")
+	return r, err
+}
+
+func (r *runner) buildBinary(testPackage string, files overlay) (string, error) {
+	directory, err := os.MkdirTemp(r.directory, "")
+	if err != nil {
+		return "", err
+	}
+	index, err := files.write(directory)
+	if err != nil {
+		return "", err
+	}
+	binary := filepath.Join(directory, "mutated.test")
+	command := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-o", binary, "-overlay", index, "./"+testPackage)
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build: %w\n%.1000s", err, output)
+	}
+	return binary, nil
+}
+
+var errSurvived = errors.New("SURVIVED")
+
+// catchDefect runs the stages with d until one reports a failure, and checks that this test passes without d.
+func (r *runner) catchDefect(d defect, firstFunction string) (*failure, error) {
+	testPackage := d.getTestPackage()
+	binary, err := r.sharedBinaries[testPackage]()
+	if files := r.separate[d]; files != nil && err == nil {
+		binary, err = r.buildBinary(testPackage, files)
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	binary := filepath.Join(directory, "mutated.test")
-	arguments := []string{"test", "-c", "-vet=off", "-ldflags=-s -w", "-o", binary}
-	if d != nil {
-		overlay, err := d.writeOverlay(directory)
+	errs := []error{errSurvived}
+	for _, s := range r.listStages(testPackage, firstFunction) {
+		output, err := s.runBinary(binary, testPackage, d.name)
+		if f := parseFailure(testPackage, output); f != nil {
+			return f, r.runControl(testPackage, f.getControlStage())
+		} else if err != nil {
+			errs = append(errs, fmt.Errorf("%v failed without a violation: %w\n%.2000s", s.arguments, err, output))
+		}
+	}
+	return nil, errors.Join(errs...)
+}
+
+// runControl returns an error unless s passes without a defect.
+func (r *runner) runControl(testPackage string, s stage) error {
+	control, _ := r.controls.LoadOrStore(fmt.Sprint(testPackage, s.arguments), sync.OnceValue(func() error {
+		binary, err := r.sharedBinaries[testPackage]()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		arguments = append(arguments, "-overlay", overlay)
-	}
-	if output, err := exec.Command("go", append(arguments, "./"+testPackage)...).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build: %w\n%s", err, output)
-	}
-	for _, stage := range stages {
-		command := exec.Command(binary, append([]string{"-test.failfast", "-test.timeout=10m"}, stage...)...)
-		command.Dir = testPackage
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
-		output := &testOutput{command: command, stopsAtViolation: testPackage == simulatorPackage}
-		command.Stdout, command.Stderr = output, output
-		if err := command.Run(); err != nil {
-			if result = parseOutput(output.text.String()); result == nil {
-				return nil, fmt.Errorf("tests failed without a violation: %w\n%.2000s", err, output.text.String())
-			}
-			break
+		if output, err := s.runBinary(binary, testPackage, ""); err != nil {
+			return fmt.Errorf("%v fails without the defect too: %w\n%.2000s", s.arguments, err, output)
 		}
+		return nil
+	}))
+	return control.(func() error)()
+}
+
+func (s stage) runBinary(binary, testPackage, defectName string) (string, error) {
+	command := exec.Command(binary, append([]string{"-test.failfast", "-test.timeout=10m"}, s.arguments...)...)
+	command.Dir = testPackage
+	threadCount := 2
+	if s.usesAllCores {
+		threadCount = runtime.GOMAXPROCS(0)
 	}
-	return result, nil
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount), defectVariable+"="+defectName)
+	output := &testOutput{command: command, stopsAtViolation: testPackage == simulatorPackage}
+	command.Stdout, command.Stderr = output, output
+	err := command.Run()
+	return output.text.String(), err
 }
 
 // testOutput collects the output of command. It can kill the process at the first violation, because -test.failfast
@@ -159,7 +229,7 @@ type testOutput struct {
 
 func (o *testOutput) Write(data []byte) (int, error) {
 	o.text.Write(data)
-	if text := o.text.String(); o.stopsAtViolation && strings.HasSuffix(text, "\n") && parseFailure(text) != nil {
+	if text := o.text.String(); o.stopsAtViolation && strings.HasSuffix(text, "\n") && violationPattern.MatchString(text) {
 		_ = o.command.Process.Kill() // it may have exited
 	}
 	return len(data), nil

@@ -1,24 +1,57 @@
 package main
 
 import (
-	"os"
+	"maps"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
-func TestEveryDefectMatchesItsSource(t *testing.T) {
-	names := map[string]bool{}
+func TestEveryDefectMatchesItsSourceAndCompiles(t *testing.T) {
+	t.Chdir("../..")
+	names, packages := map[string]bool{}, map[string]bool{}
 	for _, d := range listDefects() {
 		if names[d.name] {
 			t.Errorf("two defects have the name %q", d.name)
 		}
-		names[d.name] = true
-		source, err := os.ReadFile(filepath.Join("..", d.file))
-		if err == nil {
-			_, err = d.apply(string(source))
-		}
-		if err != nil {
-			t.Errorf("defect %q: %v", d.name, err)
+		names[d.name], packages["./"+filepath.Dir(d.getPath())] = true, true
+	}
+	shared, _, err := buildOverlays(listDefects())
+	if err != nil {
+		t.Fatal(err)
+	}
+	index, err := shared.write(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	arguments := slices.AppendSeq([]string{"build", "-overlay", index}, maps.Keys(packages))
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
+		t.Errorf("build: %v\n%s", err, output)
+	}
+}
+
+func TestVariantReplacesItsFunctionOnlyWhileItIsActive(t *testing.T) {
+	const source = "package p\nconst limit = 3\nfunc (s *set) add(a int, b ...int) int { return a + 1 }\nfunc skip(_ int) { print(2) }\n"
+	d := defect{name: "subtracts", original: "a + 1", replacement: "a - 100"}
+	v, err := d.buildVariant(source, 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const expected = `package p
+const limit = 3
+func (s *set) add(a int, b ...int) int {if activeDefect == "subtracts" { return s.addWithDefect7(a, b...) }; return a + 1 }
+func skip(_ int) { print(2) }
+
+//line defect "subtracts":1
+func (s *set) addWithDefect7(a int, b ...int) int { return a - 100 }
+`
+	if actual := insertVariants(source, []*variant{v}); actual != expected {
+		t.Errorf("the source is\n%s\nexpected\n%s", actual, expected)
+	}
+	for _, original := range []string{"= 3", "print(2)", "b ...int"} {
+		if v, err := (&defect{original: original}).buildVariant(source, 0); v != nil || err != nil {
+			t.Errorf("the variant for %q is %v with the error %v, expected neither", original, v, err)
 		}
 	}
 }
@@ -33,29 +66,21 @@ func TestApplyRequiresOneOccurrence(t *testing.T) {
 }
 
 func TestParseFailure(t *testing.T) {
-	actual := parseFailure("--- FAIL: TestF14_Reads (0.1s)\n    a_test.go:9: seed 7: [P6] at 1.5s: stale read\nFAIL\n")
-	if expected := (failure{"TestF14_Reads", "F14, seed 7", "P6", "stale read"}); actual == nil || *actual != expected {
+	actual := parseFailure(simulatorPackage,
+		"--- FAIL: TestF14_Reads/slow (0.1s)\n    a_test.go:9: seed 7: [P6] at 1.5s: stale read\nFAIL\n")
+	if expected := (failure{"TestF14_Reads", "7", "P6", "stale read"}); actual == nil || *actual != expected {
 		t.Errorf("parseFailure = %+v, expected %+v", actual, expected)
 	}
-	if actual := parseFailure("panic: test timed out after 10m0s\n"); actual != nil {
-		t.Errorf("parseFailure of a timeout = %+v, expected nil", actual)
+	for _, testPackage := range []string{simulatorPackage, integrationPackage} {
+		if actual := parseFailure(testPackage, "panic: test timed out after 10m0s\n"); actual != nil {
+			t.Errorf("parseFailure of a timeout = %+v, expected nil", actual)
+		}
 	}
 }
 
-func TestChangedSelectsTheDefectsWhoseFingerprintIsNotRecorded(t *testing.T) {
-	t.Chdir("../..")
-	o := options{isChangedOnly: true}
-	all, fingerprints, err := o.selectDefects(record{})
-	if err != nil || len(all) != len(listDefects()) {
-		t.Fatalf("an empty record selects %d of %d defects: %v", len(all), len(listDefects()), err)
-	}
-	caught := record{}
-	for name, fingerprint := range fingerprints {
-		caught[name] = recordLine{fingerprint: fingerprint, function: "TestSeeds"}
-	}
-	caught[all[0].name] = recordLine{fingerprint: "outdated", function: "TestSeeds"}
-	caught = parseRecord(caught.format(all))
-	if selected, _, err := o.selectDefects(caught); err != nil || len(selected) != 1 || selected[0] != all[0] {
-		t.Errorf("selected %v with the error %v, expected only %q", selected, err, all[0].name)
+func TestFirstTestsKeepOnlyExistingDefects(t *testing.T) {
+	tests := parseFirstTests("TestB vote is lost\nTestA was removed\n")
+	if actual, expected := tests.format([]defect{{name: "vote is lost"}}), "TestB vote is lost\n"; actual != expected {
+		t.Errorf("the file is %q, expected %q", actual, expected)
 	}
 }
