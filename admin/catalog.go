@@ -27,11 +27,11 @@ func diagnoseCatalog(ctx context.Context, host *termraft.Host, timeout time.Dura
 	cause := cmp.Or(status.Err, readErr)
 	switch state {
 	case diagnosis.CatalogNotInitialized:
-		return catalog, []finding{{ProblemNotInitialized, "This host has not joined an initialized cluster", cause}}
+		return catalog, []finding{{kind: ProblemNotInitialized, summary: "This host has not joined an initialized cluster", cause: cause}}
 	case diagnosis.CatalogNoMajority:
-		return catalog, []finding{{ProblemCatalogNoMajority, "No majority of the catalog answers this host", cause}}
+		return catalog, []finding{{kind: ProblemCatalogNoMajority, summary: "No majority of the catalog answers this host", cause: cause}}
 	case diagnosis.CatalogFilling:
-		return catalog, []finding{{ProblemCatalogFilling, "A new catalog is waiting for hosts to report", cause}}
+		return catalog, []finding{{kind: ProblemCatalogFilling, summary: "A new catalog is waiting for hosts to report", cause: cause}}
 	default:
 		return catalog, diagnosePlacement(status)
 	}

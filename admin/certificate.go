@@ -11,7 +11,7 @@ import (
 func (b *statusBuilder) diagnoseCertificate(status termraft.CertificateStatus) {
 	switch {
 	case status.Err != nil:
-		b.problems.addFinding(finding{ProblemCertificate, "This host's certificate is unusable", status.Err}, 0)
+		b.problems.addFinding(finding{kind: ProblemCertificate, summary: "This host's certificate is unusable", cause: status.Err}, 0)
 	case status.RenewalDue:
 		summary := fmt.Sprintf("This host's certificate expires at %s, and its authority at %s",
 			status.ExpiresAt.Format(time.RFC3339), status.AuthorityExpiresAt.Format(time.RFC3339))

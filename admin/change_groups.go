@@ -45,6 +45,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		result.addTargets(targets)
 		return nil
 	}
+	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
 	changeTargets(targets, func(t *target) error { return h.changeGroup(ctx, c, t) })
 	if c.shouldWait {
 		incomplete := slices.Clone(targets)
@@ -59,7 +60,29 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		}
 	}
 	result.addTargets(targets)
+	for _, t := range reducedTargets {
+		if t.err == nil {
+			result.SingleVoter = append(result.SingleVoter, t.id)
+		}
+	}
 	return nil
+}
+
+// listTargetsLeftWithOneVoter returns the targets from which c would take one of two voters.
+func (c *change) listTargetsLeftWithOneVoter(targets []*target) []*target {
+	if c.action != ActionRemoveMember && c.action != ActionAddNonVoter && c.action != ActionReplaceMember {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(targets), func(t *target) bool {
+		var voters []termraft.HostID
+		for _, member := range t.group.Status().Members {
+			if member.Voter {
+				voters = append(voters, member.HostID)
+			}
+		}
+		gainsVoter := c.replacement != 0 && !slices.Contains(voters, c.replacement)
+		return len(voters) != 2 || !slices.Contains(voters, c.host) || gainsVoter
+	})
 }
 
 // changeTargets calls changeTarget concurrently, and stores each result in its target.

@@ -17,7 +17,8 @@ type clusterModel struct {
 	// listedHosts and groups ascend by id.
 	listedHosts []*clusterHost
 	groups      []*clusterGroup
-	problems    problemSet
+	// problems holds those of the survey, and localProblems those of this host's replicas that it does not explain.
+	problems, localProblems problemSet
 }
 
 type clusterHost struct {
@@ -33,6 +34,8 @@ type clusterGroup struct {
 	newest    *termraft.ReplicaSummary
 	localJobs []termraft.JobStatus
 	rank      int // as in groupRow
+	// addedHost is the destination of the group's move, or zero.
+	addedHost termraft.HostID
 }
 
 type hostReplica struct {
@@ -46,7 +49,7 @@ func buildClusterModel(survey *termraft.ClusterSurvey, local *Status, localRows 
 			ClusterID: local.ClusterID, HostID: local.HostID, Catalog: local.Catalog,
 			PartialReason: survey.Cluster.PartialReason, MayLackGroups: survey.Cluster.PartialReason != "",
 		},
-		local: local, hosts: map[termraft.HostID]*clusterHost{}, problems: problemSet{},
+		local: local, hosts: map[termraft.HostID]*clusterHost{}, problems: problemSet{}, localProblems: problemSet{},
 	}
 	for i := range survey.Hosts {
 		m.addHost(&survey.Hosts[i])
@@ -55,13 +58,11 @@ func buildClusterModel(survey *termraft.ClusterSurvey, local *Status, localRows 
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		m.addGroup(groups[id])
 	}
-	m.addPlacement(survey.Placement)
+	m.addPlacement(survey.Placement, groups)
 	m.diagnoseHosts()
 	m.diagnoseGroups()
 	for _, row := range localRows {
-		if g := groups[row.id]; g != nil {
-			m.addLocalReplica(g, row)
-		}
+		m.addLocalReplica(groups[row.id], row)
 	}
 	m.summary.Problems = m.listProblems()
 	m.summary.Healthy = isHealthy(m.summary.Problems)
@@ -207,12 +208,21 @@ func (m *clusterModel) addMembers(g *clusterGroup, ids []termraft.HostID, role M
 	}
 }
 
-// addLocalReplica adds what only this host knows about g.
+// addLocalReplica adds what only this host knows about a group. g is nil if the survey has not found its members.
 func (m *clusterModel) addLocalReplica(g *clusterGroup, row *groupRow) {
-	g.localJobs = row.jobs
-	for _, kind := range row.problems {
-		if !m.supersedesLocalProblem(kind) {
-			g.addProblemKind(kind)
+	if g != nil {
+		g.localJobs = row.jobs
+		if row.isEmptyAndLeaderless() && !g.hasMember(m.local.HostID) {
+			return // the program has started a group that does not list this host
+		}
+	}
+	for _, f := range row.findings {
+		if m.supersedesLocalProblem(f.kind) || g != nil && g.isEffectOfMove(f) {
+			continue
+		}
+		m.localProblems.addFinding(f, row.id)
+		if g != nil {
+			g.addProblemKind(f.kind)
 		}
 	}
 }

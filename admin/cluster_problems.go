@@ -12,6 +12,7 @@ import (
 
 // diagnoseHosts records the problems that the hosts report about themselves.
 func (m *clusterModel) diagnoseHosts() {
+	var deadSpares []termraft.HostID
 	for _, host := range m.listedHosts {
 		if host.State != "" && host.State != termraft.HostActive {
 			host.Notes = append(host.Notes, string(host.State))
@@ -26,7 +27,18 @@ func (m *clusterModel) diagnoseHosts() {
 			m.problems.addFinding(finding{kind: ProblemNoReport, summary: summary}, 0)
 		case host.ReplicaCount > 0:
 			host.rank = -1
+		case m.summary.MayLackGroups: // the host may be a member of a group that is not listed
+		case host.State == termraft.HostActive:
+			host.rank = findProblemClass(ProblemSpareUnreachable)
+			deadSpares = append(deadSpares, host.ID)
+		case host.State == "" && m.summary.PartialReason == "":
+			host.IsAddressOnly = true
+			m.summary.HostCount--
 		}
+	}
+	if len(deadSpares) > 0 {
+		summary := fmt.Sprintf("No answer from %s, in no group", formatHosts(deadSpares))
+		m.problems.addFinding(finding{kind: ProblemSpareUnreachable, summary: summary}, 0)
 	}
 }
 
@@ -39,7 +51,9 @@ func (m *clusterModel) diagnoseReport(host *clusterHost) {
 		host.rank = min(host.rank, findProblemClass(kind))
 		// The local status has the other kinds, in more detail.
 		if host.ID != m.local.HostID || kind == ProblemOverloaded {
-			m.problems.addFinding(finding{kind, fmt.Sprintf("Host %d %s", host.ID, predicate), errors.New(detail)}, 0)
+			f := newMemberFinding(kind, host.ID, predicate)
+			f.cause = errors.New(detail)
+			m.problems.addFinding(f, 0)
 		}
 	}
 	r := host.report
@@ -59,8 +73,10 @@ func (m *clusterModel) diagnoseGroups() {
 	var stoppedGroups []*clusterGroup
 	for _, g := range m.groups {
 		addFinding := func(f finding) {
-			g.addProblemKind(f.kind)
-			m.problems.addFinding(f, g.ID)
+			if !g.isEffectOfMove(f) {
+				g.addProblemKind(f.kind)
+				m.problems.addFinding(f, g.ID)
+			}
 		}
 		hasUnreachableMember := slices.ContainsFunc(g.Members, func(member OverviewMember) bool {
 			return member.Unreachable
@@ -74,6 +90,8 @@ func (m *clusterModel) diagnoseGroups() {
 			addFinding(finding{kind: ProblemLeaderless, summary: "Groups have a reachable majority, but no leader"})
 		case spareCount <= 0 && !isComplete:
 			addFinding(finding{kind: ProblemAtRisk, summary: "Groups would not survive one more failure"})
+		case len(g.newest.Voters) == 1 && m.summary.HostCount > 1:
+			addFinding(finding{kind: ProblemSingleVoter, summary: "Groups have only one voter"})
 		}
 		if hasUnreachableMember {
 			addFinding(unreachable)
@@ -81,7 +99,7 @@ func (m *clusterModel) diagnoseGroups() {
 		for i := range g.Members {
 			if member := &g.Members[i]; member.HostID != m.local.HostID {
 				if kind, predicate := diagnoseMember(member, g.findReplica(member.HostID)); kind != "" {
-					addFinding(finding{kind: kind, summary: fmt.Sprintf("Host %d %s", member.HostID, predicate)})
+					addFinding(newMemberFinding(kind, member.HostID, predicate))
 				}
 			}
 		}
@@ -146,8 +164,11 @@ func (m *clusterModel) supersedesLocalProblem(kind ProblemKind) bool {
 
 // listProblems merges the problems of the survey and those of the local status.
 func (m *clusterModel) listProblems() []Problem {
-	problems := m.problems.listProblems()
+	problems := append(m.problems.listProblems(), m.localProblems.listProblems()...)
 	for _, problem := range m.local.Problems {
+		if problem.GroupCount > 0 && problem.Kind != ProblemStopped {
+			continue // see addLocalReplica
+		}
 		if problem.Kind == ProblemCatalogNoMajority && len(m.problems[ProblemNoMajority]) > 0 {
 			problem.Detail = "" // it suggests a rebuild, which restores no group
 			problem.Advice = "Restore the majority of the groups first. That usually restores the catalog too."

@@ -135,6 +135,7 @@ func surveyCluster(ctx context.Context, host *termraft.Host) (*clusterModel, err
 func (m *clusterModel) selectOverview(q *overviewQuery) *Overview {
 	overview := m.summary
 	overview.Time = time.Now().UTC()
+	overview.hostRowCount = len(m.listedHosts)
 	overview.Hosts = []OverviewHost{}
 	overview.Groups = []OverviewGroup{}
 	hosts := sortDescending(slices.Clone(m.listedHosts), hostSortKeys[q.hostSort])

@@ -17,8 +17,22 @@ type PlacementSummary struct {
 
 const maxSampleMoves = 5
 
+// isEffectOfMove reports whether f describes a normal step of a move, which needs no operator. The placement's section
+// shows the progress instead. A destination that does not answer the survey is still a problem.
+func (g *clusterGroup) isEffectOfMove(f finding) bool {
+	isDestination := g.addedHost != 0 && f.member == g.addedHost
+	switch f.kind {
+	case ProblemLearner, ProblemRemoved: // the catalog's record of the move may begin later, and ends earlier
+		return isDestination || g.VoterCount > 0
+	case ProblemUnreachable, ProblemStopped, ProblemLagging:
+		return isDestination
+	default:
+		return false
+	}
+}
+
 // addPlacement must follow addGroup. status may be nil.
-func (m *clusterModel) addPlacement(status *termraft.PlacementStatus) {
+func (m *clusterModel) addPlacement(status *termraft.PlacementStatus, groups map[termraft.GroupID]*clusterGroup) {
 	if status == nil {
 		return
 	}
@@ -27,6 +41,11 @@ func (m *clusterModel) addPlacement(status *termraft.PlacementStatus) {
 		PlannedMoveCount: len(status.PlannedMoves), BlockedGroupCount: len(status.BlockedGroups),
 		ActiveMoves:   selectPage(status.ActiveMoves, 0, maxSampleMoves),
 		BlockedGroups: selectPage(status.BlockedGroups, 0, maxSampleMoves),
+	}
+	for _, move := range status.ActiveMoves {
+		if g := groups[move.Group]; g != nil {
+			g.addedHost = move.Add
+		}
 	}
 	if status.RepairPaused {
 		m.problems.addFinding(repairPausedFinding, 0)

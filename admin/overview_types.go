@@ -25,7 +25,7 @@ type Overview struct {
 	PartialReason string `json:"partial_reason,omitempty"`
 	// MayLackGroups says that no replica of the catalog has answered, so a group without a reachable member is unknown.
 	MayLackGroups bool `json:"may_lack_groups,omitempty"`
-	// HostCount leaves out the decommissioned hosts.
+	// HostCount leaves out the decommissioned hosts, and those with IsAddressOnly.
 	HostCount          int `json:"host_count"`
 	ReachableHostCount int `json:"reachable_host_count"`
 	GroupCount         int `json:"group_count"`
@@ -38,6 +38,8 @@ type Overview struct {
 	Hosts      []OverviewHost  `json:"hosts"`
 	MatchCount int             `json:"match_count"`
 	Groups     []OverviewGroup `json:"groups"`
+
+	hostRowCount int // on all pages
 }
 
 // OverviewHost is one host of the cluster.
@@ -47,6 +49,8 @@ type OverviewHost struct {
 	Reachable   bool      `json:"reachable"`
 	Refusal     string    `json:"refusal,omitempty"`
 	LastContact time.Time `json:"last_contact,omitzero"`
+	// IsAddressOnly says that only the address book has the id: no such host has joined, answers or is a member.
+	IsAddressOnly bool `json:"address_only,omitempty"`
 	// Notes holds short descriptions of whatever is unusual, such as "draining".
 	Notes        []string `json:"notes,omitempty"`
 	AppVersion   uint64   `json:"app_version"`

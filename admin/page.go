@@ -42,6 +42,9 @@ type page struct {
 	// Query holds the parameters of the page's URL, except "result".
 	Query    url.Values
 	IsPaused bool
+	// Filter holds the values of the filter's fields, also if FilterErr has rejected them.
+	Filter    url.Values
+	FilterErr error
 	// StopVerdict is nil unless the host is drained.
 	StopVerdict *CheckResult
 	pageOutcome
@@ -56,9 +59,9 @@ func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) e
 		pageOutcome: h.outcomes.findOutcome(parameters.getString("result")),
 	}
 	if parameters.err != nil {
-		p = &page{pageOutcome: pageOutcome{Err: parameters.err}}
-		p.query.limit = defaultGroupLimit
+		p = newRejectedPage(p.Query, parameters.err)
 	}
+	p.Filter = request.URL.Query()
 	p.Query.Del("result")
 	model, err := h.models.loadModel(request.Context(), h.host)
 	if err != nil {
@@ -67,7 +70,27 @@ func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) e
 	p.Overview = model.selectOverview(&p.query)
 	p.Local = model.local
 	p.StopVerdict = h.checkDrainedHost(request.Context())
+	if parameters.err != nil {
+		return writeHTML(writer, getStatusCode(parameters.err), "page", p)
+	}
 	return writeHTML(writer, p.getStatusCode(), "page", p)
+}
+
+// newRejectedPage returns the default view with err. The filter's form scrolls to itself, so its error is shown there.
+func newRejectedPage(query url.Values, err error) *page {
+	p := &page{}
+	p.query.limit = defaultGroupLimit
+	if slices.ContainsFunc([]string{"groups", "leader", "member", "problem"}, query.Has) {
+		p.FilterErr = err
+	} else {
+		p.Err = err
+	}
+	return p
+}
+
+// IsDecommissioned reports whether the host that serves the page is. It then knows nothing about the cluster.
+func (p *page) IsDecommissioned() bool {
+	return len(p.Problems) > 0 && p.Problems[0].Kind == ProblemDecommissioned
 }
 
 func writeHTML[T any](writer http.ResponseWriter, statusCode int, templateName string, data T) error {

@@ -8,7 +8,7 @@ const fetchTimeoutMilliseconds = 60000;
 function markStale(reason) {
   document.getElementById("stale-reason").textContent = reason;
   document.body.classList.add("stale");
-  document.title = "No answer: " + document.title.replace(/^(No answer|Unhealthy): /, "");
+  document.title = "No answer: " + document.title.replace(/^(No answer|Unhealthy|Decommissioned): /, "");
 }
 
 function updateElement(element, source) {

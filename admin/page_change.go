@@ -11,11 +11,30 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// confirmation is the data of the page that precedes a change of all groups.
+// confirmation is the data of the page that precedes a change of all groups, or one that is probably a mistake.
 type confirmation struct {
-	Form       url.Values
-	HostID     termraft.HostID
-	GroupCount int
+	Form        url.Values
+	HostID      termraft.HostID
+	IsAllGroups bool
+	GroupCount  int
+	// SingleVoterCount counts the groups that would be left with one voter.
+	SingleVoterCount int
+	// IsHostUnknown says that the change would store the address of an id that the cluster does not know.
+	IsHostUnknown bool
+}
+
+// buildConfirmation returns nil if c needs none.
+func (h *handler) buildConfirmation(request *http.Request, c *change) *confirmation {
+	targets, _ := h.selectTargets(c) // the change itself reports a group that does not run here
+	data := &confirmation{
+		Form: request.Form, HostID: h.host.ID(), IsAllGroups: c.isAllGroups, GroupCount: len(targets),
+		SingleVoterCount: len(c.listTargetsLeftWithOneVoter(targets)),
+		IsHostUnknown:    c.action == ActionSetPeerAddress && h.checkHostKnown(request.Context(), c.host) != nil,
+	}
+	if !data.IsAllGroups && data.SingleVoterCount == 0 && !data.IsHostUnknown {
+		return nil
+	}
+	return data
 }
 
 // servePageChange answers a change with a redirect to its outcome, so that a reload does not repeat it.
@@ -26,10 +45,10 @@ func (h *handler) servePageChange(writer http.ResponseWriter, request *http.Requ
 	isConfirmed := request.Form.Get("confirm") == "true"
 	request.Form.Del("confirm")
 	action := Action(request.Form.Get("action"))
-	if c, err := parseChange(request, action, "action"); err == nil && c.isAllGroups && !isConfirmed {
-		targets, _ := h.selectTargets(c) // it fails only for a list of groups
-		data := confirmation{Form: request.Form, HostID: h.host.ID(), GroupCount: len(targets)}
-		return writeHTML(writer, http.StatusOK, "confirmation", data)
+	if c, err := parseChange(request, action, "action"); err == nil && !isConfirmed {
+		if data := h.buildConfirmation(request, c); data != nil {
+			return writeHTML(writer, http.StatusOK, "confirmation", data)
+		}
 	}
 	result, err := h.runPageRequest(request, action)
 	// http.Redirect would make the URL absolute, without the prefix under which the handler is mounted.

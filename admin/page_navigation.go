@@ -39,7 +39,7 @@ type pager struct{ Range, PreviousLink, NextLink string }
 
 // BuildHostPager returns the pager of the table of hosts.
 func (p *page) BuildHostPager() pager {
-	return p.buildPager(hostTable, p.query.hostOffset, hostsPerPage, len(p.Hosts), p.HostCount)
+	return p.buildPager(hostTable, p.query.hostOffset, hostsPerPage, len(p.Hosts), p.hostRowCount)
 }
 
 // BuildGroupPager returns the pager of the table of groups.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 // ProblemKind classifies a problem.
@@ -37,11 +38,14 @@ const (
 	ProblemLearner        ProblemKind = "learner"
 	ProblemRemoved        ProblemKind = "removed"
 	ProblemStopped        ProblemKind = "stopped"
+	ProblemUnconfirmed    ProblemKind = "unconfirmed"
 
-	// Only an Overview has these three.
-	ProblemNoMajority ProblemKind = "no_majority"
-	ProblemOverloaded ProblemKind = "overloaded"
-	ProblemNoReport   ProblemKind = "no_report"
+	// Only an Overview has these five.
+	ProblemNoMajority       ProblemKind = "no_majority"
+	ProblemOverloaded       ProblemKind = "overloaded"
+	ProblemNoReport         ProblemKind = "no_report"
+	ProblemSpareUnreachable ProblemKind = "spare_unreachable"
+	ProblemSingleVoter      ProblemKind = "single_voter"
 
 	ProblemDecommissioned    ProblemKind = "decommissioned"
 	ProblemNotInitialized    ProblemKind = "not_initialized"
@@ -58,7 +62,7 @@ type problemClass struct {
 
 // problemClasses is in the order of presentation.
 var problemClasses = []problemClass{
-	{ProblemDecommissioned, SeverityCritical, "Stop it and delete its data. It can rejoin only with a new id."},
+	{ProblemDecommissioned, SeverityCritical, "It can be switched off. It can rejoin only empty, with a new id."},
 	{ProblemNoMajority, SeverityCritical, "These groups commit nothing and serve no linearizable read."},
 	{ProblemDisk, SeverityCritical, "Free space or repair the disk. The host then rejoins without a restart."},
 	{ProblemCertificate, SeverityCritical, "Replace the certificate now, and restart no host before that."},
@@ -72,6 +76,7 @@ var problemClasses = []problemClass{
 	{ProblemCatalogNoMajority, SeverityWarning, "Groups keep serving. Check its hosts, their volumes and the network."},
 	{ProblemCatalogFilling, SeverityWarning, "Groups keep serving. Check that the awaited hosts run."},
 	{ProblemUnreachable, SeverityWarning, "Check the host's process, address and certificate, or replace the host."},
+	{ProblemSpareUnreachable, SeverityWarning, "No repair can use such a host. Start it, or run `termraft decommission`."},
 	{ProblemMissingAddress, SeverityWarning, "Start that host, or set its address here."},
 	{ProblemRenewalDue, SeverityWarning, "Renew the certificate, or replace the authority. No restart is needed."},
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
@@ -82,10 +87,12 @@ var problemClasses = []problemClass{
 	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},
 	{ProblemOverloaded, SeverityWarning, "Sort the groups by their rate or apply time to find the cause."},
 	{ProblemNoReport, SeverityWarning, "The host or its link is very busy. Its own page has its state."},
+	{ProblemSingleVoter, SeverityInfo, "Such a group stops with its host, and loses its data with that disk. Add voters."},
 	{ProblemDraining, SeverityInfo, "Undrain the host, or restart it, to let it lead again."},
 	{ProblemLearner, SeverityInfo, "The leader promotes a learner once it has caught up."},
 	{ProblemRemoved, SeverityInfo, "Delete the replicas to free their disk space."},
 	{ProblemStopped, SeverityInfo, "The embedding program has not started these groups, or has stopped them."},
+	{ProblemUnconfirmed, SeverityInfo, "Each replica stops or catches up once the catalog and its group answer."},
 }
 
 func findProblemClass(kind ProblemKind) int {
@@ -108,6 +115,7 @@ type finding struct {
 	kind    ProblemKind
 	summary string
 	cause   error
+	member  termraft.HostID // the member that the finding concerns, or zero
 }
 
 // diagnoseDrainedHost asks the leaders whether a drained host is still safe to stop. Only they know the state of the
@@ -117,7 +125,7 @@ func diagnoseDrainedHost(ctx context.Context, host *termraft.Host) []finding {
 		return nil
 	}
 	if err := host.CheckSafeToStop(ctx); err != nil {
-		return []finding{{ProblemUnsafeToStop, "This host is drained and is not safe to stop", err}}
+		return []finding{{kind: ProblemUnsafeToStop, summary: "This host is drained and is not safe to stop", cause: err}}
 	}
 	return nil
 }
@@ -127,11 +135,14 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	replica := &row.replica
 	addFinding := func(isPresent bool, kind ProblemKind, summary string) {
 		if isPresent {
-			findings = append(findings, finding{kind: kind, summary: summary})
+			findings = append(findings, finding{kind: kind, summary: summary, member: b.status.HostID})
 		}
 	}
 	if replica.Removed {
 		return []finding{{kind: ProblemRemoved, summary: "This host was removed and still holds the data"}}
+	}
+	if b.isMembershipUnconfirmed(row) {
+		return []finding{{kind: ProblemUnconfirmed, summary: "This host stores nothing of these groups, and may have left them"}}
 	}
 	addFinding(replica.IsLeaderless() && b.wasLeaderless[row.id], ProblemLeaderless,
 		"No leader is known, so nothing commits through this host")
@@ -151,7 +162,7 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	for i, member := range replica.Members {
 		addMemberFinding := func(isPresent bool, kind ProblemKind, predicate string) {
 			if isPresent {
-				addFinding(true, kind, fmt.Sprintf("Host %d %s", member.HostID, predicate))
+				findings = append(findings, newMemberFinding(kind, member.HostID, predicate))
 			}
 		}
 		if replica.Peers != nil {
@@ -172,6 +183,16 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 		}
 	}
 	return findings
+}
+
+// isMembershipUnconfirmed reports whether the program has started a replica that this host had deleted, as after a move,
+// and neither the catalog nor a member can say whether the group lists the host. A term outlasts a deleted log.
+func (b *statusBuilder) isMembershipUnconfirmed(row *groupRow) bool {
+	return row.replica.Term > 0 && row.isEmptyAndLeaderless() && b.status.Catalog.State == string(diagnosis.CatalogNoMajority)
+}
+
+func newMemberFinding(kind ProblemKind, member termraft.HostID, predicate string) finding {
+	return finding{kind: kind, summary: fmt.Sprintf("Host %d %s", member, predicate), member: member}
 }
 
 func newProblem(kind ProblemKind, summary string) Problem {

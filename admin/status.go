@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -50,6 +51,7 @@ type groupRow struct {
 	replica          diagnosis.Replica
 	jobs             []termraft.JobStatus
 	applyUtilization float64
+	findings         []finding
 	problems         []ProblemKind
 	rank             int // the position of its most severe problem in problemClasses
 }
@@ -59,6 +61,13 @@ func (r *groupRow) getLag() uint64 { return max(r.replica.ApplyLag, r.replica.Ge
 func (r *groupRow) hasMember(host termraft.HostID) bool {
 	_, isMember := diagnosis.FindMember(&r.replica.Status, host)
 	return isMember
+}
+
+// isEmptyAndLeaderless reports whether the replica has no entry, no leader, and no evidence that it has lost data.
+func (r *groupRow) isEmptyAndLeaderless() bool {
+	replica := &r.replica
+	return len(replica.Members) == 0 && replica.IsLeaderless() && !replica.Recovering &&
+		!errors.Is(replica.Err, termraft.ErrGroupLost) && !errors.Is(replica.Err, termraft.ErrHalted)
 }
 
 type statusBuilder struct {
@@ -169,10 +178,10 @@ func newStatusBuilder(host *termraft.Host) *statusBuilder {
 	b.getHost(host.ID()).State = "self"
 	b.diagnoseCertificate(stats.Certificate)
 	if stats.DiskErr != nil {
-		b.problems.addFinding(finding{ProblemDisk, "Writes to this host's disk fail or stall", stats.DiskErr}, 0)
+		b.problems.addFinding(finding{kind: ProblemDisk, summary: "Writes to this host's disk fail or stall", cause: stats.DiskErr}, 0)
 	} else if stats.DiskFull {
 		b.diskErr = termraft.ErrDiskFull
-		b.problems.addFinding(finding{ProblemDisk, "This host refuses proposals", b.diskErr}, 0)
+		b.problems.addFinding(finding{kind: ProblemDisk, summary: "This host refuses proposals", cause: b.diskErr}, 0)
 	}
 	if stats.Impairment != "" {
 		summary := "This host " + describeImpairment(stats.Impairment, stats.FrozenShare)
@@ -196,7 +205,8 @@ func (b *statusBuilder) addGroup(group *termraft.Group) *groupRow {
 		id: group.ID(), replica: diagnosis.Inspect(group, b.status.HostID, b.electionTimeout), jobs: group.Jobs(),
 		rank: len(problemClasses), applyUtilization: group.Stats().ApplyUtilization,
 	}
-	for _, f := range b.diagnoseReplica(row) {
+	row.findings = b.diagnoseReplica(row)
+	for _, f := range row.findings {
 		b.problems.addFinding(f, row.id)
 		if row.rank = min(row.rank, findProblemClass(f.kind)); !slices.Contains(row.problems, f.kind) {
 			row.problems = append(row.problems, f.kind)

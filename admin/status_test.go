@@ -13,6 +13,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -233,4 +234,22 @@ func BenchmarkStatusOf30000Groups(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestStatusOfSurvivorDoesNotBlameGroupThatItHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := diagnosistest.StartCluster(t, 4, 2)
+		host := cluster.GetHost(1)
+		require.NoError(t, host.SetGroupPlacement(t.Context(), 2, termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}))
+		cluster.WaitUntil("host 1 has deleted group 2", func() bool { return len(host.StoredGroups()) == 1 })
+		for _, id := range cluster.GetHostIDs() {
+			cluster.StopHost(id)
+		}
+		cluster.StartHost(1)
+		time.Sleep(10 * host.Info().ElectionTimeout)
+		status := waitForProblems(t, cluster, 1, "leaderless:1 catalog_no_majority:0 unconfirmed:1")
+		if groups := status.Problems[0].SampleGroups; groups[0] != 1 {
+			t.Errorf("the leaderless groups are %v, expected group 1", groups)
+		}
+	})
 }

@@ -171,6 +171,8 @@ type ChangeResult struct {
 	Failures  []Failure          `json:"failures"`
 	// Pinned lists the managed groups that were pinned, so that the cluster does not undo a change of voters.
 	Pinned []termraft.GroupID `json:"pinned,omitempty"`
+	// SingleVoter lists those of Succeeded that the change has left with only one voter.
+	SingleVoter []termraft.GroupID `json:"single_voter,omitempty"`
 }
 
 // Failure lists the groups in which a change had the same error. Repeating a change is safe.

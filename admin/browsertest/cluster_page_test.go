@@ -15,9 +15,11 @@ import (
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
+const pageTimeout = time.Minute
+
 func (b *browser) waitForCondition(expression string) {
 	b.t.Helper()
-	require.WaitUntil(b.t, time.Minute, expression, func() bool {
+	require.WaitUntil(b.t, pageTimeout, expression, func() bool {
 		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
 		require.NoError(b.t, err)
 		return isTrue

@@ -230,6 +230,10 @@ func (r *changeReport) printText(output *strings.Builder) {
 		} else if len(result.Failures) == 0 {
 			fmt.Fprintf(output, "%s applies to no further group\n", prefix)
 		}
+		if count := len(result.SingleVoter); count > 0 {
+			fmt.Fprintf(output, "WARNING Only one voter is left in %s. Such a group stops with its host, "+
+				"and loses its data with that disk.\n", formatGroups(result.SingleVoter, count))
+		}
 		for _, failure := range result.Failures {
 			verdict := "failed"
 			if failure.Pending {

@@ -234,6 +234,8 @@ func TestOnlineCommandsOnLocalCluster(t *testing.T) {
 	runCommand(0, "2 3 4 5", "members list --group 1", second)
 	runCommand(0, "Not in --address: hosts 1,4,5", "members remove 3 --all-groups", second)
 	runCommand(0, "2 4 5", "members list --group 1", second)
+	runCommand(0, "succeeded in group 1", "members remove 5 --group 1", second)
+	runCommand(0, "WARNING Only one voter is left in group 1", "members remove 4 --group 1", second)
 	runCommand(1, `the host ID is "x"`, "members add x --group 1", second)
 	runCommand(1, "all-groups", "members remove 3", second)
 	runCommand(1, "this command takes one", "drain", all...)

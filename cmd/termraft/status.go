@@ -160,6 +160,9 @@ func printProblems(output *strings.Builder, statuses []*admin.Status, severity a
 }
 
 func describeHostState(status *admin.Status) string {
+	if len(status.Problems) > 0 && status.Problems[0].Kind == admin.ProblemDecommissioned {
+		return "decommissioned"
+	}
 	state := "unhealthy"
 	if status.Healthy {
 		state = "healthy"

@@ -1,0 +1,95 @@
+package browsertest
+
+import (
+	"maps"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+)
+
+func TestSurvivorHasNoCardForGroupThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	addresses := map[termraft.HostID]string{}
+	cluster := startManagedCluster(t, func(config *termraft.Config) { // a restarted host keeps the stopped ones in Peers
+		maps.Copy(addresses, config.Peers)
+		config.Peers = maps.Clone(addresses)
+	})
+	for id := range termraft.GroupID(managedGroupCount) {
+		require.NoError(t, cluster.Hosts[1].PinGroup(t.Context(), id+1))
+	}
+	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	require.NoError(t, cluster.Hosts[1].SetGroupPlacement(t.Context(), 1, termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}))
+	require.WaitUntil(t, pageTimeout, "host 1 has deleted group 1", func() bool {
+		return len(cluster.Hosts[1].StoredGroups()) == managedGroupCount-1
+	})
+	cluster.CloseHosts()
+	survivor := cluster.OpenHost(1)
+	// Like `termraft serve`, the program starts the groups of its first placement at every start.
+	for id := range termraft.GroupID(managedGroupCount) {
+		_, err := survivor.StartGroup(termraft.GroupConfig{
+			ID: id + 1, InitialVoters: []termraft.HostID{1, 2, 3}, StateMachine: diagnosistest.Machine{},
+		})
+		require.NoError(t, err)
+	}
+	cluster.OpenHost(4)
+	b := openPage(t, survivor)
+	require.WaitUntil(t, pageTimeout, "the empty replica has an error", func() bool {
+		group, _ := survivor.Group(1)
+		return group.Status().Err != nil
+	})
+	b.waitForCards("critical The majority is lost in 6 of 6 groups; warning No majority of the catalog answers this host; " +
+		"warning No answer from hosts 2 and 3")
+}
+
+func TestDecommissionedHostSaysThatItCanBeSwitchedOff(t *testing.T) {
+	t.Parallel()
+	cluster := startManagedCluster(t, nil)
+	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	b := openPage(t, cluster.Hosts[3])
+	require.NoError(t, cluster.Hosts[1].DecommissionHost(t.Context(), 3))
+	b.refreshUntil("verdict.innerText", "Host 3 is decommissioned, and can be switched off")
+	b.expectValue("/unhealthy|unreachable|critical|no majority/i.test(document.title + document.body.innerText)", "false")
+	b.expectValue(`document.querySelector("#other-hosts a").href`, "http://host1.test/")
+	b.expectOnScreen("#other-hosts a")
+}
+
+func TestMovesShowTheirProgressAndNoCards(t *testing.T) {
+	t.Parallel()
+	var isDestinationStarted atomic.Bool
+	cluster := startManagedCluster(t, func(config *termraft.Config) {
+		if configureGroup := config.OnUnknownGroup; config.HostID > initialHostCount {
+			config.OnUnknownGroup = func(id termraft.GroupID) (termraft.GroupConfig, bool) {
+				groupConfig, _ := configureGroup(id)
+				return groupConfig, isDestinationStarted.Load()
+			}
+		}
+	})
+	b := openPage(t, cluster.Hosts[1])
+	cluster.OpenHost(4)
+	b.refreshUntil(`document.getElementById("group-table").innerText.includes("4 (learner)") &&
+		/[1-9] moves? in progress[^]* to host 4/.test(placement.innerText)`, "true")
+	b.expectValue("[problems.children.length, verdict.innerText]", "0,Cluster test is healthy")
+	b.expectOnScreen("#placement p")
+	isDestinationStarted.Store(true)
+	b.refreshUntil(`placement.innerText.includes("0 moves in progress · 0 planned")`, "true")
+}
+
+func TestDeadSpareRaisesWarningUntilItIsDecommissioned(t *testing.T) {
+	t.Parallel()
+	cluster := startManagedCluster(t, func(config *termraft.Config) { config.Spare = config.HostID > initialHostCount })
+	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	b := openPage(t, cluster.Hosts[1])
+	b.refreshUntil(`summary.innerText.startsWith("4 of 4 hosts reachable") && problems.children.length`, "0")
+	cluster.CloseHost(4)
+	b.waitForCards("warning No answer from host 4, in no group")
+	b.expectValue("[verdict.innerText, hosts.rows[1].id]", "Cluster test is unhealthy,host-4")
+	require.NoError(t, cluster.Hosts[1].DecommissionHost(t.Context(), 4))
+	b.waitForCards("")
+	b.expectResponse(200, chromedp.Reload())
+	b.expectText("#summary", "3 of 3 hosts reachable")
+}
