@@ -8,6 +8,9 @@ import (
 // voter, and has applied everything that was committed before the call. Groups that the program has stopped are left
 // out. So is the catalog while it has no leader. A rolling restart waits for WaitReady before it stops the next host.
 //
+// A started group that has never listed this host is left out too, after one election timeout without a message from
+// it. To wait until the host is added to such a group, use [Group.Watch].
+//
 // A replica with a [StateHasher] is ready only once a majority of the voters has confirmed its hash, unless too few of
 // them compute one.
 //

@@ -19,16 +19,17 @@ import (
 // WaitReady implements termraft.Host.WaitReady.
 func (h *Host) WaitReady(ctx context.Context) error {
 	var synchronization sync.WaitGroup
-	synchronization.Go(func() { h.synchronizeCatalog(ctx) })
+	synchronization.Go(func() { h.synchronizeRegistration(ctx) })
 	defer synchronization.Wait()
 	var reason error
 	barriers := make(readinessBarriers)
+	contactDeadline := time.Now().Add(leaderContactTimeout.ToDuration(h.config.ElectionTimeout))
 	err := h.WaitUntil(ctx, statusPollInterval.ToDuration(h.config.ElectionTimeout), func() bool {
-		if reason = h.checkGroupsReady(ctx, barriers); reason == nil {
+		if reason = h.checkGroupsReady(ctx, barriers, contactDeadline); reason == nil {
 			synchronization.Wait()
 		}
 		if reason = cmp.Or(h.checkGroupsRunning(), reason); reason == nil {
-			reason = h.checkGroupsReady(ctx, barriers) // groups may have started meanwhile
+			reason = h.checkGroupsReady(ctx, barriers, contactDeadline) // groups may have started meanwhile
 		}
 		return reason == nil
 	})
@@ -39,6 +40,13 @@ func (h *Host) WaitReady(ctx context.Context) error {
 		return fmt.Errorf("termraft: %w: %w", reason, err)
 	}
 	return nil
+}
+
+// synchronizeRegistration gives up after one election timeout, because a restart does not need the catalog.
+func (h *Host) synchronizeRegistration(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
+	defer cancel()
+	_, _ = h.CallAgent(ctx, (*catalog.Agent).SynchronizeRegistration)
 }
 
 // checkGroupsRunning returns an error if a group that lists this host has not been started.
@@ -53,9 +61,15 @@ func (h *Host) checkGroupsRunning() (err error) {
 	return err
 }
 
-// checkGroupsReady returns an error if a running group is not ready.
-func (h *Host) checkGroupsReady(ctx context.Context, barriers readinessBarriers) error {
+// checkGroupsReady returns an error if a running group is not ready. From contactDeadline on, it leaves out the groups
+// that do not list this host.
+func (h *Host) checkGroupsReady(ctx context.Context, barriers readinessBarriers, contactDeadline time.Time) error {
 	unready := barriers.filterUnready(ctx, h.listCheckedGroups())
+	if len(unready) > 0 && !time.Now().Before(contactDeadline) {
+		h.Agent.Use(func(agent *catalog.Agent) {
+			unready = slices.DeleteFunc(unready, func(replica *Replica) bool { return agent.IsWaitingToJoin(replica.Handle.ID) })
+		})
+	}
 	if len(unready) == 0 {
 		return nil
 	}

@@ -8,6 +8,9 @@ const (
 	// statusPollInterval is the period of a call that waits for the status of replicas, which reads each of their
 	// views.
 	statusPollInterval = timing.ET / 20
+	// leaderContactTimeout is the time within which a leader reaches a member that it has just added. The catalog hears
+	// of that later, so its record alone does not show that a group does not list this host.
+	leaderContactTimeout = timing.ET
 	// finalSnapshotTimeout bounds the wait for a snapshot when a replica stops. The log is complete without it.
 	finalSnapshotTimeout = timing.ET / 2
 	// pendingCallsTimeout is the time within which every call ends by itself.

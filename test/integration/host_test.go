@@ -203,10 +203,13 @@ func TestCheckSafeToStopDoesNotCountALeaderWhoseDiskLags(t *testing.T) {
 func TestWaitReadyWaitsForPromotion(t *testing.T) {
 	runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)
+		c.commit(1, 16)
+		release := c.blockApply(2, 1)
+		requireNoError(t, leader.AddMember(t.Context(), 2))
 		err := c.GetHost(2).WaitReady(newTimeout(t, callBound))
 		expectError(t, err, context.DeadlineExceeded)
 		expectMessage(t, err, "group 1")
-		requireNoError(t, leader.AddMember(t.Context(), 2))
+		release()
 		requireNoError(t, c.GetHost(2).WaitReady(t.Context()))
 		expectTrue(t, !slices.ContainsFunc(c.getStatus(2).Members, func(m termraft.Member) bool { return !m.Voter }),
 			"a ready host is a learner")

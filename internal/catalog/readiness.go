@@ -1,0 +1,28 @@
+package catalog
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// SynchronizeRegistration begins a call that ends once the agent has the catalog's news, and the catalog has the record
+// of this host. The registration follows the first answer, so a new host needs two exchanges.
+func (a *Agent) SynchronizeRegistration() *Call {
+	hasAnswer := false
+	return a.startCall(&Call{isRoutine: true, handleAnswer: func(call *Call, _ *answer) {
+		if _, isRegistered := a.client.hosts[a.self]; isRegistered || a.client.registeredRevision != 0 {
+			call.finish(nil)
+		} else if hasAnswer {
+			call.nextAt = a.now + a.config.ElectionTimeout/16
+		}
+		hasAnswer = true
+	}})
+}
+
+// IsWaitingToJoin reports whether the program has started a replica for a membership call that has not been made: no
+// log, record or message shows that the group lists this host, or is about to.
+func (a *Agent) IsWaitingToJoin(id wire.GroupID) bool {
+	r := a.replicas.byID[id]
+	if r == nil || r.summary.Group == nil || a.client.isFilling {
+		return false
+	}
+	facts := a.collectFacts(r)
+	return facts.isWaitingToJoin() && !facts.record.needsHost(a.self) && len(facts.listCreationVoters()) == 0
+}
