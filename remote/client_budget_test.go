@@ -79,6 +79,47 @@ func TestWorkerKeepsOneConnectionToItsLeader(t *testing.T) {
 	})
 }
 
+func TestWorkerClosesItsPreviousConnectionWhenItReachesTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 3, VoterCount: 3})
+		c.SetLeader(testGroup, 3)
+		client := c.newClient(ClientConfig{}, 1)
+		counter := countConnections(client)
+		if count := counter.runWorker(t, client, 10); count != 1 || counter.dialCount.Load() != 2 {
+			t.Errorf("%d dials and at most %d connections between requests, expected 2 and 1", counter.dialCount.Load(), count)
+		}
+	})
+}
+
+func TestNewWorkersLeaveTheirSeedAndSpreadOverTheReplicas(t *testing.T) {
+	const workerCount = 90
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 4, VoterCount: 3})
+		proposeCommand(t, c.newClient(ClientConfig{}, 4), "fills the seed's cache")
+		dialCounts := make([]atomic.Int64, 4)
+		for range workerCount {
+			client := c.newClient(ClientConfig{}, 4)
+			counter := countConnections(client)
+			dial := client.config.Dial
+			client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+				if dialCounts[host].Add(1); host != anyHost {
+					time.Sleep(100 * time.Millisecond)
+					if count := counter.openCount.Load(); count != 0 {
+						t.Errorf("%d connections are open during the dial of host %d, expected 0", count, host)
+					}
+				}
+				return dial(ctx, host, address)
+			}
+			require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+		}
+		for _, host := range testHostIDs {
+			if count := dialCounts[host].Load(); count < workerCount/18 {
+				t.Errorf("host %d has %d dials of %d, expected about a third", host, count, workerCount)
+			}
+		}
+	})
+}
+
 func TestWorkerDoesNotDialAtEveryChangeOfLeader(t *testing.T) {
 	const requestCount = 200
 	synctest.Test(t, func(t *testing.T) {

@@ -114,6 +114,7 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	c.cancelParallelDials(connection.endpoint, now)
 	c.closeLeastUsedConnection(now)
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
+	c.closeReplacedConnections(connection, now)
 	return nil
 }
 
@@ -185,6 +186,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	connection.silentCheckCount = 0
+	hasLookup := false
 	for index := range replies {
 		reply := &replies[index]
 		if reply.id == controlID {
@@ -198,6 +200,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		if roundTrip := now.Sub(attempt.sentAt) - reply.callDuration; roundTrip > 0 {
 			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
 		}
+		hasLookup = hasLookup || attempt.call.opcode.isLookup()
 		isServing := reply.Err == nil && !attempt.call.opcode.isLookup()
 		if isServing {
 			connection.setHealth(true)
@@ -210,6 +213,8 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	}
 	if !connection.isCurrent() && len(connection.attempts) == 0 {
 		c.failConnection(connection, termraft.ErrClosed)
+	} else if hasLookup {
+		c.closeLookupConnection(connection, now)
 	}
 	c.stopTimersIfIdle(now)
 }

@@ -153,6 +153,36 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 	return isUndecided
 }
 
+// closeLookupConnection closes connection if it has answered its lookups, can serve no request, and is not the client's
+// last. When thousands of clients start together, their next handshake takes seconds, and they would double the hosts'
+// connections for that time.
+func (c *Client) closeLookupConnection(connection *clientConnection, now time.Time) {
+	if connection.isWaiting() || len(c.connections) == 1 {
+		return
+	}
+	for _, route := range c.routes {
+		if len(route.replicas) == 0 || route.leader == connection.endpoint ||
+			slices.Contains(route.replicas, connection.endpoint) {
+			return
+		}
+	}
+	c.closeConnection(connection, errSurplusConnection, now)
+}
+
+// closeReplacedConnections ends the idle timeout of the other connections, if established leads to a group's leader.
+// The clients of a group all follow its leader at about the same time.
+func (c *Client) closeReplacedConnections(established *clientConnection, now time.Time) {
+	if !c.isLeader(established.endpoint) || c.config.ReadFromAnyReplica {
+		return
+	}
+	for connection := range c.connections {
+		if connection != established {
+			connection.surplusCheckAt = now
+		}
+	}
+	c.closeSurplusConnections(now)
+}
+
 // closeLeastUsedConnection closes an idle connection if the client has more than one for each group and a spare.
 func (c *Client) closeLeastUsedConnection(now time.Time) {
 	if len(c.connections) <= len(c.routes)+1 || c.config.ReadFromAnyReplica {

@@ -57,11 +57,13 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 			if data, route.lookupErr = decodeNumbers(data, &host); route.lookupErr != nil {
 				return false
 			}
-			replica := c.getEndpoint(termraft.HostID(host))
-			replicas = append(replicas, replica)
-			// When a request first needs the address, no host that knows it may be left.
-			if replica.address == "" {
-				c.resolveHost(replica, time.Now())
+			replicas = append(replicas, c.getEndpoint(termraft.HostID(host)))
+		}
+		// When a request first needs an address, no host that knows it may be left. The first answer decides which
+		// replica a new client dials, so the order is random.
+		for _, index := range rand.Perm(len(replicas)) {
+			if replicas[index].address == "" {
+				c.resolveHost(replicas[index], time.Now())
 			}
 		}
 		if len(replicas) == 0 || slices.Equal(replicas, route.replicas) {
