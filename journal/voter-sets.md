@@ -133,3 +133,16 @@ It still compares all records with their previous copies, by pointer. About 1 in
 ## Left out
 
 Clusters of up to 16 hosts are placed replica by replica as before. Four shares cannot balance them: six hosts need six sets.
+
+## The preference for peers is removed
+
+A share that had no voter set to follow preferred a host that shared most groups with its voters. A planted defect that
+switched this off had begun to survive. Over 30 layouts (22 to 120 hosts; no, three and four zones; five voters, or three and five;
+four seeds each), a quarter of the hosts died one after another:
+
+| | Mean peers of a host afterwards | Moves |
+|---|---|---|
+| With the preference | 3.60 | 4,128 |
+| Without | 3.58 | 4,145 |
+
+Disjoint sets are chosen before shares are placed, so the preference had nothing left to gain.

@@ -35,6 +35,5 @@ var plannerDefects = []defect{
 	{"planner charges no added replica", "placement/layout.go", "added.SpareBytes -= g.ReplicaBytes", ""},
 	{"planner pauses for full hosts", "placement/layout.go", " && !h.IsDiskFull", ""},
 	{"planner keeps too many sets", "placement/shares.go", " || slices.ContainsFunc(set.hosts, isAtLimit)", " || isAtLimit == nil"},
-	{"planner prefers no peers", "placement/destination.go", "l.peerLoadLimit == 0", "true"},
 	{"planner rounds up the same hosts", "placement/set_quotas.go", "exchangeQuotas(sets, open, len(hosts))", ""},
 }

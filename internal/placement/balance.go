@@ -43,7 +43,7 @@ func (l *layout) moveOneReplica(source *host) bool {
 		if destination == nil || !exceedsTolerance(source.load, destination.load) {
 			continue
 		}
-		if peer := l.findClosestHost(o, destination); exceedsTolerance(source.load, peer.load) {
+		if peer := o.findClosestHost(destination); exceedsTolerance(source.load, peer.load) {
 			destination = peer
 		}
 		l.addMove(g, source, destination, ReasonBalance)

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -25,7 +24,7 @@ func getTolerance(load int) int { return max(1, load/16) }
 func (l *layout) chooseDestination(g *group, replaced *host) *host {
 	for o := (opening{group: g, replaced: replaced}); o.maxZoneCount <= len(g.voters); o.maxZoneCount++ {
 		if leastLoaded := l.findLeastLoaded(o); leastLoaded != nil {
-			return l.findClosestHost(o, leastLoaded)
+			return o.findClosestHost(leastLoaded)
 		}
 	}
 	return nil
@@ -61,26 +60,11 @@ func (l *layout) findLeastLoaded(o opening) (best *host) {
 	return best
 }
 
-// findClosestHost returns the destination for o that adds the fewest voter sets. leastLoaded is one destination for o.
-func (l *layout) findClosestHost(o opening, leastLoaded *host) *host {
+// findClosestHost returns a destination for o from the voter set of its group, or else leastLoaded.
+func (o opening) findClosestHost(leastLoaded *host) *host {
 	isAllowed := func(h *host) bool { return o.group.canAdd(h) && o.allowsZone(h.zone) }
 	if i := slices.IndexFunc(o.group.voterSet, isAllowed); i >= 0 {
 		return o.group.voterSet[i]
 	}
-	if l.peerLoadLimit == 0 {
-		return leastLoaded
-	}
-	best, bestCount := leastLoaded, 0
-	for _, voter := range o.group.voters {
-		// Only the latest groups count, which bounds the work for a host that its zone puts into most groups.
-		for _, other := range voter.groups[max(len(voter.groups)-2*maxSetsPerHost, 0):] {
-			sharedCount := countHosts(other.voters, func(h *host) bool { return h != o.replaced && o.group.hasMember(h) })
-			for _, h := range other.voters {
-				if cmp.Or(sharedCount-bestCount, best.load-h.load) > 0 && h.load < l.peerLoadLimit && isAllowed(h) {
-					best, bestCount = h, sharedCount
-				}
-			}
-		}
-	}
-	return best
+	return leastLoaded
 }

@@ -14,8 +14,6 @@ type layout struct {
 	zones  ranking[*zone]
 	groups []group
 	plan   Plan
-	// peerLoadLimit, if positive, is the load below which a peer of a group's voters is preferred to the least loaded host.
-	peerLoadLimit int
 }
 
 // host is a Host, whose load is its number of replicas.

@@ -129,19 +129,10 @@ func (p *shareProblem) placeShares(candidates []*voterSet, hosts []*host) *setIn
 		}
 		view.Groups = append(view.Groups, share)
 	}
-	placeCount, participantCount := 0, 0
 	for _, voterCount := range slices.Sorted(maps.Keys(shareCounts)) {
 		view.Groups = append(view.Groups, slices.Repeat([]Group{{VoterCount: voterCount}}, missingCounts[voterCount])...)
-		placeCount += voterCount * shareCounts[voterCount]
-	}
-	for i, isParticipant := range p.isParticipant {
-		if isParticipant {
-			participantCount++
-			placeCount += p.fixedShares[i]
-		}
 	}
 	shares := newLayout(view, p.fixedShares)
-	shares.peerLoadLimit = (placeCount-1)/max(participantCount, 1) + 1
 	for i := range shares.groups {
 		shares.groups[i].hasMajority = true // its groups have one, together with the hosts that it has lost
 	}

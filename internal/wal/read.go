@@ -201,8 +201,8 @@ type GroupState struct {
 	Replica              wire.ReplicaID
 	BaseIndex, LastIndex uint64
 	// TruncationCount changes whenever entries are replaced or discarded, so equal values enclose consistent reads.
-	TruncationCount   uint32
-	Removed, Diverged bool // see wire.HardState
+	TruncationCount uint32
+	Diverged        bool // see wire.HardState
 }
 
 // GetGroupState returns the zero value for an unknown group. It does no I/O.
@@ -215,7 +215,7 @@ func (l *Log) GetGroupState(id wire.GroupID) GroupState {
 	}
 	state := GroupState{
 		Replica: group.hardState.Replica, BaseIndex: group.base.Index, LastIndex: group.base.Index,
-		TruncationCount: group.truncationCount, Removed: group.hardState.Removed, Diverged: group.hardState.Diverged,
+		TruncationCount: group.truncationCount, Diverged: group.hardState.Diverged,
 	}
 	if count := len(group.extents); count > 0 {
 		state.LastIndex = group.getLastIndex(count - 1)
