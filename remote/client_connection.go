@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/hold"
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -78,7 +79,7 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	}
 	connection.isDialled.Store(true)
 	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
-	conn, err := wrapTLS(rawConn, c.config.TLS, connection.address)
+	conn, err := wrapTLS(rawio.Wrap(rawConn), c.config.TLS, connection.address)
 	if err != nil {
 		return err
 	}

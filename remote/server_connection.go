@@ -23,6 +23,8 @@ type serverConnection struct {
 	set    *connectionSet
 	server *Server
 	conn   net.Conn
+	// stream reads the requests from conn, and writes their replies.
+	stream io.ReadWriter
 	// socket and poller are nil if a goroutine has to wait for input.
 	socket        syscall.RawConn
 	poller        *listen.Poller

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 )
 
 // connectionSet is what the connections of one listener share, so that an idle one needs no goroutine: the wait for
@@ -62,7 +63,7 @@ func (s *Server) startPoller(ctx context.Context) *listen.Poller {
 
 // startConnection serves conn until it is closed.
 func (s *connectionSet) startConnection(conn net.Conn) {
-	c := &serverConnection{set: s, server: s.server, conn: conn}
+	c := &serverConnection{set: s, server: s.server, conn: conn, stream: rawio.Wrap(conn)}
 	if c.socket = listen.GetSocket(conn); c.socket != nil {
 		c.poller = s.getPoller()
 	}

@@ -57,7 +57,7 @@ func (c *serverConnection) watchSocket() bool {
 // readRequests returns when all further input is in the kernel. It writes immediate replies itself, so a client that
 // does not read them blocks instead of growing a queue.
 func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err error) {
-	var input io.Reader = c.conn
+	input := io.Reader(c.stream)
 	if len(prefix) > 0 {
 		input = io.MultiReader(bytes.NewReader(prefix), input)
 	}
@@ -81,7 +81,7 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 			replies = appendReply(replies, reply)
 		}
 		if len(replies) > 0 && (len(replies) >= flushBytes || !frames.hasBufferedFrame()) {
-			if replies, err = flushBuffer(c.conn, replies); err != nil {
+			if replies, err = flushBuffer(c.stream, replies); err != nil {
 				return err
 			}
 		}

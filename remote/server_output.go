@@ -148,7 +148,7 @@ func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
 			reply = batch.replies[index-len(batch.completions)]
 		}
 		if batch.buffer = appendReply(batch.buffer, &reply); len(batch.buffer) >= flushBytes || index == count-1 {
-			batch.buffer, err = flushBuffer(c.conn, batch.buffer)
+			batch.buffer, err = flushBuffer(c.stream, batch.buffer)
 		}
 	}
 	return err

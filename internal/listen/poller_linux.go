@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 )
 
 const maxEventsPerPoll = 256
@@ -47,7 +49,7 @@ func (p *Poller) Watch(socket syscall.RawConn, callback func()) bool {
 		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: int32(descriptor)}
 		p.swapCallback(event.Fd, callback)
 		if controlErr := p.epoll.Control(func(epoll uintptr) {
-			if err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_MOD, int(descriptor), &event); errors.Is(err, unix.ENOENT) {
+			if err = rawio.ModifyEvent(epoll, descriptor, &event); errors.Is(err, unix.ENOENT) {
 				err = unix.EpollCtl(int(epoll), unix.EPOLL_CTL_ADD, int(descriptor), &event)
 			}
 		}); controlErr != nil {
@@ -78,7 +80,7 @@ func (p *Poller) Run() {
 	events := make([]unix.EpollEvent, maxEventsPerPoll)
 	_ = p.epoll.Read(func(epoll uintptr) (isDone bool) {
 		for {
-			count, err := unix.EpollWait(int(epoll), events, 0)
+			count, err := rawio.PollEvents(epoll, events)
 			for _, event := range events[:max(count, 0)] {
 				if callback := p.swapCallback(event.Fd, nil); callback != nil {
 					callback()

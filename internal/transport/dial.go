@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -116,7 +117,8 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}
 	}
 	connection := &connection{
-		socket: &socket{Conn: conn}, sequence: t.lastSequence.Add(1), isDialed: true, address: d.address, relay: d.relay,
+		socket: &socket{Conn: rawio.Wrap(conn)}, sequence: t.lastSequence.Add(1), isDialed: true,
+		address: d.address, relay: d.relay,
 	}
 	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
 	stopAbort := context.AfterFunc(ctx, connection.socket.abort)
