@@ -4,8 +4,8 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0
-	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0
+	github.com/lorimer-scheduling/termraft v0.0.0-20270108143729-5a1eb0e7d133
+	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0-20270108143729-5a1eb0e7d133
 	golang.org/x/sync v0.25.0
 )
 
@@ -40,7 +40,3 @@ require (
 	golang.org/x/text v0.42.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
 )
-
-replace github.com/lorimer-scheduling/termraft => ../..
-
-replace github.com/lorimer-scheduling/termraft/pebblestore => ../../pebblestore
