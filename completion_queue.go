@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const (
@@ -23,6 +25,7 @@ type CompletionQueue[T any] struct {
 	ready, refused fifo.Queue[*queuedFuture[T]]
 	spare          []*queuedFuture[T]
 	wake           chan struct{}
+	items          sync.Pool // of *queuedFuture[T]
 }
 
 // Completion is the result of one future in a [CompletionQueue].
@@ -34,9 +37,12 @@ type Completion[T any] struct {
 	Duration time.Duration
 }
 
+// queuedFuture waits for future, or else for call, whose reference it holds.
 type queuedFuture[T any] struct {
 	queue    *CompletionQueue[T]
+	group    *Group
 	future   *Future
+	call     *request.Request
 	tag      T
 	duration time.Duration
 }
@@ -48,16 +54,44 @@ func NewCompletionQueue[T any]() *CompletionQueue[T] {
 
 // Add makes future's result appear in the queue, with tag. A future may be added once, to one queue.
 func (q *CompletionQueue[T]) Add(future *Future, tag T) {
-	future.request.SetListener(&queuedFuture[T]{queue: q, future: future, tag: tag})
+	item := q.acquireItem(future.group, tag)
+	item.future = future
+	future.promise.SetListener(item)
+}
+
+// Propose is Add(group.ProposeAsync(data), tag) without the allocation of a [Future].
+func (q *CompletionQueue[T]) Propose(group *Group, data []byte, tag T) {
+	if group.refuseEarly(data) {
+		q.Add(&group.refusal, tag)
+		return
+	}
+	item := q.acquireItem(group, tag)
+	item.call = group.newProposal(wire.EntryCommand, data, 0)
+	group.replica.Submit(item.call)
+	item.call.SetListener(item)
+}
+
+func (q *CompletionQueue[T]) acquireItem(group *Group, tag T) *queuedFuture[T] {
+	item, isReused := q.items.Get().(*queuedFuture[T])
+	if !isReused {
+		item = new(queuedFuture[T])
+	}
+	item.queue, item.group, item.tag = q, group, tag
+	return item
 }
 
 // HandleDone implements request.Listener.
 func (item *queuedFuture[T]) HandleDone() {
-	q := item.queue
-	results := &q.refused
-	if future := item.future; future != &future.group.refusal {
-		item.duration = future.group.host.engine.GetTime() - future.request.StartedAt
-		results = &q.ready
+	q, g := item.queue, item.group
+	results := &q.ready
+	switch {
+	case item.call != nil:
+		g.reportIfSlow(context.Background(), item.call)
+		item.duration = g.host.engine.GetTime() - item.call.StartedAt
+	case item.future != &g.refusal:
+		item.duration = g.host.engine.GetTime() - item.future.startedAt
+	default:
+		results = &q.refused
 	}
 	q.mutex.Lock()
 	results.Push(item)
@@ -121,10 +155,16 @@ func moveResults[T any](target []T, source *fifo.Queue[T], maxCount int) []T {
 // collectResults runs outside the mutex, which the event loop also takes.
 func (q *CompletionQueue[T]) collectResults(ready []*queuedFuture[T], completions []Completion[T]) []Completion[T] {
 	for _, item := range ready {
-		result, err := item.future.Wait()
-		completions = append(completions, Completion[T]{
-			Tag: item.tag, Result: result, Err: err, Duration: item.duration,
-		})
+		completion := Completion[T]{Tag: item.tag, Duration: item.duration}
+		if item.call != nil {
+			completion.Result, completion.Err = item.group.convertResult(item.call.GetResult())
+			item.call.Release()
+		} else {
+			completion.Result, completion.Err = item.future.Wait()
+		}
+		completions = append(completions, completion)
+		*item = queuedFuture[T]{}
+		q.items.Put(item)
 	}
 	clear(ready)
 	q.mutex.Lock()

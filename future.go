@@ -2,6 +2,7 @@ package termraft
 
 import (
 	"context"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
@@ -43,29 +44,38 @@ type Result struct {
 
 // Future is a call in progress. It ends within two election timeouts, whether or not anyone collects its result.
 type Future struct {
-	request request.Request
-	group   *Group
+	promise   request.Promise
+	group     *Group
+	startedAt time.Duration
+	call      *request.Request // until it has ended
 }
 
 // Done returns a channel that is closed when the result is available.
-func (f *Future) Done() <-chan struct{} { return f.request.GetDoneChannel() }
+func (f *Future) Done() <-chan struct{} { return f.promise.GetDoneChannel() }
 
 // Wait blocks until the result is available. It may be called repeatedly.
 func (f *Future) Wait() (Result, error) {
-	if !f.request.IsDone() {
+	if !f.promise.IsDone() {
 		<-f.Done()
 	}
-	result := f.request.GetResult()
+	return f.group.convertResult(f.promise.GetResult())
+}
+
+func (g *Group) convertResult(result *request.Result) (Result, error) {
 	return Result{
 		Outcome: Outcome(result.Outcome), Index: result.Index, Term: result.Term, Value: result.Value,
-		Leader: HostID(f.group.handle.GetView().Leader),
+		Leader: HostID(g.handle.GetView().Leader),
 	}, classifyError(result)
 }
 
-// waitContext is Wait, but ends the call if ctx is done first.
-func (f *Future) waitContext(ctx context.Context) (Result, error) {
-	f.group.host.engine.Waiters.WaitUntilDone(&f.request, ctx.Done(), func() error { return getContextError(ctx) })
-	result, err := f.Wait()
-	f.group.reportIfSlow(ctx, &f.request)
-	return result, err
+// futureListener holds the method through which a request reaches its Future.
+type futureListener Future
+
+// HandleDone implements request.Listener. It copies the result, so that the request can be reused.
+func (f *futureListener) HandleDone() {
+	call := f.call
+	f.call = nil
+	f.group.reportIfSlow(context.Background(), call)
+	f.promise.Resolve(call.GetResult())
+	call.Release()
 }

@@ -57,7 +57,7 @@ func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
 
 func (g *Group) createReplica(config *host.ReplicaConfig) {
 	g.refusal.group = g
-	g.refusal.request.Abort(ErrOverloaded)
+	g.refusal.promise.Resolve(&request.Result{Outcome: request.NotLeader, Err: ErrOverloaded})
 	g.replica = g.host.core.NewReplica(config, (*groupOwner)(g))
 	g.handle = g.replica.Handle
 	g.supervisor = g.replica.Supervisor
@@ -72,32 +72,32 @@ func (g *Group) GetStateMachine() StateMachine { return g.machine }
 // StepDown hands leadership to the best follower, and returns once another term has a leader. It fails with
 // [ErrNotLeader] if this replica does not lead. Proposals made meanwhile wait and commit.
 func (g *Group) StepDown(ctx context.Context) error {
-	future, view := g.newFuture(request.KindStepDown), g.handle.GetView()
-	future.request.Fence = view.Term
+	call, view := g.newRequest(request.KindStepDown), g.handle.GetView()
+	call.Fence = view.Term
 	if !view.IsLeader {
-		future.request.Abort(ErrTermEnded)
+		call.Abort(ErrTermEnded)
 	}
-	_, err := g.call(ctx, future)
+	_, err := g.call(ctx, call)
 	return err
 }
 
 // TransferLeadership makes the voter on target the leader. It works on any replica, and has the time bound of
 // [Group.Propose]. Leader balancing does not undo it.
 func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
-	future := g.newFuture(request.KindTransfer)
-	future.request.Argument = uint64(target)
+	call := g.newRequest(request.KindTransfer)
+	call.Argument = uint64(target)
 	if target == 0 {
-		future.request.Abort(fmt.Errorf("%w: target is 0", ErrInvalidChange))
+		call.Abort(fmt.Errorf("%w: target is 0", ErrInvalidChange))
 	}
-	_, err := g.call(ctx, future)
+	_, err := g.call(ctx, call)
 	return err
 }
 
 // Snapshot stores a snapshot of everything that this replica has applied, and returns its index. Only ctx bounds it.
 // The host also takes snapshots by itself.
 func (g *Group) Snapshot(ctx context.Context) (index uint64, err error) {
-	result, err := g.callUnclassified(ctx, g.newFuture(request.KindSnapshot))
-	return result.Index, err
+	result := g.callUnclassified(ctx, g.newRequest(request.KindSnapshot))
+	return result.Index, result.Err
 }
 
 // Stop stops this replica and keeps its data. A leader hands over first. Calls in progress end with [ErrClosed].

@@ -67,7 +67,7 @@ func (t *Term) changeMembership(ctx context.Context, kind wire.ChangeKind, hosts
 
 // newChange returns the proposal of a change. hosts holds its Host and then its Replaces, as far as kind uses them.
 // fence is zero or the only term in which the change may be appended.
-func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint64, hosts ...HostID) *Future {
+func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint64, hosts ...HostID) *request.Request {
 	var ids [2]wire.HostID
 	var err error
 	for i, host := range hosts {
@@ -77,15 +77,15 @@ func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint6
 		}
 	}
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1]}
-	future := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
+	call := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
 	needsAddress := kind == wire.ChangeAdd || kind == wire.ChangeAddNonVoter
 	if err == nil && needsAddress && !g.host.findAddress(ctx, hosts[0]) {
 		err = g.host.newNoAddressError(hosts[0])
 	}
 	if err != nil {
-		future.request.Abort(err)
+		call.Abort(err)
 	}
-	return future
+	return call
 }
 
 func (h *Host) newNoAddressError(id HostID) error {
@@ -97,16 +97,17 @@ func (h *Host) newNoAddressError(id HostID) error {
 
 // changeMembership proposes a change. A change of voters is certain once its joint membership has committed, but the
 // old voters are needed until the next membership has too, so the call waits for that, within the same deadline.
-func (g *Group) changeMembership(ctx context.Context, future *Future) error {
-	result, err := g.call(ctx, future)
+func (g *Group) changeMembership(ctx context.Context, change *request.Request) error {
+	startedAt := change.StartedAt
+	result, err := g.call(ctx, change)
 	if err != nil {
 		return err
 	}
-	wait := g.newFuture(request.KindWaitChange)
-	wait.request.StartedAt, wait.request.Argument = future.request.StartedAt, result.Index
-	g.replica.Post(&wait.request) // without admission, because a closing host lets the calls in progress finish
-	if _, err := wait.waitContext(ctx); err != nil {
-		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, wait.request.GetResult().Err)
+	wait := g.newRequest(request.KindWaitChange)
+	wait.StartedAt, wait.Argument = startedAt, result.Index
+	g.replica.Post(wait) // without admission, because a closing host lets the calls in progress finish
+	if cause := g.waitForResult(ctx, wait).Err; cause != nil {
+		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, cause)
 	}
 	return nil
 }

@@ -20,69 +20,82 @@ func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
 // ProposeAsync is [Group.Propose] without the wait. Proposals that overlap a leader change may commit in another order
 // than that of the calls; [Term.ProposeAsync] keeps the order.
 func (g *Group) ProposeAsync(data []byte) *Future {
-	if len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data) {
+	if g.refuseEarly(data) {
 		return &g.refusal
 	}
 	return g.submit(g.newProposal(wire.EntryCommand, data, 0))
 }
 
+// refuseEarly reports whether congestion refuses an asynchronous proposal of data, whose result is then g.refusal.
+func (g *Group) refuseEarly(data []byte) bool {
+	return len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data)
+}
+
 // ReadBarrier returns once this replica has applied every entry that was committed before the call, so that reading
 // its state machine afterwards is linearizable. It works on any replica, and has the time bound of [Group.Propose].
 func (g *Group) ReadBarrier(ctx context.Context) error {
-	_, err := g.call(ctx, g.newFuture(request.KindRead))
+	_, err := g.call(ctx, g.newRequest(request.KindRead))
 	return err
 }
 
 // ReadBarrierAsync is [Group.ReadBarrier] without the wait. The result's Index is the index that has been applied.
-func (g *Group) ReadBarrierAsync() *Future { return g.submit(g.newFuture(request.KindRead)) }
+func (g *Group) ReadBarrierAsync() *Future { return g.submit(g.newRequest(request.KindRead)) }
 
 // WaitApplied returns once this replica has applied the entry at index. Only ctx bounds it.
 func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
-	future := g.newFuture(request.KindWaitApplied)
-	future.request.Argument = index
-	_, err := g.callUnclassified(ctx, future)
-	return err
+	call := g.newRequest(request.KindWaitApplied)
+	call.Argument = index
+	return g.callUnclassified(ctx, call).Err
 }
 
-func (g *Group) newFuture(kind request.Kind) *Future {
-	return &Future{group: g, request: request.Request{Kind: kind, StartedAt: g.host.engine.GetTime()}}
+// newRequest returns a request whose reference the caller passes on to call, callUnclassified, waitForResult or submit.
+func (g *Group) newRequest(kind request.Kind) *request.Request {
+	call := request.Acquire()
+	call.Kind, call.StartedAt = kind, g.host.engine.GetTime()
+	return call
 }
 
-// newProposal returns a future that has already failed if data is too large. fence is zero or the only term in which
+// newProposal returns a request that has already failed if data is too large. fence is zero or the only term in which
 // the proposal may be appended. Data is copied on submission.
-func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *Future {
-	future := g.newFuture(request.KindPropose)
-	call := &future.request
+func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *request.Request {
+	call := g.newRequest(request.KindPropose)
 	call.EntryKind, call.Data, call.Fence = kind, data, fence
 	if limit := g.host.config.MaxEntryBytes; len(data) > limit && kind == wire.EntryCommand {
 		call.Abort(fmt.Errorf("%w: %d bytes exceed Config.MaxEntryBytes (%d)", ErrTooLarge, len(data), limit))
 	}
-	return future
+	return call
 }
 
 // submit starts an asynchronous call.
-func (g *Group) submit(future *Future) *Future {
-	if g.host.config.OnSlowProposal != nil && future.request.Kind == request.KindPropose {
-		g.submitWithReport(&future.request)
-	} else {
-		g.replica.Submit(&future.request)
-	}
+func (g *Group) submit(call *request.Request) *Future {
+	future := &Future{group: g, startedAt: call.StartedAt, call: call}
+	g.replica.Submit(call)
+	call.SetListener((*futureListener)(future))
 	return future
 }
 
-// call submits future and waits for it or for ctx.
-func (g *Group) call(ctx context.Context, future *Future) (Result, error) {
-	if ctx.Err() != nil {
-		future.request.Abort(getContextError(ctx))
-	}
-	g.replica.Submit(&future.request)
-	return future.waitContext(ctx)
+// call submits a request and waits for it or for ctx.
+func (g *Group) call(ctx context.Context, call *request.Request) (Result, error) {
+	result := g.callUnclassified(ctx, call)
+	return g.convertResult(&result)
 }
 
-// callUnclassified is call for requests that append nothing: its error is the cause alone.
-func (g *Group) callUnclassified(ctx context.Context, future *Future) (Result, error) {
-	result, _ := g.call(ctx, future)
-	return result, future.request.GetResult().Err
+// callUnclassified is call for requests that append nothing: the result's Err is the cause alone.
+func (g *Group) callUnclassified(ctx context.Context, call *request.Request) request.Result {
+	if ctx.Err() != nil {
+		call.Abort(getContextError(ctx))
+	}
+	g.replica.Submit(call)
+	return g.waitForResult(ctx, call)
+}
+
+// waitForResult returns the result of call, and releases it. It ends the call if ctx is done first.
+func (g *Group) waitForResult(ctx context.Context, call *request.Request) request.Result {
+	g.host.engine.Waiters.WaitUntilDone(call, ctx.Done(), func() error { return getContextError(ctx) })
+	g.reportIfSlow(ctx, call)
+	result := *call.GetResult()
+	call.Release()
+	return result
 }
 
 // getContextError returns the error of a context that is done. It also wraps ErrTermEnded if that was the cause.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -79,21 +80,20 @@ func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) 
 	return g.submit(g.newSessionCommand(client, sequence, data))
 }
 
-func (g *Group) newSessionCommand(client ClientID, sequence uint64, data []byte) *Future {
+func (g *Group) newSessionCommand(client ClientID, sequence uint64, data []byte) *request.Request {
 	return g.newSessionProposal(session.Operation{
 		Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data,
 	})
 }
 
 // newSessionProposal applies the size limit of a plain proposal to the operation's Data.
-func (g *Group) newSessionProposal(operation session.Operation) *Future {
-	future := g.newProposal(wire.EntryCommand, operation.Data, 0)
-	call := &future.request
+func (g *Group) newSessionProposal(operation session.Operation) *request.Request {
+	call := g.newProposal(wire.EntryCommand, operation.Data, 0)
 	if err := operation.Validate(); err != nil {
 		call.Abort(fmt.Errorf("%w: %w", ErrInvalidSession, err))
 	}
 	if !call.IsDone() {
 		call.EntryKind, call.Data = wire.EntrySession, operation.Encode()
 	}
-	return future
+	return call
 }

@@ -67,11 +67,11 @@ func (t *Term) MinAppVersion() uint64 { return t.group.handle.GetView().MinAppVe
 // It fails with [ErrAppVersion] while [Term.MinAppVersion] is below version, and otherwise like [Term.Propose].
 func (t *Term) RequireAppVersion(ctx context.Context, version uint64) error {
 	operation := session.Operation{Kind: session.KindRequireVersion, Argument: version}
-	future := t.newProposal(wire.EntrySession, operation.Encode())
+	call := t.newProposal(wire.EntrySession, operation.Encode())
 	if lowest := t.MinAppVersion(); lowest < version {
-		future.request.Abort(fmt.Errorf("%w: version is %d, but a member has %d", ErrAppVersion, version, lowest))
+		call.Abort(fmt.Errorf("%w: version is %d, but a member has %d", ErrAppVersion, version, lowest))
 	}
-	_, err := t.group.call(ctx, future)
+	_, err := t.group.call(ctx, call)
 	return err
 }
 
@@ -108,7 +108,7 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 		return nil, nil
 	}
 	g := t.group
-	futures, calls := make([]*Future, len(batch)), make([]*request.Request, len(batch))
+	calls := make([]*request.Request, len(batch))
 	var refusal error
 	if ctx.Err() != nil {
 		refusal = getContextError(ctx)
@@ -122,8 +122,8 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 			ErrTooLarge, size, limit)
 	}
 	for i, data := range batch {
-		futures[i] = t.newProposal(wire.EntryCommand, data)
-		calls[i] = &futures[i].request
+		calls[i] = t.newProposal(wire.EntryCommand, data)
+		calls[i].Retain() // never released, because the members of a batch refer to each other
 		calls[i].StartedAt = calls[0].StartedAt
 		if refusal == nil {
 			refusal = g.replica.Admit(calls[i], i > 0)
@@ -135,12 +135,13 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 	}
 	results := make([]Result, len(batch))
 	var firstErr error
-	for i, future := range futures {
+	for i, call := range calls {
 		if refusal != nil {
-			future.request.Abort(refusal)
+			call.Abort(refusal)
 		}
+		result := g.waitForResult(ctx, call)
 		var err error
-		results[i], err = future.waitContext(ctx)
+		results[i], err = g.convertResult(&result)
 		if firstErr == nil {
 			firstErr = err
 		}
@@ -148,14 +149,14 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 	return results, firstErr
 }
 
-func (t *Term) newProposal(kind wire.EntryKind, data []byte) *Future {
+func (t *Term) newProposal(kind wire.EntryKind, data []byte) *request.Request {
 	return t.checkActive(t.group.newProposal(kind, data, t.Number()))
 }
 
-// checkActive fails future if the handle's context is done. The loop checks the term again when it appends.
-func (t *Term) checkActive(future *Future) *Future {
+// checkActive fails call if the handle's context is done. The loop checks the term again when it appends.
+func (t *Term) checkActive(call *request.Request) *request.Request {
 	if t.run.Context.Err() != nil {
-		future.request.Abort(ErrTermEnded)
+		call.Abort(ErrTermEnded)
 	}
-	return future
+	return call
 }

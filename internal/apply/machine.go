@@ -245,6 +245,7 @@ func (m *Machine) checkAppVersion() error {
 func completeRequest(item *task.ApplyItem, value any) {
 	if item.Request != nil {
 		item.Request.Complete(item.Entry.Position(), value, nil)
+		item.Request.Release()
 	}
 }
 
@@ -257,4 +258,5 @@ func completeSessionRequest(item *task.ApplyItem, effect *session.Effect) {
 	} else {
 		item.Request.Complete(result.Position, result.Value, result.Err)
 	}
+	item.Request.Release()
 }

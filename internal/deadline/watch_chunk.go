@@ -8,25 +8,36 @@ import (
 )
 
 // slotsPerChunk makes a chunk 512 bytes.
-const slotsPerChunk = 63
+const slotsPerChunk = 62
 
 // watchChunk holds calls in progress. A call clears its slot when it ends, so the watchdog neither keeps it in memory
-// nor has to read it. A slot is used once.
+// nor has to read it.
 type watchChunk struct {
 	slots [slotsPerChunk]atomic.Pointer[request.Request]
-	next  *watchChunk
+	// earliestStart is the least StartedAt of the calls that have had a slot.
+	earliestStart time.Duration
+	next          *watchChunk
+}
+
+// addCall puts call in the unused slot at index.
+func (c *watchChunk) addCall(index int, call *request.Request) {
+	if index == 0 || call.StartedAt < c.earliestStart {
+		c.earliestStart = call.StartedAt
+	}
+	call.PublishUntilDone(&c.slots[index])
 }
 
 // expireCalls ends the calls that started at or before expiredBefore, and reports whether any other is in progress.
 func (c *watchChunk) expireCalls(expiredBefore time.Duration) (hasCalls bool) {
 	for i := range c.slots {
-		switch call := c.slots[i].Load(); {
-		case call == nil:
-		case call.StartedAt <= expiredBefore:
-			call.Abort(request.ErrTimeout)
-		default:
-			hasCalls = true
+		slot := &c.slots[i]
+		if call := slot.Load(); call != nil && c.earliestStart <= expiredBefore && call.RetainIfPublished(slot) {
+			if call.StartedAt <= expiredBefore {
+				call.Abort(request.ErrTimeout)
+			}
+			call.Release()
 		}
+		hasCalls = hasCalls || slot.Load() != nil
 	}
 	return hasCalls
 }

@@ -53,3 +53,15 @@ func TestConcurrentBatchesEndCompletelyAndInOrder(t *testing.T) {
 		t.Fatal("a call has not ended after a minute")
 	}
 }
+
+// A caller can be descheduled between its reading of the clock and WatchCall.
+func TestOverdueCallEndsBehindARecentOne(t *testing.T) {
+	var chunk watchChunk
+	recent, overdue := &request.Request{StartedAt: time.Hour}, &request.Request{StartedAt: time.Second}
+	chunk.addCall(0, recent)
+	chunk.addCall(1, overdue)
+	if hasCalls := chunk.expireCalls(time.Minute); !hasCalls || recent.IsDone() || !overdue.IsDone() {
+		t.Errorf("hasCalls is %t, the recent call has ended: %t, and the overdue one: %t; expected true, false and true",
+			hasCalls, recent.IsDone(), overdue.IsDone())
+	}
+}

@@ -67,7 +67,7 @@ func (w *Watchdog) WatchCall(call *request.Request) {
 			w.chunks.pushChunk(spare.popChunk())
 			w.freeCount = slotsPerChunk
 		}
-		member.PublishUntilDone(&w.chunks.last.slots[slotsPerChunk-w.freeCount])
+		w.chunks.last.addCall(slotsPerChunk-w.freeCount, member)
 		w.freeCount--
 	}
 	if w.timer == nil {

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"bytes"
 	"context"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -19,7 +18,7 @@ func (r *Replica) Admit(call *request.Request, isBatchTail bool) error {
 	case isCharged && !r.Handle.Quota.Charge(call, isBatchTail):
 		return request.ErrOverloaded
 	}
-	call.Data = bytes.Clone(call.Data)
+	call.CopyData()
 	return nil
 }
 
@@ -34,6 +33,7 @@ func (r *Replica) Submit(call *request.Request) {
 
 // Post passes call to the loop, without admission.
 func (r *Replica) Post(call *request.Request) {
+	call.Retain() // for the loop
 	if !r.host.Engine.Submit(loop.Submission{Group: r.Handle, Request: call}) {
 		call.Abort(request.ErrClosed)
 	}

@@ -7,6 +7,7 @@ import (
 var defects = slices.Concat(
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
 	placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
+	callDefects,
 )
 
 var protocolDefects = []defect{

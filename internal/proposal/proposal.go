@@ -130,6 +130,7 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if reason == wire.RejectionNone && call.BeginAttempt(t.host.Environment.Now) {
 		for _, member := range batch {
 			entry := t.newEntry(member)
+			entry.Data = member.ShareData()
 			t.raft.Propose(&entry, nil)
 			t.addAttempt(member, entry.Origin.Sequence, term)
 		}
@@ -189,6 +190,7 @@ func (t *Tracker) forwardProposals() {
 			entry := t.newEntry(item.request)
 			t.proposals.forwardLane = lane
 			if isLarge {
+				entry.Data = item.request.ShareData() // the frame refers to it
 				t.proposals.lastLargeSequence = entry.Origin.Sequence
 			}
 			t.host.entries = append(t.host.entries, entry)
@@ -325,6 +327,7 @@ func (t *Tracker) ResolveBypassed(items []task.ApplyItem, record *raft.BypassedR
 	for _, own := range record.OwnEntries {
 		if a := t.findAttempt(wire.AttemptID{Boot: t.host.Environment.Boot, Sequence: own.Sequence}); a != nil {
 			latest = t.commitAttempt(a, wire.Position{Index: own.Index, Term: record.Term})
+			latest.request.Retain()
 			items = append(items, task.ApplyItem{Entry: wire.Entry{Index: own.Index}, Request: latest.request})
 		}
 	}

@@ -69,11 +69,13 @@ func (t *Tracker) awaitIndex(call *request.Request, index uint64, isStatePartial
 	}
 }
 
-// completeUnlessWaiting completes the call if its index is applied. It reports whether the call is still waiting.
+// completeUnlessWaiting completes and releases the call if its index is applied. It reports whether the call is still
+// waiting.
 func (t *Tracker) completeUnlessWaiting(waiter *indexWaiter) bool {
 	if waiter.index > t.raft.GetApplied() {
 		return true
 	}
 	waiter.request.Complete(wire.Position{Index: waiter.index}, nil, nil)
+	waiter.request.Release()
 	return false
 }

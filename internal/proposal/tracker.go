@@ -106,6 +106,7 @@ func (t *Tracker) AttachRequests(items []task.ApplyItem) {
 	waiters := t.proposals.committed.GetItems()
 	for i := len(waiters) - 1; i >= 0 && waiters[i].index >= first; i-- {
 		if offset := waiters[i].index - first; offset < uint64(len(items)) {
+			waiters[i].request.Retain()
 			items[offset].Request = waiters[i].request
 		}
 	}

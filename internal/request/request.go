@@ -6,7 +6,6 @@
 package request
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,9 +47,6 @@ type Result struct {
 	Err         error // the cause, or nil on success
 }
 
-// Listener is told once that a request has ended. It must not block.
-type Listener interface{ HandleDone() }
-
 // Quota counts the bytes of requests.
 type Quota interface {
 	// Release is called once, when the request has its result.
@@ -71,16 +67,18 @@ type Request struct {
 	Kind      Kind
 	EntryKind wire.EntryKind
 
-	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
+	// Promise.mutex guards the fields up to slot. possibleAppends counts the attempts that were made and not explicitly
+	// rejected, at most one in each term.
+	Promise
 	possibleAppends int16
-	done            atomic.Bool
-	mutex           sync.Mutex // guards the other unexported fields
 	attemptedAfter  timeOffset
 	committedAfter  timeOffset
-	result          Result
-	doneChannel     chan struct{}
-	listener        Listener
 	slot            *atomic.Pointer[Request] // see PublishUntilDone
+
+	// See pool.go for these.
+	isPooled       bool
+	referenceCount atomic.Int32
+	buffer         []byte
 }
 
 // overheadBytes is the approximate memory that a request takes besides its Data.
@@ -93,12 +91,6 @@ func GetSize(data []byte) int { return len(data) + overheadBytes }
 func (r *Request) HasDeadline() bool {
 	return r.Kind != KindWaitApplied && r.Kind != KindSnapshot && r.Kind != KindStop
 }
-
-// IsDone reports whether the request has its result.
-func (r *Request) IsDone() bool { return r.done.Load() }
-
-// GetResult returns the result of a request that is done.
-func (r *Request) GetResult() *Result { return &r.result }
 
 // BeginAttempt records that the request, and the rest of its batch, may be appended from now on. It reports false,
 // and the request must not be appended, if the request has already ended.
@@ -196,47 +188,27 @@ func (r *Request) finishAndUnlock() {
 		r.slot.Store(nil)
 		r.slot = nil
 	}
-	r.done.Store(true)
-	doneChannel, listener := r.doneChannel, r.listener
-	r.mutex.Unlock()
-	if doneChannel != nil {
-		close(doneChannel)
-	}
-	if listener != nil {
-		listener.HandleDone()
-	}
+	r.notifyAndUnlock()
 }
 
-// GetDoneChannel returns a channel that is closed when the request has its result.
-func (r *Request) GetDoneChannel() <-chan struct{} {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.doneChannel == nil {
-		r.doneChannel = make(chan struct{})
-		if r.done.Load() {
-			close(r.doneChannel)
-		}
-	}
-	return r.doneChannel
-}
-
-// PublishUntilDone stores r in slot until r has ended. It must be called before any other goroutine has r.
+// PublishUntilDone stores r in slot until r has ended. The slot holds no reference; see RetainIfPublished.
 func (r *Request) PublishUntilDone(slot *atomic.Pointer[Request]) {
+	r.mutex.Lock()
 	if !r.IsDone() {
 		r.slot = slot
 		slot.Store(r)
 	}
+	r.mutex.Unlock()
 }
 
-// SetListener sets the request's only listener, and calls it at once if the request is done.
-func (r *Request) SetListener(listener Listener) {
+// RetainIfPublished adds a reference to r, which was loaded from slot, and reports false instead if r has left slot. The
+// call may have ended after that load, and r may serve another one by now.
+func (r *Request) RetainIfPublished(slot *atomic.Pointer[Request]) bool {
 	r.mutex.Lock()
-	isDone := r.done.Load()
-	if !isDone {
-		r.listener = listener
+	defer r.mutex.Unlock()
+	if r.slot != slot {
+		return false
 	}
-	r.mutex.Unlock()
-	if isDone {
-		listener.HandleDone()
-	}
+	r.Retain()
+	return true
 }

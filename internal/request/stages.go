@@ -5,8 +5,7 @@ import (
 	"time"
 )
 
-// timeOffset is one more than the microseconds from Request.StartedAt to an event, or zero before the event. It has 32
-// bits so that a future stays in the allocator's class of 192 bytes.
+// timeOffset is one more than the microseconds from Request.StartedAt to an event, or zero before the event.
 type timeOffset uint32
 
 func (r *Request) getOffset(now time.Duration) timeOffset {

@@ -19,8 +19,10 @@ type clients struct {
 // call is one request, with what the checker needs to judge its result.
 type call struct {
 	request request.Request
-	id      uint64
-	replica *replica
+	// submitted is the request that the loop has; see submit.
+	submitted *request.Request
+	id        uint64
+	replica   *replica
 
 	startedAt, endedAt, lostTimeAtStart time.Duration
 	lineageAtStart                      *lineageRecord
@@ -109,7 +111,7 @@ func (w *world) issueRandomCall(r *replica) {
 	if w.drawChance(0.03) {
 		r.process.schedule(w.drawDuration(w.settings.diskDelay), func() {
 			c.isCancelled = true
-			c.request.Abort(errCancelled)
+			c.submitted.Abort(errCancelled)
 		})
 	}
 }
@@ -134,15 +136,6 @@ func (r *replica) newProposal(fence uint64) *call {
 	c.request.Fence = fence
 	repeatCount := 1 + w.random.IntN(w.settings.maxPayloadBytes/8)
 	c.request.Data = bytes.Repeat(binary.LittleEndian.AppendUint64(nil, c.id), repeatCount)
-	return c
-}
-
-func (r *replica) submit(c *call) *call {
-	if r.handle.Quota.Charge(&c.request, false) {
-		r.process.submit(r, &c.request)
-	} else {
-		c.request.Abort(request.ErrOverloaded)
-	}
 	return c
 }
 

@@ -22,7 +22,7 @@ type ApplyBatch struct {
 // ApplyItem is one step of a state machine: Entry, unless Work is set.
 type ApplyItem struct {
 	Entry   wire.Entry
-	Request *request.Request // to complete with the entry's result, or nil
+	Request *request.Request // to complete with the entry's result and then to release, or nil
 	Work    Completion       // a *Restore, *SaveSnapshot or *LoadDatabase
 }
 

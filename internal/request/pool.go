@@ -1,0 +1,76 @@
+package request
+
+import (
+	"bytes"
+	"sync"
+)
+
+// Requests and their data were half of the bytes that a host allocated, and collections make the tail of its latency, so
+// both are reused. See journal/call-reuse.md.
+//
+// A request from Acquire counts its references. The caller has one, the loop has one from the submission on, and so do
+// each apply item and the watchdog while it ends the call. Only a holder of a reference may use the request. A reference
+// that is never released is harmless, because the garbage collector then frees the request: the loop releases only those
+// of calls that have succeeded.
+var pool = sync.Pool{New: func() any { return &Request{isPooled: true} }}
+
+// maxBufferBytes bounds the array that a request keeps for the data of its next call.
+const maxBufferBytes = 64 << 10
+
+// Acquire returns an empty request with one reference.
+func Acquire() *Request {
+	r := pool.Get().(*Request)
+	r.referenceCount.Store(1)
+	return r
+}
+
+// Retain adds a reference for a new holder. It does nothing to a request that is not from Acquire, and nor does Release.
+func (r *Request) Retain() {
+	if r.isPooled {
+		r.referenceCount.Add(1)
+	}
+}
+
+// Release drops a reference. The caller's is released only once r is done. After the last one, r is reused.
+func (r *Request) Release() {
+	if !r.isPooled {
+		return
+	}
+	switch count := r.referenceCount.Add(-1); {
+	case count < 0:
+		panic("request: Release without a reference")
+	case count == 0:
+		r.reset()
+		pool.Put(r)
+	}
+}
+
+// reset leaves mutex and slot alone, which RetainIfPublished uses without a reference.
+func (r *Request) reset() {
+	r.Data, r.Fence, r.Argument, r.StartedAt, r.Quota, r.Kind, r.EntryKind = nil, 0, 0, 0, nil, 0, 0
+	r.possibleAppends, r.attemptedAfter, r.committedAfter = 0, 0, 0
+	r.result, r.doneChannel, r.listener = Result{}, nil, nil
+	r.done.Store(false)
+}
+
+// CopyData replaces Data with a copy that is valid for as long as r is.
+func (r *Request) CopyData() {
+	size := len(r.Data)
+	switch {
+	case size == 0:
+		r.Data = nil
+	case size <= cap(r.buffer) && cap(r.buffer) <= 2*size+overheadBytes: // admission counts only size
+		r.Data = append(r.buffer[:0], r.Data...)
+	default:
+		r.Data, r.buffer = bytes.Clone(r.Data), nil
+		if cap(r.Data) <= maxBufferBytes {
+			r.buffer = r.Data
+		}
+	}
+}
+
+// ShareData returns Data, which then stays valid after r has been reused. Only the loop calls it.
+func (r *Request) ShareData() []byte {
+	r.buffer = nil
+	return r.Data
+}

@@ -1,0 +1,73 @@
+package request
+
+import (
+	"bytes"
+	"reflect"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func TestRequestIsResetOnlyByItsLastRelease(t *testing.T) {
+	r := Acquire()
+	r.Data, r.Fence, r.Argument, r.StartedAt, r.Kind, r.EntryKind = []byte("data"), 1, 2, 3, KindRead, wire.EntryNoop
+	r.Quota = &countingListener{}
+	r.SetListener(&countingListener{})
+	r.GetDoneChannel()
+	r.PublishUntilDone(new(atomic.Pointer[Request]))
+	r.Retain()
+	r.BeginAttempt(4)
+	r.MarkCommitted(position, 5)
+	r.Complete(position, "value", nil)
+	r.Release()
+	if !r.IsDone() || r.GetResult().Value != "value" {
+		t.Fatalf("the result is %+v while a reference remains", *r.GetResult())
+	}
+	r.Release()
+	if expected := (&Request{isPooled: true}); !reflect.DeepEqual(r, expected) {
+		t.Errorf("the released request is %+v, expected %+v", r, expected)
+	}
+}
+
+func TestSharedDataOutlastsItsRequest(t *testing.T) {
+	var r Request
+	copyData := func(text string) []byte {
+		r.Data = []byte(text)
+		original := r.Data
+		r.CopyData()
+		clear(original)
+		return r.Data
+	}
+	first, second := copyData("first"), copyData("other")
+	if &first[0] != &second[0] || string(second) != "other" {
+		t.Errorf("the second copy is %q, expected \"other\" in the array of the first", second)
+	}
+	shared := r.ShareData()
+	if copyData("third"); string(shared) != "other" {
+		t.Errorf("the shared data is %q after the next copy, expected \"other\"", shared)
+	}
+}
+
+func TestSmallDataDoesNotKeepALargeBuffer(t *testing.T) {
+	var r Request
+	for _, size := range []int{maxBufferBytes / 2, 16, 2 * maxBufferBytes} {
+		r.Data = bytes.Repeat([]byte{1}, size)
+		if r.CopyData(); cap(r.Data) > GetSize(r.Data)+size || cap(r.buffer) > maxBufferBytes {
+			t.Errorf("%d bytes have a capacity of %d, and the request keeps %d", size, cap(r.Data), cap(r.buffer))
+		}
+	}
+}
+
+// The watchdog loads a request from a slot, the call ends, and the request is published for another call.
+func TestStaleSlotGivesNoReference(t *testing.T) {
+	var staleSlot, slot atomic.Pointer[Request]
+	r := &Request{isPooled: true}
+	r.PublishUntilDone(&staleSlot)
+	r.Complete(position, nil, nil)
+	r.reset()
+	r.PublishUntilDone(&slot)
+	if r.RetainIfPublished(&staleSlot) || !r.RetainIfPublished(&slot) || r.referenceCount.Load() != 1 {
+		t.Errorf("the request has %d references, expected only one from its current slot", r.referenceCount.Load())
+	}
+}
