@@ -43,8 +43,15 @@ func (f osFile) runSystemCall(name string, call func(descriptor int) error) erro
 
 func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 
+// synchronousOSFile is a file whose writes wait for the disk.
+type synchronousOSFile struct{ osFile }
+
 func openSynchronousOSFile(path string) (File, error) {
-	return openOSFile(path, os.O_RDWR|unix.O_DSYNC)
+	file, err := openOSFile(path, os.O_RDWR|unix.O_DSYNC)
+	if err != nil {
+		return nil, err
+	}
+	return synchronousOSFile{file.(osFile)}, nil
 }
 
 func (osFS) Stat(path string) (FileInfo, error) {

@@ -43,7 +43,7 @@ func TestSynchronousFileHasDataSyncFlag(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	flags, err := unix.FcntlInt(file.(osFile).Fd(), unix.F_GETFL, 0)
+	flags, err := unix.FcntlInt(file.(synchronousOSFile).Fd(), unix.F_GETFL, 0)
 	if err = errors.Join(err, file.Close()); err != nil || flags&unix.O_DSYNC == 0 {
 		t.Errorf("the flags are %#o and the error is %v, expected O_DSYNC and nil", flags, err)
 	}
