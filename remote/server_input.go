@@ -134,7 +134,7 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	call := serverCall{connection: c, id: request.id, opcode: request.opcode}
 	switch request.opcode {
 	case opcodeProposeIdempotent:
-		c.set.completions.Add(replica.Group.ProposeAsync(request.data), call)
+		c.set.completions.Propose(replica.Group, request.data, call)
 	case opcodeProposeOnce:
 		c.set.completions.Add(replica.Group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
 	default:
