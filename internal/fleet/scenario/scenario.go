@@ -60,6 +60,7 @@ type Scenario struct {
 	Workers            int          `json:"workers"`
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
+	ConnectsGradually  bool         `json:"connect_gradually,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
 	ListsAllPeers      bool         `json:"all_peers,omitzero"`

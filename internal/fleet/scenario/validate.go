@@ -60,6 +60,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "workers", s.Workers, 0, maxWorkers)
 	requireRange(v, "election_timeout_ms", s.ElectionTimeout, 50, 60_000)
 	requireOneOf(v, "load", s.Load, LoadClient, LoadEmbedded, LoadWorkers)
+	v.require(!s.ConnectsGradually || s.Load == LoadWorkers, "connect_gradually", true, `needs the load "workers"`)
 	v.require(slices.Contains([]Layout{"", LayoutRing, LayoutPlanner}, s.Layout), "layout", s.Layout,
 		`must be "ring" or "planner"`)
 	if s.ScatterWidth != 0 {

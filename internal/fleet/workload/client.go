@@ -36,10 +36,12 @@ func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Drive
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
 	clientConfig.ReadFromAnyReplica = true
 	clientConfig.ObserveAttempt = s.handleAttempt
-	if config.Scenario.Load == scenario.LoadWorkers {
-		s.driver.workerClients = newWorkerClients(clientConfig)
-	}
 	var err error
+	if config.Scenario.Load == scenario.LoadWorkers {
+		if s.driver.workerClients, err = newWorkerClients(s.driver, clientConfig); err != nil {
+			return nil, err
+		}
+	}
 	s.client, err = scheduler.NewClient(clientConfig)
 	return s.driver, err
 }

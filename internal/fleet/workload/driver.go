@@ -114,10 +114,11 @@ func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
 	})
 }
 
-// startWorkers makes every worker connect and renew its lease at time 0.
+// startWorkers makes every worker connect and renew its lease at time 0, or else connect at its first arrival.
 func (d *Driver) startWorkers(ctx context.Context, origin time.Time) error {
-	if err := d.workerClients.open(d); err != nil {
-		return err
+	d.workerClients.assignClients(d)
+	if d.scenario.ConnectsGradually {
+		return nil
 	}
 	select {
 	case <-time.After(time.Until(origin)):

@@ -16,36 +16,35 @@ const (
 )
 
 // workerClients gives each worker a client of its own while the load runs, as if it were a process on another machine.
-type workerClients struct {
-	config    scheduler.ClientConfig
-	addresses []string
-	clients   []*scheduler.Client
-}
+type workerClients struct{ clients []*scheduler.Client }
 
-// newWorkerClients takes the timeouts, the TLS configuration and the possible seeds from shared.
-func newWorkerClients(shared scheduler.ClientConfig) *workerClients {
-	w := &workerClients{config: shared}
-	w.config.Addresses, w.config.Placement, w.config.ReadFromAnyReplica = nil, nil, false
-	for _, host := range slices.Sorted(maps.Keys(shared.Addresses)) {
-		w.addresses = append(w.addresses, shared.Addresses[host])
-	}
-	return w
-}
-
-// open creates the clients of the driver's workers. None of them connects before its first request.
-func (w *workerClients) open(d *Driver) (err error) {
+// newWorkerClients creates a client for each of the driver's workers, during the setup, because that takes seconds on a
+// small machine. It takes the timeouts, the TLS configuration and the possible seeds from shared. No client connects
+// before its first request.
+func newWorkerClients(d *Driver, shared scheduler.ClientConfig) (*workerClients, error) {
 	debug.SetGCPercent(workerGCPercent)
-	for _, each := range d.selectWorkers(func(*worker) bool { return true }) {
-		config, first := w.config, d.random.IntN(len(w.addresses))
-		for offset := range min(seedCount, len(w.addresses)) {
-			config.Seeds = append(config.Seeds, w.addresses[(first+offset)%len(w.addresses)])
+	w, hosts := &workerClients{}, slices.Sorted(maps.Keys(shared.Addresses))
+	for range d.selectWorkers(func(*worker) bool { return true }) {
+		config, first := shared, d.random.IntN(len(hosts))
+		config.Addresses, config.Placement, config.ReadFromAnyReplica = nil, nil, false
+		for offset := range min(seedCount, len(hosts)) {
+			config.Seeds = append(config.Seeds, shared.Addresses[hosts[(first+offset)%len(hosts)]])
 		}
-		if each.worker.client, err = scheduler.NewClient(config); err != nil {
-			return err
+		client, err := scheduler.NewClient(config)
+		if err != nil {
+			w.close()
+			return nil, err
 		}
-		w.clients = append(w.clients, each.worker.client)
+		w.clients = append(w.clients, client)
 	}
-	return nil
+	return w, nil
+}
+
+// assignClients makes the driver's workers use their own clients instead of the shared one.
+func (w *workerClients) assignClients(d *Driver) {
+	for index, each := range d.selectWorkers(func(*worker) bool { return true }) {
+		each.worker.client = w.clients[index]
+	}
 }
 
 // close disconnects the workers. It does nothing if w is nil.
