@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -42,5 +43,21 @@ func TestLoopThatCannotKeepUpRefusesProposalsOfAnyGroup(t *testing.T) {
 	}
 	if runPass(offeredCount); quota.Host.Refusals.Load() != 0 {
 		t.Error("a burst after the overload was refused")
+	}
+}
+
+func TestLongBacklogRefusesOnlyOldProposalsWithoutAFence(t *testing.T) {
+	var b backlog
+	fenced, unfenced := &request.Request{Fence: 1}, &request.Request{}
+	arrivals := []loop.Submission{{Request: fenced}, {Request: unfenced}}
+	for range 3 * maxPassSubmissions {
+		arrivals = append(arrivals, loop.Submission{Request: &request.Request{StartedAt: time.Hour}})
+	}
+	selected, _ := b.selectPass(time.Hour, time.Second, arrivals, maxPassSubmissions)
+	if selected[0].Request != fenced || fenced.IsDone() {
+		t.Error("the old proposal with a fence is not in the pass")
+	}
+	if !unfenced.IsDone() || !errors.Is(unfenced.GetResult().Err, request.ErrOverloaded) {
+		t.Error("the old proposal without a fence has not ended with ErrOverloaded")
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
-	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -215,12 +214,9 @@ func (e *Engine) dispatch(output *loop.Output) {
 func (e *Engine) StartTask(work task.Task) {
 	e.diskUsers.Go(func() {
 		e.Storage.Run(work)
-		if _, freesSpace := work.(*task.DiscardSnapshot); freesSpace {
-			e.wakeMaintenance()
-		}
-		// The last report may count the file that the failure has removed. The loop would then find no headroom, and
-		// at once give the reserve to another snapshot, which stops the commands of all groups.
-		if save, isSave := work.(*task.SaveSnapshot); isSave && reserve.IsVolumeFull(save.Err) {
+		// The last report may count the removed file. After a failed save, the loop would then find no headroom, and at
+		// once give the reserve to another snapshot, which stops the commands of all groups.
+		if task.HasRemovedFile(work) {
 			e.waitForSpaceReport()
 		}
 		e.PostCompletion(work)

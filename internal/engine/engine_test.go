@@ -65,15 +65,22 @@ func TestFailedWriteIsRetriedUntilTheDiskRecovers(t *testing.T) {
 			}
 			return nil
 		}), slog.DiscardHandler, func() { isFailing.Store(true) })
+		defer closeEngine(t, e)
 		time.Sleep(time.Minute)
 		if err := e.Stats.DiskErr.Load(); err == nil || *err == nil || e.Stats.Syncs.Load() != 0 {
-			t.Errorf("a failing disk has no error, or %d syncs", e.Stats.Syncs.Load())
+			t.Fatalf("a failing disk has no error, or %d syncs", e.Stats.Syncs.Load())
 		}
 		isFailing.Store(false)
 		time.Sleep(time.Second)
 		if err := *e.Stats.DiskErr.Load(); err != nil || e.Stats.Syncs.Load() != 1 {
 			t.Errorf("a repaired disk has error %v and %d syncs", err, e.Stats.Syncs.Load())
 		}
+	})
+}
+
+func TestClosedEngineRefusesCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := startEngine(t, vfs.NewMemory(), slog.DiscardHandler, func() {})
 		closeEngine(t, e)
 		if e.PostCommand(loop.SetDraining{}) {
 			t.Error("a closed engine accepts a command")

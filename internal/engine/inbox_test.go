@@ -21,7 +21,8 @@ func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
 		go b.postFrame(2, wire.LaneData, []byte("entries"))
 		synctest.Wait()
 		heartbeat := []byte("heartbeat")
-		b.postFrame(2, wire.LaneControl, heartbeat)
+		go b.postFrame(2, wire.LaneControl, heartbeat)
+		synctest.Wait()
 		clear(heartbeat)
 		if input, _ := b.take(holdNothing); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
 			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat",

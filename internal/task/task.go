@@ -28,3 +28,14 @@ func (*Restore) isCompletion()         {}
 func (Halted) isCompletion()           {}
 func (ViewCaptured) isCompletion()     {}
 func (SpaceReport) isCompletion()      {}
+
+// HasRemovedFile reports whether work, which has run, may have removed a snapshot file.
+func HasRemovedFile(work Task) bool {
+	switch work := work.(type) {
+	case *DiscardSnapshot:
+		return true
+	case *SaveSnapshot:
+		return work.Err != nil
+	}
+	return false
+}

@@ -1,0 +1,17 @@
+package main
+
+var engineDefects = []defect{
+	{"failed write is not repeated", "engine/disk.go", "if !e.sleep(backoff) {", "if e.sleep(backoff) || true {"},
+	{"failed write is reported as durable", "engine/disk.go", "postResult(err)", "postResult(nil)"},
+	{"backoff of writes has no bound", "engine/disk.go", "min(2*backoff, maxDiskBackoff.ToDuration(timeout))", "8 * backoff"},
+	{"idle throttle saves bandwidth", "engine/disk.go", "max(t.freeAt, now-20*time.Millisecond)", "t.freeAt"},
+	{"freed space is reported late", "engine/engine.go", "task.HasRemovedFile(work)", "false"},
+	{"calls overtake frames", "engine/engine.go", "frameCount == len(frames)", "true"},
+	{"step takes all frames", "engine/engine.go", " && size < maxStepFrameBytes", ""},
+	{"control frames wait behind entries", "engine/inbox.go", "limit *= 2", ""},
+	{"inbox takes frames without a bound", "engine/inbox.go", "b.filling.frameBytes >= limit && ", "limit < 0 && "},
+	{"closed engine accepts commands", "engine/inbox.go", "isOpen := !b.isClosed", "isOpen := true"},
+	{"calls are not watched", "engine/inbox.go", "e.watchdog.WatchCall(submission.Request)", ""},
+	{"backlog sets no intake limit", "engine/backlog.go", "limit - b.waiting.GetLength()", "math.MaxInt"},
+	{"late fenced proposal is refused", "engine/backlog.go", " && call.Fence == 0", ""},
+}
