@@ -30,6 +30,7 @@ type disk struct {
 	isWriteRequested bool
 
 	shortage shortage
+	staging  staging
 
 	err error // set while writes fail or stall
 }
@@ -88,9 +89,17 @@ func (l *Loop) startWrite() {
 		l.queuePostponedWrites()
 	}
 	isShort := !isAtomic && l.isShortOfSpace()
+	if isAtomic || isShort {
+		d.staging = staging{}
+	}
+	pieceBytes, takenCount := l.getPieceBytes(), 0
 	for _, r := range d.waiting.GetItems() {
 		if d.batch.Len() >= l.config.Limits.BatchBytes && !isAtomic {
 			break
+		}
+		takenCount++
+		if !isAtomic && !isShort && l.stageEntry(r, pieceBytes) {
+			continue
 		}
 		r.isWriteQueued = false
 		d.writing = append(d.writing, r)
@@ -101,7 +110,10 @@ func (l *Loop) startWrite() {
 		r.encodeWrite(&d.batch, scope)
 		r.enterFastPath()
 	}
-	d.waiting.Drop(len(d.writing))
+	d.waiting.Drop(takenCount)
+	if takenCount > len(d.writing) {
+		d.waiting.Push(d.staging.replica)
+	}
 	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
 	l.peers.EncodeWrite(&d.batch)
 	d.number++

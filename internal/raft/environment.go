@@ -20,7 +20,9 @@ type Limits struct {
 	LinkWindowBytes  int // unacknowledged entries of all groups to one peer
 	FrameBytes       int // a frame is finished once it reaches this size
 	LargeEntryBytes  int // above which an entry is large; zero selects the limit of a message with several entries
-	MemoryBytes      int // entries that all replicas of the host hold in memory
+	// PieceBytes, if set, is the size of the pieces in which the log stages a large entry.
+	PieceBytes  int
+	MemoryBytes int // entries that all replicas of the host hold in memory
 }
 
 // Environment is the state that all replicas of a host share. The event loop owns it.

@@ -33,6 +33,19 @@ func (r *Replica) TakeWrite() Write {
 	return write
 }
 
+// FindUnwrittenData returns the first Data of more than minBytes in the next TakeWrite, or nil.
+func (r *Replica) FindUnwrittenData(minBytes int) []byte {
+	if r.log.tailBytes > minBytes {
+		entries := r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1)
+		for i := range entries {
+			if len(entries[i].Data) > minBytes {
+				return entries[i].Data
+			}
+		}
+	}
+	return nil
+}
+
 // HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
 func (r *Replica) HandleWritten() bool {
 	r.stateWriting = false

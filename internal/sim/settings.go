@@ -129,7 +129,7 @@ func drawSettings(random *rand.Rand) settings {
 			SnapshotLogBytes: s.limits.SnapshotLogBytes, RetainedLogBytes: pick(random, 5000, 100000),
 		}
 		if s.maxPayloadBytes == 1000 {
-			s.limits.LargeEntryBytes = 700
+			s.limits.LargeEntryBytes, s.limits.PieceBytes = 700, 350
 		}
 	}
 	if timeout > 50*time.Millisecond {

@@ -1,23 +1,29 @@
 package wal
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // maxEntriesRecordBytes bounds a record of several entries, since reading one entry reads its whole record.
 const maxEntriesRecordBytes = 64 << 10
 
 // Batch is a list of changes that Log.Write stores atomically, in order. The zero value is empty. Every method copies
-// its input.
+// its input, except as staging.go describes.
 type Batch struct {
 	records      []byte
 	sequence     uint64
 	hasHostState bool
+	piece        piece
+	attachment   attachment
 }
 
 // Reset empties the batch and keeps its buffer.
 func (b *Batch) Reset() { *b = Batch{records: resetBuffer(b.records)} }
 
-// Len returns the number of record bytes.
-func (b *Batch) Len() int { return len(b.records) }
+// Len returns the number of bytes in records and in a piece. It leaves out data that earlier batches have staged.
+func (b *Batch) Len() int { return len(b.records) + b.piece.end - b.piece.start }
 
 // SetSequence sets the value that recovery returns as StoredHost.Sequence. The stored value never decreases.
 func (b *Batch) SetSequence(sequence uint64) { b.sequence = sequence }
@@ -25,6 +31,15 @@ func (b *Batch) SetSequence(sequence uint64) { b.sequence = sequence }
 // AppendEntries drops the group's entries at and after entries[0].Index, appends entries, and raises the commit index
 // to commitIndex. If entries is empty it only raises the commit index.
 func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIndex uint64) {
+	if a := &b.attachment; a.data != nil && a.dataStart == 0 {
+		if i := slices.IndexFunc(entries, func(e wire.Entry) bool { return IsSameData(e.Data, a.data) }); i >= 0 {
+			if i > 0 {
+				b.AppendEntries(group, entries[:i], 0)
+			}
+			b.attachEntry(group, entries[i])
+			entries = entries[i+1:]
+		}
+	}
 	start, recordBytes := 0, 0
 	for i := range entries {
 		if recordBytes += entries[i].Size(); recordBytes > maxEntriesRecordBytes && i > start {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -65,6 +66,10 @@ type crashTest struct {
 	durable, pending *hostModel // pending differs from durable while pendingBatch is not known to be durable
 	pendingBatch     *Batch
 
+	staged           *stagedEntry // nil if no entry is staged
+	stagedFrameCount int64
+	segmentBytes     int // zero selects that of newTestOptions
+
 	checksEveryStep bool
 	reclaimsSpace   bool
 	errorPercent    int
@@ -108,8 +113,14 @@ func (c *crashTest) requireRecovered(log *Log, host wire.StoredHost) *hostModel 
 func (c *crashTest) writeBatch() {
 	if c.pendingBatch == nil {
 		c.pendingBatch, c.pending = c.durable.generateBatch(c.random)
+		if c.staged != nil {
+			c.staged.extendBatch(c.random, c.pendingBatch, c.pending)
+		}
 	}
 	if err := c.log.Write(c.pendingBatch); err == nil {
+		if c.log.lastFrame.countFrameBytes()%testBlockBytes != 0 { // only a staged frame starts within a block
+			c.stagedFrameCount++
+		}
 		c.durable, c.pendingBatch = c.pending, nil
 	} else if c.errorPercent == 0 && c.stopped == nil {
 		c.t.Fatal(err)
@@ -125,7 +136,9 @@ func (c *crashTest) reopenLog() {
 		if c.memory.CloseAll(); c.random.IntN(2) == 0 {
 			c.memory.Crash(c.random)
 		}
-		log, host, err := Open(newTestOptions(blockDestroyingFS{vfs.WithFaults(c.memory, c.runHook)}, c.random))
+		options := newTestOptions(blockDestroyingFS{vfs.WithFaults(c.memory, c.runHook)}, c.random)
+		options.SegmentBytes = cmp.Or(c.segmentBytes, options.SegmentBytes)
+		log, host, err := Open(options)
 		if err != nil && !errors.Is(err, syscall.EIO) {
 			c.t.Fatal(err)
 		}

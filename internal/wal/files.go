@@ -47,7 +47,7 @@ func (l *Log) countUsedBytes() (usedBytes int64) {
 func (l *Log) reserveSpace(frameBytes int64) (file *segmentFile, offset int64, err error) {
 	var current *segmentFile
 	if l.writeOffset > 0 {
-		current = l.index.segments[len(l.index.segments)-1].file
+		current = l.getNewestFile()
 		if l.writeOffset+frameBytes <= current.size {
 			if l.prefersNewSegment && len(l.index.segments) < maxSegmentCount {
 				if spare, _ := l.takeSpare(frameBytes); spare != nil {

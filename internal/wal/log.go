@@ -84,7 +84,8 @@ type Log struct {
 	frameBuffer       []byte
 	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
 	lastSegmentNumber uint64
-	prefersNewSegment bool  // the newest segment is to be emptied
+	prefersNewSegment bool // the newest segment is to be emptied
+	staging           staging
 	indexErr          error // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex

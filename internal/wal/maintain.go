@@ -89,7 +89,7 @@ func (l *Log) isZeroFillDue(spare *segmentFile) bool {
 	if l.reclamation.volume.IsScarce {
 		return spare.filledBytes == 0 // enough for a start that can allocate nothing
 	}
-	current := l.index.segments[len(l.index.segments)-1].file
+	current := l.getNewestFile()
 	return float64(spare.filledBytes)/float64(spare.size) <= float64(l.usedSegmentBytes)/float64(current.size)*4/3
 }
 

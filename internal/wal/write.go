@@ -15,8 +15,8 @@ func (l *Log) Write(batch *Batch) error { return l.WriteAndNotify(batch, func() 
 // afterwards, under the same hold of the mutex, so that every read that follows notify sees the batch. notify must not
 // call the log. An error after notify means that the batch was malformed, and fails all further writes.
 func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
-	if batch.Len() > maxBatchBytes {
-		return fmt.Errorf("the batch has %d bytes, above the limit of %d", batch.Len(), maxBatchBytes)
+	if size := len(batch.records) + len(batch.attachment.data); size > maxBatchBytes {
+		return fmt.Errorf("the batch has %d bytes, above the limit of %d", size, maxBatchBytes)
 	}
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
@@ -26,25 +26,50 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if l.indexErr != nil {
 		return l.indexErr
 	}
+	piece := batch.piece // notify lets the caller reuse the batch
+	var gapBytes int64
 	l.mutex.Lock()
 	header, deadCount := l.beginFrame(batch)
+	if piece.data != nil && piece.start == 0 {
+		gapBytes = l.planStaging(&piece)
+	}
 	l.mutex.Unlock()
 
-	l.frameBuffer = append(reserveBytes(l.frameBuffer, batch.Len()+int(l.blockBytes)), batch.records...)
-	written, err := l.writeFrame(header)
+	written, err := l.writeBatch(header, batch)
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
 	}
 
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.commitFrame(&written)
 	l.reclamation.batchBytes += roundUp(int64(batch.Len()), l.blockBytes)
-	l.meanBatchSize += (batch.Len() - l.meanBatchSize) / 8
+	l.meanBatchSize += (len(batch.records) - l.meanBatchSize) / 8
 	notify()
-	l.indexErr = l.index.applyFrame(written.body, written.offset)
+	l.indexErr = l.index.applyWrittenFrame(&written)
 	l.retireSegments(deadCount)
+	l.mutex.Unlock()
+	if piece.data != nil && l.indexErr == nil {
+		l.writePiece(&piece, gapBytes)
+	}
 	return l.indexErr
+}
+
+// writeBatch adds the batch to the frame that beginFrame has begun, and makes that durable.
+func (l *Log) writeBatch(header frameHeader, batch *Batch) (writtenFrame, error) {
+	a, start := batch.attachment, len(l.frameBuffer)
+	l.frameBuffer = append(reserveBytes(l.frameBuffer, len(batch.records)+int(l.blockBytes)), batch.records...)
+	if batch.piece.data == nil {
+		defer func() { l.staging = staging{} }()
+	}
+	if a.dataStart > 0 {
+		a.recordStart += start
+		a.dataStart += start
+		if l.canWriteAround(&a) {
+			return l.writeStagedFrame(header, &a)
+		}
+		l.frameBuffer = slices.Insert(l.frameBuffer, a.dataStart, a.data...)
+	}
+	return l.writeFrame(header)
 }
 
 // beginFrame fills l.frameBuffer with room for the header and with the records that must precede the batch. The frame
@@ -89,6 +114,8 @@ func (x *index) appendHostRecords(buffer []byte) []byte {
 type writtenFrame struct {
 	frame
 	file *segmentFile
+	// attachment, if it has data, is what body omits. Its offsets count from the start of the frame.
+	attachment attachment
 }
 
 // writeFrame completes the header, and writes and syncs l.frameBuffer.
@@ -105,20 +132,34 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	}
 	body := l.frameBuffer[frameHeaderBytes:unpaddedBytes]
 	sealRecords(body, l.lastSegmentNumber)
-	header.logID, header.segmentNumber = l.logID, l.lastSegmentNumber
-	header.bodyBytes, header.paddingBytes = uint32(len(body)), uint32(paddingBytes)
-	header.bodyChecksum = wire.UpdateChecksum(header.precedingChecksum, body)
+	l.completeHeader(&header, paddingBytes, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
-	if err = l.writeBlocks(file, l.frameBuffer, offset); err != nil {
+	err = l.writeToSegment(file, l.frameBuffer, offset)
+	return writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}, err
+}
+
+// completeHeader sets the fields of header that depend on the segment and on the sealed parts of the body.
+func (l *Log) completeHeader(header *frameHeader, paddingBytes int, bodyParts ...[]byte) {
+	header.logID, header.segmentNumber = l.logID, l.lastSegmentNumber
+	header.bodyBytes, header.paddingBytes, header.bodyChecksum = 0, uint32(paddingBytes), header.precedingChecksum
+	for _, part := range bodyParts {
+		header.bodyBytes += uint32(len(part))
+		header.bodyChecksum = wire.UpdateChecksum(header.bodyChecksum, part)
+	}
+}
+
+// writeToSegment is writeBlocks for the newest segment, which offset zero starts. An error ends that segment.
+func (l *Log) writeToSegment(file *segmentFile, data []byte, offset int64) error {
+	err := l.writeBlocks(file, data, offset)
+	if err != nil {
 		l.writeOffset = 0
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if file.failed = true; offset == 0 {
 			l.releaseFile(file)
 		}
-		return writtenFrame{}, err
 	}
-	return writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}, nil
+	return err
 }
 
 // writeBlocks returns when data is durable. A write that lacked space is repeated whole, so it depends on nothing that

@@ -41,6 +41,14 @@ func (r Record) AppendTo(buffer []byte) []byte {
 	return AppendEntries(AppendUvarint(AppendUvarint(buffer, r.Group), r.Commit), r.Entries)
 }
 
+// AppendRecordPrefix appends the encoding of group's Record with entry alone, up to the bytes of entry.Data.
+func AppendRecordPrefix(buffer []byte, group GroupID, entry Entry) []byte {
+	dataBytes := uint64(len(entry.Data))
+	entry.Data = nil
+	buffer = Record{Group: group, Entries: []Entry{entry}}.AppendTo(buffer)
+	return AppendUvarint(buffer[:len(buffer)-1], dataBytes) // replaces the length of zero
+}
+
 // DecodeRecord reads a Record. Its entries are valid until d reads further ones.
 func DecodeRecord(d *Decoder) Record {
 	return Record{Group: GroupID(d.ReadUvarint()), Commit: d.ReadUvarint(), Entries: d.readScratchEntries()}
