@@ -1,0 +1,9 @@
+package main
+
+var stagingDefects = []defect{
+	{"staged data of an earlier segment is used", "wal/staging.go", "s.segmentNumber == l.lastSegmentNumber && ", ""},
+	{"staged frame overwrites its predecessor", "wal/staging.go", "l.staging.offset-int64(a.dataStart) >= l.writeOffset", "true"},
+	{"piece overwrites a frame", "wal/staging.go", "&& l.writeOffset < s.offset", ""},
+	{"piece ends within a block", "wal/staging.go", "end -= end % int(l.blockBytes)", ""},
+	{"staging never starts a segment", "wal/staging.go", "l.prefersNewSegment = true", ""},
+}
