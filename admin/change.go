@@ -154,6 +154,7 @@ func (h *handler) runRequest(request *http.Request, action Action, extraNames ..
 	defer cancel()
 	result := &ChangeResult{HostID: h.host.ID(), Action: action, Succeeded: []termraft.GroupID{}, Failures: []Failure{}}
 	err = h.runChange(ctx, c, result)
+	h.models.expireModel()
 	if err == nil && len(result.Failures) > 0 {
 		h.logChange(request, action, errors.New(result.Failures[0].Error))
 	} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 )
@@ -46,7 +47,7 @@ type hostReplica struct {
 func buildClusterModel(survey *termraft.ClusterSurvey, local *Status, localRows []*groupRow) *clusterModel {
 	m := &clusterModel{
 		summary: Overview{
-			ClusterID: local.ClusterID, HostID: local.HostID, Catalog: local.Catalog,
+			ClusterID: local.ClusterID, HostID: local.HostID, Time: time.Now().UTC(), Catalog: local.Catalog,
 			PartialReason: survey.Cluster.PartialReason, MayLackGroups: survey.Cluster.PartialReason != "",
 		},
 		local: local, hosts: map[termraft.HostID]*clusterHost{}, problems: problemSet{}, localProblems: problemSet{},

@@ -98,7 +98,9 @@ func (m *clusterModel) diagnoseGroups() {
 		}
 		for i := range g.Members {
 			if member := &g.Members[i]; member.HostID != m.local.HostID {
-				if kind, predicate := diagnoseMember(member, g.findReplica(member.HostID)); kind != "" {
+				kind, predicate := diagnoseMember(member, g.findReplica(member.HostID))
+				// A member without a vote reports a missing leader as its own error, and the group has a card for that.
+				if kind != "" && (kind != ProblemReplicaError || member.Voter || g.Leader != 0) {
 					addFinding(newMemberFinding(kind, member.HostID, predicate))
 				}
 			}

@@ -2,15 +2,9 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"github.com/lorimer-scheduling/termraft"
 )
 
 const hostsPerPage = 20
@@ -66,75 +60,16 @@ func (h *handler) serveOverview(writer http.ResponseWriter, request *http.Reques
 	if p.err != nil {
 		return p.err
 	}
-	model, err := h.models.loadModel(request.Context(), h.host)
+	model, err := h.loadModel(request.Context())
 	if err == nil {
 		writeJSON(writer, http.StatusOK, model.selectOverview(&q))
 	}
 	return err
 }
 
-// modelLoader runs one survey at a time, so the cluster's work does not grow with the number of viewers.
-type modelLoader struct {
-	mutex  sync.Mutex
-	latest *modelLoad
-}
-
-type modelLoad struct {
-	hasBegun atomic.Bool
-	done     chan struct{}
-	model    *clusterModel
-	err      error
-}
-
-// loadModel returns the result of a survey that has begun after the call.
-func (l *modelLoader) loadModel(ctx context.Context, host *termraft.Host) (*clusterModel, error) {
-	l.mutex.Lock()
-	previous := l.latest
-	if previous != nil && !previous.hasBegun.Load() {
-		l.mutex.Unlock()
-		<-previous.done
-		return previous.model, previous.err
-	}
-	load := &modelLoad{done: make(chan struct{})}
-	l.latest = load
-	l.mutex.Unlock()
-	defer l.finishLoad(load)
-	if previous != nil {
-		<-previous.done
-	}
-	load.hasBegun.Store(true)
-	// Other requests may wait for the survey, and each of its steps has a timeout.
-	load.model, load.err = surveyCluster(context.WithoutCancel(ctx), host)
-	return load.model, load.err
-}
-
-// finishLoad also releases the model, which is large.
-func (l *modelLoader) finishLoad(load *modelLoad) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.latest == load {
-		l.latest = nil
-	}
-	close(load.done)
-}
-
-func surveyCluster(ctx context.Context, host *termraft.Host) (*clusterModel, error) {
-	var local *Status
-	var rows []*groupRow
-	var inspection sync.WaitGroup
-	inspection.Go(func() { local, rows = inspectHost(ctx, host) })
-	survey, err := host.SurveyCluster(ctx)
-	inspection.Wait()
-	if err != nil {
-		return nil, err
-	}
-	return buildClusterModel(&survey, local, rows), nil
-}
-
 // selectOverview does not modify m, which concurrent requests share.
 func (m *clusterModel) selectOverview(q *overviewQuery) *Overview {
 	overview := m.summary
-	overview.Time = time.Now().UTC()
 	overview.hostRowCount = len(m.listedHosts)
 	overview.Hosts = []OverviewHost{}
 	overview.Groups = []OverviewGroup{}

@@ -16,7 +16,8 @@ type Overview struct {
 	ClusterID string `json:"cluster_id"`
 	// HostID is the host that has asked the others.
 	HostID termraft.HostID `json:"host_id"`
-	Time   time.Time       `json:"time"`
+	// Time is the end of the survey. A cluster of 100 hosts or more reuses one for 5 s for each 100.
+	Time time.Time `json:"time"`
 	// Healthy and Problems are as in [Status].
 	Healthy  bool      `json:"healthy"`
 	Problems []Problem `json:"problems"`

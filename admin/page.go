@@ -63,7 +63,7 @@ func (h *handler) servePage(writer http.ResponseWriter, request *http.Request) e
 	}
 	p.Filter = request.URL.Query()
 	p.Query.Del("result")
-	model, err := h.models.loadModel(request.Context(), h.host)
+	model, err := h.loadModel(request.Context())
 	if err != nil {
 		return err
 	}
@@ -87,6 +87,9 @@ func newRejectedPage(query url.Values, err error) *page {
 	}
 	return p
 }
+
+// IsReused reports whether the survey is older than the page's refresh interval.
+func (p *page) IsReused() bool { return time.Since(p.Time) > reusePeriod }
 
 // IsDecommissioned reports whether the host that serves the page is. It then knows nothing about the cluster.
 func (p *page) IsDecommissioned() bool {

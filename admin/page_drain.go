@@ -48,6 +48,7 @@ func (h *handler) runPageDrain(request *http.Request) (*ChangeResult, error) {
 		return nil, p.err
 	}
 	err := diagnosis.DrainHost(steps)
+	h.models.expireModel()
 	h.logChange(request, ActionDrain, err)
 	if err != nil {
 		return nil, fmt.Errorf("host %d is NOT safe to stop: %w", h.host.ID(), err)

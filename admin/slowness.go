@@ -15,7 +15,7 @@ func isApplyBottleneck(utilization float64) bool { return utilization >= apply.S
 func describeImpairment(impairment termraft.Impairment, frozenShare float64) string {
 	switch impairment {
 	case termraft.ImpairmentFreezing:
-		return fmt.Sprintf("freezes: its process has not run for %.0f%% of the last ten seconds", 100*frozenShare)
+		return fmt.Sprintf("freezes: its process has not run for at least %.0f%% of the last ten seconds", 100*frozenShare)
 	case termraft.ImpairmentRestarting:
 		return "keeps restarting: its last runs have all ended soon after their start"
 	default:
