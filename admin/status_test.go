@@ -240,6 +240,7 @@ func TestStatusOfSurvivorDoesNotBlameGroupThatItHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := diagnosistest.StartCluster(t, 4, 2)
 		host := cluster.GetHost(1)
+		require.NoError(t, cluster.GetHost(4).WaitReady(t.Context()))
 		require.NoError(t, host.SetGroupPlacement(t.Context(), 2, termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}))
 		cluster.WaitUntil("host 1 has deleted group 2", func() bool { return len(host.StoredGroups()) == 1 })
 		for _, id := range cluster.GetHostIDs() {

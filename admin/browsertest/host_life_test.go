@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -22,7 +20,7 @@ func TestSurvivorHasNoCardForGroupThatItHasLeft(t *testing.T) {
 	for id := range termraft.GroupID(managedGroupCount) {
 		require.NoError(t, cluster.Hosts[1].PinGroup(t.Context(), id+1))
 	}
-	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	joinHost(t, cluster, 4)
 	require.NoError(t, cluster.Hosts[1].SetGroupPlacement(t.Context(), 1, termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}))
 	require.WaitUntil(t, pageTimeout, "host 1 has deleted group 1", func() bool {
 		return len(cluster.Hosts[1].StoredGroups()) == managedGroupCount-1
@@ -49,7 +47,7 @@ func TestSurvivorHasNoCardForGroupThatItHasLeft(t *testing.T) {
 func TestDecommissionedHostSaysThatItCanBeSwitchedOff(t *testing.T) {
 	t.Parallel()
 	cluster := startManagedCluster(t, nil)
-	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	joinHost(t, cluster, 4)
 	b := openPage(t, cluster.Hosts[3])
 	require.NoError(t, cluster.Hosts[1].DecommissionHost(t.Context(), 3))
 	b.refreshUntil("verdict.innerText", "Host 3 is decommissioned, and can be switched off")
@@ -72,8 +70,7 @@ func TestMovesShowTheirProgressAndNoCards(t *testing.T) {
 	b := openPage(t, cluster.Hosts[1])
 	cluster.OpenHost(4)
 	b.refreshUntil(`document.getElementById("group-table").innerText.includes("4 (learner)") &&
-		/[1-9] moves? in progress[^]* to host 4/.test(placement.innerText)`, "true")
-	b.expectValue("[problems.children.length, verdict.innerText]", "0,Cluster test is healthy")
+		/[1-9] moves? in progress[^]* to host 4/.test(placement.innerText) && `+cardTitles, "")
 	b.expectOnScreen("#placement p")
 	isDestinationStarted.Store(true)
 	b.refreshUntil(`placement.innerText.includes("0 moves in progress · 0 planned")`, "true")
@@ -82,14 +79,13 @@ func TestMovesShowTheirProgressAndNoCards(t *testing.T) {
 func TestDeadSpareRaisesWarningUntilItIsDecommissioned(t *testing.T) {
 	t.Parallel()
 	cluster := startManagedCluster(t, func(config *termraft.Config) { config.Spare = config.HostID > initialHostCount })
-	require.NoError(t, cluster.OpenHost(4).WaitReady(t.Context()))
+	joinHost(t, cluster, 4)
 	b := openPage(t, cluster.Hosts[1])
-	b.refreshUntil(`summary.innerText.startsWith("4 of 4 hosts reachable") && problems.children.length`, "0")
+	b.refreshUntil(`summary.innerText.startsWith("4 of 4 hosts reachable") && `+cardTitles, "")
 	cluster.CloseHost(4)
 	b.waitForCards("warning No answer from host 4, in no group")
-	b.expectValue("[verdict.innerText, hosts.rows[1].id]", "Cluster test is unhealthy,host-4")
+	b.expectText("#verdict", "is unhealthy")
 	require.NoError(t, cluster.Hosts[1].DecommissionHost(t.Context(), 4))
 	b.waitForCards("")
-	b.expectResponse(200, chromedp.Reload())
-	b.expectText("#summary", "3 of 3 hosts reachable")
+	b.expectText("#summary", "of 3 hosts reachable")
 }

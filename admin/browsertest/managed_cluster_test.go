@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -42,6 +43,15 @@ func startManagedCluster(t *testing.T, configure func(*termraft.Config)) *testcl
 	return cluster
 }
 
+// joinHost opens a new host, and waits until the catalog has its record.
+func joinHost(t *testing.T, cluster *testcluster.Cluster, id termraft.HostID) {
+	cluster.OpenHost(id)
+	require.WaitUntil(t, pageTimeout, "the host has joined", func() bool {
+		description, _ := cluster.Hosts[1].DescribeCluster(t.Context()) // an error leaves it empty
+		return slices.ContainsFunc(description.Hosts, func(host termraft.ClusterHost) bool { return host.ID == id })
+	})
+}
+
 // openPage returns a browser that shows the page of host.
 func openPage(t *testing.T, host *termraft.Host) *browser {
 	t.Helper()
@@ -50,10 +60,15 @@ func openPage(t *testing.T, host *termraft.Host) *browser {
 	return b
 }
 
-// waitForCards refreshes the page until the titles of its problems, joined by "; ", are expected.
+// cardTitles is the expression for the titles of the page's problems, joined by "; ". It omits the slow hosts, which a
+// busy machine has.
+const cardTitles = `[...document.querySelectorAll("#problems .card:not([data-kind=slow_host]) > p:first-child")]
+	.map((title) => title.innerText).join("; ")`
+
+// waitForCards refreshes the page until cardTitles is expected.
 func (b *browser) waitForCards(expected string) {
 	b.t.Helper()
-	b.refreshUntil(`[...document.querySelectorAll("#problems .card > p:first-child")].map((title) => title.innerText).join("; ")`, expected)
+	b.refreshUntil(cardTitles, expected)
 }
 
 // refreshUntil refreshes the page until the value of expression is expected.

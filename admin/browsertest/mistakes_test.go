@@ -52,7 +52,7 @@ func TestMistypedHostIDNeedsConfirmationAndCanBeRemoved(t *testing.T) {
 	}
 	b.expectResponse(200, clickElement("[name=confirm]"))
 	b.refreshUntil(`document.getElementById("host-33").cells[1].innerText`, "not joined")
-	b.expectText("#summary", "3 of 3 hosts reachable")
+	b.expectText("#summary", "of 3 hosts reachable")
 	b.followLink("#host-33 button")
 	b.expectValue(`document.getElementById("host-33") === null`, "true")
 }

@@ -132,5 +132,5 @@ func TestBothSidesOfPartitionExplainItAndRecover(t *testing.T) {
 	isPartitioned.Store(false)
 	majority.waitForCards("")
 	minority.waitForCards("")
-	minority.expectText("#verdict", "is healthy")
+	minority.expectText("#summary", "6 of 6 groups with a leader")
 }

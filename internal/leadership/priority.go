@@ -37,6 +37,8 @@ type PriorityTracker struct {
 	isFreezing bool
 
 	slow, failure penalty
+	// reportedSlow is slow without IgnoresSlowness, because the operator must still find the host.
+	reportedSlow penalty
 	// roundTripTest finds long links, even among busy hosts. delayTest finds lossy links and slow disks.
 	roundTripTest, delayTest slownessTest
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
@@ -54,7 +56,7 @@ func (s *PriorityTracker) GetImpairment(now time.Duration) Impairment {
 		return ImpairmentFreezing
 	case s.IsRestarting:
 		return ImpairmentRestarting
-	case now < s.slow.until:
+	case now < s.reportedSlow.until:
 		return ImpairmentSlow
 	}
 	return ""
@@ -103,8 +105,11 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
-	if (isDistant || isDelayed || isFreezingAlone) && !s.IgnoresSlowness {
-		s.slow.extend(now, s.ElectionTimeout)
+	if isDistant || isDelayed || isFreezingAlone {
+		s.reportedSlow.extend(now, s.ElectionTimeout)
+		if !s.IgnoresSlowness {
+			s.slow = s.reportedSlow
+		}
 	}
 }
 

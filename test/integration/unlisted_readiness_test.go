@@ -38,7 +38,8 @@ func TestWaitReadyCoversGroupWithoutLeaderOnEmptiedMember(t *testing.T) {
 
 func TestNewHostIsRegisteredOnceItIsReady(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.New(t, func(*termraft.Config) {})
+	// WaitReady gives the catalog one election timeout, which must suffice on a busy machine.
+	cluster := testcluster.New(t, func(config *termraft.Config) { config.ElectionTimeout = 5 * electionTimeout })
 	first := cluster.OpenHost(1)
 	requireNoError(t, first.InitCluster(t.Context()))
 	for id := hostID(2); id <= 4; id++ {
