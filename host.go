@@ -91,7 +91,8 @@ func (h *Host) newCoreConfig() host.Config {
 }
 
 // AdoptDataDir declares that the directory at path, which was moved or copied, is the host's current and only one.
-// Without it, a host that finds its files replaced assumes an outdated backup, and rejoins its groups as a new member.
+// Without it, a host that finds its files replaced, or its address changed, assumes an outdated copy, and rejoins its
+// groups as a new member. That needs a majority of their other voters.
 //
 // The host must not be running. Adopting a directory that lacks anything the host ever wrote can lose committed data.
 func AdoptDataDir(path string) error {

@@ -23,7 +23,7 @@ func InspectDataDirFS(filesystem vfs.FS, path string) (DataDirReport, error) {
 
 // AdoptDataDirFS is [AdoptDataDir] for a host whose [Config].FS is filesystem.
 func AdoptDataDirFS(filesystem vfs.FS, path string) error {
-	if err := storage.Adopt(host.NewLogOptions(filesystem, path), catalog.AdoptClone); err != nil {
+	if err := storage.Adopt(host.NewLogOptions(filesystem, path), catalog.AdoptDirectory); err != nil {
 		return fmt.Errorf("termraft: adopt %q: %w", path, err)
 	}
 	return nil

@@ -18,7 +18,8 @@ type RestoreOptions struct {
 	// ClusterID names the new cluster. It must not have been used before, so that no other cluster's host is accepted.
 	ClusterID string
 	HostID    HostID
-	// Voters, if set, become the voters of every group. By default each group keeps the voters that the backup lists.
+	// Voters, if set, become the voters of every group. By default each group keeps the voters and the non-voters
+	// that the backup lists.
 	// A managed group stays managed, with this many voters.
 	Voters []HostID
 	// UsedTerm, if set, is the highest term that any group has used, such as the highest fencing token that an outside
@@ -29,7 +30,8 @@ type RestoreOptions struct {
 }
 
 // RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
-// the groups of which that host is a voter. Call it for each host, with the same backups, then start the hosts. If a
+// the groups of which that host is a member. Call it for each host, with the same backups, then start the hosts. A host
+// serves once every voter of its groups has run, restored or empty: a silent one may know of an earlier restore. If a
 // group is in several backups, the copy with the highest last term and index is used. Unrelated groups with one id are
 // an error. The entries that follow the snapshots are held in memory, and all of them become committed.
 //

@@ -12,7 +12,8 @@ import (
 
 // GroupRestoreOptions configures [Host.RestoreGroup].
 type GroupRestoreOptions struct {
-	// Voters must include the calling host. The default is the voters that the backup lists.
+	// Voters must include the calling host. The default is the voters that the backup lists, and then
+	// the group also keeps those of its non-voters that this cluster knows.
 	Voters []HostID
 	// LastIndex, if set, drops the backup's entries after it. It cannot precede the backup's snapshot, so it is of use only
 	// with the backup of a halted or stopped replica.
@@ -55,7 +56,10 @@ func (h *Host) RestoreGroup(
 		h.core.DiscardStagedGroup(staged)
 		return BackupGroup{}, err
 	}
-	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), options.UsedTerm)
+	nonVoters := slices.DeleteFunc(slices.Clone(staged.Snapshot.Membership.NonVoters), func(host wire.HostID) bool {
+		return len(options.Voters) > 0 || !h.findAddress(ctx, HostID(host))
+	})
+	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), nonVoters, options.UsedTerm)
 }
 
 func (h *Host) checkRestoredVoters(ctx context.Context, voters []HostID) error {

@@ -145,6 +145,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainCatalogVoters()
 		a.maintainPlacement()
 	}
+	a.separateCopy()
 	a.disconnectClone()
 	a.publishClusterError()
 	a.isIdle = a.deadline == raft.Never

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -29,6 +30,11 @@ type Registry struct {
 	hasMetOriginal bool
 
 	hasNewAddress bool
+	// formerAddresses holds the peers' addresses from before the move, if this run has a new address.
+	formerAddresses map[wire.HostID][]string
+	// joinsFromNewAddress is set by NewRegistry, and joinOnce guards a later call of RegistryConfig.OnJoinFromNewAddress.
+	joinsFromNewAddress bool
+	joinOnce            sync.Once
 	// reportedDuplicate is the last other process with this host's id that was passed to OnDuplicateID.
 	reportedDuplicate atomic.Uint64
 	// catalogState is that of this host's replica of the catalog, or nil.
@@ -51,6 +57,8 @@ type RegistryConfig struct {
 	FetchGreetings func(host wire.HostID, addresses []string, greeting []byte) [][]byte
 	// OnDuplicateID, if set, is called when a peer has met another process with this host's id.
 	OnDuplicateID func(error)
+	// OnJoinFromNewAddress, if set, must post a loop.JoinFromNewAddress. It is called during a handshake.
+	OnJoinFromNewAddress func()
 }
 
 type registryContent struct {
@@ -65,9 +73,16 @@ type registryContent struct {
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 	// Address is the one that the last run announced.
 	Address string `json:"address,omitempty"`
+	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.
+	DirectoryToken uint64 `json:"token,omitempty"`
+	// HasMoved says that the replicas still have the ids that they had at an earlier address. IsAdopted says that the
+	// next run keeps them, whatever its address.
+	HasMoved  bool `json:"moved,omitempty"`
+	IsAdopted bool `json:"adopted,omitempty"`
 	// IsCopy says that the host may be part of a copy of its cluster, so that the stored addresses lead to the original.
 	IsCopy bool `json:"copy,omitempty"`
-	// IsClone says that the host is known to be a copy, because its original ran at the same time. It implies IsCopy.
+	// IsClone says that the host is known to be a copy: its original ran at the same time, or it has had a leader
+	// among the copies. It implies IsCopy.
 	IsClone bool `json:"clone,omitempty"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
@@ -114,6 +129,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	if state.Incarnation == 0 {
 		content.IsNew = true
 		content.MayLackGroups = true
+		content.DirectoryToken = cmp.Or(content.DirectoryToken, config.Process)
 		state.Registry = encodeJSON(&content)
 	}
 	for host, peer := range content.Peers {
@@ -123,15 +139,11 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 			content.Peers[host] = peer
 		}
 	}
-	hasNewAddress := content.hasNewAddress(&config)
-	if content.isProbablyCopied(&config) {
-		content.markAsCopy()
+	r := &Registry{
+		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]process{},
 	}
-	content.Address = config.Address
-	return &Registry{
-		config: config, content: content, incarnation: state.Incarnation, revision: 1,
-		processes: map[wire.HostID]process{}, hasNewAddress: hasNewAddress,
-	}, err
+	r.compareAddresses()
+	return r, err
 }
 
 // update calls change, and returns the revision that covers it.

@@ -12,7 +12,7 @@ import (
 // its original restarts. But a directory that is at a new address while its id runs elsewhere is certainly a copy. It
 // stores that, and from then on connects only to other copies.
 
-// markAsClone handles the evidence that another process has this host's id, or that of a peer with which it has moved.
+// markAsClone handles the evidence that another copy of this directory runs, or of that of a peer with which it has moved.
 // A host that has kept its address is the original, and an empty one only replaces a machine that is still running.
 func (r *Registry) markAsClone() {
 	r.mutex.Lock()
@@ -41,7 +41,7 @@ func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch own := &r.content; {
-	case own.IsClone && !g.IsCopy && !g.IsNew:
+	case own.IsClone && g.isOriginal():
 		return describeClone(r.config.Host)
 	case g.IsClone && !own.IsCopy && (!own.IsNew || r.hasMetOriginal):
 		return describeClone(host)
@@ -50,7 +50,7 @@ func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
 }
 
 func describeClone(host wire.HostID) error {
-	return fmt.Errorf("host %d is a copy that has run beside its original, so it connects only to other copies; if it is "+
+	return fmt.Errorf("host %d is a copy that has run beside its original or without it, so it connects only to other copies; if it is "+
 		"to replace the original, stop both, and empty its data directory or run `termraft adopt` (AdoptDataDir) on it", host)
 }
 
@@ -62,19 +62,4 @@ func (a *Agent) disconnectClone() {
 			a.environment.Disconnect(host)
 		}
 	}
-}
-
-// adoptedAddress is no host's address, so the next run of an adopted clone can be found to be one again.
-const adoptedAddress = "adopted"
-
-// AdoptClone lets the host of state try to replace its original. It reports whether that has changed state.
-func AdoptClone(state *wire.HostState) (hasChanged bool) {
-	content, err := decodeRegistry(state)
-	if err != nil || !content.IsClone {
-		return false
-	}
-	content.IsClone = false
-	content.Address = adoptedAddress
-	state.Registry = encodeJSON(&content)
-	return true
 }

@@ -11,27 +11,47 @@ import (
 // be a copy uses only the addresses that it was given, or has heard since from running hosts. Those that it hears from
 // are copies too, or else confirm that it is none. See journal/clones-and-copies.md.
 
-// isProbablyCopied reports whether the host has a new address, and none of its Peers is where the directory knew it.
-func (c *registryContent) isProbablyCopied(config *RegistryConfig) bool {
-	hasMovedPeer := false
+// compareAddresses finds out at the start whether the directory has moved, and whether its Peers have.
+func (r *Registry) compareAddresses() {
+	c, config := &r.content, &r.config
+	// A release with protocol version 4 stores no Address.
+	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
+	r.hasNewAddress = previous != "" && previous != config.Address
+	formerAddresses := c.listKnownAddresses()
+	var hasUnmovedPeer, hasMovedPeer, isPreviousReassigned bool
 	for host, address := range config.Peers {
-		if peer := c.Peers[host]; host != config.Host {
-			if address == peer.Announced || address == peer.Registered && !c.IsCopy {
-				return false
-			}
-			hasMovedPeer = hasMovedPeer || cmp.Or(peer.Announced, peer.Registered) != ""
+		if host != config.Host {
+			hasUnmovedPeer = hasUnmovedPeer || slices.Contains(formerAddresses[host], address)
+			hasMovedPeer = hasMovedPeer || cmp.Or(c.Peers[host].Announced, c.Peers[host].Registered) != ""
+			isPreviousReassigned = isPreviousReassigned || address == previous
 		}
 	}
-	if config.Address == "" {
-		return hasMovedPeer
+	// No original runs at an address that the operator has given to another host.
+	if r.hasNewAddress && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0 {
+		r.formerAddresses = formerAddresses
+		r.joinsFromNewAddress = hasUnmovedPeer
+		c.HasMoved = !hasUnmovedPeer
 	}
-	return c.hasNewAddress(config)
+	if !hasUnmovedPeer && (config.Address == "" && hasMovedPeer || config.Address != "" && r.hasNewAddress) {
+		c.markAsCopy()
+	}
+	r.hasNewAddress = r.hasNewAddress || c.IsAdopted && c.IsCopy // an adopted clone can be found to be one again
+	c.IsAdopted = false
+	c.Address = config.Address
 }
 
-// hasNewAddress falls back to the catalog's record, because a release with protocol version 4 stores no Address.
-func (c *registryContent) hasNewAddress(config *RegistryConfig) bool {
-	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
-	return previous != "" && previous != config.Address
+// listKnownAddresses returns the addresses at which the directory knows each peer.
+func (c *registryContent) listKnownAddresses() map[wire.HostID][]string {
+	addresses := map[wire.HostID][]string{}
+	for host, peer := range c.Peers {
+		if peer.Announced != "" {
+			addresses[host] = append(addresses[host], peer.Announced)
+		}
+		if peer.Registered != "" && !c.IsCopy {
+			addresses[host] = append(addresses[host], peer.Registered)
+		}
+	}
+	return addresses
 }
 
 // markAsCopy sets the stored addresses aside, until a host confirms that they are of this cluster.
@@ -50,7 +70,7 @@ func (c *registryContent) markAsCopy() {
 func (r *Registry) compareCopyStatus(g *greeting) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasMetOriginal = r.hasMetOriginal || !g.IsCopy && !g.IsNew && !r.content.IsClone
+	r.hasMetOriginal = r.hasMetOriginal || g.isOriginal() && !r.content.IsClone
 	isCopy := !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
 	if isCopy != r.content.IsCopy {
 		r.content.IsCopy = isCopy

@@ -15,12 +15,16 @@ type greeting struct {
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
 	// Process is random for each run of the host. Protocol version 4 has none.
 	Process uint64 `json:"process,omitempty"`
-	// IsCopy and IsClone are those of registryContent.
-	IsCopy  bool `json:"copy,omitempty"`
-	IsClone bool `json:"clone,omitempty"`
+	// DirectoryToken, IsCopy and IsClone are those of registryContent.
+	DirectoryToken uint64 `json:"token,omitempty"`
+	IsCopy         bool   `json:"copy,omitempty"`
+	IsClone        bool   `json:"clone,omitempty"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
 }
+
+// isOriginal reports whether the sender is neither empty nor a copy.
+func (g *greeting) isOriginal() bool { return !g.IsCopy && !g.IsNew }
 
 // GetGreeting returns this host's part of a handshake.
 func (r *Registry) GetGreeting() []byte {
@@ -29,6 +33,7 @@ func (r *Registry) GetGreeting() []byte {
 	return encodeJSON(&greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
+		DirectoryToken: r.content.DirectoryToken,
 	})
 }
 
@@ -49,9 +54,10 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	if err := r.checkCloneStatus(host, &g); err != nil {
 		return err
 	}
-	if err := r.admitProcess(host, g.getProcess()); err != nil {
+	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
+	r.joinUnmovedHost(host, &g)
 	r.compareCopyStatus(&g)
 	if g.Address != "" {
 		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })

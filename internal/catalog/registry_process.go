@@ -20,9 +20,10 @@ type process struct {
 
 func (g *greeting) getProcess() process { return process{ID: g.Process, Address: g.Address} }
 
-// admitProcess fails if another process than newcomer answers as host. A refusal or silence admits it, so that a
-// machine can be replaced.
-func (r *Registry) admitProcess(host wire.HostID, newcomer process) error {
+// admitProcess fails if another process than the sender of g answers as host. A refusal or silence admits it, so that
+// a machine can be replaced.
+func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
+	newcomer := g.getProcess()
 	if addresses := r.listRivalAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
 		for _, data := range r.config.FetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
 			var answer greeting
@@ -30,7 +31,12 @@ func (r *Registry) admitProcess(host wire.HostID, newcomer process) error {
 			isValid := json.Unmarshal(data, &answer) == nil && r.checkAdmission(host, &answer) == nil
 			// A clone that was admitted while its original was down must not keep that out.
 			if isValid && answer.getProcess() != newcomer && (!answer.IsClone || r.IsCopy()) {
-				return describeDuplicate(host, answer.Address, newcomer.Address)
+				refusal := describeDuplicate(host, answer.Address, newcomer.Address)
+				// A machine that has restarted empty is not the original of the volume that was taken from it.
+				if answer.DirectoryToken == g.DirectoryToken {
+					refusal.Code = wire.RefusalDuplicateID
+				}
+				return refusal
 			}
 		}
 	}
@@ -76,8 +82,8 @@ func (r *Registry) reportOwnDuplicate(newcomer *process) {
 	}
 }
 
-func describeDuplicate(host wire.HostID, address, newAddress string) error {
-	return wire.RefusalError{Code: wire.RefusalDuplicateID, Text: fmt.Sprintf(
+func describeDuplicate(host wire.HostID, address, newAddress string) wire.RefusalError {
+	return wire.RefusalError{Text: fmt.Sprintf(
 		"two processes have host id %d: one runs at %q, so the other, which announces %q, is refused until that has stopped",
 		host, address, newAddress)}
 }

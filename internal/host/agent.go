@@ -21,6 +21,10 @@ func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
 		OnChange: h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchGreetings: h.fetchGreetings,
 		OnDuplicateID: func(err error) { h.config.Logger.Error("another process has this host's id", "error", err) },
+		OnJoinFromNewAddress: func() {
+			<-h.duplicateCheck.engineStarted
+			h.Engine.PostEvent(loop.JoinFromNewAddress{})
+		},
 	}, state)
 	if versions := h.GetProtocolVersions(); err == nil && versions.Min > versions.Max {
 		return fmt.Errorf("the cluster has finalized its upgrade to protocol version %d, but this build speaks at most %d",

@@ -117,6 +117,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits:         limits,
 			AdmissionDelay: h.getAdmissionDelay(), HoldsFences: h.Registry.IsRecoveryUnchecked(),
+			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

@@ -70,9 +70,9 @@ func (h *Host) DiscardStagedGroup(staged *storage.StagedGroup) {
 	}
 }
 
-// RestoreGroup creates a group with voters from staged, and waits until it serves a read on this host.
+// RestoreGroup creates a group with voters and nonVoters from staged, and waits until it serves a read on this host.
 func (h *Host) RestoreGroup(
-	ctx context.Context, staged *storage.StagedGroup, voters []wire.HostID, usedTerm uint64,
+	ctx context.Context, staged *storage.StagedGroup, voters, nonVoters []wire.HostID, usedTerm uint64,
 ) error {
 	minTerm, err := storage.ComputeRecoveryTerm(staged.SourceTerm, staged.CreatedAt, usedTerm)
 	var records []*catalog.GroupRecord
@@ -88,7 +88,9 @@ func (h *Host) RestoreGroup(
 		h.DiscardStagedGroup(staged)
 		return err
 	}
-	if err = h.storeRestoredLog(staged, records[0].BuildRestoredMembership(staged.Last.Index+1)); err != nil {
+	membership := records[0].BuildRestoredMembership(staged.Last.Index + 1)
+	membership.NonVoters = nonVoters
+	if err = h.storeRestoredLog(staged, membership); err != nil {
 		return err
 	}
 	return h.waitForRestoredGroup(ctx, staged.ID)

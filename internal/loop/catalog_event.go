@@ -17,6 +17,7 @@ type clusterState struct {
 	summary          HostSummary // the last one in an output
 	stamp            wire.CatalogStamp
 	hasJoined        bool // the host had an incarnation at the end of the previous step
+	hasHadLeader     bool // see HostSummary
 	nextComparisonAt time.Duration
 	err              error // see SetClusterError
 }

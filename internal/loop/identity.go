@@ -2,6 +2,8 @@ package loop
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -10,13 +12,20 @@ import (
 // recoverIdentity starts the check for a rollback, and replaces the replica ids that stored cannot vouch for.
 func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	isSoleVoter := false
+	voterHosts := map[wire.HostID]bool{}
 	for _, r := range l.replicas {
 		voters := r.raft.GetMembership().Voters
 		isSoleVoter = isSoleVoter || len(voters) == 1 && voters[0].Host == l.config.Host
+		for _, voter := range voters {
+			voterHosts[voter.Host] = true
+		}
 	}
 	l.peers = peer.NewTable(&l.environment, boot, stored, l.config.Contacts, isSoleVoter)
 	l.peers.HoldFences(l.config.HoldsFences)
 	l.peers.ExtendVerification(l.config.AdmissionDelay)
+	if stored.State.IsRestoreUnchecked {
+		l.peers.AwaitRestoreWitnesses(slices.Sorted(maps.Keys(voterHosts)))
+	}
 	for _, r := range l.listReplicas() {
 		if stored.State.Incarnation == 0 && r.id != wire.CatalogGroup {
 			r.raft.ReplaceID(false) // the disk may have been rolled back to before the id was used
@@ -26,10 +35,29 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	}
 	switch stored.Loss {
 	case wire.LossCopied:
-		l.replaceIDs(true, 0, "the data directory is a copy; replicas rejoin as new members, unless it is adopted")
+		l.forkDirectory("the data directory is a copy")
 	case wire.LossDamaged:
 		l.replaceIDs(false, 0, "the data directory is damaged; replicas rejoin as new members")
 	}
+	if l.config.JoinsFromNewAddress && stored.Loss != wire.LossCopied {
+		JoinFromNewAddress{}.handle(l)
+	}
+}
+
+// JoinFromNewAddress says that the directory has a new address, and is about to meet hosts that have kept theirs. It may
+// be an image whose original has run since, or will run again, so it must not vote with the original's replica ids.
+type JoinFromNewAddress struct{}
+
+func (JoinFromNewAddress) handle(l *Loop) {
+	l.forkDirectory("the data directory has a new address, and may be a copy")
+}
+
+// forkDirectory gives the directory and its replicas new ids, which an adoption can take back.
+func (l *Loop) forkDirectory(reason string) {
+	l.peers.ForkDirectory(slices.ContainsFunc(l.listReplicas(), func(r *replica) bool {
+		return r.raft.IsRecovering() && r.raft.GetHardState().PreviousReplica != 0
+	}))
+	l.replaceIDs(true, 0, reason+"; replicas rejoin as new members, unless it is adopted")
 }
 
 func (l *Loop) replaceIDs(adoptable bool, witness wire.HostID, message string) {

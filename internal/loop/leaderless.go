@@ -9,12 +9,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
+const lostMajorityAdvice = "start each host on the directory that it used last, and mount any missing volumes; " +
+	"otherwise adopt the copied or moved directories, or recover the group from the remaining replicas"
+
 var leaderlessErrors = [...]error{
-	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data; " +
-		"mount any missing volumes; otherwise adopt the copied directories, or recover the group from the remaining replicas"),
-	raft.LeaderlessUnaccepted: errors.New("this replica has lost or copied its data, " +
-		"and the other voters elect no leader; " +
-		"if a majority has, mount any missing volumes, adopt the copied directories or recover the group"),
+	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data, has moved it to a new " +
+		"address, or runs on other directories than those that last voted; " + lostMajorityAdvice),
+	raft.LeaderlessUnaccepted: errors.New("this replica has lost or copied its data, has moved it to a new address, or " +
+		"was replaced by another directory of its host, and the other voters elect no leader; start those; " +
+		"if a majority is in this state, " + lostMajorityAdvice),
 	raft.LeaderlessEmpty: errors.New("this replica is empty, and no leader has contacted it; " +
 		"the status of the replicas that have data says whether the group has lost its majority"),
 	raft.LeaderlessForeignLeader: errors.New("another host leads a different group with this id, " +
@@ -35,7 +38,10 @@ func (l *Loop) getStatusError(r *replica) error {
 	if r.raft.GetLeader() == 0 {
 		reason := r.raft.GetLeaderlessReason()
 		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
-		if reason == raft.LeaderlessNotVoter { // it names no cause
+		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 {
+			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
+				"start hosts %v, restored or empty", hosts)
+		} else if reason == raft.LeaderlessNotVoter { // it names no cause
 			groupErr, lastErr = nil, groupErr
 		} else if r.raft.GetLastIndex() == 0 {
 			creationErr = r.creationErr

@@ -39,6 +39,8 @@ type Config struct {
 	HoldsFences bool
 	// AdmissionDelay is the time for which peers may hold back their first frames, because the host has a new address.
 	AdmissionDelay time.Duration
+	// JoinsFromNewAddress makes the loop begin with a JoinFromNewAddress.
+	JoinsFromNewAddress bool
 	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.
 	Contacts         []wire.HostID
 	ElectionTimeout  time.Duration

@@ -68,6 +68,8 @@ type HostSummary struct {
 	// IsVerified says that the check for a rollback at the start has finished.
 	IsVerified     bool
 	IdentityResets uint64
+	// HasHadLeader says that some replica has led or followed a leader in this run.
+	HasHadLeader bool
 	// DurableRevision is the Revision of the last StoreRegistry that is on disk.
 	DurableRevision uint64
 	// HasDiskFault says that writes fail or stall.
@@ -127,6 +129,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 		summary.HasFoundGroup = p.HasFoundGroup()
 	}
 	if r.group != nil {
+		l.cluster.hasHadLeader = l.cluster.hasHadLeader || p.GetLeader() != 0
 		summary.IsLeaderOverdue = p.IsLeaderOverdue()
 		summary.IsLost = p.IsLost()
 		summary.ServesCatalog = r.id == wire.CatalogGroup && p.IsServingLeader()
@@ -142,7 +145,7 @@ func (l *Loop) summarizeHost() {
 	summary := HostSummary{
 		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
 		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
-		HasDiskFault: l.environment.DiskFaulty, Condition: l.condition.latest,
+		HasDiskFault: l.environment.DiskFaulty, Condition: l.condition.latest, HasHadLeader: l.cluster.hasHadLeader,
 	}
 	if summary.Incarnation != 0 && !l.cluster.hasJoined {
 		l.cluster.hasJoined = true

@@ -8,10 +8,10 @@ var identityDefects = []defect{
 
 	{"clone at a new address is admitted", "catalog/registry_process.go", `if newcomer.Address != "" && `, `if false && `},
 	{"clone at the same address is admitted", "catalog/registry_process.go", "if isKnown { //", "if false { //"},
-	{"copy is not detected", "catalog/registry.go", "content.isProbablyCopied(&config)", "false"},
+	{"copy is not detected", "catalog/registry_copy.go", "if !hasUnmovedPeer && (", "if false && !hasUnmovedPeer && ("},
 	{"copy keeps announced addresses", "catalog/registry_copy.go", `peer.Announced = ""`, ""},
 	{"copy uses the catalog's addresses", "catalog/registry_copy.go", `peer.Registered = ""`, ""},
-	{"empty host confirms a copy", "catalog/registry_copy.go", "!g.IsCopy && !g.IsNew", "!g.IsCopy"},
+	{"empty host confirms a copy", "catalog/registry_greeting.go", "!g.IsCopy && !g.IsNew", "!g.IsCopy"},
 	{"empty host does not join a copy", "catalog/registry_copy.go", " || r.content.IsNew && g.IsCopy", ""},
 
 	{"rebuild takes silence for loss", "catalog/rebuild.go", "rebuildDelayTimeouts) || err != nil", "rebuildDelayTimeouts)"},
@@ -25,7 +25,7 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|CopyOf|CopyThat|MovedHost|Rebuilt|Repeated)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
 var wholeHostDefects = []defect{
@@ -40,6 +40,14 @@ var wholeHostDefects = []defect{
 	{"another cluster's host keeps a moved one out", "catalog/registry_process.go", " && r.checkAdmission(host, &answer) == nil", ""},
 	{"rebuild before a finalization forgets groups", "catalog/rebuild_founder.go", "c.Reports = f.imports[0].listCreatedGroups()", ""},
 	{"repeated restore is another directory", "storage/restore.go", "r.deriveFirstBoot()}", "{ID: wire.BootID(r.options.Random.Uint64())}}"},
+	{"moved directory starts with its ids", "loop/identity.go", "if l.config.JoinsFromNewAddress && ", "if false && "},
+	{"moved directory meets an original with its ids", "catalog/registry_greeting.go", "r.joinUnmovedHost(host, &g)", ""},
+	{"moved directory ignores its peers' former addresses", "catalog/registry_copy.go", "r.formerAddresses = formerAddresses", ""},
+	{"copy's watermarks outdate its original", "peer/rollback.go", "own.directory = wire.DirectoryID(t.environment.DrawID()) | 1", ""},
+	{"adoption keeps the copy's directory id", "storage/adopt.go", "stored.State.Directory = stored.State.AdoptedDirectory", ""},
+	{"copy that has had a leader joins its original", "catalog/agent.go", "a.separateCopy()", ""},
+	{"emptied machine makes its moved volume a clone", "catalog/registry_process.go", "answer.DirectoryToken == g.DirectoryToken", "true"},
+	{"restored host does not wait for every voter", "storage/restore.go", "IsRestoreUnchecked: true", "IsRestoreUnchecked: false"},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},

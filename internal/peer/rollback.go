@@ -37,8 +37,10 @@ type identity struct {
 	contactDeadline   time.Duration
 	isAwaitingContact bool
 	memberLinkCount   int // the links below this index lead to members of the stored groups
-	dirtyPeers        []*Peer
-	isPeerWriteDue    bool
+	// restoreWitnesses lists the peers that must answer while state.IsRestoreUnchecked is set.
+	restoreWitnesses []*Peer
+	dirtyPeers       []*Peer
+	isPeerWriteDue   bool
 }
 
 // NewTable returns the table of a host that has recovered stored, and begins the check for a rollback. environment must
@@ -70,10 +72,7 @@ func NewTable(
 		}
 		p.directory = p.state.Directory
 	}
-	switch stored.Loss {
-	case wire.LossCopied:
-		own.hasNewIDs = false // an adoption would bring the old ones back
-	case wire.LossDamaged:
+	if stored.Loss == wire.LossDamaged {
 		own.state.Generation++
 		own.hasNewIDs = true
 	}
@@ -94,6 +93,20 @@ func (t *Table) beginVerification(contacts []wire.HostID) {
 	for _, link := range e.Links {
 		own.unverified = append(own.unverified, t.GetPeer(link))
 	}
+}
+
+// ForkDirectory gives a copy its own directory id, so that its watermarks do not outdate the original. The caller must
+// replace every replica id before the next EncodeWrite. isAdoptionPending says that some replica has done so before, and
+// may still get its earlier id back.
+func (t *Table) ForkDirectory(isAdoptionPending bool) {
+	own := &t.identity
+	if !isAdoptionPending {
+		own.state.AdoptedDirectory = own.state.Directory
+	}
+	own.directory = wire.DirectoryID(t.environment.DrawID()) | 1
+	own.state.Directory = own.directory
+	own.hasNewIDs = false // an adoption would bring the old ones back
+	own.isDirty = true
 }
 
 // ExtendVerification gives the peers delay longer to answer.
@@ -118,6 +131,7 @@ func (t *Table) MayHideRollback(info *wire.FrameInfo) bool {
 func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool) {
 	if p.incarnation == 0 {
 		t.markVerified(p) // it holds no watermarks
+		t.recordRestoreWitness(p)
 		return false
 	}
 	if t.isEchoMisdirected(info) {
@@ -133,10 +147,12 @@ func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool)
 		// All watermarks of lower generations are void from here on.
 		own.state.Generation = max(own.state.Generation, echo.Generation) + 1
 		own.isDirty = true
+		t.finishRestoreCheck()
 	}
 	if !p.isChecked {
 		p.isChecked = true
 		t.markVerified(p)
+		t.recordRestoreWitness(p)
 	}
 	return needsNewIDs
 }
@@ -163,7 +179,7 @@ func (t *Table) markVerified(p *Peer) {
 
 // IsVerifying reports whether the host still waits for the peers that may know of a rollback.
 func (t *Table) IsVerifying() bool {
-	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact
+	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact || t.identity.state.IsRestoreUnchecked
 }
 
 // Tick asks the unverified peers again or gives up on them, and makes the peers' changed states due for a write.
@@ -180,9 +196,8 @@ func (t *Table) Tick() {
 		own.isAwaitingContact = false
 		own.unverified = nil
 	}
-	for _, p := range own.unverified {
-		p.isHelloDue[wire.LaneControl] = true
-		t.RequestFrame(p, wire.LaneControl)
+	for _, p := range slices.Concat(own.unverified, own.restoreWitnesses) {
+		t.RequestHello(p, wire.LaneControl)
 	}
 }
 

@@ -96,7 +96,7 @@ func injectMove(h *host, duration time.Duration) {
 	w.faults.suspendedUntil = w.now + duration + 1
 	adopt := func() {
 		h.restart(false, 0)
-		if err := storage.Adopt(h.getLogOptions(), catalog.AdoptClone); err != nil && !h.disk.isFaulty(w.now) {
+		if err := storage.Adopt(h.getLogOptions(), catalog.AdoptDirectory); err != nil && !h.disk.isFaulty(w.now) {
 			w.fail("recovery", "adopting the directory of host %d: %v", h.id, err)
 		}
 		h.crash(false)

@@ -25,15 +25,21 @@ func Adopt(options wal.Options, adoptState func(*wire.HostState) bool) error {
 		return err
 	}
 	var batch wal.Batch
+	hasRestoredVote := false
 	for i := range stored.Groups {
 		group := &stored.Groups[i]
 		state, membership := group.HardState, GetLatestMembership(group)
 		if state.PreviousReplica != 0 && !listsReplica(membership, state.Replica) {
 			state.Replica, state.PreviousReplica = state.PreviousReplica, 0
 			batch.PutHardState(group.ID, state)
+			hasRestoredVote = hasRestoredVote || listsReplica(membership, state.Replica)
 		}
 	}
-	if stored.Loss == wire.LossNone && adoptState(&stored.State) { // the host state would acknowledge a loss
+	if hasRestoredVote { // the peers compare the old ids with the watermarks of the directory that had them
+		stored.State.Directory = stored.State.AdoptedDirectory
+	}
+	// The host state would acknowledge a loss.
+	if stored.Loss == wire.LossNone && (adoptState(&stored.State) || hasRestoredVote) {
 		batch.PutHostState(stored.State)
 	}
 	if batch.Len() > 0 {

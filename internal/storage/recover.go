@@ -100,6 +100,7 @@ func (w *recoveryWriter) encodeHostChanges() {
 	encodeMigration(&w.batch, w.stored)
 	state := w.stored.State
 	state.Registry = w.recovery.Registry
+	state.IsRestoreUnchecked = false // the operator has named the hosts that will not answer
 	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
 		state.Generation += RecoveryIncrement
 		// Damage may have taken the incarnation, and no leader is left to supply it.

@@ -42,7 +42,7 @@ type RestoreSettings struct {
 	EncodeRegistry func(voterCounts map[wire.GroupID]int) []byte
 }
 
-// Restore fills the empty directory that options names with the groups in backups that have options.HostID as a voter.
+// Restore fills the empty directory that options names with the groups in backups that have options.HostID as a member.
 // One atomic write stores all groups, and the placement of the managed ones.
 func Restore(options wal.Options, settings RestoreSettings, backups []io.Reader) ([]RestoredGroup, error) {
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
@@ -238,6 +238,9 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 		seed = wire.AppendUvarint(seed, host)
 	}
 	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: deriveID(seed, 0)}
+	if len(r.Voters) == 0 { // other voters may mean other hosts
+		membership.NonVoters = source.Snapshot.Membership.NonVoters
+	}
 	for _, host := range hosts {
 		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(seed, host))})
 	}
@@ -265,11 +268,13 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 			if group.VoterCount > 0 {
 				voterCounts[group.ID] = group.VoterCount
 			}
+			hardState := wire.HardState{Replica: wire.ReplicaID(r.options.Random.Uint64() | 1), Term: group.term}
 			for _, voter := range group.Snapshot.Membership.Voters {
-				if voter.Host == r.options.HostID {
-					batch.PutHardState(group.ID, wire.HardState{Replica: voter.Replica, Term: group.term})
+				if voter.Host == r.options.HostID { // the membership names no id of a non-voter
+					hardState.Replica = voter.Replica
 				}
 			}
+			batch.PutHardState(group.ID, hardState)
 			if group.Snapshot.Position.Index > 0 {
 				batch.PutSnapshot(group.ID, group.Snapshot, group.inline, true)
 			}
@@ -283,7 +288,9 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 				batch.AppendEntries(group.ID, entries, entries[len(entries)-1].Index)
 			}
 		}
-		state := wire.HostState{Boots: []wire.Boot{r.deriveFirstBoot()}, Incarnation: wire.InheritedIncarnation}
+		state := wire.HostState{
+			Boots: []wire.Boot{r.deriveFirstBoot()}, Incarnation: wire.InheritedIncarnation, IsRestoreUnchecked: true,
+		}
 		if r.EncodeRegistry != nil {
 			state.Registry = r.EncodeRegistry(voterCounts)
 		}

@@ -6,12 +6,14 @@ import (
 	"slices"
 )
 
-// DirectoryID tells the data directories of one host apart. A copy or an image of a directory has the same id.
-// Zero stands for all of them.
+// DirectoryID tells the data directories of one host apart. An image of a directory has the same id, until it is
+// found to be a copy. Zero stands for all of them.
 type DirectoryID uint32
 
 // GetDirectoryID derives the id from the first boot, so that an image from before an upgrade has it too.
-func (s *HostState) GetDirectoryID() DirectoryID { return DirectoryID(s.Boots[0].ID) | 1 }
+func (s *HostState) GetDirectoryID() DirectoryID {
+	return cmp.Or(s.Directory, DirectoryID(s.Boots[0].ID)|1)
+}
 
 func (id DirectoryID) appendTo(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, uint32(id))

@@ -14,7 +14,7 @@ const (
 	RefusalWrongPeer                  // the acceptor is another host or cluster than the hello names
 	RefusalDeclaredLost               // the dialer's data directory was declared lost
 	RefusalDecommissioned             // the dialer's id is decommissioned
-	RefusalDuplicateID                // another process with the dialer's id answers
+	RefusalDuplicateID                // another process answers with the dialer's id, from a copy of the same directory
 )
 
 // RefusalError is the refusal of a handshake. Text is only for people, and is empty if nothing was refused.

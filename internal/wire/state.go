@@ -176,7 +176,12 @@ type HostState struct {
 	Incarnation uint64
 	// Registry is the encoded state of the catalog agent.
 	Registry []byte
-	// IsFormat1 says that the record has neither of those fields, and HadLosses that such a record noted a loss of data.
+	// Directory is the id that a copy has taken with its new replica ids, and AdoptedDirectory the one that an adoption
+	// brings back with the old ones. Zero stands for the id of the first boot.
+	Directory, AdoptedDirectory DirectoryID
+	// IsRestoreUnchecked says that a restore has written the directory, and some voter of its groups has not answered since.
+	IsRestoreUnchecked bool
+	// IsFormat1 says that the record ends after Boots, and HadLosses that such a record noted a loss of data.
 	IsFormat1, HadLosses bool
 }
 
@@ -193,7 +198,12 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 	if s.IsFormat1 {
 		return buffer
 	}
-	return AppendBytes(AppendUvarint(buffer, s.Incarnation), s.Registry)
+	buffer = AppendBytes(AppendUvarint(buffer, s.Incarnation), s.Registry)
+	if s.Directory == 0 && !s.IsRestoreUnchecked {
+		return buffer
+	}
+	// A release with protocol version 4 ignores the rest.
+	return AppendBool(s.AdoptedDirectory.appendTo(s.Directory.appendTo(buffer)), s.IsRestoreUnchecked)
 }
 
 // DecodeHostState reads a HostState, which extends to the end of the input. The result does not alias the input.
@@ -210,6 +220,11 @@ func DecodeHostState(d *Decoder) HostState {
 	if !s.IsFormat1 {
 		s.Incarnation = d.ReadUvarint()
 		s.Registry = append([]byte(nil), d.ReadBytes()...)
+	}
+	if d.Len() > 0 {
+		s.Directory = decodeDirectoryID(d)
+		s.AdoptedDirectory = decodeDirectoryID(d)
+		s.IsRestoreUnchecked = d.ReadBool()
 	}
 	return s
 }

@@ -19,6 +19,7 @@ func TestSetPeerAddressLastsUntilTheConfigurationChanges(t *testing.T) {
 		expectEqual(c.T, "address of host 2", c.hosts[1].Info().Peers[2], "moved2.invalid:1")
 
 		c.configure = nil
+		c.adoptHosts(1, 2) // both now announce their new addresses
 		c.addresses[2] = "configured2.invalid:1"
 		c.restartHosts(1, 2)
 		c.waitForVoters(1, 2)
@@ -73,6 +74,7 @@ func TestHostsJoinWithOneAddress(t *testing.T) {
 func TestHostAnnouncesItsNewAddress(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.stopHosts(2, 3)
+		c.adoptHosts(3)
 		c.addresses[3] = "moved3.invalid:1"
 		c.startHosts(3)
 		c.waitForVoters(1, 3)

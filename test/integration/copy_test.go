@@ -159,7 +159,7 @@ func TestHostReplacesASilentMachine(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.stopHosts(2)
 		c.partitionHosts([]hostID{3}, []hostID{1})
-		c.stopHosts(3)
+		c.adoptHosts(3)
 		c.addresses[3] = "moved3.invalid:1"
 		c.startHosts(3)
 		c.waitWithin(recoveryBound, "host 3 serves", func() bool { return c.getGroup(3, 1).ReadBarrier(c.Context()) == nil })
@@ -170,7 +170,7 @@ func TestHostReplacesASilentMachine(t *testing.T) {
 // The other cluster has the same cluster id, as all have that keep the default, and its host has the same host id.
 func TestMovedHostIsNoCopyOfAnotherClustersHostAtItsOldAddress(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-		c.stopHosts(3)
+		c.adoptHosts(3)
 		other := newDirectoryCluster(c.T, c.clusterID, 0, 0)
 		other.hostIDs, other.usesMemory = []hostID{3}, true
 		other.startNewCluster(3)

@@ -128,7 +128,9 @@ func TestHostsThatRestoreAtDifferentTimesFormOneCluster(t *testing.T) {
 			c.checkError(restored.restoreHost(host, backup))
 		}
 		restored.startHosts(1, 2)
-		usedTerm := restored.expectTermAbove(1, uint64(time.Now().UnixMicro()))
+		startedAt := time.Now()
+		restored.runEmptyHostBriefly(3)
+		usedTerm := restored.expectTermAbove(1, uint64(startedAt.UnixMicro()))
 		c.checkError(restored.restoreHost(3, backup))
 		restored.startHosts(3)
 		restored.waitForVoters(1, 2, 3)

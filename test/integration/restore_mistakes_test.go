@@ -15,6 +15,17 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// runEmptyHostBriefly lets host answer the restored hosts from an empty directory, for less time than it needs to join.
+func (c *directoryCluster) runEmptyHostBriefly(id hostID) {
+	c.Helper()
+	config := c.newHostConfig(id)
+	config.FS = vfs.NewMemory()
+	host, err := termraft.Open(config)
+	c.checkError(err)
+	time.Sleep(time.Millisecond)
+	c.checkError(host.Close())
+}
+
 // Hosts 1 and 2 commit an entry that host 3 lacks. Host 2 is then restored again, which repeats its replica id.
 func TestRepeatedRestoreOfOneHostLosesNoCommittedEntry(t *testing.T) {
 	runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
@@ -31,6 +42,46 @@ func TestRepeatedRestoreOfOneHostLosesNoCommittedEntry(t *testing.T) {
 		c.startHosts(1)
 		c.waitForVoters(1, 2, 3)
 		c.expectCommandsEverywhere("first", "second")
+	})
+}
+
+// Host 3 starts late, so only host 1 has met the first restore of host 2.
+func TestRestoredHostsServeOnlyOnceEveryVoterHasAnswered(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
+		backup := original.takeBackup(1, termraft.BackupOptions{})
+		c := newDirectoryCluster(original.T, "restored", 3, 1)
+		for _, id := range c.hostIDs {
+			c.checkError(c.restoreHost(id, backup))
+		}
+		c.startHosts(1, 2)
+		c.expectNoAnswers(1, 1, 2)
+		c.restartHosts(1, 2)
+		c.expectNoAnswers(1, 1, 2)
+		expectMessage(c.T, c.getGroup(1, 1).Status().Err, "start hosts [3]")
+		c.startHosts(3)
+		c.waitForVoters(1, 2, 3)
+		c.stopHosts(3)
+		c.restartHosts(1, 2)
+		c.waitForVoters(1, 2)
+		c.commitCommand(1, 1, "second")
+	})
+}
+
+func TestRepeatedRestoreOfAMajorityLosesNoCommittedEntry(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
+		backup := original.takeBackup(1, termraft.BackupOptions{})
+		c := original.startRestoredCluster(backup)
+		c.commitCommand(1, 1, "second")
+		time.Sleep(electionTimeout)
+		c.stopHosts(1)
+		c.wipeHosts(2, 3)
+		for _, id := range listHosts(2, 3) {
+			c.checkError(c.restoreHost(id, backup))
+		}
+		c.startHosts(2, 3)
+		c.expectNoAnswers(1, 2, 3)
+		c.startHosts(1)
+		c.expectNoAnswers(1, 1, 2, 3)
 	})
 }
 
@@ -97,5 +148,55 @@ func TestRebuiltCatalogCreatesNoGroupAgainBeforeTheUpgradeIsFinalized(t *testing
 		c.expectNoAnswers(2, lostHosts...)
 		c.expectCommands(1, 1, "first")
 		expectEqual(c.T, "minimum protocol version", c.describeCluster(1).MinProtocolVersion, transport.OldestProtocolVersion)
+	})
+}
+
+// runWithNonVoter runs test with a backup of a group whose voters are hosts 1 to 3, and whose non-voter is host 4.
+func runWithNonVoter(t *testing.T, test func(c *directoryCluster, backup []byte)) {
+	runEmptyDeployment(t, 4, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.deployGroups(placement{1: {1, 2, 3}})
+		c.checkError(c.getGroup(1, 1).AddNonVoter(c.Context(), 4))
+		test(c, c.takeBackup(1, termraft.BackupOptions{}))
+	})
+}
+
+func (c *directoryCluster) expectServingNonVoter(host hostID, expected ...string) {
+	c.Helper()
+	c.waitWithin(recoveryBound, "the non-voter serves", func() bool {
+		group := c.getGroup(host, 1)
+		return group != nil && group.ReadBarrier(c.Context()) == nil
+	})
+	c.expectCommands(host, 1, expected...)
+	members := c.getGroup(host, 1).Status().Members
+	expectTrue(c.T, len(members) == 4 && !members[3].Voter, "the members are %+v", members)
+}
+
+func TestRestoreKeepsNonVoters(t *testing.T) {
+	runVariants(t, map[string]hostID{"its host is restored": 4, "its host starts empty": 3}, func(t *testing.T, last hostID) {
+		runWithNonVoter(t, func(c *directoryCluster, backup []byte) {
+			c.wipeHosts(c.hostIDs...)
+			c.clusterID, c.usesMemory = "restored", false
+			for _, id := range listHosts(1, last) {
+				options := termraft.RestoreOptions{DataDir: c.getDataDir(id), ClusterID: c.clusterID, HostID: id}
+				_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
+				c.checkError(err)
+			}
+			c.startHosts(1, 2, 3)
+			c.waitForVoters(1, 2, 3)
+			c.commitCommand(1, 1, "second")
+			c.startHosts(4)
+			c.expectServingNonVoter(4, "first", "second")
+		})
+	})
+}
+
+func TestRestoreGroupKeepsNonVoters(t *testing.T) {
+	runWithNonVoter(t, func(c *directoryCluster, backup []byte) {
+		c.commitCommand(1, 1, "after the backup")
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{})
+		c.checkError(err)
+		c.expectServingNonVoter(4, "first")
 	})
 }

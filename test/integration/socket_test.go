@@ -103,7 +103,7 @@ func TestHostsMoveToNewAddresses(t *testing.T) {
 		index := c.commit(id%3 + 1)
 		c.startHost(id)
 		c.expectCaughtUp(index)
-		expectEqual(t, "identity resets", c.Hosts[id].Stats().IdentityResets, 0)
+		expectEqual(t, "identity resets", c.Hosts[id].Stats().IdentityResets, 1)
 	}
 }
 

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// Nothing tells a volume that has moved from an image whose original is down. So a directory at a new address never
+// votes, with the replica ids that it had before, beside a host that has not moved. It takes new ones first, which the
+// other voters then promote. Directories that have all moved keep their ids, and form a cluster of their own.
+// See journal/clones-and-copies.md.
+
+// JoinsFromNewAddress reports whether the directory has a new address, and its Peers name a host that has kept its own.
+// The loop must then begin with a loop.JoinFromNewAddress.
+func (r *Registry) JoinsFromNewAddress() bool { return r.joinsFromNewAddress }
+
+// joinUnmovedHost gives up the replica ids of a directory that has moved, if host, which has sent g, has not.
+func (r *Registry) joinUnmovedHost(host wire.HostID, g *greeting) {
+	r.mutex.Lock()
+	isDue := r.content.HasMoved && (g.isOriginal() || slices.Contains(r.formerAddresses[host], g.Address))
+	r.mutex.Unlock()
+	if !isDue || r.config.OnJoinFromNewAddress == nil {
+		return
+	}
+	// A concurrent handshake waits here, so the event precedes its frames too, and the write that clears HasMoved.
+	r.joinOnce.Do(func() {
+		r.config.OnJoinFromNewAddress()
+		r.update(func(content *registryContent) { content.HasMoved = false })
+		r.config.OnChange()
+	})
+}
+
+// separateCopy makes a clone of a copy that has had a leader, because its logs no longer continue the original's.
+func (a *Agent) separateCopy() {
+	if a.host.HasHadLeader && a.registry.markCopyAsClone() {
+		a.hasDisconnectedClone = true // it has met no original
+	}
+}
+
+func (r *Registry) markCopyAsClone() (hasChanged bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if hasChanged = r.content.IsCopy && !r.content.IsClone; hasChanged {
+		r.content.IsClone = true
+		r.revision++
+	}
+	return hasChanged
+}
+
+// AdoptDirectory lets the host of state replace its original, at any address. It reports whether that has changed state.
+func AdoptDirectory(state *wire.HostState) (hasChanged bool) {
+	content, err := decodeRegistry(state)
+	if err != nil || state.Incarnation == 0 {
+		return false
+	}
+	content.IsClone = false
+	content.HasMoved = false
+	content.IsAdopted = true
+	state.Registry = encodeJSON(&content)
+	return true
+}

@@ -1,0 +1,48 @@
+package peer
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A repeated restore brings back the replica ids of the first one, without the entries that those have acknowledged.
+// Only a voter that has met the first one knows that, and it may be the one that is silent. So a restored directory
+// takes part in no group until every voter has answered once. See journal/clones-and-copies.md.
+
+// AwaitRestoreWitnesses makes the verification of a restored directory wait for voters, without a timeout.
+func (t *Table) AwaitRestoreWitnesses(voters []wire.HostID) {
+	own := &t.identity
+	for _, host := range voters {
+		if host != t.environment.Host {
+			own.restoreWitnesses = append(own.restoreWitnesses, t.GetPeer(t.environment.GetLink(host)))
+		}
+	}
+	if len(own.restoreWitnesses) == 0 {
+		t.finishRestoreCheck()
+	}
+}
+
+// ListRestoreWitnesses returns the hosts for which a restored directory still waits.
+func (t *Table) ListRestoreWitnesses() (hosts []wire.HostID) {
+	for _, p := range t.identity.restoreWitnesses {
+		hosts = append(hosts, p.Link.Host)
+	}
+	return hosts
+}
+
+func (t *Table) recordRestoreWitness(p *Peer) {
+	own := &t.identity
+	own.restoreWitnesses = slices.DeleteFunc(own.restoreWitnesses, func(other *Peer) bool { return other == p })
+	if len(own.restoreWitnesses) == 0 {
+		t.finishRestoreCheck()
+	}
+}
+
+func (t *Table) finishRestoreCheck() {
+	if own := &t.identity; own.state.IsRestoreUnchecked {
+		own.state.IsRestoreUnchecked = false
+		own.restoreWitnesses = nil
+		own.isDirty = true
+	}
+}
