@@ -111,3 +111,11 @@ func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
 	}
 	return peer
 }
+
+// isRolledBackCopy reports whether g is from a release with protocol version 4, which cannot say that it is a copy, at
+// an address that this copy has learned since it became one.
+func (r *Registry) isRolledBackCopy(host wire.HostID, g *greeting) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return g.Process == 0 && r.content.IsCopy && g.Address != "" && g.Address == r.content.Peers[host].Announced
+}

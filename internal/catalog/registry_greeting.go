@@ -51,6 +51,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	if err := r.checkAdmission(host, &g); err != nil {
 		return err
 	}
+	g.IsCopy = g.IsCopy || r.isRolledBackCopy(host, &g)
 	if err := r.checkCloneStatus(host, &g); err != nil {
 		return err
 	}

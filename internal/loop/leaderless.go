@@ -38,7 +38,7 @@ func (l *Loop) getStatusError(r *replica) error {
 	if r.raft.GetLeader() == 0 {
 		reason := r.raft.GetLeaderlessReason()
 		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
-		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 {
+		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 && r.raft.IsLeaderOverdue() {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
 				"start hosts %v, restored or empty", hosts)
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause

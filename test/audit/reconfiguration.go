@@ -95,6 +95,7 @@ func (c *cluster) moveAddress(random *rand.Rand) {
 	unlock := c.lockHosts(h)
 	c.stopHost(random, h)
 	c.abortOnError(c.assignAddress(h.id))
+	c.abortOnError(termraft.AdoptDataDir(h.dataDirectory)) // so that it must keep its votes
 	c.restartHost(random, h)
 	unlock()
 	c.runForeignHosts(h, oldSettings)

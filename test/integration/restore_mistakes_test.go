@@ -15,7 +15,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// runEmptyHostBriefly lets host answer the restored hosts from an empty directory, for less time than it needs to join.
+// runEmptyHostBriefly lets host answer the restored hosts from an empty directory, and stops it again.
 func (c *directoryCluster) runEmptyHostBriefly(id hostID) {
 	c.Helper()
 	config := c.newHostConfig(id)
