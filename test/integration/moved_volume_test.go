@@ -175,7 +175,7 @@ func TestMovedVolumeServesOnceTheEmptiedMachineHasStopped(t *testing.T) {
 
 // The other directories are a majority that may have committed entries, so only the operator can give them up.
 func TestMajorityThatIsRemountedAfterItsReplacementWaitsForTheOperator(t *testing.T) {
-	runVariants(t, map[string]bool{"one directory is put back": false, "the group is recovered": true},
+	runVariants(t, map[string]bool{"the directories are put back": false, "the group is recovered": true},
 		func(t *testing.T, isRecovered bool) {
 			runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 				volumes := maps.Clone(c.disks)
@@ -187,7 +187,7 @@ func TestMajorityThatIsRemountedAfterItsReplacementWaitsForTheOperator(t *testin
 				}
 				c.commitCommand(1, 1, "second")
 				c.stopHosts(2, 3)
-				replacement := c.disks[2]
+				replacements := c.disks
 				c.disks = volumes
 				c.startHosts(2, 3)
 				c.expectNoAnswers(1, c.hostIDs...)
@@ -203,9 +203,8 @@ func TestMajorityThatIsRemountedAfterItsReplacementWaitsForTheOperator(t *testin
 					c.wipeHosts(2, 3)
 					c.startHosts(c.hostIDs...)
 				} else {
-					c.stopHosts(2)
-					c.disks[2] = replacement
-					c.startHosts(2)
+					c.disks = replacements
+					c.restartHosts(2, 3)
 				}
 				c.waitForVoters(c.hostIDs...)
 				c.expectCommandsEverywhere("first", "second")
