@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // The error of a call that failed wraps one of these, which says what is certain, and a cause.
@@ -48,6 +49,8 @@ var (
 	ErrHalted = request.ErrHalted
 	// ErrGroupLost, in [Status].Err, says that the catalog has the group, and that all its members have lost their data.
 	ErrGroupLost = request.ErrGroupLost
+	// ErrHostLost, in [Status].Err, says that this host's data directory was named as lost. It must be emptied to rejoin.
+	ErrHostLost = wire.ErrHostLost
 	// ErrDiverged goes with [ErrHalted]: this replica's [StateHasher] has differed from a majority's. It stays halted,
 	// also after a restart, until [Host.RebuildReplica].
 	ErrDiverged = request.ErrDiverged

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -70,7 +72,7 @@ func TestPanicHaltsTheMachineAtItsEntry(t *testing.T) {
 	if halted, _ := r.events[0].(task.Halted); halted.Err == nil || !strings.Contains(halted.Err.Error(), "entry 2") {
 		t.Errorf("first event is %+v, expected a halt at entry 2", r.events[0])
 	}
-	if machine.Group.AppliedIndex.Load() != 1 || capture.Err == nil || !strings.Contains(capture.Err.Error(), "panic") {
+	if machine.Group.AppliedIndex.Load() != 1 || !errors.Is(capture.Err, guard.ErrPanic) {
 		t.Errorf("AppliedIndex is %d and the snapshot's error is %v", machine.Group.AppliedIndex.Load(), capture.Err)
 	}
 }

@@ -88,7 +88,7 @@ func describeDecommission(host wire.HostID) error {
 }
 
 func describeDeclaredLoss(host wire.HostID) error {
-	return fmt.Errorf("host %d was declared lost; empty its data directory to let it rejoin", host)
+	return fmt.Errorf("host %d was %w; empty its data directory to let it rejoin", host, wire.ErrHostLost)
 }
 
 func (r *Registry) setIncarnation(incarnation uint64) {

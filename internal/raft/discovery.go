@@ -2,6 +2,7 @@ package raft
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -32,8 +33,8 @@ var errSuperseded = errors.New("the catalog lists a different group with this id
 	"again without this host; this replica may have the only copy of its entries, so save it with " +
 	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
 
-var errHostLost = errors.New("this host was declared lost; it may have the only copy of its entries, so save them " +
-	"with backup --allow-stale (BackupOptions.AllowStale) before you empty its data directory to let it rejoin")
+var errHostLost = fmt.Errorf("this host was %w; it may have the only copy of its entries, so save them with "+
+	"backup --allow-stale (BackupOptions.AllowStale) before you empty its data directory to let it rejoin", wire.ErrHostLost)
 
 // SetHint replaces the hint of a running replica.
 func (r *Replica) SetHint(hint Hint) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -202,5 +201,5 @@ func (h *host) removeCatalog(encodeState func(*wal.Batch, *wire.StoredHost)) err
 // isHaltedAsLost includes a host that has been emptied since, because wipeRefusedHosts may have to empty it again.
 func (h *host) isHaltedAsLost(haltErr error) bool {
 	wasDeclaredLost := h.isLost || slices.Contains(h.world.operator.declaredHosts, h)
-	return wasDeclaredLost && strings.Contains(haltErr.Error(), "declared lost")
+	return wasDeclaredLost && errors.Is(haltErr, wire.ErrHostLost)
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
@@ -59,7 +58,7 @@ func (c *cluster) restartReplica(random *rand.Rand) {
 }
 
 func checkHalted(reply node.Reply) bool {
-	return strings.Contains(reply.StatusError, termraft.ErrHalted.Error())
+	return reply.StatusCauses.Includes(termraft.ErrHalted)
 }
 
 // assignAddress gives the host id a new address in the address book of all later processes.
@@ -148,7 +147,7 @@ func (c *cluster) waitForRefusal(h *host, command node.Command, cause error) {
 }
 
 func checkRefusal(reply node.Reply, cause error) error {
-	if !strings.Contains(reply.Error, cause.Error()) {
+	if !reply.Causes.Includes(cause) {
 		return fmt.Errorf("the error of ProposeOnce is %q, expected %w", reply.Error, cause)
 	}
 	return nil

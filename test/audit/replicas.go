@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/node"
@@ -46,7 +45,7 @@ func (c *cluster) rebuildHealthyReplica(random *rand.Rand) {
 
 func (c *cluster) waitForHalt(h *host, rule string, cause error) {
 	c.waitForObservation(h, fullGroup, rule, func(reply node.Reply) bool {
-		return strings.Contains(reply.StatusError, cause.Error())
+		return reply.StatusCauses.Includes(cause)
 	})
 }
 

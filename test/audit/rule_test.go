@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -50,17 +51,17 @@ func TestObserverRulesRejectEachStaleAnswer(t *testing.T) {
 }
 
 func TestHaltRuleNeedsTheCause(t *testing.T) {
-	if checkHalted(node.Reply{}) || !checkHalted(node.Reply{StatusError: termraft.ErrHalted.Error()}) {
-		t.Error("checkHalted does not depend on ErrHalted in StatusError")
+	if checkHalted(node.Reply{}) || !checkHalted(node.Reply{StatusCauses: node.ListCauses(termraft.ErrHalted)}) {
+		t.Error("checkHalted does not depend on ErrHalted in StatusCauses")
 	}
 }
 
 func TestRefusalRuleNeedsTheCause(t *testing.T) {
-	for text, isExpected := range map[string]bool{
-		"": false, termraft.ErrTimeout.Error(): false, "unknown: " + termraft.ErrClientEvicted.Error(): true,
+	for cause, isExpected := range map[error]bool{
+		nil: false, termraft.ErrTimeout: false, fmt.Errorf("unknown: %w", termraft.ErrClientEvicted): true,
 	} {
-		if err := checkRefusal(node.Reply{Error: text}, termraft.ErrClientEvicted); (err == nil) != isExpected {
-			t.Errorf("checkRefusal(%q) returned %v", text, err)
+		if err := checkRefusal(node.Reply{Causes: node.ListCauses(cause)}, termraft.ErrClientEvicted); (err == nil) != isExpected {
+			t.Errorf("checkRefusal(%v) returned %v", cause, err)
 		}
 	}
 }

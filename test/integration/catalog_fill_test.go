@@ -99,9 +99,9 @@ func TestLostHostsThatReturnTogetherServeNothing(t *testing.T) {
 		c.startHosts(lostHosts...)
 		c.expectNoAnswers(2, lostHosts...)
 		for _, host := range lostHosts {
-			c.expectErrorText(c.requestGroup(host, 5, lostHosts...), "declared lost")
-			c.expectErrorText(c.hosts[host].GetCatalogStatus().Err, "declared lost")
-			c.expectErrorText(c.getGroup(host, 2).Status().Err, "declared lost")
+			expectError(c.T, c.requestGroup(host, 5, lostHosts...), termraft.ErrHostLost)
+			expectError(c.T, c.hosts[host].GetCatalogStatus().Err, termraft.ErrHostLost)
+			expectError(c.T, c.getGroup(host, 2).Status().Err, termraft.ErrHostLost)
 		}
 		c.expectStaleFlags(c.takeBackup(4, termraft.BackupOptions{AllowStale: true}), true, true)
 		c.commitCommand(1, 1, "second")

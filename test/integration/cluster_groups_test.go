@@ -242,7 +242,7 @@ func TestLostGroupStartsEmptyWithHigherTerms(t *testing.T) {
 				c.wipeHosts(voters...)
 				c.startHosts(voters...)
 				c.expectNoAnswers(1, voters...)
-				expectMessage(c.T, c.getGroup(7, 1).Status().Err, lostGroupText)
+				expectError(c.T, c.getGroup(7, 1).Status().Err, termraft.ErrGroupLost)
 				acceptLoss(c)
 				c.waitForVoters(voters...)
 				term := c.commitCommand(6, 1, "new").Term

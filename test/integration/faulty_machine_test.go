@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -77,7 +78,8 @@ func TestApplyPanicIsReportedWithoutStackOrTimeout(t *testing.T) {
 	runRecoveryTest(t, 1, 1, func(c *directoryCluster) {
 		group := c.replaceMachine(1, 1, newPanickingList())
 		_, err := group.Propose(c.Context(), []byte("panic"))
-		expectTrue(c.T, err != nil && !strings.Contains(err.Error(), "in time"), "the error is %v, expected a halt", err)
+		expectTrue(c.T, errors.Is(err, termraft.ErrHalted) && !errors.Is(err, termraft.ErrTimeout),
+			"the error is %v, expected a halt", err)
 		for _, err := range []error{err, group.ReadBarrier(c.Context()), group.Status().Err} {
 			c.expectStackOnlyInLog(err)
 		}

@@ -55,7 +55,7 @@ func TestStopWaitsForTheStateMachine(t *testing.T) {
 		result, err := future.Wait()
 		expectOutcome(t, result, err, termraft.Committed, termraft.ErrClosed)
 		_, err = c.GetHost(1).StartGroup(termraft.GroupConfig{ID: 1, StateMachine: &machine{}})
-		expectMessage(t, err, "has not finished stopping")
+		expectError(t, err, termraft.ErrGroupRunning)
 		release()
 		requireNoError(t, replica.Stop(t.Context()))
 	})

@@ -73,7 +73,7 @@ func Run(input io.Reader, output io.Writer) error {
 		go func() {
 			reply := Reply{ID: command.ID}
 			if err := n.executeCommand(command, &reply); err != nil {
-				reply.Error = err.Error()
+				reply.Error, reply.Causes = err.Error(), ListCauses(err)
 			}
 			outputMutex.Lock()
 			defer outputMutex.Unlock()
@@ -195,6 +195,7 @@ func (n *node) executeCommand(command Command, reply *Reply) (err error) {
 	case GetStatus:
 		reply.Status, reply.Observers = r.group.Status(), r.sampleObservers()
 		if reply.Status.Err != nil {
+			reply.StatusCauses = ListCauses(reply.Status.Err)
 			reply.StatusError, reply.Status.Err = reply.Status.Err.Error(), nil
 		}
 		if err := n.host.Stats().DiskErr; err != nil {

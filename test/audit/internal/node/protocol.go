@@ -134,9 +134,11 @@ type Command struct {
 type Reply struct {
 	ID           uint64
 	Error        string
+	Causes       Causes // of Error
 	Client       termraft.ClientID
 	Status       termraft.Status // without Err, which is in StatusError
 	StatusError  string
+	StatusCauses Causes
 	DiskError    string    // Stats.DiskErr
 	Observers    Observers // sampled after Status
 	Resources    record.Resources
