@@ -63,11 +63,14 @@ func (l *chunkList) popChunk() *watchChunk {
 	return chunk
 }
 
-// expireAndTake empties source, ends its overdue calls, and adds the chunks that still have a call to l.
-func (l *chunkList) expireAndTake(source *chunkList, expiredBefore time.Duration) {
+// expireAndTake empties source, ends its overdue calls, and adds the chunks that still have a call to l, and the others
+// to emptied.
+func (l *chunkList) expireAndTake(source, emptied *chunkList, expiredBefore time.Duration) {
 	for source.first != nil {
 		if chunk := source.popChunk(); chunk.expireCalls(expiredBefore) {
 			l.pushChunk(chunk)
+		} else {
+			emptied.pushChunk(chunk)
 		}
 	}
 }

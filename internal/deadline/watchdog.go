@@ -21,6 +21,8 @@ type Watchdog struct {
 	// chunks holds the calls since the last check. freeCount is the number of unused slots in the last chunk.
 	chunks    chunkList
 	freeCount int
+	// emptied holds the chunks in which the last check found no call, for reuse.
+	emptied chunkList
 	// timer is nil unless a check is scheduled or running, so an idle host has no additional wake-up.
 	timer *time.Timer
 
@@ -58,6 +60,10 @@ func (w *Watchdog) WatchCall(call *request.Request) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for spareCount := 0; w.freeCount+spareCount < len(batch); spareCount += slotsPerChunk {
+		if w.emptied.first != nil {
+			spare.pushChunk(w.emptied.popChunk())
+			continue
+		}
 		w.mutex.Unlock()
 		spare.pushChunk(new(watchChunk))
 		w.mutex.Lock()
@@ -83,9 +89,9 @@ func (w *Watchdog) checkCalls() {
 	w.mutex.Unlock()
 
 	expiredBefore := w.getTime() - GetTimeout(w.electionTimeout, w.delays.repeated)
-	var remaining chunkList
-	remaining.expireAndTake(&w.watched, expiredBefore)
-	remaining.expireAndTake(&chunks, expiredBefore)
+	var remaining, emptied chunkList
+	remaining.expireAndTake(&w.watched, &emptied, expiredBefore)
+	remaining.expireAndTake(&chunks, &emptied, expiredBefore)
 	w.watched = remaining
 	endedAt := w.getTime()
 	if w.delays.previousCheckAt != 0 {
@@ -97,8 +103,9 @@ func (w *Watchdog) checkCalls() {
 	defer w.mutex.Unlock()
 	if w.watched.first == nil && w.chunks.first == nil {
 		w.timer = nil
-		w.delays = checkDelays{}
+		w.delays, w.emptied = checkDelays{}, chunkList{}
 	} else {
+		w.emptied = emptied
 		w.timer.Reset(GetCheckInterval(w.electionTimeout))
 	}
 }

@@ -152,7 +152,9 @@ func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
 		return nil, newUnknownPositionError(wire.Position{Index: r.position.Index, Term: lookup.AfterTerm})
 	}
 	if count := min(uint64(len(lookup.Entries)), appliedIndex+1-nextIndex); count > 0 {
-		wire.CloneData(lookup.Entries[:count])
+		if lookup.IsDataShared {
+			wire.CloneData(lookup.Entries)
+		}
 		return lookup.Entries[:count], nil
 	}
 	lastIndex := min(appliedIndex, lookup.LastOnDisk)

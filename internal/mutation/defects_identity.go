@@ -29,6 +29,7 @@ const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|O
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
 var wholeHostDefects = []defect{
+	{"change stream shares the log's buffers", "loop/entry_lookup.go", "if !event.IsDataShared {", "if false {"},
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
 	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
 	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},

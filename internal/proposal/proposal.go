@@ -130,7 +130,9 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if reason == wire.RejectionNone && call.BeginAttempt(t.host.Environment.Now) {
 		for _, member := range batch {
 			entry := t.newEntry(member)
-			entry.Data = member.ShareData()
+			if !t.host.Environment.CopiesData(&entry) {
+				entry.Data = member.ShareData()
+			}
 			t.raft.Propose(&entry, nil)
 			t.addAttempt(member, entry.Origin.Sequence, term)
 		}

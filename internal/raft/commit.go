@@ -28,8 +28,8 @@ func (r *Replica) hasMemoryFor(size int) bool {
 		r.group == wire.CatalogGroup
 }
 
-// Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable. from is the link to the
-// host that forwarded it, or nil.
+// Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable, unless
+// Environment.CopiesData. from is the link to the host that forwarded it, or nil.
 func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 	var origin *follower
 	if from != nil {

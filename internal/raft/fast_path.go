@@ -182,7 +182,7 @@ func (r *Replica) expandRecords(index uint64) {
 func (r *Replica) expandRecord(record *receivedRecord) {
 	e := r.environment
 	entries := e.receiver.decodeRecord(record.getEncoding()).Entries
-	wire.CloneData(entries)
+	e.cloneUncopiedData(entries)
 	for i := range entries {
 		r.log.append(&entries[i])
 	}

@@ -1,7 +1,7 @@
 package raft
 
 // SetApplied records the last index that the state machine has applied.
-func (r *Replica) SetApplied(index uint64) { r.applied = index }
+func (r *Replica) SetApplied(index uint64) { r.applied, r.log.reusableIndex = index, index }
 
 // GetApplied returns the index of the last SetApplied since Start, or zero.
 func (r *Replica) GetApplied() uint64 { return r.applied }

@@ -63,14 +63,14 @@ func (e *Environment) AttachData(link *Link, lane wire.Lane, data []byte) {
 	}
 }
 
-// RetainData makes entries, which are from the current frame, valid beyond it. An entry keeps the whole frame only if
-// it is most of it.
+// RetainData prepares entries, which are from the current frame, for a log. An entry keeps the whole frame only if it is
+// most of it.
 func (e *Environment) RetainData(entries []wire.Entry) {
 	if last := len(entries) - 1; last >= 0 && e.OwnedFrameBytes > 0 && len(entries[last].Data) > e.OwnedFrameBytes*3/4 {
 		entries[last].Data = slices.Clip(entries[last].Data)
 		entries = entries[:last]
 	}
-	wire.CloneData(entries)
+	e.cloneUncopiedData(entries)
 }
 
 // linkWindow holds the unacknowledged entries of all groups to one peer, and the groups that wait for space. Large

@@ -29,6 +29,8 @@ type log struct {
 
 	tail      fifo.Queue[wire.Entry]
 	tailBytes int
+	// reusableIndex is the last entry whose data the state machine no longer refers to.
+	reusableIndex uint64
 	// appendedBytes is the total size of all entries ever appended. It drives snapshots.
 	appendedBytes uint64
 }
@@ -106,14 +108,18 @@ func (l *log) getMembershipAt(index uint64) *wire.Membership {
 	return l.history[i]
 }
 
-// append adds entry, whose index must be last+1 and whose Data must be immutable.
+// append adds entry, whose index must be last+1 and whose Data must be immutable unless Environment.CopiesData.
 func (l *log) append(entry *wire.Entry) {
 	if entry.Term != l.lastTerm {
 		l.termStarts = append(l.termStarts, entry.Position())
 		l.lastTerm = entry.Term
 		l.lastTermIndex = entry.Index
 	}
-	l.tail.Push(*entry)
+	stored := *entry
+	if l.environment.CopiesData(entry) {
+		stored.Data = l.environment.sender.buffers.copyData(entry.Data)
+	}
+	l.tail.Push(stored)
 	l.last++
 	size := entry.Size()
 	l.appendedBytes += uint64(size)
@@ -158,6 +164,9 @@ func (l *log) evict(index uint64) {
 		return
 	}
 	count := int(index + 1 - first)
+	if l.reusableIndex >= first {
+		l.environment.reuseBuffers(l.tail.GetItems()[:min(index, l.reusableIndex)+1-first])
+	}
 	l.release(l.tail.GetItems()[:count])
 	l.tail.Drop(count)
 }

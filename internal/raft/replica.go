@@ -116,7 +116,7 @@ func (r *Replica) Stop() {
 	r.following = following{}
 	r.grant = grant{}
 	r.timer.deadline = Never
-	r.applied = 0
+	r.SetApplied(0)
 	r.faults = policy.ReplicaFaults{}
 	r.repairIndex = 0
 	r.offer = nil
