@@ -17,6 +17,10 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
+// maxWriteInterval is half of a host's interval, because a write costs one packet, and a round one for each peer and a
+// sync. See journal/client-hold.md.
+const maxWriteInterval = hold.MaxInterval / 2
+
 // clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
 // requests in one write, and its reader handles all buffered replies under one acquisition of the client's mutex.
 type clientConnection struct {
@@ -154,7 +158,7 @@ func (c *Client) takeRequests(connection *clientConnection, empty []byte) (reque
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	age := time.Since(connection.openedAt)
-	delay := connection.pacer.GetDelay(age, len(connection.attempts), connection.minRoundTrip)
+	delay := connection.pacer.GetDelay(age, len(connection.attempts), min(connection.minRoundTrip, maxWriteInterval/2))
 	if delay > 0 && len(connection.sendBuffer) < flushBytes {
 		c.mutex.Unlock()
 		time.Sleep(delay)

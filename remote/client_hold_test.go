@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
@@ -34,7 +33,7 @@ func TestConcurrentRequestsShareWritesAndALoneOneNeverWaits(t *testing.T) {
 		for range requestCount {
 			require.NoError(t, (<-responses).Err)
 		}
-		if limit := 2 * int64(requestCount*requestInterval/hold.MaxInterval); writeCount.Load() > limit {
+		if limit := 5 * int64(requestCount*requestInterval/maxWriteInterval) / 4; writeCount.Load() > limit {
 			t.Errorf("%d requests took %d writes, expected at most %d", requestCount, writeCount.Load(), limit)
 		}
 		for range 10 {
