@@ -87,6 +87,20 @@ Rows two to five also had a larger first step. Use of the link and its queue tra
 and 1 to 6 ms, the lowest utilization of 30 seeds rose from 0.78 to 0.86. The queue's p90 exceeds twice the jitter in 20 of
 them, against 18 before, and reaches 20 ms. The test's one seed is below that bound.
 
+The test still failed 2 of 800 seeds, so about one change of the simulator's schedule in 14 broke it. In those seeds the window
+stayed at half the link's size for 20 epochs: the round trips varied by more than their base, so comparing two epochs was noise.
+The window now decreases only above a standing queue, which is a least round trip that exceeds the base by more than that variation.
+
+| Rule | Median, p99 and longest of 800 seeds, in s; the bound is 5 | p90 queue at 120 MiB/s and 1 to 6 ms, median of 30 seeds |
+|---|---|---|
+| None | 4.29, 4.82, 5.04 | 11 ms |
+| On every link | 4.24, 4.58, 4.66 | 12 ms, and the test's seed exceeds its bound |
+| The same, and any lower mean continues a decrease | 4.31, 4.69, 4.89 | 10 ms |
+| The same, and larger decreases above a deep queue | 4.38, 4.85, 5.34 | 9 ms |
+| Only for an epoch of 16 chunks or more (chosen) | 4.24, 4.58, 4.76 | 11 ms |
+
+In the model, the chosen rule also raises the utilization of long links without jitter from 0.91 to 0.95, at the same p90 queue.
+
 ## The start
 
 | Option, 300 MiB at 80 ms | Share of 256 MiB/s | Cost |

@@ -78,6 +78,8 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 	case isRaised && w.hasGainedThroughput():
 		w.beginEpoch(w.estimateStep(), min(w.referenceRoundTrip, w.leastRoundTrip))
 	case w.sampledBytes <= w.sizeBytes: // only a queue that lasts for a whole window shows that the link is full
+	case w.isQueueExplainedByJitter():
+		w.beginEpoch(minStep, w.leastRoundTrip)
 	case isRaised:
 		// The window shrinks by almost the factor by which the last step has lengthened the round trip, beyond
 		// the range of this epoch's round trips.
@@ -88,6 +90,14 @@ func (w *window) recordChunk(sizeBytes int, roundTrip time.Duration, fullEpoch u
 	default:
 		w.beginEpoch(minStep, w.leastRoundTrip)
 	}
+}
+
+// isQueueExplainedByJitter reports whether the epoch's least round trip exceeds the base by less than the round trips
+// vary. The comparison of two epochs is then noise, and a series of decreases by chance would leave the link idle. A short
+// link has too few chunks in a window to show that range, but its epochs are short enough to recover at once.
+func (w *window) isQueueExplainedByJitter() bool {
+	return w.sampleCount >= maxChunksPerWindow/2 &&
+		w.leastRoundTrip-w.baseRoundTrip < max(w.jitter, w.greatestRoundTrip-w.leastRoundTrip)
 }
 
 // hasKeptThroughput reports whether a decrease has only shortened the queue. The throughput is the window divided by
