@@ -1,7 +1,6 @@
 package browsertest
 
 import (
-	"maps"
 	"sync/atomic"
 	"testing"
 
@@ -12,36 +11,16 @@ import (
 
 func TestSurvivorHasNoCardForGroupThatItHasLeft(t *testing.T) {
 	t.Parallel()
-	addresses := map[termraft.HostID]string{}
-	cluster := startManagedCluster(t, func(config *termraft.Config) { // a restarted host keeps the stopped ones in Peers
-		maps.Copy(addresses, config.Peers)
-		config.Peers = maps.Clone(addresses)
-	})
-	for id := range termraft.GroupID(managedGroupCount) {
-		require.NoError(t, cluster.Hosts[1].PinGroup(t.Context(), id+1))
-	}
-	joinHost(t, cluster, 4)
-	require.NoError(t, cluster.Hosts[1].SetGroupPlacement(t.Context(), 1, termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}))
-	require.WaitUntil(t, pageTimeout, "host 1 has deleted group 1", func() bool {
-		return len(cluster.Hosts[1].StoredGroups()) == managedGroupCount-1
-	})
-	cluster.CloseHosts()
-	survivor := cluster.OpenHost(1)
-	// Like `termraft serve`, the program starts the groups of its first placement at every start.
-	for id := range termraft.GroupID(managedGroupCount) {
-		_, err := survivor.StartGroup(termraft.GroupConfig{
-			ID: id + 1, InitialVoters: []termraft.HostID{1, 2, 3}, StateMachine: diagnosistest.Machine{},
-		})
-		require.NoError(t, err)
-	}
-	cluster.OpenHost(4)
-	b := openPage(t, survivor)
-	require.WaitUntil(t, pageTimeout, "the empty replica has an error", func() bool {
-		group, _ := survivor.Group(1)
-		return group.Status().Err != nil
-	})
-	b.waitForCards("critical The majority is lost in 6 of 6 groups; warning No majority of the catalog answers this host; " +
-		"warning No answer from hosts 2 and 3")
+	cluster := diagnosistest.StartCluster(t, 4, 2)
+	placement := termraft.Placement{Voters: []termraft.HostID{2, 3, 4}}
+	cluster.WaitUntil("host 4 has joined", func() bool { return cluster.GetHost(1).SetGroupPlacement(t.Context(), 2, placement) == nil })
+	require.WaitUntil(t, pageTimeout, "host 1 has deleted group 2", func() bool { return len(cluster.GetHost(1).StoredGroups()) == 1 })
+	cluster.CrashHost(2)
+	cluster.CrashHost(3)
+	cluster.RestartHost(1) // like `termraft serve`, it starts the groups of its first placement
+	cluster.WaitUntil("the empty replica has an error", func() bool { return cluster.GetGroup(1, 2).Status().Err != nil })
+	openPage(t, cluster.GetHost(1)).waitForCards("critical The majority is lost in 2 of 2 groups; " +
+		"warning No majority of the catalog answers this host; warning No answer from hosts 2 and 3")
 }
 
 func TestDecommissionedHostSaysThatItCanBeSwitchedOff(t *testing.T) {
