@@ -33,6 +33,7 @@ type client struct {
 	uplink
 	current *exchange
 	newsLog newsLog
+	listing listing
 	// isSyncDue says that the catalog may have news.
 	isSyncDue bool
 	// requiredRevision must be durable before the next exchange. It binds the host to the catalog, so that it never
@@ -88,6 +89,7 @@ func (a *Agent) resolveHosts(hosts []wire.HostID) {
 func (a *Agent) buildExchange() *exchange {
 	c := &a.client
 	e := &exchange{request: exchangeRequest{Command: command{Host: a.self}, Query: query{Since: c.version}}}
+	c.listing.expireGroups(a.now - listingTimeouts*a.config.ElectionTimeout)
 	a.addCalls(e)
 	if c.version != 0 { // the first answer says what the catalog lacks
 		a.addReplicas(e)
@@ -103,6 +105,7 @@ func (a *Agent) buildExchange() *exchange {
 	}
 	q := &e.request.Query
 	q.HostsSince = a.stored.Epoch
+	c.listing.restrictQuery(q)
 	q.Hosts = append(q.Hosts, c.unresolvedHosts...)
 	c.unresolvedHosts = nil
 	c.isSyncDue = false
@@ -145,6 +148,7 @@ func (a *Agent) handleAnswer(received *answer) {
 	c.destinationCount = received.DestinationCount
 	a.storeHosts(received, e.request.Command.Registration != nil)
 	a.storeRecords(received, e)
+	c.listing.completeAnswer(a.now, &e.request.Query, received, c.hosts)
 	for _, call := range e.calls {
 		if !call.isDone {
 			call.handleAnswer(call, received)

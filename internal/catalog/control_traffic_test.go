@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -85,6 +87,7 @@ func TestForwarderCombinesRequestsAndHasOneAttemptAtATime(t *testing.T) {
 	a, e := newTrafficFixture(t).startAgent(19)
 	for child := wire.HostID(20); child < 36; child++ {
 		a.acceptRequests(child, buildRequest(uint64(child), 4))
+		a.now += a.config.ElectionTimeout / burstsPerTimeout
 		a.advanceUplink()
 	}
 	if len(e.messages) != 1 || len(e.messages[1]) != 1 {
@@ -273,5 +276,62 @@ func TestSubstituteOfATopHostCallsTheMembersWithoutAPause(t *testing.T) {
 	a.advanceUplink()
 	if len(e.messages[1]) != 1 {
 		t.Errorf("the host has sent %v, expected a request to the member after the failure of its parent", e.messages)
+	}
+}
+
+func TestHostWithdrawsItsReportFromThePreviousServer(t *testing.T) {
+	a, e := newTrafficFixture(t).startAgent(25)
+	a.poller.unreachablePeers[26] = &unreachablePeer{isReported: true}
+	for _, server := range []wire.HostID{20, 19} {
+		a.poller.server = server
+		a.beginPoll(false)
+	}
+	if sent := e.messages[20]; len(sent) != 1 || len(sent[0].Presence.Silent) > 0 || !sent[0].Presence.Heard.hasHost(25) {
+		t.Errorf("host 20 has received %v, expected a presence of host 25 without silent hosts", sent)
+	}
+}
+
+func TestForwardedAnswersShareTheKnownHosts(t *testing.T) {
+	known := hostSet{{1, 2}, {4, 9}}
+	var sent, received message
+	for id, hosts := range []hostSet{known, nil, {{1, 2}}} {
+		sent.addResponse(&exchangeResponse{ID: uint64(id), Answer: &answer{KnownHosts: hosts}}, false)
+	}
+	data := encodeJSON(&sent)
+	if err := json.Unmarshal(data, &received); err != nil || bytes.Count(data, []byte("[1,2]")) != 1 {
+		t.Fatalf("the message is %s with error %v, expected one copy of the known hosts", data, err)
+	}
+	received.restoreKnownHosts()
+	for i, expected := range []hostSet{known, nil, known} {
+		if actual := received.ForwardedResponses[i].Answer.KnownHosts; !slices.Equal(actual, expected) {
+			t.Errorf("answer %d has the hosts %v, expected %v", i, actual, expected)
+		}
+	}
+}
+
+func TestRepeatedListingFetchesOnlyTheChanges(t *testing.T) {
+	f := newTrafficFixture(t)
+	createGroup := func(id wire.GroupID) {
+		f.applyCommand(command{Actions: []action{{Kind: actionCreate, Group: id, Voters: []wire.HostID{7}, RequestID: 1}}})
+	}
+	createGroup(2)
+	a, _ := f.startAgent(20)
+	listRecords := func() (call *Call, fetched answer) {
+		call = a.Synchronize(true)
+		a.client.current = a.buildExchange()
+		fetched = *f.state.answerQuery(a.self, &a.client.current.request.Query)
+		a.handleAnswer(new(fetched))
+		return call, fetched
+	}
+	listRecords()
+	createGroup(1)
+	f.applyCommand(command{Actions: []action{{Kind: actionSetAvailability, Host: 200, Availability: placement.Silent}}})
+	call, fetched := listRecords()
+	if len(fetched.Groups) != 1 || len(fetched.Hosts) != 2 {
+		t.Errorf("the answer has %d groups and %d hosts, expected group 1 and hosts 20 and 200", len(fetched.Groups), len(fetched.Hosts))
+	}
+	hosts, groups := f.state.Hosts, []*GroupRecord{f.state.Groups[1], f.state.Groups[2]}
+	if !slices.Equal(call.Groups, groups) || !reflect.DeepEqual(a.client.hosts, hosts) {
+		t.Errorf("the host lists the groups %v and %d hosts, expected the catalog's records", call.Groups, len(a.client.hosts))
 	}
 }

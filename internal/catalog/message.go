@@ -17,6 +17,8 @@ type message struct {
 
 	// Relayed holds messages that the receiver passes on.
 	Relayed map[wire.HostID]*message `json:"relayed,omitempty"`
+	// Presence makes a request or a survey a poll. Alone, it corrects an earlier poll.
+	Presence *presence `json:"presence,omitempty"`
 
 	// Request is the sender's own exchange, and Forwarded holds those of its callers. Depth, unless zero, asks a receiver
 	// that is no member of the catalog to pass them on. It is the number of the sender's forwarders.
@@ -27,6 +29,9 @@ type message struct {
 	Response           *exchangeResponse   `json:"response,omitempty"`
 	ForwardedResponses []*exchangeResponse `json:"forwarded_responses,omitempty"`
 	IsForwarder        bool                `json:"forwarder,omitempty"`
+	// KnownHosts stands for that of each answer in ForwardedResponses. While hosts register in random order it has
+	// thousands of ranges, so a copy in each answer would cost a forwarder the square of the cluster's size.
+	KnownHosts hostSet `json:"known_hosts,omitempty"`
 
 	// At most one of the remaining fields is set, and only without requests and responses.
 	Wait         *waitNotice    `json:"wait,omitempty"`
@@ -91,8 +96,31 @@ func (m *message) listRequests(sender wire.HostID) (requests []forwardedRequest)
 func (m *message) addResponse(response *exchangeResponse, isForReceiver bool) {
 	if isForReceiver {
 		m.Response = response
-	} else {
-		m.ForwardedResponses = append(m.ForwardedResponses, response)
+		return
+	}
+	if known := response.getKnownHosts(); len(known) > 0 {
+		if !slices.Equal(known, m.KnownHosts) {
+			m.KnownHosts = mergeRanges(m.KnownHosts, known)
+		}
+		response = &exchangeResponse{ID: response.ID, Answer: new(*response.Answer)}
+		response.Answer.KnownHosts, response.Answer.HasSharedHosts = nil, true
+	}
+	m.ForwardedResponses = append(m.ForwardedResponses, response)
+}
+
+func (r *exchangeResponse) getKnownHosts() hostSet {
+	if r.Answer == nil {
+		return nil
+	}
+	return r.Answer.KnownHosts
+}
+
+// restoreKnownHosts undoes addResponse. An answer may get later hosts than it had, which only join the known ones.
+func (m *message) restoreKnownHosts() {
+	for _, response := range m.listResponses() {
+		if answer := response.Answer; answer != nil && answer.HasSharedHosts {
+			answer.KnownHosts, answer.HasSharedHosts = m.KnownHosts, false
+		}
 	}
 }
 
@@ -130,6 +158,9 @@ func (a *Agent) receiveOwnMessages() {
 func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) {
 	a.recordContact(from, incarnation, m)
 	a.relayMessages(m)
+	if m.Presence != nil {
+		a.storePresence(from, m.Presence)
+	}
 	switch {
 	case m.Survey != nil:
 		a.answerSurvey(from, m.Survey)
@@ -138,6 +169,7 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 	case m.hasRequests():
 		a.acceptRequests(from, m)
 	case m.Response != nil || len(m.ForwardedResponses) > 0:
+		m.restoreKnownHosts()
 		a.handleResponses(from, m)
 	case m.Wait != nil:
 		a.handleWaitNotice(from, m.Wait)

@@ -78,6 +78,7 @@ func (a *Agent) collectAnswer(id wire.HostID) *monitoredHost {
 	if answer := &a.getContact(id).answer; h.probeCount > 0 && answer.ID >= h.firstProbeID && !answer.HasDiskFault {
 		h.probeCount = 0
 		h.streakCount = 0
+		h.probeDelay = max(h.probeDelay, a.getPollInterval()) // an earlier poll may only repeat the refuted report
 		a.environment.Release(id)
 		h.hasAnswered = true
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 // Each host polls its forwarder, and each member the catalog's leader. A poll says which hosts are running, and the
-// frame of its answer carries the catalog's stamp, so it also brings news to hosts that share no group.
+// frame of its answer carries the catalog's stamp, so it also brings news to hosts that share no group. A request
+// says the same, so a host that makes requests polls less.
 
 // presence is what a host and the hosts that poll it know about running hosts.
 type presence struct {
@@ -44,6 +45,9 @@ type poller struct {
 	// usedServer is the last host that has answered. Its connection is closed at releaseAt.
 	usedServer wire.HostID
 	releaseAt  time.Duration
+	// sent is the presence of the last poll, and sentTo its receiver.
+	sent   presence
+	sentTo wire.HostID
 	pollState
 }
 
@@ -91,10 +95,11 @@ func (a *Agent) expeditePoll() {
 }
 
 func (a *Agent) storePresence(from wire.HostID, received *presence) {
-	if previous := a.poller.received[from]; !received.IsForLeader && !previous.isEqualTo(received) {
+	previous := a.poller.received[from]
+	a.poller.received[from] = receivedPresence{*received, a.now}
+	if !previous.isEqualTo(received) && !a.poller.sent.isEqualTo(a.collectPresence(false)) {
 		a.expeditePoll()
 	}
-	a.poller.received[from] = receivedPresence{*received, a.now}
 }
 
 // collectPresence returns the union of this host's own presence and of those that have not expired.
@@ -149,7 +154,7 @@ func (a *Agent) watchUnreachablePeers() {
 // advancePoll polls when that is due. The first poll follows the first answer.
 func (a *Agent) advancePoll() {
 	p, timeout := &a.poller, a.config.ElectionTimeout
-	if a.client.version == 0 || a.isDeclaredLost || a.isDecommissioned {
+	if !a.canPoll() {
 		return
 	}
 	a.watchUnreachablePeers()
@@ -171,20 +176,43 @@ func (a *Agent) advancePoll() {
 		p.nextAt = a.scheduleStep(timeout) // it will soon have a forwarder, or the members are busy
 		return
 	}
-	report := a.collectPresence(false)
-	p.server = leader
-	report.IsForLeader = leader != 0
-	if leader == 0 {
+	if p.server = leader; leader == 0 {
 		a.reviewRoute()
 		p.server, _ = a.selectServer()
 	}
-	interval := a.getPollInterval()
+	if report := a.beginPoll(leader != 0); p.server != 0 {
+		p.surveyID = a.surveys.allocateID()
+		a.send(p.server, &message{Survey: &surveyRequest{ID: p.surveyID}, Presence: report})
+		a.scheduleStep(pollTimeouts * timeout)
+	}
+}
+
+func (a *Agent) canPoll() bool {
+	return a.client.version != 0 && !a.isDeclaredLost && !a.isDecommissioned
+}
+
+// beginPoll returns the presence for poller.server, and schedules the next poll.
+func (a *Agent) beginPoll(isForLeader bool) *presence {
+	p, interval := &a.poller, a.getPollInterval()
 	p.sentAt = a.now
 	p.nextAt = a.scheduleStep(interval - time.Duration(a.config.Random.Int64N(int64(interval/4))))
-	if p.server != 0 {
-		a.sendSurvey(p.server, surveyRequest{Presence: report})
-		p.surveyID = a.surveys.lastID
-		a.scheduleStep(pollTimeouts * timeout)
+	// The previous server would pass the silent hosts on until the presence expires, even if they have returned.
+	if p.sentTo != p.server && p.sentTo != 0 && len(p.sent.Silent) > 0 {
+		p.sent.Silent = nil
+		a.send(p.sentTo, &message{Presence: new(p.sent)})
+	}
+	p.sent, p.sentTo = *a.collectPresence(false), p.server
+	p.sent.IsForLeader = isForLeader
+	return new(p.sent)
+}
+
+// attachPresence lets m, an attempt at server, replace the next poll. Only a poll leads back to a preferred forwarder,
+// or ends the backoff of a failed poll.
+func (a *Agent) attachPresence(m *message, server wire.HostID) {
+	p := &a.poller
+	if a.canPoll() && a.client.routeIndex == 0 && p.surveyID == 0 && p.failureCount == 0 && a.server.group == nil {
+		p.server = server
+		m.Presence = a.beginPoll(false)
 	}
 }
 

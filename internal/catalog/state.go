@@ -28,6 +28,8 @@ type State struct {
 	hostIDs          []wire.HostID
 	hostSet          hostSet
 	broadcastVersion uint64
+	// hostVersions holds a version from which each record of Hosts is unchanged. A record's own Version omits some changes.
+	hostVersions map[wire.HostID]uint64
 	// rules is that of the command which is being applied.
 	rules       versioning
 	groupHashes groupHashes
@@ -193,7 +195,9 @@ func (s *State) replaceContent(content stateContent) {
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
 	s.hostSet = newHostSet(s.hostIDs)
 	s.broadcastVersion = 0
-	for _, record := range s.Hosts {
+	s.hostVersions = make(map[wire.HostID]uint64, len(s.Hosts))
+	for id, record := range s.Hosts {
+		s.hostVersions[id] = s.Version
 		s.broadcastVersion = max(s.broadcastVersion, record.BroadcastVersion)
 	}
 	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}

@@ -27,7 +27,12 @@ func (s *State) putHost(id wire.HostID, record HostRecord) {
 		s.Epoch = s.Version
 		s.broadcastVersion = s.Version
 	}
+	s.storeHost(id, record)
+}
+
+func (s *State) storeHost(id wire.HostID, record HostRecord) {
 	s.Hosts[id] = record
+	s.hostVersions[id] = s.Version
 }
 
 func (r *HostRecord) differsForPeers(other *HostRecord) bool {
@@ -38,7 +43,7 @@ func (r *HostRecord) differsForPeers(other *HostRecord) bool {
 func (s *State) setVacated(id wire.HostID, isVacated bool) {
 	if record, exists := s.Hosts[id]; exists && record.IsVacated != isVacated {
 		record.IsVacated = isVacated
-		s.Hosts[id] = record
+		s.storeHost(id, record)
 	}
 }
 

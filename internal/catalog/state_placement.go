@@ -12,7 +12,7 @@ import (
 func (s *State) updateHostPlacement(id wire.HostID, change func(*HostPlacement)) {
 	if record, exists := s.Hosts[id]; exists && !record.IsDecommissioned {
 		change(&record.HostPlacement)
-		s.Hosts[id] = record
+		s.storeHost(id, record)
 	}
 }
 

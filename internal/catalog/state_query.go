@@ -23,6 +23,10 @@ type query struct {
 	// Hosts asks for these records, changed or not.
 	Hosts    []wire.HostID `json:"hosts,omitempty"`
 	AllHosts bool          `json:"all_hosts,omitempty"`
+	// AllGroupsSince and AllHostsSince leave out the records that have not changed after those versions. A member of
+	// protocol version 4 ignores them.
+	AllGroupsSince uint64 `json:"all_groups_since,omitempty"`
+	AllHostsSince  uint64 `json:"all_hosts_since,omitempty"`
 	// CountsDestinations asks for the number of hosts on which the planner may create a group.
 	CountsDestinations bool `json:"count_destinations,omitempty"`
 }
@@ -37,6 +41,8 @@ type answer struct {
 	Hosts              []HostRecord   `json:"hosts,omitempty"`
 	Groups             []*GroupRecord `json:"groups,omitempty"` // ascending
 	DestinationCount   int            `json:"destinations,omitempty"`
+	// HasSharedHosts says that KnownHosts is in the message.
+	HasSharedHosts bool `json:"shared_hosts,omitempty"`
 }
 
 // findGroup returns the record of id among records, which ascend, or nil.
@@ -70,7 +76,7 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 		addGroups(maps.Keys(s.groupsByHost[other]), 0)
 	}
 	if q.AllGroups {
-		addGroups(maps.Keys(s.Groups), 0)
+		addGroups(maps.Keys(s.Groups), q.AllGroupsSince)
 	}
 	s.addHosts(a, host, q)
 	if q.CountsDestinations {
@@ -89,10 +95,10 @@ func (s *State) addHosts(a *answer, host wire.HostID, q *query) {
 		a.KnownHosts = s.hostSet
 		ids = append(ids, selectContacts(s.hostIDs, host)...)
 	}
-	needsAll := q.AllHosts || s.IsFilling && q.Since == 0 // the host names only those that the fill lacks
-	if needsAll || s.broadcastVersion > q.HostsSince {
+	needsAll := s.IsFilling && q.Since == 0 // the host names only those that the fill lacks
+	if needsAll || q.AllHosts || s.broadcastVersion > q.HostsSince {
 		for id, record := range s.Hosts {
-			if needsAll || record.BroadcastVersion > q.HostsSince {
+			if needsAll || q.AllHosts && s.hostVersions[id] > q.AllHostsSince || record.BroadcastVersion > q.HostsSince {
 				ids = append(ids, id)
 			}
 		}

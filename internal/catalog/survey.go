@@ -22,8 +22,6 @@ type surveyRequest struct {
 	AddressOf wire.HostID `json:"address_of,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
-	// Presence makes the request a poll.
-	Presence *presence `json:"presence,omitempty"`
 }
 
 type surveyAnswer struct {
@@ -141,9 +139,13 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 }
 
 func (a *Agent) sendSurvey(host wire.HostID, request surveyRequest) {
-	a.surveys.lastID++
-	request.ID = a.surveys.lastID
+	request.ID = a.surveys.allocateID()
 	a.send(host, &message{Survey: &request})
+}
+
+func (s *surveys) allocateID() uint64 {
+	s.lastID++
+	return s.lastID
 }
 
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
@@ -163,9 +165,6 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.NewsSince != nil {
 		m.SurveyAnswer.News = a.buildNews(*request.NewsSince)
-	}
-	if request.Presence != nil {
-		a.storePresence(from, request.Presence)
 	}
 	a.addAddresses(m, []wire.HostID{request.AddressOf})
 	a.send(from, m)

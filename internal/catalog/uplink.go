@@ -13,13 +13,13 @@ import (
 type uplink struct {
 	route
 	// server has the last attempt, and is zero once that has failed. The next one is due at resendAt.
-	server   wire.HostID
-	resendAt time.Duration
+	server           wire.HostID
+	sentAt, resendAt time.Duration
 	// wait is the last waitNotice of server, if any. The attempt is then repeated there.
 	wait *waitNotice
 	// failureCount counts the attempts that have failed since the last answer.
 	failureCount int
-	// combineUntil is the earliest time for the attempt after one that has combined requests.
+	// combineUntil is the earliest time for a forwarder's next attempt.
 	combineUntil time.Duration
 	// directPauseUntil is the same after an answer to one of many callers.
 	directPauseUntil time.Duration
@@ -39,8 +39,16 @@ const (
 	// maxCombinedRequests bounds the forwarded requests of one attempt.
 	maxCombinedRequests = 512
 	// combinedAttemptsPerTimeout bounds the rate of a busy forwarder's attempts, which is otherwise that of the catalog's
-	// answers. A lone request is never held.
+	// answers.
 	combinedAttemptsPerTimeout = 8
+	// heldAttemptsPerTimeout is the lowest rate to which a forwarder slows down for a busy forwarder above it.
+	heldAttemptsPerTimeout = combinedAttemptsPerTimeout / 2
+	// burstsPerTimeout gives the time for which a forwarder collects the requests that one event causes, such as the
+	// enrollments of a group's voters. The first would otherwise go alone, and the others would wait for its answer.
+	burstsPerTimeout = 128
+	// maxCallerCount is the number of hosts from which one of many callers pauses for a whole backoff after an answer.
+	// Fewer hosts pause less, for the same total rate.
+	maxCallerCount = 1000
 )
 
 // hasAttempt reports whether a request that has been sent is unanswered.
@@ -76,7 +84,9 @@ func (a *Agent) advanceUplink() {
 	if isForwarder {
 		m.Depth = len(a.getTree().ownForwarders)
 	}
+	a.attachPresence(m, server)
 	u.server = server
+	u.sentAt = a.now
 	u.wait = nil
 	u.resendAt = a.scheduleStep(a.getAttemptTimeout(isForwarder) + a.drawBackoff())
 	a.send(u.server, m)
@@ -84,8 +94,8 @@ func (a *Agent) advanceUplink() {
 
 // isPaced reports whether a new attempt has to wait.
 func (a *Agent) isPaced() bool {
-	u := &a.client.uplink
-	return len(a.callers.list) > 0 && !a.isDue(u.combineUntil) ||
+	u, callers := &a.client.uplink, a.callers.list
+	return len(callers) > 0 && !a.isDue(max(u.combineUntil, callers[0].receivedAt+a.config.ElectionTimeout/burstsPerTimeout)) ||
 		a.now < u.directPauseUntil && a.isOneOfManyCallers() && !a.isDue(u.directPauseUntil)
 }
 
@@ -108,7 +118,7 @@ func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
 func (a *Agent) drawBackoff() time.Duration {
 	delay := minBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 5)
 	if a.isOneOfManyCallers() {
-		delay = minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(a.client.failureCount, 4)
+		delay = minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(max(a.client.failureCount-1, 0), 4)
 	}
 	return delay + time.Duration(a.config.Random.Int64N(int64(delay)))
 }
@@ -116,6 +126,9 @@ func (a *Agent) drawBackoff() time.Duration {
 func (a *Agent) failAttempt(failure serverFailure) {
 	u := &a.client.uplink
 	a.avoidServer(u.server, failure)
+	if a.poller.sentTo == u.server { // the attempt may have replaced a poll
+		a.expeditePoll()
+	}
 	u.server = 0
 	u.wait = nil
 	u.failureCount++
@@ -184,14 +197,28 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		u.silentSince = 0
 		u.wait = nil
 		u.progressAt = a.now
+		// A busy forwarder answers once in each of its attempts. Without a pause as long as the answer took, all forwarders
+		// below it would send a request or two for each of those.
+		if m.IsForwarder {
+			interval := min(2*(a.now-u.sentAt), a.config.ElectionTimeout/heldAttemptsPerTimeout)
+			u.combineUntil = max(u.combineUntil, u.sentAt+interval)
+		}
 		if a.isOneOfManyCallers() {
-			u.directPauseUntil = a.now + a.drawBackoff()
+			u.directPauseUntil = a.now + a.drawBackoff()*time.Duration(a.estimateCallerCount())/maxCallerCount
 		}
 		a.poller.scheduleRelease(from, max(a.now, u.directPauseUntil)+a.config.ElectionTimeout)
 	}
 	if hasFailure {
 		a.handleServerFailure(from, failure)
 	}
+}
+
+// estimateCallerCount assumes the most until this host has registered, because the others may not have either.
+func (a *Agent) estimateCallerCount() int {
+	if a.client.registeredRevision == 0 {
+		return maxCallerCount
+	}
+	return min(a.stored.KnownHosts.countHosts(), maxCallerCount)
 }
 
 func (a *Agent) isUplinkFailing() bool {

@@ -40,7 +40,7 @@ func TestHostsThatKnowFewPeersFormTheirGroupsAndKeepThem(t *testing.T) {
 		c.hasSparsePeers, c.hasSlowLinks = true, true
 		c.groupCount *= 4
 		p := initPhase
-		p.timeLimit = 20 * time.Second
+		p.timeLimit = 10 * time.Second
 		c.measurePhase(p)
 		time.Sleep(10 * electionTimeout) // the hosts leave the members, which were all that they knew at first
 		if count := c.measurePhase(allPhases[1]).socketCount; count > maxSocketCount {
@@ -111,5 +111,21 @@ func TestVoterSetsThatFailTogetherAreFoundByThePoll(t *testing.T) {
 		time.Sleep(20 * electionTimeout)
 		c.runOnNodes(failed, func(_ context.Context, n *node) error { return c.openHost(n) })
 		waitForAvailability("live", 5*electionTimeout)
+	})
+}
+
+// Hosts that start early report their late peers, often to a substitute of their forwarder. Such a report must not
+// outlast its cause, or the catalog's leader would keep probing hundreds of running hosts.
+func TestNoHostIsProbedOnceARestartHasEnded(t *testing.T) {
+	runCluster(t, 300, func(t *testing.T, c *cluster) {
+		c.deadHostTimeout, c.hasSlowLinks = termraft.DefaultDeadHostTimeout, true
+		c.initialize()
+		idlePhase := phase{name: "idle", duration: 30 * time.Second, run: func(*cluster) {}}
+		time.Sleep(10 * electionTimeout)
+		before := c.measurePhase(idlePhase)
+		c.measurePhase(restartPhase)
+		if after := c.measurePhase(idlePhase); after.dialCount > before.dialCount*3/2 || after.socketCount > before.socketCount*3/2 {
+			t.Errorf("an idle host costs %v after the restart, expected at most 1.5 times %v", after, before)
+		}
 	})
 }

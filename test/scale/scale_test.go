@@ -86,9 +86,7 @@ func TestCostOfAHostDoesNotGrowWithTheCluster(t *testing.T) {
 			}
 			checkCount("sockets", actual.socketCount, maxGrowth*base.socketCount)
 			checkCount("dials", actual.dialCount, maxGrowth*base.dialCount)
-			// Below 273 hosts no forwarder has 16 forwarders as its children. One that has gets twice the messages at a
-			// restart, which varies by a tenth with the order of the goroutines.
-			checkCount("messages", actual.messageCount, base.messageCount*5/2)
+			checkCount("messages", actual.messageCount, maxGrowth*base.messageCount)
 			checkCount("bytes on the median host", actual.medianByteCount, maxGrowth*base.medianByteCount)
 			// The catalog's members store a record of every host, and its nearest forwarders carry them.
 			checkCount("bytes", actual.byteCount, maxGrowth*base.byteCount*int64(hostCount)/baseHostCount)
