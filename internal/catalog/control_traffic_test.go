@@ -87,7 +87,7 @@ func TestForwarderCombinesRequestsAndHasOneAttemptAtATime(t *testing.T) {
 	a, e := newTrafficFixture(t).startAgent(19)
 	for child := wire.HostID(20); child < 36; child++ {
 		a.acceptRequests(child, buildRequest(uint64(child), 4))
-		a.now += a.config.ElectionTimeout / burstsPerTimeout
+		a.now += burstDelay.ToDuration(a.config.ElectionTimeout)
 		a.advanceUplink()
 	}
 	if len(e.messages) != 1 || len(e.messages[1]) != 1 {
@@ -312,7 +312,7 @@ func TestForwardedAnswersShareTheKnownHosts(t *testing.T) {
 func TestRepeatedListingFetchesOnlyTheChanges(t *testing.T) {
 	f := newTrafficFixture(t)
 	createGroup := func(id wire.GroupID) {
-		f.applyCommand(command{Actions: []action{{Kind: actionCreate, Group: id, Voters: []wire.HostID{7}, RequestID: 1}}})
+		f.applyCommand(command{Actions: []action{{Kind: actionCreate, Group: id, State: GroupPending, Voters: []wire.HostID{7}}}})
 	}
 	createGroup(2)
 	a, _ := f.startAgent(20)

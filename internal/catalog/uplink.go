@@ -41,11 +41,6 @@ const (
 	// combinedAttemptsPerTimeout bounds the rate of a busy forwarder's attempts, which is otherwise that of the catalog's
 	// answers.
 	combinedAttemptsPerTimeout = 8
-	// heldAttemptsPerTimeout is the lowest rate to which a forwarder slows down for a busy forwarder above it.
-	heldAttemptsPerTimeout = combinedAttemptsPerTimeout / 2
-	// burstsPerTimeout gives the time for which a forwarder collects the requests that one event causes, such as the
-	// enrollments of a group's voters. The first would otherwise go alone, and the others would wait for its answer.
-	burstsPerTimeout = 128
 	// maxCallerCount is the number of hosts from which one of many callers pauses for a whole backoff after an answer.
 	// Fewer hosts pause less, for the same total rate.
 	maxCallerCount = 1000
@@ -94,8 +89,8 @@ func (a *Agent) advanceUplink() {
 
 // isPaced reports whether a new attempt has to wait.
 func (a *Agent) isPaced() bool {
-	u, callers := &a.client.uplink, a.callers.list
-	return len(callers) > 0 && !a.isDue(max(u.combineUntil, callers[0].receivedAt+a.config.ElectionTimeout/burstsPerTimeout)) ||
+	u, callers, delay := &a.client.uplink, a.callers.list, burstDelay.ToDuration(a.config.ElectionTimeout)
+	return len(callers) > 0 && !a.isDue(max(u.combineUntil, callers[0].receivedAt+delay)) ||
 		a.now < u.directPauseUntil && a.isOneOfManyCallers() && !a.isDue(u.directPauseUntil)
 }
 
@@ -200,7 +195,7 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		// A busy forwarder answers once in each of its attempts. Without a pause as long as the answer took, all forwarders
 		// below it would send a request or two for each of those.
 		if m.IsForwarder {
-			interval := min(2*(a.now-u.sentAt), a.config.ElectionTimeout/heldAttemptsPerTimeout)
+			interval := min(2*(a.now-u.sentAt), maxForwardInterval.ToDuration(a.config.ElectionTimeout))
 			u.combineUntil = max(u.combineUntil, u.sentAt+interval)
 		}
 		if a.isOneOfManyCallers() {
