@@ -44,7 +44,7 @@ func TestGrowthIsEvenAndMovesOnlyToNewHosts(t *testing.T) {
 // The catalog's leader may change after any part of a plan's moves, and the next one plans again. It may then choose other
 // hosts to be left over by the disjoint voter sets, which loses more work.
 func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
-	for hostCount, extraPercent := range map[int]int{9: 10, 60: 25, 22: 100, 28: 100} {
+	for hostCount, extraPercent := range map[int]int{9: 10, 60: 15, 22: 30, 28: 15} {
 		random := rand.New(rand.NewPCG(1, 0))
 		view := newRingView(hostCount, hostCount/2+1, 3, 30*hostCount, 5)
 		moves := MakePlan(view).Moves
@@ -60,10 +60,32 @@ func TestPartialExecutionConvergesWithoutManyMoreMoves(t *testing.T) {
 				t.Fatalf("%d hosts need over %d%% more moves than the first plan has", hostCount, extraPercent)
 			}
 		}
-		if counts := MakePlan(view).ReplicaCounts; hostCount <= maxMeshHostCount || hostCount%5 == 0 {
-			requireEvenCounts(t, counts)
-		} else {
-			requireLoadsNearMean(t, view, counts)
+		requireBalancedLoads(t, view, MakePlan(view).ReplicaCounts)
+	}
+}
+
+// While the catalog's leader stays, each plan continues the previous one.
+func TestContinuedPlansMakeNoExtraMove(t *testing.T) {
+	for _, hostCount := range []int{22, 28, 60} {
+		random := rand.New(rand.NewPCG(1, 0))
+		view := newRingView(hostCount, hostCount/2+1, 3, 10*hostCount, 5)
+		moves := MakePlan(view).Moves
+		for remainingCount := len(moves); len(moves) > 0; moves = MakePlan(view).Moves {
+			movesByGroup := map[wire.GroupID][]Move{}
+			for _, move := range moves {
+				movesByGroup[move.Group] = append(movesByGroup[move.Group], move)
+			}
+			var made []Move
+			for i := range view.Groups {
+				g := &view.Groups[i]
+				if g.FinalVoters = ComputeFinalVoters(g.Voters, movesByGroup[g.ID]); len(movesByGroup[g.ID]) > 0 && random.IntN(4) == 0 {
+					made = append(made, movesByGroup[g.ID][0])
+				}
+			}
+			applyMoves(t, view, made)
+			if remainingCount -= len(made); remainingCount < 0 {
+				t.Fatalf("%d hosts need more moves than the first plan has", hostCount)
+			}
 		}
 	}
 }
@@ -196,7 +218,7 @@ func newLargeViews(t testing.TB, hostCount int) map[string]*View {
 func TestHostsOfALargeClusterKeepFewPeers(t *testing.T) {
 	for name, view := range newLargeViews(t, 300) {
 		t.Run(name, func(t *testing.T) {
-			requireLoadsNearMean(t, view, settleView(t, view).ReplicaCounts)
+			requireBalancedLoads(t, view, settleView(t, view).ReplicaCounts)
 			requireFewSets(t, view)
 		})
 	}

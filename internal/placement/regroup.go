@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -136,9 +137,9 @@ func (l *layout) computeCost(isMoving func(*group) bool, setLimits []int) (cost 
 // the loads before this round, which tell the moves that balance from those that only regroup.
 func (l *layout) moveToVoterSet(g *group, loads []int) {
 	added, removed := listMissingHosts(g.voterSet, g.voters), listMissingHosts(g.voters, g.voterSet)
-	// Groups that have the same voters and the same voterSet then pass through the same sets.
-	slices.SortFunc(added, compareHosts)
-	slices.SortFunc(removed, compareHosts)
+	l.sortForTransfer(removed, slices.MinFunc(g.voterSet, compareHosts))
+	l.sortForTransfer(added, removed[len(removed)-1])
+	slices.Reverse(added)
 	compareLoads := func(x, y *host) int { return loads[x.position] - loads[y.position] }
 	reason := ReasonRegroup
 	if exceedsTolerance(loads[slices.MaxFunc(removed, compareLoads).position],
@@ -155,4 +156,16 @@ func (l *layout) moveToVoterSet(g *group, loads []int) {
 			return i >= 0
 		})
 	}
+}
+
+// sortForTransfer orders hosts by how many hosts of the other voter set they are to meet. The first voter to leave, and the
+// last to join, meets only one. Hosts without room for a whole set of further peers come first. The others take turns by
+// partner, a host of the other set, so that a set can exchange groups with more sets at once. Groups with the same
+// voters and the same voterSet still pass through the same sets, also after a new plan.
+func (l *layout) sortForTransfer(hosts []*host, partner *host) {
+	hasRoom := func(h *host) bool { return len(l.plan.compactHosts[h.ID])-1+len(hosts) <= maxPeerCount }
+	getKey := func(h *host) uint64 { return rand.NewPCG(uint64(partner.ID), uint64(h.ID)).Uint64() }
+	slices.SortFunc(hosts, func(x, y *host) int {
+		return cmp.Or(compareBooleans(hasRoom(x), hasRoom(y)), cmp.Compare(getKey(x), getKey(y)))
+	})
 }

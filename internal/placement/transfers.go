@@ -31,6 +31,33 @@ func (t *Transfer) isDeferrable() bool {
 	return !t.IsInProgress && !t.HasBegun && t.Moves[0].Reason.IsOptional()
 }
 
+// hostPeers holds the hosts, including itself, with which a host shares a group.
+type hostPeers struct {
+	id    wire.HostID
+	peers []wire.HostID
+}
+
+// collectPeers returns the peers that each host has in the group at any step of t. The first voter to leave meets only
+// the first that joins.
+func (t *Transfer) collectPeers() (hosts []hostPeers) {
+	members := t.Voters
+	for _, move := range t.Moves {
+		if move.Reason.IsOptional() && !t.Moves[0].Reason.IsOptional() {
+			continue // the optional moves that follow a repair are decided when that has finished
+		}
+		members = addHostIDs(members, move.Add)
+		for _, id := range members {
+			i := slices.IndexFunc(hosts, func(h hostPeers) bool { return h.id == id })
+			if i < 0 {
+				i, hosts = len(hosts), append(hosts, hostPeers{id: id})
+			}
+			hosts[i].peers = addHostIDs(hosts[i].peers, members...)
+		}
+		members = listVotersAfterMoves(members, []Move{move})
+	}
+	return hosts
+}
+
 // FindDeferredGroups returns the groups whose optional moves must wait, because they would give a host that already
 // takes part in other moves more than maxPeerCount peers. A group that is between two voter sets makes the hosts of both
 // peers, and a set that is dissolved or created exchanges groups with many others. It reorders transfers.
@@ -42,24 +69,18 @@ func (p *Plan) FindDeferredGroups(transfers []Transfer) map[wire.GroupID]bool {
 	// busyHosts is like compactHosts, for the hosts of the transfers that proceed, and includes their other hosts.
 	deferred, busyHosts := map[wire.GroupID]bool{}, map[wire.HostID][]wire.HostID{}
 	for _, transfer := range transfers {
-		hosts := slices.Clone(transfer.Voters)
-		for _, move := range transfer.Moves {
-			// The optional moves that follow a repair are decided when that has finished.
-			if transfer.Moves[0].Reason.IsOptional() || !move.Reason.IsOptional() {
-				hosts = addHostIDs(hosts, move.Add)
-			}
+		peers := transfer.collectPeers()
+		wouldExceedLimit := func(added hostPeers) bool {
+			known := busyHosts[added.id]
+			return known != nil && len(addHostIDs(known, added.peers...)) > max(len(known), maxPeerCount+1)
 		}
-		wouldExceedLimit := func(id wire.HostID) bool {
-			count := len(addHostIDs(busyHosts[id], hosts...))
-			return busyHosts[id] != nil && count > max(len(busyHosts[id]), maxPeerCount+1)
-		}
-		if transfer.isDeferrable() && slices.ContainsFunc(hosts, wouldExceedLimit) {
+		if transfer.isDeferrable() && slices.ContainsFunc(peers, wouldExceedLimit) {
 			deferred[transfer.Moves[0].Group] = true
 			continue
 		}
-		for _, id := range hosts {
-			if known, isCompact := p.compactHosts[id]; isCompact {
-				busyHosts[id] = addHostIDs(addHostIDs(busyHosts[id], known...), hosts...)
+		for _, added := range peers {
+			if known, isCompact := p.compactHosts[added.id]; isCompact {
+				busyHosts[added.id] = addHostIDs(addHostIDs(busyHosts[added.id], known...), added.peers...)
 			}
 		}
 	}

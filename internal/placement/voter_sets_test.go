@@ -52,6 +52,23 @@ func churnHosts(view *View, random *rand.Rand, settle func()) {
 	}
 }
 
+// requireBalancedLoads demands even counts unless voter sets of five leave hosts over. Those cannot be within 10% while
+// each host has at most four shares of equal weight.
+func requireBalancedLoads(t *testing.T, view *View, counts []int) {
+	t.Helper()
+	var usedCounts []int
+	for i, count := range counts {
+		if view.Hosts[i].IsDestination() {
+			usedCounts = append(usedCounts, count)
+		}
+	}
+	if len(usedCounts) <= maxMeshHostCount || len(usedCounts)%5 == 0 {
+		requireEvenCounts(t, usedCounts)
+	} else {
+		requireLoadsNearMean(t, view, counts)
+	}
+}
+
 // requireLoadsNearMean compares the destinations with their mean.
 func requireLoadsNearMean(t *testing.T, view *View, counts []int) {
 	t.Helper()
