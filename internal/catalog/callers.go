@@ -183,13 +183,14 @@ func (a *Agent) finishForwarded(responses map[uint64]*exchangeResponse) {
 func (a *Agent) answerCallers() {
 	var notifiedHosts []wire.HostID
 	s := &a.callers
+	isBusy := len(s.list) > 1 && a.server.group == nil
 	s.list = slices.DeleteFunc(s.list, func(c *caller) bool {
 		a.expireForwarded(c)
 		if slices.ContainsFunc(c.requests, (*inboundRequest).isPending) {
 			a.sendWaitNotice(c)
 			return false
 		}
-		m := &message{IsForwarder: c.mayForward && a.isForwarder()}
+		m := &message{IsForwarder: c.mayForward && a.isForwarder(), IsBusy: isBusy}
 		for _, r := range c.requests {
 			if r.served != nil {
 				notifiedHosts = append(notifiedHosts, a.answerRequest(r)...)

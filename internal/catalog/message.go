@@ -29,6 +29,8 @@ type message struct {
 	Response           *exchangeResponse   `json:"response,omitempty"`
 	ForwardedResponses []*exchangeResponse `json:"forwarded_responses,omitempty"`
 	IsForwarder        bool                `json:"forwarder,omitempty"`
+	// IsBusy says that the sender is a forwarder that has other callers too.
+	IsBusy bool `json:"busy,omitempty"`
 	// KnownHosts stands for that of each answer in ForwardedResponses. While hosts register in random order it has
 	// thousands of ranges, so a copy in each answer would cost a forwarder the square of the cluster's size.
 	KnownHosts hostSet `json:"known_hosts,omitempty"`

@@ -23,8 +23,8 @@ const (
 	// burstDelay is the time for which a forwarder collects the requests that one event causes, such as the enrollments
 	// of a group's voters. The first would otherwise go alone, and the others would wait for its answer.
 	burstDelay = timing.ET / 128
-	// maxForwardInterval bounds how far a forwarder slows down for a busy parent. A call has 1.5 ET for all levels.
-	maxForwardInterval = timing.ET / 4
+	// busyParentInterval separates the attempts of a forwarder whose parent is busy. A call has 1.5 ET for all levels.
+	busyParentInterval = timing.ET / 4
 	// minBackoff is the first backoff of a request. Five doublings and the jitter keep it within ET.
 	minBackoff = timing.ET / 64
 	// minSharedServerBackoff replaces minBackoff on one of many direct callers, whose attempts would keep the members from

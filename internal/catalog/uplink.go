@@ -192,11 +192,9 @@ func (a *Agent) handleResponses(from wire.HostID, m *message) {
 		u.silentSince = 0
 		u.wait = nil
 		u.progressAt = a.now
-		// A busy forwarder answers once in each of its attempts. Without a pause as long as the answer took, all forwarders
-		// below it would send a request or two for each of those.
-		if m.IsForwarder {
-			interval := min(2*(a.now-u.sentAt), maxForwardInterval.ToDuration(a.config.ElectionTimeout))
-			u.combineUntil = max(u.combineUntil, u.sentAt+interval)
+		// Otherwise each forwarder below a busy one would send it a request or two for each of its attempts.
+		if m.IsBusy {
+			u.combineUntil = max(u.combineUntil, u.sentAt+busyParentInterval.ToDuration(a.config.ElectionTimeout))
 		}
 		if a.isOneOfManyCallers() {
 			u.directPauseUntil = a.now + a.drawBackoff()*time.Duration(a.estimateCallerCount())/maxCallerCount
