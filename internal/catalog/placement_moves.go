@@ -189,16 +189,20 @@ func (a *Agent) handleMoveRequests(moves []RecordedMove) {
 			continue
 		}
 		view := r.summary.Group.GetView()
-		change := wire.MembershipChange{Kind: wire.ChangeAdd, Host: move.Add, Replaces: move.Remove}
-		if move.Add == 0 {
-			change = wire.MembershipChange{Kind: wire.ChangeRemove, Host: move.Remove}
-		}
+		change := buildChange(move.Move)
 		change.BaseIndex = move.Index
 		if view.IsServing && view.Membership.Lineage == move.Lineage && !a.keepsSilentVoter(view, change) {
 			call := &request.Request{EntryKind: wire.EntryMembership, Data: change.AppendTo(nil), Fence: view.Term}
 			a.environment.Submit(r.summary.Group, call)
 		}
 	}
+}
+
+func buildChange(move placement.Move) wire.MembershipChange {
+	if move.Add == 0 {
+		return wire.MembershipChange{Kind: wire.ChangeRemove, Host: move.Remove}
+	}
+	return wire.MembershipChange{Kind: wire.ChangeAdd, Host: move.Add, Replaces: move.Remove}
 }
 
 // keepsSilentVoter reports whether change removes a voter that works, and keeps one that does not. The group's leader

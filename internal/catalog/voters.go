@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -12,6 +14,9 @@ import (
 // These are the times, in election timeouts, after which a silent voter, and a silent learner, of the catalog is
 // replaced. A voter gets time for a restart.
 const silentVoterTimeouts, silentLearnerTimeouts = 60, 3
+
+// voterReviewDelayPerHost keeps the registrations of a large cluster from each causing a plan over all hosts.
+const voterReviewDelayPerHost = 10 * time.Microsecond
 
 // voterCandidate is what the choice of the catalog's voters knows about one host.
 type voterCandidate struct {
@@ -29,10 +34,10 @@ type planner struct {
 	startedAt time.Duration
 	change    *request.Request // the last one, or nil
 	changedAt time.Duration
-	// The plan is made again when the view or the state's version has changed, and at nextAt.
-	view    *task.View
-	version uint64
-	nextAt  time.Duration
+	// The plan is made again when the view has changed, from reviewAt on when the state's version has, and at nextAt.
+	view             *task.View
+	version          uint64
+	reviewAt, nextAt time.Duration
 	// silentAt holds when each host was last found to be silent.
 	silentAt map[wire.HostID]time.Duration
 	// hasReported says that the catalog has known all of this host's memberships at some time in this term.
@@ -59,7 +64,8 @@ func (a *Agent) maintainCatalogVoters() {
 		a.contactPastMembers(view.Membership)
 	}
 	isChanging := p.change != nil && !p.change.IsDone() || view.Membership.IsJoint()
-	if isChanging || stamp.Lineage != view.Membership.Lineage || !isPeriodic && view == p.view && version == p.version {
+	isOutdated := isPeriodic || view != p.view || version != p.version && a.isDue(p.reviewAt)
+	if isChanging || stamp.Lineage != view.Membership.Lineage || !isOutdated {
 		return
 	}
 	// A recovered catalog lists lost hosts as voters of groups, until this host has reported the recovered memberships.
@@ -69,6 +75,7 @@ func (a *Agent) maintainCatalogVoters() {
 	p.view = view
 	p.version = version
 	candidates := s.state.listVoterCandidates()
+	p.reviewAt = a.now + time.Duration(len(candidates))*voterReviewDelayPerHost
 	a.markSilentHosts(view, candidates)
 	if change, isDue := planVoterChange(view.Membership, candidates); isDue {
 		p.changedAt = a.now
@@ -114,43 +121,28 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 	}
 }
 
-// planVoterChange returns the next change that brings the catalog to maxVoterCount voters, in as many zones as
-// possible, on running hosts that hold replicas.
+// planVoterChange returns the next change that brings the catalog to maxVoterCount voters. The planner chooses them as
+// for any managed group. Unlike those, the catalog shrinks if a voter that must go has no replacement.
 func planVoterChange(membership *wire.Membership, candidates []voterCandidate) (wire.MembershipChange, bool) {
-	var members, outsiders []voterCandidate
-	zoneCounts := map[string]int{}
+	members := describeMembership(membership, false)
+	view := &placement.View{Groups: []placement.Group{{Voters: members.Voters, VoterCount: maxVoterCount}}}
+	var uselessVoter wire.HostID
 	for _, c := range candidates {
-		if membership.HasHost(c.host) {
-			members = append(members, c)
-			zoneCounts[c.zone]++
-		} else if c.hasReplicas && c.isActive && !c.isSilent && !c.mustLeave {
-			outsiders = append(outsiders, c)
+		if members.hasLearner(c.host) && (c.isSilent || c.mustLeave) {
+			return wire.MembershipChange{Kind: wire.ChangeRemove, Host: c.host}, true
 		}
-	}
-	for _, learner := range membership.Learners {
-		isUseless := func(c voterCandidate) bool { return c.host == learner.Host && (c.isSilent || c.mustLeave) }
-		if slices.ContainsFunc(members, isUseless) {
-			return wire.MembershipChange{Kind: wire.ChangeRemove, Host: learner.Host}, true
+		if slices.Contains(members.Voters, c.host) && (c.mustLeave || c.isSilent && !c.hasReplicas) {
+			uselessVoter = cmp.Or(uselessVoter, c.host)
 		}
+		view.Hosts = append(view.Hosts, placement.Host{
+			ID: c.host, Zone: c.zone, AcceptsReplicas: c.hasReplicas && c.isActive, IsLeaving: c.mustLeave || c.isSilent,
+		})
 	}
-	if len(membership.Learners) > 0 {
+	if len(members.Learners) > 0 {
 		return wire.MembershipChange{}, false
 	}
-	if len(outsiders) > 0 {
-		best := slices.MinFunc(outsiders, func(x, y voterCandidate) int { return zoneCounts[x.zone] - zoneCounts[y.zone] })
-		change := wire.MembershipChange{Kind: wire.ChangeAdd, Host: best.host}
-		i := slices.IndexFunc(members, func(c voterCandidate) bool { return c.mustLeave || c.isSilent })
-		if i < 0 && len(membership.Voters) >= maxVoterCount {
-			i = slices.IndexFunc(members, func(c voterCandidate) bool { return zoneCounts[c.zone] > zoneCounts[best.zone]+1 })
-		}
-		if i >= 0 {
-			change.Replaces = members[i].host
-		}
-		return change, i >= 0 || len(membership.Voters) < maxVoterCount
+	if moves := placement.ListRequiredMoves(view); len(moves) > 0 {
+		return buildChange(moves[0]), true
 	}
-	i := slices.IndexFunc(members, func(c voterCandidate) bool { return c.mustLeave || c.isSilent && !c.hasReplicas })
-	if i < 0 || len(membership.Voters) == 1 {
-		return wire.MembershipChange{}, false
-	}
-	return wire.MembershipChange{Kind: wire.ChangeRemove, Host: members[i].host}, true
+	return buildChange(placement.Move{Remove: uselessVoter}), uselessVoter != 0 && len(members.Voters) > 1
 }

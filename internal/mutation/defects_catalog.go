@@ -103,8 +103,8 @@ var catalogDefects = []defect{
 	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},
 
 	// The catalog's members.
-	{"catalog does not grow", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "i >= 0"},
-	{"catalog grows without limit", "catalog/voters.go", "i >= 0 || len(membership.Voters) < maxVoterCount", "true"},
+	{"catalog does not grow", "catalog/voters.go", "VoterCount: maxVoterCount", "VoterCount: len(members.Voters)"},
+	{"catalog grows without limit", "catalog/voters.go", "VoterCount: maxVoterCount", "VoterCount: len(candidates)"},
 	{"new leader's agent is not woken", "loop/observation.go", "p.IsServingLeader()", "false"},
 	{"removed catalog replica never asks", "catalog/catalog_replica.go", "a.isDue(s.lookupAt)", "false"},
 }

@@ -37,6 +37,13 @@ func MakePlan(view *View) Plan {
 	return l.plan
 }
 
+// ListRequiredMoves is MakePlan without the moves that only even out the loads or regroup.
+func ListRequiredMoves(view *View) []Move {
+	l := newLayout(view, nil)
+	l.addRequiredMoves()
+	return l.plan.Moves
+}
+
 // resolveLearners removes the learners that cannot catch up, and counts the others as voters.
 func (l *layout) resolveLearners(g *group) {
 	reachableCount := countHosts(g.voters, g.isWorkingOn)
