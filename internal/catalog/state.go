@@ -24,6 +24,10 @@ type State struct {
 	// list each host as a member, and voterCounts those that list it as a voter. All follow from the records.
 	groupsByHost               map[wire.HostID]map[wire.GroupID]bool
 	replicaCounts, voterCounts map[wire.HostID]int
+	// hostsByGroup is the inverse of groupsByHost.
+	hostsByGroup map[wire.GroupID][]wire.HostID
+	// destinationCount counts the hosts on which the planner may create a group.
+	destinationCount int
 	// hostIDs, which ascends, and hostSet hold the keys of Hosts. broadcastVersion is the highest of their records.
 	hostIDs          []wire.HostID
 	hostSet          hostSet
@@ -194,13 +198,15 @@ func (s *State) replaceContent(content stateContent) {
 	s.groupHashes = groupHashes{}
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
 	s.hostSet = newHostSet(s.hostIDs)
-	s.broadcastVersion = 0
+	s.broadcastVersion, s.destinationCount = 0, 0
 	s.hostVersions = make(map[wire.HostID]uint64, len(s.Hosts))
 	for id, record := range s.Hosts {
 		s.hostVersions[id] = s.Version
+		s.destinationCount += countDestination(record)
 		s.broadcastVersion = max(s.broadcastVersion, record.BroadcastVersion)
 	}
 	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}
+	s.hostsByGroup = make(map[wire.GroupID][]wire.HostID, len(s.Groups))
 	s.replicaCounts = map[wire.HostID]int{}
 	s.voterCounts = map[wire.HostID]int{}
 	for _, record := range s.Groups {

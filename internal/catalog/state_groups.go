@@ -60,6 +60,9 @@ func (s *State) indexGroup(record *GroupRecord) {
 		if s.groupsByHost[host] == nil {
 			s.groupsByHost[host] = map[wire.GroupID]bool{}
 		}
+		if !s.groupsByHost[host][record.ID] && host != allHosts {
+			s.hostsByGroup[record.ID] = append(s.hostsByGroup[record.ID], host)
+		}
 		s.groupsByHost[host][record.ID] = true
 	}
 }

@@ -31,6 +31,7 @@ func (s *State) putHost(id wire.HostID, record HostRecord) {
 }
 
 func (s *State) storeHost(id wire.HostID, record HostRecord) {
+	s.destinationCount += countDestination(record) - countDestination(s.Hosts[id])
 	s.Hosts[id] = record
 	s.hostVersions[id] = s.Version
 }

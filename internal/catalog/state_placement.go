@@ -137,14 +137,12 @@ func (s *State) recordMove(a *action) {
 	}
 }
 
-// countDestinations returns the number of hosts on which the planner may create a group. The caller holds the mutex.
-func (s *State) countDestinations() (count int) {
-	for _, record := range s.Hosts {
-		if host := record.DescribeForPlanner(); host.IsDestination() {
-			count++
-		}
+// countDestination returns 1 if the planner may create a group on the host, and 0 otherwise.
+func countDestination(record HostRecord) int {
+	if host := record.DescribeForPlanner(); host.IsDestination() {
+		return 1
 	}
-	return count
+	return 0
 }
 
 // records is a copy of the state at version. Its slices ascend by id.

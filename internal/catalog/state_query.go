@@ -80,7 +80,7 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	}
 	s.addHosts(a, host, q)
 	if q.CountsDestinations {
-		a.DestinationCount = s.countDestinations()
+		a.DestinationCount = s.destinationCount
 	}
 	slices.SortFunc(a.Groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
 	a.Groups = slices.Compact(a.Groups)
@@ -120,8 +120,11 @@ func (s *State) listHostsToNotify(c *command, sinceVersion uint64) (hosts []wire
 		}
 	}
 	for _, a := range c.Actions {
-		for host := range s.Hosts {
-			if a.Group == 0 && s.Epoch > sinceVersion || s.groupsByHost[host][a.Group] {
+		if a.Group == 0 && s.Epoch > sinceVersion {
+			hosts = append(hosts, s.hostIDs...)
+		}
+		for _, host := range s.hostsByGroup[a.Group] {
+			if _, isKnown := s.Hosts[host]; isKnown {
 				hosts = append(hosts, host)
 			}
 		}
