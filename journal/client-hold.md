@@ -45,7 +45,7 @@ The server therefore holds nothing. These were tried in later, noisier runs, in 
 
 The client's allocations fell from 41 to 17 MB a second, half of it in the fleet tool, with no gain that could be measured.
 
-## Result: the goal is missed
+## The first result: the goal is missed
 
 Alternating runs, in two series of three pairs on each set. All passed the fleet tool's checks.
 
@@ -59,4 +59,53 @@ Alternating runs, in two series of three pairs on each set. All passed the fleet
 p50 fell from 15-23 to 11-15. The hold and the rounds are the same in the two commits. In A, one machine was about 80% busy with
 either version, and the others 30-75%.
 
-Not tried: timing the client's write to arrive just before the leader's round, which would make its hold free.
+## A breakdown of the mean and of the tail
+
+A temporary build put the host's timestamps into every 32nd reply. Clock offsets came from the least delay in each direction. "Tail" is
+the mean of the requests between p98 and p99.8. One run each, on a third set of VMs, where 7fc4405 had a p99 of 39.
+
+| Stage | Mean at df178fe | Tail | Least |
+|---|--:|--:|--:|
+| The generator's lateness | 0.2 | 0.2 | 0 |
+| The hold in the client | 1.5 | 1.6 | 0 |
+| The write, the network, the server's reader and its checks | 1.5 | 3.8 | 0.7 |
+| The wait for the leader's round | 1.7 | 2.9 | 0 |
+| From the append to the commit: two messages, a follower's round, a sync | 6.6 | 11.3 | 1.8 |
+| Apply | 0.7 | 2.2 | 0 |
+| The completion queue and the server's writer | 0.3 | 1.4 | 0 |
+| The network, and the client's reader | 1.2 | 1.8 | 0.7 |
+| The client's callbacks | 0.1 | 0.2 | 0 |
+| All | 13.8 | 25.4 | 3.2 |
+
+- Every request went straight to its group's leader. A host already wrote its replies about once a round, 310 times a second.
+- The leader was collecting during 2% of all requests, and during 21-33% of the tail. A collection took 11-35 ms, every 1.6 s. The
+  client's collections covered 2% of the requests, and 0-10% of the tail.
+- An execution trace showed the log's writer in its system call for a third of the time, holding one of two processors. The senders
+  then waited behind the apply worker, for 1.4-3.3 ms at p99.
+- Packages `remote` and `listen` take 9% of a host's CPU time, the scheduler's `Apply` 12%, and snapshots 1%.
+- When the physical machine took 0.2-0.4 cores from one VM, that host's p99 was 30-60, and the others' 15-27.
+
+Whole runs differ by more than most options do. So a run switched between the options every second, on all machines at once, and
+each option got 10 to 30 seconds. Only the rows of one run can be compared.
+
+| Run | Option | p50 | p99 |
+|---|---|--:|--:|
+| 1 | Hosts' rounds of 3 ms; 2; 1.5; none | 14.7; 13.2; 13.5; 13.7 | 32; 30; 32; 34 |
+| 2 | Rounds of 3 ms; 2 ms | 11.8; 11.0 | 24.3; 24.5 |
+| 2 | 2 ms, with `GOMAXPROCS` 4; with a state machine that does nothing | 10.8; 10.5 | 22.1; 22.9 |
+| 3 | The log's writer keeps its processor; releases it | 12.1; 12.2 | 28; 31, each with one long stall |
+| 4 | The client holds for 3 ms; **1.5 ms** | 11.8; 11.4 | 24.6; 22.8 |
+| 4 | The same with rounds of 2 ms | 11.0; 10.7 | 24.5; 23.4 |
+| 4 | 1 ms, with rounds of 1.5 ms | 10.8 | 25.7 |
+| 5 | The client holds for 3 ms; **1.5 ms**; not at all | 11.9; 11.5; 15.0 | 22.7; 21.8; 36.8 |
+
+The client now holds for at most 1.5 ms. Requests are also [reused](call-reuse.md), and the server proposes through
+`CompletionQueue.Propose`, which allocates nothing: a host allocates 5 MB a second instead of 10, and collects during 0.5-1% of the
+requests. With those and the released processor, one pair of whole runs had a p99 of 18.4 against 22.1; they were not measured apart here.
+
+**Wrong guesses.** That holding a request once, in the client, and not in the hosts, would gain: without rounds, the wait for the
+leader falls by 1.5 ms, and the packets add as much to the other stages. That replies needed a hold: a 2.5 ms one added 0.8 ms and saved
+few packets. That the scheduler's `Apply` mattered: removing all of it gains 0.5 ms, so its maps were left alone.
+
+Not tried: timing the client's write to arrive just before the leader's round, which could save at most 1.5 ms; and moving leaders
+away from a host that is only twice as slow as the others.

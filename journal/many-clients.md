@@ -60,14 +60,51 @@ attempts for each request until the load ended. The timeout now follows the late
 The starved VM was not available again, so that fix is shown only in virtual time: 200 requests to slow hosts took 733 attempts and
 168 dials at 7fc4405, and now take at most 250 and 3. With three changes of leader a second in every group, p99 was 12 ms.
 
-## What was missed
+## 200,000 workers
 
-- **150 MiB with TLS:** 187-199 MiB. A `tls.Conn` keeps about 10 KiB, and the collector doubles that.
-- **200,000 workers,** with 20 two-core hosts and ten four-core machines for the clients, failed twice in the load generator. It
-  spent 60% of its CPU time in `connect`, and ran up to 34 s late, so that it still sent when the hosts' machines ended. The guess
-  was the search for a free port, but 48,000 connections from a script took 45 µs each: the cause is not known. The hosts refused
-  some connections at their limit of descriptors ([late-load.md](late-load.md)), used at most 128 MiB each, and no call on them took longer than 1.7 s. `scenarios/workers/machines-30.json` needs
-  larger machines for its clients.
+The first runs, with 20 two-core hosts and ten four-core machines for the clients, failed: the generator ran up to 34 s late, and every host
+refused clients at 17,500 descriptors, although it had 10,000 workers ([late-load.md](late-load.md)).
+
+**The descriptors were the client's fault.** A new worker connects to a seed, which in three cases of four has no replica of its group; then to a
+replica; and then to the leader. It kept each earlier connection for an election timeout at least, so workers that started together had two each.
+It also always dialled the voter with the lowest id, whose address arrived first. Now a connection that can serve no request closes
+after its lookups, the previous one closes when the leader's is established, and the first replica is random. On 20 loopback hosts, 20,000
+workers then peak at 1.06 connections each. The three changes were not measured apart.
+
+**The lateness was the scenario's.** With those changes, one two-core machine still ran 31 s late when its 20,000 workers connected at once.
+It was saturated at about 1,500 dials a second. The tunnel took a fifth of it, and much of the rest was the first touch of memory for stacks and
+descriptors, which is slow on these VMs. Real workers have a machine each. With `connect_gradually` a worker connects at its first arrival,
+and the same machine passed with 10,000 workers in 40 s. A simultaneous start of 200,000 workers remains unmeasured.
+
+A worker's first request can take 230 ms, and about a second just after the start, if its seed has to ask the catalog. The likely cause is
+that hosts combine their requests to it.
+
+## 150 MiB with TLS is missed
+
+A host with 4,000 TLS connections has 67 MiB of live heap, and its largest resident set was 203 MiB. About 40 MiB belong to the connections:
+
+| For each connection | KiB |
+|---|--:|
+| The buffers for records and handshake messages, which `crypto/tls` never shrinks | 3.2 |
+| The client's certificate, parsed and raw | 3.1 |
+| The ciphers of both directions | 2.0 |
+| `tls.Conn`, the socket and the server's own state | 1.7 |
+
+The collector doubles that, and the plaintext scenario has 72-79 MiB, so 150 is out of reach even without the backlog of the start. Only
+a record layer of our own, or clearing private fields of `tls.Conn`, would free it, and we rejected both. A memory limit of 120 MiB made it
+worse, in one run on a busy machine: the hosts fell behind, 40% of the requests failed, and the resident set was still 199 MiB.
+
+## The peer port
+
+Connections that never finished a peer's handshake could still take the reserve: 128 of them stopped the log of a full host with 256 descriptors.
+
+| Option | Result |
+|---|---|
+| Refuse by the descriptor's number, as for clients | Other programs would take the numbers that peers need |
+| Close the connections beyond a count | A peer among them would report the host as down, and start elections |
+| **Stop accepting at a count, and then close those that have been silent for ET/4** | Peers wait in the backlog. The count is a quarter of the reserve, and at most 1,024 |
+
+A program that keeps sending incomplete handshakes can still delay a peer's dial, but it cannot take a descriptor from the log.
 
 ## Naming a worker
 
