@@ -182,5 +182,5 @@ func (m *clusterModel) listProblems() []Problem {
 	slices.SortStableFunc(problems, func(a, b Problem) int {
 		return cmp.Compare(findProblemClass(a.Kind), findProblemClass(b.Kind))
 	})
-	return dropSymptomsOfDecommission(problems)
+	return dropProblemsCausedByDecommission(problems)
 }

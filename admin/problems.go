@@ -232,12 +232,12 @@ func (s problemSet) listProblems() []Problem {
 		slices.SortStableFunc(s[class.kind], func(a, b Problem) int { return cmp.Compare(b.GroupCount, a.GroupCount) })
 		problems = append(problems, s[class.kind]...)
 	}
-	return dropSymptomsOfDecommission(problems)
+	return dropProblemsCausedByDecommission(problems)
 }
 
-// dropSymptomsOfDecommission needs problems in the order of problemClasses. A decommissioned host finds no majority of
+// dropProblemsCausedByDecommission needs problems in the order of problemClasses. A decommissioned host finds no majority of
 // any group, and must not advise the recovery of a cluster that is healthy.
-func dropSymptomsOfDecommission(problems []Problem) []Problem {
+func dropProblemsCausedByDecommission(problems []Problem) []Problem {
 	if len(problems) > 0 && problems[0].Kind == ProblemDecommissioned {
 		return problems[:1]
 	}

@@ -63,8 +63,8 @@ func (c *Client) delayNextDial(target *endpoint, now time.Time) {
 	target.nextContactAt, target.dialBackoff = now.Add(interval), backoff-rand.N(backoff/2+1)
 }
 
-// earnDialCredit adds the credit of replyCount successful replies.
-func (c *Client) earnDialCredit(replyCount int) {
+// addDialCredit adds the credit of replyCount successful replies.
+func (c *Client) addDialCredit(replyCount int) {
 	c.dialCredit = min(c.dialCredit+replyCount, (1+dialsPerRoute*len(c.routes))*repliesPerDial)
 }
 

@@ -12,8 +12,8 @@ type retryBudget struct {
 	nextTrialAt time.Time
 }
 
-// earnRetry is called for each new request and each success.
-func (r *route) earnRetry() {
+// addRetryCredit is called for each new request and each success.
+func (r *route) addRetryCredit() {
 	r.retryBudget.credit = min(r.retryBudget.credit+1, maxRetryBurst+r.window.activeCount)
 }
 

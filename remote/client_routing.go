@@ -111,13 +111,13 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
 	switch {
 	case reply.Err == nil:
-		route.earnRetry()
-		c.earnDialCredit(1)
+		route.addRetryCredit()
+		c.addDialCredit(1)
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
 			return
 		}
 		if route.confirmedAt.IsZero() {
-			c.earnDialCredit(dialsPerRoute * repliesPerDial)
+			c.addDialCredit(dialsPerRoute * repliesPerDial)
 		}
 		route.confirmedAt = sentAt
 		if route.leader == nil || route.leader.host != reply.leader {

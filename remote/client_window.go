@@ -42,7 +42,7 @@ func (c *Client) enqueueCall(call *call) {
 func (c *Client) activateCall(call *call, now time.Time) {
 	call.isActive = true
 	call.route.window.activeCount++
-	call.route.earnRetry()
+	call.route.addRetryCredit()
 	if call.opcode == opcodeProposeOnce {
 		c.sequenceCall(call, now)
 		return

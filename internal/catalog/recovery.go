@@ -124,7 +124,7 @@ func (a *Agent) advanceRecovery() {
 		}
 	}
 	if isComplete && !state.isCatalogConfirmed && a.hasUnannouncedCatalog() && a.stored.SavedCatalog == nil {
-		a.judgeRecoveredCatalog(answers)
+		a.evaluateRecoveredCatalog(answers)
 	}
 }
 
@@ -163,8 +163,8 @@ func (a *Agent) votesInAny(lineages map[wire.GroupID]uint64) bool {
 	return false
 }
 
-// judgeRecoveredCatalog deletes the recovered catalog if the old one has moved on to hosts that still have it.
-func (a *Agent) judgeRecoveredCatalog(answers map[wire.HostID]*censusAnswer) {
+// evaluateRecoveredCatalog deletes the recovered catalog if the old one has moved on to hosts that still have it.
+func (a *Agent) evaluateRecoveredCatalog(answers map[wire.HostID]*censusAnswer) {
 	own := a.getRunningCopy()
 	isOutdated := hasCatalogMajority(answers)
 	for host, answer := range answers {

@@ -24,7 +24,7 @@ func (g *greeting) getProcess() process { return process{ID: g.Process, Address:
 // a machine can be replaced.
 func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
 	newcomer := g.getProcess()
-	if addresses := r.listRivalAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
+	if addresses := r.listConflictingAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
 		for _, data := range r.config.FetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
 			var answer greeting
 			// A process that is refused anyway, such as another cluster's, is no original of which newcomer could be a copy.
@@ -46,8 +46,8 @@ func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
 	return nil
 }
 
-// listRivalAddresses returns the addresses at which another process than newcomer may run as host.
-func (r *Registry) listRivalAddresses(host wire.HostID, newcomer process) []string {
+// listConflictingAddresses returns the addresses at which another process than newcomer may run as host.
+func (r *Registry) listConflictingAddresses(host wire.HostID, newcomer process) []string {
 	var recorded string
 	if state := r.catalogState.Load(); state != nil {
 		recorded = state.getHostAddress(host)

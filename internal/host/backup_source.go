@@ -46,9 +46,9 @@ func (r *Replica) passBarrier(ctx context.Context) error {
 	return nil
 }
 
-// isStateInDoubt reports whether err is a halt that no panic of Apply has caused. The log may then mix two conflicting
+// isStateUntrusted reports whether err is a halt that no panic of Apply has caused. The log may then mix two conflicting
 // histories, or the state may be wrong.
-func isStateInDoubt(err error) bool {
+func isStateUntrusted(err error) bool {
 	return errors.Is(err, request.ErrHalted) && !errors.Is(err, guard.ErrPanic)
 }
 
@@ -63,8 +63,8 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 		}
 	}
 	// A replica that its protocol has halted still stores a snapshot, unlike one whose state machine has halted.
-	hasConflict := isStateInDoubt(cause)
-	if hasConflict && (!r.AllowStale || isStateInDoubt(replica.storeSnapshot(ctx))) {
+	hasConflict := isStateUntrusted(cause)
+	if hasConflict && (!r.AllowStale || isStateUntrusted(replica.storeSnapshot(ctx))) {
 		return backup.ReplicaState{}, cause
 	}
 	log, err := h.Engine.Storage.DescribeLog(ctx, r.Group)
@@ -132,7 +132,7 @@ func (r *Replica) prepareLog(ctx context.Context) (*storage.Export, error) {
 	// An entry can be applied before it is on this disk, so a working state machine is saved first.
 	if err := r.Handle.GetView().Err; err == nil || errors.Is(err, request.ErrHalted) || r.Handle.HasDatabase {
 		err = r.storeSnapshot(ctx)
-		isTolerated := errors.Is(err, request.ErrHalted) && !isStateInDoubt(err) || errors.Is(err, loop.ErrCommitUnknown)
+		isTolerated := errors.Is(err, request.ErrHalted) && !isStateUntrusted(err) || errors.Is(err, loop.ErrCommitUnknown)
 		if err != nil && !isTolerated {
 			return nil, err
 		}

@@ -49,16 +49,16 @@ func (h *Host) beginDeletionReport(id wire.GroupID, entry *groupEntry) {
 			h.reportDeletion(id, entry)
 		}()
 	} else if h.isStarted && h.config.NewUnknownReplica != nil {
-		entry.isOfferedForDeletion = true
-		h.offerGroup(id)
+		entry.awaitsReportingRun = true
+		h.requestReplica(id)
 	}
 }
 
-func (h *Host) endOffer(id wire.GroupID) {
+func (h *Host) endReplicaRequest(id wire.GroupID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if entry := h.groups[id]; entry != nil {
-		entry.isOfferedForDeletion = false
+		entry.awaitsReportingRun = false
 	}
 }
 
@@ -118,7 +118,7 @@ func (h *Host) isReportInProgress(id wire.GroupID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	entry := h.groups[id]
-	return entry != nil && (entry.isOfferedForDeletion || entry.deletion == deletionReporting ||
+	return entry != nil && (entry.awaitsReportingRun || entry.deletion == deletionReporting ||
 		entry.deletion == deletionUnreported && entry.run != nil)
 }
 

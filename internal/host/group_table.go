@@ -25,8 +25,8 @@ type groupEntry struct {
 	deletion deletionState
 	// isDeletedByProgram says that DeleteGroup has been called since the last run, so that the next one need not report it.
 	isDeletedByProgram bool
-	// isOfferedForDeletion says that Config.NewUnknownReplica is due for a run that reports the deletion.
-	isOfferedForDeletion bool
+	// awaitsReportingRun says that Config.NewUnknownReplica is due for a run that reports the deletion.
+	awaitsReportingRun bool
 }
 
 // previousRun is what outlasts a run.

@@ -47,7 +47,7 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 	case entry.previous.machine.isSameAs(replica.machine) && !willRestore && !replica.Handle.HasDatabase:
 		return nil, errMachineUsed
 	}
-	reportsDeletion := entry.isOfferedForDeletion || replica.onDeleted != nil && !entry.isDeletedByProgram
+	reportsDeletion := entry.awaitsReportingRun || replica.onDeleted != nil && !entry.isDeletedByProgram
 	*entry = groupEntry{run: replica, isStored: entry.isStored, deletion: entry.deletion}
 	h.groups[id] = entry
 	h.Quota.GroupCount.Add(1)

@@ -21,12 +21,12 @@ type unknownGroups struct {
 
 func (h *Host) queueUnknownGroup(id wire.GroupID) {
 	if h.config.NewUnknownReplica != nil && !h.isStartedOrStopped(id) {
-		h.offerGroup(id)
+		h.requestReplica(id)
 	}
 }
 
-// offerGroup schedules a call of Config.NewUnknownReplica.
-func (h *Host) offerGroup(id wire.GroupID) {
+// requestReplica schedules a call of Config.NewUnknownReplica.
+func (h *Host) requestReplica(id wire.GroupID) {
 	u := &h.unknownGroups
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
@@ -53,7 +53,7 @@ func (h *Host) startUnknownGroups() {
 	for ids := h.unknownGroups.takeWaiting(); len(ids) > 0; ids = h.unknownGroups.takeWaiting() {
 		for _, id := range ids {
 			err := guard.Call(func() error { return h.startUnknownGroup(id) })
-			h.endOffer(id)
+			h.endReplicaRequest(id)
 			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
 				h.Engine.Log(loop.LogRecord{
 					Level: slog.LevelError, Message: "Config.OnUnknownGroup failed", Group: id, Err: err,

@@ -73,7 +73,7 @@ func (l *Loop) watchApply(r *replica) {
 func (r *replica) needsApplyProgress() bool {
 	return r.hasCalls && r.calls.NeedsApplyProgress() ||
 		r.applier.dispatched+1 < r.raft.GetFirstInMemory() || r.applier.hasReplayChunk ||
-		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.ExceedsEvictionThreshold() || r.raft.HasApplyBacklog()
+		r.raft.IsLeader() && !r.raft.IsServingLeader() || r.raft.ExceedsEvictionThreshold() || r.raft.IsReplaying()
 }
 
 // dispatchApply hands the state machine the next committed entries from memory, or asks for a replay chunk.

@@ -137,7 +137,7 @@ func (l *Loop) maintainDatabase(r *replica) {
 	if r.isDatabaseOfLog() {
 		// The stored commit index lags. The group may need a follower to advance it, and that follower a snapshot,
 		// which cannot be taken before the index of the database.
-		r.raft.RecallCommit(d.index)
+		r.raft.RestoreCommit(d.index)
 	}
 	index := r.raft.GetCommit()
 	for _, link := range r.raft.GetLinks() {

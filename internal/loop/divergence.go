@@ -37,14 +37,14 @@ func (r *replica) hasValidState() bool {
 func (l *Loop) maintainHashChecks(r *replica) {
 	detector := r.machine.detector
 	now := l.environment.Now
-	l.judgeState(r)
+	l.compareStateHash(r)
 	var neededIndex uint64
 	if r.raft.IsSnapshotNeeded() {
 		neededIndex = r.raft.GetSnapshot().Position.Index
 	}
 	r.raft.WithholdSnapshots(detector.ReleaseSnapshots(neededIndex, now) + 1)
 	isLeader := r.raft.IsServingLeader()
-	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.HasApplyBacklog()
+	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.IsReplaying()
 	switch {
 	case !canRequest || !r.hasValidState() || !detector.TakeCheckRequest(isLeader, r.raft.GetApplied(), now):
 	case isLeader:
@@ -70,7 +70,7 @@ func (l *Loop) recordHash(r *replica, host wire.HostID, hash wire.StateHash) {
 	}
 	if r.machine.detector != nil {
 		r.machine.detector.RecordHash(host, hash, l.environment.Now)
-		l.judgeState(r)
+		l.compareStateHash(r)
 	}
 }
 
@@ -86,7 +86,7 @@ func (l *Loop) publishConfirmation(r *replica) {
 	r.group.HashConfirmation.Store(uint32(confirmation))
 }
 
-func (l *Loop) judgeState(r *replica) {
+func (l *Loop) compareStateHash(r *replica) {
 	defer l.publishConfirmation(r)
 	switch verdict, index := r.machine.detector.TakeVerdict(r.raft.GetMembership().Voters, l.environment.Now); {
 	case !r.hasValidState():

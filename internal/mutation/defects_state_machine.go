@@ -18,7 +18,7 @@ var stateMachineDefects = []defect{
 		"if entry.Kind == wire.EntrySession {", "if false {"},
 	{"database gets its last entry again", "apply/database.go", "m.resumeIndex = index + 1", "m.resumeIndex = index"},
 	{"database is saved before its replay", "loop/snapshot.go", " && !r.isDatabaseAhead()", ""},
-	{"database does not prove a commit", "loop/database.go", "r.raft.RecallCommit(d.index)", ""},
+	{"database does not prove a commit", "loop/database.go", "r.raft.RestoreCommit(d.index)", ""},
 	{"database of another lineage is resumed", "loop/database.go", "d.lineage == lineage ||", "true ||"},
 	{"hash verdict is not stored", "loop/divergence.go", "r.raft.SetDiverged(true)", ""},
 	{"hash check does not precede an offer", "raft/state_machine.go", "r.offers.withheldIndex == 0 ||", "true ||"},

@@ -3,8 +3,8 @@ package main
 var transferDefects = []defect{
 	{"lost chunks are not requested again", "transfer/receiver.go", "s.repeatLostRequests()", ""},
 	{"silent source is not probed", "transfer/receiver.go", "s.sendProbe(e.Now)", ""},
-	{"suspension leaks the window", "transfer/stream.go", "s.source.inflightBytes -= c.sizeBytes", ""},
-	{"resumption skips the dropped chunks", "transfer/stream.go", "s.requestOffset = s.writeOffset", ""},
+	{"suspension leaks the window", "transfer/download.go", "s.source.inflightBytes -= c.sizeBytes", ""},
+	{"resumption skips the dropped chunks", "transfer/download.go", "s.requestOffset = s.writeOffset", ""},
 	{"restored group begins empty", "catalog/lifecycle.go", " && record.RestoringHost == 0", ""},
 	{"restored group is reported before it is durable", "catalog/state_groups.go", "reported.Term < r.Term:", "false:"},
 }

@@ -100,13 +100,13 @@ func (l *layout) listDisjointCandidates(current []*voterSet, problem *shareProbl
 	disjointSets := whole.placeShares(whole.listCandidates(current, whole.getSetLimit), l.hosts).sets
 	// The order decides which sets are cut. It must not depend on their weights, which change with every move.
 	slices.SortFunc(disjointSets, compareSets)
-	candidates := problem.listCandidates(selectSetsOfLeftovers(current, disjointSets), problem.estimateShareCount)
+	candidates := problem.listCandidates(selectSetsOfUnassignedHosts(current, disjointSets), problem.estimateShareCount)
 	return append(candidates, slices.Repeat(disjointSets, maxSetsPerHost)...)
 }
 
-// selectSetsOfLeftovers returns those of current that have a host outside disjointSets, and whose other hosts are all
+// selectSetsOfUnassignedHosts returns those of current that have a host outside disjointSets, and whose other hosts are all
 // in one of those. Keeping them saves moves, and they cut no further set.
-func selectSetsOfLeftovers(current, disjointSets []*voterSet) []*voterSet {
+func selectSetsOfUnassignedHosts(current, disjointSets []*voterSet) []*voterSet {
 	setsByHost := map[*host]*voterSet{}
 	for _, set := range disjointSets {
 		for _, h := range set.hosts {

@@ -27,7 +27,7 @@ func (r *Replica) GetEligibility() policy.Eligibility {
 		IsRecoveryUnconfirmed: r.leadership == nil && r.isRecoveryUnconfirmed(),
 		FailedUntil:           max(r.abstainUntil, r.timer.resignedUntil),
 	}
-	if r.HasApplyBacklog() {
+	if r.IsReplaying() {
 		facts.BacklogTimeouts = float64(e.Now-r.startedAt) / float64(e.ElectionTimeout)
 	}
 	return policy.Evaluate(&facts)

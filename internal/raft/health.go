@@ -1,18 +1,18 @@
 package raft
 
-// HasApplyBacklog reports whether the state machine has yet to restore the snapshot, or to apply the entries that were
+// IsReplaying reports whether the state machine has yet to restore the snapshot, or to apply the entries that were
 // committed when a leader first contacted this run of the replica. That target does not move with the commit index, so
 // a replica reaches it under continuous load. HasApplyFault covers one that falls behind afterwards.
-func (r *Replica) HasApplyBacklog() bool { return r.applied < max(r.applyTarget, r.log.base.Index) }
+func (r *Replica) IsReplaying() bool { return r.applied < max(r.applyTarget, r.log.base.Index) }
 
 // IsCatchingUp reports whether the replica has a backlog from its start, or follows a leader whose log is far ahead.
 func (r *Replica) IsCatchingUp() bool {
-	return r.HasApplyBacklog() || r.leadership == nil && !r.following.isKeepingUp
+	return r.IsReplaying() || r.leadership == nil && !r.following.isKeepingUp
 }
 
 // canApply reports whether the state machine works and has caught up. It does not depend on leader jobs.
 func (r *Replica) canApply() bool {
-	return !r.faults.HasApplyFault && r.repairIndex == 0 && !r.HasApplyBacklog()
+	return !r.faults.HasApplyFault && r.repairIndex == 0 && !r.IsReplaying()
 }
 
 // isServing reports whether both the log and the state machine of f have caught up.

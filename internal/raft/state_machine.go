@@ -59,9 +59,9 @@ func (r *Replica) SetHasReaders(hasReaders bool) {
 // GetDurableIndex returns the index of the last entry that is synced on this host.
 func (r *Replica) GetDurableIndex() uint64 { return r.log.durable }
 
-// RecallCommit raises a leader's commit index to index, which was committed before the replica started. Only a leader
+// RestoreCommit raises a leader's commit index to index, which was committed before the replica started. Only a leader
 // is certain to hold the committed entries: another replica's log may have been rolled back.
-func (r *Replica) RecallCommit(index uint64) {
+func (r *Replica) RestoreCommit(index uint64) {
 	if r.leadership != nil && index <= r.log.last {
 		r.commit = max(r.commit, index)
 	}

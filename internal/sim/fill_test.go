@@ -184,7 +184,7 @@ func TestRegression_EmptyReplicaHearsADestroyedLineageFirst(t *testing.T) {
 		frame.Data = wire.FinishFrame(messages, &info)
 		s.getHost(3).process.receive(frame)
 		s.runFor(electionTimeout / 10)
-		s.require(s.getRaft(3).HasApplyBacklog(), "host 3 has ignored the heartbeat of the destroyed group")
+		s.require(s.getRaft(3).IsReplaying(), "host 3 has ignored the heartbeat of the destroyed group")
 		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 3})
 	})
 }

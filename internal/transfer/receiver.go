@@ -29,10 +29,10 @@ type Receiver struct {
 	bufferBytes int
 	startTask   func(task.Task)
 
-	transfers map[wire.GroupID]*stream
+	transfers map[wire.GroupID]*download
 	sources   map[*raft.Link]*source
-	waiting   fifo.Queue[*stream]
-	running   []*stream
+	waiting   fifo.Queue[*download]
+	running   []*download
 	usedSlots int
 	hasChange bool // a transfer was queued or has released its slots
 }
@@ -43,7 +43,7 @@ func NewReceiver(environment *raft.Environment, chunkBytes int, startTask func(t
 	return &Receiver{
 		environment: environment, chunkBytes: chunkBytes, startTask: startTask,
 		bufferBytes: max(environment.Limits.MemoryBytes/8, 2*chunkBytes),
-		transfers:   map[wire.GroupID]*stream{}, sources: map[*raft.Link]*source{},
+		transfers:   map[wire.GroupID]*download{}, sources: map[*raft.Link]*source{},
 	}
 }
 
@@ -91,7 +91,7 @@ func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *
 		s.source = r.getSource(from)
 	case from == s.source.link && s.hasPayloadOf(offered):
 	case hasFailed && s.hasPayloadOf(offered):
-		r.suspendStream(s)
+		r.suspendDownload(s)
 		s.source = r.getSource(from)
 	case hasFailed:
 		r.Abandon(group)
@@ -99,17 +99,17 @@ func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *
 	case s.missingCount > 0:
 		s.otherOfferAt = cmp.Or(s.otherOfferAt, e.Now)
 	}
-	r.queueStream(s)
+	r.queueDownload(s)
 	return true
 }
 
 // Enqueue adds a transfer of offered from the host of from to replica. Its group must have none.
 func (r *Receiver) Enqueue(group wire.GroupID, replica *raft.Replica, offered *wire.Snapshot, from *raft.Link) {
-	r.transfers[group] = &stream{group: group, replica: replica, snapshot: *offered, source: r.getSource(from)}
-	r.queueStream(r.transfers[group])
+	r.transfers[group] = &download{group: group, replica: replica, snapshot: *offered, source: r.getSource(from)}
+	r.queueDownload(r.transfers[group])
 }
 
-func (r *Receiver) queueStream(s *stream) {
+func (r *Receiver) queueDownload(s *download) {
 	if s.slots == 0 && !s.isQueued {
 		s.isQueued = true
 		r.waiting.Push(s)
@@ -123,12 +123,12 @@ func (r *Receiver) StartQueued() {
 		return
 	}
 	r.hasChange = false
-	r.waiting.Filter(func(s **stream) bool { return r.transfers[(*s).group] == *s && !r.startStream(*s) })
+	r.waiting.Filter(func(s **download) bool { return r.transfers[(*s).group] == *s && !r.startDownload(*s) })
 	r.requestChunks()
 }
 
-// startStream reports false if too few slots are free.
-func (r *Receiver) startStream(s *stream) bool {
+// startDownload reports false if too few slots are free.
+func (r *Receiver) startDownload(s *download) bool {
 	e := r.environment
 	slots := 1
 	if s.snapshot.Size > uint64(r.chunkBytes) {
@@ -150,10 +150,10 @@ func (r *Receiver) startStream(s *stream) bool {
 	return true
 }
 
-// requestChunks fills the windows. The stream with the fewest missing chunks goes first.
+// requestChunks fills the windows. The download with the fewest missing chunks goes first.
 func (r *Receiver) requestChunks() {
 	for {
-		var next *stream
+		var next *download
 		for _, s := range r.running {
 			if s.canRequest() && (next == nil || s.missingCount < next.missingCount) && r.hasBufferFor(s) {
 				next = s
@@ -167,7 +167,7 @@ func (r *Receiver) requestChunks() {
 }
 
 // hasBufferFor shares bufferBytes equally among the large snapshots. The slots bound the memory of the small ones.
-func (r *Receiver) hasBufferFor(s *stream) bool {
+func (r *Receiver) hasBufferFor(s *download) bool {
 	if s.slots != largeReceiveSlots || len(s.chunks) == 0 {
 		return true
 	}
@@ -202,7 +202,7 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 		r.Abandon(group)
 	case s.missingCount == 0:
 	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
-		r.suspendStream(s)
+		r.suspendDownload(s)
 	default:
 		s.repeatLostRequests()
 		if e.Now-max(s.waitingSince, s.probedAt, s.source.answeredAt) >= 2*e.GetHeartbeatInterval()+allowance {
@@ -211,10 +211,10 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 	}
 }
 
-// suspendStream releases the slots and the memory of transfer, and keeps what it has written.
-func (r *Receiver) suspendStream(transfer *stream) {
+// suspendDownload releases the slots and the memory of transfer, and keeps what it has written.
+func (r *Receiver) suspendDownload(transfer *download) {
 	transfer.dropChunks()
-	r.running = slices.DeleteFunc(r.running, func(other *stream) bool { return other == transfer })
+	r.running = slices.DeleteFunc(r.running, func(other *download) bool { return other == transfer })
 	r.usedSlots -= transfer.slots
 	r.hasChange = true
 	transfer.slots = 0
@@ -228,7 +228,7 @@ func (r *Receiver) Abandon(group wire.GroupID) {
 		return
 	}
 	delete(r.transfers, group)
-	r.suspendStream(s)
+	r.suspendDownload(s)
 	if s.write == nil && s.writer != nil {
 		r.startTask(&task.DiscardSnapshot{Group: group, Writer: s.writer})
 	}
@@ -246,11 +246,11 @@ func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk
 		r.Abandon(group)
 	case len(m.Data) == c.sizeBytes: // a request from before a suspension can have had another size
 		s.storeChunk(r.environment.Now, c, m.Data)
-		r.advanceStream(s)
+		r.advanceDownload(s)
 	}
 }
 
-func (r *Receiver) advanceStream(s *stream) {
+func (r *Receiver) advanceDownload(s *download) {
 	if work := s.takeWrite(r.chunkBytes); work != nil {
 		r.startTask(work)
 	}
@@ -269,7 +269,7 @@ func (r *Receiver) HandleWritten(work *task.WriteChunk) (hasEnded, isCurrent boo
 	case isCurrent:
 		s.write = nil
 		s.writer = work.Writer
-		r.advanceStream(s)
+		r.advanceDownload(s)
 	case !hasEnded:
 		r.startTask(&task.DiscardSnapshot{Group: work.Group, Writer: work.Writer})
 	}

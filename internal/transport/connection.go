@@ -57,11 +57,11 @@ type connection struct {
 	isEnding, hasReadEnd, isEndAcknowledged atomic.Bool
 
 	readerState
-	watchdogState
+	tickState
 }
 
-// watchdogState is guarded by Transport.mutex.
-type watchdogState struct {
+// tickState is guarded by Transport.mutex.
+type tickState struct {
 	minSilenceTimeout, silenceTimeout time.Duration
 	silentTime, stableTime, idleTime  time.Duration
 	readBytesAtTick                   uint64

@@ -89,7 +89,7 @@ func (c *connection) Read(output []byte) (int, error) {
 		c.requestKeepalive(keepaliveActive)
 	}
 	if c.lane.index == wire.LaneControl {
-		c.lane.peer.transport.watchdog.handleControlFrame(time.Now())
+		c.lane.peer.transport.ticker.handleControlFrame(time.Now())
 	}
 	return size, err
 }

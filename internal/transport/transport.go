@@ -1,7 +1,7 @@
 // Package transport carries frames between the hosts of a cluster, in order and at most once.
 //
 // Each peer and lane has one connection for both directions, which either host dials. Hosts that share a group keep
-// theirs; any other closes soon after its last frame. One loop makes all dials to a peer (dial_loop.go), and one watchdog
+// theirs; any other closes soon after its last frame. One loop makes all dials to a peer (dial_loop.go), and one ticker
 // goroutine does all periodic work, so the hot path has no timer.
 package transport
 
@@ -53,7 +53,7 @@ type Transport struct {
 	// openRoundCount counts the rounds that any fragmentWindow has spent above its minimum.
 	openRoundCount atomic.Uint64
 
-	watchdog watchdog
+	ticker ticker
 
 	mutex          sync.Mutex
 	peers          map[wire.HostID]*peer
@@ -77,7 +77,7 @@ func New(config Config) (*Transport, error) {
 	config.setDefaults()
 	t := &Transport{
 		config: config, warnings: newWarningLog(config.Logger), closing: make(chan struct{}),
-		boot: rand.Uint64() | 1, peers: map[wire.HostID]*peer{}, watchdog: watchdog{wake: make(chan struct{}, 1)},
+		boot: rand.Uint64() | 1, peers: map[wire.HostID]*peer{}, ticker: ticker{wake: make(chan struct{}, 1)},
 	}
 	if config.Dial == nil {
 		t.config.Dial = t.dialTCP
@@ -88,7 +88,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.runWatchdog)
+	t.goroutines.Go(t.runTicker)
 	return t, nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// source is shared by the streams from one peer, whose chunks arrive on one connection.
+// source is shared by the downloads from one peer, whose chunks arrive on one connection.
 type source struct {
 	link          *raft.Link
 	window        window
@@ -36,8 +36,8 @@ type chunk struct {
 	fullEpoch                   uint64 // see window.recordChunk
 }
 
-// stream is one incoming snapshot. It is queued, running or suspended.
-type stream struct {
+// download is one incoming snapshot. It is queued, running or suspended.
+type download struct {
 	group    wire.GroupID
 	replica  *raft.Replica
 	snapshot wire.Snapshot
@@ -61,22 +61,22 @@ type stream struct {
 	writer *snapshot.Writer
 }
 
-func (s *stream) hasPayloadOf(offered *wire.Snapshot) bool {
+func (s *download) hasPayloadOf(offered *wire.Snapshot) bool {
 	own := &s.snapshot
 	return own.Position == offered.Position && own.Size == offered.Size && own.Checksum == offered.Checksum
 }
 
-func (s *stream) getBufferedBytes() int { return int(s.requestOffset - s.writeOffset) }
+func (s *download) getBufferedBytes() int { return int(s.requestOffset - s.writeOffset) }
 
-// canRequest reports whether a chunk remains, and the window has space. One chunk is always allowed, so that a stream
+// canRequest reports whether a chunk remains, and the window has space. One chunk is always allowed, so that a download
 // without answers cannot block the others from its source.
-func (s *stream) canRequest() bool {
+func (s *download) canRequest() bool {
 	hasBegun := len(s.chunks) > 0 || s.write != nil // an empty payload takes one chunk
 	return (s.requestOffset < s.snapshot.Size || !hasBegun) &&
 		(s.missingCount == 0 || s.source.inflightBytes < s.source.window.sizeBytes)
 }
 
-func (s *stream) requestNextChunk(now time.Duration, maxBytes int) {
+func (s *download) requestNextChunk(now time.Duration, maxBytes int) {
 	p := s.source
 	c := chunk{
 		offset: s.requestOffset, sizeBytes: int(min(uint64(maxBytes), s.snapshot.Size-s.requestOffset)),
@@ -96,7 +96,7 @@ func (s *stream) requestNextChunk(now time.Duration, maxBytes int) {
 	s.chunks = append(s.chunks, c)
 }
 
-func (s *stream) sendRequest(c *chunk) {
+func (s *download) sendRequest(c *chunk) {
 	s.source.sequence++
 	c.lastSequence = s.source.sequence
 	raft.SendTo(s.replica, s.source.link, 0, wire.LaneControl, wire.ChunkRequest{
@@ -105,7 +105,7 @@ func (s *stream) sendRequest(c *chunk) {
 }
 
 // findMissingChunk returns the chunk at offset, or nil if there is none or it has arrived.
-func (s *stream) findMissingChunk(offset uint64) *chunk {
+func (s *download) findMissingChunk(offset uint64) *chunk {
 	index, isFound := slices.BinarySearchFunc(s.chunks, offset, func(c chunk, offset uint64) int {
 		return cmp.Compare(c.offset, offset)
 	})
@@ -115,7 +115,7 @@ func (s *stream) findMissingChunk(offset uint64) *chunk {
 	return &s.chunks[index]
 }
 
-func (s *stream) storeChunk(now time.Duration, c *chunk, data []byte) {
+func (s *download) storeChunk(now time.Duration, c *chunk, data []byte) {
 	c.data = slices.Clone(data)
 	c.hasArrived = true
 	s.missingCount--
@@ -135,7 +135,7 @@ func (s *stream) storeChunk(now time.Duration, c *chunk, data []byte) {
 }
 
 // takeWrite returns the write of the leading chunks that have arrived, up to about maxBytes, or nil.
-func (s *stream) takeWrite(maxBytes int) *task.WriteChunk {
+func (s *download) takeWrite(maxBytes int) *task.WriteChunk {
 	if s.write != nil || len(s.chunks) == 0 || !s.chunks[0].hasArrived {
 		return nil
 	}
@@ -152,7 +152,7 @@ func (s *stream) takeWrite(maxBytes int) *task.WriteChunk {
 
 // repeatLostRequests requests the chunks again that a later one had overtaken at its previous call. The connection is
 // FIFO, and the time between the calls allows for the source's concurrent reads.
-func (s *stream) repeatLostRequests() {
+func (s *download) repeatLostRequests() {
 	for i := range s.chunks {
 		if c := &s.chunks[i]; !c.hasArrived && c.lastSequence < s.overtakenSequence {
 			s.sendRequest(c)
@@ -163,7 +163,7 @@ func (s *stream) repeatLostRequests() {
 
 // sendProbe repeats only the request of the last missing chunk. If the source is merely slow, that wastes one chunk.
 // Otherwise its answer shows that the earlier ones are lost.
-func (s *stream) sendProbe(now time.Duration) {
+func (s *download) sendProbe(now time.Duration) {
 	s.probedAt = now
 	for i := range slices.Backward(s.chunks) {
 		if c := &s.chunks[i]; !c.hasArrived {
@@ -175,7 +175,7 @@ func (s *stream) sendProbe(now time.Duration) {
 }
 
 // dropChunks forgets everything after the last write.
-func (s *stream) dropChunks() {
+func (s *download) dropChunks() {
 	for _, c := range s.chunks {
 		if !c.hasArrived {
 			s.source.inflightBytes -= c.sizeBytes

@@ -7,9 +7,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// watchdog lets the ticks of a transport coincide with its peers' heartbeats. On an idle host, a wake-up of its own
+// ticker lets the ticks of a transport coincide with its peers' heartbeats. On an idle host, a wake-up of its own
 // would cost far more than the tick. See journal/idle-hosts.md.
-type watchdog struct {
+type ticker struct {
 	wake  chan struct{}
 	dueAt atomic.Pointer[time.Time]
 	// hasControlFrame says that the control lane has been read since the last tick.
@@ -17,17 +17,17 @@ type watchdog struct {
 }
 
 // handleControlFrame starts the tick that is due at now, if any.
-func (w *watchdog) handleControlFrame(now time.Time) {
+func (w *ticker) handleControlFrame(now time.Time) {
 	w.hasControlFrame.Store(true)
 	if dueAt := w.dueAt.Load(); dueAt != nil && !now.Before(*dueAt) && w.dueAt.CompareAndSwap(dueAt, nil) {
 		signal(w.wake)
 	}
 }
 
-// runWatchdog ticks every connection. They measure time in ticks, and a pause of this process is one tick, so
+// runTicker ticks every connection. They measure time in ticks, and a pause of this process is one tick, so
 // a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
-func (t *Transport) runWatchdog() {
-	w := &t.watchdog
+func (t *Transport) runTicker() {
+	w := &t.ticker
 	interval := t.config.Timeout / ticksPerTimeout
 	timer := time.NewTimer(interval)
 	defer timer.Stop()

@@ -9,7 +9,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestIdleWatchdogTicksWithTheHeartbeats(t *testing.T) {
+func TestIdleTickerTicksWithTheHeartbeats(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		first := startHost(t, network, 1)
 		second := startHost(t, network, 2)
@@ -23,7 +23,7 @@ func TestIdleWatchdogTicksWithTheHeartbeats(t *testing.T) {
 		sendHeartbeats()
 		for range 20 {
 			sendHeartbeats()
-			expectEqual(t, "time until the next tick", time.Until(*first.watchdog.dueAt.Load()), testTimeout/ticksPerTimeout)
+			expectEqual(t, "time until the next tick", time.Until(*first.ticker.dueAt.Load()), testTimeout/ticksPerTimeout)
 		}
 		expectEqual(t, "dial count", first.getDialCount() <= 1, true)
 	})
