@@ -96,3 +96,17 @@ func (c *fixture) expectTrueResults(results *sync.Map) {
 		expectTrue(c.t, isProposed, "a payload that nobody proposed was applied")
 	}
 }
+
+// The stalled disk keeps the entries in the log's memory, and a reader clears the data that it is given.
+func TestChangeStreamSharesNoBufferWithTheLog(t *testing.T) {
+	runCases(t, options{}, map[string]int{"small": 0, "large": 300 << 10}, func(t *testing.T, c *fixture, size int) {
+		afterIndex := c.setLeader(1).Status().AppliedIndex
+		readers := []*entryReader{c.openEntryReader(t.Context(), 1, afterIndex), c.openEntryReader(t.Context(), 1, afterIndex)}
+		c.StallDisk(1)
+		defer c.RepairDisk(1)
+		c.commit(3, size)
+		for _, reader := range readers {
+			c.expectStateOf(1, reader)
+		}
+	})
+}
