@@ -25,9 +25,9 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares)"
 
-// wholeHostDefects needs what the simulator lacks: offline recoveries, and hosts with different Peers.
+// wholeHostDefects needs what the simulator lacks: offline recoveries, hosts with different Peers, and change streams.
 var wholeHostDefects = []defect{
 	{"change stream shares the log's buffers", "loop/entry_lookup.go", "if !event.IsDataShared {", "if false {"},
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},

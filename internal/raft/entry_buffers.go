@@ -61,7 +61,7 @@ func (b *entryBuffers) copyData(data []byte) []byte {
 
 // reuseBuffers frees the buffers of entries, which are from a log's tail.
 func (e *Environment) reuseBuffers(entries []wire.Entry) {
-	b := &e.sender.buffers
+	b := &e.buffers
 	for i := 0; i < len(entries) && b.freeBytes < e.Limits.MemoryBytes/freeBufferDivisor; i++ {
 		if entry := &entries[i]; e.CopiesData(entry) {
 			class, capacity := b.getClass(len(entry.Data))

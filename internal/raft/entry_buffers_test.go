@@ -50,7 +50,7 @@ func TestFreeBuffersAreBoundedAndDroppedWhenIdle(t *testing.T) {
 	}
 	l.reusableIndex = l.last
 	l.evict(l.last)
-	buffers := &l.environment.sender.buffers
+	buffers := &l.environment.buffers
 	if expected := l.environment.Limits.MemoryBytes / freeBufferDivisor; buffers.freeBytes != expected {
 		t.Errorf("freeBytes is %d, expected %d", buffers.freeBytes, expected)
 	}

@@ -80,6 +80,7 @@ type Environment struct {
 
 	sender   batchSender
 	receiver batchReceiver
+	buffers  entryBuffers
 	// newCallCount and arrivalCount, of the calls in received batches, begin at the last TakeCallCount. readCount is the
 	// number of the leaders' pending reads.
 	newCallCount, arrivalCount, readCount int

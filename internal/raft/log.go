@@ -117,7 +117,7 @@ func (l *log) append(entry *wire.Entry) {
 	}
 	stored := *entry
 	if l.environment.CopiesData(entry) {
-		stored.Data = l.environment.sender.buffers.copyData(entry.Data)
+		stored.Data = l.environment.buffers.copyData(entry.Data)
 	}
 	l.tail.Push(stored)
 	l.last++

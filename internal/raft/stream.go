@@ -200,7 +200,7 @@ func (e *Environment) SealBatches() {
 func (e *Environment) TickBatches() {
 	e.sender.expireBatches(e.Now - e.ElectionTimeout)
 	e.receiver.expireBatches(e.Now - e.ElectionTimeout)
-	e.sender.buffers.dropUnused()
+	e.buffers.dropUnused()
 	maps.DeleteFunc(e.sender.streams, func(_ string, s *stream) bool {
 		s.isRetired = s.peakBytes == 0 && s.open == nil
 		if s.isRetired {

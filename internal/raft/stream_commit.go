@@ -25,7 +25,6 @@ type batchSender struct {
 	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
 	spare     []*sentBatch
-	buffers   entryBuffers
 	// The remaining fields are scratch space.
 	excluded []byte
 	origins  []wire.HostID
