@@ -120,7 +120,8 @@ func (g *Group) startPromotion() {
 	if term, isServing := g.CurrentTerm(); isServing && g.promotionTerm.Swap(term.Number()) != term.Number() {
 		term.Go("termraft member promotion", func(ctx context.Context) error {
 			promoteMembers(ctx, term)
-			// A member that became ready meanwhile has started no job.
+			// promoteMembers sees no promotable member; a learner then becomes ready; its view calls startPromotion, which
+			// finds promotionTerm still set and starts no job. So this job checks once more after it has cleared the term.
 			g.promotionTerm.CompareAndSwap(term.Number(), 0)
 			g.startPromotion()
 			return nil

@@ -12,8 +12,8 @@ type DrainSteps struct {
 }
 
 // DrainHost returns nil if the host is drained and safe to stop. It checks before the drain, so that a refusal moves no
-// leadership, and after it, so that two operators who drain different hosts at once cannot both be told that it is
-// safe.
+// leadership, and after it. Otherwise host A checks, host B checks, both drain, and both are told that it is safe. With
+// the second check, the later of the two sees that the other is draining.
 func DrainHost(steps DrainSteps) error {
 	if !steps.IsForced {
 		if err := steps.CheckSafeToStop(); err != nil {

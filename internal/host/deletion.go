@@ -22,7 +22,8 @@ const (
 	deletionNone deletionState = iota
 	deletionUnreported
 	deletionReporting
-	// deletionConfirmed lasts until the loop has handled loop.ConfirmDeletion. Its summaries are stale until then.
+	// deletionConfirmed lasts until the loop has handled loop.ConfirmDeletion. Without it, OnDeleted returns, the loop
+	// publishes a summary that still has the flag before it takes the confirmation, and OnDeleted runs a second time.
 	deletionConfirmed
 )
 

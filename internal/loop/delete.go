@@ -24,7 +24,9 @@ func (event DeleteGroup) handle(l *Loop) {
 }
 
 // DiscardGroup stops and deletes a replica, if it exists and its log has Lineage. The agent has decided that from a
-// summary that may be stale, so the event carries the conditions, which the loop checks against the current log.
+// summary that may be stale: the agent sees a removed replica and posts the event, a leader adds the host again and
+// appends to its log, and only then does the loop take the event. So the event carries the conditions, which the loop
+// checks against the current log.
 type DiscardGroup struct {
 	ID      wire.GroupID
 	Lineage uint64

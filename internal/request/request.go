@@ -2,7 +2,8 @@
 //
 // The caller, the event loop and an apply worker may each try to end a request. The first one wins, and the outcome
 // follows from what the request has recorded under its mutex, so no interleaving can report NotLeader for an entry
-// that may have been appended.
+// that may have been appended. If the caller gives up first, the loop's BeginAttempt fails and nothing is appended. If
+// BeginAttempt comes first, the caller finds the attempt and reports Unknown.
 package request
 
 import (
