@@ -99,7 +99,7 @@ each option got 10 to 30 seconds. Only the rows of one run can be compared.
 | 4 | 1 ms, with rounds of 1.5 ms | 10.8 | 25.7 |
 | 5 | The client holds for 3 ms; **1.5 ms**; not at all | 11.9; 11.5; 15.0 | 22.7; 21.8; 36.8 |
 
-The client now holds for at most 1.5 ms. Requests are also [reused](call-reuse.md), and the server proposes through
+The client now holds for at most 1.5 ms. Requests are also reused, and the server proposes through
 `CompletionQueue.Propose`, which allocates nothing: a host allocates 5 MB a second instead of 10, and collects during 0.5-1% of the
 requests. With those and the released processor, one pair of whole runs had a p99 of 18.4 against 22.1; they were not measured apart here.
 
