@@ -56,7 +56,7 @@ func NewCompletionQueue[T any]() *CompletionQueue[T] {
 func (q *CompletionQueue[T]) Add(future *Future, tag T) {
 	item := q.acquireItem(future.group, tag)
 	item.future = future
-	future.promise.SetListener(item)
+	future.request.SetListener(item)
 }
 
 // Propose is Add(group.ProposeAsync(data), tag) without the allocation of a [Future].
@@ -89,7 +89,7 @@ func (item *queuedFuture[T]) HandleDone() {
 		g.reportIfSlow(context.Background(), item.call)
 		item.duration = g.host.engine.GetTime() - item.call.StartedAt
 	case item.future != &g.refusal:
-		item.duration = g.host.engine.GetTime() - item.future.startedAt
+		item.duration = g.host.engine.GetTime() - item.future.request.StartedAt
 	default:
 		results = &q.refused
 	}

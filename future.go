@@ -1,11 +1,6 @@
 package termraft
 
-import (
-	"context"
-	"time"
-
-	"github.com/lorimer-scheduling/termraft/internal/request"
-)
+import "github.com/lorimer-scheduling/termraft/internal/request"
 
 // Outcome is what is certain about a proposal when its call returns.
 type Outcome uint8
@@ -44,21 +39,20 @@ type Result struct {
 
 // Future is a call in progress. It ends within two election timeouts, whether or not anyone collects its result.
 type Future struct {
-	promise   request.Promise
-	group     *Group
-	startedAt time.Duration
-	call      *request.Request // until it has ended
+	// The request is not from request.Acquire. A reused one would cost cache misses and save no allocation.
+	request request.Request
+	group   *Group
 }
 
 // Done returns a channel that is closed when the result is available.
-func (f *Future) Done() <-chan struct{} { return f.promise.GetDoneChannel() }
+func (f *Future) Done() <-chan struct{} { return f.request.GetDoneChannel() }
 
 // Wait blocks until the result is available. It may be called repeatedly.
 func (f *Future) Wait() (Result, error) {
-	if !f.promise.IsDone() {
+	if !f.request.IsDone() {
 		<-f.Done()
 	}
-	return f.group.convertResult(f.promise.GetResult())
+	return f.group.convertResult(f.request.GetResult())
 }
 
 func (g *Group) convertResult(result *request.Result) (Result, error) {
@@ -66,16 +60,4 @@ func (g *Group) convertResult(result *request.Result) (Result, error) {
 		Outcome: Outcome(result.Outcome), Index: result.Index, Term: result.Term, Value: result.Value,
 		Leader: HostID(g.handle.GetView().Leader),
 	}, classifyError(result)
-}
-
-// futureListener holds the method through which a request reaches its Future.
-type futureListener Future
-
-// HandleDone implements request.Listener. It copies the result, so that the request can be reused.
-func (f *futureListener) HandleDone() {
-	call := f.call
-	f.call = nil
-	f.group.reportIfSlow(context.Background(), call)
-	f.promise.Resolve(call.GetResult())
-	call.Release()
 }

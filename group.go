@@ -57,7 +57,7 @@ func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
 
 func (g *Group) createReplica(config *host.ReplicaConfig) {
 	g.refusal.group = g
-	g.refusal.promise.Resolve(&request.Result{Outcome: request.NotLeader, Err: ErrOverloaded})
+	g.refusal.request.Abort(ErrOverloaded)
 	g.replica = g.host.core.NewReplica(config, (*groupOwner)(g))
 	g.handle = g.replica.Handle
 	g.supervisor = g.replica.Supervisor

@@ -23,7 +23,9 @@ func (g *Group) ProposeAsync(data []byte) *Future {
 	if g.refuseEarly(data) {
 		return &g.refusal
 	}
-	return g.submit(g.newProposal(wire.EntryCommand, data, 0))
+	future := &Future{group: g}
+	g.prepareProposal(&future.request, wire.EntryCommand, data, 0)
+	return g.submit(future)
 }
 
 // refuseEarly reports whether congestion refuses an asynchronous proposal of data, whose result is then g.refusal.
@@ -39,7 +41,9 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 }
 
 // ReadBarrierAsync is [Group.ReadBarrier] without the wait. The result's Index is the index that has been applied.
-func (g *Group) ReadBarrierAsync() *Future { return g.submit(g.newRequest(request.KindRead)) }
+func (g *Group) ReadBarrierAsync() *Future {
+	return g.submit(&Future{group: g, request: request.Request{Kind: request.KindRead, StartedAt: g.host.engine.GetTime()}})
+}
 
 // WaitApplied returns once this replica has applied the entry at index. Only ctx bounds it.
 func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
@@ -48,17 +52,22 @@ func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
 	return g.callUnclassified(ctx, call).Err
 }
 
-// newRequest returns a request whose reference the caller passes on to call, callUnclassified, waitForResult or submit.
+// newRequest returns a request whose reference the caller passes on to call, callUnclassified or waitForResult.
 func (g *Group) newRequest(kind request.Kind) *request.Request {
 	call := request.Acquire()
 	call.Kind, call.StartedAt = kind, g.host.engine.GetTime()
 	return call
 }
 
-// newProposal returns a request that has already failed if data is too large. fence is zero or the only term in which
-// the proposal may be appended. Data is copied on submission.
+// newProposal is prepareProposal for a request as from newRequest.
 func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *request.Request {
-	call := g.newRequest(request.KindPropose)
+	return g.prepareProposal(request.Acquire(), kind, data, fence)
+}
+
+// prepareProposal fills and returns the empty call, which fails at once if data is too large. fence is zero or the only
+// term in which the proposal may be appended. Data is copied on submission.
+func (g *Group) prepareProposal(call *request.Request, kind wire.EntryKind, data []byte, fence uint64) *request.Request {
+	call.Kind, call.StartedAt = request.KindPropose, g.host.engine.GetTime()
 	call.EntryKind, call.Data, call.Fence = kind, data, fence
 	if limit := g.host.config.MaxEntryBytes; len(data) > limit && kind == wire.EntryCommand {
 		call.Abort(fmt.Errorf("%w: %d bytes exceed Config.MaxEntryBytes (%d)", ErrTooLarge, len(data), limit))
@@ -67,10 +76,12 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *req
 }
 
 // submit starts an asynchronous call.
-func (g *Group) submit(call *request.Request) *Future {
-	future := &Future{group: g, startedAt: call.StartedAt, call: call}
-	g.replica.Submit(call)
-	call.SetListener((*futureListener)(future))
+func (g *Group) submit(future *Future) *Future {
+	if g.host.config.OnSlowProposal != nil && future.request.Kind == request.KindPropose {
+		g.submitWithReport(&future.request)
+	} else {
+		g.replica.Submit(&future.request)
+	}
 	return future
 }
 

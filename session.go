@@ -50,7 +50,7 @@ func (g *Group) RegisterClient(ctx context.Context, window int) (ClientID, error
 	operation := session.Operation{
 		Kind: session.KindRegister, Client: 1 + rand.Uint64N(math.MaxUint64), Argument: uint64(window),
 	}
-	if _, err := g.call(ctx, g.newSessionProposal(operation)); err != nil {
+	if _, err := g.call(ctx, g.prepareSessionProposal(request.Acquire(), operation)); err != nil {
 		return 0, err
 	}
 	return ClientID(operation.Client), nil
@@ -58,7 +58,8 @@ func (g *Group) RegisterClient(ctx context.Context, window int) (ClientID, error
 
 // UnregisterClient frees the slots of client. It is idempotent, and has the time bound and errors of [Group.Propose].
 func (g *Group) UnregisterClient(ctx context.Context, client ClientID) error {
-	_, err := g.call(ctx, g.newSessionProposal(session.Operation{Kind: session.KindUnregister, Client: uint64(client)}))
+	operation := session.Operation{Kind: session.KindUnregister, Client: uint64(client)}
+	_, err := g.call(ctx, g.prepareSessionProposal(request.Acquire(), operation))
 	return err
 }
 
@@ -72,23 +73,23 @@ func (g *Group) UnregisterClient(ctx context.Context, client ClientID) error {
 // [NotLeader] describes this call alone, not earlier ones. A call that ends between commit and apply is [Unknown].
 // Stop retrying after [ErrClientEvicted], [ErrSequenceExpired] or [ErrSequenceReused].
 func (g *Group) ProposeOnce(ctx context.Context, client ClientID, sequence uint64, data []byte) (Result, error) {
-	return g.call(ctx, g.newSessionCommand(client, sequence, data))
+	return g.call(ctx, g.prepareSessionProposal(request.Acquire(), newSessionCommand(client, sequence, data)))
 }
 
 // ProposeOnceAsync is [Group.ProposeOnce] without the wait.
 func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) *Future {
-	return g.submit(g.newSessionCommand(client, sequence, data))
+	future := &Future{group: g}
+	g.prepareSessionProposal(&future.request, newSessionCommand(client, sequence, data))
+	return g.submit(future)
 }
 
-func (g *Group) newSessionCommand(client ClientID, sequence uint64, data []byte) *request.Request {
-	return g.newSessionProposal(session.Operation{
-		Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data,
-	})
+func newSessionCommand(client ClientID, sequence uint64, data []byte) session.Operation {
+	return session.Operation{Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data}
 }
 
-// newSessionProposal applies the size limit of a plain proposal to the operation's Data.
-func (g *Group) newSessionProposal(operation session.Operation) *request.Request {
-	call := g.newProposal(wire.EntryCommand, operation.Data, 0)
+// prepareSessionProposal applies the size limit of a plain proposal to the operation's Data.
+func (g *Group) prepareSessionProposal(call *request.Request, operation session.Operation) *request.Request {
+	g.prepareProposal(call, wire.EntryCommand, operation.Data, 0)
 	if err := operation.Validate(); err != nil {
 		call.Abort(fmt.Errorf("%w: %w", ErrInvalidSession, err))
 	}

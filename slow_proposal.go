@@ -63,6 +63,25 @@ func (g *Group) reportIfSlow(ctx context.Context, call *request.Request) {
 	config.OnSlowProposal(ctx, report)
 }
 
+// submitWithReport submits an asynchronous proposal, and makes the goroutine that ends it call reportIfSlow.
+func (g *Group) submitWithReport(call *request.Request) {
+	if err := g.replica.Admit(call, false); err != nil {
+		call.Abort(err)
+		return
+	}
+	call.Quota = (*reportingQuota)(g)
+	g.replica.Post(call)
+}
+
+// reportingQuota is the quota of an asynchronous call, whose end no goroutine waits for.
+type reportingQuota Group
+
+// Release implements request.Quota.
+func (q *reportingQuota) Release(call *request.Request) {
+	q.handle.Quota.Release(call)
+	(*Group)(q).reportIfSlow(context.Background(), call)
+}
+
 const maxQueuedSlowProposals = 256
 
 // slowProposalQueue separates Config.OnSlowProposal from the goroutines that end calls. Its goroutine exists only while

@@ -87,7 +87,9 @@ func (t *Term) Propose(ctx context.Context, data []byte) (Result, error) {
 
 // ProposeAsync is [Term.Propose] without the wait. Proposals are appended in the order of the calls.
 func (t *Term) ProposeAsync(data []byte) *Future {
-	return t.group.submit(t.newProposal(wire.EntryCommand, data))
+	future := &Future{group: t.group}
+	t.checkActive(t.group.prepareProposal(&future.request, wire.EntryCommand, data, t.Number()))
+	return t.group.submit(future)
 }
 
 // Barrier returns once the term's earlier proposals are applied and a majority has confirmed the leadership.
