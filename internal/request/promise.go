@@ -23,6 +23,13 @@ func (p *Promise) IsDone() bool { return p.done.Load() }
 // GetResult returns the result. IsDone must hold.
 func (p *Promise) GetResult() *Result { return &p.result }
 
+// Resolve sets the result of a promise that is not done. It is not for the promise of a submitted Request.
+func (p *Promise) Resolve(result *Result) {
+	p.mutex.Lock()
+	p.result = *result
+	p.notifyAndUnlock()
+}
+
 func (p *Promise) notifyAndUnlock() {
 	p.done.Store(true)
 	doneChannel, listener := p.doneChannel, p.listener
