@@ -107,7 +107,37 @@ The price is time. In `test/scale`, with 60 hosts and 11 groups for each set, th
 28 to 30 s with 20 groups for each set. Until then the hosts that took the repairs have up to twice the replicas. The repair itself
 took 25.0 s with 300 hosts, against 21.6 s, and the busiest host had 48 sockets, against 511 (one run each).
 
-What failed:
+### Counting the hosts that meet
+
+The deferral charged each host of two sets with all hosts of the other one, so a set exchanged groups with only two others at once.
+But the first voter to leave meets one new host, and only the last meets five. The rounds below are the sum over 69 clusters (the nine of
+`TestHostsKeepFewPeersWhileGroupsMove` and 60 random ones), and those of the slowest cluster.
+
+| Change | Rounds: sum; most | Clusters above 16 peers | Most sets |
+|---|---|---|---|
+| None | 1,506; 84 | 1 | 11 |
+| Count only the hosts that meet | 1,249; 79 | 1 | 11 |
+| And each pair of sets has its own order of leaving and joining | 1,086; 49 | 2 | 12 |
+| And hosts that have many peers leave first and join last; one peer is held in reserve (kept) | 1,172; 56 | 0 | 11 |
+| The same with two in reserve | 1,394; 67 | 0 | 11 |
+
+In 209 clusters, the earlier planner took 3,976 rounds, and three clusters exceeded 16 peers (17, 17, 19). Without the reserve it took 2,812, and one
+had 18. The kept one takes 3,263, and none exceeds 16. The most sets were 13, 15 and 13. The model alone did not show why a reserve is needed: in
+`test/scale`, where members learn of a step at different times, one of 33 runs without it had 17 peers.
+
+A move replaces one voter, so a group needs five of them to change its set, and passes through four other sets. Only a membership change
+that replaces several voters at once could hold four sets during moves, or be much faster. That was not built.
+
+### Even loads
+
+Where the hosts divide into sets of five, the tests demand loads within 10% again; 300 hosts have 49 to 51 replicas. Otherwise four equal
+shares for each host cannot be divided into sets of five, and a few hosts have three: 39 to 53 replicas on 294 hosts. Five shares would
+divide, but would need a solver that keeps two of each host's shares in one set. It was not built.
+
+Plans that continue each other make no extra move. If the catalog's leader changes after every round, so that nothing is continued, 22, 28
+and 60 hosts make 25, 12 and 12% more moves than the first plan has. The test allowed 100, 100 and 25%, and now 30, 15 and 15%.
+
+### What failed
 
 - **One step at a time for each host,** with all groups of a step in lockstep. It had at most 9 sets and 20 peers in the random
   clusters. But 20 hosts, of which five were replaced, no longer settled within the minute that an integration test allows.

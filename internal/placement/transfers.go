@@ -9,6 +9,9 @@ import (
 const (
 	// maxPeerCount is the most peers that maxSetsPerHost sets of five voters give a host.
 	maxPeerCount = 4 * maxSetsPerHost
+	// reservedPeerCount is the part of that which no transfer is given. The members of a group learn of a step at
+	// different times, so a host keeps a peer for a moment after the catalog has recorded its removal.
+	reservedPeerCount = 1
 	// scatteredPeerCount is the number of peers beyond which no move waits for a host. That would not keep its peers
 	// few, and would delay their reduction.
 	scatteredPeerCount = 2 * maxPeerCount
@@ -72,7 +75,7 @@ func (p *Plan) FindDeferredGroups(transfers []Transfer) map[wire.GroupID]bool {
 		peers := transfer.collectPeers()
 		wouldExceedLimit := func(added hostPeers) bool {
 			known := busyHosts[added.id]
-			return known != nil && len(addHostIDs(known, added.peers...)) > max(len(known), maxPeerCount+1)
+			return known != nil && len(addHostIDs(known, added.peers...)) > max(len(known), maxPeerCount-reservedPeerCount+1)
 		}
 		if transfer.isDeferrable() && slices.ContainsFunc(peers, wouldExceedLimit) {
 			deferred[transfer.Moves[0].Group] = true
