@@ -1,9 +1,12 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -46,5 +49,43 @@ func TestSynchronousFileHasDataSyncFlag(t *testing.T) {
 	flags, err := unix.FcntlInt(file.(synchronousOSFile).Fd(), unix.F_GETFL, 0)
 	if err = errors.Join(err, file.Close()); err != nil || flags&unix.O_DSYNC == 0 {
 		t.Errorf("the flags are %#o and the error is %v, expected O_DSYNC and nil", flags, err)
+	}
+}
+
+// The collector stops and scans a goroutine that has given up its processor for a write.
+func TestSynchronousWritesStoreTheirDataDuringCollections(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, nil, filePermissions); err != nil {
+		t.Fatal(err)
+	}
+	file, err := OpenSynchronous(OS(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const writerCount, writeBytes = 16, 64 << 10
+	var expected []byte
+	var writers sync.WaitGroup
+	for index := range writerCount {
+		data := bytes.Repeat([]byte{byte(index)}, writeBytes)
+		expected = append(expected, data...)
+		writers.Go(func() {
+			if count, err := file.WriteAt(data, int64(index*writeBytes)); count != writeBytes || err != nil {
+				t.Errorf("WriteAt returned %d and %v, expected %d and nil", count, err, writeBytes)
+			}
+		})
+		runtime.GC()
+	}
+	writers.Wait()
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("the file has %d bytes that differ from the writes, or the error is %v", len(actual), err)
+	}
+	if _, err := file.WriteAt(expected, -1); err == nil {
+		t.Error("a write at offset -1 has succeeded")
+	}
+	if err := file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := file.WriteAt(expected, 0); !errors.Is(err, os.ErrClosed) {
+		t.Errorf("a write after Close returned %v, expected %v", err, os.ErrClosed)
 	}
 }
