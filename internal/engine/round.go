@@ -73,7 +73,7 @@ func (r *round) finishSend(demand loop.Demand) {
 		return
 	}
 	r.roundCost = demand.RoundCost
-	if r.interval = hold.ComputeInterval(demand.CallCount, demand.RoundCost); r.isTimed() {
+	if r.interval = hold.ComputeInterval(demand.CallCount, demand.RoundCost, demand.QueueDelay); r.isTimed() {
 		r.phase = phaseSent
 	}
 }

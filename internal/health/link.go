@@ -3,6 +3,7 @@ package health
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type Link struct {
 	roundTrip time.Duration
 	// latestRoundTrip is the least of that lane in the last period that had one.
 	latestRoundTrip time.Duration
+	queue           hold.QueueMeter
 	suspicion
 }
 
@@ -84,6 +86,9 @@ func (l *Link) endPeriod(now, elapsed time.Duration) {
 	if period := data.summarize(l.getProbeAge(now)); period.count > 0 {
 		l.period = period
 		l.answeredRoundTrip = data.lastMean
+	}
+	if l.period.count > 0 {
+		l.queue.Record(l.period.least, l.period.mean)
 	}
 	l.peakSilence -= time.Duration(float64(l.peakSilence) * min(1, float64(elapsed)/float64(silenceMemory)))
 }

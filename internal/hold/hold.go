@@ -2,7 +2,8 @@
 // wake-ups and sync. Hosts and clients use it alike. It is pure: the caller supplies the time and the timer.
 //
 // Rounds begin at least an interval apart. So nothing waits while they are rarer than that, and each call that is in
-// flight beside the first adds to the interval, up to twice the cost of a round. See journal/rounds.md.
+// flight beside the first adds to the interval, up to twice the cost of a round. Where packets queue, it grows with
+// their delay, which fewer rounds shorten. See journal/rounds.md and journal/packets.md.
 package hold
 
 import "time"
@@ -10,6 +11,14 @@ import "time"
 const (
 	// MaxInterval bounds the interval where a round is slow because of distance, which uses no CPU time.
 	MaxInterval = 3 * time.Millisecond
+	// MaxCongestedInterval bounds the interval where packets queue.
+	MaxCongestedInterval = 20 * time.Millisecond
+	// usualQueueDelay is what the frames of one round cause by themselves on a small machine. It grows with the
+	// interval, so the interval must not follow it.
+	usualQueueDelay = MaxInterval / 2
+	// maxBacklogCount is the longest interval in multiples of the queue delay beyond that. A call waits about one
+	// interval in all, but meets the queue in several round trips, and the queue's tail is much longer than its mean.
+	maxBacklogCount = 5
 	// TimerResolution is the shortest sleep of an idle Go process. A timer would overshoot a shorter interval.
 	TimerResolution = time.Millisecond
 	// fullCallCount is the number of other calls in flight at which the interval is longest.
@@ -19,10 +28,12 @@ const (
 // ComputeInterval returns the least time from the start of a round to that of the next. It is zero for a lone call.
 //
 // callCount is the number of calls in flight, with those of the round. roundCost is the least duration of a round, not
-// a mean: queueing and jitter must not lengthen the interval.
-func ComputeInterval(callCount int, roundCost time.Duration) time.Duration {
+// a mean. queueDelay is that of a QueueMeter.
+func ComputeInterval(callCount int, roundCost, queueDelay time.Duration) time.Duration {
 	otherCount := min(max(callCount-1, 0), fullCallCount)
-	return min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
+	interval := min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
+	backlogInterval := (queueDelay - usualQueueDelay) * time.Duration(min(otherCount, maxBacklogCount))
+	return max(interval, min(backlogInterval, MaxCongestedInterval))
 }
 
 // Pacer applies ComputeInterval to the writes of one connection. The zero value is ready for use.
@@ -31,7 +42,7 @@ type Pacer struct{ writtenAt time.Duration }
 // GetDelay returns how long the next write must wait after the monotonic time now. callCount and roundCost are those
 // of ComputeInterval.
 func (p *Pacer) GetDelay(now time.Duration, callCount int, roundCost time.Duration) time.Duration {
-	interval := ComputeInterval(callCount, roundCost)
+	interval := ComputeInterval(callCount, roundCost, 0)
 	if interval < TimerResolution || p.writtenAt == 0 {
 		return 0
 	}

@@ -20,8 +20,54 @@ func TestIntervalFollowsCallsInFlightAndCost(t *testing.T) {
 		"distant peers":      {1000, 30 * millisecond, MaxInterval},
 		"few calls, distant": {3, 30 * millisecond, MaxInterval / 4},
 	} {
-		if actual := ComputeInterval(test.callCount, test.roundCost); actual != test.expected {
+		if actual := ComputeInterval(test.callCount, test.roundCost, 0); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestIntervalFollowsTheQueueDelay(t *testing.T) {
+	for name, test := range map[string]struct {
+		callCount            int
+		queueDelay, expected time.Duration
+	}{
+		"lone call":   {1, time.Second, 0},
+		"two calls":   {2, usualQueueDelay + 2*millisecond, 2 * millisecond},
+		"many calls":  {1000, usualQueueDelay + 2*millisecond, 10 * millisecond},
+		"short queue": {1000, usualQueueDelay, 2 * millisecond},
+		"long queue":  {1000, time.Second, MaxCongestedInterval},
+	} {
+		if actual := ComputeInterval(test.callCount, millisecond, test.queueDelay); actual != test.expected {
+			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestQueueMeterCountsOnlyLastingQueuesOfPackets(t *testing.T) {
+	type periods struct {
+		count       int
+		least, mean time.Duration
+	}
+	quiet := periods{10, millisecond, millisecond}
+	for name, test := range map[string]struct {
+		history     []periods
+		isCongested bool
+	}{
+		"distant peer":         {[]periods{{100, 30 * millisecond, 30 * millisecond}}, false},
+		"queue":                {[]periods{quiet, {5, millisecond, 4 * millisecond}}, true},
+		"standing queue":       {[]periods{quiet, {100, 5 * millisecond, 5 * millisecond}}, true},
+		"second after a pause": {[]periods{quiet, {1, time.Minute, time.Minute}, quiet}, false},
+		"longer route":         {[]periods{quiet, {1000, 30 * millisecond, 30 * millisecond}}, false},
+		"cheap packets":        {[]periods{{100, millisecond / 20, 5 * millisecond}}, false},
+	} {
+		var meter QueueMeter
+		for _, each := range test.history {
+			for range each.count {
+				meter.Record(each.least, each.mean)
+			}
+		}
+		if delay := meter.GetDelay(); IsCongested(delay) != test.isCongested {
+			t.Errorf("%s: the delay is %v, expected congestion: %t", name, delay, test.isCongested)
 		}
 	}
 }

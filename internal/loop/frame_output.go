@@ -40,7 +40,7 @@ func (l *Loop) finishFrames() {
 // ticks, which have added their heartbeats.
 func (l *Loop) tickPeers() {
 	for _, link := range l.environment.Links {
-		if l.isShared(link) {
+		if l.isShared(link) && !l.environment.OmitsHeartbeats {
 			l.peers.RequestHeartbeat(l.peers.GetPeer(link))
 		}
 		l.publishGroupPeer(l.peers.GetPeer(link))

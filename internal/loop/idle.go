@@ -15,12 +15,17 @@ const shortElectionTimeout = 150 * time.Millisecond
 
 // selectTickIntervals returns the number of heartbeat intervals until the tick after the current one.
 func (l *Loop) selectTickIntervals() int {
-	e := &l.environment
-	if l.timers.hasWork || l.hasHostWork() || e.ElectionTimeout < shortElectionTimeout ||
-		l.monitor.GetSample().Lateness > e.GetHeartbeatInterval()/2 {
+	if l.timers.hasWork || l.hasHostWork() || !l.toleratesRareHeartbeats() {
 		return 1
 	}
-	return maxTicksPerRound / e.TicksPerRound
+	return maxTicksPerRound / l.environment.TicksPerRound
+}
+
+// toleratesRareHeartbeats reports whether maxTicksPerRound heartbeat intervals may pass without a heartbeat.
+func (l *Loop) toleratesRareHeartbeats() bool {
+	e := &l.environment
+	return e.ElectionTimeout >= shortElectionTimeout && l.monitor.GetSample().Lateness <= e.GetHeartbeatInterval()/2 &&
+		!l.peers.IsVerifying() && e.Priority > wire.PrioritySlow
 }
 
 // advanceTickForWork restores the normal interval as soon as there is work.

@@ -18,8 +18,8 @@ type Holds struct {
 
 // Demand is what a driver needs to choose its Holds. See hold.ComputeInterval.
 type Demand struct {
-	CallCount int
-	RoundCost time.Duration
+	CallCount             int
+	RoundCost, QueueDelay time.Duration
 	// HasSentData says that the step has a frame on a data lane.
 	HasSentData bool
 }
@@ -62,6 +62,7 @@ func (l *Loop) reportDemand() {
 	e := &l.environment
 	l.output.Demand.CallCount = e.TakeCallCount()
 	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, maxRoundCost.ToDuration(e.ElectionTimeout))
+	l.output.Demand.QueueDelay = l.getQueueDelay()
 	for i := range l.output.Frames {
 		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData
 	}

@@ -23,6 +23,8 @@ type timers struct {
 	electionsChargedUntil time.Duration
 	// ticks holds the most recent ticks, latest first.
 	ticks [maxTicksPerRound]tickRecord
+	// heartbeatsAt is the time of the last tick that has not omitted its heartbeats.
+	heartbeatsAt time.Duration
 	// notices lists the leaders that owe a follower the commit index.
 	notices     []*replica
 	noticeAt    time.Duration
@@ -136,7 +138,7 @@ func (l *Loop) watchTimers(r *replica) {
 }
 
 func (l *Loop) scheduleCommitNotices() {
-	l.timers.noticeAt = min(l.timers.noticeAt, l.environment.Now+commitNoticeDelay.ToDuration(l.environment.ElectionTimeout))
+	l.timers.noticeAt = min(l.timers.noticeAt, l.environment.Now+l.getNoticeDelay())
 }
 
 // A host with many groups serves a share of them at each tick, so that a round of heartbeats takes up to
@@ -172,6 +174,7 @@ func (l *Loop) tick() {
 	t.intervalCount = l.selectTickIntervals()
 	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
+	l.planHeartbeats()
 	l.dropStaleReads()
 	e.TickBatches()
 	l.restartHousekeeping()

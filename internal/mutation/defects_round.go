@@ -3,6 +3,11 @@ package main
 var roundDefects = []defect{
 	{"lone call is held", "hold/hold.go", "max(callCount-1, 0)", "callCount"},
 	{"distance lengthens the interval", "hold/hold.go", "min(2*roundCost, MaxInterval)", "2 * roundCost"},
+	{"round's own frames lengthen the interval", "hold/hold.go", "(queueDelay - usualQueueDelay)", "queueDelay"},
+	{"pause counts as a lasting queue", "hold/queue.go", "min(mean-m.floor, maxQueueSample)", "mean - m.floor"},
+	{"congested host omits every heartbeat", "loop/congestion.go", "&& isNextTickInTime", "&& (isNextTickInTime || true)"},
+	{"omitted heartbeats count as a list of groups", "loop/congestion.go", "t.ticks[0].step = t.ticks[1].step", ""},
+	{"transfer waits for the next heartbeats", "raft/leader.go", "!r.isSteady() || l.heartbeatAt == 0", "l.heartbeatAt == 0"},
 	{"slow write holds frames without a bound", "engine/round.go", " || now >= r.getWriteDeadline()", ""},
 	{"round writes twice", "engine/round.go", "Write: r.hasWritten && r.isTimed()", "Write: false"},
 	{"round without work delays the next", "engine/round.go", "!demand.HasSentData && !r.hasWritten", "false"},

@@ -34,6 +34,8 @@ type Environment struct {
 	Random          *rand.Rand
 	// TicksPerRound is the number of heartbeat intervals between two calls of one replica's Tick.
 	TicksPerRound int
+	// OmitsHeartbeats says that in the current tick only the leaders that wait for responses send heartbeats.
+	OmitsHeartbeats bool
 
 	// IsUpgradeFinalized says that every peer speaks protocol version 5.
 	IsUpgradeFinalized bool

@@ -22,7 +22,7 @@ type leadership struct {
 	matchChanged bool // the next Flush must recompute the commit index
 	// commitAtTick is the commit index at the previous Tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
-	// heartbeatAt and previousHeartbeatAt are the times of the last two Ticks, or zero.
+	// heartbeatAt and previousHeartbeatAt are the times of the last two Ticks that sent heartbeats, or zero.
 	heartbeatAt, previousHeartbeatAt time.Duration
 
 	reads    readQueue
@@ -187,17 +187,36 @@ func (r *Replica) tickLeader() {
 		return
 	}
 	r.releaseRemovedFollowers()
+	if !e.OmitsHeartbeats || r.needsHeartbeats() {
+		r.sendHeartbeats()
+	}
 	for _, f := range l.followers {
-		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
-			Commit: r.commit, Round: l.reads.round, Starts: r.listTermStarts(f, r.state.Term),
-		})
 		r.tickReplication(f)
 	}
 	r.tickLearners()
 	r.YieldToBetterHost()
 	l.commitAtTick = r.commit
+}
+
+// needsHeartbeats reports whether the group waits for something that heartbeats or their responses carry.
+func (r *Replica) needsHeartbeats() bool {
+	l := r.leadership
+	isUnsettled := func(f *follower) bool {
+		return !r.isServing(f) || f.behind || f.level != policy.LevelEligible || f.link.Suspected
+	}
+	return !r.isSteady() || l.heartbeatAt == 0 || l.headroom.follower != nil || r.HasUnpromotedMember() ||
+		slices.ContainsFunc(l.followers, isUnsettled)
+}
+
+func (r *Replica) sendHeartbeats() {
+	l := r.leadership
+	for _, f := range l.followers {
+		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
+			Commit: r.commit, Round: l.reads.round, Starts: r.listTermStarts(f, r.state.Term),
+		})
+	}
 	l.previousHeartbeatAt = l.heartbeatAt
-	l.heartbeatAt = e.Now
+	l.heartbeatAt = r.environment.Now
 }
 
 func (r *Replica) hasRecentQuorum() bool {
