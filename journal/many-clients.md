@@ -69,7 +69,8 @@ refused clients at 17,500 descriptors, although it had 10,000 workers ([late-loa
 replica; and then to the leader. It kept each earlier connection for an election timeout at least, so workers that started together had two each.
 It also always dialled the voter with the lowest id, whose address arrived first. Now a connection that can serve no request closes
 after its lookups, the previous one closes when the leader's is established, and the first replica is random. On 20 loopback hosts, 20,000
-workers then peak at 1.06 connections each. The three changes were not measured apart.
+workers then peak at 1.06 connections each. The three changes were not measured apart. When all 20,000 connect in the same instant under
+the full load, the peak is still 1.75 each, probably because handshakes then outlast ET/4 and clients dial a second host.
 
 **The lateness was the scenario's.** With those changes, one two-core machine still ran 31 s late when its 20,000 workers connected at once.
 It was saturated at about 1,500 dials a second. The tunnel took a fifth of it, and much of the rest was the first touch of memory for stacks and
