@@ -31,6 +31,11 @@ type HostQuota struct {
 	intakeCount     atomic.Int64
 }
 
+// IsLimiting reports whether a backlog has lowered the quota of a group, or the intake of the host. h may be nil.
+func (h *HostQuota) IsLimiting() bool {
+	return h != nil && (h.LimitedGroupCount.Load() > 0 || h.isIntakeLimited.Load())
+}
+
 // SetIntakeLimit lets count more unfenced proposals enter, or any number if count is math.MaxInt. See Intake.
 func (h *HostQuota) SetIntakeLimit(count int) {
 	if isLimited := count < math.MaxInt; isLimited || h.isIntakeLimited.Load() {

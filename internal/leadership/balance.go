@@ -14,12 +14,11 @@ type Meter struct {
 	entryCount, seconds float64
 }
 
-// Update records the leader's commit index at now, and returns the group's weight. It averages over ten election
-// timeouts.
+// Update records the leader's commit index at now, and returns the group's weight.
 func (m *Meter) Update(now, electionTimeout time.Duration, commit uint64) (weight int) {
 	if m.measuredAt != 0 && commit >= m.commit {
 		elapsed := (now - m.measuredAt).Seconds()
-		period := 10 * electionTimeout.Seconds()
+		period := averagingPeriod.ToDuration(electionTimeout).Seconds()
 		decay := period / (period + elapsed)
 		m.entryCount = m.entryCount*decay + float64(commit-m.commit)
 		m.seconds = m.seconds*decay + elapsed
@@ -33,6 +32,10 @@ func (m *Meter) Update(now, electionTimeout time.Duration, commit uint64) (weigh
 
 // Balancer plans the transfers of one host.
 type Balancer struct {
+	// IsOverloaded, which the owner sets, says that admission limits the host's proposals.
+	IsOverloaded bool
+	// nextOverloadPlanAt is the earliest time of a transfer while IsOverloaded is set.
+	nextOverloadPlanAt time.Duration
 	// changedAt is when hostCount last changed, or highestLoad by a whole group.
 	hostCount, highestLoad int
 	changedAt              time.Duration
@@ -65,7 +68,7 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 	hostCount := 1 + len(peerLoads)
 	tolerance := max(load-groupCount*IdleWeight, 0) / 4
 	if hostCount != b.hostCount || max(highest-b.highestLoad, b.highestLoad-highest) >= IdleWeight+tolerance {
-		*b = Balancer{hostCount: hostCount, highestLoad: highest, changedAt: now}
+		b.hostCount, b.highestLoad, b.changedAt = hostCount, highest, now
 	}
 	gap := load - lowest
 	// Transfers begin beyond the tolerance and aim for half of it, so that a drifting load causes few of them.
@@ -78,6 +81,13 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 		// The mean is rounded up to a whole group, because no host counts a transfer in progress.
 		plan.maxRecipientLoad = (total + hostCount*IdleWeight - 1) / (hostCount * IdleWeight) * IdleWeight
 		plan.budget = min(plan.budget, load-plan.maxRecipientLoad)
+	}
+	if b.IsOverloaded && plan.HasBudget() {
+		plan.budget = 0
+		if now >= b.nextOverloadPlanAt {
+			b.nextOverloadPlanAt = now + overloadTransferInterval.ToDuration(electionTimeout)
+			plan.budget = 1 // any one group exhausts it
+		}
 	}
 	return plan
 }

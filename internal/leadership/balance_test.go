@@ -45,3 +45,17 @@ func TestWeightIsUnbiasedAfterAStartAndAnAbsence(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadedHostMovesOneGroupInEachInterval(t *testing.T) {
+	b := Balancer{IsOverloaded: true}
+	transferCount := 0
+	for now := time.Hour; now < time.Hour+9*time.Second; now += 100 * time.Millisecond {
+		plan := b.MakePlan(now, time.Second, 100, 100*IdleWeight, []int{0})
+		for plan.HasBudget() && plan.Take(IdleWeight, 0) {
+			transferCount++
+		}
+	}
+	if transferCount != 3 {
+		t.Errorf("%d groups have moved in 9 election timeouts, expected 3", transferCount)
+	}
+}

@@ -93,6 +93,7 @@ func (l *Loop) rebalance() {
 			l.peerLoads = append(l.peerLoads, p.Link.Load)
 		}
 	}
+	l.balancer.IsOverloaded = l.running[0].group.Quota.Host.IsLimiting()
 	plan := l.balancer.MakePlan(e.Now, e.ElectionTimeout, e.LeaderCount, e.Load, l.peerLoads)
 	if !plan.HasBudget() {
 		return
