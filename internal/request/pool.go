@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 )
 
 // Requests and their data were half of the bytes that a host allocated, and collections make the tail of its latency, so
@@ -12,7 +13,22 @@ import (
 // each apply item and the watchdog while it ends the call. Only a holder of a reference may use the request. A reference
 // that is never released is harmless, because the garbage collector then frees the request: the loop releases only those
 // of calls that have succeeded.
-var pool = sync.Pool{New: func() any { return &Request{isPooled: true} }}
+var pool = sync.Pool{New: func() any { return newPooledRequest() }}
+
+// reuseState is apart from Request, so that a future does not pay for it.
+type reuseState struct {
+	referenceCount atomic.Int32
+	buffer         []byte // the array for the next CopyData
+}
+
+func newPooledRequest() *Request {
+	both := new(struct {
+		request Request
+		reuse   reuseState
+	})
+	both.request.reuse = &both.reuse
+	return &both.request
+}
 
 // maxBufferBytes bounds the array that a request keeps for the data of its next call.
 const maxBufferBytes = 64 << 10
@@ -20,23 +36,23 @@ const maxBufferBytes = 64 << 10
 // Acquire returns an empty request with one reference.
 func Acquire() *Request {
 	r := pool.Get().(*Request)
-	r.referenceCount.Store(1)
+	r.reuse.referenceCount.Store(1)
 	return r
 }
 
 // Retain adds a reference for a new holder. It does nothing to a request that is not from Acquire, and nor does Release.
 func (r *Request) Retain() {
-	if r.isPooled {
-		r.referenceCount.Add(1)
+	if r.reuse != nil {
+		r.reuse.referenceCount.Add(1)
 	}
 }
 
 // Release drops a reference. The caller's is released only once r is done. After the last one, r is reused.
 func (r *Request) Release() {
-	if !r.isPooled {
+	if r.reuse == nil {
 		return
 	}
-	switch count := r.referenceCount.Add(-1); {
+	switch count := r.reuse.referenceCount.Add(-1); {
 	case count < 0:
 		panic("request: Release without a reference")
 	case count == 0:
@@ -57,20 +73,22 @@ func (r *Request) reset() {
 func (r *Request) CopyData() {
 	size := len(r.Data)
 	switch {
-	case size == 0:
-		r.Data = nil
-	case size <= cap(r.buffer) && cap(r.buffer) <= 2*size+overheadBytes: // admission counts only size
-		r.Data = append(r.buffer[:0], r.Data...)
+	case size == 0 || r.reuse == nil:
+		r.Data = bytes.Clone(r.Data)
+	case size <= cap(r.reuse.buffer) && cap(r.reuse.buffer) <= 2*size+overheadBytes: // admission counts only size
+		r.Data = append(r.reuse.buffer[:0], r.Data...)
 	default:
-		r.Data, r.buffer = bytes.Clone(r.Data), nil
+		r.Data, r.reuse.buffer = bytes.Clone(r.Data), nil
 		if cap(r.Data) <= maxBufferBytes {
-			r.buffer = r.Data
+			r.reuse.buffer = r.Data
 		}
 	}
 }
 
 // ShareData returns Data, which then stays valid after r has been reused. Only the loop calls it.
 func (r *Request) ShareData() []byte {
-	r.buffer = nil
+	if r.reuse != nil {
+		r.reuse.buffer = nil
+	}
 	return r.Data
 }

@@ -25,13 +25,13 @@ func TestRequestIsResetOnlyByItsLastRelease(t *testing.T) {
 		t.Fatalf("the result is %+v while a reference remains", *r.GetResult())
 	}
 	r.Release()
-	if expected := (&Request{isPooled: true}); !reflect.DeepEqual(r, expected) {
+	if expected := newPooledRequest(); !reflect.DeepEqual(r, expected) {
 		t.Errorf("the released request is %+v, expected %+v", r, expected)
 	}
 }
 
 func TestSharedDataOutlastsItsRequest(t *testing.T) {
-	var r Request
+	r := newPooledRequest()
 	copyData := func(text string) []byte {
 		r.Data = []byte(text)
 		original := r.Data
@@ -50,11 +50,11 @@ func TestSharedDataOutlastsItsRequest(t *testing.T) {
 }
 
 func TestSmallDataDoesNotKeepALargeBuffer(t *testing.T) {
-	var r Request
+	r := newPooledRequest()
 	for _, size := range []int{maxBufferBytes / 2, 16, 2 * maxBufferBytes} {
 		r.Data = bytes.Repeat([]byte{1}, size)
-		if r.CopyData(); cap(r.Data) > GetSize(r.Data)+size || cap(r.buffer) > maxBufferBytes {
-			t.Errorf("%d bytes have a capacity of %d, and the request keeps %d", size, cap(r.Data), cap(r.buffer))
+		if r.CopyData(); cap(r.Data) > GetSize(r.Data)+size || cap(r.reuse.buffer) > maxBufferBytes {
+			t.Errorf("%d bytes have a capacity of %d, and the request keeps %d", size, cap(r.Data), cap(r.reuse.buffer))
 		}
 	}
 }
@@ -62,12 +62,12 @@ func TestSmallDataDoesNotKeepALargeBuffer(t *testing.T) {
 // The watchdog loads a request from a slot, the call ends, and the request is published for another call.
 func TestStaleSlotGivesNoReference(t *testing.T) {
 	var staleSlot, slot atomic.Pointer[Request]
-	r := &Request{isPooled: true}
+	r := newPooledRequest()
 	r.PublishUntilDone(&staleSlot)
 	r.Complete(position, nil, nil)
 	r.reset()
 	r.PublishUntilDone(&slot)
-	if r.RetainIfPublished(&staleSlot) || !r.RetainIfPublished(&slot) || r.referenceCount.Load() != 1 {
-		t.Errorf("the request has %d references, expected only one from its current slot", r.referenceCount.Load())
+	if r.RetainIfPublished(&staleSlot) || !r.RetainIfPublished(&slot) || r.reuse.referenceCount.Load() != 1 {
+		t.Errorf("the request has %d references, expected only one from its current slot", r.reuse.referenceCount.Load())
 	}
 }

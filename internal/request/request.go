@@ -7,6 +7,7 @@
 package request
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,9 @@ type Result struct {
 	Err         error // the cause, or nil on success
 }
 
+// Listener is told once that a request has ended. It must not block.
+type Listener interface{ HandleDone() }
+
 // Quota counts the bytes of requests.
 type Quota interface {
 	// Release is called once, when the request has its result.
@@ -68,18 +72,17 @@ type Request struct {
 	Kind      Kind
 	EntryKind wire.EntryKind
 
-	// Promise.mutex guards the fields up to slot. possibleAppends counts the attempts that were made and not explicitly
-	// rejected, at most one in each term.
-	Promise
+	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
 	possibleAppends int16
+	done            atomic.Bool
+	mutex           sync.Mutex // guards the other unexported fields, except reuse
 	attemptedAfter  timeOffset
 	committedAfter  timeOffset
+	result          Result
+	doneChannel     chan struct{}
+	listener        Listener
 	slot            *atomic.Pointer[Request] // see PublishUntilDone
-
-	// See pool.go for these.
-	isPooled       bool
-	referenceCount atomic.Int32
-	buffer         []byte
+	reuse           *reuseState              // nil unless the request is from Acquire
 }
 
 // overheadBytes is the approximate memory that a request takes besides its Data.
@@ -92,6 +95,12 @@ func GetSize(data []byte) int { return len(data) + overheadBytes }
 func (r *Request) HasDeadline() bool {
 	return r.Kind != KindWaitApplied && r.Kind != KindSnapshot && r.Kind != KindStop
 }
+
+// IsDone reports whether the request has its result.
+func (r *Request) IsDone() bool { return r.done.Load() }
+
+// GetResult returns the result of a request that is done.
+func (r *Request) GetResult() *Result { return &r.result }
 
 // BeginAttempt records that the request, and the rest of its batch, may be appended from now on. It reports false,
 // and the request must not be appended, if the request has already ended.
@@ -160,6 +169,13 @@ func (r *Request) Complete(position wire.Position, value any, err error) {
 	r.finishAndUnlock()
 }
 
+// CopyResult ends a request that was never submitted with the result of source, which is done.
+func (r *Request) CopyResult(source *Request) {
+	r.mutex.Lock()
+	r.result = source.result
+	r.finishAndUnlock()
+}
+
 // Abort ends the request with cause and with the outcome that is certain at this moment. If the request was never
 // attempted, that also ends the rest of its batch.
 func (r *Request) Abort(cause error) {
@@ -189,7 +205,41 @@ func (r *Request) finishAndUnlock() {
 		r.slot.Store(nil)
 		r.slot = nil
 	}
-	r.notifyAndUnlock()
+	r.done.Store(true)
+	doneChannel, listener := r.doneChannel, r.listener
+	r.mutex.Unlock()
+	if doneChannel != nil {
+		close(doneChannel)
+	}
+	if listener != nil {
+		listener.HandleDone()
+	}
+}
+
+// GetDoneChannel returns a channel that is closed when the request has its result.
+func (r *Request) GetDoneChannel() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.doneChannel == nil {
+		r.doneChannel = make(chan struct{})
+		if r.done.Load() {
+			close(r.doneChannel)
+		}
+	}
+	return r.doneChannel
+}
+
+// SetListener sets the request's only listener, and calls it at once if the request is done.
+func (r *Request) SetListener(listener Listener) {
+	r.mutex.Lock()
+	isDone := r.done.Load()
+	if !isDone {
+		r.listener = listener
+	}
+	r.mutex.Unlock()
+	if isDone {
+		listener.HandleDone()
+	}
 }
 
 // PublishUntilDone stores r in slot until r has ended. The slot holds no reference; see RetainIfPublished.

@@ -38,6 +38,6 @@ type pooledListener call
 func (c *pooledListener) HandleDone() {
 	pooled := c.submitted
 	c.submitted = &c.request
-	c.request.Resolve(pooled.GetResult())
+	c.request.CopyResult(pooled)
 	pooled.Release()
 }
