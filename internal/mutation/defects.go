@@ -5,6 +5,7 @@ import (
 )
 
 var defects = slices.Concat(
+	congestionDefects,
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
 	placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
 	callDefects,

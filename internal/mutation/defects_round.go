@@ -5,11 +5,14 @@ var roundDefects = []defect{
 	{"distance lengthens the interval", "hold/hold.go", "min(2*roundCost, MaxInterval)", "2 * roundCost"},
 	{"round's own frames lengthen the interval", "hold/hold.go", "(queueDelay - usualQueueDelay)", "queueDelay"},
 	{"pause counts as a lasting queue", "hold/queue.go", "min(mean-m.floor, maxQueueSample)", "mean - m.floor"},
-	{"congested host omits every heartbeat", "loop/congestion.go", "&& isNextTickInTime", "&& (isNextTickInTime || true)"},
-	{"omitted heartbeats count as a list of groups", "loop/congestion.go", "t.ticks[0].step = t.ticks[1].step", ""},
-	{"transfer waits for the next heartbeats", "raft/leader.go", "!r.isSteady() || l.heartbeatAt == 0", "l.heartbeatAt == 0"},
 	{"slow write holds frames without a bound", "engine/round.go", " || now >= r.getWriteDeadline()", ""},
 	{"round writes twice", "engine/round.go", "Write: r.hasWritten && r.isTimed()", "Write: false"},
 	{"round without work delays the next", "engine/round.go", "!demand.HasSentData && !r.hasWritten", "false"},
 	{"held calls outlast their round", "engine/inbox.go", "isStepDue || len(b.filling.input.Submissions) > 0", "isStepDue"},
+}
+
+var congestionDefects = []defect{
+	{"congested host omits every heartbeat", "loop/congestion.go", "&& isNextTickInTime", "&& (isNextTickInTime || true)"},
+	{"omitted heartbeats count as a list of groups", "loop/congestion.go", "t.ticks[0].step = t.ticks[1].step", ""},
+	{"transfer waits for the next heartbeats", "raft/leader.go", "!r.isSteady() || l.heartbeatAt == 0", "l.heartbeatAt == 0"},
 }
