@@ -6,7 +6,7 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 type FalseSuspicion struct{ Peer wire.HostID }
 
 func (event FalseSuspicion) handle(l *Loop) {
-	for _, p := range l.peers.ListPeers() {
+	for p := range l.peers.ListRecentPeers {
 		if p.Link.Host == event.Peer {
 			p.Health.ForceSuspicion(l.environment.Now)
 			l.timers.linkCheckAt = l.environment.Now

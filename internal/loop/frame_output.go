@@ -39,11 +39,12 @@ func (l *Loop) finishFrames() {
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'
 // ticks, which have added their heartbeats.
 func (l *Loop) tickPeers() {
-	for _, link := range l.environment.Links {
+	for _, link := range l.environment.RecentLinks {
 		if l.isShared(link) && !l.environment.OmitsHeartbeats {
 			l.peers.RequestHeartbeat(l.peers.GetPeer(link))
 		}
 		l.publishGroupPeer(l.peers.GetPeer(link))
 	}
 	l.peers.ShrinkBuffers()
+	l.environment.ExpireRecentLinks()
 }

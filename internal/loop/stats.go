@@ -48,7 +48,7 @@ func (l *Loop) publishStats() {
 	if hasTicked {
 		l.logElections()
 		inflightBytes := 0
-		for _, link := range e.Links {
+		for _, link := range e.RecentLinks {
 			inflightBytes += link.GetInflightBytes()
 		}
 		s.InflightBytes.Store(int64(inflightBytes))

@@ -12,7 +12,7 @@ import (
 func (l *Loop) checkLinks() {
 	e := &l.environment
 	l.timers.linkCheckAt = raft.Never
-	for _, p := range l.peers.ListPeers() {
+	for p := range l.peers.ListRecentPeers {
 		if p.Link.Down || p.Link.Suspected && e.Now-p.Link.SharedAt > e.ElectionTimeout {
 			p.Health.EndProbes()
 			l.publishSuspicion(p)
@@ -33,7 +33,7 @@ func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	p.Link.BrokenAt = e.Now
 	peerCount := 0
 	brokenCount := 0
-	for _, other := range l.peers.ListPeers() {
+	for other := range l.peers.ListRecentPeers {
 		if l.isShared(other.Link) {
 			peerCount++
 			if other.Link.WasBrokenSince(e.Now - brokenLinkWindow.ToDuration(e.ElectionTimeout)) {

@@ -117,7 +117,7 @@ const maxIdleBufferBytes = 64 << 10
 func (t *Table) ShrinkBuffers() {
 	e := t.environment
 	hadFullFrame := false
-	for _, link := range e.Links {
+	for _, link := range e.RecentLinks {
 		p := t.GetPeer(link)
 		for lane, buffer := range link.Buffers {
 			if len(buffer) == 0 && cap(buffer) > max(maxIdleBufferBytes, 16*p.peakFrameBytes[lane]) {

@@ -50,6 +50,15 @@ func (t *Table) HoldFences(isHeld bool) { t.holdsFences = isHeld }
 // ListPeers returns the peers in the order of their links. The caller must not modify the slice.
 func (t *Table) ListPeers() []*Peer { return t.peers }
 
+// ListRecentPeers yields the peers of raft.Environment.RecentLinks.
+func (t *Table) ListRecentPeers(yield func(*Peer) bool) {
+	for _, link := range t.environment.RecentLinks {
+		if !yield(t.GetPeer(link)) {
+			return
+		}
+	}
+}
+
 // GetAppVersion returns the peer's latest application version, or zero if it has never been heard from.
 func (p *Peer) GetAppVersion() uint64 { return p.state.AppVersion }
 

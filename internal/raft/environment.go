@@ -70,6 +70,8 @@ type Environment struct {
 
 	// Links holds every link in creation order, and Outgoing those that have a frame to send.
 	Links, Outgoing []*Link
+	// RecentLinks holds those that are in use; see ExpireRecentLinks.
+	RecentLinks []*Link
 	// SpareBuffers holds the buffers of the full frames of earlier steps.
 	SpareBuffers [][]byte
 	// FlushDue lists the groups that need a Flush because of a call on the environment or on another replica.
@@ -121,6 +123,7 @@ func (e *Environment) GetLink(host wire.HostID) *Link {
 		e.linksByHost[host] = link
 		e.Links = append(e.Links, link)
 	}
+	e.recordUse(link)
 	return link
 }
 
@@ -172,6 +175,8 @@ type Link struct {
 	// Queued says that the link is in Environment.Outgoing.
 	Queued bool
 
+	usedAt              time.Duration
+	isRecent            bool // the link is in Environment.RecentLinks
 	window, largeWindow linkWindow
 	isDiskFull          bool
 	batchAt             time.Duration // when the latest wire.Batch arrived
@@ -182,6 +187,7 @@ func (e *Environment) Enqueue(link *Link) {
 	if !link.Queued {
 		link.Queued = true
 		e.Outgoing = append(e.Outgoing, link)
+		e.recordUse(link)
 	}
 }
 

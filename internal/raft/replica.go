@@ -156,6 +156,7 @@ func (r *Replica) Tick() bool {
 	for _, link := range r.links {
 		if link.SharedAt != r.environment.Now || len(r.links) > len(link.SharedLinks) {
 			link.SharedAt, link.SharedLinks = r.environment.Now, r.links
+			r.environment.recordUse(link)
 		}
 	}
 	if r.leadership != nil {

@@ -43,4 +43,6 @@ const (
 	// minStableDuration is how long a replica must work without interruption before its promotion may make a quorum
 	// harder to reach. See journal/stable-members.md.
 	minStableDuration = 2 * timing.ET
+	// recentLinkTimeout outlasts every period in which a link's last use matters, such as that of a health sample.
+	recentLinkTimeout = 10 * timing.ET
 )
