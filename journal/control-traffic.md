@@ -39,11 +39,7 @@ The phases have fixed lengths, and hosts poll every ET. The run of 7fc4405 had a
 These gains include those of the [connections](transport.md), which changed at the same time. The busiest host's bytes do grow:
 1.6, 6.5 and 12.2 MiB at the first start.
 
-10,000 hosts with 100,000 groups ran once, at 9c60d8b, before the last five changes below and with a restart at one instant. They
-formed in 13.9 s, restarted in 4.4 s, and had a new leader of the catalog answer every host after 4.1 s. The busiest host had 199
-sockets. **The rack failure failed:** the rack's voters were replaced, but a replica on host 9997 then accepted no proposal before the
-phase's 60 s had passed. The run, which took 53 minutes and 37 GiB, was not repeated. [Voter sets](voter-sets.md#a-replica-that-accepted-no-proposal)
-has the probable cause.
+The table predates the changes from [Probes after a cold restart](#probes-after-a-cold-restart) on.
 
 ## What went wrong on the way
 
@@ -58,7 +54,7 @@ Each row is one change, with one run before and one after.
 | Real machines, 1,000 hosts that know only their voter set and a seed: a tenth enrolled after 50 s | Hosts register in random order, so each had other ranks, and requests passed through chains of forwarders. Each hop can double the time, because a forwarder has one attempt at a time | The tree follows ids that have not changed for 4 ET, and a forwarder refuses a caller that is not below it. Balancing waits for pending groups | 600 hosts on 50 machines: from not formed after 35 s, with 2,100 needless moves, to about 5 s |
 | The same with 1,500 hosts on 50 machines: never formed | Without a tree yet, they called the members 750 times a second, each time another, and surveyed all five. The backoff ended at one ET. The catalog lost its leader, and the load kept it so | Such a host backs off for up to 16 ET, pauses between requests, and sends the members no survey or poll | All machines were ready 12 to 18 s after the first request. The run was not checked further |
 | After that change, a restart of 100 hosts took 5 to 6.6 s | The substitute of a late host at the top backed off like one of the many, and its subtree waited | It is exempt | 3.4 s |
-| A forwarder of forwarders gets 2.1 times the messages of the busiest of 100 hosts at a restart | 256 hosts arrive too far apart to be combined | Tried holding lone requests of different hosts too, for ET/4 and for ET/8, with fewer expedited polls | Reverted. With ET/4, a host's `LocateGroup` timed out for a minute while all hosts repeated it; ET/8 gave 2.0 times. The test allows 2.5 times |
+| A forwarder of forwarders gets 2.1 times the messages of the busiest of 100 hosts at a restart | 256 hosts arrive too far apart to be combined | Tried holding lone requests of different hosts too, for ET/4 and for ET/8, with fewer expedited polls | Reverted. With ET/4, a host's `LocateGroup` timed out for a minute while all hosts repeated it; ET/8 gave 2.0 times. [Solved later](#messages-at-a-cold-restart) |
 
 ## Wrong guesses
 
@@ -67,7 +63,74 @@ Each row is one change, with one run before and one after.
   failures above appeared only on real machines.
 - **Shedding protects the members.** A member that sheds has already paid for the handshake and the message. The callers' own backoff ended the collapse.
 
-## Left as it was
+## Probes after a cold restart
 
-The status page's survey dials every host, and is a second survey protocol beside the agents'. Hosts without a catalog still ask
-their contacts in rounds, of which there are about log2 of the cluster's size.
+With 3,000 hosts on 1,000 machines, the catalog's leader failed the growth check 34 s after a cold restart: 49 descriptors against 27
+before. We guessed that forwarders were still connected after `WaitReady`. The run's samples refute that. The machine's descriptors rose
+from 83 to 101 six seconds after the election, and stayed there. Six seconds is the time for which a report must last, and 20 is the
+leader's budget of probes for a tick at that size.
+
+A host that starts early reports its late peers as silent, and it often polls a substitute, because its forwarder is late too. When
+the peers appeared it sent its corrected report to its own forwarder. The substitute passed the old one on until that expired: two poll
+intervals, or 30 s. The leader probed each of these hosts again after 0.5, 1, 2 s and so on, although all had answered. `test/scale` had missed
+it, because its short `DeadHostTimeout` lets a report expire after 2 s.
+
+Now a host withdraws its report from its previous server, and the leader does not ask a host that has answered for one poll interval.
+`TestNoHostIsProbedOnceARestartHasEnded` has the default timeout and 300 hosts. In the 30 s from 10 s after the restart, the busiest host had 89 dials and 110 messages
+before, and 39 to 41 and 46 to 48 after. With 1,100 hosts it has 42 and 51. The two changes were not measured apart.
+
+## Messages at a cold restart
+
+The limit is twice the messages of the busiest of 100 hosts. The busiest host of a larger cluster is a forwarder of forwarders. One run each.
+
+| Change, each on top of the previous | 100 hosts | 1,000 hosts | Ratio |
+|---|---|---|---|
+| None | 256 | 550 | 2.15 |
+| A request carries the poll, and only a change of the combined presence expedites one | 249 | 504 | 2.02 |
+| A forwarder pauses for as long as its parent took to answer | 241 | 478 | 1.98 |
+| A forwarder collects requests for ET/128 | 239 | 460; 444 with 550 hosts | 1.92 |
+| The parent says that it is busy, and the pause is then ET/4. This replaces the first pause | 239 (not rerun) | 438 | 1.83 |
+
+The trace showed two patterns. A forwarder was in lockstep with its parent: each answer released a request or two, which then waited for the
+parent's next attempt. And in a burst the first request went alone. The earlier attempt with ET/4 had slowed every level, including the top;
+now only a forwarder below a busy forwarder waits that long. The price is 8 ms for each forwarder on every request.
+
+## Formation with sparse `Peers`
+
+300 hosts formed in 7.1 to 9.1 s in eight runs, too near the limit of 10 s. A host needs four requests, with a pause of 0.5 to 1 s after each. The late hosts had
+also met a change of the catalog's leader, and their first backoff was 1 to 2 s. That is now 0.5 to 1 s, and a registered host pauses in
+proportion to the number of hosts, up to 1,000. So the members' load is at most that of 1,000 hosts before. Eight runs took 6.3 to 8.3 s. The two changes were
+not measured apart.
+
+## 10,000 hosts and 100,000 groups
+
+RESULTS
+
+The first run, at 9c60d8b, failed in the rack phase; [voter sets](voter-sets.md#a-replica-that-accepted-no-proposal) has the probable cause.
+
+The time is not that of a quadratic cost. After the first start the process uses 1.7 to 2.3 cores, because virtual time runs its instants one after
+another, and the hosts' timers have different ones. In the rack phase the ticks and heartbeats of 500,000 replicas take 36% of the samples, the
+agents 11%, and the planner under 1%. Of the 11 GiB of heap after `Open`, 4 are each host's copy of `Peers`, which lists all hosts in this test.
+
+These costs did grow with the product of two sizes, and are gone:
+
+| Cost | Change | Gain |
+|---|---|---|
+| Each forwarded answer had its own copy of the known ids | One copy for each message | We took this for most of the busiest host's 1,193 MiB at the first start. It is 1,109 MiB now, so the rest is probably the group records |
+| Each creation of a group looked at every host, to notify and to count destinations | An index and a counter | From reading; the test creates no group that way |
+| The leader chose the catalog's voters among all hosts after each command | At most once in 10 µs for each host | Not measured |
+| The status page and `DecommissionHost` read every record each time | The host keeps them, and fetches the changes | An unchanged catalog sends one record |
+| Each tick visited every host ever contacted | Only links that were used within 10 ET | Not measured |
+
+## Mechanisms that stay
+
+The planner now chooses the catalog's voters too. These were examined and kept:
+
+| Mechanism | Why it stays |
+|---|---|
+| Notices | News passes between group peers. The voters of a new group share none, so they would wait for a poll on each level of the tree, 15 s each. So would a declared loss |
+| Discovery rounds | A host without a catalog has no stamp to compare and no server to poll |
+| Two survey protocols | 7fc4405 speaks both, so a merged one would be a third until that release is no longer supported |
+| `SurveyCluster` dials every host | It must say whom this host reaches, without any majority. Through the tree, one failed forwarder would hide its subtree. The status page reuses a survey for longer in a larger cluster |
+
+`Agent` therefore has no fewer methods than before.

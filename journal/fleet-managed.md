@@ -26,8 +26,8 @@ external fault, which can take half a minute to reach all machines.
 | 3,000 managed hosts on 1,000 | 38eae94 | Outside faults: passed. Ramp and cold restart: failed the growth check on host 3, which had led the catalog after the restart |
 | 1,000 static and managed hosts on 200; 100 machines beside six sets of five | b59a623 | Passed. At 09afb27, on noisier machines, 100 machines had p99 65 ms against a median of 74, and one host failed the growth check |
 
-The failure at 38eae94 is open. The sample follows a `WaitReady` on every host, and 22 more sockets would fit the member's 16
-forwarders, still connected. That is a guess: the sockets were not listed, and the run was not repeated.
+We guessed that the failure at 38eae94 was due to forwarders that were still connected after `WaitReady`. The sockets were
+[the leader's probes](control-traffic.md#probes-after-a-cold-restart).
 
 In the managed run at 3af210c, many hosts stalled for a second at once, and p99 from the fault on was 383 ms against a calm 38. About 100 other machines of the same network were
 being destroyed in that minute, which may be the cause.
