@@ -14,7 +14,7 @@ import (
 func (l *Loop) tickLeadership() {
 	e := &l.environment
 	l.activeLinks = l.activeLinks[:0]
-	for _, p := range l.peers.ListPeers() {
+	for p := range l.peers.ListRecentPeers {
 		if l.isActive(p, activePeerTimeout.ToDuration(e.ElectionTimeout)) {
 			l.activeLinks = append(l.activeLinks, &p.Health)
 		}
@@ -74,7 +74,7 @@ func (l *Loop) updatePriority() {
 			l.markDirty(r)
 		}
 	}
-	for _, p := range l.peers.ListPeers() {
+	for p := range l.peers.ListRecentPeers {
 		if p.Link.SharedAt != 0 && !p.Link.Down {
 			l.peers.RequestFrame(p, wire.LaneControl)
 		}
@@ -88,7 +88,7 @@ func (l *Loop) rebalance() {
 		return
 	}
 	l.peerLoads = l.peerLoads[:0]
-	for _, p := range l.peers.ListPeers() {
+	for p := range l.peers.ListRecentPeers {
 		if l.isActive(p, peerLoadLifetime.ToDuration(e.ElectionTimeout)) && p.Link.Priority == wire.PriorityNormal {
 			l.peerLoads = append(l.peerLoads, p.Link.Load)
 		}
