@@ -61,9 +61,10 @@ func (h *handler) checkServing(ctx context.Context) error {
 // checkReplicasApply fails if the host has replicas and none of them serves. One that is far behind still does while it
 // applies entries, or an overloaded cluster would lose all its traffic.
 func (h *handler) checkReplicasApply(ctx context.Context) error {
-	hasReplica := false
-	laggingGroups := map[*termraft.Group]uint64{} // to the applied index
-	for _, group := range h.host.Groups() {
+	groups := h.host.Groups()
+	hasReplica := len(groups) == 0 && len(h.host.StoredGroups()) > 0 // the program has yet to start its groups
+	laggingGroups := map[*termraft.Group]uint64{}                    // to the applied index
+	for _, group := range groups {
 		status := group.Status()
 		hasReplica = hasReplica || !status.Removed
 		switch {

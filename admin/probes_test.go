@@ -82,3 +82,19 @@ func TestTrafficProbeFailsForBlockedStateMachinesButNotForSlowOnes(t *testing.T)
 		})
 	}
 }
+
+// Config.OnUnknownGroup starts the stored groups up to half an election timeout after Open.
+func TestTrafficProbeFailsWhileNoStoredGroupRuns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := diagnosistest.StartCluster(t, 3, 1)
+		cluster.Propose(1, nil)
+		cluster.WaitForReplicas(1)
+		host := cluster.GetHost(1)
+		require.NoError(t, cluster.GetGroup(1, 1).Stop(t.Context()))
+		expectBody(t, host, http.MethodGet, "/api/serving", http.StatusServiceUnavailable)
+
+		_, err := host.StartGroup(cluster.NewGroupConfig(1, 1))
+		require.NoError(t, err)
+		expectPassingProbes(t, host, "/serving", "/ready", "/safe-to-stop")
+	})
+}
