@@ -90,7 +90,7 @@ var problemClasses = []problemClass{
 	{ProblemSingleVoter, SeverityInfo, "Such a group stops with its host, and loses its data with that disk. Add voters."},
 	{ProblemDraining, SeverityInfo, "Undrain the host, or restart it, to let it lead again."},
 	{ProblemLearner, SeverityInfo, "The leader promotes a learner once it has caught up."},
-	{ProblemRemoved, SeverityInfo, "Delete the replicas to free their disk space."},
+	{ProblemRemoved, SeverityInfo, "A managed replica is deleted automatically. For others, run `termraft members prune`."},
 	{ProblemStopped, SeverityInfo, "The embedding program has not started these groups, or has stopped them."},
 	{ProblemUnconfirmed, SeverityInfo, "Each replica stops or catches up once the catalog and its group answer."},
 }

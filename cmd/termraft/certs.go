@@ -30,8 +30,8 @@ The directory holds ca.crt and ca.key, host-ID.crt and host-ID.key for each host
 NAME.key for each client. Give a host or a client ca.crt and its own two files. Keep ca.key
 off the hosts. A running host uses replaced files for its next connection.
 
-An operator may do everything, a worker may only call the scheduler, and a monitor may only read
-the status and the metrics.`,
+An operator may do everything, a worker may only call the scheduler or a server of package remote,
+and a monitor may only read the status and the metrics.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -40,7 +40,7 @@ the status and the metrics.`,
 	issuers := []*cobra.Command{
 		newCertsCreateCommand(&f), newCertsAddHostCommand(&f), newCertsRenewCommand(&f),
 		newCertsAddClientCommand(&f, certs.RoleOperator, "on-call", "change the cluster and download its backups"),
-		newCertsAddClientCommand(&f, certs.RoleWorker, "worker-17", "only call the scheduler, as the worker NAME"),
+		newCertsAddClientCommand(&f, certs.RoleWorker, "worker-17", "only call the service, as the worker NAME"),
 		newCertsAddClientCommand(&f, certs.RoleMonitor, "prometheus", "only read the status and the metrics"),
 	}
 	for _, issuer := range issuers {

@@ -32,8 +32,9 @@ func newStatusCommand() *cobra.Command {
 A host reports what it knows. Only leaders know the state of the other members, so for the whole
 cluster list every host, or pass --all-hosts.
 
-"--wait ready" waits until every replica on the hosts is a caught-up voter, and "--wait healthy"
-until they report no problem. Both retry a host that is still starting.
+"--wait ready" waits until every group that lists one of the hosts runs there, has caught up, and
+votes unless it is a permanent non-voter. "--wait healthy" waits until the running groups and the
+hosts report no problem. Both retry a host that is still starting.
 
 Exit codes: 0 healthy, 1 error or no host answered, 3 a host is unhealthy or does not answer.
 With "--wait ready", 0 means ready, and 3 means not ready within --timeout.`,
