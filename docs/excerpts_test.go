@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/metrics"
@@ -102,6 +104,7 @@ func _(ctx context.Context, term *termraft.Term) error {
 // observability.md
 func _(host *termraft.Host, mux *http.ServeMux) {
 	prometheus.MustRegister(metrics.NewCollector(host, metrics.Options{}))
+	mux.Handle("/metrics", access.Policy{Host: host, Role: certs.RoleMonitor}.Protect(promhttp.Handler()))
 	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{})))
 }
 

@@ -172,3 +172,15 @@ These figures are from `curl` on a 32-core machine that other work kept fully lo
 
 The host that serves the page connects to every other host. Joining and rendering prepared reports for 3,000 hosts and 30,000
 groups takes 0.11 s (`go test ./admin -bench PageOf3000Hosts`).
+
+## Costs of the scheduler's state machine
+
+From `go test ./scheduler -run '^$' -bench State`, on one core of an AMD EPYC VM:
+
+| Operation | 67 workers in the group | 200,000 workers in the group |
+|---|---|---|
+| Apply a renewal of a random worker (no allocation) | 90 ns | 1.4 µs |
+| The lease job's check | 62 ns | 61 ns |
+| Plan one assignment | 176 ns | 151 ns |
+
+With 67 workers, `Snapshot` delays `Apply` by 2.7 µs, and takes 10 µs with its encoding.
