@@ -61,3 +61,15 @@ A dispute without a majority is only logged. The catalog's snapshots are never w
   exemption is gone.
 - The audit accepts `ErrGroupLost` in place of a new empty group, after a rebuild with a survivor whose files were damaged. That
   is right, and stays: the survivor cannot know that it had no entries, and a group that begins empty would lose them silently.
+
+## Three tables
+
+The loop, the agent and the host each have a map by group id, and merging them was considered.
+
+| Option | Why not |
+|---|---|
+| One table that all three goroutines share | The loop would wait for a mutex that the agent holds, and the agent, which the simulator runs, would no longer be a function of its input |
+| `StoredGroups` asks the agent | The agent's table lags. The call would have to run a step first, and wait for the loop's first one. The host still needs its map for the program's runs |
+| `StoredGroups` asks the write-ahead log | It lags by a sync, so a group would still be listed when `OnDeleted` is called |
+
+So the loop's table is the only one that decides, and the other two follow its summaries.

@@ -31,10 +31,6 @@ type timers struct {
 	linkCheckAt time.Duration
 }
 
-// maxCommitNotices is the number of groups above which a round of commit notices is left out. No call waits for them,
-// and on a host that busy the next append or heartbeat carries the commit index at a fraction of the cost.
-const maxCommitNotices = 16
-
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
@@ -70,9 +66,7 @@ func (l *Loop) sendCommitNotices() {
 	t := &l.timers
 	for _, r := range t.notices {
 		r.isNoticeQueued = false
-		if len(t.notices) <= maxCommitNotices {
-			r.raft.SendCommitNotices()
-		}
+		r.raft.SendCommitNotices()
 	}
 	l.environment.SendPostponedReports()
 	t.notices = t.notices[:0]

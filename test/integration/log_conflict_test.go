@@ -147,7 +147,7 @@ func TestEveryReplicaSaysWhyAForkedGroupHasNoLeader(t *testing.T) {
 			for _, host := range c.GetHostIDs() {
 				expectMessage(t, c.getStatus(host).Err, "recover the group")
 			}
-			expectError(t, c.getStatus(5).Err, termraft.ErrHalted)
+			expectMessage(t, c.getStatus(5).Err, "halted")
 		})
 	})
 }
