@@ -55,7 +55,9 @@ func (a *Agent) reconcileCatalogReplica(contact loop.ContactKind) {
 	}
 	switch action := decideReplicaAction(&facts); action {
 	case replicaDeleteDestroyed, replicaDeleteMoved, replicaStop:
-		a.environment.PostEvent(facts.buildDiscardEvent(action))
+		if a.host.IsVerified { // otherwise the disk may have been rolled back to before the host rejoined
+			a.environment.PostEvent(facts.buildDiscardEvent(action))
+		}
 	case replicaStart:
 		a.startCatalogReplica()
 	default:

@@ -102,21 +102,22 @@ func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
 	a.scheduleStep(0)
 }
 
-// hasCatalogMajority reports whether the replicas that can vote are a majority in the view of each of them.
+// hasCatalogMajority reports whether the working replicas are a majority of the latest membership among answers. An
+// earlier one proves nothing: its host may have been cut off or rolled back while the catalog moved.
 func hasCatalogMajority(answers map[wire.HostID]*censusAnswer) bool {
+	latest := &censusAnswer{}
+	for _, answer := range answers {
+		if answer.Position.IsNewerThan(latest.Position) {
+			latest = answer
+		}
+	}
 	cannotVote := func(voter wire.Member) bool {
 		return answers[voter.Host] == nil || answers[voter.Host].Replica != voter.Replica
 	}
-	hasVoter := false
-	for _, answer := range answers {
-		for _, voters := range answer.VoterSets {
-			if len(voters) > 0 && len(slices.DeleteFunc(slices.Clone(voters), cannotVote)) <= len(voters)/2 {
-				return false
-			}
-			hasVoter = true
-		}
+	lacksMajority := func(voters []wire.Member) bool {
+		return len(voters) > 0 && len(slices.DeleteFunc(slices.Clone(voters), cannotVote)) <= len(voters)/2
 	}
-	return hasVoter
+	return len(latest.VoterSets) > 0 && !slices.ContainsFunc(latest.VoterSets, lacksMajority)
 }
 
 // bootstrapInheritedCatalog creates the first catalog of a cluster that was restored, or upgraded from a release without one.

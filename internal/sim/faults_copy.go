@@ -68,6 +68,9 @@ func injectClone(h *host, _ time.Duration) {
 			len(peer.process.runner.registry.GetAddresses(h.id)) == 0 {
 			continue
 		}
+		if own, other := h.process.incarnation, peer.process.incarnation; own != other && own != 0 && other != 0 {
+			continue // a host of another cluster is no original for peer, which may admit an uninitialized image
+		}
 		if peer.process.runner.registry.CheckGreeting(h.id, clone.GetGreeting()) == nil {
 			w.fail("clone", "host %d accepts a clone of host %d, which answers", peer.id, h.id)
 		}
