@@ -101,7 +101,7 @@ func TestInvalidMachineArgumentsAreNamed(t *testing.T) {
 		valid + "-machines 127.9.0.1":           "expected 5 distinct addresses",
 		valid + "-base-port 65535":              "base-port is 65535",
 		valid + "-setup-time 0s":                "setup-time is 0s",
-		valid + "-drain-time 0s":                "drain-time is 0s",
+		valid + "-drain-time 1s":                "drain-time is 1s",
 		valid + "-workload max-rate":            "workload max-rate requires one machine",
 		valid + "-workload reads":               "workload reads requires one machine",
 		valid + "-systems termraft-tls":         "system termraft-tls requires one machine",

@@ -32,8 +32,8 @@ type censusAnswer struct {
 	Decommissioned hostSet `json:"decommissioned,omitempty"`
 	// Copy is the version of the host's copy of the catalog, or zero if it has no usable one.
 	Copy wire.CatalogStamp `json:"copy,omitzero"`
-	// VoterSets holds those of the catalog's latest membership, which is at Position, if the host votes in it. Replica is
-	// the id of its working replica, which may have been promoted since.
+	// VoterSets holds those of the catalog's latest membership, which is at Position. Replica is the id of the host's
+	// replica, if that can vote: it may have been promoted since.
 	VoterSets [][]wire.Member `json:"voter_sets,omitempty"`
 	Position  wire.Position   `json:"position,omitzero"`
 	Replica   wire.ReplicaID  `json:"replica,omitempty"`
@@ -125,13 +125,10 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 	answer.Decommissioned = newHostSet(decommissioned)
 	answer.Copy, _ = a.findCatalogCopy()
 	if s := &a.server; a.isCatalogReplicaWorking() && s.summary.Latest.Lineage == a.stored.Catalog.Lineage {
-		view := s.group.GetView()
-		if !view.Removed {
+		answer.VoterSets = [][]wire.Member{s.summary.Latest.Voters, s.summary.Latest.Outgoing}
+		answer.Position = s.summary.Latest.Position
+		if !s.group.GetView().Removed {
 			answer.Replica = s.summary.CatalogReplica
-		}
-		if view.IsVoter && !view.Removed {
-			answer.VoterSets = [][]wire.Member{s.summary.Latest.Voters, s.summary.Latest.Outgoing}
-			answer.Position = s.summary.Latest.Position
 		}
 	}
 	a.addAddresses(m, slices.Concat(a.registry.ListContacts(), a.listMemberHosts()))

@@ -74,8 +74,8 @@ func (s Schedule) validateSchedule(trialCount int) error {
 		return fmt.Errorf("base-port is %d, expected from 1 to %d", s.BasePort, maxBasePort)
 	case s.SetupTime <= 0:
 		return fmt.Errorf("setup-time is %v, expected a positive value", s.SetupTime)
-	case s.DrainTime <= 0:
-		return fmt.Errorf("drain-time is %v, expected a positive value", s.DrainTime)
+	case s.DrainTime <= load.DrainTimeout: // a late host still proposes until then, so the digests would differ
+		return fmt.Errorf("drain-time is %v, expected more than %v", s.DrainTime, load.DrainTimeout)
 	case s.StartTime.IsZero():
 		return errors.New("start-at is required")
 	case time.Since(s.StartTime) >= s.SetupTime:

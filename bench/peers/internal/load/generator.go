@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// drainTimeout is how long after the end of the load a request may still complete.
-	drainTimeout = 3 * time.Second
+	// DrainTimeout is how long after the end of the load a request may still complete.
+	DrainTimeout = 3 * time.Second
 	// maxOutstandingCount bounds the memory of a system without admission control. Further requests are offered but not
 	// submitted. It exceeds what termraft admits by default with 128-byte payloads.
 	maxOutstandingCount = 4 << 20
@@ -45,7 +45,7 @@ func (t *Tracker) Run(system System, origin time.Time) (Report, error) {
 		}
 	}
 	time.Sleep(t.config.Duration - t.GetTime())
-	for t.outstandingCount.Load() > 0 && t.GetTime() < t.config.Duration+drainTimeout {
+	for t.outstandingCount.Load() > 0 && t.GetTime() < t.config.Duration+DrainTimeout {
 		time.Sleep(5 * time.Millisecond)
 	}
 	g.submitMutex.Lock()
@@ -98,7 +98,7 @@ func (g *generator) offerRequest(intended, now time.Duration) {
 	if intended >= 0 {
 		t.getInterval(intended).getSeries(request).Offered++ // Only this goroutine accesses Offered.
 	}
-	if now < t.config.Duration+drainTimeout && t.outstandingCount.Load() < maxOutstandingCount {
+	if now < t.config.Duration+DrainTimeout && t.outstandingCount.Load() < maxOutstandingCount {
 		t.admitRequest(&request)
 		g.submitAttempt(request)
 	}

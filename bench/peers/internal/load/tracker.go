@@ -77,7 +77,7 @@ func NewTracker(config Config, host int, sharedCounters *os.File) (*Tracker, err
 		tracker.groups[index].machine = StateMachine{tracker: tracker, group: int32(index)}
 	}
 	tracker.report.Seconds = make([]Interval, (config.Duration+time.Second-1)/time.Second)
-	maxLatency := config.Duration + drainTimeout
+	maxLatency := config.Duration + DrainTimeout
 	tracker.report.Lateness.AllocateBuckets(maxLatency)
 	for second := range tracker.report.Seconds {
 		tracker.report.Seconds[second].Writes.Latency.AllocateBuckets(maxLatency)
