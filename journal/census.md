@@ -52,3 +52,14 @@ its copy as a tombstone, which both releases apply alike. Finalizing the upgrade
 A host that knows nobody can only wait to be contacted. The catalog's leader contacts former members every ET/2, so an
 initialization and a recovered replica wait 2 ET from the start of the process. That delays every new cluster by as much. A sole
 voter's wait for a witness of a rollback rose from ET/2 to ET, since a heartbeat interval and a redial's backoff can exceed ET/2.
+
+No further answer can replace these waits. An emptied host that knows only empty hosts, and is cut off, sees exactly what a new cluster
+sees. A survivor whose known hosts were all named as lost, and are silent, sees exactly what a true loss looks like. In each case the
+operator has already decided, with `init` or `--lost`, and the previous release documents that the command then proceeds. The 2 ET only
+catch a mistaken command whose victims are reachable. The second cluster of an `init` has another incarnation, so it cannot write to the first.
+
+## The majority in a census
+
+The votes were first compared in the view of every voter. A host that was cut off while the catalog moved then vetoed the majority with its
+old view, and a rebuild replaced a live catalog (one simulator seed). The latest membership among the answers now decides. Taking it from voters
+alone refused a needed rebuild in another seed, where only a learner had it.

@@ -62,3 +62,53 @@ brought them back under a new directory id, of which no peer had a watermark, an
 now derived from the cluster id and the host id, so the repetition looks like the rollback that it is.
 
 The simulator used to excuse new replica ids after a missing volume. It no longer does.
+
+## An image beside the original's other hosts
+
+A copy whose `Peers` names the original, while its twin is down, was admitted as a host that has moved. The peers see the same bytes in
+both cases, and the previous release documents the move of one host without any command. So the copy must be admitted, and a proposal
+on it is a proposal to that cluster, as on an empty host with those `Peers`. Three consequences were wrong, and each has a test:
+
+| Steps | Result |
+|---|---|
+| The image is older than an entry that its twin and another host have committed, and both are down | It elected a leader with the third host, and the entry was lost |
+| Images of a majority run, and then the originals | The copies' watermarks outdated the originals, and the groups stopped |
+| A drill has committed on its own, and is then given an original's address | Its log replaced the original's |
+
+All three come from two directories that vote with one replica id.
+
+| Option | Verdict |
+|---|---|
+| Refuse every directory at a new address until `adopt` | Breaks the documented move of one host |
+| Keep the ids if every member answers the rollback check | Two outdated images vouch for each other, and the twin can still return |
+| New replica ids at every new address | A drill, or a cluster that moves as a whole, would need `adopt` on every host |
+| **New ids, which `adopt` can take back, before the directory meets a host that has not moved** | Chosen. It is the rule for a file copy |
+
+A copy that has had a leader before that is refused instead. With the replica ids, any copy now takes a new directory id, and `adopt`
+brings the old one back, so that the peers still check the adopted ids against the original's watermark.
+
+The price: a group whose unmoved voters are no majority waits until they are, or for `adopt`. That includes a sole voter, and a move
+while another voter is down. Hosts that swap addresses keep their ids, since no twin can run at an address that `Peers` gives to another host.
+One gap remains: an image from between a move and its adoption has the copy's directory id, whose watermark no longer advances.
+
+Wrong guess: *a majority with new ids can always be adopted.* The tests passed, but 7 of 8 drills with real processes stopped for good. The
+remaining host still led for one ET, and appended the promotion of both. That joint membership needed their old and their new ids. A leader
+now promotes only after a quorum has answered since it last saw a new id: 0 of 8. A guard on hosts that are known to be down had not been enough.
+
+A volume that moved while its old machine restarted empty was taken for that machine's clone. A directory now draws a token while it is
+empty, and only a rival with the same token marks it.
+
+## A repeated restore
+
+Hosts 2 and 3 cannot tell whether silent host 1 is late, or has committed with an earlier restore of host 2. So a restored directory takes
+part in no group until every voter has answered once. An empty host's answer counts, which is the way out if a voter is gone; by then
+every other voter is a witness. Random ids would avoid the wait, but each host restores alone, so no other would know them.
+
+## A majority that is remounted after its replacement
+
+Hosts 2 and 3 have run on other directories, which were promoted, and return on their volumes at once. Those directories are a majority, and
+may have committed while host 1 was cut off; P4 requires that they can. No running host would know. So the group waits, its status says
+to start the hosts on the directories that they used last, and `recover` gives those up. A test follows both ways.
+
+A peer with protocol version 4 stores one watermark for a host. It can witness either the empty run or the volume, whatever the host
+sends, and withholding the former would hide a rollback. Only upgrading that peer ends the false reset.

@@ -37,3 +37,9 @@ which they shared with the moves.
   with its group's: the backup took the other side. That host's own replica now comes first.
 - With `Voters` set, a restored group first kept the smaller of its voter count and their number. A cluster of one host that was
   restored onto three then shrank every group back to one voter. The count is now that of `Voters`.
+
+## Non-voters and stopped databases
+
+A restore keeps the non-voters, unless `Voters` selects other hosts. A database that is stopped on all its hosts without a snapshot still
+fails the backup, with its name and the remedy. Its log is compacted, and only the program can open it: `Config.OnUnknownGroup` must not be
+called after `Stop`, and has no way to close what it opens. An unbounded snapshot in every `Stop` would cost a copy of each database.

@@ -49,6 +49,7 @@ var wholeHostDefects = []defect{
 	{"copy that has had a leader joins its original", "catalog/agent.go", "a.separateCopy()", ""},
 	{"emptied machine makes its moved volume a clone", "catalog/registry_process.go", "answer.DirectoryToken == g.DirectoryToken", "true"},
 	{"restored host does not wait for every voter", "storage/restore.go", "IsRestoreUnchecked: true", "IsRestoreUnchecked: false"},
+	{"majority with new ids is promoted at once", "raft/membership.go", " || !r.hasQuorumSinceReplacement()", ""},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},

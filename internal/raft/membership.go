@@ -174,7 +174,21 @@ func (r *Replica) listPromotable() []wire.Member {
 		isReady := r.isServing(f) && f.match >= r.membership.Position.Index
 		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
 	}
+	if len(members) == 0 || !r.hasQuorumSinceReplacement() {
+		return nil
+	}
 	return r.selectSafePromotions(members)
+}
+
+// hasQuorumSinceReplacement reports whether a quorum has answered since the leader last found a replaced replica id. If a
+// majority returns with new ids at once, their promotion could not commit, and its joint membership would need both their
+// old and their new ids, so that no adoption could restore a quorum.
+func (r *Replica) hasQuorumSinceReplacement() bool {
+	l := r.leadership
+	return hasQuorum(r.membership, func(voter wire.Member) bool {
+		f := l.findVoter(voter)
+		return voter == r.getSelf() || f != nil && f.contactAt > l.rebuildStartedAt
+	})
 }
 
 // HasPromotable reports whether a ChangePromote would change the membership now.

@@ -129,6 +129,23 @@ func TestMajorityThatMovesToNewAddressesServesOnceItIsAdopted(t *testing.T) {
 	})
 }
 
+// Host 3 still leads when the others return with new ids, and sees that they have caught up.
+func TestMajorityThatMovesUnderALeaderCanStillBeAdopted(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).TransferLeadership(c.Context(), 3))
+		c.commitCommand(3, 1, "second")
+		c.stopHosts(1, 2)
+		c.addresses[1], c.addresses[2] = "moved1.invalid:1", "moved2.invalid:1"
+		c.startHosts(1, 2)
+		time.Sleep(recoveryBound)
+		expectTrue(c.T, !c.getGroup(3, 1).Status().ChangingMembers, "the leader has begun a promotion without a quorum")
+		c.adoptHosts(1, 2)
+		c.startHosts(1, 2)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first", "second")
+	})
+}
+
 func TestMajorityThatSwapsItsAddressesKeepsItsVotes(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.stopHosts(1, 2)
