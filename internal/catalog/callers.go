@@ -70,7 +70,7 @@ func (a *Agent) acceptRequests(from wire.HostID, m *message) {
 	s, timeout, requests := &a.callers, a.config.ElectionTimeout, m.listRequests(from)
 	i := slices.IndexFunc(s.list, func(c *caller) bool { return c.host == from })
 	if i >= 0 { // a repeated attempt shows that a notice was lost
-		s.list[i].noticeAt = min(s.list[i].noticeAt, a.now+timeout/4)
+		s.list[i].noticeAt = min(s.list[i].noticeAt, a.now+waitNoticeDelay.ToDuration(timeout))
 		isQueued := map[uint64]bool{}
 		for _, r := range s.list[i].requests {
 			isQueued[r.Request.ID] = true
@@ -82,13 +82,13 @@ func (a *Agent) acceptRequests(from wire.HostID, m *message) {
 	}
 	if s.requestCount >= maxQueuedRequests {
 		s.shedCount = min(s.shedCount+len(requests), maxWaitTimeouts*maxQueuedRequests)
-		delay := max(timeout/4, timeout*time.Duration(s.shedCount)/maxQueuedRequests)
+		delay := max(waitNoticeDelay.ToDuration(timeout), timeout*time.Duration(s.shedCount)/maxQueuedRequests)
 		a.send(from, &message{Wait: &waitNotice{Delay: delay, IsFailing: a.isUplinkFailing()}})
 		return
 	}
 	if i < 0 {
 		i = len(s.list)
-		s.list = append(s.list, &caller{host: from, receivedAt: a.now, noticeAt: a.now + timeout/4})
+		s.list = append(s.list, &caller{host: from, receivedAt: a.now, noticeAt: a.now + waitNoticeDelay.ToDuration(timeout)})
 	}
 	c := s.list[i]
 	// Each forwarder can double the time of a request. Hosts that disagree about the tree would form long chains of them.
@@ -258,7 +258,7 @@ func (a *Agent) sendWaitNotice(c *caller) {
 	}
 	if a.isDue(c.noticeAt) {
 		timeout := a.config.ElectionTimeout
-		interval := min(max(timeout/2, a.now-c.receivedAt), maxWaitTimeouts*timeout/2)
+		interval := min(max(attemptTimeout.ToDuration(timeout), a.now-c.receivedAt), maxWaitTimeouts*timeout/2)
 		c.noticeAt = a.scheduleStep(interval)
 		c.isWaiting = true
 		a.send(c.host, &message{Wait: &waitNotice{Delay: 2 * interval, IsFailing: isFailing}})

@@ -37,7 +37,7 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 		case call.action == nil && slices.Contains(a.listInitializedAnswers(&probe), host):
 			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
 		case call.action == nil && !a.advanceSurvey(&probe, []wire.HostID{host}, surveyRequest{}):
-			call.nextAt = a.now + a.config.ElectionTimeout/16
+			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
 		default:
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
 		}

@@ -246,7 +246,7 @@ func (a *Agent) finishPoll() bool {
 		if !a.hasAttempt() { // an attempt judges its server itself
 			a.avoidServer(p.server, failureSilence)
 		}
-		p.nextAt = min(p.nextAt, a.now+timeout/8<<min(p.failureCount, 8))
+		p.nextAt = min(p.nextAt, a.now+minPollBackoff.ToDuration(timeout)<<min(p.failureCount, 8))
 		p.failureCount++
 	default:
 		return false

@@ -10,7 +10,7 @@ func (a *Agent) SynchronizeRegistration() *Call {
 		if _, isRegistered := a.client.hosts[a.self]; isRegistered || a.client.registeredRevision != 0 {
 			call.finish(nil)
 		} else if hasAnswer {
-			call.nextAt = a.now + a.config.ElectionTimeout/16
+			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
 		}
 		hasAnswer = true
 	}})

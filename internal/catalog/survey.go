@@ -87,7 +87,7 @@ func (a *Agent) listContacts(predicate func(*contact) bool) (hosts []wire.HostID
 
 // isRunning reports whether c has answered the latest rounds of a survey.
 func (a *Agent) isRunning(c *contact) bool {
-	return c.heardAt > c.unreachableAt && a.now-c.heardAt < 3*a.config.ElectionTimeout
+	return c.heardAt > c.unreachableAt && a.now-c.heardAt < runningHostTimeout.ToDuration(a.config.ElectionTimeout)
 }
 
 func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) {
@@ -125,7 +125,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	}
 	a.isDecommissioned = a.isDecommissioned || refusal.Code == wire.RefusalDecommissioned
 	// The members of a group must find each other even while the catalog has no majority.
-	if !a.hasAddress(host) && now-c.addressRequestedAt >= a.config.ElectionTimeout/2 {
+	if !a.hasAddress(host) && now-c.addressRequestedAt >= addressRequestInterval.ToDuration(a.config.ElectionTimeout) {
 		c.addressRequestedAt = now
 		a.resolveHosts([]wire.HostID{host})
 		peers := a.listMemberHosts()
@@ -178,7 +178,7 @@ func (a *Agent) advanceSurvey(s *survey, hosts []wire.HostID, request surveyRequ
 		*s = survey{firstID: a.surveys.lastID + 1, startedAt: a.now}
 	}
 	if a.isDue(s.nextAt) {
-		s.nextAt = a.scheduleStep(min(timeout/32+(a.now-s.startedAt)/2, timeout))
+		s.nextAt = a.scheduleStep(min(minSurveyInterval.ToDuration(timeout)+(a.now-s.startedAt)/2, timeout))
 		for _, host := range hosts {
 			a.sendSurvey(host, request)
 		}

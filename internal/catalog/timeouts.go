@@ -30,4 +30,22 @@ const (
 	// minSharedServerBackoff replaces minBackoff on one of many direct callers, whose attempts would keep the members from
 	// recovering.
 	minSharedServerBackoff = timing.ET / 2
+	// attemptTimeout is the time for a member's response or its waitNotice. A call can then try several members before
+	// its deadline.
+	attemptTimeout = timing.ET / 2
+	// waitNoticeDelay is the time until a queued request gets a waitNotice, which must precede its attemptTimeout.
+	waitNoticeDelay = timing.ET / 4
+	// localPollInterval is the period of a call that waits for a step of this agent, which takes a round trip.
+	localPollInterval = timing.ET / 16
+	// minPollBackoff is the first delay after a failed poll, so that one lost forwarder makes no host look missing.
+	minPollBackoff = timing.ET / 8
+	// minSurveyInterval is the first interval between the requests of a survey, whose hosts may be about to start.
+	minSurveyInterval = timing.ET / 32
+	// runningHostTimeout is the age up to which an answer shows that a host runs. It spans three rounds of a survey.
+	runningHostTimeout = 3 * timing.ET
+	// addressRequestInterval bounds the lookups that the failed dials to one host cause.
+	addressRequestInterval = timing.ET / 2
+	// voterReviewInterval is the period in which the catalog's leader reviews its voters, and contacts the hosts that
+	// it awaits.
+	voterReviewInterval = timing.ET / 2
 )

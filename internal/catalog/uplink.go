@@ -103,7 +103,7 @@ func (a *Agent) getAttemptTimeout(isForwarder bool) time.Duration {
 	case a.isOneOfManyCallers():
 		return maxWaitTimeouts * timeout
 	default:
-		return timeout / 2
+		return attemptTimeout.ToDuration(timeout)
 	}
 }
 

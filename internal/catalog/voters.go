@@ -57,7 +57,7 @@ func (a *Agent) maintainCatalogVoters() {
 	stamp, version := s.state.getProgress()
 	isPeriodic := a.isDue(p.nextAt)
 	if isPeriodic {
-		p.nextAt = a.scheduleStep(a.config.ElectionTimeout / 2)
+		p.nextAt = a.scheduleStep(voterReviewInterval.ToDuration(a.config.ElectionTimeout))
 		for _, host := range listAwaitedHosts(a.client.hosts) {
 			a.send(host, &message{IsNotice: true})
 		}

@@ -7,12 +7,15 @@ import "time"
 const minSchedulingMargin = 50 * time.Millisecond
 
 // GetCheckInterval returns the time between two checks of the calls in progress.
-func GetCheckInterval(electionTimeout time.Duration) time.Duration { return electionTimeout / 10 }
+func GetCheckInterval(electionTimeout time.Duration) time.Duration {
+	return checkInterval.ToDuration(electionTimeout)
+}
 
 // GetTimeout returns the age from which a check ends a call. lateness is by how much recent checks were late. What
 // remains of two election timeouts is the margin for the next check and for waking the caller. Lateness adds to the
 // margin, because a host that is always late needs the fixed part for an unusual delay as much as any other.
 func GetTimeout(electionTimeout, lateness time.Duration) time.Duration {
-	margin := max(electionTimeout*3/10, min(minSchedulingMargin, electionTimeout/2)) + 4*lateness
-	return max(2*electionTimeout-GetCheckInterval(electionTimeout)-margin, electionTimeout*7/10)
+	margin := max(minMargin.ToDuration(electionTimeout), min(minSchedulingMargin, maxMargin.ToDuration(electionTimeout)))
+	timeout := callBound.ToDuration(electionTimeout) - GetCheckInterval(electionTimeout) - margin - 4*lateness
+	return max(timeout, minCallTimeout.ToDuration(electionTimeout))
 }

@@ -50,7 +50,7 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) er
 	s.setState(status, Stopping)
 	select {
 	case <-run.done:
-	case <-time.After(stuckTimeouts * s.config.ElectionTimeout):
+	case <-time.After(stuckTimeout.ToDuration(s.config.ElectionTimeout)):
 		s.setState(status, Stuck)
 		s.config.Counters.Stuck.Add(1)
 		s.addFaulty(1)

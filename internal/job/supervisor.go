@@ -14,14 +14,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
-const (
-	// stuckTimeouts is the number of election timeouts after its cancellation from which a run counts as stuck.
-	stuckTimeouts = 3
-	// maxFailures is the number of consecutive failures in one term after which the host hands the group over.
-	maxFailures = 5
-	// healthyTimeouts is the number of election timeouts after which a run ends a series of failures.
-	healthyTimeouts = 10
-)
+// maxFailures is the number of consecutive failures in one term after which the host hands the group over.
+const maxFailures = 5
 
 // Job is one leader job.
 type Job struct {
@@ -158,7 +152,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 	for leadership.context.Err() == nil {
 		startedAt := time.Now()
 		s.recordStart(status, leadership.Term)
-		successTimer := time.AfterFunc(healthyTimeouts*timeout, func() { s.recordSuccess(job.Name, leadership) })
+		successTimer := time.AfterFunc(healthyRunDuration.ToDuration(timeout), func() { s.recordSuccess(job.Name, leadership) })
 		err := s.runOnce(job, leadership, status)
 		successTimer.Stop()
 		if err == nil {
@@ -167,7 +161,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 			return
 		}
 		s.setState(status, Restarting)
-		if time.Since(startedAt) > healthyTimeouts*timeout {
+		if time.Since(startedAt) > healthyRunDuration.ToDuration(timeout) {
 			failureCount = 0
 		}
 		failureCount++
@@ -177,7 +171,7 @@ func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status)
 			if !errors.Is(err, guard.ErrPanic) {
 				return
 			}
-		case <-time.After(timeout / 32 << min(failureCount, 7)):
+		case <-time.After(minBackoff.ToDuration(timeout) << min(failureCount, 7)):
 		}
 		s.recordFailure(status, err)
 		s.config.Replica.HandleFailure("leader job failed",
