@@ -93,26 +93,32 @@ func (l *Loop) startWrite() {
 		d.staging = staging{}
 	}
 	pieceBytes, takenCount := l.getPieceBytes(), 0
+	var unfinished *replica
 	for _, r := range d.waiting.GetItems() {
 		if d.batch.Len() >= l.config.Limits.BatchBytes && !isAtomic {
 			break
 		}
 		takenCount++
-		if !isAtomic && !isShort && l.stageEntry(r, pieceBytes) {
-			continue
-		}
-		r.isWriteQueued = false
-		d.writing = append(d.writing, r)
-		scope := writeScope{hasLog: true, hasSnapshot: true}
+		scope, isHeld := writeScope{hasLog: true, hasSnapshot: true}, false
 		if isShort {
 			scope = l.selectWriteScope(r)
+		} else if !isAtomic {
+			scope, isHeld = l.stageEntry(r, pieceBytes)
 		}
+		if isHeld || scope.lastIndex != 0 {
+			unfinished = r
+		}
+		r.isWriteQueued = false
+		if isHeld {
+			continue
+		}
+		d.writing = append(d.writing, r)
 		r.encodeWrite(&d.batch, scope)
 		r.enterFastPath()
 	}
 	d.waiting.Drop(takenCount)
-	if takenCount > len(d.writing) {
-		d.waiting.Push(d.staging.replica)
+	if unfinished != nil {
+		l.queueWrite(unfinished)
 	}
 	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
 	l.peers.EncodeWrite(&d.batch)
@@ -128,7 +134,7 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 	s := &r.stored
 	var write raft.Write
 	if scope.hasLog {
-		write = r.raft.TakeWrite()
+		write = r.raft.TakeWriteUpTo(cmp.Or(scope.lastIndex, r.raft.GetLastIndex()))
 		s.writingDeletions = s.deletions
 		s.deletions = nil
 	}

@@ -26,6 +26,8 @@ type writeScope struct {
 	// hasLog covers the deletions, the hard state, the entries and a snapshot that discards the log, which are stored
 	// together or not at all. hasSnapshot covers any snapshot.
 	hasLog, hasSnapshot bool
+	// lastIndex, unless it is zero, leaves the later entries to the next batch.
+	lastIndex uint64
 }
 
 func (l *Loop) getWritableBytes() int64 {

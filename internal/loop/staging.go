@@ -24,29 +24,35 @@ func (l *Loop) getPieceBytes() int {
 	return cmp.Or(l.config.Limits.PieceBytes, max(minPieceBytes, syncMicroseconds*diskBytesPerMicrosecond))
 }
 
-// stageEntry reports whether r must stay out of the open batch, which then has the next piece of r's large entry.
+// stageEntry returns what the open batch takes of r. If isHeld is set, it has the next piece of r's large entry instead.
 // The large entries of other replicas do not wait for their turn: with several at once, the disk's bandwidth is the limit.
-func (l *Loop) stageEntry(r *replica, pieceBytes int) (isHeld bool) {
+func (l *Loop) stageEntry(r *replica, pieceBytes int) (scope writeScope, isHeld bool) {
 	s, batch := &l.disk.staging, &l.disk.batch
+	scope = writeScope{hasLog: true, hasSnapshot: true}
 	if s.replica == nil {
 		// The last piece goes with the entry's own batch, which takes two syncs.
-		data := r.raft.FindUnwrittenData(2 * pieceBytes)
-		if data == nil || batch.HasStagedData() {
-			return false
+		entry := r.raft.FindUnwrittenEntry(2 * pieceBytes)
+		if entry == nil || batch.HasStagedData() {
+			return scope, false
 		}
-		*s = staging{replica: r, data: data}
+		*s = staging{replica: r, data: entry.Data}
 	}
-	switch {
-	case s.replica != r:
-		return false
-	case !wal.IsSameData(r.raft.FindUnwrittenData(len(s.data)-1), s.data): // a new leader has replaced the entry
+	if s.replica != r {
+		return scope, false
+	}
+	switch entry := r.raft.FindUnwrittenEntry(len(s.data) - 1); {
+	case entry == nil || !wal.IsSameData(entry.Data, s.data): // a new leader has replaced the entry
 	case s.stagedBytes+pieceBytes < len(s.data):
 		batch.StageData(s.data, s.stagedBytes, s.stagedBytes+pieceBytes)
 		s.stagedBytes += pieceBytes
-		return true
+		return scope, true
 	default:
 		batch.UseStagedData(s.data)
+		// The next entries may be large too. A snapshot or a base may depend on them, though.
+		if r.stored.pending == nil && !r.stored.hasNewBase {
+			scope.lastIndex = entry.Index
+		}
 	}
 	*s = staging{}
-	return false
+	return scope, false
 }

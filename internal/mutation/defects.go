@@ -7,7 +7,7 @@ import (
 var defects = slices.Concat(
 	congestionDefects,
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
-	placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
+	partialWriteDefects, placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
 	callDefects,
 )
 

@@ -7,3 +7,7 @@ var stagingDefects = []defect{
 	{"piece ends within a block", "wal/staging.go", "end -= end % int(l.blockBytes)", ""},
 	{"staging never starts a segment", "wal/staging.go", "l.prefersNewSegment = true", ""},
 }
+
+var partialWriteDefects = []defect{
+	{"partial write vouches for the whole log", "raft/storage.go", "r.log.submitted = last", "r.log.submitted = r.log.last"},
+}

@@ -21,30 +21,41 @@ func (r *Replica) HasWrite() bool {
 
 // TakeWrite returns the changes since the previous write, which must have completed. After InstallSnapshot has
 // discarded the log, the caller stores the snapshot in the same batch, before the entries.
-func (r *Replica) TakeWrite() Write {
+func (r *Replica) TakeWrite() Write { return r.TakeWriteUpTo(r.log.last) }
+
+// TakeWriteUpTo is TakeWrite as if the entries after last, which must not precede the first unwritten one, had yet to
+// arrive. The caller must store no snapshot or base with it.
+func (r *Replica) TakeWriteUpTo(last uint64) Write {
+	entries := r.log.getUnwritten()
 	write := Write{
 		State: r.state, HasState: r.stateDirty, Commit: r.commit, HasCommit: r.commitDirty,
-		Entries: r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1),
+		Entries: entries[:len(entries)-int(r.log.last-last)],
+	}
+	r.commitDirty = r.commitDirty && last < r.log.last
+	if last < r.log.last {
+		write.Commit = min(r.commit, last)
 	}
 	r.stateWriting = r.stateDirty
 	r.stateDirty = false
-	r.log.submitted = r.log.last
-	r.commitDirty = false
+	r.log.submitted = last
 	return write
 }
 
-// FindUnwrittenData returns the first Data of more than minBytes in the next TakeWrite, or nil.
-func (r *Replica) FindUnwrittenData(minBytes int) []byte {
+// FindUnwrittenEntry returns the first entry of the next TakeWrite with more than minBytes of data, or nil. It is valid
+// until the next call on the replica.
+func (r *Replica) FindUnwrittenEntry(minBytes int) *wire.Entry {
 	if r.log.tailBytes > minBytes {
-		entries := r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1)
+		entries := r.log.getUnwritten()
 		for i := range entries {
 			if len(entries[i].Data) > minBytes {
-				return entries[i].Data
+				return &entries[i]
 			}
 		}
 	}
 	return nil
 }
+
+func (l *log) getUnwritten() []wire.Entry { return l.getTail(max(l.submitted, l.base.Index) + 1) }
 
 // HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
 func (r *Replica) HandleWritten() bool {

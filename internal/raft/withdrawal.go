@@ -7,7 +7,7 @@ func (e *Environment) GetUnwrittenBound() int64 {
 
 // CountUnwrittenCommandBytes returns the size of those entries of the next TakeWrite that a full disk refuses.
 func (r *Replica) CountUnwrittenCommandBytes() (size int64) {
-	entries := r.log.getTail(max(r.log.submitted, r.log.base.Index) + 1)
+	entries := r.log.getUnwritten()
 	for i := range entries {
 		if r.NeedsAvailableSpace(entries[i].Kind) {
 			size += int64(entries[i].Size())
