@@ -48,7 +48,8 @@ type Pool struct {
 	isChecking           bool
 	timer                *time.Timer
 
-	runTimes runTimes
+	runTimes  runTimes
+	lookahead lookahead
 }
 
 // job is one of four things: itemCount of Pool.items, an encoded record with itemCount calls, the end of a group, or
@@ -151,6 +152,9 @@ func (p *Pool) runJobs() bool {
 	p.hasPollingWorker = false
 	memory.runStartedAt = time.Since(p.startedAt)
 	for p.jobs.GetLength() > 0 {
+		if p.takenCount >= p.lookahead.loadedCount {
+			p.loadMailboxes()
+		}
 		p.runFirst(memory)
 	}
 	if max(p.jobs.GetCapacity(), p.items.GetCapacity()) > maxIdleCapacity {
