@@ -54,9 +54,8 @@ func NewCompletionQueue[T any]() *CompletionQueue[T] {
 
 // Add makes future's result appear in the queue, with tag. A future may be added once, to one queue.
 func (q *CompletionQueue[T]) Add(future *Future, tag T) {
-	item := q.acquireItem(future.group, tag)
-	item.future = future
-	future.request.SetListener(item)
+	// A new item is in the CPU cache, where a reused one is not.
+	future.request.SetListener(&queuedFuture[T]{queue: q, group: future.group, future: future, tag: tag})
 }
 
 // Propose is Add(group.ProposeAsync(data), tag) without the allocation of a [Future].
@@ -159,12 +158,12 @@ func (q *CompletionQueue[T]) collectResults(ready []*queuedFuture[T], completion
 		if item.call != nil {
 			completion.Result, completion.Err = item.group.convertResult(item.call.GetResult())
 			item.call.Release()
+			*item = queuedFuture[T]{}
+			q.items.Put(item)
 		} else {
 			completion.Result, completion.Err = item.future.Wait()
 		}
 		completions = append(completions, completion)
-		*item = queuedFuture[T]{}
-		q.items.Put(item)
 	}
 	clear(ready)
 	q.mutex.Lock()
