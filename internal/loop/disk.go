@@ -255,6 +255,9 @@ func (l *Loop) tickDisk() {
 			Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err,
 		})
 	}
+	if !d.isWriting && e.Now-d.startedAt >= e.ElectionTimeout {
+		d.batch.Shrink()
+	}
 	l.updateDiskFull()
 	l.priority.IsDiskFull = e.Space.IsFull
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
-	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -70,13 +69,7 @@ func (l *Loop) getDiskError(r *replica) error {
 // RequestWrite makes a batch due even if it is empty. The write-ahead log frees space only as it writes.
 type RequestWrite struct{}
 
-func (RequestWrite) handle(l *Loop) {
-	d := &l.disk
-	d.isWriteRequested = true
-	if !d.isWriting && !l.environment.Space.IsScarce { // the host is quiet, so the buffer of its last burst is not needed
-		d.batch = wal.Batch{}
-	}
-}
+func (RequestWrite) handle(l *Loop) { l.disk.isWriteRequested = true }
 
 // getSnapshotLogBytes returns the growth of the log after which the snapshot current is replaced.
 func (l *Loop) getSnapshotLogBytes(group wire.GroupID, current *wire.Snapshot) uint64 {

@@ -5,6 +5,9 @@ import "slices"
 // maxRetainedBufferBytes covers the doubled buffer of the largest batch that a host builds from small entries.
 const maxRetainedBufferBytes = 12 << 20
 
+// maxQuietBufferBytes is what a buffer keeps of a burst once the log is quiet.
+const maxQuietBufferBytes = minSegmentBytes
+
 // reserveBytes makes room for count more bytes. It at least doubles a buffer, where append would add only a quarter.
 func reserveBytes(buffer []byte, count int) []byte {
 	if count <= cap(buffer)-len(buffer) {
@@ -19,4 +22,24 @@ func resetBuffer(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
+}
+
+// releaseFrameBuffer frees the buffer of a burst if the log is quiet. It never waits for Write.
+func (l *Log) releaseFrameBuffer() {
+	l.mutex.Lock()
+	isQuiet := l.reclamation.isQuiet
+	l.mutex.Unlock()
+	if isQuiet && l.writeMutex.TryLock() {
+		defer l.writeMutex.Unlock()
+		if cap(l.frameBuffer) > maxQuietBufferBytes {
+			l.frameBuffer = nil
+		}
+	}
+}
+
+// Shrink frees the buffer of a burst, and any entry data, of a batch that has been written.
+func (b *Batch) Shrink() {
+	if b.Reset(); cap(b.records) > maxQuietBufferBytes {
+		b.records = nil
+	}
 }

@@ -131,6 +131,7 @@ func (l *Log) Maintain() error {
 	if isIdleCall {
 		l.handles.evictFiles(idleOpenFiles)
 		l.pieceBuffer = nil
+		l.releaseFrameBuffer()
 	}
 	err := errors.Join(l.runRelocationStep(), l.maintainFileList(), l.prepareSpare())
 	if advancesMarker {
