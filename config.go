@@ -112,7 +112,7 @@ type Config struct {
 	// Beyond it, proposals fail with [ErrOverloaded]. It must be at least twice MaxEntryBytes, and at most 768 MiB.
 	MaxPendingBytes int
 	// SnapshotLogBytes is the least growth of a group's log between two snapshots. A snapshot also waits until the log
-	// has grown by twice the size of the previous one, and for two election timeouts after it.
+	// has grown by 2 to 2.25 times the size of the previous one, and for two election timeouts after it.
 	SnapshotLogBytes int
 	// ChangeStreamRetention and ChangeStreamBytes bound the log that each group keeps beyond its snapshot, so that a
 	// reader of [Group.ReadEntries] can resume after an outage, on any replica. A group keeps none unless it has had a

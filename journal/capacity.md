@@ -51,6 +51,10 @@ replicas. A state that grows gradually to half of the volume still makes the hos
 Withdrawal serves the case in which another program takes the free space between the admission of commands and their write.
 No plan or reservation prevents that. With limited volumes and a foreign file, 29 of 1,000 simulator seeds still withdraw a write.
 
+We looked again for a way to remove it. Reserving disk blocks for every admitted command would close the case on ext4 and XFS, but not on
+a filesystem that copies on write, or under a quota, where an overwrite can fail too. Without withdrawal the writer repeats such a batch
+for ever, and the deletions and compactions that would free space wait behind it.
+
 ## Headroom for a lagging replica
 
 The leader limits a group to three quarters of its rate only if its own state machine is saturated, and a follower that is far behind

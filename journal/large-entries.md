@@ -31,7 +31,7 @@ On loopback, on one 8-core VM with the data in memory: 10,000 proposals a second
 **The target of three times the calm p99 is missed.** The log still copies the entry twice into new buffers, and writes and
 syncs it in one batch, for which all groups wait. On that VM whole hosts stop answering for over 60 ms, probably while new pages
 are faulted in, and lose their groups. On a busy 32-core machine the same load had no leader change, and p99 went from 50 to
-20 ms. The next step is a log that writes a large entry beside its batches.
+20 ms. The log has since learned to [stage](staged-entries.md) a large entry.
 
 ## Options
 
