@@ -30,19 +30,21 @@ p99 in ms on a 32-core VM, in trials of 7 to 10 s with the same arrivals. The ca
 
 | Build | Memory that the VM had touched before | Fresh memory |
 |---|---|---|
-| Before | | 38, 70, 55, 44, 24 |
+| Before | 18 | 38, 70, 55, 44, 24 |
 | Staging | | 5.6 |
-| And a replica's write ends with its staged entry | 4.0, 5.9 | 36, 21, 14 |
+| And a replica's write ends with its staged entry | 4.0, 5.9 | 36, 21, 14, 8.3, 17 |
 
 The second change was made for a second entry that arrives during the staging of the first, which by calculation happens to 8% of them.
 Its own gain was not separated from the noise.
 
 ## Wrong guesses
 
-- **That the remaining stalls of 120-150 ms were the log's.** They appeared in old and new builds alike, and vanished once a
-  program had touched 28 GiB of the VM's memory. The hypervisor supplies a page at its first access, at about 140 MB/s, so 16 MiB
-  of new heap or page cache take 115 ms. In the three such runs of the last row, 16 to 87 groups also changed their leader, and
-  none in the old build's runs beside them. Other commits lie between the two builds, and the cause was not traced.
+- **That the remaining stalls of 120-150 ms were the log's.** They appeared in old and new builds alike, and not after a
+  program had touched 28 GiB of the VM's memory. (Touching 14 GiB during the build was not enough.)
+  The hypervisor supplies a page at its first access, at about 140 MB/s, so 16 MiB
+  of new heap or page cache take 115 ms. In four of the five such runs of the last row, 16 to 87 groups also changed their leader, and
+  none in the old build's runs. In the one that we traced, a whole host had stopped answering. Other commits lie between the builds, and
+  the cause of the difference is not established.
 - **That pieces may end anywhere.** The model of a disk that destroys every block that it is writing showed that the last, partial block
   must go with the frame's end.
 
