@@ -32,7 +32,7 @@ func (l *Loop) finishBatches() {
 	if !l.holds.Frames {
 		l.environment.SealBatches()
 	}
-	if l.environment.HasPostponedReports() {
+	if l.environment.HasPostponedMessages() {
 		l.scheduleCommitNotices()
 	}
 }

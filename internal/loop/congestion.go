@@ -4,18 +4,14 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/hold"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
 )
 
 // While its packets queue, a host sends fewer of those that no call waits for. See journal/packets.md.
 
-const (
-	// congestedNoticeDelay replaces commitNoticeDelay. With the default election timeout it is just below TCP's delay of
-	// an acknowledgement, so the notice replaces a packet without data.
-	congestedNoticeDelay = timing.ET / 32
-	// maxQueueDelay bounds the interval between rounds to about what maxRoundCost allows.
-	maxQueueDelay = timing.ET / 160
-)
+// maxQueueDelay bounds the interval between rounds to about what maxRoundCost allows.
+const maxQueueDelay = timing.ET / 160
 
 func (l *Loop) isCongested() bool { return hold.IsCongested(l.getQueueDelay()) }
 
@@ -25,7 +21,7 @@ func (l *Loop) getQueueDelay() time.Duration {
 
 func (l *Loop) getNoticeDelay() time.Duration {
 	if l.isCongested() {
-		return congestedNoticeDelay.ToDuration(l.environment.ElectionTimeout)
+		return raft.PostponedDelay.ToDuration(l.environment.ElectionTimeout)
 	}
 	return commitNoticeDelay.ToDuration(l.environment.ElectionTimeout)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
@@ -68,7 +69,7 @@ func (l *Loop) sendCommitNotices() {
 		r.isNoticeQueued = false
 		r.raft.SendCommitNotices()
 	}
-	l.environment.SendPostponedReports()
+	l.environment.SendPostponedMessages()
 	t.notices = t.notices[:0]
 	t.noticeAt = raft.Never
 }
@@ -169,6 +170,7 @@ func (l *Loop) tick() {
 	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.planHeartbeats()
+	e.HasPacketBacklog = hold.HasBacklog(l.getQueueDelay())
 	l.dropStaleReads()
 	e.TickBatches()
 	l.restartHousekeeping()

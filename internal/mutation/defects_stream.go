@@ -36,7 +36,7 @@ var streamDefects = []defect{
 		"min(f.sentCommit, record.replica.commit)", "max(f.sentCommit, 0)",
 	},
 	{"awaited report is postponed", "raft/stream_commit.go", "b.awaitedBy&(1<<i) != 0", "i < 0"},
-	{"postponed report waits for a tick", "loop/batch.go", "l.environment.HasPostponedReports()", "false"},
+	{"postponed report waits for a tick", "loop/batch.go", "l.environment.HasPostponedMessages()", "false"},
 	{"sent batch never expires", "raft/stream_commit.go", "b == nil || b.sentAt < cutoff", "b == nil"},
 
 	// The follower's batches.

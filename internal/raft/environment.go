@@ -36,6 +36,8 @@ type Environment struct {
 	TicksPerRound int
 	// OmitsHeartbeats says that in the current tick only the leaders that wait for responses send heartbeats.
 	OmitsHeartbeats bool
+	// HasPacketBacklog is the result of hold.HasBacklog at the last tick.
+	HasPacketBacklog bool
 
 	// IsUpgradeFinalized says that every peer speaks protocol version 5.
 	IsUpgradeFinalized bool

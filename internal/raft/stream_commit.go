@@ -22,7 +22,7 @@ type batchSender struct {
 	undecidedCount int
 	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
 	answered fifo.Queue[*sentBatch]
-	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
+	// postponed lists the links on which a Batch or a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
 	spare     []*sentBatch
 	// The remaining fields are scratch space.
@@ -40,6 +40,8 @@ type sentBatch struct {
 	quorumCount int
 	// awaitedBy has the bit of each of links that has forwarded one of the entries.
 	awaitedBy uint64
+	// measures is set if the batch has left for all links at once.
+	measures *majority
 	// committedCount is the number of leading records that are known to be committed.
 	committedCount int
 	isReported     bool
@@ -96,7 +98,7 @@ func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
 	if b.answers == 0 {
 		e.sender.answered.Push(b)
 	}
-	b.answers |= 1 << slices.Index(b.links, from)
+	b.recordAnswer(slices.Index(b.links, from))
 	for i := range b.records {
 		record := &b.records[i]
 		if !m.Includes(i) || !record.isCurrent() {
@@ -158,12 +160,7 @@ func (e *Environment) reportCommit(b *sentBatch) {
 		}
 	}
 	for i, link := range b.links {
-		if b.awaitedBy&(1<<i) != 0 {
-			e.Enqueue(link)
-		} else if len(link.Buffers[wire.LaneData]) == 0 {
-			e.sender.postponed = append(e.sender.postponed, link)
-		}
-		addMessage(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchCommitted{BatchReport: report})
+		sendBatchMessage(e, link, wire.BatchCommitted{BatchReport: report}, b.awaitedBy&(1<<i) != 0)
 	}
 	e.sender.excluded = report.Excluded
 	b.isReported = true
@@ -171,11 +168,11 @@ func (e *Environment) reportCommit(b *sentBatch) {
 	e.sender.releaseIfFinished(b)
 }
 
-// HasPostponedReports reports whether SendPostponedReports is needed.
-func (e *Environment) HasPostponedReports() bool { return len(e.sender.postponed) > 0 }
+// HasPostponedMessages reports whether SendPostponedMessages is needed.
+func (e *Environment) HasPostponedMessages() bool { return len(e.sender.postponed) > 0 }
 
-// SendPostponedReports sends the commit reports that no call waits for, and that no frame has carried yet.
-func (e *Environment) SendPostponedReports() {
+// SendPostponedMessages sends the batches and commit reports that no call waits for, and that no frame has carried yet.
+func (e *Environment) SendPostponedMessages() {
 	for _, link := range e.sender.postponed {
 		if len(link.Buffers[wire.LaneData]) > 0 {
 			e.Enqueue(link)
