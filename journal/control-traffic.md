@@ -89,7 +89,7 @@ The limit is twice the messages of the busiest of 100 hosts. The busiest host of
 | A request carries the poll, and only a change of the combined presence expedites one | 249 | 504 | 2.02 |
 | A forwarder pauses for as long as its parent took to answer | 241 | 478 | 1.98 |
 | A forwarder collects requests for ET/128 | 239 | 460; 444 with 550 hosts | 1.92 |
-| The parent says that it is busy, and the pause is then ET/4. This replaces the first pause | 239 (not rerun) | 438 | 1.83 |
+| The parent says that it is busy, and the pause is then ET/4. This replaces the first pause | 241 | 444 | 1.84 |
 
 The trace showed two patterns. A forwarder was in lockstep with its parent: each answer released a request or two, which then waited for the
 parent's next attempt. And in a burst the first request went alone. The earlier attempt with ET/4 had slowed every level, including the top;
@@ -99,14 +99,25 @@ now only a forwarder below a busy forwarder waits that long. The price is 8 ms f
 
 300 hosts formed in 7.1 to 9.1 s in eight runs, too near the limit of 10 s. A host needs four requests, with a pause of 0.5 to 1 s after each. The late hosts had
 also met a change of the catalog's leader, and their first backoff was 1 to 2 s. That is now 0.5 to 1 s, and a registered host pauses in
-proportion to the number of hosts, up to 1,000. So the members' load is at most that of 1,000 hosts before. Eight runs took 6.3 to 8.3 s. The two changes were
+proportion to the number of hosts, up to 1,000. So the members' load is at most that of 1,000 hosts before. Twelve runs took 6.2 to 8.7 s. The two changes were
 not measured apart.
 
 ## 10,000 hosts and 100,000 groups
 
-RESULTS
+Both runs passed, in 31 and 33 minutes on a shared machine, with about 37 GiB. Each cell has the virtual time, and the highest sockets and
+messages of any host. The second run has the changes of this page, except that of the links.
 
-The first run, at 9c60d8b, failed in the rack phase; [voter sets](voter-sets.md#a-replica-that-accepted-no-proposal) has the probable cause.
+| Phase | df178fe | With the changes |
+|---|---|---|
+| First start | 14.6 s, 65, 1,537 | 15.4 s, 65, 1,234 |
+| Clients start | 5.3 s, 42, 379 | 4.0 s, 42, 211 |
+| Cold restart | 8.7 s, 110, 903 | 7.1 s, 91, 612 |
+| The catalog's leader fails | 5.5 s, 68, 494 | 3.1 s, 70, 424 |
+| A rack of five fails, with a timeout of 10 s | 26.0 s, 68, 1,024 | 31.6 s, 70, 1,213 |
+
+We did not trace why the rack phase took longer.
+
+An earlier run, at 9c60d8b, failed in the rack phase; [voter sets](voter-sets.md#a-replica-that-accepted-no-proposal) has the probable cause.
 
 The time is not that of a quadratic cost. After the first start the process uses 1.7 to 2.3 cores, because virtual time runs its instants one after
 another, and the hosts' timers have different ones. In the rack phase the ticks and heartbeats of 500,000 replicas take 36% of the samples, the

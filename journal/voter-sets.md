@@ -123,7 +123,8 @@ But the first voter to leave meets one new host, and only the last meets five. T
 
 In 209 clusters, the earlier planner took 3,976 rounds, and three clusters exceeded 16 peers (17, 17, 19). Without the reserve it took 2,812, and one
 had 18. The kept one takes 3,263, and none exceeds 16. The most sets were 13, 15 and 13. The model alone did not show why a reserve is needed: in
-`test/scale`, where members learn of a step at different times, one of 33 runs without it had 17 peers.
+`test/scale`, where members learn of a step at different times, one of 33 runs without it had 17 peers. With it, 30 runs had 14 or 15 peers, and
+settled after 69 to 84 s, against 126 s and 13 peers before.
 
 A move replaces one voter, so a group needs five of them to change its set, and passes through four other sets. Only a membership change
 that replaces several voters at once could hold four sets during moves, or be much faster. That was not built.
