@@ -24,6 +24,7 @@ build, which ran the simulator's scripts, the integration tests in virtual time,
 | Its allowance for usual silences | Stalls of 200 ms on random links cause 6 to 16 elections, against 0 to 4 |
 | Slowness, by the least round trip | Among slow disks, a distant host keeps its groups for all 15 s, against 0.7 to 0.9 s |
 | Slowness, by the mean delay | A slow host has not handed over after 3 s |
+| Slowness, by freezes | An idle host that freezes keeps its groups. Under load nothing changes, because suspicion takes them first |
 | Penalty | A slow host hands its groups to one that has just failed |
 | Its doubling, and its extension during stalls | A host that relapses gets its groups back after 3.3 s each time; one that still stalls gets them too |
 | Balancer | A returning host leads nothing |
@@ -35,6 +36,7 @@ build, which ran the simulator's scripts, the integration tests in virtual time,
 | Fragment window | A small entry beside large ones takes 171 ms; the bound is 150 |
 
 The first schedule for the usual silences, pauses of whole hosts, showed no gain. The allowance for jitter already covers those.
+An idle host does not notice freezes that fall between its ticks: with 300 ms in every 600, the fifth seed had no verdict after 25 s.
 
 ## Kept without a new measurement
 
@@ -42,8 +44,6 @@ The first schedule for the usual silences, pauses of whole hosts, showed no gain
   fails without them. Their figures from real processes are in [admission.md](admission.md),
   [fleet-starvation.md](fleet-starvation.md) and [many-groups.md](many-groups.md).
 - **The window's rule for a saturated host** is in the same position. It fired 27 times in one run at five times the capacity.
-- **The handover of a freezing host** changed nothing for freezes of 62 ms to 3 s, because suspicion takes its groups first. It stays
-  because leadership must follow the verdict that the operator sees.
 - **The two slots for snapshot saves** failed no test. They bound the goroutines and files of a host with many groups.
 - **The hold rule, disk space, staging, shedding, the moves and the client's two** were not switched off here.
 

@@ -14,6 +14,7 @@ A defect outside a function, such as a constant, still gets its own build. The r
 
 The control used to run the whole suite without a defect, which CI does anyway. It now repeats the test, or the seed, that caught
 each defect. A stage that crashes or hangs no longer ends the search, because another schedule may do that before a rule sees the defect.
+A defect may survive 10,000 seeds; after a change of the schedule, the rarest one needed 509.
 The package's own test compiles all copies, so a rename that breaks a replacement fails at once.
 
 ## CI

@@ -35,6 +35,17 @@ func TestHostThatFreezesIsImpairedAndLeadsNothing(t *testing.T) {
 	})
 }
 
+// Without calls no peer suspects the host, so only its own verdict can move its groups before a call meets a freeze.
+func TestIdleHostThatFreezesHandsOverItsGroups(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 4, func(s *script) {
+		s.runFor(5 * electionTimeout)
+		// An idle host sees only the freezes that delay a tick, so each is longer than the tick interval.
+		s.freezeRepeatedly(2, 1100*time.Millisecond, 30*time.Second)
+		s.waitUntil(25*time.Second, "the verdict", func() bool { return s.getImpairment(2) == leadership.ImpairmentFreezing })
+		s.waitUntil(3*electionTimeout, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+	})
+}
+
 func TestOneLongPauseIsNoImpairment(t *testing.T) {
 	runScript(t, getBalancedSettings(5), 1, func(s *script) {
 		s.getHost(2).process.pause(30 * time.Second)
