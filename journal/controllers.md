@@ -45,7 +45,7 @@ An idle host does not notice freezes that fall between its ticks: with 300 ms in
   [fleet-starvation.md](fleet-starvation.md) and [many-groups.md](many-groups.md).
 - **The window's rule for a saturated host** is in the same position. It fired 27 times in one run at five times the capacity.
 - **The two slots for snapshot saves** failed no test. They bound the goroutines and files of a host with many groups.
-- **The hold rule, disk space, staging, shedding, the moves and the client's two** were not switched off here.
+- **The hold rule, congestion, disk space, staging, shedding, the moves and the client's two** were not switched off here.
 
 ## The balancer's weight
 
