@@ -5,6 +5,7 @@ var stagingDefects = []defect{
 	{"staged frame overwrites its predecessor", "wal/staging.go", "l.staging.offset-int64(a.dataStart) >= l.writeOffset", "true"},
 	{"piece overwrites a frame", "wal/staging.go", "&& l.writeOffset < s.offset", ""},
 	{"piece ends within a block", "wal/staging.go", "end -= end % int(l.blockBytes)", ""},
+	{"stale frame in a gap names the segment", "wal/recovery.go", "!hasNext || next.offset == 0", "true"},
 	{"staging never starts a segment", "wal/staging.go", "l.prefersNewSegment = true", ""},
 }
 

@@ -187,8 +187,7 @@ func (r *recovery) findSegments() error {
 	}
 	var candidates []*segment
 	for _, file := range r.files {
-		r.scanner.selectFile(file)
-		first, found, err := r.scanner.readFrame(0)
+		first, found, err := r.findFirstFrame(file)
 		if err != nil {
 			return err
 		}
@@ -205,6 +204,23 @@ func (r *recovery) findSegments() error {
 		r.segments = append(r.segments, candidate)
 	}
 	return nil
+}
+
+// findFirstFrame returns the header of the first valid frame of the newest segment in file.
+//
+// Without a valid frame at offset zero, it reads the whole file. The gap before a staged frame may still hold frames of the
+// file's previous segment. If one of those named the segment, the frames after the damage would count as never written.
+func (r *recovery) findFirstFrame(file *segmentFile) (first frameHeader, found bool, err error) {
+	r.scanner.selectFile(file)
+	for {
+		next, hasNext, err := r.scanner.readFrame(0)
+		if hasNext && (!found || next.segmentNumber > first.segmentNumber) {
+			first, found = next.frameHeader, true
+		}
+		if !hasNext || next.offset == 0 {
+			return first, found, err
+		}
+	}
 }
 
 // visitFrames calls visit for each valid frame of r.segments[position] that is not superseded.
