@@ -23,10 +23,10 @@ func (c *cluster) canLoseBoth(a, b *host) bool {
 	})
 }
 
-const damagedFile = "damaged file"
+const damagedFile, movedImage = "damaged file", "image at a new address"
 
 func drawDataLoss(random *rand.Rand) string {
-	return drawElement(random, "wiped disk", "restored disk", "rolled-back disk", damagedFile)
+	return drawElement(random, "wiped disk", "restored disk", "rolled-back disk", damagedFile, movedImage)
 }
 
 // prepareDataLoss returns a fault that makes victim lose synced data. It needs a settled cluster.
@@ -50,9 +50,13 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 			heal = c.partitionHosts(random, lagging, append([]*host{victim}, current...))
 		}
 		// The lagging hosts are no witnesses of this backup's age, so the victim must notice the restore by itself.
-		if name == "restored disk" {
+		switch name {
+		case "restored disk":
 			backup := c.captureHostImage(victim)
 			replaceData = func() error { return backup.RestoreFiles(false) }
+		case movedImage:
+			backup := c.captureHostImage(victim)
+			replaceData = func() error { return errors.Join(backup.RestoreFiles(true), c.assignAddress(victim.id)) }
 		}
 		time.Sleep(2 * c.ElectionTimeout)
 		defer c.lockHosts(victim)()

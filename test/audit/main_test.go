@@ -66,6 +66,11 @@ func TestForwardedCallsFindNoViolation(t *testing.T) {
 		"faults: uneven latencies", "faults: power loss", "successful reads")
 }
 
+func TestLargeEntriesAndDefaultIOFindNoViolation(t *testing.T) {
+	runNewSeed(t, options{electionTimeout: 500 * time.Millisecond, stageNames: []string{"large-entries", "default-io"}},
+		"faults: power loss", "faults: silent connections", "proposal outcomes: committed")
+}
+
 // TestReplicaChangesFindNoViolation runs one round of one of the remaining stages, since all would take half a minute.
 func TestReplicaChangesFindNoViolation(t *testing.T) {
 	expectedCounts := map[string][]string{

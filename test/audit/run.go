@@ -89,6 +89,8 @@ var stages = []stage{
 	{"many-groups", newManyGroupsCluster, (*cluster).runManyGroupsRound, 0.125, false},
 	{"placement", newManagedCluster, (*cluster).runPlacementScenario, 0.125, true},
 	{"forwarding", newForwardingCluster, (*cluster).runForwardingRound, 0.25, false},
+	{"large-entries", newLargeEntryCluster, (*cluster).runLargeEntryRound, 0.125, false},
+	{"default-io", newDefaultIOCluster, (*cluster).runDefaultIORound, 0.125, false},
 }
 
 // stagesWithoutDatabases create groups again, for which an operator must empty the databases of persistent groups.
@@ -99,6 +101,8 @@ func (s stage) mergeSettings(settings, own node.Settings) node.Settings {
 	settings.MaxPendingBytes = cmp.Or(own.MaxPendingBytes, settings.MaxPendingBytes)
 	settings.CallInterval = max(own.CallInterval, settings.CallInterval)
 	settings.SnapshotPaddingBytes = cmp.Or(own.SnapshotPaddingBytes, settings.SnapshotPaddingBytes)
+	settings.ElectionTimeout = max(own.ElectionTimeout, settings.ElectionTimeout)
+	settings.MaxEntryBytes, settings.UsesDefaultIO = own.MaxEntryBytes, own.UsesDefaultIO
 	settings.IsManaged, settings.HasLatencies = own.IsManaged, own.HasLatencies
 	settings.DisableLeaderBalancing = settings.DisableLeaderBalancing || own.DisableLeaderBalancing
 	if slices.Contains(stagesWithoutDatabases, s.name) {

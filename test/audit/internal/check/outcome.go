@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ func (c *checker) checkErrors() {
 			(call.Outcome != record.NotLeader || !hasClass(record.ClassRetryable)) {
 			c.addViolation("overload", "a proposal refused with ErrOverloaded is not a retryable NotLeader", call)
 		}
+		isOversize := call.Bytes > cmp.Or(call.MaxEntryBytes, record.MaxEntryBytes)
 		isConsistent := call.Text != "" || call.Outcome == record.Committed
 		if isRemoteCall(call) {
 			isConsistent = hasClass(record.ClassNotLeader) == (call.Outcome == record.NotLeader) &&
@@ -54,9 +56,9 @@ func (c *checker) checkErrors() {
 				hasClass(record.ClassApplyTimeout|record.ClassValueUnavailable) ==
 					(call.Outcome == record.Committed && call.Text != "") &&
 				(!hasClass(record.ClassRetryable) || call.Outcome == record.NotLeader) &&
-				(!hasClass(record.ClassTooLarge) || call.Bytes > record.MaxEntryBytes)
+				(!hasClass(record.ClassTooLarge) || isOversize)
 		}
-		if !isConsistent || call.Bytes > record.MaxEntryBytes && call.Outcome != record.NotLeader {
+		if !isConsistent || isOversize && call.Outcome != record.NotLeader {
 			c.addViolation("P1 error", "the error, the outcome and the size disagree", call)
 		}
 	}
@@ -77,6 +79,9 @@ func (g *group) checkOutcomes() {
 	for _, call := range g.events {
 		if call.Kind != record.End || call.Outcome != record.Committed {
 			continue
+		}
+		if call.Bytes > record.MaxEntryBytes {
+			g.Counts["committed entries above 1 MiB"]++
 		}
 		switch applied := g.byEntry[call.Entry]; {
 		case applied == nil && call.Index > lastIndex && call.Time > lastSettledTime:

@@ -27,6 +27,7 @@ var errorClasses = map[error]record.ErrorClass{
 func (r *replica) beginCall(call record.Event) record.Event {
 	call.Kind = record.Begin
 	call.Call = r.node.lastID.Add(1)
+	call.MaxEntryBytes = r.node.MaxEntryBytes
 	call.LocalTerm = r.group.Status().Term
 	r.writeEvent(call)
 	call.Start = record.GetTime()

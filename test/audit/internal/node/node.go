@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -112,17 +113,20 @@ func (n *node) openHost() (err error) {
 	if err := os.MkdirAll(n.DatabaseDirectory, 0o700); err != nil {
 		return err
 	}
-	n.host, err = termraft.Open(termraft.Config{
+	config := termraft.Config{
 		TLS: tlsConfig, AppVersion: appVersion, OnUnknownGroup: onUnknownGroup,
 		Zone: n.Zone, DeadHostTimeout: n.getDeadHostTimeout(),
 		Metadata:  map[string]string{remote.AddressKey: n.RemoteAddress},
 		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
-		ElectionTimeout: n.ElectionTimeout, MaxEntryBytes: record.MaxEntryBytes, MaxPendingBytes: n.MaxPendingBytes,
+		ElectionTimeout: n.ElectionTimeout, MaxPendingBytes: n.MaxPendingBytes,
+		MaxEntryBytes:    cmp.Or(n.MaxEntryBytes, record.MaxEntryBytes),
 		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
-		FS: n.disk, Dial: n.network.dialPeer,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})),
-	})
-	if err != nil {
+	}
+	if !n.UsesDefaultIO {
+		config.FS, config.Dial = n.disk, n.network.dialPeer
+	}
+	if n.host, err = termraft.Open(config); err != nil {
 		return err
 	}
 	for id, voters := range n.InitialVoters {

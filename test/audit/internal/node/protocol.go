@@ -32,6 +32,10 @@ type Settings struct {
 	IsManaged bool
 	// HasLatencies makes the connections follow Links.Latencies.
 	HasLatencies bool
+	// MaxEntryBytes, if set, replaces record.MaxEntryBytes.
+	MaxEntryBytes int
+	// UsesDefaultIO leaves Config.FS and Config.Dial unset. Disk and network faults then have no effect.
+	UsesDefaultIO bool
 }
 
 // IsPersistent reports whether group has a PersistentStateMachine.

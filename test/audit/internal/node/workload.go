@@ -163,7 +163,11 @@ func (r *replica) proposeAsyncCalls(term *termraft.Term, calls []record.Event) {
 	queue := termraft.NewCompletionQueue[int]()
 	for i, payload := range payloads {
 		calls[i].Start = record.GetTime()
-		queue.Add(proposeAsync(payload), i)
+		if term == nil && rand.IntN(2) == 0 {
+			queue.Propose(r.group, payload, i)
+		} else {
+			queue.Add(proposeAsync(payload), i)
+		}
 		clear(payload)
 	}
 	var completions []termraft.Completion[int]

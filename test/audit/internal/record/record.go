@@ -136,7 +136,7 @@ const (
 	ClassRetryable // IsRetryable returned true
 )
 
-// MaxEntryBytes is the Config.MaxEntryBytes of every host.
+// MaxEntryBytes is the Config.MaxEntryBytes of a host, unless its settings have another.
 const MaxEntryBytes = 1 << 20
 
 // ManagedVoterCount is the Placement.VoterCount of every managed group.
@@ -160,6 +160,8 @@ type Event struct {
 	// Entry is the unique id in a proposal's payload. Only the calls of one ProposeOnce sequence number share one.
 	Entry uint64 `json:",omitzero"`
 	Bytes int    `json:",omitzero"`
+	// MaxEntryBytes is set if the host has another limit than the constant.
+	MaxEntryBytes int `json:",omitzero"`
 	// Fence is the number of the Term through which the call was made.
 	Fence uint64 `json:",omitzero"`
 	// LocalTerm is Status.Term before the call, and HasNewTerm says that it was higher at an ErrOverloaded.
