@@ -63,6 +63,14 @@ At the tenfold load the hosts use 70% of their cores, and the busiest more. p50 
   in the allocating core's cache, while a reused one was last written by the other core.
 - **That the hold is half of the latency.** Without it the cores are busier, and calls wait for those instead.
 
+## Open
+
+In the first complete run of `measure-speed`, after touching 28 of the VM's 125 GiB, one of three trials beside the heap was overloaded, and left
+calls unfinished. Two of three with snapshots of 10 MiB had a p99 of 155 and 516 ms, after a warm-up of 17 s. In an earlier run, the first snapshots
+of all groups had taken 16 s, at a p99 of up to 350 ms: five hosts at `SnapshotBytesPerSecond` saturate one disk. We suspect untouched memory and that
+phase, and did not trace either. The script now touches nine tenths of the memory, and warms up for 22 s. The rate limit of snapshots does not react to
+the log's latency.
+
 ## What remains
 
 Ten ms at the tenfold load needs about a third less work for each group and round, so that a collection fits into the idle time. The
