@@ -68,6 +68,8 @@ machines. A host cannot see what its packets cost the tunnel, and we found no in
 With a 50 ms election timeout, a simulator seed refused calls during a graceful handover: admission took the holds for a queue. It now expects
 the measured hold time, and the interval is at most a fiftieth of the election timeout.
 
+The interval has since come to follow the packets' queue too: see [packets](packets.md).
+
 ## Smaller changes
 
 | Change | Gain by itself |
