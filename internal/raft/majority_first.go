@@ -20,6 +20,9 @@ const (
 	PostponedDelay = timing.ET / 32
 	// lateCommitAge is the age of an uncommitted batch at which the leader no longer relies on the fastest followers.
 	lateCommitAge = timing.ET / 128
+	// maxMajorityDelay bounds the gap before a batch, and the time in which the fastest followers have answered. Without
+	// a next batch to reveal a late commit, or on a slow link, a fault would cost more than the packets.
+	maxMajorityDelay = timing.ET / 64
 	// postponedBytesDivisor bounds the postponed messages of a link by a fraction of Limits.AppendBytes, so that they
 	// fill no window.
 	postponedBytesDivisor = 4
@@ -32,8 +35,8 @@ const allLinks = ^uint64(0)
 type majority struct {
 	// fastest has the bits of the links that were first to answer a recent batch to all, or is zero.
 	fastest uint64
-	// measuredAt is when the last batch to all was sent.
-	measuredAt time.Duration
+	// sentAt is when the last batch was sent, and measuredAt the last to all.
+	sentAt, measuredAt time.Duration
 }
 
 // selectUrgentLinks returns the bits of the links to which the open batch of s must leave now. An origin needs more
@@ -41,7 +44,9 @@ type majority struct {
 func (e *Environment) selectUrgentLinks(s *stream) uint64 {
 	m := &s.majority
 	isRecent := m.fastest != 0 && e.Now-m.measuredAt < PostponedDelay.ToDuration(e.ElectionTimeout)
-	if e.HasPacketBacklog && isRecent && s.open.awaitedBy == 0 && !e.isCommitLate() {
+	isFrequent := e.Now-m.sentAt < maxMajorityDelay.ToDuration(e.ElectionTimeout)
+	m.sentAt = e.Now
+	if e.HasPacketBacklog && isRecent && isFrequent && s.open.awaitedBy == 0 && !e.isCommitLate() {
 		return m.fastest
 	}
 	m.measuredAt = e.Now
@@ -61,9 +66,13 @@ func (e *Environment) isCommitLate() bool {
 }
 
 // recordAnswer notes that the link at index has acknowledged b.
-func (b *sentBatch) recordAnswer(index int) {
+func (e *Environment) recordAnswer(b *sentBatch, index int) {
 	b.answers |= 1 << index
-	if b.measures != nil && bits.OnesCount64(b.answers) == b.quorumCount {
+	if b.measures == nil || bits.OnesCount64(b.answers) != b.quorumCount {
+		return
+	}
+	b.measures.fastest = 0
+	if e.Now-b.sentAt < maxMajorityDelay.ToDuration(e.ElectionTimeout) {
 		b.measures.fastest = b.answers
 	}
 }

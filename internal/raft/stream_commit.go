@@ -98,7 +98,7 @@ func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
 	if b.answers == 0 {
 		e.sender.answered.Push(b)
 	}
-	b.recordAnswer(slices.Index(b.links, from))
+	e.recordAnswer(b, slices.Index(b.links, from))
 	for i := range b.records {
 		record := &b.records[i]
 		if !m.Includes(i) || !record.isCurrent() {
