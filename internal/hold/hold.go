@@ -19,6 +19,9 @@ const (
 	// maxBacklogCount is the longest interval in multiples of the queue delay beyond that. A call waits about one
 	// interval in all, but meets the queue in several round trips, and the queue's tail is much longer than its mean.
 	maxBacklogCount = 5
+	// A round of amortizedCallCount calls spends more on their bytes than on its packets, so a longer one would only
+	// lengthen the queue. The backlog's interval falls to zero over the taperCallCount calls before that.
+	amortizedCallCount, taperCallCount = 192, 96
 	// TimerResolution is the shortest sleep of an idle Go process. A timer would overshoot a shorter interval.
 	TimerResolution = time.Millisecond
 	// fullCallCount is the number of other calls in flight at which the interval is longest.
@@ -33,6 +36,7 @@ func ComputeInterval(callCount int, roundCost, queueDelay time.Duration) time.Du
 	otherCount := min(max(callCount-1, 0), fullCallCount)
 	interval := min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
 	backlogInterval := (queueDelay - usualQueueDelay) * time.Duration(min(otherCount, maxBacklogCount))
+	backlogInterval = backlogInterval * time.Duration(min(max(amortizedCallCount-callCount, 0), taperCallCount)) / taperCallCount
 	return max(interval, min(backlogInterval, MaxCongestedInterval))
 }
 

@@ -33,9 +33,11 @@ func TestIntervalFollowsTheQueueDelay(t *testing.T) {
 	}{
 		"lone call":   {1, time.Second, 0},
 		"two calls":   {2, usualQueueDelay + 2*millisecond, 2 * millisecond},
-		"many calls":  {1000, usualQueueDelay + 2*millisecond, 10 * millisecond},
-		"short queue": {1000, usualQueueDelay, 2 * millisecond},
-		"long queue":  {1000, time.Second, MaxCongestedInterval},
+		"many calls":  {50, usualQueueDelay + 2*millisecond, 10 * millisecond},
+		"large round": {144, usualQueueDelay + 2*millisecond, 5 * millisecond},
+		"full round":  {1000, time.Second, 2 * millisecond},
+		"short queue": {50, usualQueueDelay, 2 * millisecond},
+		"long queue":  {50, time.Second, MaxCongestedInterval},
 	} {
 		if actual := ComputeInterval(test.callCount, millisecond, test.queueDelay); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)

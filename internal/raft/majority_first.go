@@ -23,6 +23,8 @@ const (
 	// maxMajorityDelay bounds the gap before a batch, and the time in which the fastest followers have answered. Without
 	// a next batch to reveal a late commit, or on a slow link, a fault would cost more than the packets.
 	maxMajorityDelay = timing.ET / 64
+	// A batch above this fraction of Limits.AppendBytes costs more in bytes than in packets, and is not postponed.
+	smallBatchDivisor = 16
 	// postponedBytesDivisor bounds the postponed messages of a link by a fraction of Limits.AppendBytes, so that they
 	// fill no window.
 	postponedBytesDivisor = 4
@@ -46,7 +48,8 @@ func (e *Environment) selectUrgentLinks(s *stream) uint64 {
 	isRecent := m.fastest != 0 && e.Now-m.measuredAt < PostponedDelay.ToDuration(e.ElectionTimeout)
 	isFrequent := e.Now-m.sentAt < maxMajorityDelay.ToDuration(e.ElectionTimeout)
 	m.sentAt = e.Now
-	if e.HasPacketBacklog && isRecent && isFrequent && s.open.awaitedBy == 0 && !e.isCommitLate() {
+	isSmall := len(s.encoded) < e.Limits.AppendBytes/smallBatchDivisor
+	if e.HasPacketBacklog && isRecent && isFrequent && isSmall && s.open.awaitedBy == 0 && !e.isCommitLate() {
 		return m.fastest
 	}
 	m.measuredAt = e.Now
