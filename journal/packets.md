@@ -74,8 +74,8 @@ At the tenfold load three hosts with a round every 3 ms want 4,000 packets a sec
 longer as the interval grows. A proportional rule therefore fed itself. The delay of the control lane and the lateness of the loop's timer were no
 better signals: the first had the same values, and the second is 0.5 ms on any idle Go process.
 
-On two cores at 200,000/s, blocking, p99 was 88 and 102 against 381, 151 and 85, and p50 35 and 58 against 38, 32 and 28.
-ASYNC
+**Large rounds are left alone.** With `ProposeAsync` at 240,000/s on two cores, the rule doubled p99: 55, 49, 52 against 28, 29, 26. That queue comes from
+bytes, which a longer round does not save. The backlog's interval now falls to zero between 96 and 192 calls in a round.
 
 Twice the gain, and all of it from the second call on, lowered p99 at 900/s from 52-67 to 45-52, and raised p50 by 1-2 ms. We did not take it, because two-core
 machines would then lengthen their rounds at every small disturbance.
@@ -90,11 +90,13 @@ We switched variants every 2 s within one run on each set. Cells are the medians
 | | Hot | 1,200/s, zipf 1.5 |
 |---|---|---|
 | To all (two series) | 52, 67, 41; 54, 66, 42 | 53, 58, 48; 54, 53, 52 |
-| To two, only within 12 ms of the previous batch | 42, 44, 37 | 46, 50, 45 |
-| **To two** | 40, 41, 36 | 44, 46, 44 |
+| **To two, only within 12 ms of the previous batch** (16 ms is kept) | 42, 44, 37 | 46, 50, 45 |
+| To two | 40, 41, 36 | 44, 46, 44 |
 | To three | 38, 43, 39 | 47, 49, 46 |
 
-We had expected waiting for two fixed followers to lengthen the tail. The price is that an entry is on only three disks for up to 31 ms, and that a call can wait
+In calm runs, waiting for two fixed followers did not lengthen the tail as we had expected. With a lossy machine at 900/s it did: p99 was 200-214 against
+84-160. So a batch is now postponed only within 16 ms of the previous one, and if the two have answered within that time; p99 was then 143-176 against 128-330.
+After a cut, the longest gap was 357-540 against 351-438, probably because the followers with shorter logs cannot win. The remaining price is that an entry is on only three disks for up to 31 ms, and that a call can wait
 that long if one of the two fails. A lone entry after a pause still goes to all: saving its packets would need delays of 100 ms.
 
 ## What gained nothing
@@ -109,8 +111,20 @@ that long if one of the two fails. A lone entry after a pause still goes to all:
 
 ## Faults
 
-At 900/s on the one-core sets, with a fault on one machine in each phase, three runs each before the last change: the longest gaps were 156-266 ms after a kill
+At 900/s on the one-core sets, with a fault on one machine in each phase, three runs each without a majority first: the longest gaps were 156-266 ms after a kill
 (df178fe: 202-327), 283-339 after a cut (354-576), 370-533 after a pause (381-489) and 305-332 with a lossy machine (303-352).
+
+On loopback, on an 8-core VM, two runs each; p99 / longest gap:
+
+| Scenario | df178fe | With all changes but the last two limits |
+|---|---|---|
+| `short-pauses` | 13 / 111, 11 / 136 | 11 / 109, 9 / 97 |
+| `lossy-and-flapping` | 27 / 224, 21 / 160 | 24 / 151, 18 / 170 |
+| `two-lossy-hosts` | 22 / 208, 16 / 189 | 22 / 217, 16 / 152 |
+| `broken-link-embedded` | 13 / 160, 5 / 155 | 12 / 157, 4 / 155 |
+| `kill`, cut to 5 s: the gap in six runs | 36-73 | 35-48 |
+
+One full run of `kill` before that had a gap of 142 ms against 55. We did not find out why.
 
 ## Not tried
 
