@@ -30,8 +30,6 @@ type Registry struct {
 	hasMetOriginal bool
 
 	hasNewAddress bool
-	// formerAddresses holds the peers' addresses from before the move, if this run has a new address.
-	formerAddresses map[wire.HostID][]string
 	// joinsFromNewAddress is set by NewRegistry, and joinOnce guards a later call of RegistryConfig.OnJoinFromNewAddress.
 	joinsFromNewAddress bool
 	joinOnce            sync.Once
@@ -46,6 +44,8 @@ type RegistryConfig struct {
 	Host wire.HostID
 	// Address is the one that the host announces, or empty.
 	Address string
+	// IsOwnAddress, if set, reports whether another address than Address leads to this host's listener too.
+	IsOwnAddress func(address string) bool
 	// Peers holds the configured addresses.
 	Peers map[wire.HostID]string
 	// OnChange is called when there is something to store. It must not block.
@@ -83,7 +83,8 @@ type registryContent struct {
 	IsCopy bool `json:"copy,omitempty"`
 	// IsClone says that the host is known to be a copy: its original ran at the same time, or it has had a leader
 	// among the copies. It implies IsCopy.
-	IsClone bool `json:"clone,omitempty"`
+	IsClone bool   `json:"clone,omitempty"`
+	Branch  branch `json:"branch,omitzero"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`

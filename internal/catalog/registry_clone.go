@@ -18,6 +18,7 @@ func (r *Registry) markAsClone() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.hasNewAddress && !r.content.IsNew && !r.content.IsClone {
+		r.content.Branch.IsPending = r.content.Branch.IsPending || !r.content.IsCopy
 		r.content.markAsCopy()
 		r.content.IsClone = true
 		r.hasMetOriginal = false
@@ -33,7 +34,7 @@ func (r *Registry) isClone() bool {
 	return r.content.IsClone
 }
 
-// checkCloneStatus fails if one of this host and host, which has sent g, is a clone, and the other is no copy.
+// checkCloneStatus fails if one of this host and host, which has sent g, is a clone, and the other is its original.
 func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
 	if g.IsClone && g.Address == r.config.Peers[host] {
 		r.markAsClone()
@@ -46,7 +47,7 @@ func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
 	case g.IsClone && !own.IsCopy && (!own.IsNew || r.hasMetOriginal):
 		return describeClone(host)
 	}
-	return nil
+	return r.content.checkBranch(r.config.Host, host, g)
 }
 
 func describeClone(host wire.HostID) error {

@@ -16,7 +16,7 @@ func (r *Registry) compareAddresses() {
 	c, config := &r.content, &r.config
 	// A release with protocol version 4 stores no Address.
 	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
-	r.hasNewAddress = previous != "" && previous != config.Address
+	r.hasNewAddress = previous != "" && previous != config.Address && (config.IsOwnAddress == nil || !config.IsOwnAddress(previous))
 	formerAddresses := c.listKnownAddresses()
 	var hasUnmovedPeer, hasMovedPeer, isPreviousReassigned bool
 	for host, address := range config.Peers {
@@ -28,12 +28,14 @@ func (r *Registry) compareAddresses() {
 	}
 	// No original runs at an address that the operator has given to another host.
 	if r.hasNewAddress && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0 {
-		r.formerAddresses = formerAddresses
 		r.joinsFromNewAddress = hasUnmovedPeer
 		c.HasMoved = !hasUnmovedPeer
 	}
 	if !hasUnmovedPeer && (config.Address == "" && hasMovedPeer || config.Address != "" && r.hasNewAddress) {
 		c.markAsCopy()
+		c.Branch.IsPending = true
+	} else if c.IsAdopted {
+		c.Branch = c.Branch.reopen()
 	}
 	r.hasNewAddress = r.hasNewAddress || c.IsAdopted && c.IsCopy // an adopted clone can be found to be one again
 	c.IsAdopted = false
@@ -71,9 +73,9 @@ func (r *Registry) compareCopyStatus(g *greeting) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.hasMetOriginal = r.hasMetOriginal || g.isOriginal() && !r.content.IsClone
-	isCopy := !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
-	if isCopy != r.content.IsCopy {
-		r.content.IsCopy = isCopy
+	wasCopy := r.content.IsCopy
+	r.content.IsCopy = !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
+	if r.content.joinBranch(g, wasCopy) || r.content.IsCopy != wasCopy {
 		r.contacts = nil
 		r.revision++
 		r.config.OnChange()

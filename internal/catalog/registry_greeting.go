@@ -15,10 +15,11 @@ type greeting struct {
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
 	// Process is random for each run of the host. Protocol version 4 has none.
 	Process uint64 `json:"process,omitempty"`
-	// DirectoryToken, IsCopy and IsClone are those of registryContent.
+	// DirectoryToken, IsCopy, IsClone and Branch are those of registryContent.
 	DirectoryToken uint64 `json:"token,omitempty"`
 	IsCopy         bool   `json:"copy,omitempty"`
 	IsClone        bool   `json:"clone,omitempty"`
+	Branch         branch `json:"branch,omitzero"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
 }
@@ -33,7 +34,7 @@ func (r *Registry) GetGreeting() []byte {
 	return encodeJSON(&greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
-		DirectoryToken: r.content.DirectoryToken,
+		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch,
 	})
 }
 
@@ -58,7 +59,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
-	r.joinUnmovedHost(host, &g)
+	r.joinUnmovedHost(&g)
 	r.compareCopyStatus(&g)
 	if g.Address != "" {
 		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })

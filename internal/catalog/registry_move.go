@@ -1,10 +1,6 @@
 package catalog
 
-import (
-	"slices"
-
-	"github.com/lorimer-scheduling/termraft/internal/wire"
-)
+import "github.com/lorimer-scheduling/termraft/internal/wire"
 
 // Nothing tells a volume that has moved from an image whose original is down. So a directory at a new address never
 // votes, with the replica ids that it had before, beside a host that has not moved. It takes new ones first, which the
@@ -15,10 +11,10 @@ import (
 // The loop must then begin with a loop.JoinFromNewAddress.
 func (r *Registry) JoinsFromNewAddress() bool { return r.joinsFromNewAddress }
 
-// joinUnmovedHost gives up the replica ids of a directory that has moved, if host, which has sent g, has not.
-func (r *Registry) joinUnmovedHost(host wire.HostID, g *greeting) {
+// joinUnmovedHost gives up the replica ids of a directory that has moved, if the host that has sent g has not.
+func (r *Registry) joinUnmovedHost(g *greeting) {
 	r.mutex.Lock()
-	isDue := r.content.HasMoved && (g.isOriginal() || slices.Contains(r.formerAddresses[host], g.Address))
+	isDue := r.content.HasMoved && (g.isOriginal() || g.hasBranch() && r.content.Branch.hasLeft(g.Branch))
 	r.mutex.Unlock()
 	if !isDue || r.config.OnJoinFromNewAddress == nil {
 		return
@@ -41,8 +37,13 @@ func (a *Agent) separateCopy() {
 func (r *Registry) markCopyAsClone() (hasChanged bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if hasChanged = r.content.IsCopy && !r.content.IsClone; hasChanged {
-		r.content.IsClone = true
+	c := &r.content
+	if hasChanged = c.IsCopy && (!c.IsClone || c.Branch.IsPending); hasChanged {
+		c.IsClone = true
+		if c.Branch.IsPending {
+			c.Branch = branch{Depth: c.Branch.Depth + 1}
+			c.HasMoved = false
+		}
 		r.revision++
 	}
 	return hasChanged

@@ -19,7 +19,8 @@ import (
 func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
-		OnChange: h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchGreetings: h.fetchGreetings,
+		IsOwnAddress: h.config.isOwnAddress,
+		OnChange:     h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchGreetings: h.fetchGreetings,
 		OnDuplicateID: func(err error) { h.config.Logger.Error("another process has this host's id", "error", err) },
 		OnJoinFromNewAddress: func() {
 			<-h.duplicateCheck.engineStarted

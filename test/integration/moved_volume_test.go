@@ -241,3 +241,85 @@ func addAlias(config *termraft.Config, peer hostID) {
 		return dial(ctx, host, dialed)
 	}
 }
+
+// moveCluster restarts all hosts at once, at addresses that begin with prefix.
+func (c *directoryCluster) moveCluster(prefix string) {
+	c.Helper()
+	c.stopAllHosts()
+	for _, host := range c.hostIDs {
+		c.addresses[host] = fmt.Sprintf("%s%d.invalid:1", prefix, host)
+	}
+	c.startHosts(c.hostIDs...)
+	c.waitForVoters(c.hostIDs...)
+}
+
+func TestMovedClusterReturnsToItsAddressesOneHostAtATime(t *testing.T) {
+	runVariants(t, map[string][]string{"one move": {"first"}, "two moves": {"first", "second"}}, func(t *testing.T, prefixes []string) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			var formerAddresses map[hostID]string
+			for _, prefix := range prefixes {
+				formerAddresses = maps.Clone(c.addresses)
+				c.moveCluster(prefix)
+			}
+			for _, host := range c.hostIDs {
+				delete(c.addresses, host)
+				if address, isSet := formerAddresses[host]; isSet {
+					c.addresses[host] = address
+				}
+				c.restartHosts(host)
+				c.waitForVoters(c.hostIDs...)
+			}
+			c.expectCommandsEverywhere("first")
+		})
+	})
+}
+
+func TestCopyOfAMovedClusterThatHasCommittedAloneNeverJoinsIt(t *testing.T) {
+	runVariants(t, map[string]bool{"images": false, "adopted copies": true}, func(t *testing.T, isAdopted bool) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.moveCluster("moved")
+			c.stopHosts(1)
+			copied := c.copyCluster()
+			if isAdopted {
+				copied.adoptHosts(c.hostIDs...)
+			}
+			copied.startHosts(c.hostIDs...)
+			copied.waitForVoters(c.hostIDs...)
+			copied.commitCommand(1, 1, "drill")
+			copied.stopAllHosts()
+			copied.addresses[2], copied.addresses[3] = c.addresses[2], c.addresses[3]
+			copied.startHosts(1)
+			copied.expectNoAnswers(1, 1)
+			c.commitCommand(2, 1, "second")
+			c.startHosts(1)
+			c.waitForVoters(c.hostIDs...)
+			c.expectCommandsEverywhere("first", "second")
+			c.expectNoIdentityResets()
+		})
+	})
+}
+
+// The majority has a leader before the third host starts, so it looks like a copy of that host's cluster.
+func TestHostThatWasLeftBehindIsAdmittedOnceTheMovedHostsAreAdopted(t *testing.T) {
+	runVariants(t, map[string]bool{"first move": false, "second move": true}, func(t *testing.T, hasMovedBefore bool) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			if hasMovedBefore {
+				c.moveCluster("moved")
+			}
+			c.stopAllHosts()
+			c.addresses[1], c.addresses[2], c.hostIDs = "later1.invalid:1", "later2.invalid:1", listHosts(1, 2)
+			c.startHosts(1, 2)
+			c.waitForVoters(1, 2)
+			c.commitCommand(1, 1, "second")
+			c.hostIDs = listHosts(1, 3)
+			c.startHosts(3)
+			c.expectNoAnswers(1, 3)
+			c.adoptHosts(1, 2)
+			c.startHosts(1, 2)
+			c.waitForVoters(c.hostIDs...)
+			c.restartHosts(c.hostIDs...)
+			c.waitForVoters(c.hostIDs...)
+			c.expectCommandsEverywhere("first", "second")
+		})
+	})
+}
