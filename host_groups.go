@@ -64,6 +64,11 @@ func (h *Host) StoredGroups() []GroupID {
 	return convertIDs[GroupID](h.core.ListStoredGroups())
 }
 
+// StartingGroups returns, in ascending order, the stored groups that [Config].OnUnknownGroup has yet to start.
+func (h *Host) StartingGroups() []GroupID {
+	return convertIDs[GroupID](h.core.ListStartingGroups())
+}
+
 // DeleteGroup stops this host's replica of a group and deletes its data. Remove the host from the group first, or the
 // group counts it as a lost disk. [Host.DestroyGroup] deletes a group on all hosts.
 // If the group is started again, its status is Removed once a member confirms that, and until then it is not ready.

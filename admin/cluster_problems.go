@@ -168,7 +168,7 @@ func (m *clusterModel) supersedesLocalProblem(kind ProblemKind) bool {
 func (m *clusterModel) listProblems() []Problem {
 	problems := append(m.problems.listProblems(), m.localProblems.listProblems()...)
 	for _, problem := range m.local.Problems {
-		if problem.GroupCount > 0 && problem.Kind != ProblemStopped {
+		if problem.GroupCount > 0 && problem.Kind != ProblemStopped && problem.Kind != ProblemStarting {
 			continue // see addLocalReplica
 		}
 		if problem.Kind == ProblemCatalogNoMajority && len(m.problems[ProblemNoMajority]) > 0 {

@@ -31,6 +31,7 @@ const (
 	ProblemJobStuck       ProblemKind = "job_stuck"
 	ProblemJobFailing     ProblemKind = "job_failing"
 	ProblemRecovering     ProblemKind = "recovering"
+	ProblemStarting       ProblemKind = "starting"
 	ProblemLagging        ProblemKind = "lagging"
 	ProblemSlowHost       ProblemKind = "slow_host"
 	ProblemSlowApply      ProblemKind = "slow_apply"
@@ -82,6 +83,7 @@ var problemClasses = []problemClass{
 	{ProblemJobStuck, SeverityWarning, "The log has the job's stack. This host avoids leading until the job returns."},
 	{ProblemJobFailing, SeverityWarning, "The job restarts with backoff. Five failures in a row move the leadership."},
 	{ProblemRecovering, SeverityWarning, "The replica votes again once it has caught up. Stop no other host."},
+	{ProblemStarting, SeverityWarning, "The host starts them by itself. Stop no other host until it has."},
 	{ProblemSlowHost, SeverityWarning, "Check that host's cores, memory, disk and network. Other hosts lead meanwhile."},
 	{ProblemSlowApply, SeverityWarning, "Make Apply faster, implement BatchApplier, or split the group."},
 	{ProblemLagging, SeverityWarning, "Check that host's disk, network and state machine."},

@@ -98,6 +98,7 @@ func buildStatus(ctx context.Context, host *termraft.Host, q query) *Status {
 
 // inspectHost reads the published state of every group. The status lists none of them.
 func inspectHost(ctx context.Context, host *termraft.Host) (*Status, []*groupRow) {
+	startingIDs := host.StartingGroups() // first, so that a group which starts meanwhile is in one of the lists
 	groups := host.Groups()
 	b := diagnoseHost(ctx, host, groups)
 	var rows []*groupRow
@@ -105,7 +106,9 @@ func inspectHost(ctx context.Context, host *termraft.Host) (*Status, []*groupRow
 		rows = append(rows, b.addGroup(group))
 	}
 	for _, id := range host.StoredGroups() {
-		if _, isRunning := host.Group(id); !isRunning {
+		if _, isStarting := slices.BinarySearch(startingIDs, id); isStarting {
+			b.problems.addFinding(finding{kind: ProblemStarting, summary: "The group is stored and has not started yet"}, id)
+		} else if _, isRunning := host.Group(id); !isRunning {
 			b.problems.addFinding(finding{kind: ProblemStopped, summary: "The group is stored and not running"}, id)
 		}
 	}

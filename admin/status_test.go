@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"testing"
@@ -251,6 +252,43 @@ func TestStatusOfSurvivorDoesNotBlameGroupThatItHasLeft(t *testing.T) {
 		status := waitForProblems(t, cluster, 1, "leaderless:1 catalog_no_majority:0 unconfirmed:1")
 		if groups := status.Problems[0].SampleGroups; groups[0] != 1 {
 			t.Errorf("the leaderless groups are %v, expected group 1", groups)
+		}
+	})
+}
+
+func TestHostIsUnhealthyUntilOnUnknownGroupHasBeenAskedForItsStoredGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := termraft.Config{
+			ClusterID: "test", HostID: 1, DataDir: "/data", FS: vfs.NewMemory(), Logger: slog.New(slog.DiscardHandler),
+			OnUnknownGroup: func(id termraft.GroupID) (termraft.GroupConfig, bool) {
+				return termraft.GroupConfig{ID: id, StateMachine: diagnosistest.Machine{}}, id == 1
+			},
+		}
+		openHost := func() *termraft.Host {
+			listener, err := memnet.New().Listen("host1.invalid:1")
+			require.NoError(t, err)
+			config.Listener, config.InsecurePlaintext = listener, true
+			host, err := termraft.Open(config)
+			require.NoError(t, err)
+			return host
+		}
+		host := openHost()
+		require.NoError(t, host.InitCluster(t.Context()))
+		for id := range termraft.GroupID(2) {
+			_, err := host.StartGroup(termraft.GroupConfig{
+				ID: id + 1, InitialVoters: []termraft.HostID{1}, StateMachine: diagnosistest.Machine{},
+			})
+			require.NoError(t, err)
+		}
+		require.NoError(t, host.WaitReady(t.Context()))
+		require.NoError(t, host.Close())
+
+		host = openHost()
+		defer func() { require.NoError(t, host.Close()) }()
+		status := fetchStatus(t, host, "")
+		expectParts(t, formatProblems(&status), "starting:2")
+		if status = waitForHostProblems(t, host, "stopped:1"); !status.Healthy || len(status.Groups) != 1 {
+			t.Errorf("the status is %+v, expected a healthy host with 1 group", status)
 		}
 	})
 }

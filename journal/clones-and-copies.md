@@ -112,3 +112,30 @@ to start the hosts on the directories that they used last, and `recover` gives t
 
 A peer with protocol version 4 stores one watermark for a host. It can witness either the empty run or the volume, whatever the host
 sends, and withholding the former would hide a rollback. Only upgrading that peer ends the false reset.
+
+## Addresses that change in ordinary life
+
+A review ran address changes on real processes under load. No acknowledged write was lost, but these stopped a healthy cluster.
+
+| Steps | Result | Change |
+|---|---|---|
+| Another spelling of every address, in a quick rolling restart, on two hosts at once, or with a sole voter | A majority took new ids | A previous address that resolves to the host's own listener is no move |
+| A cluster moves as a whole, and one host moves back | The others took it for their original, and all took new ids | Branches |
+| A cluster moves as a whole; a drill on it runs, and one drill host gets its `Peers` | Both were marked as copies, so it was admitted. Its watermarks cost the other hosts their ids, beyond adoption | Branches |
+
+A *branch* counts how often a copy has had a leader after leaving all the addresses that it knew. Hosts of different depths refuse each other.
+It replaces the comparison of a peer's address with the one from before the move, which lasted one run and took a host that had returned for one that had stayed.
+
+| Option for a spelling | Verdict |
+|---|---|
+| A name that extends the previous one | `alpha` and `alpha.drill` may be different machines |
+| Both names resolve to one IP address | So do all names behind one proxy, and an image may keep its `/etc/hosts` |
+| Dial the previous address, and compare the process | Needs the transport before the loop knows its replica ids |
+| **The previous name resolves to an address of the listener** | Chosen. A stale DNS record only makes it a move |
+
+What remains:
+
+- A real move of a majority, including a rolling restart that does not wait for `/ready`, stops its groups until `adopt`. Keeping the ids once every
+  other voter has answered would cover sole voters and groups of two, but not two hosts that move within one handshake.
+- A leader with protocol version 4 may promote two moved voters at once. One group of six then stayed in a joint membership after `adopt`, and needed `recover`.
+- A drill on images from before a whole cluster's move has that cluster's depth.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,9 @@ func addConfirmFlag(command *cobra.Command, isConfirmed *bool) {
 
 func (c *clusterChange) execute(command *cobra.Command) error {
 	client, statuses, err := c.flags.selectClient(command.Context(), c.host)
+	if err == nil && c.needsInitializedHost() && !slices.ContainsFunc(statuses, isInitialized) {
+		client, statuses, err = c.waitForInitializedHost(command)
+	}
 	if err == nil {
 		err = c.checkHost(command.Context(), client, statuses)
 	}
@@ -59,6 +63,24 @@ func (c *clusterChange) execute(command *cobra.Command) error {
 		return err
 	}
 	return c.flags.printResult(command, result, func(output *strings.Builder) { fmt.Fprintln(output, c.successText) })
+}
+
+func (c *clusterChange) needsInitializedHost() bool {
+	return c.action != admin.ActionInitCluster && c.action != admin.ActionRemovePeerAddress
+}
+
+// waitForInitializedHost is selectClient for hosts that may be about to join their cluster.
+func (c *clusterChange) waitForInitializedHost(command *cobra.Command) (client *adminClient, statuses []*admin.Status, err error) {
+	const cause = "no host of --address has joined an initialized cluster; a new cluster needs `termraft init`"
+	command.PrintErrf("Waiting for up to %v, because %s.\n", c.flags.timeout, cause)
+	pollUntil(command.Context(), time.Now().Add(c.flags.timeout), func() bool {
+		client, statuses, err = c.flags.selectClient(command.Context(), c.host)
+		if err == nil && !slices.ContainsFunc(statuses, isInitialized) {
+			err = attentionError{errors.New(cause)}
+		}
+		return err == nil
+	})
+	return client, statuses, err
 }
 
 // checkHost refuses an unknown subject, and the declaration that a running host is lost.

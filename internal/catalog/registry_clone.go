@@ -51,8 +51,9 @@ func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
 }
 
 func describeClone(host wire.HostID) error {
-	return fmt.Errorf("host %d is a copy that has run beside its original or without it, so it connects only to other copies; if it is "+
-		"to replace the original, stop both, and empty its data directory or run `termraft adopt` (AdoptDataDir) on it", host)
+	return fmt.Errorf("host %d is a copy that has run beside its original or without it, so it connects only to other copies; if it has "+
+		"only moved, or is to replace the original, stop it and any original, and run `termraft adopt` (AdoptDataDir) on it; "+
+		"with an empty data directory it joins too", host)
 }
 
 // disconnectClone ends the connections that the host had made before it was found to be a clone.

@@ -21,6 +21,8 @@ type groupEntry struct {
 	isStored bool
 	// isStoppedByProgram keeps Config.NewUnknownReplica from starting the group.
 	isStoppedByProgram bool
+	// isDeclined says that Config.NewUnknownReplica has been called since the last run, and has started none.
+	isDeclined bool
 
 	deletion deletionState
 	// isDeletedByProgram says that DeleteGroup has been called since the last run, so that the next one need not report it.

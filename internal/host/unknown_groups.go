@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -53,6 +54,7 @@ func (h *Host) startUnknownGroups() {
 	for ids := h.unknownGroups.takeWaiting(); len(ids) > 0; ids = h.unknownGroups.takeWaiting() {
 		for _, id := range ids {
 			err := guard.Call(func() error { return h.startUnknownGroup(id) })
+			h.markDeclinedUnlessRunning(id)
 			h.endReplicaRequest(id)
 			if err != nil && !errors.Is(err, ErrGroupRunning) && !h.isClosed.Load() {
 				h.Engine.Log(loop.LogRecord{
@@ -61,6 +63,38 @@ func (h *Host) startUnknownGroups() {
 			}
 		}
 	}
+}
+
+func (h *Host) markDeclinedUnlessRunning(id wire.GroupID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if entry := h.groups[id]; entry != nil && entry.run == nil {
+		entry.isDeclined = true
+	}
+}
+
+// ListStartingGroups returns the stored groups that Config.NewUnknownReplica has yet to start, in ascending order.
+func (h *Host) ListStartingGroups() []wire.GroupID {
+	if h.config.NewUnknownReplica == nil {
+		return nil
+	}
+	ids := h.listGroups(func(entry *groupEntry) bool {
+		return entry.isStored && entry.run == nil && !entry.isStoppedByProgram && !entry.isDeclined
+	})
+	if len(ids) == 0 {
+		return nil
+	}
+	var missing []wire.GroupID
+	var err error
+	h.Agent.Use(func(agent *catalog.Agent) { missing, err = agent.ListMissingGroups() })
+	if err != nil { // the agent has not decided yet which of them list this host
+		return ids
+	}
+	slices.Sort(missing)
+	return slices.DeleteFunc(ids, func(id wire.GroupID) bool {
+		_, isMissing := slices.BinarySearch(missing, id)
+		return !isMissing
+	})
 }
 
 // isStartedOrStopped reports whether a group runs, or the program has stopped it.

@@ -10,7 +10,8 @@ import (
 )
 
 const lostMajorityAdvice = "start each host on the directory that it used last, and mount any missing volumes; " +
-	"otherwise adopt the copied or moved directories, or recover the group from the remaining replicas"
+	"otherwise stop the hosts whose directories were copied or have new addresses, and run `termraft adopt` (AdoptDataDir) " +
+	"on those; as the last resort, recover the group from the remaining replicas"
 
 var leaderlessErrors = [...]error{
 	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data, has moved it to a new " +
