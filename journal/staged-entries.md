@@ -47,6 +47,9 @@ Its own gain was not separated from the noise.
   the cause of the difference is not established.
 - **That pieces may end anywhere.** The model of a disk that destroys every block that it is writing showed that the last, partial block
   must go with the frame's end.
+- **That recovery could stay as it was.** In a recycled file the gap keeps valid frames of the old segment. A review by another model found that
+  damage to all frames before the gap made recovery take the file for that old segment, and drop the newest one without reporting a loss.
+  `findFirstFrame` now handles that. 7fc4405 lacks the fix, so after a rollback only the progress marker and the peers reveal such damage.
 
 ## The price
 

@@ -34,9 +34,10 @@ type inbox struct {
 }
 
 type inputBuffer struct {
-	input      loop.Input
-	arena      []byte // holds the data of the frames that are not owned
-	frameBytes int
+	input         loop.Input
+	arena         []byte // holds the data of the frames that are not owned
+	frameBytes    int
+	arenaNeededAt time.Duration
 }
 
 func (b *inbox) initialize() {
@@ -72,7 +73,7 @@ func (b *inbox) take(planStep func(time.Duration, []loop.Event) loop.Holds) (inp
 	if b.filling == spare {
 		spare = &b.buffers[1]
 	}
-	spare.reset()
+	spare.reset(b.takenAt)
 	<-b.wake
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -104,12 +105,18 @@ func (b *inbox) takeEvents(spare []loop.Event) []loop.Event {
 	return events
 }
 
-func (buffer *inputBuffer) reset() {
+// An arena above maxIdleArenaBytes is freed once no take has needed a sixteenth of it for arenaLifetime.
+const maxIdleArenaBytes, arenaLifetime = 256 << 10, 500 * time.Millisecond
+
+func (buffer *inputBuffer) reset(now time.Duration) {
 	input := &buffer.input
 	input.Events, input.Applied = loop.Reuse(input.Events), loop.Reuse(input.Applied)
 	input.Frames, input.Submissions = loop.Reuse(input.Frames), loop.Reuse(input.Submissions)
+	if cap(buffer.arena) <= max(maxIdleArenaBytes, 16*len(buffer.arena)) {
+		buffer.arenaNeededAt = now
+	}
 	buffer.arena, buffer.frameBytes = buffer.arena[:0], 0
-	if cap(buffer.arena) > 2*maxInboxFrameBytes {
+	if cap(buffer.arena) > 2*maxInboxFrameBytes || now-buffer.arenaNeededAt >= arenaLifetime {
 		buffer.arena = nil
 	}
 }

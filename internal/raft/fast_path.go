@@ -62,7 +62,11 @@ func (h *hotState) dropOldest() {
 	record := h.oldest
 	record.batch.deferredCount--
 	record.batch = nil
-	h.oldest = record.next
+	// A remaining pointer would keep the records of a finished batch in memory, and through them those of later ones.
+	h.oldest, record.next = record.next, nil
+	if h.oldest == nil {
+		h.newest = nil
+	}
 }
 
 func (h *hotState) bypassOldest() {
