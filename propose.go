@@ -59,7 +59,7 @@ func (g *Group) newRequest(kind request.Kind) *request.Request {
 	return call
 }
 
-// newProposal is prepareProposal for a request as from newRequest.
+// newProposal is prepareProposal for a pooled request, whose reference the caller passes on as after newRequest.
 func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *request.Request {
 	return g.prepareProposal(request.Acquire(), kind, data, fence)
 }
@@ -91,7 +91,7 @@ func (g *Group) call(ctx context.Context, call *request.Request) (Result, error)
 	return g.convertResult(&result)
 }
 
-// callUnclassified is call for requests that append nothing: the result's Err is the cause alone.
+// callUnclassified is call without classifyError: the result's Err is the cause alone, and names no outcome.
 func (g *Group) callUnclassified(ctx context.Context, call *request.Request) request.Result {
 	if ctx.Err() != nil {
 		call.Abort(getContextError(ctx))

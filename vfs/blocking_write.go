@@ -15,8 +15,8 @@ const maxBlockingWriteBytes = 64 << 10
 // WriteAt implements io.WriterAt. For a small write, it tells Go's scheduler that the call blocks.
 //
 // An ordinary system call keeps its goroutine's processor until the runtime's monitor has seen it twice, and on a busy host
-// the monitor looks every 10 ms. The log's writes take a third of the time, during which a host with two cores ran on
-// one. See journal/blocking-write.md.
+// the monitor looks every 10 ms. The log's writes take a third of the time, during which a host with two cores would run
+// on one. See journal/blocking-write.md.
 func (f synchronousOSFile) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
 	if len(data) > maxBlockingWriteBytes {
 		return f.osFile.WriteAt(data, offset)

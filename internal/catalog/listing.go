@@ -9,7 +9,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// listingTimeouts is the time, in election timeouts, for which a host keeps all group records after it has last listed them.
+// listingTimeouts is the time, in election timeouts, for which a host keeps all group records after it has last listed
+// them. It outlasts the refresh interval of a status page, and frees their memory once nobody asks.
 const listingTimeouts = 600
 
 // listing lets a host that asks for all records repeatedly, as for a status page or a decommission, fetch only the changes.

@@ -16,9 +16,9 @@ const (
 	// usualQueueDelay is what the frames of one round cause by themselves on a small machine. It grows with the
 	// interval, so the interval must not follow it.
 	usualQueueDelay = MaxInterval / 2
-	// maxBacklogCount is the longest interval in multiples of the queue delay beyond that. A call waits about one
-	// interval in all, but meets the queue in several round trips, and the queue's tail is much longer than its mean.
-	maxBacklogCount = 5
+	// maxBacklogMultiple is the longest interval, in multiples of the queue delay above usualQueueDelay. A call waits about
+	// one interval in all, but meets the queue in several round trips, and the queue's tail is much longer than its mean.
+	maxBacklogMultiple = 5
 	// A round of amortizedCallCount calls spends more on their bytes than on its packets, so a longer one would only
 	// lengthen the queue. The backlog's interval falls to zero over the taperCallCount calls before that.
 	amortizedCallCount, taperCallCount = 192, 96
@@ -35,7 +35,7 @@ const (
 func ComputeInterval(callCount int, roundCost, queueDelay time.Duration) time.Duration {
 	otherCount := min(max(callCount-1, 0), fullCallCount)
 	interval := min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
-	backlogInterval := (queueDelay - usualQueueDelay) * time.Duration(min(otherCount, maxBacklogCount))
+	backlogInterval := (queueDelay - usualQueueDelay) * time.Duration(min(otherCount, maxBacklogMultiple))
 	backlogInterval = backlogInterval * time.Duration(min(max(amortizedCallCount-callCount, 0), taperCallCount)) / taperCallCount
 	return max(interval, min(backlogInterval, MaxCongestedInterval))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Level says how fit a replica is to lead. It orders campaigns and handovers, and never affects a vote.
+// Level ranks a replica as a leader. It orders campaigns and handovers, and never affects a vote.
 type Level uint8
 
 // The levels, from the best to the worst.
@@ -26,8 +26,8 @@ type Eligibility struct {
 	Level Level
 	// Reason is empty for LevelEligible.
 	Reason string
-	// BarredUntil is the end of a time in which the replica begins no campaign at all. It is math.MaxInt64 while only a
-	// change of the facts ends that time.
+	// BarredUntil is the end of a time in which the replica begins no campaign, except for a transfer. It is
+	// math.MaxInt64 while only a change of the facts ends that time.
 	BarredUntil time.Duration
 }
 
@@ -60,7 +60,9 @@ type Facts struct {
 // so a whole cluster that restarts would otherwise campaign late.
 const startupTimeouts = 0.25
 
-// Evaluate is the one decision about who may lead.
+// Evaluate is the one decision about whether a replica may lead. A leader learns a follower's level only as far as it
+// follows from facts.ReplicaFaults; see raft.Replica.isReportedIneligible. A rule about a whole host belongs in its
+// priority, which every frame carries.
 func Evaluate(facts *Facts) Eligibility {
 	eligibility := Eligibility{Level: LevelLastResort, BarredUntil: facts.FailedUntil}
 	if facts.HasDiskFault || facts.IsRecoveryUnconfirmed {

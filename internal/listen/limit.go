@@ -25,7 +25,8 @@ const (
 	// reserveShareCount divides the reserve into the shares that each Tier adds. Refusals use half a share.
 	reserveShareCount = 16
 	maxRefusalCount   = 256
-	// The handshakes on the peer port use peerHandshakeShareCount shares.
+	// The handshakes on the peer port use peerHandshakeShareCount shares, so that they cannot take the log's descriptors.
+	// maxPeerHandshakeCount bounds their goroutines where the descriptor limit is high.
 	peerHandshakeShareCount, maxPeerHandshakeCount = 4, 1024
 	// refusalTimeout bounds the time for which a refused client holds a descriptor.
 	refusalTimeout  = 2 * time.Second

@@ -82,7 +82,8 @@ func (l *Loop) getSnapshotLogBytes(group wire.GroupID, current *wire.Snapshot) u
 	case group == wire.CatalogGroup: // it changes rarely, and a host is not ready until it has replayed the log
 		return max(min(configuredBytes, uint64(l.config.Limits.AppendBytes)), current.Size/8)
 	}
-	// Replicas with one threshold would all write their snapshots at once, so that no majority had a free disk.
+	// Replicas with one threshold would all write their snapshots at once, so that no majority had an idle disk. The
+	// top byte of a hash of the host and the index adds up to a quarter of current.Size.
 	seed := (uint64(l.config.Host) + current.Position.Index<<8) * 0x9e3779b97f4a7c15
 	return max(configuredBytes, 2*current.Size+current.Size/4*(seed>>56)>>8)
 }

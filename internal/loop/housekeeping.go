@@ -90,7 +90,7 @@ func (l *Loop) serveHousekeeping(count int) {
 func (l *Loop) maintainReplica(r *replica) {
 	l.observeApplied(r)
 	r.raft.MaintainHeadroom()
-	l.updateFitness(r)
+	l.updateFaults(r)
 	l.updateWeight(r)
 	r.calls.ResolveAttempts()
 	l.dispatchApply(r)

@@ -50,5 +50,5 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery is unconfirmed
 		}
 	}
-	return cmp.Or(l.getFitnessError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
+	return cmp.Or(l.getEligibilityError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
 }

@@ -224,7 +224,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	for _, submission := range input.Submissions {
 		l.handleSubmission(submission)
 	}
-	// Timers run last, so that they judge the peers by everything that has arrived.
+	// Timers run last, so that no timeout expires for a peer whose frame has already arrived.
 	l.runTimers()
 	l.flushReplicas()
 	l.finishInitialization()

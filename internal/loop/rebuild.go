@@ -104,7 +104,7 @@ func (l *Loop) advanceRebuild(r *replica) {
 }
 
 func (l *Loop) endRebuild(r *replica, err error) {
-	l.updateFitness(r)
+	l.updateFaults(r)
 	l.publishView(r, true)
 	for _, call := range r.machine.rebuild.requests {
 		call.Complete(wire.Position{}, nil, err)

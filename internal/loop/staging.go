@@ -15,7 +15,8 @@ type staging struct {
 	stagedBytes int
 }
 
-// The bandwidth of a disk is not measured. With that of a fast one, a slow sync makes pieces so large that nothing is staged.
+// diskBytesPerMicrosecond is the bandwidth of a fast disk, because the actual one is not measured. Where syncs are slow,
+// pieces are then so large that nothing is staged. minPieceBytes bounds the number of syncs for one entry.
 const minPieceBytes, diskBytesPerMicrosecond = 256 << 10, 1000
 
 // getPieceBytes returns the size of a piece that takes about as long as a sync.

@@ -50,9 +50,9 @@ func TestStarvationIsNotAStuckStateMachine(t *testing.T) {
 		h, group := newEmptyLoop(), task.NewGroup(1, []wire.HostID{1, 2, 3})
 		h.Step(h.environment.Now, &Input{Events: []Event{StartGroup{Group: group}}})
 		r := h.replicas[group.ID]
-		h.updateFitness(r)
+		h.updateFaults(r)
 		r.applier.lagIndex = 1 // never applied
-		actual := measureDetectionTime(h, lateness, func() bool { return errors.Is(h.getFitnessError(r), errApplyStuck) })
+		actual := measureDetectionTime(h, lateness, func() bool { return errors.Is(h.getEligibilityError(r), errApplyStuck) })
 		if actual != expected {
 			t.Errorf("with ticks %v late, apply counts as stuck after %v, expected %v", lateness, actual, expected)
 		}

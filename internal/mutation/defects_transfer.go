@@ -1,10 +1,10 @@
 package main
 
 var transferDefects = []defect{
-	{"lost chunks are not requested again", "transfer/receiver.go", "s.repeatLostRequests()", ""},
-	{"silent source is not probed", "transfer/receiver.go", "s.sendProbe(e.Now)", ""},
-	{"suspension leaks the window", "transfer/download.go", "s.source.inflightBytes -= c.sizeBytes", ""},
-	{"resumption skips the dropped chunks", "transfer/download.go", "s.requestOffset = s.writeOffset", ""},
+	{"lost chunks are not requested again", "transfer/receiver.go", "d.repeatLostRequests()", ""},
+	{"silent source is not probed", "transfer/receiver.go", "d.sendProbe(e.Now)", ""},
+	{"suspension leaks the window", "transfer/download.go", "d.source.inflightBytes -= c.sizeBytes", ""},
+	{"resumption skips the dropped chunks", "transfer/download.go", "d.requestOffset = d.writeOffset", ""},
 	{"restored group begins empty", "catalog/lifecycle.go", " && record.RestoringHost == 0", ""},
 	{"restored group is reported before it is durable", "catalog/state_groups.go", "reported.Term < r.Term:", "false:"},
 }

@@ -34,7 +34,8 @@ func (r *Replica) GetEligibility() policy.Eligibility {
 }
 
 // isReportedIneligible returns wire.HeartbeatResponse.LeadershipIneligible. The leader gets the other facts from CanApply,
-// from its membership, and from the priority in each frame.
+// from its membership, and from the priority in each frame. A fact that reaches it in none of these ways must be passed
+// here too, or the leader keeps sending TimeoutNow to a replica that ignores it, and holds its proposals meanwhile.
 func (r *Replica) isReportedIneligible() bool {
 	return policy.Evaluate(&policy.Facts{ReplicaFaults: r.faults}).Level != policy.LevelEligible
 }

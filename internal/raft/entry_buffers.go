@@ -6,7 +6,9 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 // and evicted. Nothing refers to it then: frames and writes hold copies. See journal/call-reuse.md.
 
 const (
-	bufferStepBytes     = 32
+	// A buffer's capacity is a multiple of bufferStepBytes, so it serves entries of similar sizes and wastes little.
+	bufferStepBytes = 32
+	// maxEntryBufferBytes bounds the number of size classes, and the cost of the copy on the loop.
 	maxEntryBufferBytes = 4 << 10
 	// Unused buffers take at most this fraction of Limits.MemoryBytes.
 	freeBufferDivisor = 64

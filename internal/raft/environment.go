@@ -20,7 +20,8 @@ type Limits struct {
 	LinkWindowBytes  int // unacknowledged entries of all groups to one peer
 	FrameBytes       int // a frame is finished once it reaches this size
 	LargeEntryBytes  int // above which an entry is large; zero selects the limit of a message with several entries
-	// PieceBytes, if set, is the size of the pieces in which the log stages a large entry.
+	// PieceBytes, if set, fixes the size of the pieces in which the log stages a large entry. It lets the simulator stage
+	// small entries. Otherwise the size follows the duration of a sync.
 	PieceBytes  int
 	MemoryBytes int // entries that all replicas of the host hold in memory
 }

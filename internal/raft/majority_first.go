@@ -53,7 +53,7 @@ func (e *Environment) selectUrgentLinks(s *stream) uint64 {
 		return m.fastest
 	}
 	m.measuredAt = e.Now
-	s.open.measures = m
+	s.open.measuredMajority = m
 	return allLinks
 }
 
@@ -71,12 +71,12 @@ func (e *Environment) isCommitLate() bool {
 // recordAnswer notes that the link at index has acknowledged b.
 func (e *Environment) recordAnswer(b *sentBatch, index int) {
 	b.answers |= 1 << index
-	if b.measures == nil || bits.OnesCount64(b.answers) != b.quorumCount {
+	if b.measuredMajority == nil || bits.OnesCount64(b.answers) != b.quorumCount {
 		return
 	}
-	b.measures.fastest = 0
+	b.measuredMajority.fastest = 0
 	if e.Now-b.sentAt < maxMajorityDelay.ToDuration(e.ElectionTimeout) {
-		b.measures.fastest = b.answers
+		b.measuredMajority.fastest = b.answers
 	}
 }
 

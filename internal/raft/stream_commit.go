@@ -40,8 +40,9 @@ type sentBatch struct {
 	quorumCount int
 	// awaitedBy has the bit of each of links that has forwarded one of the entries.
 	awaitedBy uint64
-	// measures is set if the batch has left for all links at once.
-	measures *majority
+	// measuredMajority is that of the batch's stream, if the batch was sent to all links at once. The order of their
+	// answers then selects its fastest links.
+	measuredMajority *majority
 	// committedCount is the number of leading records that are known to be committed.
 	committedCount int
 	isReported     bool

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 )
 
-// Requests and their data were half of the bytes that a host allocated, and collections make the tail of its latency, so
-// both are reused. See journal/call-reuse.md.
+// Requests and their data would be almost half of the bytes that a host allocates, and garbage collections cause the tail
+// of its latency, so both are reused. See journal/call-reuse.md.
 //
 // A request from Acquire counts its references. The caller has one, the loop has one from the submission on, and so do
 // each apply item and the watchdog while it ends the call. Only a holder of a reference may use the request. A reference
@@ -61,7 +61,7 @@ func (r *Request) Release() {
 	}
 }
 
-// reset leaves mutex and slot alone, which RetainIfPublished uses without a reference.
+// reset does not write mutex and slot, which RetainIfPublished uses without a reference.
 func (r *Request) reset() {
 	r.Data, r.Fence, r.Argument, r.StartedAt, r.Quota, r.Kind, r.EntryKind = nil, 0, 0, 0, nil, 0, 0
 	r.possibleAppends, r.attemptedAfter, r.committedAfter = 0, 0, 0

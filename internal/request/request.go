@@ -169,7 +169,8 @@ func (r *Request) Complete(position wire.Position, value any, err error) {
 	r.finishAndUnlock()
 }
 
-// CopyResult ends a request that was never submitted with the result of source, which is done.
+// CopyResult ends a request that was never submitted with the result of source, which is done. Only the simulator
+// needs it, to keep a result beyond the reuse of source.
 func (r *Request) CopyResult(source *Request) {
 	r.mutex.Lock()
 	r.result = source.result

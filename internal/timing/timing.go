@@ -1,5 +1,6 @@
-// Package timing expresses durations as constant multiples of the election timeout. Each package declares its own in
-// its file timeouts.go, with the reason for each.
+// Package timing expresses durations as constant multiples of the election timeout. A package declares its own, with the
+// reason for each, in timeouts.go or beside their only use. A constant whose name ends in Timeouts is a plain count of
+// election timeouts instead.
 package timing
 
 import "time"

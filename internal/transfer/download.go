@@ -61,67 +61,67 @@ type download struct {
 	writer *snapshot.Writer
 }
 
-func (s *download) hasPayloadOf(offered *wire.Snapshot) bool {
-	own := &s.snapshot
+func (d *download) hasPayloadOf(offered *wire.Snapshot) bool {
+	own := &d.snapshot
 	return own.Position == offered.Position && own.Size == offered.Size && own.Checksum == offered.Checksum
 }
 
-func (s *download) getBufferedBytes() int { return int(s.requestOffset - s.writeOffset) }
+func (d *download) getBufferedBytes() int { return int(d.requestOffset - d.writeOffset) }
 
 // canRequest reports whether a chunk remains, and the window has space. One chunk is always allowed, so that a download
 // without answers cannot block the others from its source.
-func (s *download) canRequest() bool {
-	hasBegun := len(s.chunks) > 0 || s.write != nil // an empty payload takes one chunk
-	return (s.requestOffset < s.snapshot.Size || !hasBegun) &&
-		(s.missingCount == 0 || s.source.inflightBytes < s.source.window.sizeBytes)
+func (d *download) canRequest() bool {
+	hasBegun := len(d.chunks) > 0 || d.write != nil // an empty payload takes one chunk
+	return (d.requestOffset < d.snapshot.Size || !hasBegun) &&
+		(d.missingCount == 0 || d.source.inflightBytes < d.source.window.sizeBytes)
 }
 
-func (s *download) requestNextChunk(now time.Duration, maxBytes int) {
-	p := s.source
+func (d *download) requestNextChunk(now time.Duration, maxBytes int) {
+	p := d.source
 	c := chunk{
-		offset: s.requestOffset, sizeBytes: int(min(uint64(maxBytes), s.snapshot.Size-s.requestOffset)),
+		offset: d.requestOffset, sizeBytes: int(min(uint64(maxBytes), d.snapshot.Size-d.requestOffset)),
 		requestedAt: now, receivedBytes: p.receivedBytes,
 	}
-	s.sendRequest(&c)
+	d.sendRequest(&c)
 	c.firstSequence = c.lastSequence
 	p.inflightBytes += c.sizeBytes
 	if p.inflightBytes >= p.window.sizeBytes {
 		c.fullEpoch = p.window.epoch
 	}
-	if s.missingCount == 0 {
-		s.waitingSince = now
+	if d.missingCount == 0 {
+		d.waitingSince = now
 	}
-	s.missingCount++
-	s.requestOffset += uint64(c.sizeBytes)
-	s.chunks = append(s.chunks, c)
+	d.missingCount++
+	d.requestOffset += uint64(c.sizeBytes)
+	d.chunks = append(d.chunks, c)
 }
 
-func (s *download) sendRequest(c *chunk) {
-	s.source.sequence++
-	c.lastSequence = s.source.sequence
-	raft.SendTo(s.replica, s.source.link, 0, wire.LaneControl, wire.ChunkRequest{
-		Index: s.snapshot.Position.Index, Offset: c.offset, MaxBytes: uint64(c.sizeBytes),
+func (d *download) sendRequest(c *chunk) {
+	d.source.sequence++
+	c.lastSequence = d.source.sequence
+	raft.SendTo(d.replica, d.source.link, 0, wire.LaneControl, wire.ChunkRequest{
+		Index: d.snapshot.Position.Index, Offset: c.offset, MaxBytes: uint64(c.sizeBytes),
 	})
 }
 
 // findMissingChunk returns the chunk at offset, or nil if there is none or it has arrived.
-func (s *download) findMissingChunk(offset uint64) *chunk {
-	index, isFound := slices.BinarySearchFunc(s.chunks, offset, func(c chunk, offset uint64) int {
+func (d *download) findMissingChunk(offset uint64) *chunk {
+	index, isFound := slices.BinarySearchFunc(d.chunks, offset, func(c chunk, offset uint64) int {
 		return cmp.Compare(c.offset, offset)
 	})
-	if !isFound || s.chunks[index].hasArrived {
+	if !isFound || d.chunks[index].hasArrived {
 		return nil
 	}
-	return &s.chunks[index]
+	return &d.chunks[index]
 }
 
-func (s *download) storeChunk(now time.Duration, c *chunk, data []byte) {
+func (d *download) storeChunk(now time.Duration, c *chunk, data []byte) {
 	c.data = slices.Clone(data)
 	c.hasArrived = true
-	s.missingCount--
-	s.waitingSince = now
-	s.otherOfferAt = 0
-	p := s.source
+	d.missingCount--
+	d.waitingSince = now
+	d.otherOfferAt = 0
+	p := d.source
 	p.inflightBytes -= c.sizeBytes
 	p.answeredSequence = max(p.answeredSequence, c.firstSequence)
 	p.answeredAt = now
@@ -135,53 +135,53 @@ func (s *download) storeChunk(now time.Duration, c *chunk, data []byte) {
 }
 
 // takeWrite returns the write of the leading chunks that have arrived, up to about maxBytes, or nil.
-func (s *download) takeWrite(maxBytes int) *task.WriteChunk {
-	if s.write != nil || len(s.chunks) == 0 || !s.chunks[0].hasArrived {
+func (d *download) takeWrite(maxBytes int) *task.WriteChunk {
+	if d.write != nil || len(d.chunks) == 0 || !d.chunks[0].hasArrived {
 		return nil
 	}
-	s.write = &task.WriteChunk{Group: s.group, Snapshot: s.snapshot, Writer: s.writer}
-	endOffset := s.writeOffset + uint64(maxBytes)
-	for i := 0; i < len(s.chunks) && s.chunks[i].hasArrived && s.writeOffset < endOffset; i++ {
-		s.write.Parts = append(s.write.Parts, s.chunks[i].data)
-		s.writeOffset += uint64(s.chunks[i].sizeBytes)
+	d.write = &task.WriteChunk{Group: d.group, Snapshot: d.snapshot, Writer: d.writer}
+	endOffset := d.writeOffset + uint64(maxBytes)
+	for i := 0; i < len(d.chunks) && d.chunks[i].hasArrived && d.writeOffset < endOffset; i++ {
+		d.write.Parts = append(d.write.Parts, d.chunks[i].data)
+		d.writeOffset += uint64(d.chunks[i].sizeBytes)
 	}
-	s.chunks = slices.Delete(s.chunks, 0, len(s.write.Parts))
-	s.write.IsLast = s.writeOffset == s.snapshot.Size
-	return s.write
+	d.chunks = slices.Delete(d.chunks, 0, len(d.write.Parts))
+	d.write.IsLast = d.writeOffset == d.snapshot.Size
+	return d.write
 }
 
 // repeatLostRequests requests the chunks again that a later one had overtaken at its previous call. The connection is
 // FIFO, and the time between the calls allows for the source's concurrent reads.
-func (s *download) repeatLostRequests() {
-	for i := range s.chunks {
-		if c := &s.chunks[i]; !c.hasArrived && c.lastSequence < s.overtakenSequence {
-			s.sendRequest(c)
+func (d *download) repeatLostRequests() {
+	for i := range d.chunks {
+		if c := &d.chunks[i]; !c.hasArrived && c.lastSequence < d.overtakenSequence {
+			d.sendRequest(c)
 		}
 	}
-	s.overtakenSequence = s.source.answeredSequence
+	d.overtakenSequence = d.source.answeredSequence
 }
 
 // sendProbe repeats only the request of the last missing chunk. If the source is merely slow, that wastes one chunk.
 // Otherwise its answer shows that the earlier ones are lost.
-func (s *download) sendProbe(now time.Duration) {
-	s.probedAt = now
-	for i := range slices.Backward(s.chunks) {
-		if c := &s.chunks[i]; !c.hasArrived {
+func (d *download) sendProbe(now time.Duration) {
+	d.probedAt = now
+	for i := range slices.Backward(d.chunks) {
+		if c := &d.chunks[i]; !c.hasArrived {
 			c.firstSequence = c.lastSequence
-			s.sendRequest(c)
+			d.sendRequest(c)
 			return
 		}
 	}
 }
 
 // dropChunks forgets everything after the last write.
-func (s *download) dropChunks() {
-	for _, c := range s.chunks {
+func (d *download) dropChunks() {
+	for _, c := range d.chunks {
 		if !c.hasArrived {
-			s.source.inflightBytes -= c.sizeBytes
+			d.source.inflightBytes -= c.sizeBytes
 		}
 	}
-	s.chunks = nil
-	s.missingCount = 0
-	s.requestOffset = s.writeOffset
+	d.chunks = nil
+	d.missingCount = 0
+	d.requestOffset = d.writeOffset
 }

@@ -52,8 +52,8 @@ func (r *Receiver) IsReceiving(group wire.GroupID) bool { return r.transfers[gro
 
 // CountUnwrittenBytes returns the disk space that the transfers have yet to take.
 func (r *Receiver) CountUnwrittenBytes() (byteCount int64) {
-	for _, s := range r.transfers {
-		byteCount += int64(s.snapshot.Size - s.writeOffset)
+	for _, d := range r.transfers {
+		byteCount += int64(d.snapshot.Size - d.writeOffset)
 	}
 	return byteCount
 }
@@ -78,28 +78,28 @@ func (r *Receiver) getSource(link *raft.Link) *source {
 // has begun stays with its source while that answers, whoever leads, because the payloads of two hosts can differ.
 func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *raft.Link) bool {
 	e := r.environment
-	s := r.transfers[group]
-	if s == nil {
+	d := r.transfers[group]
+	if d == nil {
 		return false
 	}
-	timeout := sourceSwitchTimeout.ToDuration(e.ElectionTimeout) + 2*s.source.window.latestRoundTrip
-	hasFailed := s.source.link.Down || s.otherOfferAt != 0 && e.Now-s.otherOfferAt >= timeout
+	timeout := sourceSwitchTimeout.ToDuration(e.ElectionTimeout) + 2*d.source.window.latestRoundTrip
+	hasFailed := d.source.link.Down || d.otherOfferAt != 0 && e.Now-d.otherOfferAt >= timeout
 	switch {
-	case s.write != nil:
-	case s.slots == 0 && s.writer == nil:
-		s.snapshot = *offered
-		s.source = r.getSource(from)
-	case from == s.source.link && s.hasPayloadOf(offered):
-	case hasFailed && s.hasPayloadOf(offered):
-		r.suspendDownload(s)
-		s.source = r.getSource(from)
+	case d.write != nil:
+	case d.slots == 0 && d.writer == nil:
+		d.snapshot = *offered
+		d.source = r.getSource(from)
+	case from == d.source.link && d.hasPayloadOf(offered):
+	case hasFailed && d.hasPayloadOf(offered):
+		r.suspendDownload(d)
+		d.source = r.getSource(from)
 	case hasFailed:
 		r.Abandon(group)
 		return false
-	case s.missingCount > 0:
-		s.otherOfferAt = cmp.Or(s.otherOfferAt, e.Now)
+	case d.missingCount > 0:
+		d.otherOfferAt = cmp.Or(d.otherOfferAt, e.Now)
 	}
-	r.queueDownload(s)
+	r.queueDownload(d)
 	return true
 }
 
@@ -109,10 +109,10 @@ func (r *Receiver) Enqueue(group wire.GroupID, replica *raft.Replica, offered *w
 	r.queueDownload(r.transfers[group])
 }
 
-func (r *Receiver) queueDownload(s *download) {
-	if s.slots == 0 && !s.isQueued {
-		s.isQueued = true
-		r.waiting.Push(s)
+func (r *Receiver) queueDownload(d *download) {
+	if d.slots == 0 && !d.isQueued {
+		d.isQueued = true
+		r.waiting.Push(d)
 		r.hasChange = true
 	}
 }
@@ -123,28 +123,28 @@ func (r *Receiver) StartQueued() {
 		return
 	}
 	r.hasChange = false
-	r.waiting.Filter(func(s **download) bool { return r.transfers[(*s).group] == *s && !r.startDownload(*s) })
+	r.waiting.Filter(func(d **download) bool { return r.transfers[(*d).group] == *d && !r.startDownload(*d) })
 	r.requestChunks()
 }
 
 // startDownload reports false if too few slots are free.
-func (r *Receiver) startDownload(s *download) bool {
+func (r *Receiver) startDownload(d *download) bool {
 	e := r.environment
 	slots := 1
-	if s.snapshot.Size > uint64(r.chunkBytes) {
+	if d.snapshot.Size > uint64(r.chunkBytes) {
 		slots = largeReceiveSlots
 	}
 	if r.usedSlots+slots > receiveSlots {
 		return false
 	}
 	r.usedSlots += slots
-	r.running = append(r.running, s)
-	s.slots = slots
-	s.isQueued = false
-	if s.writer == nil {
-		s.snapshot.File = e.DrawID()
+	r.running = append(r.running, d)
+	d.slots = slots
+	d.isQueued = false
+	if d.writer == nil {
+		d.snapshot.File = e.DrawID()
 	}
-	if p := s.source; p.inflightBytes == 0 && e.Now-p.answeredAt >= e.ElectionTimeout {
+	if p := d.source; p.inflightBytes == 0 && e.Now-p.answeredAt >= e.ElectionTimeout {
 		p.window = newWindow(r.bufferBytes, r.environment.ElectionTimeout) // the link may have changed
 	}
 	return true
@@ -154,9 +154,9 @@ func (r *Receiver) startDownload(s *download) bool {
 func (r *Receiver) requestChunks() {
 	for {
 		var next *download
-		for _, s := range r.running {
-			if s.canRequest() && (next == nil || s.missingCount < next.missingCount) && r.hasBufferFor(s) {
-				next = s
+		for _, d := range r.running {
+			if d.canRequest() && (next == nil || d.missingCount < next.missingCount) && r.hasBufferFor(d) {
+				next = d
 			}
 		}
 		if next == nil {
@@ -167,8 +167,8 @@ func (r *Receiver) requestChunks() {
 }
 
 // hasBufferFor shares bufferBytes equally among the large snapshots. The slots bound the memory of the small ones.
-func (r *Receiver) hasBufferFor(s *download) bool {
-	if s.slots != largeReceiveSlots || len(s.chunks) == 0 {
+func (r *Receiver) hasBufferFor(d *download) bool {
+	if d.slots != largeReceiveSlots || len(d.chunks) == 0 {
 		return true
 	}
 	largeCount := 0
@@ -180,33 +180,33 @@ func (r *Receiver) hasBufferFor(s *download) bool {
 		}
 	}
 	// Beyond this, chunks would only wait for a disk that is slower than the link.
-	isUseful := s.getBufferedBytes() < s.source.window.sizeBytes+8*r.chunkBytes
-	return isUseful && max(usedBytes, largeCount*s.getBufferedBytes()) < r.bufferBytes
+	isUseful := d.getBufferedBytes() < d.source.window.sizeBytes+8*r.chunkBytes
+	return isUseful && max(usedBytes, largeCount*d.getBufferedBytes()) < r.bufferBytes
 }
 
 // Maintain repeats the lost requests of group, suspends its transfer if that gets no answer, and abandons it once it is
 // obsolete. Calls should be a heartbeat interval apart.
 func (r *Receiver) Maintain(group wire.GroupID) {
 	e := r.environment
-	s := r.transfers[group]
-	if s == nil || s.write != nil && s.write.IsLast {
+	d := r.transfers[group]
+	if d == nil || d.write != nil && d.write.IsLast {
 		return
 	}
-	silence := e.Now - s.waitingSince
-	allowance := 2 * cmp.Or(s.source.window.latestRoundTrip, defaultRoundTrip.ToDuration(e.ElectionTimeout))
-	isObsolete := s.snapshot.Position.Index <= s.replica.GetCommit() && !s.replica.NeedsRepair()
-	isSuspended := s.slots == 0 && !s.isQueued
-	isResumable := s.writer != nil && !s.replica.IsRemoved() && silence < expiryTimeout.ToDuration(e.ElectionTimeout)
+	silence := e.Now - d.waitingSince
+	allowance := 2 * cmp.Or(d.source.window.latestRoundTrip, defaultRoundTrip.ToDuration(e.ElectionTimeout))
+	isObsolete := d.snapshot.Position.Index <= d.replica.GetCommit() && !d.replica.NeedsRepair()
+	isSuspended := d.slots == 0 && !d.isQueued
+	isResumable := d.writer != nil && !d.replica.IsRemoved() && silence < expiryTimeout.ToDuration(e.ElectionTimeout)
 	switch {
-	case isObsolete || s.replica.IsForeignSnapshot(&s.snapshot) || isSuspended && !isResumable:
+	case isObsolete || d.replica.IsForeignSnapshot(&d.snapshot) || isSuspended && !isResumable:
 		r.Abandon(group)
-	case s.missingCount == 0:
-	case s.write == nil && (s.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
-		r.suspendDownload(s)
+	case d.missingCount == 0:
+	case d.write == nil && (d.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
+		r.suspendDownload(d)
 	default:
-		s.repeatLostRequests()
-		if e.Now-max(s.waitingSince, s.probedAt, s.source.answeredAt) >= 2*e.GetHeartbeatInterval()+allowance {
-			s.sendProbe(e.Now)
+		d.repeatLostRequests()
+		if e.Now-max(d.waitingSince, d.probedAt, d.source.answeredAt) >= 2*e.GetHeartbeatInterval()+allowance {
+			d.sendProbe(e.Now)
 		}
 	}
 }
@@ -223,35 +223,35 @@ func (r *Receiver) suspendDownload(transfer *download) {
 
 // Abandon ends the transfer of group, if it has one. A write in flight cleans up when it completes.
 func (r *Receiver) Abandon(group wire.GroupID) {
-	s := r.transfers[group]
-	if s == nil {
+	d := r.transfers[group]
+	if d == nil {
 		return
 	}
 	delete(r.transfers, group)
-	r.suspendDownload(s)
-	if s.write == nil && s.writer != nil {
-		r.startTask(&task.DiscardSnapshot{Group: group, Writer: s.writer})
+	r.suspendDownload(d)
+	if d.write == nil && d.writer != nil {
+		r.startTask(&task.DiscardSnapshot{Group: group, Writer: d.writer})
 	}
 }
 
 // HandleChunk takes m, if it is a chunk that the transfer of group waits for.
 func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk) {
-	s := r.transfers[group]
-	if s == nil || from != s.source.link || m.Index != s.snapshot.Position.Index {
+	d := r.transfers[group]
+	if d == nil || from != d.source.link || m.Index != d.snapshot.Position.Index {
 		return
 	}
-	switch c := s.findMissingChunk(m.Offset); {
+	switch c := d.findMissingChunk(m.Offset); {
 	case c == nil:
 	case m.Missing:
 		r.Abandon(group)
 	case len(m.Data) == c.sizeBytes: // a request from before a suspension can have had another size
-		s.storeChunk(r.environment.Now, c, m.Data)
-		r.advanceDownload(s)
+		d.storeChunk(r.environment.Now, c, m.Data)
+		r.advanceDownload(d)
 	}
 }
 
-func (r *Receiver) advanceDownload(s *download) {
-	if work := s.takeWrite(r.chunkBytes); work != nil {
+func (r *Receiver) advanceDownload(d *download) {
+	if work := d.takeWrite(r.chunkBytes); work != nil {
 		r.startTask(work)
 	}
 	r.requestChunks()
@@ -260,16 +260,16 @@ func (r *Receiver) advanceDownload(s *download) {
 // HandleWritten continues the transfer of work. hasEnded says that work was the last write or has failed, and isCurrent
 // that its transfer had not been abandoned.
 func (r *Receiver) HandleWritten(work *task.WriteChunk) (hasEnded, isCurrent bool) {
-	s := r.transfers[work.Group]
-	isCurrent = s != nil && s.write == work
+	d := r.transfers[work.Group]
+	isCurrent = d != nil && d.write == work
 	hasEnded = work.Err != nil || work.IsLast
 	switch {
 	case isCurrent && hasEnded:
 		r.Abandon(work.Group)
 	case isCurrent:
-		s.write = nil
-		s.writer = work.Writer
-		r.advanceDownload(s)
+		d.write = nil
+		d.writer = work.Writer
+		r.advanceDownload(d)
 	case !hasEnded:
 		r.startTask(&task.DiscardSnapshot{Group: work.Group, Writer: work.Writer})
 	}

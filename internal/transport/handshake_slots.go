@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// silenceDivisor is the fraction of the election timeout for which a connection may send nothing while others wait for
-// its slot. A peer sends its first bytes right after the connection's last handshake packet, whatever the distance.
+// A connection may send nothing for the election timeout divided by silenceDivisor while others wait for its slot.
+// A peer sends its first bytes right after the connection's last handshake packet, whatever the distance.
 const silenceDivisor = 4
 
 // handshakeSlots bounds the accepted connections whose dialers have not been identified as peers, and so the file

@@ -17,17 +17,16 @@ type ticker struct {
 }
 
 // handleControlFrame starts the tick that is due at now, if any.
-func (w *ticker) handleControlFrame(now time.Time) {
-	w.hasControlFrame.Store(true)
-	if dueAt := w.dueAt.Load(); dueAt != nil && !now.Before(*dueAt) && w.dueAt.CompareAndSwap(dueAt, nil) {
-		signal(w.wake)
+func (t *ticker) handleControlFrame(now time.Time) {
+	t.hasControlFrame.Store(true)
+	if dueAt := t.dueAt.Load(); dueAt != nil && !now.Before(*dueAt) && t.dueAt.CompareAndSwap(dueAt, nil) {
+		signal(t.wake)
 	}
 }
 
 // runTicker ticks every connection. They measure time in ticks, and a pause of this process is one tick, so
 // a pause is not mistaken for a peer's silence. Nothing that it calls may block or log.
 func (t *Transport) runTicker() {
-	w := &t.ticker
 	interval := t.config.Timeout / ticksPerTimeout
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
@@ -36,11 +35,11 @@ func (t *Transport) runTicker() {
 		case <-t.ctx.Done():
 			return
 		case <-timer.C:
-			w.dueAt.Store(nil)
-		case <-w.wake:
+			t.ticker.dueAt.Store(nil)
+		case <-t.ticker.wake:
 		}
-		if isIdle := t.tickConnections(interval); w.hasControlFrame.Swap(false) && isIdle {
-			w.dueAt.Store(new(time.Now().Add(interval)))
+		if isIdle := t.tickConnections(interval); t.ticker.hasControlFrame.Swap(false) && isIdle {
+			t.ticker.dueAt.Store(new(time.Now().Add(interval)))
 			timer.Reset(t.config.Timeout / 2)
 		} else {
 			timer.Reset(interval)

@@ -15,7 +15,8 @@ import (
 // The format is unchanged. The header is written last, so until then recovery takes the data for a torn tail, and it
 // skips what the frames leave of the gap like any stale bytes. See journal/staged-entries.md.
 
-// gapFactor is the ratio of the gap to the expected size of the frames that are written before the staged one.
+// gapFactor is the ratio of the gap to the expected size of the frames that are written before the staged one. If
+// they outgrow the gap, the staged pieces are wasted, and the entry is written whole.
 const gapFactor = 4
 
 // piece is a batch's request to stage data[start:end].

@@ -15,8 +15,8 @@ var (
 	errJobStuck      = errors.New("a leader job is stuck")
 )
 
-// updateFitness passes the faults of the state machine and of the jobs to the protocol.
-func (l *Loop) updateFitness(r *replica) {
+// updateFaults passes the faults of the state machine and of the jobs to the protocol.
+func (l *Loop) updateFaults(r *replica) {
 	a := &r.applier
 	e := &l.environment
 	if r.raft.GetApplied() >= a.lagIndex || e.Now < e.ResumeAt {
@@ -59,8 +59,8 @@ func (l *Loop) getApplyError(r *replica) error {
 	return nil
 }
 
-// getFitnessError returns why the replica is ineligible to lead, or nil. A job that fails is no fault of the replica.
-func (l *Loop) getFitnessError(r *replica) error {
+// getEligibilityError returns why the replica is ineligible to lead, or nil. A job that fails is no fault of the replica.
+func (l *Loop) getEligibilityError(r *replica) error {
 	switch err := l.getApplyError(r); {
 	case err != nil:
 		return err
