@@ -51,6 +51,10 @@ The last change is within the noise for p99. Its p99.9 was 41, 35 and 36 against
 **A mistake:** futures first used pooled requests too, and we did not measure that. It cost `ProposeAsync` a fifth of its highest rate, because a reused request is
 several cache lines that another core has written last. A future contains its request again. `CompletionQueue.Propose` is for callers that need no future.
 
+Against 7fc4405, 79f3012 has these changes and those of [packets.md](packets.md). In three alternating runs at a time when both sets were slow, its p99 at 60,000/s was
+68, 46, 77 against 79, 117, 56 on one set, and 56, 37, 42 against 52, 63, 49 on the other. At 240,000/s both versions were overloaded on both sets. A quarter of an hour earlier, the
+same commit had 17-24 at 60,000/s, and 103-123 at 240,000/s on the first set.
+
 ## What did not help at high rates
 
 One build switched each option every 2 s within a run. A cell has the median of the seconds' p50 and p99, with the option and then without it.
