@@ -75,7 +75,11 @@ longer as the interval grows. A proportional rule therefore fed itself. The dela
 better signals: the first had the same values, and the second is 0.5 ms on any idle Go process.
 
 **Large rounds are left alone.** With `ProposeAsync` at 240,000/s on two cores, the rule doubled p99: 55, 49, 52 against 28, 29, 26. That queue comes from
-bytes, which a longer round does not save. The backlog's interval now falls to zero between 96 and 192 calls in a round.
+bytes, which a longer round does not save. The backlog's interval now falls to zero between 96 and 192 calls in a round. In six further pairs p99
+was 31, 301, 22, 53, 48, 48 against 18, 35, 29, 57, 52, 48 with all of this switched off; we did not trace the 301. Blocking at 200,000/s it was 61, 61, 116
+against 54, 3,391, 141.
+
+**The price on two cores:** `ProposeAsync` on the leader at 60,000/s had a p99 of 15.7, 17.7, 17.8 against 14.7, 16.1, 14.7 with all of this switched off.
 
 Twice the gain, and all of it from the second call on, lowered p99 at 900/s from 52-67 to 45-52, and raised p50 by 1-2 ms. We did not take it, because two-core
 machines would then lengthen their rounds at every small disturbance.
@@ -108,6 +112,20 @@ that long if one of the two fails. A lone entry after a pause still goes to all:
 | The client's interval follows its queue delay too | A third fewer client packets at the tenfold load; p99 82, 80, 162 against 104, 85, 122, and p50 2-10 ms higher |
 | The client holds its writes on loopback too | Hot: p99 43, 55, 29 against 43, 61, 30 |
 | The fleet's generator wakes every 1 ms instead of 0.1 | Hot: p50 11, 18, 9 against 15, 22, 8, and the same p99. So the generator does not cause the tail, and is unchanged |
+
+## Result
+
+One run on each set, alternating. The later commit has other changes too.
+
+| | df178fe: p50 | p99 | Packets a second | 1fe5cd6: p50 | p99 | Packets a second |
+|---|---|---|---|---|---|---|
+| Light, 100/s | 8, 7, 4 | 27, 20, 13 | 890-905 | 7, 6, 4 | 18, 14, 11 | 525-615 |
+| Mean, 300/s | 12, 8, 5 | 57, 39, 27 | 1,380-1,490 | 8, 6, 4 | 32, 18, 14 | 980-1,140 |
+| Tenfold, 3,000/s | 95, 77, 56 | 222, 198, 253 | 2,000-2,380 | 37, 35, 26 | 95, 100, 80 | 1,560-2,110 |
+| Hot group, 6,600/s | 21, 30, 14 | 144, 99, 58 | 1,410-1,840 | 13, 13, 10 | 61, 93, 42 | 1,050-1,340 |
+
+Five two-core VMs at 1fe5cd6, blocking `Propose` on any replica, three runs: the hosts took 3.4 cores at 60,000/s, 2.1-2.3 at a tenth of that (0.64; the
+target is 0.4), and 0.83-0.91 at 200/s (0.26 of the full load's).
 
 ## Faults
 
