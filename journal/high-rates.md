@@ -71,6 +71,10 @@ of all groups had taken 16 s, at a p99 of up to 350 ms: five hosts at `SnapshotB
 phase, and did not trace either. The script now touches nine tenths of the memory, and warms up for 22 s. The rate limit of snapshots does not react to
 the log's latency.
 
+That did not cure the heap's row. At 1fe5cd6, on a VM whose cores often waited for the physical machine, all three trials were overloaded (p99 1.3 s or
+more), so untouched memory is not the explanation, or not all of it. The one trial at af1c727 had 22 ms. The two commits were not compared on one VM.
+The snapshots' row had 20, 2.5 and 8.3 ms.
+
 ## What remains
 
 Ten ms at the tenfold load needs about a third less work for each group and round, so that a collection fits into the idle time. The
