@@ -109,3 +109,21 @@ few packets. That the scheduler's `Apply` mattered: removing all of it gains 0.5
 
 Not tried: timing the client's write to arrive just before the leader's round, which could save at most 1.5 ms; and moving leaders
 away from a host that is only twice as slow as the others.
+
+## The second result: met on one set of two, and not on four cores
+
+Alternating runs of 30 s, with a client machine of the hosts' size. All passed the fleet tool's checks. The physical machines were busy:
+the four-core VMs lost 7-23% of the CPU time that they asked for.
+
+| Set and commit | p99 at 7fc4405 | p99 now | Ratio of the medians |
+|---|---|---|--:|
+| Two cores, the set of the breakdown, bcffd46 | 49.7, 44.5, 45.8 | 26.8, 24.5, 29.4 | 0.58 |
+| Two cores, 1fe5cd6 | 51.5, 54.8, 46.9 | 32.3, 21.5, 22.8 | 0.44 |
+| Two cores, another set, 1fe5cd6 | 62.7, 63.5, 54.0 | 52.0, 36.6, 68.6 | 0.83 |
+| Four cores, 1fe5cd6 | 29.3, 33.5, 28.0 | 44.5, 34.1, 29.3 | 1.16 |
+| Two cores, 30 ms added to every round trip, 1fe5cd6 | 118, 130 | 88.6, 549 | |
+
+In the run with 549 ms, the generator itself was 424 ms late at p99.
+
+The result on four cores is not explained. The guess was the longer rounds of a congested host. But two later pairs of 14 s on that set
+gave 23.6 and 20.5 at 29da33e, which lacks them, and 20.1 and 29.4 at 1fe5cd6. That set got no breakdown.

@@ -77,6 +77,11 @@ It was saturated at about 1,500 dials a second. The tunnel took a fifth of it, a
 descriptors, which is slow on these VMs. Real workers have a machine each. With `connect_gradually` a worker connects at its first arrival,
 and the same machine passed with 10,000 workers in 40 s. A simultaneous start of 200,000 workers remains unmeasured.
 
+On the 30 machines, the first such run committed every write, but 220 attempts had no reply, and P1 was unverified. The rate rose to 20,000 a
+second just as the workers sent their second requests, at which they move to their leaders, and the generator ran 1.5 s late. The scenario's slow phase now
+covers that move too. Both runs of it passed, at e7a5553 and 1fe5cd6: p99 was 30 and 24 ms at 20,000 requests a second, the hosts had at most
+203,000 descriptors in all, and the largest resident sets were 99 and 101 MiB.
+
 A worker's first request can take 230 ms, and about a second just after the start, if its seed has to ask the catalog. The likely cause is
 that hosts combine their requests to it.
 
