@@ -139,5 +139,4 @@ What remains:
   other voter has answered would cover sole voters and groups of two, but not two hosts that move within one handshake.
 - A leader with protocol version 4 may promote two moved voters at once. In 3 of 4 runs, 3 to 5 of 30 groups then stayed stopped after
   `adopt`; the one that was inspected had a joint membership. `recover` with every host's report lost none of the checked writes.
-- The database of a drill that has run has the original's label, so an original host resumes it and gives wrong answers. An index with its term would reveal it.
 - A drill on images from before a whole cluster's move has that cluster's depth.

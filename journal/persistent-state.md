@@ -35,6 +35,34 @@ The label is a separate interface, because a type that lacked a new method of `P
 a plain state machine. Another owner's database is not restored: with one wrong path on all hosts, that could overwrite
 every copy.
 
+### The database of a drill
+
+A drill on copies of the volumes was written to, and its database was then put beside an original's data directory. The cluster, the group
+and the lineage matched, and the index lay within the log. The host was healthy, served the drill's writes and lacked acknowledged ones.
+
+| Option | Result |
+|---|---|
+| The term of the last entry | Wrong guess. The drill and the original both elect the next term at the same index |
+| The `Origin` of each term's first entry | Rejected on paper. It identifies the log's content, and so covers every copy. But a checkpoint must carry it, which changes the snapshot format, and each election costs a sync of the database |
+| The boot that last ran the database | Rejected on paper. A copy of a member's database is refused once that member has restarted, and each start syncs every group |
+| The depth of the copy's branch | Rejected on paper. Two copies of one image have the same, and `adopt` lowers it, so a moved majority would refuse its own databases |
+| A random history id for each directory that may be a copy | Chosen. A cluster that has never moved stores the same labels as before |
+
+- A label with a new id must not outlast the id. So the id is in the host's first batch, and the label waits for that. Entries wait for the label.
+- A moved directory accepts its earlier ids up to the index at which each log ended at the move. `DatabaseLimit` could have held that index,
+  but a finite limit also admits the lineage from before a recovery.
+- Greetings carry the id, so a copy of a member's database is resumed. A peer's id from before the host's own move counts as an earlier one.
+- An empty host takes the id of the first host that it meets. With zero, its databases in a drill would have the original's labels.
+
+What remains:
+
+- Images that run at the original's addresses without `adopt` draw no id. Nor does any directory before the finalization, because
+  the previous release cannot parse the label.
+- Only the indexes of the last move are stored. So a database that continued an earlier id elsewhere fits after a second move, if it is
+  neither ahead of that move nor behind the checkpoint. The same holds for one that replaced the uncommitted end of the image's log.
+- Only a peer's latest id is stored. So a copy of its database from before its latest move may be restored instead of resumed.
+- The simulator draws no ids. Integration tests cover them.
+
 ### Recovery
 
 `recover` chose among equal logs by the group's id, and discarded the other survivors' checkpoints. If the chosen one had no

@@ -26,9 +26,14 @@ func (m *Machine) loadDatabase(work *task.LoadDatabase) {
 		m.halt(fmt.Errorf("PersistentStateMachine.LoadAppliedIndex: %w", err))
 		return
 	}
-	if work.Lineage, err = m.loadLineage(); err != nil {
+	stored, err := m.loadLabel()
+	if err != nil {
 		m.halt(err)
 		return
+	}
+	work.Lineage = stored.lineage
+	if m.Histories != nil && stored != (label{}) {
+		work.History = m.Histories.CompareHistory(stored.historyID, m.Group.ID, index)
 	}
 	m.commandIndex = index
 	m.resumeIndex = index + 1

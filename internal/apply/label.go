@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Labeler is a Database that also stores which log it follows.
@@ -14,8 +16,22 @@ type Labeler interface {
 	StoreLabel(label string) error
 }
 
-// A label is the owner, lineageSeparator and the decimal lineage. Databases store it, so the format must not change.
-const lineageSeparator = ", lineage "
+// Histories tells apart the copies of a cluster, whose logs have the same lineages.
+type Histories interface {
+	// GetHistoryID returns the id for a new label.
+	GetHistoryID() uint64
+	// CompareHistory classifies a database of group that has appliedIndex, and historyID in its label.
+	CompareHistory(historyID uint64, group wire.GroupID, appliedIndex uint64) task.HistoryMatch
+}
+
+// label is stored as the owner, lineageSeparator and the decimal lineage, and then, unless historyID is zero,
+// historySeparator and the decimal historyID. Databases store it, so the format must not change.
+type label struct{ lineage, historyID uint64 }
+
+const (
+	lineageSeparator = ", lineage "
+	historySeparator = ", history "
+)
 
 func (m *Machine) formatOwner() string {
 	return fmt.Sprintf("group %d of cluster %q", m.Group.ID, m.ClusterID)
@@ -26,17 +42,24 @@ func (m *Machine) storeLabel(lineage uint64) error {
 	if m.Labeler == nil {
 		return nil
 	}
-	label := m.formatOwner() + lineageSeparator + strconv.FormatUint(lineage, 10)
-	if err := guard.Call(func() error { return m.Labeler.StoreLabel(label) }); err != nil {
+	expected := label{lineage: lineage}
+	if m.Histories != nil {
+		expected.historyID = m.Histories.GetHistoryID()
+	}
+	text := m.formatOwner() + lineageSeparator + strconv.FormatUint(lineage, 10)
+	if expected.historyID != 0 {
+		text += historySeparator + strconv.FormatUint(expected.historyID, 10)
+	}
+	if err := guard.Call(func() error { return m.Labeler.StoreLabel(text) }); err != nil {
 		m.halt(fmt.Errorf("DatabaseLabeler.StoreLabel: %w", err))
 		return m.haltErr
 	}
 	if _, err := m.syncDatabase(); err != nil {
 		return err
 	}
-	storedLineage, err := m.loadLineage()
-	if err == nil && storedLineage != lineage {
-		err = fmt.Errorf("DatabaseLabeler.LoadLabel does not return the label %q that StoreLabel has stored", label)
+	stored, err := m.loadLabel()
+	if err == nil && stored != expected {
+		err = fmt.Errorf("DatabaseLabeler.LoadLabel does not return the label %q that StoreLabel has stored", text)
 	}
 	if err != nil {
 		m.halt(err)
@@ -44,23 +67,27 @@ func (m *Machine) storeLabel(lineage uint64) error {
 	return err
 }
 
-// loadLineage returns the lineage in the database's label, or zero if it has none. Another owner is an error, because a
-// Restore could overwrite that owner's last copy.
-func (m *Machine) loadLineage() (uint64, error) {
+// loadLabel returns the database's label, or zero if it has none. Another owner is an error, because a Restore could
+// overwrite that owner's last copy.
+func (m *Machine) loadLabel() (stored label, err error) {
 	if m.Labeler == nil {
-		return 0, nil
+		return label{}, nil
 	}
-	label, err := guard.CallForValue(m.Labeler.LoadLabel)
+	text, err := guard.CallForValue(m.Labeler.LoadLabel)
 	if err != nil {
-		return 0, fmt.Errorf("DatabaseLabeler.LoadLabel: %w", err)
+		return label{}, fmt.Errorf("DatabaseLabeler.LoadLabel: %w", err)
 	}
-	if label == "" {
-		return 0, nil
+	if text == "" {
+		return label{}, nil
 	}
-	lineage, isOwned := strings.CutPrefix(label, m.formatOwner()+lineageSeparator)
+	numbers, isOwned := strings.CutPrefix(text, m.formatOwner()+lineageSeparator)
 	if !isOwned {
-		return 0, fmt.Errorf("the database belongs to %s, expected %s; restart with the right database or an empty one",
-			label, m.formatOwner())
+		return label{}, fmt.Errorf("the database belongs to %s, expected %s; restart with the right database or an empty one",
+			text, m.formatOwner())
 	}
-	return strconv.ParseUint(lineage, 10, 64)
+	lineage, historyID, hasHistory := strings.Cut(numbers, historySeparator)
+	if stored.lineage, err = strconv.ParseUint(lineage, 10, 64); err == nil && hasHistory {
+		stored.historyID, err = strconv.ParseUint(historyID, 10, 64)
+	}
+	return stored, err
 }

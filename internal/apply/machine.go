@@ -60,6 +60,7 @@ type Machine struct {
 	Sink       Sink
 	AppVersion uint64
 	ClusterID  string
+	Histories  Histories // or nil, if every history id is zero
 
 	sessions   session.Table
 	checkpoint *checkpoint // see selectCheckpoint

@@ -83,8 +83,9 @@ type registryContent struct {
 	IsCopy bool `json:"copy,omitempty"`
 	// IsClone says that the host is known to be a copy: its original ran at the same time, or it has had a leader
 	// among the copies. It implies IsCopy.
-	IsClone bool   `json:"clone,omitempty"`
-	Branch  branch `json:"branch,omitzero"`
+	IsClone bool    `json:"clone,omitempty"`
+	Branch  branch  `json:"branch,omitzero"`
+	History history `json:"history,omitzero"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
@@ -108,6 +109,9 @@ type peerRecord struct {
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`
+	// HistoryID is from the peer's last handshake, and MetInHistoryID is the one that this host had then.
+	HistoryID      uint64 `json:"history,omitempty"`
+	MetInHistoryID uint64 `json:"met_in,omitempty"`
 	// State is empty unless a catalog has sent the peer's record.
 	State HostState `json:"state,omitempty"`
 	Exclusion

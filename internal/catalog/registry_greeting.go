@@ -20,6 +20,8 @@ type greeting struct {
 	IsCopy         bool   `json:"copy,omitempty"`
 	IsClone        bool   `json:"clone,omitempty"`
 	Branch         branch `json:"branch,omitzero"`
+	// HistoryID is the ID of registryContent.History.
+	HistoryID uint64 `json:"history,omitempty"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
 }
@@ -34,7 +36,7 @@ func (r *Registry) GetGreeting() []byte {
 	return encodeJSON(&greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
-		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch,
+		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
 	})
 }
 
@@ -60,6 +62,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 		return err
 	}
 	r.joinUnmovedHost(&g)
+	r.recordHistory(host, &g)
 	r.compareCopyStatus(&g)
 	if g.Address != "" {
 		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })

@@ -109,6 +109,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	if err = h.loadRegistry(&stored.State); err != nil {
 		return errors.Join(err, config.Listener.Close())
 	}
+	hasNewHistory := h.Registry.BeginHistory(stored)
 	limits := loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes)
 	limits.StreamRetention, limits.StreamRetentionBytes = config.ChangeStreamRetention, config.ChangeStreamBytes
 	h.Engine, err = engine.Start(engine.Config{
@@ -117,7 +118,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits:         limits,
 			AdmissionDelay: h.getAdmissionDelay(), HoldsFences: h.Registry.IsRecoveryUnchecked(),
-			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(),
+			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

@@ -17,6 +17,7 @@ type database struct {
 	index uint64
 	// lineage is that of the database's label, or zero until it has one.
 	lineage    uint64
+	history    task.HistoryMatch
 	isLabeling bool
 	// replicatedIndex is the last index that every member is known to have stored.
 	replicatedIndex uint64
@@ -36,6 +37,7 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	r.machine.database.isLoaded = true
 	r.machine.database.index = work.AppliedIndex
 	r.machine.database.lineage = work.Lineage
+	r.machine.database.history = work.History
 	if work.AppliedIndex > work.LastIndex {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
 		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
@@ -55,7 +57,8 @@ func (r *replica) isDatabaseOfLog() bool {
 	lineage := r.raft.GetMembership().Lineage
 	// A recovery changes the lineage, and sets the limit up to which the earlier one has the same entries.
 	isInherited := limit != wire.NoDatabaseLimit && wire.IsLaterLineage(lineage, d.lineage)
-	return d.isLoaded && d.index <= limit && (d.index == 0 || d.lineage == 0 || d.lineage == lineage || isInherited)
+	isOfLineage := d.lineage == 0 || d.lineage == lineage || isInherited
+	return d.isLoaded && d.index <= limit && (d.index == 0 || isOfLineage && d.history != task.HistoryForeign)
 }
 
 // recordDatabaseLoss stores whether the database cannot continue the log, since a recovery cannot open it.
@@ -66,20 +69,24 @@ func (r *replica) recordDatabaseLoss() {
 // labelDatabase asks for the label of a database that fits the log. The limit is lifted only once that is durable.
 func (l *Loop) labelDatabase(r *replica) {
 	d := &r.machine.database
-	if !d.isLabeling && r.raft.GetCommit() > 0 && r.needsLabel() && r.canResumeDatabase() {
+	// A crash would lose a new history id, but not the label that has it. The id is written with the first hard states.
+	isHistoryDurable := !l.config.HasNewHistory || r.raft.GetDurableID() != 0
+	if !d.isLabeling && isHistoryDurable && r.raft.GetCommit() > 0 && r.needsLabel() && r.canResumeDatabase() {
 		d.isLabeling = true
 		l.dispatchItem(r, task.ApplyItem{Work: &task.LabelDatabase{Group: r.group, Lineage: r.raft.GetMembership().Lineage}})
 	}
 }
 
 func (r *replica) needsLabel() bool {
-	return r.group.HasLabel && r.machine.database.lineage != r.raft.GetMembership().Lineage
+	d := &r.machine.database
+	return r.group.HasLabel && (d.lineage != r.raft.GetMembership().Lineage || d.history != task.HistoryOwn)
 }
 
 func (l *Loop) handleDatabaseLabeled(work *task.LabelDatabase) {
 	if r := l.findRunning(work.Group); r != nil {
 		r.machine.database.isLabeling = false
 		r.machine.database.lineage = work.Lineage
+		r.machine.database.history = task.HistoryOwn
 		l.markDirty(r)
 	}
 }

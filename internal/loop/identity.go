@@ -29,7 +29,7 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	for _, r := range l.listReplicas() {
 		if stored.State.Incarnation == 0 && r.id != wire.CatalogGroup {
 			r.raft.ReplaceID(false) // the disk may have been rolled back to before the id was used
-		} else if stored.IsMigrated {
+		} else if stored.IsMigrated || l.config.HasNewHistory {
 			r.raft.MarkStateDirty()
 		}
 	}

@@ -43,6 +43,8 @@ func (r *replica) newMissingStateError() error {
 	switch commandIndex := r.raft.GetSnapshot().GetCommandIndex(); {
 	case !r.applier.hasDatabase:
 		return errors.New("the state is in a database, but the state machine is no PersistentStateMachine" + remedy)
+	case r.machine.database.history == task.HistoryForeign:
+		return fmt.Errorf("the database has applied index %d, and its label is from another copy of this cluster%s", index, remedy)
 	case index < commandIndex && r.isDatabaseOfLog():
 		return fmt.Errorf("the database has applied index %d, but had synced index %d%s", index, commandIndex, remedy)
 	}
@@ -55,6 +57,7 @@ func (r *replica) finishRestore(work *task.Restore) {
 	if r.applier.hasDatabase && !work.KeepsState {
 		r.machine.database.index = work.Snapshot.GetCommandIndex()
 		r.machine.database.lineage = work.Snapshot.Membership.Lineage
+		r.machine.database.history = task.HistoryOwn
 		r.raft.SetDatabaseLost(false)
 		r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
 	}

@@ -25,11 +25,17 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, hosts with different Peers, and change streams.
 var wholeHostDefects = []defect{
 	{"change stream shares the log's buffers", "loop/entry_lookup.go", "if !event.IsDataShared {", "if false {"},
+	{"database of a copied cluster is resumed", "loop/database.go", " && d.history != task.HistoryForeign", ""},
+	{"database keeps the label of an earlier history", "loop/database.go", " || d.history != task.HistoryOwn", ""},
+	{"label precedes its history id", "loop/database.go", "isHistoryDurable && ", "(isHistoryDurable || true) && "},
+	{"earlier history has no last index", "catalog/registry_history.go", " && appliedIndex <= own.LastIndexes[group]", ""},
+	{"peer's history id is not stored", "catalog/registry_history.go", "if g.Incarnation != 0 {", "if false {"},
+	{"empty host takes no history id", "catalog/registry_history.go", "r.content.History.ID = g.HistoryID", ""},
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
 	{"recovery ignores a later membership", "catalog/census.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
 	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},

@@ -43,9 +43,20 @@ type LoadDatabase struct {
 	LastIndex uint64
 	// Lineage is that of the database's label, or zero if it has none.
 	Lineage uint64
+	History HistoryMatch
 }
 
-// LabelDatabase makes a database's label name Lineage. After an error, Halted is posted instead.
+// HistoryMatch relates the history id in a database's label to the host's.
+type HistoryMatch uint8
+
+// The values of a HistoryMatch.
+const (
+	HistoryOwn     HistoryMatch = iota // the label has the host's id, or is empty
+	HistoryShared                      // it has a peer's id, or an earlier one and no entry from after that
+	HistoryForeign                     // the database may have entries of another copy of the cluster
+)
+
+// LabelDatabase makes a database's label name Lineage and the host's history id. After an error, Halted is posted instead.
 type LabelDatabase struct {
 	Group   *Group
 	Lineage uint64

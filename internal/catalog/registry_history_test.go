@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+func TestMovedDirectoryDrawsAHistoryIDOnlyAfterTheFinalization(t *testing.T) {
+	const process = 7
+	for minProtocolVersion, expectedID := range map[uint64]uint64{0: 0, currentRules: process} {
+		stored := wire.StoredHost{State: wire.HostState{
+			Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old.invalid:1", MinProtocolVersion: minProtocolVersion}),
+		}}
+		registry, err := NewRegistry(RegistryConfig{
+			Host: 1, Address: "new.invalid:1", Process: process, IsOwnAddress: func(string) bool { return true },
+		}, &stored.State)
+		if err != nil {
+			t.Fatal(err)
+		}
+		registry.BeginHistory(&stored)
+		content, err := decodeRegistry(&stored.State)
+		if err != nil || registry.GetHistoryID() != expectedID || content.History.ID != expectedID {
+			t.Errorf("with MinProtocolVersion %d, the history id is %d, and %d in the host state (%v); expected %d",
+				minProtocolVersion, registry.GetHistoryID(), content.History.ID, err, expectedID)
+		}
+	}
+}
