@@ -50,6 +50,10 @@ Its own gain was not separated from the noise.
 - **That recovery could stay as it was.** In a recycled file the gap keeps valid frames of the old segment. A review by another model found that
   damage to all frames before the gap made recovery take the file for that old segment, and drop the newest one without reporting a loss.
   `findFirstFrame` now handles that. 7fc4405 lacks the fix, so after a rollback only the progress marker and the peers reveal such damage.
+- **That recovery skips the gap like any stale bytes.** In a recycled file, the gap keeps valid frames of the previous segment. With
+  the frames before it damaged, one of those named the file's segment, and the newest segment was dropped without a reported loss. A review
+  found that; the crash tests damage nothing, and the damage tests stage nothing. Recovery now reads the whole file unless it
+  has a valid frame at offset zero. After a rollback to 7fc4405, only the progress marker and the peers reveal such damage.
 
 ## The price
 
