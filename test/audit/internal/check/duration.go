@@ -99,10 +99,21 @@ func (c *checker) checkDurations() {
 			rule, limit, countFrom = "close bound", c.getCloseLimit(event.Host, call.start), call.start
 		}
 		duration := call.end - call.start
-		if duration <= limit {
+		if duration < c.electionTimeout { // most calls, whose stalls need no sum
 			continue
 		}
 		stalled := sumStalls(stalls[event.Boot], call, countFrom)
+		if event.Operation != record.Close && sumStalls(pauses[event.Boot], call, countFrom) == 0 {
+			c.Counts["calls of at least ET, without a pause"]++
+			c.raiseMaximum("duration of a call without a pause, % of ET", 100*duration.Seconds()/c.electionTimeout.Seconds())
+			if stalled == 0 {
+				c.Counts["calls of at least ET, without a stall"]++
+				c.raiseMaximum("duration of a call without a stall, % of ET", 100*duration.Seconds()/c.electionTimeout.Seconds())
+			}
+		}
+		if duration <= limit {
+			continue
+		}
 		switch {
 		case duration-stalled > limit:
 			c.addViolation(rule, fmt.Sprintf("the call took %v, of which %v stalled; the limit is %v",
