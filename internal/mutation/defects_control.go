@@ -13,6 +13,7 @@ var controlDefects = []defect{
 	{"listing misses a change of availability", "catalog/state_placement.go", "s.storeHost(id, record)", "s.Hosts[id] = record"},
 	{"forwarded answer loses the known hosts", "catalog/message.go", "m.KnownHosts, false", "nil, false"},
 	{"news hides a destroyed group", "catalog/news.go", "a.replicas.byID[id] != nil", "id == 0"},
+	{"catalog replica is deleted before the rollback check", "catalog/catalog_replica.go", "if a.host.IsVerified {", "if true {"},
 	{"news covers changes from before a restart", "catalog/news.go", " || since < c.newsLog.since", ""},
 	{"host is dead without a recent probe", "catalog/placement_monitor.go", " && h.streakCount > silentProbeCount", ""},
 }

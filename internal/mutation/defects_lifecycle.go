@@ -10,6 +10,7 @@ var lifecycleDefects = []defect{
 	{"lifecycle deletes a replica of a pinned group", "catalog/lifecycle.go", " || !isPlaced", " || !isPlaced && false"},
 	{"lifecycle never confirms a record", "catalog/reconcile.go", "a.replicas.confirmations.Push(r)", ""},
 	{"lifecycle confirms a record once", "catalog/reconcile.go", "summary.IsRemoved && facts.isRecordConfirmed", "false"},
+	{"idle host never polls again", "catalog/poll.go", "p.nextAt = a.scheduleStep(interval - ", "p.nextAt = a.scheduleStep(1000*interval - "},
 	{"lifecycle deletes another lineage", "loop/delete.go", "GetMembership().Lineage != event.Lineage", "IsLeader()"},
 	{"lifecycle loses a compacted tombstone", "loop/tombstone.go", "ID: id, HardState: state}", "ID: id, LastIndex: state.Term & 0}"},
 	{"freezing host keeps its groups", "leadership/priority.go", " || isFreezingAlone", " || isFreezingAlone && false"},

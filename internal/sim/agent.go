@@ -24,6 +24,8 @@ type agentRunner struct {
 	observations    loop.Observations
 	isStepScheduled bool
 	deadline        time.Duration
+	// stamp is the last one that the agent has passed to the loop.
+	stamp wire.CatalogStamp
 }
 
 func formatAddress(id wire.HostID) string { return fmt.Sprintf("h%d", id) }
@@ -105,7 +107,12 @@ func (a *agentRunner) Wake() {
 }
 
 // PostEvent implements catalog.Environment.
-func (a *agentRunner) PostEvent(event loop.Event) { a.process.PostEvent(event) }
+func (a *agentRunner) PostEvent(event loop.Event) {
+	if stored, isRegistry := event.(loop.StoreRegistry); isRegistry {
+		a.stamp = stored.Stamp
+	}
+	a.process.PostEvent(event)
+}
 
 // Submit implements catalog.Environment.
 func (a *agentRunner) Submit(group *task.Group, call *request.Request) {

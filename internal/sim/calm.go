@@ -67,8 +67,12 @@ func (w *world) getConvergenceBound() time.Duration {
 
 func (w *world) requireConvergence() {
 	w.requireSettled("P4", w.getConvergenceBound(), w.findUnsettled)
-	w.requireSettled("catalog liveness", w.getCatalogBound(), func() string {
-		return cmp.Or(w.findUnsettledCatalog(), w.findUnsettled())
+	findProblem := func() string { return cmp.Or(w.findUnsettledCatalog(), w.findUnsettled()) }
+	pollDeadline := w.now + max(w.getCatalogBound(), w.getPollBound())
+	w.requireSettled("catalog liveness", w.getCatalogBound(), findProblem)
+	// Only the replicas for which isWaitingForPoll holds are left.
+	w.requireSettled("catalog liveness", pollDeadline-w.now, func() string {
+		return cmp.Or(w.findDestroyedReplica(), findProblem())
 	})
 }
 

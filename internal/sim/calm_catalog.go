@@ -210,7 +210,7 @@ func (h *host) findUnsettledAgent() string {
 	w := h.world
 	needsTimer := w.findLeader(w.catalog).process.host == h
 	for _, g := range h.groups[1:] {
-		if h.storesEndedLineage(g) {
+		if h.storesEndedLineage(g) && !h.isWaitingForPoll(g) {
 			return fmt.Sprintf("it stores destroyed group %d", g.id)
 		}
 		// The record of a group without a majority may list a removed replica for good, which then keeps asking for it.

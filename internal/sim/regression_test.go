@@ -91,3 +91,20 @@ func TestRegression_AcknowledgedEntryIsReplacedInTheSameStep(t *testing.T) {
 		observer.stop()
 	})
 }
+
+// A removed replica learned of its group's destruction only from a poll, whose interval depends on DeadHostTimeout. The
+// checker expected the deletion within a number of election timeouts, which can be shorter.
+func TestRegression_RemovedReplicaLearnsOfTheDestructionFromItsPoll(t *testing.T) {
+	settings := getScriptSettings(9)
+	settings.fanout, settings.deadHostTimeout = 2, 2*pollsPerDeadHostTimeout*catalogTimeouts*electionTimeout
+	runScript(t, settings, 2, func(s *script) {
+		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 7))
+		s.runFor(10 * electionTimeout)
+		s.requireDestruction(1, operationDestroy)
+		s.runFor(10 * electionTimeout)
+		h := s.getHost(7)
+		s.require(h.storesEndedLineage(s.group) && h.isWaitingForPoll(s.group), "expected host 7 to wait for its poll")
+		s.requireConvergence()
+		s.require(!h.storesEndedLineage(s.group), "host 7 stores destroyed group %d", s.group.id)
+	})
+}
