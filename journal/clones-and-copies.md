@@ -133,8 +133,14 @@ It replaces the comparison of a peer's address with the one from before the move
 | Dial the previous address, and compare the process | Needs the transport before the loop knows its replica ids |
 | **The previous name resolves to an address of the listener** | Chosen. A stale DNS record only makes it a move |
 
+Wrong guess: *a previous name that resolves to the listener is no new address at all.* A drill with its original's host name, from
+`docker --hostname` or `/etc/hosts`, then was no copy: it dialed the originals' stored addresses with their replica ids. The resolution now
+decides only whether the ids are kept. A directory whose `Peers` are all new is a copy until it meets a host that is none, as after any move.
+
 What remains:
 
+- A copy whose previous name resolves to itself, and whose `Peers` name an original while its twin is down, keeps its replica ids. It looks
+  the same as a renamed host.
 - A real move of a majority, including a rolling restart that does not wait for `/ready`, stops its groups until `adopt`. Keeping the ids once every
   other voter has answered would cover sole voters and groups of two, but not two hosts that move within one handshake.
 - A leader with protocol version 4 may promote two moved voters at once. In 3 of 4 runs, 3 to 5 of 30 groups then stayed stopped after

@@ -16,7 +16,10 @@ func (r *Registry) compareAddresses() {
 	c, config := &r.content, &r.config
 	// A release with protocol version 4 stores no Address.
 	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
-	r.hasNewAddress = previous != "" && previous != config.Address && (config.IsOwnAddress == nil || !config.IsOwnAddress(previous))
+	r.hasNewAddress = previous != "" && previous != config.Address
+	// Another name for the same listener keeps its replica ids. It may still be a copy, since the image of a machine can
+	// resolve its original's name to itself.
+	isRenamed := r.hasNewAddress && config.IsOwnAddress != nil && config.IsOwnAddress(previous)
 	formerAddresses := c.listKnownAddresses()
 	var hasUnmovedPeer, hasMovedPeer, isPreviousReassigned bool
 	for host, address := range config.Peers {
@@ -27,7 +30,7 @@ func (r *Registry) compareAddresses() {
 		}
 	}
 	// No original runs at an address that the operator has given to another host.
-	if r.hasNewAddress && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0 {
+	if r.hasNewAddress && !isRenamed && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0 {
 		r.joinsFromNewAddress = hasUnmovedPeer
 		c.HasMoved = !hasUnmovedPeer
 	}

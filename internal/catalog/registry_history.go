@@ -23,9 +23,7 @@ type history struct {
 // puts the id into stored, so that the loop's first batch has it. Call it once, directly after NewRegistry.
 func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
 	previous, err := decodeRegistry(&stored.State)
-	// Another name for the same listener counts too: the image of a machine may resolve its original's name to itself.
-	hasOtherAddress := r.hasNewAddress || previous.Address != "" && previous.Address != r.config.Address
-	mayBeCopy := hasOtherAddress || previous.IsAdopted || r.content.Branch.IsPending && !previous.Branch.IsPending ||
+	mayBeCopy := r.hasNewAddress || previous.IsAdopted || r.content.Branch.IsPending && !previous.Branch.IsPending ||
 		stored.Loss == wire.LossCopied || stored.State.IsRestoreUnchecked
 	// A release with protocol version 4 halts at a label that has a history id.
 	if err != nil || !mayBeCopy || r.incarnation == 0 || previous.MinProtocolVersion < currentRules {

@@ -61,3 +61,8 @@ var wholeHostDefects = []defect{
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},
 }
+
+// renameDefects needs two names for one listener, which only a real network has.
+var renameDefects = []defect{
+	{"copy with its original's name is unmarked", "catalog/registry_copy.go", "&& r.hasNewAddress)", "&& r.hasNewAddress && !isRenamed)"},
+}
