@@ -184,3 +184,59 @@ From `go test ./scheduler -run '^$' -bench State`, on one core of an AMD EPYC VM
 | Plan one assignment | 176 ns | 151 ns |
 
 With 67 workers, `Snapshot` delays `Apply` by 2.7 µs, and takes 10 µs with its encoding.
+
+## The summary of faults.md, before commit 1fe5cd6 was measured
+
+| Scenario | What the cluster does | Target | Worst of three runs |
+|---|---|---|---|
+| `step-down`: 30 groups change leader three times a second | The leader hands over behind its last append. A call that provably was not committed is proposed again to the successor | No failed call; p99 at most twice the calm one | None failed; p99 12.2 ms |
+| `step-down-all`: all 300 do | The same | No failed call; p99 at most 20 ms | None failed; p99 15.7 ms |
+| `kill` | A refused connection starts the elections at once | Gap at most 100 ms | 33 ms |
+| `pause`, `isolate` | Elections start once a majority [suspects](../docs/architecture.md#failure-detection-and-the-choice-of-leaders) the leader | Gap at most 150 ms | 102 ms, with remote clients |
+| `rolling-restart` | `Close` hands over every leadership, and lets calls finish | No `Unknown`; gap at most 50 ms; p99 at most three times the calm one | None failed; gap 36 ms; p99 12.4 ms |
+| `slow-disk`, `stalled-disk`, `disk-error` | The leader commits on its followers' copies, and hands over | Gap at most 1.5 ET; afterwards p99 at most twice the calm one | Gap 50 ms; p99 9.4 ms |
+| `wipe`, with 1 GiB in one group | The host pulls snapshots, a few at a time, and its replicas are promoted as they catch up | All vote within 20 s; p99 at most five times the calm one; no election in the rebuild | 4.8 s; p99 21 ms; no election, but the balancer's handovers |
+| `power-loss` of all hosts for 2 s | Replicas campaign as soon as they start | Commits within 2 s of the restart | Gap 2.4 s, with the outage |
+
+**The last column was measured on an earlier release,** before protocol version 5. Five hosts with two cores each ran on one
+32-core AMD EPYC VM, with 300 groups, 60,000 proposals a second and an ET of 1 s, for 6 to 15 s. The calm p99 was 9.3 to 10.3 ms.
+
+The scenarios in `scenarios/networks/` have a target p99 of 25 ms and a target gap of 300 ms. These are three runs each, with all
+hosts and clients on one machine, at 60,000 proposals a second:
+
+| Scenario | p99 | Gap | Target met |
+|---|---|---|---|
+| `lossy-and-flapping` | 14 to 19 ms | 117 to 156 ms | Yes |
+| `two-lossy-hosts` | 16 to 18 ms | 173 to 189 ms | Yes |
+
+The results vary with the machine: on an 8-core VM, [a slightly earlier build](connections.md) missed the p99 target of the second.
+
+The gap after a SIGKILL grows with the process's memory: it was 243 ms with 1.6 GiB resident, in one run of an earlier release.
+
+## Many remote clients, before commit 1fe5cd6 was measured
+
+Of a connection without requests: It costs a host about 1 KiB, or 10 KiB with TLS.
+
+These figures are from three runs each of `termraft fleet run scenarios/workers/NAME.json --cores-per-host 2`, on a 32-core AMD
+EPYC VM. 20,000 workers send 60,000 requests a second to five hosts, and all connect at once. No request failed, and no lease expired.
+
+| Scenario | The start | p99 afterwards | Largest resident set of a host |
+|---|---|---|---|
+| `calm`: the load follows 3 s after the connections | Served within about 1 s | 6.4-7.6 ms | 72-79 MiB |
+| `faults`: full load from the start, a SIGKILL, a rolling restart | Settled within 2 s | 44-55 ms in the second of the kill; 12-13 ms over the restart | 125-136 MiB |
+| `tls`: full load from the start | Settled within 9 s | 5-29 ms in each second | 187-199 MiB |
+
+## Placement on separate machines, and the planner
+
+Each host ran on its own two-core virtual machine, under `termraft fleet`, with 300 groups of five voters and load from
+clients. Every request committed. Clients repeat the calls that reach a replica which has just moved.
+
+| Scenario | Runs | Result |
+|---|---|---|
+| `add-hosts`: five hosts grow to nine, at 60,000/s | 1 | Balanced in 26.7 s. Each host ends with 161 to 171 replicas. p99 is 99 ms, against 109 ms before |
+| `zone-loss`: three of nine hosts are killed for 15 s, with a timeout of 5 s | 1 | No move. The longest commit gap is 204 ms |
+| One of 20 hosts is lost, with a timeout of 5 s, at 40,000/s | 3 | Its 75 replicas are replaced 10.7 to 11.2 s after the loss. That predates the limit on peers during balancing |
+| 20 hosts at 100,000/s, with one voter set each; with four | 3 | p99 is 43 to 61 ms; 75 to 79 ms |
+
+`go test ./internal/placement -bench MakePlan` plans for 10,000 hosts and 100,000 groups of five voters. On one core of a busy
+AMD EPYC machine, that takes 0.2 s for a settled cluster, and 0.5 to 1.1 s with 17,882 to 500,000 moves.
