@@ -124,6 +124,10 @@ func (p *peer) getRelayTiming(isFirst bool) (delay, timeout time.Duration) {
 		if isFirst && p.dials.failureCount == 0 {
 			delay = max(silence/4, minRelayDelay)
 		}
+		// The suspicion lasts until the lanes are connected, so it must not delay those that follow the first tunnel.
+		if isFirst && hasTunnel && p.dials.task.purpose == purposeConnect {
+			delay = min(delay, minKeepaliveWait)
+		}
 	}
 	return min(delay, t.config.Timeout), min(max(silence+delay, minRelayTimeout), t.config.getProbeTimeout())
 }
@@ -135,13 +139,16 @@ func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.D
 	relays := p.members
 	t.mutex.Unlock()
 	for range relays {
+		if ctx.Err() != nil {
+			return nil
+		}
 		relay := relays[d.relayCursor%len(relays)]
-		if address, firstHop := t.findRoute(relay); relay != p.id && address != "" && firstHop == 0 && ctx.Err() == nil {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
+		if address, firstHop := t.findRoute(relay); relay != p.id && address != "" && firstHop == 0 {
+			attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 			dialer := addressDialer{route: route{p.id, lane}, transport: t, address: address, relay: relay}
-			relayed := dialer.dialOnce(ctx, ctx).connection
+			relayed := dialer.dialOnce(attemptCtx, attemptCtx).connection
 			cancel()
-			if relayed == nil {
+			if relayed == nil && ctx.Err() == nil { // a relay whose attempt was interrupted keeps its turn
 				d.relayCursor++
 			}
 			return relayed
