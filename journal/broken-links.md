@@ -46,6 +46,10 @@ apart:
   long as the handshake took. This is probably why restarting the search alone had helped only partly (gaps of 2097, 987, 750,
   3178 and 376 ms against 2590, 2165, 2387, 2891 and 415 ms).
 
+Later the search asked one relay at a time, and the ends of a chain took over 7 ET to meet in 4 of 600 runs of the integration test. The
+timeout of a dial interrupted the attempt through the only working relay, which lost its turn, and a suspicion delayed each further lane by
+one ET. With both corrected, 0 of 725 runs failed. Most take 2 to 5 ET, since each hop waits for the backoff of the one before.
+
 Moving the leaders to the middle of a chain was not built: it serves chains of up to five hosts only.
 
 A change of route loses the proposals that were forwarded into the old connection, and their calls used to end `Unknown`. A follower
