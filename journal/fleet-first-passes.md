@@ -11,6 +11,8 @@ the load.
 `machines-1000-rack.json` **passed, with nothing unverified.** Another tool injected the faults into a rack of 40 machines.
 Every group had committed 12.3 s after the processes started.
 
+![Timeline of the run on 1,000 machines](fleet-timeline.svg)
+
 | Phase | Committed/s | p50 | p99 | p99.9 | Longest gap | Target for p99 |
 |---|--:|--:|--:|--:|--:|---|
 | Calm | 60,023 | 8.8 | 74 | 148 | 786 | 35: missed |

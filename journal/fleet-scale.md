@@ -120,3 +120,18 @@ starts. The checker took the first outage that ended before the run did, to skip
 restarted. An outage includes 2 s for the restart, so a late one outlasted the run, and the request seemed to wait until the end.
 The same rule also hid a real gap: a request that hung in a restarted process ended with the earlier outage. The checker now takes
 the first outage that began after the process was created.
+
+## A thousand machines at 1fe5cd6
+
+[The results](../docs/fleet-results.md) are incomplete, through three mistakes in running them.
+
+- The first start of `machines-1000-restart.json` allowed 83 s for the command to reach the machines, and it took 93. All started 10 s after
+  time 0, so none initialized the cluster, and nothing committed. The second start allowed over two minutes.
+- The collection had a limit of 67 KB a machine, and both runs' outputs were collected together. That left out the 51 busiest machines, which send
+  43% of the calm load. A second collection without `groups.json.gz` did not fit for them either, and the fleet's budget was then spent. Collect
+  each run by itself, and the busiest machines first.
+- The cut took 44 s to inject and 22 s to remove, so its removal ended 8 s after the load. The checker needs an end within the load, and got the
+  load's end. That is shorter than the real fault, so the growth sample came only 10 s after the removal.
+
+The host that failed the growth check had 24 more descriptors than before. The earlier failure of that size was the catalog leader's
+[probes](control-traffic.md), and a rack that has just been cut off gives it reason to probe. That is a guess: the sockets were not listed.
