@@ -63,3 +63,9 @@ catch a mistaken command whose victims are reachable. The second cluster of an `
 The votes were first compared in the view of every voter. A host that was cut off while the catalog moved then vetoed the majority with its
 old view, and a rebuild replaced a live catalog (one simulator seed). The latest membership among the answers now decides. Taking it from voters
 alone refused a needed rebuild in another seed, where only a learner had it.
+
+## A founder that is lost
+
+Simulator seed 7612785, one of 173,000 at commit 7f21e66, created a group a second time. Both voters of the catalog had been emptied, and one of
+them ran the rebuild and named both as lost. No copy survived, so the caller became the founder. A new catalog awaits only its founder until
+that has reported, and the founder's declaration of its own loss ended the fill. The founder is now a host that has answered with its data.

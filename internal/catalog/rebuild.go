@@ -91,15 +91,25 @@ func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
 		call.finish(describeMajority(a.stored.Catalog.Voters))
 		return
 	}
-	r.founder = a.self
+	r.founder = chooseFounder(answers, a.self)
+	a.scheduleStep(0)
+}
+
+// chooseFounder returns the host with the newest copy of the catalog, and prefers caller among equal ones.
+//
+// A caller without an answer has been emptied and named as lost, and founds the catalog only if no host has data. A new
+// catalog first awaits only its founder, whose report names the other hosts. So the founder's own loss would end the
+// fill before any report, and the catalog would create existing groups again.
+func chooseFounder(answers map[wire.HostID]*censusAnswer, caller wire.HostID) wire.HostID {
+	founder := caller
 	var newest wire.CatalogStamp
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
-		if version := answers[host].Copy; version.IsNewerThan(newest) || version == newest && host == a.self {
-			r.founder = host
-			newest = version
+		version := answers[host].Copy
+		if answers[founder] == nil || version.IsNewerThan(newest) || version == newest && host == caller {
+			founder, newest = host, version
 		}
 	}
-	a.scheduleStep(0)
+	return founder
 }
 
 // hasCatalogMajority reports whether the working replicas are a majority of the latest membership among answers. An

@@ -26,3 +26,23 @@ func TestLatestMembershipDecidesWhetherTheCatalogHasAMajority(t *testing.T) {
 		t.Error("the outdated membership of hosts 1 and 2 counts as a majority")
 	}
 }
+
+func TestFounderHasDataAndTheNewestCopy(t *testing.T) {
+	const caller = 2
+	older, newer := &censusAnswer{Copy: wire.CatalogStamp{Epoch: 1}}, &censusAnswer{Copy: wire.CatalogStamp{Epoch: 2}}
+	for _, c := range []struct {
+		name     string
+		answers  map[wire.HostID]*censusAnswer
+		expected wire.HostID
+	}{
+		{"another host has a newer copy", map[wire.HostID]*censusAnswer{1: older, caller: older, 3: newer}, 3},
+		{"the caller has an equal copy", map[wire.HostID]*censusAnswer{1: newer, caller: newer, 3: newer}, caller},
+		{"no copy survives", map[wire.HostID]*censusAnswer{1: {}, caller: {}}, caller},
+		{"no copy survives, and the caller is lost", map[wire.HostID]*censusAnswer{3: {}, 4: {}}, 3},
+		{"every host is lost", nil, caller},
+	} {
+		if founder := chooseFounder(c.answers, caller); founder != c.expected {
+			t.Errorf("%s: the founder is host %d, expected %d", c.name, founder, c.expected)
+		}
+	}
+}
