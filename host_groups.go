@@ -17,7 +17,7 @@ var ErrGroupRunning = host.ErrGroupRunning
 // leader. A program makes the same call on every start, also on an empty or restored disk.
 //
 // If [Config].OnUnknownGroup has started the group with another state machine, StartGroup stops that replica first, and
-// waits for its state machine.
+// waits for its state machine. Copies of a state machine that is no pointer count as the same one.
 func (h *Host) StartGroup(config GroupConfig) (*Group, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("termraft: %w", err)

@@ -85,13 +85,14 @@ func (h *Host) reportDeletion(id wire.GroupID, entry *groupEntry) {
 		}
 		h.mutex.Lock()
 	}
-	*entry = groupEntry{
-		run: entry.run, isStored: entry.isStored, deletion: deletionConfirmed,
-		previous: previousRun{machine: entry.previous.machine},
-	}
+	machine := entry.previous.machine
+	*entry = groupEntry{run: entry.run, isStored: entry.isStored, deletion: deletionConfirmed}
 	h.Engine.PostEvent(loop.ConfirmDeletion{ID: id})
-	if machine := entry.previous.machine.getPointer(); machine != nil {
-		runtime.AddCleanup(machine, dropUnusedEntry, entryReference{host: weak.Make(h), id: id})
+	// A state machine that refers to no memory has no state of its own, so it may run again.
+	reference := &entryReference{host: weak.Make(h), id: id}
+	for _, pointer := range machine.getPointers() {
+		entry.previous.machine = machine
+		reference.cleanups = append(reference.cleanups, runtime.AddCleanup(pointer, dropUnusedEntry, reference))
 	}
 }
 
@@ -99,16 +100,21 @@ func (h *Host) reportDeletion(id wire.GroupID, entry *groupEntry) {
 type entryReference struct {
 	host weak.Pointer[Host]
 	id   wire.GroupID
+	// cleanups end with the first that runs, because the others may wait for memory that all groups share.
+	cleanups []runtime.Cleanup
 }
 
 // dropUnusedEntry runs once a deleted replica's state machine has been collected, so that no run can reuse it.
-func dropUnusedEntry(reference entryReference) {
+func dropUnusedEntry(reference *entryReference) {
 	h := reference.host.Value()
 	if h == nil {
 		return
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	for _, cleanup := range reference.cleanups {
+		cleanup.Stop()
+	}
 	if entry := h.groups[reference.id]; entry != nil && entry.isEmpty() {
 		delete(h.groups, reference.id)
 	}
@@ -167,8 +173,6 @@ func (h *Host) postDeletion(id wire.GroupID) *request.Request {
 		call.Abort(fmt.Errorf("group %d was started again", id))
 	case h.isClosed.Load() || !h.Engine.PostCommand(loop.DeleteGroup{ID: id, Request: call}):
 		call.Abort(request.ErrClosed)
-	default:
-		entry.isDeletedByProgram = true
 	}
 	return call
 }

@@ -25,15 +25,13 @@ type groupEntry struct {
 	isDeclined bool
 
 	deletion deletionState
-	// isDeletedByProgram says that DeleteGroup has been called since the last run, so that the next one need not report it.
-	isDeletedByProgram bool
 	// awaitsReportingRun says that Config.NewUnknownReplica is due for a run that reports the deletion.
 	awaitsReportingRun bool
 }
 
 // previousRun is what outlasts a run.
 type previousRun struct {
-	// machine is zero unless it has applied an entry. Only the restore of a snapshot makes it fit for another run.
+	// machine is zero if it is still in its initial state. Only the restore of a snapshot makes it fit for another run.
 	machine     MachineIdentity
 	hasSnapshot bool
 	// canReport says that the run has reported no deletion. It does that by calling onDeleted, unless that is nil.
@@ -59,7 +57,7 @@ func (e *groupEntry) isBusy() bool { return e.run != nil || e.deletion == deleti
 
 func (e *groupEntry) isEmpty() bool {
 	return e.run == nil && !e.isStored && !e.isStoppedByProgram && e.deletion == deletionNone &&
-		!e.isDeletedByProgram && !e.previous.canReport && e.previous.machine.getPointer() == nil
+		!e.previous.canReport && e.previous.machine.getPointers() == nil
 }
 
 // advanceEntry must follow every change of a stopped group's entry. The caller holds the mutex.

@@ -39,15 +39,20 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 	defer h.mutex.Unlock()
 	entry := cmp.Or(h.groups[id], &groupEntry{})
 	willRestore := entry.previous.hasSnapshot && entry.isStored
+	replica.hasUsedMachine = entry.previous.machine.isSameAs(replica.machine) && !replica.Handle.HasDatabase
 	switch {
 	case h.isClosed.Load():
 		return nil, request.ErrClosed
 	case entry.isBusy():
 		return entry.run, ErrGroupRunning
-	case entry.previous.machine.isSameAs(replica.machine) && !willRestore && !replica.Handle.HasDatabase:
+	case entry.isStoppedByProgram && replica.isFromCallback.Load(): // it has run and stopped during the callback
+		return nil, ErrGroupRunning
+	case replica.hasUsedMachine && !willRestore:
 		return nil, errMachineUsed
 	}
-	reportsDeletion := entry.awaitsReportingRun || replica.onDeleted != nil && !entry.isDeletedByProgram
+	replica.hasSnapshot.Store(willRestore)
+	// The loop may have deleted the snapshot that a used state machine needs, and then ends the run at once.
+	reportsDeletion := entry.awaitsReportingRun || replica.onDeleted != nil || replica.hasUsedMachine
 	*entry = groupEntry{run: replica, isStored: entry.isStored, deletion: entry.deletion}
 	h.groups[id] = entry
 	h.Quota.GroupCount.Add(1)
@@ -69,7 +74,8 @@ func (h *Host) unregisterReplica(replica *Replica) {
 	entry.previous = previousRun{
 		canReport: true, onDeleted: replica.onDeleted, hasSnapshot: replica.hasSnapshot.Load(),
 	}
-	if replica.Handle.AppliedIndex.Load() > 0 {
+	// The commit index also covers an Apply or a Restore that has failed after it changed the state.
+	if replica.hasUsedMachine || replica.Handle.AppliedIndex.Load() > 0 || replica.Handle.CommitIndex.Load() > 0 {
 		entry.previous.machine = replica.machine
 	}
 	if entry.deletion == deletionUnreported {
