@@ -61,7 +61,8 @@ var (
 	// ErrSkipped says that this replica has caught up by a snapshot, and so has not seen the entries that may hold the
 	// proposal.
 	ErrSkipped = request.ErrSkipped
-	// ErrForwardLost says that a proposal was lost on its way to the leader. It is safe to propose it again.
+	// ErrForwardLost says that a proposal was lost on its way to the leader, or that the leader has rejected it and may have
+	// accepted a later one of this host. It is safe to propose it again.
 	ErrForwardLost = request.ErrForwardLost
 )
 

@@ -28,6 +28,8 @@ type proposals struct {
 	// forwardLane is that of the last forwarded attempt, and lastLargeSequence names the last large one.
 	forwardLane       wire.Lane
 	lastLargeSequence uint64
+	// rejected is set until a later attempt of its term has committed.
+	rejected rejection
 }
 
 type pendingProposal struct {
@@ -35,12 +37,17 @@ type pendingProposal struct {
 	// rejectedTerm is the term whose leader rejected the last attempt. It is not asked again before the next
 	// housekeeping.
 	rejectedTerm uint64
+	// firstSequence, if not zero, is that of a command that the leader of attemptTerm has rejected. Such proposals
+	// come first in proposals.urgent, in ascending order.
+	firstSequence, attemptTerm uint64
 }
 
 // attempt is a proposal that was appended here, or forwarded once, and may be appended in term only.
 type attempt struct {
 	request        *request.Request // nil once resolved
 	sequence, term uint64
+	// firstSequence orders the forwarded commands. Unlike sequence, it outlasts a rejection.
+	firstSequence uint64
 	dispatch
 	// isSkipped says that the attempt may be among entries that this replica never saw.
 	isSkipped bool
@@ -134,7 +141,7 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 				entry.Data = member.ShareData()
 			}
 			t.raft.Propose(&entry, nil)
-			t.addAttempt(member, entry.Origin.Sequence, term)
+			t.addAttempt(member, entry.Origin.Sequence, term, 0)
 		}
 	}
 	return handleRejection(call, reason)
@@ -178,9 +185,10 @@ func (t *Tracker) forwardProposals() {
 			size = 0
 		}
 	}
-	isReady := true
+	isReady := t.canForward()
 	t.filterWithinWindow(func(item *pendingProposal) bool {
 		if item.rejectedTerm == term || !isReady {
+			isReady = isReady && item.firstSequence == 0
 			return true
 		}
 		isLarge := t.host.Environment.Limits.IsLarge(len(item.request.Data))
@@ -196,7 +204,8 @@ func (t *Tracker) forwardProposals() {
 				t.proposals.lastLargeSequence = entry.Origin.Sequence
 			}
 			t.host.entries = append(t.host.entries, entry)
-			t.addAttempt(item.request, entry.Origin.Sequence, term)
+			t.addAttempt(item.request, entry.Origin.Sequence, term, item.getFirstSequence(entry.Origin.Sequence))
+			isReady = t.proposals.rejected.term != term
 			size += entry.Size()
 			if size >= t.host.Environment.Limits.AppendBytes {
 				sendEntries()
@@ -274,7 +283,7 @@ func (t *Tracker) HandleForwardRejection(m wire.ForwardRejection) {
 		call.RejectAttempt()
 		// A rejection that names no reason counts as RejectionRetry.
 		if handleRejection(call, max(m.Reason, wire.RejectionRetry)) {
-			t.proposals.urgent.Push(pendingProposal{request: call, rejectedTerm: a.term})
+			t.proposals.requeueRejected(call, a)
 		}
 	}
 }
@@ -342,6 +351,9 @@ func (t *Tracker) ResolveBypassed(items []task.ApplyItem, record *raft.BypassedR
 func (t *Tracker) commitAttempt(a *attempt, position wire.Position) attempt {
 	p, now, committed := &t.proposals, t.host.Environment.Now, *a
 	a.request.MarkCommitted(position, now)
+	if a.term == p.rejected.term {
+		p.handleAccepted(a)
+	}
 	if t.id != wire.CatalogGroup {
 		t.host.CommitLatency.Record(now - a.request.StartedAt)
 	}

@@ -53,9 +53,9 @@ func (t *Tracker) mayHaveLostAttempts() bool {
 }
 
 // addAttempt records that call has been appended or forwarded in term.
-func (t *Tracker) addAttempt(call *request.Request, sequence, term uint64) {
+func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequence uint64) {
 	size := request.GetSize(call.Data)
-	t.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, dispatch: dispatch{
+	t.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, firstSequence: firstSequence, dispatch: dispatch{
 		dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size),
 	}})
 }
