@@ -40,6 +40,7 @@ func (h *Host) ReadStoredEntries(id GroupID, firstIndex, lastIndex uint64) (stor
 		err = fmt.Errorf("the log of host %d ends at index %d", h.ID(), state.LastIndex)
 	default:
 		entries, err = log.ReadEntries(wire.GroupID(id), firstIndex, lastIndex, maxStoredEntryBytes)
+		err = h.core.ReportDamage(wire.GroupID(id), err)
 	}
 	for i := range entries {
 		stored = append(stored, describeStoredEntry(&entries[i]))

@@ -9,8 +9,9 @@ const canCopyBirthTime = true
 
 func (osFS) Stat(path string) (FileInfo, error) {
 	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return FileInfo{}, newPathError("stat", path, err)
+	err := runAt("stat", path, func(directory int, name string) error { return unix.Fstatat(directory, name, &status, 0) })
+	if err != nil {
+		return FileInfo{}, err
 	}
 	return FileInfo{
 		Size:             status.Size,

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"time"
 
@@ -20,23 +19,9 @@ func (f osFile) allocateRange(offset, byteCount int64) error {
 	})
 }
 
-// runSystemCall holds a reference to the descriptor, so that a concurrent Close cannot pass its number on to another
-// file.
 func (f osFile) runSystemCall(name string, call func(descriptor int) error) error {
-	var callErr error
-	raw, err := f.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(descriptor uintptr) {
-			for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
-				callErr = call(int(descriptor))
-			}
-		})
-	}
-	if err != nil { // only a closed file has no descriptor
-		callErr = fs.ErrClosed
-	}
-	if callErr != nil {
-		return newPathError(name, f.Name(), callErr)
+	if err := useDescriptor(f.File, call); err != nil {
+		return newPathError(name, f.Name(), err)
 	}
 	return nil
 }
@@ -56,8 +41,11 @@ func openSynchronousOSFile(path string) (File, error) {
 
 func (osFS) Stat(path string) (FileInfo, error) {
 	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status); err != nil {
-		return FileInfo{}, newPathError("statx", path, err)
+	err := runAt("statx", path, func(directory int, name string) error {
+		return unix.Statx(directory, name, 0, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &status)
+	})
+	if err != nil {
+		return FileInfo{}, err
 	}
 	info := FileInfo{
 		Size:             int64(status.Size),
@@ -69,7 +57,6 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		info.Identity.BirthTime = convertTimestamp(status.Btime)
 	}
 	if info.Identity.BirthTime == 0 && !info.IsDirectory {
-		var err error
 		if info.Identity, err = readIdentityWithoutBirthTime(path, status.Ino); err != nil {
 			return FileInfo{}, newPathError("read identity of", path, err)
 		}

@@ -102,6 +102,9 @@ func (e *Engine) runMaintenance() {
 		case <-ticker.C:
 			isPeriodic = true
 			log.EndPeriod()
+			if log.CheckDirectory() != nil {
+				e.PostEvent(loop.RequestWrite{}) // its failure makes the loop report a disk failure
+			}
 		case <-e.stopping:
 			return
 		}

@@ -162,7 +162,7 @@ func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
 	if errors.Is(err, wal.ErrUnavailable) {
 		return nil, feed.ErrCompacted
 	}
-	return entries, err
+	return entries, r.replica.host.ReportDamage(handle.ID, err)
 }
 
 // extractCommand reports whether entry has reached the state machine, and strips a session's header from its Data.

@@ -253,11 +253,12 @@ func (l *Loop) ensureSnapshot(group wire.GroupID, index uint64) (isStored bool, 
 	r := l.replicas[group]
 	current := r.raft.GetSnapshot()
 	isBusy := r.snapshots.isSaving || r.stored.hasSnapshot()
+	needsReplacement := current.IsCheckpoint || r.snapshots.isDamaged && current.Position.Index > 0
 	switch {
 	case isBusy && r.applier.hasDatabase: // a checkpoint may be about to replace current
-	case current.Position.Index >= index && !current.IsCheckpoint:
+	case current.Position.Index >= index && !needsReplacement:
 		return true, nil
-	case current.IsCheckpoint && r.applier.err != nil:
+	case needsReplacement && r.applier.err != nil:
 		return false, r.applier.err
 	case r.isDatabaseAhead() && (r.raft.IsLeaderOverdue() || r.raft.IsRemoved()):
 		return false, ErrCommitUnknown

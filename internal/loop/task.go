@@ -147,6 +147,12 @@ func (l *Loop) handleDamage(r *replica, err error) {
 // GroupsDamaged reports the groups whose records the write-ahead log could not read during maintenance.
 type GroupsDamaged struct{ Groups []wire.GroupID }
 
+// NewDamageEvent returns the event for a read of group's stored data that has failed with err, and reports whether that
+// is damage.
+func NewDamageEvent(group wire.GroupID, err error) (GroupsDamaged, bool) {
+	return GroupsDamaged{Groups: []wire.GroupID{group}}, isDamage(err)
+}
+
 func (event GroupsDamaged) handle(l *Loop) {
 	for _, id := range event.Groups {
 		if r := l.findReplica(id); r != nil {

@@ -112,6 +112,7 @@ type Log struct {
 	relocation       relocation
 	reclamation      reclamation
 	damagedGroups    []wire.GroupID
+	directoryErr     error // the result of CheckDirectory
 	closed           bool
 }
 

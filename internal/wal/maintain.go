@@ -212,6 +212,21 @@ func (l *Log) extendSpare(spare *segmentFile, size int64) error {
 	return l.updateMetadata(nil)
 }
 
+// CheckDirectory fails if the next start would not find the log, as after a deletion of the directory or its content.
+// Writes to the open files would still succeed, so they then fail too, until a later call succeeds.
+func (l *Log) CheckDirectory() error {
+	l.maintainMutex.Lock()
+	defer l.maintainMutex.Unlock()
+	_, err := l.directory.fs.Stat(l.directory.joinPath(l.marker.formatName())) // the only file that is never created again
+	if err != nil {
+		err = fmt.Errorf("check the data directory: %w", err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.directoryErr = err
+	return err
+}
+
 // advanceMarker durably renames the progress marker after the last frame.
 func (l *Log) advanceMarker() error {
 	l.mutex.Lock()

@@ -29,6 +29,10 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	piece := batch.piece // notify lets the caller reuse the batch
 	var gapBytes int64
 	l.mutex.Lock()
+	if err := l.directoryErr; err != nil {
+		l.mutex.Unlock()
+		return err
+	}
 	header, deadCount := l.beginFrame(batch)
 	if piece.data != nil && piece.start == 0 {
 		gapBytes = l.planStaging(&piece)
