@@ -15,7 +15,7 @@ import (
 var ErrNotFound = pebble.ErrNotFound
 
 // keySpace holds the database keys of one group. Its id is the key of its applied index. One more byte makes the prefix
-// of its values, the limit of those, or the key of its label.
+// of its values, the limit of those, which is also the start key of its chain, or the key of its label.
 type keySpace struct{ index, prefix, limit, label, end []byte }
 
 func newKeySpace(group termraft.GroupID) keySpace {
@@ -39,7 +39,7 @@ type Reader struct {
 	getSource func() (pebble.Reader, error)
 }
 
-// Get returns a copy of key's value, or [ErrNotFound].
+// Get returns a copy of key's value, which is never nil, or [ErrNotFound].
 func (r *Reader) Get(key []byte) ([]byte, error) {
 	source, err := r.getSource()
 	if err != nil {
@@ -53,7 +53,16 @@ func readValue(source pebble.Reader, key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bytes.Clone(value), closer.Close()
+	return bytes.Clone(normalizeValue(value)), closer.Close()
+}
+
+// normalizeValue replaces nil. Whether Pebble returns that for an empty value depends on how and where it is stored,
+// which differs between replicas.
+func normalizeValue(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
 }
 
 // Scan calls visit for the keys from start to before end, in ascending order, until it returns false. A nil end is no
@@ -72,7 +81,7 @@ func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) bool) (er
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key()[len(r.keys.prefix):], value) {
+		if err != nil || !visit(iterator.Key()[len(r.keys.prefix):], normalizeValue(value)) {
 			return err
 		}
 	}

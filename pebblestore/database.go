@@ -36,22 +36,27 @@ type Options struct {
 	CacheBytes int64
 	// Configure, if set, may change Pebble's options, such as the filesystem or the merge operator.
 	Configure func(*pebble.Options)
-	// OnFailure is called once if a write to the database fails. Pebble cannot continue then, and may keep its locks, so
-	// the function must end the process. The next start repairs the state from the log. The default logs err and exits
-	// with status 1.
+	// OnFailure is called once if a write to the database fails, also during [Open], or a read finds damage. Pebble cannot
+	// continue then, and may keep its locks, so the function must end the process. The next start repairs the state from
+	// the log or from another replica. The default logs err and exits with status 1.
 	OnFailure func(err error)
 }
 
 // Database is safe for concurrent use.
 type Database struct {
-	pebble  *pebble.DB
-	options Options
+	pebble    *pebble.DB
+	options   Options
+	directory directory
+	reserve   reserve
+	chains    chains
 
+	isOpen      atomic.Bool
 	failureOnce sync.Once
 	failure     atomic.Pointer[error]
 }
 
-// Open opens or creates the database in directory, which must be outside the host's data directory.
+// Open opens or creates the database in directory, which must be outside the host's data directory. It moves a
+// damaged database into a subdirectory, and continues with a copy of its undamaged groups.
 func Open(directory string, options Options) (*Database, error) {
 	if options.Apply == nil {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
@@ -62,17 +67,47 @@ func Open(directory string, options Options) (*Database, error) {
 		options.Configure(settings)
 	}
 	settings.EnsureDefaults()
-	settings.FS = failureFS{FS: settings.FS, database: d}
+	settings.EventListener = d.watchEvents(*settings.EventListener)
+	unflushedBytes := int64(settings.MemTableStopWritesThreshold) * int64(settings.MemTableSize)
+	// One more file is for the manifest and the start of a new log.
+	d.reserve = reserve{targetFileCount: int(unflushedBytes/reserveFileBytes) + 1, semaphore: make(chan struct{}, 1)}
 	if settings.Cache == nil {
 		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
-		reservedBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
-		settings.CacheSize = reservedBytes + cmp.Or(options.CacheBytes, DefaultCacheBytes)
+		settings.CacheSize = unflushedBytes + int64(settings.MemTableSize) + cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	}
-	var err error
-	if d.pebble, err = pebble.Open(directory, settings); err != nil {
+	if err := d.openPebble(directory, settings); err != nil {
 		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, err)
 	}
+	d.isOpen.Store(true)
 	return d, nil
+}
+
+func (d *Database) openPebble(path string, settings *pebble.Options) error {
+	if !settings.ReadOnly {
+		if err := (directory{fs: settings.FS, path: path}).ensureExists(); err != nil {
+			return err
+		}
+	}
+	identity, err := readIdentity(settings.FS, path)
+	if err != nil {
+		return err
+	}
+	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
+	settings.FS = failureFS{FS: d.reserve.directory.fs, database: d}
+	d.directory = directory{fs: settings.FS, path: path}
+	found, err := d.directory.verifyOrQuarantine(settings)
+	if err != nil {
+		return err
+	}
+	d.chains.serials = found.serials
+	if d.pebble, err = pebble.Open(path, settings); err != nil || settings.ReadOnly {
+		return err
+	}
+	if err := errors.Join(d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
+		return errors.Join(err, d.Close())
+	}
+	d.reserve.refillFiles()
+	return nil
 }
 
 // Close must follow a successful [termraft.Host.Close].
@@ -103,10 +138,15 @@ func (d *Database) runWrite(write func() error) (err error) {
 	return write()
 }
 
+// syncLog syncs Pebble's own log, and with it every earlier batch.
+func (d *Database) syncLog() error {
+	return d.runWrite(func() error { return d.pebble.LogData(nil, pebble.Sync) })
+}
+
 // recordFailure returns the database's first failure.
 func (d *Database) recordFailure(cause error) error {
 	d.failureOnce.Do(func() {
-		err := fmt.Errorf("pebblestore: a write to the database has failed: %w", cause)
+		err := fmt.Errorf("pebblestore: the database has failed: %w", cause)
 		d.failure.Store(&err)
 		if d.options.OnFailure == nil {
 			slog.Error("exiting", "error", err)

@@ -1,13 +1,27 @@
 package pebblestore
 
 import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
 	"strings"
+	"syscall"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	compactionCategory = "pebble-compaction"
+	// fullVolumeDelay paces Pebble, which repeats a failed flush at once.
+	fullVolumeDelay = 100 * time.Millisecond
 )
 
 // failureFS fails the database at the first error of Pebble's own log, before Pebble sees it. Pebble would end some of
 // those with a fatal error of the runtime, which names no cause. It retries the writes of its other files by itself.
+// All writes but those of a compaction may use the reserve.
 type failureFS struct {
 	pebblevfs.FS
 	database *Database
@@ -15,43 +29,96 @@ type failureFS struct {
 
 // Create implements pebblevfs.FS.
 func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	return fs.watchFile(name, file, err)
+	watched := watchedFile{
+		database: fs.database, isLog: strings.HasSuffix(name, ".log"), usesReserve: category != compactionCategory,
+	}
+	if err := watched.runWrite(func() (err error) {
+		watched.File, err = fs.FS.Create(name, category)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return watched, nil
 }
 
-// ReuseForWrite implements pebblevfs.FS.
+// ReuseForWrite implements pebblevfs.FS. Pebble reuses only the files of its log.
 func (fs failureFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
 	file, err := fs.FS.ReuseForWrite(oldName, name, category)
-	return fs.watchFile(name, file, err)
-}
-
-func (fs failureFS) watchFile(name string, file pebblevfs.File, err error) (pebblevfs.File, error) {
-	if err != nil || !strings.HasSuffix(name, ".log") {
-		return file, err
-	}
-	return logFile{File: file, database: fs.database}, nil
-}
-
-type logFile struct {
-	pebblevfs.File
-	database *Database
-}
-
-func (f logFile) checkResult(err error) error {
 	if err != nil {
-		return f.database.recordFailure(err)
+		return nil, fs.database.recordFailure(err)
 	}
-	return nil
+	return watchedFile{File: file, database: fs.database, isLog: true, usesReserve: true}, nil
+}
+
+// OpenDir implements pebblevfs.FS. The creation of a log file ends with a sync of its directory.
+func (fs failureFS) OpenDir(name string) (pebblevfs.File, error) {
+	file, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return watchedFile{File: file, database: fs.database, isLog: true}, nil
+}
+
+// MkdirAll implements pebblevfs.FS.
+func (fs failureFS) MkdirAll(path string, permissions os.FileMode) error {
+	return fs.database.reserve.runWrite(func() error { return fs.FS.MkdirAll(path, permissions) })
+}
+
+type watchedFile struct {
+	pebblevfs.File
+	database           *Database
+	isLog, usesReserve bool
+}
+
+func (f watchedFile) runWrite(write func() error) error {
+	if f.usesReserve {
+		return f.checkResult(f.database.reserve.runWrite(write))
+	}
+	return f.checkResult(write())
+}
+
+func (f watchedFile) checkResult(err error) error {
+	switch {
+	case err != nil && f.isLog:
+		return f.database.recordFailure(err)
+	case isVolumeFull(err):
+		time.Sleep(fullVolumeDelay)
+	}
+	return err
 }
 
 // Write implements io.Writer.
-func (f logFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	return count, f.checkResult(err)
+func (f watchedFile) Write(data []byte) (totalCount int, err error) {
+	err = f.runWrite(func() error {
+		count, err := f.File.Write(data[totalCount:])
+		totalCount += count
+		return err
+	})
+	return totalCount, err
 }
 
 // Sync implements pebblevfs.File.
-func (f logFile) Sync() error { return f.checkResult(f.File.Sync()) }
+func (f watchedFile) Sync() error { return f.checkResult(f.File.Sync()) }
 
 // SyncData implements pebblevfs.File.
-func (f logFile) SyncData() error { return f.checkResult(f.File.SyncData()) }
+func (f watchedFile) SyncData() error { return f.checkResult(f.File.SyncData()) }
+
+// watchEvents returns listener with the handlers that fail the database.
+func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListener {
+	handleFlushEnd, handleCorruption := listener.FlushEnd, listener.DataCorruption
+	listener.FlushEnd = func(info pebble.FlushInfo) {
+		handleFlushEnd(info)
+		// Open waits for a flush, which Pebble would repeat without end. A flush without output has an error too.
+		if errors.As(info.Err, new(syscall.Errno)) && !d.isOpen.Load() {
+			_ = d.recordFailure(fmt.Errorf("flush during Open: %w", info.Err))
+		}
+	}
+	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		if err := d.directory.markDamaged(); err != nil {
+			slog.Error("marking the database as damaged failed", "error", err)
+		}
+		handleCorruption(info) // the default one fails the database too
+		_ = d.recordFailure(info.Details)
+	}
+	return &listener
+}

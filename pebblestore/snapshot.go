@@ -16,6 +16,9 @@ import (
 // recordKind, the length of the key, the key and the value. Numbers are unsigned varints.
 const recordKind = 0
 
+// partialIndex is the applied index during a restore. It fits no log.
+const partialIndex = math.MaxUint64
+
 // chunkBytes is the size of one write to a snapshot, and of one batch of a restore.
 const chunkBytes = 8 << 10
 
@@ -27,7 +30,7 @@ type view struct {
 
 // Snapshot implements [termraft.StateMachine].
 func (s *Store) Snapshot() (io.WriterTo, error) {
-	index, err := s.LoadAppliedIndex()
+	index, err := readAppliedIndex(s.database.pebble, &s.keys)
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +61,7 @@ func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	return writtenBytes, errors.Join(err, scanErr)
 }
 
-// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch. Until then the index is
-// one that fits no log.
+// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch.
 func (s *Store) Restore(input io.Reader) error {
 	reader := bufio.NewReader(input)
 	index, err := binary.ReadUvarint(reader)
@@ -81,7 +83,7 @@ func (s *Store) Restore(input io.Reader) error {
 			s.setPartial(err != nil)
 			return err
 		}
-		if err := s.commitBatch(math.MaxUint64); err != nil {
+		if err := s.commitBatch(partialIndex); err != nil {
 			return err
 		}
 		s.batch.changes = s.database.pebble.NewBatch()

@@ -35,6 +35,8 @@ var (
 func (d *Database) NewStore(group termraft.GroupID) *Store {
 	s := &Store{database: d, group: group, keys: newKeySpace(group)}
 	s.batch = Batch{Reader: Reader{keys: &s.keys, getSource: s.batch.ensureIndexed}, database: d.pebble}
+	index, err := readAppliedIndex(d.pebble, &s.keys) // LoadAppliedIndex reports an error
+	s.isPartial = err != nil || index == partialIndex
 	return s
 }
 
@@ -98,15 +100,27 @@ func (s *Store) Apply(entry termraft.Entry) any {
 
 func (s *Store) commitBatch(appliedIndex uint64) error {
 	changes := s.batch.changes
-	if err := changes.Set(s.keys.index, binary.BigEndian.AppendUint64(nil, appliedIndex), nil); err != nil {
-		return err
-	}
-	return s.database.runWrite(func() error { return errors.Join(changes.Commit(pebble.NoSync), changes.Close()) })
+	encoded := binary.BigEndian.AppendUint64(nil, appliedIndex)
+	return s.database.runWrite(func() error {
+		err := errors.Join(changes.Set(s.keys.index, encoded, nil), s.database.chains.extendChain(changes, s.group, &s.keys, encoded))
+		if err != nil {
+			return err
+		}
+		return errors.Join(changes.Commit(pebble.NoSync), changes.Close())
+	})
 }
 
 // LoadAppliedIndex implements [termraft.PersistentStateMachine].
 func (s *Store) LoadAppliedIndex() (uint64, error) {
-	switch encoded, err := readValue(s.database.pebble, s.keys.index); {
+	index, err := readAppliedIndex(s.database.pebble, &s.keys)
+	if err == nil {
+		s.setPartial(index == partialIndex) // another store of the group may have run since NewStore
+	}
+	return index, err
+}
+
+func readAppliedIndex(source pebble.Reader, keys *keySpace) (uint64, error) {
+	switch encoded, err := readValue(source, keys.index); {
 	case errors.Is(err, ErrNotFound):
 		return 0, nil
 	case err != nil:
@@ -118,12 +132,13 @@ func (s *Store) LoadAppliedIndex() (uint64, error) {
 	}
 }
 
-// SyncState implements [termraft.PersistentStateMachine]. It syncs Pebble's own log, and with it every earlier batch.
+// SyncState implements [termraft.PersistentStateMachine].
 func (s *Store) SyncState() (uint64, error) {
-	if err := s.database.runWrite(func() error { return s.database.pebble.LogData(nil, pebble.Sync) }); err != nil {
+	if err := s.database.syncLog(); err != nil {
 		return 0, err
 	}
-	return s.LoadAppliedIndex()
+	s.database.reserve.refillFiles()
+	return readAppliedIndex(s.database.pebble, &s.keys)
 }
 
 // LoadLabel implements [termraft.DatabaseLabeler].
@@ -143,6 +158,7 @@ func (s *Store) StoreLabel(label string) error {
 // deleteKeys lets a later group with this id start empty.
 func (s *Store) deleteKeys() {
 	s.setPartial(true) // a read may have passed its barrier
+	s.database.chains.forgetChain(s.group)
 	// Options.OnFailure gets the error.
 	_ = s.database.runWrite(func() error { return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync) })
 }

@@ -1,0 +1,91 @@
+package pebblestore
+
+import (
+	"errors"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	reserveDirectory = "reserve"
+	reserveFileBytes = 4 << 20
+)
+
+// reserve keeps disk space in files without content. Pebble opens a database only after it has flushed its log to a
+// table, so a host could not otherwise restart on a full volume.
+type reserve struct {
+	directory       directory
+	targetFileCount int
+	// isComplete says that the reserve is known to have all its files.
+	isComplete atomic.Bool
+	// semaphore is held during I/O, where waiting for a sync.Mutex would stop the clock of testing/synctest.
+	semaphore chan struct{}
+}
+
+func isVolumeFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// runWrite calls write, which must be repeatable, and releases a file for each time that it finds the volume full.
+func (r *reserve) runWrite(write func() error) error {
+	for {
+		if err := write(); !isVolumeFull(err) || !r.releaseFile() {
+			return err
+		}
+	}
+}
+
+func (r *reserve) releaseFile() (isReleased bool) {
+	r.semaphore <- struct{}{}
+	defer func() { <-r.semaphore }()
+	r.isComplete.Store(false)
+	d := r.directory
+	names, err := d.fs.List(d.joinPath(reserveDirectory))
+	if err != nil || len(names) == 0 || d.fs.Remove(d.joinPath(reserveDirectory, names[0])) != nil {
+		return false
+	}
+	_ = d.syncEntries(reserveDirectory) // a journaling filesystem reuses the blocks only then; the write shows a failure
+	return true
+}
+
+// refillFiles adds the missing files for which the volume has space. After an error the next call tries again.
+func (r *reserve) refillFiles() {
+	if r.isComplete.Load() {
+		return
+	}
+	r.semaphore <- struct{}{}
+	defer func() { <-r.semaphore }()
+	d := r.directory
+	for number := range r.targetFileCount {
+		path := d.joinPath(reserveDirectory, strconv.Itoa(number))
+		if _, err := d.fs.Stat(path); err == nil {
+			continue
+		}
+		usage, err := d.fs.GetDiskUsage(d.path)
+		if errors.Is(err, pebblevfs.ErrUnsupported) {
+			break
+		}
+		if err != nil || usage.AvailBytes < 2*reserveFileBytes || r.createFile(path) != nil {
+			return
+		}
+	}
+	r.isComplete.Store(true)
+}
+
+func (r *reserve) createFile(path string) error {
+	d := r.directory
+	if err := d.fs.MkdirAll(d.joinPath(reserveDirectory), 0o755); err != nil {
+		return err
+	}
+	file, err := d.fs.Create(path, pebblevfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(file.Preallocate(0, reserveFileBytes), file.Close()); err != nil {
+		return errors.Join(err, d.fs.Remove(path))
+	}
+	return nil
+}
