@@ -57,10 +57,19 @@ func (d pebbleDatabase) NewStateMachine(group termraft.GroupID) *pebblestore.Sto
 	return d.NewStore(group)
 }
 
+// runInBubble empties the sync.Pools before and after test, because Pebble keeps channels in them.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	emptyPools := func() {
+		runtime.GC()
+		runtime.GC()
+	}
+	emptyPools()
+	defer emptyPools()
+	synctest.Test(t, test)
+}
+
 func TestGroupsShareADatabaseThroughPowerLossesAndAWipe(t *testing.T) {
-	runtime.GC() // twice empties the sync.Pools, in which Pebble keeps channels from outside the bubble
-	runtime.GC()
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		cluster := termrafttest.NewCluster(t, termrafttest.Config[*pebblestore.Store]{
 			GroupCount: 2, Seed: 1, CheckEveryStep: true,
 			NewDatabaseDisk: func() termrafttest.DatabaseDisk[*pebblestore.Store] {
