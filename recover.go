@@ -26,7 +26,8 @@ type RecoveryAction string
 
 // The actions.
 const (
-	// RecoveryKeep changes nothing: the group has a majority, or the replica is empty, removed or recovered already.
+	// RecoveryKeep changes nothing: the group has a majority, or the replica is empty, recovered already, that of an
+	// earlier group with its id, or removed and without a newer log than the members.
 	RecoveryKeep RecoveryAction = "keep"
 	// RecoveryPromote makes the replica the only voter, commits its whole log, and makes the other members learners.
 	RecoveryPromote RecoveryAction = "promote"
@@ -41,7 +42,8 @@ type RecoveryPlan struct {
 	// Groups ascends by id. It includes the host's replica of the catalog, as [CatalogGroupID]. That is kept, even
 	// without a majority, if Reports lacks a surviving member; [Host.RebuildCatalog] then replaces it.
 	Groups []GroupRecovery `json:"groups"`
-	// AddsLostHosts says that every group is kept, but an earlier recovery no longer waits for some of LostHosts.
+	// AddsLostHosts says that every group is kept, but the directory records LostHosts: another survivor promotes a
+	// replica, or an earlier recovery no longer waits for them or for one of Reports.
 	AddsLostHosts bool `json:"adds_lost_hosts,omitempty"`
 }
 

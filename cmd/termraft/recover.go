@@ -182,6 +182,6 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 		plan.HostID, plan.Condition, groupCounts[termraft.RecoveryPromote],
 		groupCounts[termraft.RecoveryDiscard], groupCounts[termraft.RecoveryKeep], catalogText)
 	if plan.AddsLostHosts {
-		fmt.Fprintln(output, "The groups of an earlier recovery stop waiting for the lost hosts.")
+		fmt.Fprintln(output, "The directory records the lost hosts and the survivors, and changes no replica.")
 	}
 }

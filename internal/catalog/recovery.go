@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -16,9 +17,11 @@ import (
 // storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
 type storedRecovery struct {
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
+	// Survivors lists the other hosts whose logs the recovery has compared with this host's.
+	Survivors []wire.HostID `json:"survivors,omitempty"`
 	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
 	CatalogLineage uint64 `json:"catalog_lineage,omitempty"`
-	// Replaced maps each group whose replica the recovery has promoted or discarded to the lineage that it had.
+	// Replaced maps each group of which the recovery has promoted or discarded a replica to the lineage that it had.
 	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
 	// IsChecked says that no lost host has objected in time. Until then the recovery has no effect on other hosts.
 	// ObjectingHosts still vote in a replaced group. Their later silence proves nothing, so only the operator clears it.
@@ -26,9 +29,11 @@ type storedRecovery struct {
 	ObjectingHosts []wire.HostID `json:"objecting,omitempty"`
 }
 
-// RecordRecovery adds lostHosts and replaced to the recovery in state. If replaced is empty, it changes only a state
-// that has one.
-func RecordRecovery(state *wire.HostState, lostHosts []wire.HostID, replaced map[wire.GroupID]uint64) (hasChanged bool, err error) {
+// RecordRecovery adds lostHosts, survivors and replaced to the recovery in state. A zero in replaced keeps the recorded
+// lineage. If replaced is empty, it changes only a state that has a recovery.
+func RecordRecovery(
+	state *wire.HostState, lostHosts, survivors []wire.HostID, replaced map[wire.GroupID]uint64,
+) (hasChanged bool, err error) {
 	content, err := decodeRegistry(state)
 	if err != nil || content.Recovery == nil && len(replaced) == 0 {
 		return false, err
@@ -36,13 +41,19 @@ func RecordRecovery(state *wire.HostState, lostHosts []wire.HostID, replaced map
 	previous := cmp.Or(content.Recovery, &storedRecovery{CatalogLineage: content.Catalog.Lineage})
 	next := &storedRecovery{
 		LostHosts: sortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
-		Replaced: map[wire.GroupID]uint64{},
+		Survivors: sortHosts(slices.Concat(previous.Survivors, survivors)), Replaced: map[wire.GroupID]uint64{},
+	}
+	if len(replaced) > 0 { // the disk of a lost host has been found
+		next.LostHosts = slices.DeleteFunc(next.LostHosts, func(host wire.HostID) bool { return slices.Contains(survivors, host) })
 	}
 	maps.Copy(next.Replaced, previous.Replaced)
-	maps.Copy(next.Replaced, replaced)
+	for id, lineage := range replaced {
+		next.Replaced[id] = cmp.Or(lineage, next.Replaced[id])
+	}
 	content.Recovery = next
 	state.Registry = encodeJSON(&content)
-	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(previous.ObjectingHosts) > 0, nil
+	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(next.Survivors) > len(previous.Survivors) ||
+		len(previous.ObjectingHosts) > 0, nil
 }
 
 func (c *registryContent) isRecoveryUnchecked() bool {
@@ -62,6 +73,12 @@ func ListStoredHosts(state *wire.HostState) ([]wire.HostID, error) {
 	return content.KnownHosts.listHosts(), err
 }
 
+// ReadCatalogLineage returns that of the catalog to which the host of state is bound, or zero.
+func ReadCatalogLineage(state *wire.HostState) (uint64, error) {
+	content, err := decodeRegistry(state)
+	return content.Catalog.Lineage, err
+}
+
 // recovery is the agent's progress with a storedRecovery.
 type recovery struct {
 	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
@@ -69,6 +86,13 @@ type recovery struct {
 	census census
 	// lostSurvey asks the lost hosts whether they still vote.
 	lostSurvey survey
+	// unaddressedHosts lists those that it cannot ask, and unaddressedAt is when there last were any.
+	unaddressedHosts []wire.HostID
+	unaddressedAt    time.Duration
+	// checkedAt is when this run has first found storedRecovery.IsChecked set.
+	checkedAt time.Duration
+	// answeredHosts lists the hosts that have answered the census from their data.
+	answeredHosts []wire.HostID
 	// isComplete says that the census has all its answers. Otherwise err says why, once it has begun.
 	isComplete bool
 	err        error
@@ -101,6 +125,13 @@ func (a *Agent) advanceRecovery() {
 	if !stored.IsChecked {
 		return
 	}
+	state.checkedAt = cmp.Or(state.checkedAt, a.now)
+	for _, r := range a.replicas.list {
+		if r.summary.RecoveredAfter.Index != 0 && r.recordAt < state.checkedAt {
+			a.queueReplica(r)
+			a.replicas.hasUnsettled = true
+		}
+	}
 	if len(state.groups) == 0 && !needsCensus {
 		a.registry.update(func(content *registryContent) { content.Recovery = nil })
 		return
@@ -118,7 +149,8 @@ func (a *Agent) advanceRecovery() {
 	state.err = err
 	maps.DeleteFunc(answers, func(host wire.HostID, _ *censusAnswer) bool { return slices.Contains(state.census.lostHosts, host) })
 	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
-	for _, host := range slices.Sorted(maps.Keys(answers)) {
+	state.answeredHosts = slices.Sorted(maps.Keys(answers))
+	for _, host := range state.answeredHosts {
 		for _, id := range answers[host].Advanced {
 			state.advancedHosts[id] = append(state.advancedHosts[id], host)
 		}
@@ -140,12 +172,24 @@ func (a *Agent) checkLostHosts() {
 		c := a.getContact(host)
 		return c.censusID < s.firstID || !c.census.VotesInReplaced
 	})
-	if len(objecting) > 0 || a.hasWaitedForContact() && a.hasWaitedSince(s.startedAt, 1) {
+	a.findUnaddressedHosts()
+	if len(objecting) > 0 || a.hasWaitedForContact() && a.hasWaitedSince(max(s.startedAt, a.recovery.unaddressedAt), 1) {
 		a.registry.update(func(*registryContent) {
 			stored.ObjectingHosts = objecting
 			stored.IsChecked = len(objecting) == 0
 		})
 		a.replicas.reviewedPhase = clientPhase{}
+	}
+}
+
+// findUnaddressedHosts records the lost members that could not object, because no request reaches them.
+func (a *Agent) findUnaddressedHosts() {
+	state, members := &a.recovery, slices.Concat(a.listMemberHosts(), a.stored.Catalog.Voters)
+	state.unaddressedHosts = slices.DeleteFunc(slices.Clone(a.stored.Recovery.LostHosts), func(host wire.HostID) bool {
+		return !slices.Contains(members, host) || a.hasAddress(host) || a.registry.IsDecommissioned(host)
+	})
+	if len(state.unaddressedHosts) > 0 {
+		state.unaddressedAt = a.now
 	}
 }
 
@@ -189,29 +233,90 @@ func (a *Agent) listRecoveryLostHosts() []wire.HostID {
 	return hosts
 }
 
-// listAdvancedGroups returns those of recovered in which this host has a membership that the recovered log lacks.
+// listAdvancedGroups returns those of recovered in which this host has a membership that the recovered log lacks. That of
+// a former member counts too: it may have the only copy of the entries before it.
 func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (ids []wire.GroupID) {
 	for _, id := range slices.Sorted(maps.Keys(recovered)) {
 		r := a.replicas.byID[id]
-		if r == nil || r.summary.Latest == nil || r.summary.IsRemoved || r.summary.RecoveredAfter == recovered[id] {
+		if r == nil || r.summary.Latest == nil || r.summary.RecoveredAfter == recovered[id] {
 			continue
 		}
-		if r.summary.Latest.HasHost(a.self) && r.summary.Latest.Position.IsNewerThan(recovered[id]) {
+		if r.summary.Latest.Position.IsNewerThan(recovered[id]) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-// isRecoveryWithheld reports whether the catalog must not hear of the recovery of r yet. One that was replaced since may
-// not know the running group, and would record the recovery and make that group halt.
+// findRecovery returns the stored recovery if that has promoted r, and r has not led since.
+func (a *Agent) findRecovery(r *replica) *storedRecovery {
+	if stored := a.stored.Recovery; stored != nil && r.summary.RecoveredAfter.Index != 0 {
+		if _, isReplaced := stored.Replaced[r.id]; isReplaced {
+			return stored
+		}
+	}
+	return nil
+}
+
+// isRecoveryWithheld reports whether the catalog must not hear of the recovery of r yet. It would record the recovery,
+// and make the replicas with later entries halt. One that was replaced since may not even know the running group.
 func (a *Agent) isRecoveryWithheld(r *replica) bool {
-	stored, state := a.stored.Recovery, &a.recovery
-	if stored == nil || r.summary.RecoveredAfter.Index == 0 {
+	stored, state := a.findRecovery(r), &a.recovery
+	if stored == nil {
 		return false
 	}
-	return !stored.IsChecked || a.stored.Catalog.Lineage != stored.CatalogLineage &&
-		(!state.isComplete || len(state.advancedHosts[r.id]) > 0)
+	isSameCatalog := a.stored.Catalog.Lineage == stored.CatalogLineage
+	switch {
+	case !stored.IsChecked:
+		return true
+	case !state.isComplete && (!isSameCatalog || state.checkedAt == 0 || r.recordAt < state.checkedAt):
+		return true
+	case isSameCatalog && r.isRecoveryRejected():
+		return false // the answer makes r halt
+	}
+	return len(state.advancedHosts[r.id]) > 0 || a.checkRecordedHosts(r) != nil
+}
+
+// isRecoveryRejected reports whether the catalog will keep the record of r when it hears of its recovery.
+func (r *replica) isRecoveryRejected() bool {
+	record, recovered := cmp.Or(r.record, &absentRecord), describeMembership(r.summary.Latest, true)
+	return record.isRecoveryOfPredecessor(recovered.Lineage) ||
+		wire.AreRelatedByRecovery(record.Lineage, recovered.Lineage) && !record.mayBeRecoveredAs(&recovered)
+}
+
+const repeatRecoveryAdvice = "stop them and this host, and repeat the recovery on each with all their reports, or name them as lost"
+
+// checkRecordedHosts fails if the record of r names a surviving host that may have later entries, and of which the
+// recovery knew nothing.
+func (a *Agent) checkRecordedHosts(r *replica) error {
+	stored, record := a.findRecovery(r), r.record
+	if stored == nil || record == nil || record.Lineage == r.summary.Latest.Lineage || r.isRecoveryRejected() {
+		return nil
+	}
+	lostHosts := a.listRecoveryLostHosts()
+	isCovered := func(host wire.HostID) bool {
+		return r.summary.Latest.HasHost(host) || slices.Contains(stored.Survivors, host) || slices.Contains(lostHosts, host) ||
+			a.registry.IsDecommissioned(host)
+	}
+	hosts := slices.DeleteFunc(record.ListHosts(), isCovered)
+	if len(hosts) > 0 && record.getPosition().IsNewerThan(r.summary.RecoveredAfter) {
+		return fmt.Errorf("this replica was recovered, but the catalog lists hosts %v in a later membership; it does not "+
+			"serve, because that could lose their entries; %s", hosts, repeatRecoveryAdvice)
+	}
+	if move := record.Move; move != nil && move.Add != 0 && !isCovered(move.Add) &&
+		!slices.Contains(a.recovery.answeredHosts, move.Add) {
+		return fmt.Errorf("this replica was recovered, and waits for host %d, to which the group was moving and which was "+
+			"not named as lost", move.Add)
+	}
+	return nil
+}
+
+// GetRecoveredPosition returns raft.Replica.GetRecoveredPosition of group id, unless the loop has not described it yet.
+func (a *Agent) GetRecoveredPosition(id wire.GroupID) (position wire.Position, isKnown bool) {
+	if r := a.replicas.byID[id]; r != nil && r.summary.Latest != nil {
+		return r.summary.RecoveredAfter, true
+	}
+	return wire.Position{}, false
 }
 
 // checkRecovery reports whether r, which a recovery or a restore has made the only voter, may lead. Otherwise it may
@@ -221,18 +326,24 @@ func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool
 		return false, nil
 	}
 	isRecorded := r.summary.IsCommittedVoter && record.Lineage == r.summary.Committed.Lineage && a.isCatalogComplete()
-	stored, state := a.stored.Recovery, &a.recovery
+	stored, state := a.findRecovery(r), &a.recovery
+	uncomparedErr := a.checkRecordedHosts(r)
 	switch {
 	case stored != nil && len(stored.ObjectingHosts) > 0:
 		return false, fmt.Errorf("this replica was recovered without hosts %v, but they have since run with their data, so "+
 			"it does not serve; if every group commits on them, empty this host's data directory to let it rejoin; "+
 			"otherwise it may have the only copy of committed entries, so stop them and repeat the recovery", stored.ObjectingHosts)
-	case a.stored.isRecoveryUnchecked():
+	case stored != nil && !stored.IsChecked && len(state.unaddressedHosts) > 0:
+		return false, fmt.Errorf("this replica was recovered, but this host has no address of hosts %v, so it cannot check "+
+			"that they are off; list them in Peers (--peers)", state.unaddressedHosts)
+	case stored != nil && !stored.IsChecked:
 		return false, nil
+	case uncomparedErr != nil && len(state.advancedHosts[r.id]) == 0:
+		return false, uncomparedErr
 	case stored == nil || isRecorded && a.stored.Catalog.Lineage == stored.CatalogLineage:
 	case len(state.advancedHosts[r.id]) > 0:
 		return false, fmt.Errorf("this replica was recovered, but hosts %v have later entries of the group; it does not "+
-			"serve, because that would lose them", state.advancedHosts[r.id])
+			"serve, because that would lose them; %s", state.advancedHosts[r.id], repeatRecoveryAdvice)
 	case state.err != nil:
 		return false, fmt.Errorf("this replica was recovered, and serves once it is certain that the group has not "+
 			"moved: %w; it waits for every host that was not named as lost", state.err)

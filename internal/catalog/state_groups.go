@@ -232,7 +232,7 @@ func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
 	return storage.HasTermJump(reported.Term, r.Term) &&
-		(!areRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
+		(!wire.AreRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
 }
 
 // disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
@@ -254,23 +254,17 @@ func (s *State) disprovesRecovery(running, recovered *Members) bool {
 // isRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
 // recovery takes its term from the clock, so it would otherwise replace the recorded group, or revive a destroyed one.
 func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
-	return (r.Lineage == 0 || !areRelatedByRecovery(r.Lineage, lineage)) &&
+	return (r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, lineage)) &&
 		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
 			return wire.IsLaterLineage(lineage, destroyed)
 		})
-}
-
-// areRelatedByRecovery reports whether recoveries of one group may have produced both lineages.
-func areRelatedByRecovery(first, second uint64) bool {
-	return first>>wire.LineageCounterShift == second>>wire.LineageCounterShift ||
-		wire.IsLaterLineage(first, second) || wire.IsLaterLineage(second, first)
 }
 
 // drawLineage returns a lineage that cannot be taken for a recovery of the last destroyed group with this id.
 func (r *GroupRecord) drawLineage(random *rand.Rand) uint64 {
 	for destroyed := r.DestroyedLineages; ; {
 		lineage := random.Uint64() | 1
-		if len(destroyed) == 0 || !areRelatedByRecovery(lineage, destroyed[len(destroyed)-1]) {
+		if len(destroyed) == 0 || !wire.AreRelatedByRecovery(lineage, destroyed[len(destroyed)-1]) {
 			return lineage
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/lorimer-scheduling/termraft/internal/backup"
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -74,6 +75,12 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 	state := backup.ReplicaState{
 		Membership: log.Snapshot.Membership, Replica: log.Replica, Last: log.Last, HasConflict: hasConflict,
 	}
+	h.Agent.Use(func(agent *catalog.Agent) {
+		// A recovery that has not led is no majority, and its term says nothing about its entries.
+		if recovered, isKnown := agent.GetRecoveredPosition(r.Group); !isKnown || recovered.Index != 0 {
+			state.Replica, state.Last = 0, cmp.Or(recovered, state.Last)
+		}
+	})
 	if state.IsUnreadable = log.IsDiverged || log.Snapshot.IsCheckpoint && replica == nil; log.IsDiverged {
 		cause = request.ErrDiverged
 	} else if state.IsUnreadable {

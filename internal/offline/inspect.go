@@ -17,6 +17,7 @@ type Report struct {
 	HostID          wire.HostID
 	IsIntact        bool
 	Incarnation     uint64
+	CatalogLineage  uint64
 	PeerGenerations map[wire.HostID]uint64
 	Replicas        []Replica
 }
@@ -63,6 +64,9 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 		if err := snapshotErrors[stored.Groups[i].ID]; err != nil {
 			report.Replicas[i].SnapshotError = err.Error()
 		}
+	}
+	if report.CatalogLineage, err = catalog.ReadCatalogLineage(&stored.State); err != nil {
+		return nil, err
 	}
 	knownHosts, err := catalog.ListStoredHosts(&stored.State)
 	return &Inspection{Report: report, Log: description, KnownHosts: knownHosts}, err

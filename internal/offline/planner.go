@@ -21,8 +21,10 @@ type survivingReplica struct {
 type recoveryPlanner struct {
 	options  *RecoveryOptions
 	hostID   wire.HostID
-	replicas map[wire.GroupID][]survivingReplica // those of members, ascending by host
+	replicas map[wire.GroupID][]survivingReplica // those with a log, ascending by host
 	recovery storage.Recovery
+	// otherSurvivors lists the hosts of the reports, other than hostID.
+	otherSurvivors []wire.HostID
 }
 
 func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlanner {
@@ -38,19 +40,16 @@ func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlan
 	})
 	for i := range reports {
 		p.recovery.Incarnation = cmp.Or(p.recovery.Incarnation, reports[i].Incarnation)
+		if reports[i].HostID != own.HostID {
+			p.otherSurvivors = append(p.otherSurvivors, reports[i].HostID)
+		}
 		for j := range reports[i].Replicas {
-			if replica := &reports[i].Replicas[j]; replica.isOfMember(reports[i].HostID) {
+			if replica := &reports[i].Replicas[j]; replica.Last.Index > 0 {
 				p.replicas[replica.Group] = append(p.replicas[replica.Group], survivingReplica{replica, &reports[i]})
 			}
 		}
 	}
 	return p
-}
-
-// isOfMember reports whether the replica has a log, and host has not been removed from its group. The log of a removed
-// host says nothing about the group, which may have moved on to hosts that it does not name.
-func (r *Replica) isOfMember(host wire.HostID) bool {
-	return !r.State.Removed && r.HasHost(host)
 }
 
 func findReplica(replicas []survivingReplica, host wire.HostID) *survivingReplica {
@@ -65,48 +64,79 @@ var (
 	errMissingReport  = errors.New("pass the reports of all survivors")
 )
 
-// planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
-func (p *recoveryPlanner) planGroup(current *Replica) (Decision, error) {
-	plan := Decision{Action: Keep}
-	replicas := p.replicas[current.Group]
-	reported := findReplica(replicas, p.hostID)
-	if !current.isOfMember(p.hostID) || reported != nil && current.isRecoveryOf(reported.Replica) {
-		return plan, nil
-	}
-	if reported == nil {
-		return plan, errOutdatedReport
-	}
-	candidates, err := selectLatestLineage(replicas)
-	if err != nil {
+// groupPlan is what all survivors decide about one group id.
+type groupPlan struct {
+	history
+	// source is promoted, unless the candidates have a quorum.
+	source    survivingReplica
+	hasQuorum bool
+}
+
+// decideGroup may return a history together with an error.
+func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err error) {
+	if plan.history, err = selectHistory(p.replicas[id]); err != nil || len(plan.candidates) == 0 {
 		return plan, err
 	}
-	source := selectNewest(candidates)
-	hasQuorum := p.hasMajority(candidates, source.Voters) &&
-		(len(source.Outgoing) == 0 || p.hasMajority(candidates, source.Outgoing))
-	if hasQuorum && reported.Lineage == source.Lineage {
-		return plan, nil
-	}
-	if current.Lineage != reported.Lineage || current.Last != reported.Last {
-		return plan, errOutdatedReport
-	}
-	if !hasQuorum {
-		if source, err = p.selectSource(candidates); err != nil {
-			return plan, err
-		}
-	}
-	plan = Decision{Source: source.host.HostID, SourceLast: source.Last, SourceCommitIndex: source.CommitIndex}
-	if plan.Source == p.hostID {
-		plan.Action = Promote
-		p.recovery.Promotions[current.Group], err = p.buildPromotion(source, candidates)
-	} else {
-		plan.Action = Discard
-		p.recovery.Discards[current.Group] = true
+	plan.source = selectNewest(plan.candidates)
+	plan.hasQuorum = p.hasMajority(plan.candidates, plan.source.Voters) &&
+		(len(plan.source.Outgoing) == 0 || p.hasMajority(plan.candidates, plan.source.Outgoing))
+	if !plan.hasQuorum {
+		plan.source, err = p.selectSource(plan.candidates)
 	}
 	return plan, err
 }
 
-func (r *Replica) isRecoveryOf(earlier *Replica) bool {
-	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
+// listPromotedGroups maps each group that any survivor promotes to the result of getReplacedLineage.
+func (p *recoveryPlanner) listPromotedGroups() map[wire.GroupID]uint64 {
+	lineages := map[wire.GroupID]uint64{}
+	for id := range p.replicas {
+		if plan, err := p.decideGroup(id); err == nil && len(plan.candidates) > 0 && !plan.hasQuorum {
+			lineages[id] = plan.source.getReplacedLineage()
+		}
+	}
+	return lineages
+}
+
+// getReplacedLineage returns the lineage in which lost hosts may still vote, or zero if an earlier recovery has recorded it.
+func (r survivingReplica) getReplacedLineage() uint64 {
+	if r.findRecoveredPosition().Index != 0 {
+		return 0
+	}
+	return r.Lineage
+}
+
+// planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
+func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) {
+	decision := Decision{Action: Keep}
+	reported := findReplica(p.replicas[current.Group], p.hostID)
+	if current.Last.Index == 0 || reported == nil && current.isFormerMember() ||
+		reported != nil && current.isRecoveryOf(reported.Replica) {
+		return decision, nil
+	}
+	if reported == nil || reported.isFormerMember() != current.isFormerMember() {
+		return decision, errOutdatedReport
+	}
+	plan, err := p.decideGroup(current.Group)
+	isAffected := findReplica(plan.listReplicas(), p.hostID) != nil
+	switch {
+	case !isAffected && (err == nil || current.isFormerMember() || len(plan.candidates) > 0),
+		plan.hasQuorum && reported.Lineage == plan.source.Lineage:
+		return decision, nil
+	case current.Lineage != reported.Lineage || current.Last != reported.Last:
+		return decision, errOutdatedReport
+	case err != nil:
+		return decision, err
+	}
+	source := plan.source
+	decision = Decision{Source: source.host.HostID, SourceLast: source.Last, SourceCommitIndex: source.CommitIndex}
+	if decision.Source == p.hostID {
+		decision.Action = Promote
+		p.recovery.Promotions[current.Group], err = p.buildPromotion(source, &plan.history)
+	} else {
+		decision.Action = Discard
+		p.recovery.Discards[current.Group] = true
+	}
+	return decision, err
 }
 
 // selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which
@@ -118,24 +148,6 @@ func selectNewest(replicas []survivingReplica) survivingReplica {
 	})
 }
 
-// selectLatestLineage drops the replicas that an earlier recovery has superseded.
-func selectLatestLineage(replicas []survivingReplica) ([]survivingReplica, error) {
-	newest := selectNewest(replicas)
-	if newest.Group == wire.CatalogGroup { // catalogs are ordered by lineage
-		newest = slices.MaxFunc(replicas, func(a, b survivingReplica) int { return cmp.Compare(a.Lineage, b.Lineage) })
-	}
-	var selected []survivingReplica
-	for _, replica := range replicas {
-		if replica.Lineage == newest.Lineage {
-			selected = append(selected, replica)
-		} else if newest.Group != wire.CatalogGroup && !newest.isRecoveryOf(replica.Replica) {
-			return nil, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
-				newest.host.HostID, replica.host.HostID)
-		}
-	}
-	return selected, nil
-}
-
 func (p *recoveryPlanner) hasReport(host wire.HostID) bool {
 	return slices.ContainsFunc(p.options.Reports, func(report Report) bool { return report.HostID == host })
 }
@@ -145,7 +157,7 @@ func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []wire
 	count := 0
 	for _, voter := range voters {
 		replica := findReplica(replicas, voter.Host)
-		if replica != nil && replica.State.Replica == voter.Replica && replica.host.IsIntact ||
+		if replica != nil && replica.State.Replica == voter.Replica && replica.host.IsIntact && !replica.State.Removed ||
 			!p.hasReport(voter.Host) && !slices.Contains(p.options.LostHosts, voter.Host) {
 			count++
 		}
@@ -196,10 +208,14 @@ func selectNewestWithState(candidates, survivors []survivingReplica) (survivingR
 }
 
 // buildPromotion keeps the members of the newest membership, and any replacement that is in progress.
-func (p *recoveryPlanner) buildPromotion(
-	source survivingReplica, replicas []survivingReplica,
-) (promotion storage.Promotion, err error) {
-	lastTerm := slices.MaxFunc(replicas, func(a, b survivingReplica) int {
+func (p *recoveryPlanner) buildPromotion(source survivingReplica, h *history) (promotion storage.Promotion, err error) {
+	promotion.EarlierLineage = source.Lineage
+	for _, replica := range h.superseded { // the new lineage must also supersede an outdated recovery
+		if wire.IsLaterLineage(replica.Lineage, promotion.EarlierLineage) {
+			promotion.EarlierLineage = replica.Lineage
+		}
+	}
+	lastTerm := slices.MaxFunc(h.listReplicas(), func(a, b survivingReplica) int {
 		return cmp.Compare(a.State.Term, b.State.Term)
 	}).State.Term
 	if promotion.Term, err = storage.ComputeRecoveryTerm(lastTerm, time.Time{}, p.options.UsedTerm); err != nil {
@@ -208,7 +224,7 @@ func (p *recoveryPlanner) buildPromotion(
 	if source.Group == wire.CatalogGroup {
 		return promotion, nil // as a learner, a lost host would be promoted before its directory is emptied
 	}
-	newest, hostID := selectNewest(replicas), source.host.HostID
+	newest, hostID := selectNewest(h.candidates), source.host.HostID
 	var members []wire.Learner
 	for _, voter := range newest.Voters {
 		members = append(members, wire.Learner{Host: voter.Host})

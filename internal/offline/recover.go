@@ -3,6 +3,7 @@ package offline
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -42,11 +43,13 @@ type Plan struct {
 	Directory *Inspection
 	// Decisions has an element for each of Directory.Replicas.
 	Decisions []Decision
-	// AddsLostHosts says that the plan only names further lost hosts, for which an earlier recovery is waiting.
+	// AddsLostHosts says that the plan changes no replica, and only records the lost hosts and the other survivors.
 	AddsLostHosts bool
 
 	log      wal.Options
 	recovery *storage.Recovery
+	// storesFences says that this host or another survivor changes a replica.
+	storesFences bool
 }
 
 // PlanRecovery inspects the data directory and decides about each replica. It changes nothing.
@@ -65,7 +68,7 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	decisions := make([]Decision, len(own.Replicas))
 	var catalogErr error
 	for i := range own.Replicas {
-		if decisions[i], err = planner.planGroup(&own.Replicas[i]); own.Replicas[i].Group == wire.CatalogGroup {
+		if decisions[i], err = planner.planGroup(survivingReplica{&own.Replicas[i], &own.Report}); own.Replicas[i].Group == wire.CatalogGroup {
 			catalogErr = err
 		} else if err != nil {
 			return nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
@@ -80,20 +83,36 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	replaced := map[wire.GroupID]uint64{}
 	for i, decision := range decisions {
 		if decision.Action != Keep {
-			replaced[own.Replicas[i].Group] = own.Replicas[i].Lineage
+			replaced[own.Replicas[i].Group] = survivingReplica{&own.Replicas[i], &own.Report}.getReplacedLineage()
 		}
 	}
-	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, replaced)
+	changesReplicas := len(replaced) > 0
+	// A lost host gives up its votes at any survivor, also at one that has none of the recovered groups.
+	promoted := planner.listPromotedGroups()
+	plan.storesFences = changesReplicas || len(promoted) > 0 && own.lacksFences(planner.recovery.LostGenerations)
+	if plan.storesFences {
+		maps.Copy(replaced, promoted)
+		planner.recovery.Survivors = planner.otherSurvivors
+	}
+	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
 	plan.recovery.Registry = state.Registry
-	plan.AddsLostHosts = hasChanged && !plan.changesReplicas()
+	plan.AddsLostHosts = hasChanged && !changesReplicas
 	return plan, err
 }
 
-func (p *Plan) changesReplicas() bool { return len(p.recovery.Promotions)+len(p.recovery.Discards) > 0 }
+// lacksFences reports whether the directory belongs to a cluster, and has yet to store a fence above one of generations.
+func (r *Report) lacksFences(generations map[wire.HostID]uint64) bool {
+	for host, generation := range generations {
+		if r.PeerGenerations[host] < generation+storage.RecoveryIncrement {
+			return r.Incarnation != 0 || slices.ContainsFunc(r.Replicas, func(replica Replica) bool { return replica.Last.Index > 0 })
+		}
+	}
+	return false
+}
 
 // Execute changes the data directory, unless the plan has nothing to do.
 func (p *Plan) Execute() error {
-	if p.changesReplicas() {
+	if p.storesFences {
 		return storage.Recover(p.log, p.recovery)
 	}
 	if !p.AddsLostHosts {

@@ -62,7 +62,7 @@ func (r *Replica) GetRecoveredPosition() wire.Position {
 	if !isLast || position.Index <= 1 || r.group == wire.CatalogGroup || r.log.findTerm(position.Index-1) == position.Term {
 		return wire.Position{}
 	}
-	return wire.Position{Index: position.Index - 1, Term: r.log.findTerm(position.Index - 1)}
+	return wire.FindRecoveredPosition(position.Index, r.log.findTerm)
 }
 
 // isRecoveryUnconfirmed reports whether the replica must not lead yet, because the group may run on other hosts, of

@@ -175,8 +175,16 @@ func (r *Replica) CanCompact(index uint64) bool {
 	return true
 }
 
-// Compact forgets the entries up to index, which the latest durable snapshot must cover.
-func (r *Replica) Compact(index uint64) { r.log.compact(index) }
+// Compact forgets the entries up to index, which the latest durable snapshot must cover. It keeps the entry of a
+// recovery that has not led yet, because the terms around it are the durable record of that.
+func (r *Replica) Compact(index uint64) {
+	if recovered := r.GetRecoveredPosition(); recovered.Index != 0 {
+		index = min(index, recovered.Index)
+	}
+	if index > r.log.base.Index {
+		r.log.compact(index)
+	}
+}
 
 // RecordProgress notes that host is fetching the snapshot, which holds back compaction like an acknowledgement.
 func (r *Replica) RecordProgress(host wire.HostID) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
@@ -13,14 +14,16 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// maxRecoveryBatchBytes is the size at which Recover starts another batch. No group is split between two batches.
+// maxRecoveryBatchBytes is the size at which Recover starts another batch.
 const maxRecoveryBatchBytes = 64 << 20
 
 // Promotion makes the stored replica the only voter of its group, under a new lineage.
 type Promotion struct {
-	Term      uint64
-	Learners  []wire.Learner
-	NonVoters []wire.HostID
+	// EarlierLineage is the latest one that the new lineage supersedes.
+	EarlierLineage uint64
+	Term           uint64
+	Learners       []wire.Learner
+	NonVoters      []wire.HostID
 }
 
 // Recovery lists the changes to one data directory after a lost majority.
@@ -36,15 +39,21 @@ type Recovery struct {
 	Registry []byte
 	// LostGenerations maps each lost host to the highest generation that a survivor has seen of it.
 	LostGenerations map[wire.HostID]uint64
+	// Survivors lists the other hosts that take part. The fences of earlier recoveries no longer concern them.
+	Survivors []wire.HostID
 }
 
 // Recover stores recovery. After a crash, each group is either unchanged or completely changed.
 func Recover(options wal.Options, recovery *Recovery) error {
+	return recoverInBatches(options, recovery, maxRecoveryBatchBytes)
+}
+
+func recoverInBatches(options wal.Options, recovery *Recovery, maxBatchBytes int) error {
 	log, stored, err := openLog(options)
 	if err != nil {
 		return err
 	}
-	writer := recoveryWriter{options: options, recovery: recovery, log: log, stored: &stored}
+	writer := recoveryWriter{options: options, recovery: recovery, log: log, stored: &stored, batch: &wal.Batch{}, maxBatchBytes: maxBatchBytes}
 	return errors.Join(writer.writeChanges(), log.Close())
 }
 
@@ -53,7 +62,10 @@ type recoveryWriter struct {
 	recovery *Recovery
 	log      *wal.Log
 	stored   *wire.StoredHost
-	batch    wal.Batch
+	batch    *wal.Batch
+	// fullBatches precede batch, and hold the first part of a group that continues in it.
+	fullBatches   []*wal.Batch
+	maxBatchBytes int
 }
 
 func (w *recoveryWriter) drawID() uint64 { return 1 + w.options.Random.Uint64N(math.MaxUint64) }
@@ -65,7 +77,7 @@ func (w *recoveryWriter) writeChanges() error {
 	}
 	w.encodeHostChanges()
 	for i := range w.stored.Groups {
-		if w.batch.Len() >= maxRecoveryBatchBytes {
+		if w.batch.Len() >= w.maxBatchBytes || len(w.fullBatches) > 0 {
 			if err := w.flushBatch(); err != nil {
 				return err
 			}
@@ -85,10 +97,15 @@ func (w *recoveryWriter) writeChanges() error {
 
 // flushBatch keeps the sequence. A higher one would count for the last boot, and hide a rollback of as many batches.
 func (w *recoveryWriter) flushBatch() error {
-	w.batch.SetSequence(w.stored.Sequence)
-	err := w.log.Write(&w.batch)
-	w.batch.Reset()
-	return err
+	batches := slices.Concat(w.fullBatches, []*wal.Batch{w.batch})
+	w.fullBatches, w.batch = nil, &wal.Batch{}
+	for _, batch := range batches {
+		batch.SetSequence(w.stored.Sequence)
+	}
+	if len(batches) == 1 {
+		return w.log.Write(batches[0])
+	}
+	return w.log.WriteAtomically(slices.Values(batches)) // the first batch truncates the group's log
 }
 
 // encodeHostChanges keeps rollback detection from replacing the ids of the promoted replicas, and makes it replace
@@ -97,7 +114,7 @@ func (w *recoveryWriter) encodeHostChanges() {
 	// A higher generation voids the watermarks that peers hold, which is safe only if no replica keeps its id. The host
 	// state also acknowledges a pending loss, after which the next start would no longer replace the ids.
 	changeCount := len(w.recovery.Promotions) + len(w.recovery.Discards)
-	encodeMigration(&w.batch, w.stored)
+	encodeMigration(w.batch, w.stored)
 	state := w.stored.State
 	state.Registry = w.recovery.Registry
 	state.IsRestoreUnchecked = false // the operator has named the hosts that will not answer
@@ -112,6 +129,11 @@ func (w *recoveryWriter) encodeHostChanges() {
 		}
 	}
 	w.batch.PutHostState(state)
+	for _, peer := range w.stored.Peers {
+		if peer.Watermark.IsRevocation() && slices.Contains(w.recovery.Survivors, peer.Host) {
+			w.batch.PutPeerState(wire.PeerState{Host: peer.Host})
+		}
+	}
 	// A lost host that returns is echoed a watermark that it never reached, and takes new ids before it votes.
 	for host, generation := range w.recovery.LostGenerations {
 		w.batch.PutPeerState(wire.PeerState{Host: host, Watermark: wire.Watermark{
@@ -123,7 +145,7 @@ func (w *recoveryWriter) encodeHostChanges() {
 // encodePromotion changes the lineage of every stored membership, not only of the new one: a learner that had received
 // an earlier membership with the old lineage would reject the rest of the log as foreign.
 func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Promotion) error {
-	counter := GetLatestMembership(group).Lineage>>wire.LineageCounterShift + 1
+	counter := promotion.EarlierLineage>>wire.LineageCounterShift + 1
 	lineage := wire.MakeLineage(counter, w.drawID())
 	replica := wire.ReplicaID(w.drawID())
 	if group.Snapshot.Membership != nil {
@@ -140,7 +162,11 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 		next = group.Memberships[0].Position.Index
 	}
 	for next <= group.LastIndex {
-		entries, err := w.log.ReadEntries(group.ID, next, group.LastIndex, maxRecoveryBatchBytes)
+		if w.batch.Len() >= w.maxBatchBytes {
+			w.fullBatches = append(w.fullBatches, w.batch)
+			w.batch = &wal.Batch{}
+		}
+		entries, err := w.log.ReadEntries(group.ID, next, group.LastIndex, w.maxBatchBytes)
 		if err != nil {
 			return err
 		}

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// RecoveryIncrement is added to a term or a generation to exceed every value that an unreachable host may have
-	// reached.
-	RecoveryIncrement = 1_000_000
+	// RecoveryIncrement is wire.RecoveryIncrement.
+	RecoveryIncrement = wire.RecoveryIncrement
 	// maxClockSkew is how far the clock may be behind a time that the stored data proves to have passed.
 	maxClockSkew = time.Minute
 	// maxUsedTerm leaves room for arithmetic.
@@ -37,8 +36,8 @@ func ComputeRecoveryTerm(lastTerm uint64, savedAt time.Time, usedTerm uint64) (u
 	return max(max(lastTerm, usedTerm)+RecoveryIncrement, uint64(max(0, now.UnixMicro()))), nil
 }
 
-// HasTermJump reports whether term exceeds earlier by as much as only a recovery or a restore adds.
-func HasTermJump(term, earlier uint64) bool { return term >= earlier+RecoveryIncrement/2 }
+// HasTermJump is wire.HasTermJump.
+func HasTermJump(term, earlier uint64) bool { return wire.HasTermJump(term, earlier) }
 
 // IsRecoveryOf reports whether lineage and term differ from the earlier ones as a promotion makes them differ.
 func IsRecoveryOf(lineage, term, earlierLineage, earlierTerm uint64) bool {

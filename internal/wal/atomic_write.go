@@ -3,8 +3,14 @@ package wal
 import "iter"
 
 // WriteAtomically stores all of batches or none, whatever their total size. They go to new files, which one metadata
-// update then lists. No other method may run meanwhile. After an error the log must be closed, and may be damaged.
-func (l *Log) WriteAtomically(batches iter.Seq[*Batch]) error {
+// update then lists. No other method may run meanwhile. After an error the log must be closed.
+func (l *Log) WriteAtomically(batches iter.Seq[*Batch]) (err error) {
+	listedFrame := l.lastFrame
+	defer func() {
+		if err != nil { // a progress marker beyond the listed files would make the next start report damage
+			l.lastFrame = listedFrame
+		}
+	}()
 	l.deferMetadata = true
 	l.writeOffset = 0
 	var spares []*segmentFile

@@ -1,0 +1,124 @@
+package offline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// history sorts the surviving replicas of one group id. A replica that is in neither list is left as it is.
+type history struct {
+	// candidates have the lineage from which the group continues.
+	candidates []survivingReplica
+	// superseded have a lineage that a recovery has replaced, or that of an outdated recovery.
+	superseded []survivingReplica
+}
+
+// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas.
+func selectHistory(replicas []survivingReplica) (history, error) {
+	var h history
+	var remaining []survivingReplica
+	for _, replica := range replicas {
+		if isOutdated, err := replica.isOutdatedRecovery(replicas); err != nil {
+			return history{}, err
+		} else if isOutdated {
+			h.superseded = append(h.superseded, replica)
+		} else {
+			remaining = append(remaining, replica)
+		}
+	}
+	// The log of a former member counts only if it is newer than those of the members.
+	if members := slices.DeleteFunc(slices.Clone(remaining), survivingReplica.isFormerMember); len(members) > 0 {
+		last := selectNewest(members).Last
+		remaining = slices.DeleteFunc(remaining, func(r survivingReplica) bool {
+			return r.isFormerMember() && !r.Last.IsNewerThan(last)
+		})
+	}
+	newest := selectNewest(remaining)
+	if newest.Group == wire.CatalogGroup { // catalogs are ordered by lineage
+		newest = slices.MaxFunc(remaining, func(a, b survivingReplica) int { return cmp.Compare(a.Lineage, b.Lineage) })
+	}
+	for _, replica := range remaining {
+		switch {
+		case replica.Lineage == newest.Lineage:
+			h.candidates = append(h.candidates, replica)
+		case newest.Group == wire.CatalogGroup || newest.isRecoveryOf(replica.Replica):
+			h.superseded = append(h.superseded, replica)
+		case !newest.isSuccessorOf(replica.Replica):
+			return history{}, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
+				newest.host.HostID, replica.host.HostID)
+		}
+	}
+	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name.
+	if !slices.ContainsFunc(h.listReplicas(), func(r survivingReplica) bool { return !r.isFormerMember() }) {
+		return history{}, nil
+	}
+	return h, nil
+}
+
+func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.candidates, h.superseded) }
+
+func (r survivingReplica) isFormerMember() bool { return r.State.Removed || !r.HasHost(r.host.HostID) }
+
+func (r *Replica) isRecoveryOf(earlier *Replica) bool {
+	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
+}
+
+// isSuccessorOf reports whether r differs from earlier as the creation of a destroyed group makes it differ. Only the
+// catalog knows of the destruction, so only it deletes earlier.
+func (r *Replica) isSuccessorOf(earlier *Replica) bool {
+	return !wire.AreRelatedByRecovery(r.Lineage, earlier.Lineage) && wire.HasTermJump(r.Last.Term, earlier.Last.Term)
+}
+
+// findRecoveredPosition returns the last entry from before the recovery that has promoted r, if that has not served yet,
+// and zero otherwise. A recovered catalog leads at once, but serves only after its host has bound itself to it.
+func (r survivingReplica) findRecoveredPosition() wire.Position {
+	if len(r.Voters) != 1 || r.Voters[0].Host != r.host.HostID {
+		return wire.Position{}
+	}
+	isUnannounced := r.Group == wire.CatalogGroup && r.host.CatalogLineage != 0 && r.Lineage > r.host.CatalogLineage
+	for _, start := range slices.Backward(r.TermStarts) {
+		if !isUnannounced && (start != r.Last || start.Term != r.State.Term) {
+			break
+		}
+		if previous := r.getTerm(max(start.Index, 1) - 1); previous != 0 && wire.HasTermJump(start.Term, previous) {
+			return wire.FindRecoveredPosition(start.Index, r.getTerm)
+		}
+	}
+	return wire.Position{}
+}
+
+// isOutdatedRecovery reports whether r was promoted without the report of one of replicas that has a newer log, and has
+// not served since. Its term then says nothing about its entries.
+func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOutdated bool, err error) {
+	recovered := r.findRecoveredPosition()
+	if recovered.Index == 0 {
+		return false, nil
+	}
+	for _, other := range replicas {
+		isRival := other.Lineage != r.Lineage && wire.AreRelatedByRecovery(r.Lineage, other.Lineage) &&
+			!wire.IsLaterLineage(other.Lineage, r.Lineage)
+		if !isRival || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
+			continue
+		}
+		if other.hasCommittedEntriesOf(r.Replica, recovered) && (!other.DatabaseLost || r.DatabaseLost) {
+			return true, nil
+		}
+		err = fmt.Errorf("host %d was recovered without host %d, which has a newer log but may lack committed entries or "+
+			"its database; declare one of the hosts lost", r.host.HostID, other.host.HostID)
+	}
+	return false, err
+}
+
+// hasCommittedEntriesOf reports whether r is known to hold every entry of recovered up to last that was committed. The
+// commit index of recovered is of no use, because its promotion has raised that.
+func (r *Replica) hasCommittedEntriesOf(recovered *Replica, last wire.Position) bool {
+	if r.CommitIndex >= last.Index || r.Last.Index >= last.Index && r.getTerm(last.Index) == last.Term {
+		return true
+	}
+	term := recovered.getTerm(r.CommitIndex)
+	return term != 0 && term != r.getTerm(r.CommitIndex) // none of its entries after a conflict was committed
+}

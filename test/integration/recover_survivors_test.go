@@ -1,0 +1,59 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRecoveryTakesTheNewerLogOfARemovedSurvivor(t *testing.T) {
+	runDeployment(t, 4, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).Stop(c.Context()))
+		time.Sleep(3 * electionTimeout)
+		c.commitCommand(2, 1, "second")
+		c.startGroup(4, 1, nil)
+		c.checkError(c.getGroup(3, 1).ReplaceMember(c.Context(), 2, 4))
+		time.Sleep(3 * electionTimeout)
+		c.stopAllHosts()
+		c.recoverSurvivors([]hostID{1, 2}, 3, 4)
+		c.waitForCommands(1, 1, "first", "second")
+	})
+}
+
+func TestSurvivorThatPromotesNothingFencesTheLostHosts(t *testing.T) {
+	runDeployment(t, 5, placement{2: listHosts(1, 5)}, func(c *directoryCluster) {
+		c.hostIDs = listHosts(1, 7)
+		c.placement[1] = []hostID{3, 6, 7}
+		c.startHosts(6, 7)
+		c.startGroup(3, 1, c.placement[1])
+		c.waitForVoters(3, 6, 7)
+		c.commitCommand(3, 1, "first")
+		c.stopHosts(6, 7)
+		c.recoverSurvivors(listHosts(1, 5), 6, 7)
+		c.waitForCommands(3, 1, "first")
+		c.commitCommand(3, 1, "recovered")
+		c.stopAllHosts()
+
+		c.startHosts(1, 2, 6, 7)
+		c.expectNoAnswers(1, 6, 7)
+	})
+}
+
+func TestRecoveryKeepsThePredecessorOfARecreatedGroup(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 5), 2: listHosts(1, 5)}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		time.Sleep(3 * electionTimeout)
+		c.checkError(c.hosts[2].DestroyGroup(c.newContext(), 1))
+		delete(c.placement, 1)
+		c.usesCallback = true
+		c.restartHosts(2, 3, 4)
+		c.createGroup(2, 1, 2, 3, 4)
+		c.commitCommand(2, 1, "successor")
+		time.Sleep(electionTimeout)
+		c.stopAllHosts()
+
+		c.recoverSurvivors([]hostID{1, 2}, 3, 4, 5)
+		c.waitForVoters(2)
+		c.waitForCommands(2, 1, "successor")
+		c.waitForCommands(2, 2, "first")
+	})
+}
