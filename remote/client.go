@@ -53,7 +53,8 @@ type ClientConfig struct {
 }
 
 // Client sends requests to Servers. It routes each request to its group's leader, fails over to other
-// replicas and retries. It is safe for concurrent use.
+// replicas and retries. It belongs to the cluster of the first host that it reaches, and refuses the hosts of any other.
+// It is safe for concurrent use.
 type Client struct {
 	config     ClientConfig
 	ctx        context.Context // done once Close is called
@@ -62,6 +63,7 @@ type Client struct {
 
 	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
 	mutex              sync.Mutex
+	clusterID          string // that of the first handshake, which every later one must repeat
 	endpoints          map[termraft.HostID]*endpoint
 	contacts           []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
 	routes             map[termraft.GroupID]*route

@@ -49,7 +49,7 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 	}
 	route.refreshAt = now.Add(refreshElectionTimeouts * c.config.ElectionTimeout)
 	question := &call{request: Request{Group: route.group}, opcode: opcodeLocateGroup}
-	c.sendLookup(&route.lookup, question, source, now, func(_ *endpoint, reply *Reply) bool {
+	c.sendLookup(&route.lookup, question, source, now, func(reply *Reply) bool {
 		route.recordLookup(reply.Err, now)
 		var replicas []*endpoint
 		for data := reply.Value.Data; len(data) > 0; {
@@ -100,7 +100,7 @@ func (c *Client) resolveHost(target *endpoint, now time.Time) {
 		return
 	}
 	question := &call{request: Request{Data: binary.AppendUvarint(nil, uint64(target.host))}, opcode: opcodeResolveHost}
-	c.sendLookup(&target.lookup, question, nil, now, func(source *endpoint, reply *Reply) bool {
+	c.sendLookup(&target.lookup, question, nil, now, func(reply *Reply) bool {
 		if reply.Err != nil && target.address == "" {
 			target.dialErr = fmt.Errorf("find the address of host %d: %w", target.host, reply.Err)
 		}
@@ -108,18 +108,17 @@ func (c *Client) resolveHost(target *endpoint, now time.Time) {
 		if address == "" || address == target.address {
 			return false
 		}
-		c.setAddress(target, address, source.clusterID)
+		c.setAddress(target, address)
 		return true
 	})
 }
 
-// setAddress stores an address that a host of cluster clusterID has given for target.
-func (c *Client) setAddress(target *endpoint, address, clusterID string) {
+// setAddress stores an address that a host has given for target.
+func (c *Client) setAddress(target *endpoint, address string) {
 	if target.address == "" {
 		c.contacts = append(c.contacts, target)
 	}
 	target.address = address
-	target.clusterID = clusterID
 	target.dialErr = nil
 	target.dialBackoff, target.failureCount = 0, 0
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
@@ -128,26 +127,25 @@ func (c *Client) setAddress(target *endpoint, address, clusterID string) {
 // identifyHost handles the reply to the handshake of connection.
 func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) error {
 	target, clusterID := connection.endpoint, string(reply.Value.Data)
-	if target.isDiscovered && clusterID != target.clusterID {
-		return fmt.Errorf("the host belongs to cluster %q, expected %q", clusterID, target.clusterID)
+	if c.clusterID = cmp.Or(c.clusterID, clusterID); clusterID != c.clusterID {
+		return fmt.Errorf("the host belongs to cluster %q, expected %q", clusterID, c.clusterID)
 	}
-	target.clusterID, target.dialErr = clusterID, nil
+	target.dialErr = nil
 	connection.isEstablished = true
 	if target.host != anyHost {
 		return nil
 	}
 	target.failureCount = 0
 	identified := c.getEndpoint(reply.leader)
-	isSameHost := identified.address == "" || identified.address == target.address ||
-		identified.isDiscovered && identified.clusterID == clusterID
+	isSameHost := identified.address == "" || identified.address == target.address || identified.isDiscovered
 	if isSameHost && connection.isCurrent() && identified.connection == nil {
 		// The connection becomes that of its host, which saves a second one.
 		target.connection, identified.connection, connection.endpoint = nil, connection, identified
-		identified.clusterID, identified.dialErr = clusterID, nil
+		identified.dialErr = nil
 	}
 	// A seed is usable without the catalog, and even if it publishes no address.
 	if identified.address == "" {
-		c.setAddress(identified, target.address, clusterID)
+		c.setAddress(identified, target.address)
 	}
 	return nil
 }
@@ -155,7 +153,7 @@ func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) er
 // sendLookup sends question to one host. applyAnswer reports whether the reply has changed anything. Whatever needs the
 // answer repeats the lookup.
 func (c *Client) sendLookup(
-	l *lookup, question *call, source *endpoint, now time.Time, applyAnswer func(*endpoint, *Reply) bool,
+	l *lookup, question *call, source *endpoint, now time.Time, applyAnswer func(*Reply) bool,
 ) {
 	if c.ctx.Err() != nil {
 		return
@@ -175,7 +173,7 @@ func (c *Client) sendLookup(
 		if l.nextAt.Equal(overdueAt) {
 			l.nextAt = now.Add(delay)
 		}
-		if applyAnswer(target, reply) {
+		if applyAnswer(reply) {
 			l.repeatCount = 0
 		}
 	}

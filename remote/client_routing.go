@@ -29,10 +29,8 @@ type endpoint struct {
 	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.
 	remainingProbeCount int
 	slowAt              time.Time
-	// isDiscovered says that the address comes from other hosts, and is empty until one has given it. The handshake must
-	// then name clusterID, which is that host's.
+	// isDiscovered says that the address comes from other hosts, and is empty until one has given it.
 	isDiscovered bool
-	clusterID    string
 	lookup       lookup
 }
 
