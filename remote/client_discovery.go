@@ -18,8 +18,8 @@ const (
 	// The delay between repeated lookups starts at one check of the monitor, and doubles after every lookupsPerDoubling
 	// of them, maxLookupDoublings times.
 	lookupsPerDoubling, maxLookupDoublings = 4, 5
-	// refreshElectionTimeouts is the age at which the voters of a group in use are looked up without a failure. The
-	// client would otherwise miss the replacement of every follower, and know no host once the leader fails.
+	// refreshElectionTimeouts is the age at which the voters of a group in use, and their addresses, are looked up without
+	// a failure. The client would otherwise miss the move of every follower, and know no host once the leader fails.
 	refreshElectionTimeouts = 10
 )
 
@@ -62,7 +62,7 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 		// When a request first needs an address, no host that knows it may be left. The first answer decides which
 		// replica a new client dials, so the order is random.
 		for _, index := range rand.Perm(len(replicas)) {
-			if replicas[index].address == "" {
+			if c.needsAddress(replicas[index], now) {
 				c.resolveHost(replicas[index], time.Now())
 			}
 		}
@@ -94,6 +94,13 @@ func (c *Client) isGroupMissing(call *call) bool {
 	return deniedSince.After(call.startedAt) && deniedSince.After(call.route.missingSince)
 }
 
+// needsAddress reports whether the address of target is unknown, or may have changed without the client's notice. The
+// age is half a refresh interval, so that every refresh of a group finds it exceeded.
+func (c *Client) needsAddress(target *endpoint, now time.Time) bool {
+	return target.address == "" || target.isDiscovered && target.connection == nil &&
+		now.Sub(target.resolvedAt) > refreshElectionTimeouts*c.config.ElectionTimeout/2
+}
+
 // resolveHost asks for the address of target, unless it has done so recently.
 func (c *Client) resolveHost(target *endpoint, now time.Time) {
 	if now.Before(target.lookup.nextAt) {
@@ -105,6 +112,9 @@ func (c *Client) resolveHost(target *endpoint, now time.Time) {
 			target.dialErr = fmt.Errorf("find the address of host %d: %w", target.host, reply.Err)
 		}
 		address := string(reply.Value.Data)
+		if address != "" {
+			target.resolvedAt = now
+		}
 		if address == "" || address == target.address {
 			return false
 		}
@@ -145,6 +155,7 @@ func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) er
 	}
 	// A seed is usable without the catalog, and even if it publishes no address.
 	if identified.address == "" {
+		identified.resolvedAt = time.Now()
 		c.setAddress(identified, target.address)
 	}
 	return nil

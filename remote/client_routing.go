@@ -31,6 +31,7 @@ type endpoint struct {
 	slowAt              time.Time
 	// isDiscovered says that the address comes from other hosts, and is empty until one has given it.
 	isDiscovered bool
+	resolvedAt   time.Time // of the latest lookup that returned an address
 	lookup       lookup
 }
 
