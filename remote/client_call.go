@@ -3,6 +3,7 @@ package remote
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,8 +37,8 @@ type call struct {
 	outcome     termraft.Outcome
 	index, term uint64
 	lastErr     error
-	// missingValueCount counts the attempts that ended with ErrValueUnavailable.
-	missingValueCount int
+	// hostsWithoutValue holds the hosts that have answered ErrValueUnavailable.
+	hostsWithoutValue []*endpoint
 }
 
 // isFromCaller is false for the client's own probes, lookups and registrations.
@@ -45,19 +46,28 @@ func (call *call) isFromCaller() bool {
 	return call.handleReply == nil && call.opcode != opcodeRegisterSession
 }
 
-// recordFailure merges the reply of a failed attempt into what is certain about call.
-func (call *call) recordFailure(reply *Reply) {
+// recordFailure merges the reply of a failed attempt on source into what is certain about call.
+func (call *call) recordFailure(source *endpoint, reply *Reply) {
 	call.lastErr = reply.Err
 	// The outcome of an eviction is Unknown only because of earlier attempts, which call.outcome covers.
 	hasNoEffect := reply.Outcome == termraft.NotLeader || errors.Is(reply.Err, termraft.ErrClientEvicted)
-	if call.outcome != termraft.Committed && !hasNoEffect {
+	if call.outcome != termraft.Committed && !hasNoEffect || reply.isFromService() {
 		call.outcome = reply.Outcome
 		call.index = reply.Index
 		call.term = reply.Term
 	}
-	if errors.Is(reply.Err, termraft.ErrValueUnavailable) {
-		call.missingValueCount++
+	if errors.Is(reply.Err, termraft.ErrValueUnavailable) && !call.lacksValue(source) {
+		call.hostsWithoutValue = append(call.hostsWithoutValue, source)
 	}
+}
+
+func (call *call) lacksValue(host *endpoint) bool {
+	return slices.Contains(call.hostsWithoutValue, host)
+}
+
+// isValueLost reports whether every replica has answered ErrValueUnavailable.
+func (call *call) isValueLost() bool {
+	return !slices.ContainsFunc(call.route.replicas, func(replica *endpoint) bool { return !call.lacksValue(replica) })
 }
 
 // pendingAttempt is an attempt that waits for its reply.
@@ -154,7 +164,7 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		call.handleReply(&reply.Reply)
 		return
 	}
-	if reply.Err == nil {
+	if reply.isFromService() {
 		c.recordLatency(attempt, now)
 	}
 	if c.config.ObserveAttempt != nil && call.isFromCaller() {
@@ -164,18 +174,20 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		}})
 	}
 	c.updateRoute(call.route, source, reply, attempt.sentAt, now)
-	if reply.Err == nil {
-		if !call.isDone {
-			c.recordCompletion(now.Sub(attempt.sentAt), now)
-		}
-		if !call.isDone && call.outstandingCount > 0 && attempt.number > 1 {
+	if reply.isFromService() && !call.isDone {
+		c.recordCompletion(now.Sub(attempt.sentAt), now)
+		if call.outstandingCount > 0 && attempt.number > 1 {
 			call.route.window.duplicateSucceededAt = now
 		}
+	}
+	if reply.Err == nil {
 		c.finishCall(call, &reply.Reply)
 		return
 	}
-	call.recordFailure(&reply.Reply)
-	if !call.isDone && attempt.number == call.attemptCount {
+	call.recordFailure(source, &reply.Reply)
+	if reply.isFromService() {
+		c.failCall(call, nil)
+	} else if !call.isDone && attempt.number == call.attemptCount {
 		c.retryCall(call, source, now)
 	}
 }

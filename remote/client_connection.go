@@ -206,7 +206,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
 		}
 		hasLookup = hasLookup || attempt.call.opcode.isLookup()
-		isServing := reply.Err == nil && !attempt.call.opcode.isLookup()
+		isServing := reply.isFromService() && !attempt.call.opcode.isLookup()
 		if isServing {
 			connection.setHealth(true)
 			connection.endpoint.failureCount = 0

@@ -115,9 +115,9 @@ func (c *Client) dialReplica(route *route, target *endpoint, reason dialReason) 
 }
 
 // dialHealthyReplica dials the leader, or else the next replica, that has not failed. It returns that, or nil.
-func (c *Client) dialHealthyReplica(route *route, excluded *endpoint, reason dialReason) *endpoint {
+func (c *Client) dialHealthyReplica(route *route, isAllowed func(*endpoint) bool, reason dialReason) *endpoint {
 	return route.findReplica(func(replica *endpoint) bool {
-		return replica != excluded && replica.isHealthy && !replica.isSlow() && c.dialReplica(route, replica, reason)
+		return isAllowed(replica) && replica.isHealthy && !replica.isSlow() && c.dialReplica(route, replica, reason)
 	})
 }
 
@@ -244,7 +244,7 @@ func (c *Client) locateSuccessor(departed *endpoint) {
 func (c *Client) locateThroughReplica(route *route) bool {
 	source := route.findReplica(func(replica *endpoint) bool { return replica.connection != nil && replica.isHealthy })
 	if source == nil {
-		source = c.dialHealthyReplica(route, nil, dialForRequest)
+		source = c.dialHealthyReplica(route, func(*endpoint) bool { return true }, dialForRequest)
 	}
 	if source != nil {
 		route.lookup = lookup{}

@@ -63,7 +63,7 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		return
 	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
-	if remaining <= 0 || isPermanent(call.lastErr) || call.missingValueCount >= len(call.route.replicas) ||
+	if remaining <= 0 || isPermanent(call.lastErr) || call.isValueLost() ||
 		errors.Is(call.lastErr, ErrGroupNotFound) && c.isGroupMissing(call) {
 		c.failCall(call, nil)
 		return
@@ -135,10 +135,10 @@ func (c *Client) sendDueRetries() {
 	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
 		switch due, _ := heap.Pop(&c.retries).(*call); {
 		case due.isDone:
-		case c.reserveRetry(due.route, now):
-			c.dispatchCall(due, due.excluded, now)
 		case now.Sub(due.startedAt) >= c.config.RetryTimeout:
 			c.failCall(due, nil)
+		case c.reserveRetry(due.route, now):
+			c.dispatchCall(due, due.excluded, now)
 		default:
 			due.deferralCount++
 			c.scheduleRetry(due, now)

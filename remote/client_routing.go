@@ -109,7 +109,7 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 // current leader. A late reply does not replace the hint of a later attempt.
 func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
 	switch {
-	case reply.Err == nil:
+	case reply.isFromService():
 		route.addRetryCredit()
 		c.addDialCredit(1)
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
@@ -151,13 +151,18 @@ func (c *Client) chooseEndpoint(call *call, excluded *endpoint) *endpoint {
 	return nil
 }
 
+// isExcluded reports whether the next attempt of call avoids replica.
+func (call *call) isExcluded(replica, excluded *endpoint) bool {
+	return replica == excluded || call.lacksValue(replica)
+}
+
 // findHealthyEndpoint returns a replica that is healthy and not excluded, or nil. Any replica can serve a request,
 // because the library forwards it. The order is: the leader, if it is ready; the next ready replica; one that is being
 // dialled; one that may be dialled; a slow one.
 func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 	route, leader := call.route, call.route.leader
 	isSpread := call.opcode.isRead() && c.config.ReadFromAnyReplica
-	if leader == excluded || isSpread {
+	if call.isExcluded(leader, excluded) || isSpread {
 		leader = nil
 	}
 	if leader != nil && c.checkReadiness(leader, route.group) &&
@@ -167,7 +172,7 @@ func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 	var slowReplica *endpoint
 	for range route.replicas {
 		switch replica := route.getNextReplica(); {
-		case replica == excluded:
+		case call.isExcluded(replica, excluded):
 		case isSpread && replica.connection == nil:
 			c.dialReplica(route, replica, dialForSpreading)
 		case !c.checkReadiness(replica, route.group):
@@ -187,8 +192,9 @@ func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 // probes one that has failed.
 func (c *Client) findUnreadyEndpoint(call *call, excluded *endpoint, hasSlowReplica bool) *endpoint {
 	route := call.route
+	isAllowed := func(replica *endpoint) bool { return !call.isExcluded(replica, excluded) }
 	if dialled := route.findReplica(func(replica *endpoint) bool {
-		return replica != excluded && replica.isHealthy && replica.connection != nil && !replica.isReady()
+		return isAllowed(replica) && replica.isHealthy && replica.connection != nil && !replica.isReady()
 	}); dialled != nil {
 		return dialled
 	}
@@ -196,9 +202,9 @@ func (c *Client) findUnreadyEndpoint(call *call, excluded *endpoint, hasSlowRepl
 	if hasSlowReplica || call.outstandingCount > 0 && excluded != nil && excluded.isHealthy {
 		reason = dialForCopy
 	}
-	dialled := c.dialHealthyReplica(route, excluded, reason)
+	dialled := c.dialHealthyReplica(route, isAllowed, reason)
 	if dialled == nil {
-		route.findReplica(func(replica *endpoint) bool { return replica != excluded && c.dialReplica(route, replica, reason) })
+		route.findReplica(func(replica *endpoint) bool { return isAllowed(replica) && c.dialReplica(route, replica, reason) })
 	}
 	return dialled
 }

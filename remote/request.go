@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -60,6 +61,9 @@ type Reply struct {
 	// Err is nil if the command was applied or the read succeeded. It matches termraft's errors with errors.Is.
 	Err error
 }
+
+// isFromService reports whether the host has done its part: r holds the value or the error of Apply or Query.
+func (r *Reply) isFromService() bool { return r.Err == nil || errors.Is(r.Err, ErrApplication) }
 
 // Response is the final result of a request. Its Outcome covers all attempts: it is NotLeader only if none has applied
 // the command, and none can.
