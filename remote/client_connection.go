@@ -35,11 +35,15 @@ type clientConnection struct {
 	isEstablished bool // false guarantees that no request was written
 	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
 	stalledCheckCount, silentCheckCount int
+	// answeredSentAt is the latest start of an attempt that has had a reply.
+	answeredSentAt time.Time
 	// surplusCheckAt is when the client next decides whether to keep the connection. Each attempt postpones it.
 	surplusCheckAt time.Time
 	// isDialled says that the host's kernel has accepted the connection.
 	isDialled atomic.Bool
-	pacer     hold.Pacer
+	// A chunk of a large write, or of a large reply, has been transferred since the monitor's last check.
+	hasWrittenChunk, hasReadChunk atomic.Bool
+	pacer                         hold.Pacer
 	// minRoundTrip is the least time that an attempt has spent outside its library call, or 0.
 	minRoundTrip time.Duration
 }
@@ -91,6 +95,7 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 		return err
 	}
 	frames := newSmallFrameReader(conn)
+	frames.onProgress = func() { connection.hasReadChunk.Store(true) }
 	if err := c.completeHandshake(connection, frames); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
@@ -139,6 +144,7 @@ func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error
 
 func (c *Client) writeRequests(ctx context.Context, connection *clientConnection, conn net.Conn) error {
 	var buffer []byte
+	onProgress := func() { connection.hasWrittenChunk.Store(true) }
 	for {
 		select {
 		case <-ctx.Done():
@@ -146,7 +152,7 @@ func (c *Client) writeRequests(ctx context.Context, connection *clientConnection
 		case <-connection.wakeWriter:
 		}
 		var err error
-		if buffer, err = flushBuffer(conn, c.takeRequests(connection, buffer)); err != nil {
+		if buffer, err = flushBuffer(conn, c.takeRequests(connection, buffer), onProgress); err != nil {
 			return err
 		}
 	}
@@ -202,6 +208,9 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			continue
 		}
 		delete(connection.attempts, reply.id)
+		if attempt.sentAt.After(connection.answeredSentAt) {
+			connection.answeredSentAt = attempt.sentAt
+		}
 		if roundTrip := now.Sub(attempt.sentAt) - reply.callDuration; roundTrip > 0 {
 			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
 		}
@@ -239,17 +248,21 @@ func (c *Client) reportFailure(connection *clientConnection, cause error) {
 	c.failConnection(connection, cause)
 }
 
+// describeFailure adds the connection's host and address to cause.
+func (n *clientConnection) describeFailure(cause error) error {
+	if n.endpoint.host == anyHost {
+		return fmt.Errorf("seed %s: %w", n.address, cause)
+	}
+	return fmt.Errorf("host %d at %s: %w", n.endpoint.host, n.address, cause)
+}
+
 // failConnection closes connection, and avoids its host. It is idempotent.
 func (c *Client) failConnection(connection *clientConnection, cause error) {
 	if _, isOpen := c.connections[connection]; !isOpen {
 		return
 	}
 	now, target := time.Now(), connection.endpoint
-	if target.host == anyHost {
-		cause = fmt.Errorf("seed %s: %w", connection.address, cause)
-	} else {
-		cause = fmt.Errorf("host %d at %s: %w", target.host, connection.address, cause)
-	}
+	cause = connection.describeFailure(cause)
 	if !connection.isEstablished && connection.isCurrent() {
 		target.dialErr = cause
 	}

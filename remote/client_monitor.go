@@ -135,7 +135,7 @@ func (c *Client) runChecks() {
 	if m.checks.countCheck(now) {
 		c.checkConnections()
 		if m.stride > 1 || m.checks.count%stalledCheckLimit == 0 {
-			c.followLeaderChanges()
+			c.checkAttempts()
 			c.closeSurplusConnections(now)
 		}
 	}
@@ -155,7 +155,7 @@ func (c *Client) checkConnections() {
 	// All stalled hosts are marked before any request moves, so that none moves from one of them to another.
 	var stalled []*clientConnection
 	for connection := range c.connections {
-		if !connection.isWaiting() {
+		if connection.creditTransfers(); !connection.isWaiting() {
 			continue
 		}
 		connection.silentCheckCount += c.monitor.stride
@@ -178,6 +178,23 @@ func (c *Client) checkConnections() {
 	}
 }
 
+// creditTransfers keeps a large transfer from counting as silence. One of a request leaves the host stalled, so that
+// the requests behind it move to another connection.
+func (n *clientConnection) creditTransfers() {
+	if n.hasReadChunk.Swap(false) {
+		n.silentCheckCount, n.stalledCheckCount = 0, 0
+	}
+	if n.hasWrittenChunk.Swap(false) {
+		n.silentCheckCount = 0
+	}
+}
+
+// mayBeTransferring reports whether the request of call may still be on its way, so that a duplicate would only share
+// the link with it. Socket buffers hide the end of a transfer, which gets a share of silentCheckLimit by its size.
+func (n *clientConnection) mayBeTransferring(call *call) bool {
+	return n.isEstablished && n.silentCheckCount < len(call.request.Data)*silentCheckLimit/MaxRequestBytes
+}
+
 // failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
 func (c *Client) failOverAttempts(connection *clientConnection) {
 	now := time.Now()
@@ -185,7 +202,7 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 	for _, attempt := range connection.attempts {
 		call := attempt.call
 		if call.route == unhealthyRoute || call.done == nil || call.isDone || attempt.number != call.attemptCount ||
-			now.Sub(call.startedAt) >= c.config.RetryTimeout {
+			now.Sub(call.startedAt) >= c.config.RetryTimeout || connection.mayBeTransferring(call) {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
@@ -197,22 +214,37 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 	}
 }
 
-// followLeaderChanges sends a proposal that has waited for long on a follower to the leader too, once. A host with slow
-// links or a slow state machine hands over its groups, but it completes enough requests to stay healthy.
-func (c *Client) followLeaderChanges() {
-	now := time.Now()
-	sentBefore := now.Add(-time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval())
+// checkAttempts finds the attempts that wait for long on a host that completes enough others to stay healthy.
+func (c *Client) checkAttempts() {
+	now, interval := time.Now(), c.getMonitorInterval()
+	sentBefore := now.Add(-time.Duration(c.getStalledCheckLimit()) * interval)
 	for connection := range c.connections {
-		for _, attempt := range connection.attempts {
+		var stuckIDs []uint64
+		for id, attempt := range connection.attempts {
 			call := attempt.call
-			if attempt.sentAt.After(sentBefore) || !call.opcode.isProposal() || call.isDone ||
-				call.attemptCount > 1 || now.Sub(call.startedAt) >= c.config.RetryTimeout {
-				continue
-			}
-			if leader := call.route.leader; leader != nil && leader != connection.endpoint && leader.isHealthy &&
-				(leader.connection != nil || c.dialReplica(call.route, leader, dialForLeader)) {
-				c.sendDuplicate(call, leader, now)
+			switch {
+			case attempt.sentAt.After(sentBefore) || call.route == nil:
+			case now.Sub(call.startedAt) >= c.config.RetryTimeout:
+				if call.opcode.isRead() && connection.isStuck(attempt, silentCheckLimit*interval) {
+					stuckIDs = append(stuckIDs, id)
+				}
+			case call.isDone || attempt.number != call.attemptCount || connection.mayBeTransferring(call):
+			case call.opcode.isProposal():
+				c.followLeaderChange(call, connection.endpoint, now)
+			case call.opcode.isRead() && connection.isStuck(attempt, now.Sub(sentBefore)):
+				c.duplicateRead(call, connection.endpoint, now)
 			}
 		}
+		c.abandonAttempts(connection, stuckIDs, now)
+	}
+}
+
+// followLeaderChange sends a proposal that waits on a follower to the leader too, once. A host with slow links or a slow
+// state machine hands over its groups.
+func (c *Client) followLeaderChange(call *call, source *endpoint, now time.Time) {
+	leader := call.route.leader
+	if call.attemptCount == 1 && call.request.isDuplicateHarmless() && leader != nil && leader != source &&
+		leader.isHealthy && (leader.connection != nil || c.dialReplica(call.route, leader, dialForLeader)) {
+		c.sendDuplicate(call, leader, now)
 	}
 }

@@ -52,7 +52,11 @@ func (s *secondCopies) dropCandidates() {
 
 // allowsSecondCopy reports whether a duplicate of r is cheap, and harmless after r is done.
 func (r *Request) allowsSecondCopy() bool {
-	return len(r.Data) <= maxCopyBytes && (r.Operation != OperationProposeIdempotent || r.AllowSecondCopy)
+	return len(r.Data) <= maxCopyBytes && r.isDuplicateHarmless()
+}
+
+func (r *Request) isDuplicateHarmless() bool {
+	return r.Operation != OperationProposeIdempotent || r.AllowSecondCopy
 }
 
 // scheduleSecondCopy follows the dispatch of a new call.

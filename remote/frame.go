@@ -16,6 +16,8 @@ const (
 	smallReadBufferBytes, smallReadFrameCount = 512, 8
 	// flushBytes is the size at which buffered replies are written even if more are ready.
 	flushBytes = 64 << 10
+	// chunkBytes is the unit in which a large transfer makes progress.
+	chunkBytes = 64 << 10
 )
 
 var errMalformedFrame = errors.New("malformed frame")
@@ -46,20 +48,24 @@ func decodeNumbers(data []byte, targets ...*uint64) ([]byte, error) {
 }
 
 // frameReader splits a stream into frames.
-type frameReader struct{ input *bufio.Reader }
+type frameReader struct {
+	input *bufio.Reader
+	// onProgress, if set, is called after each chunk of a frame but the last.
+	onProgress func()
+}
 
 func newFrameReader(input io.Reader) frameReader {
-	return frameReader{bufio.NewReaderSize(input, readBufferBytes)}
+	return frameReader{input: bufio.NewReaderSize(input, readBufferBytes)}
 }
 
 func newSmallFrameReader(input io.Reader) frameReader {
-	return frameReader{bufio.NewReaderSize(input, smallReadBufferBytes)}
+	return frameReader{input: bufio.NewReaderSize(input, smallReadBufferBytes)}
 }
 
 // growFor returns the reader that continues the stream, after frameCount frames have come from one read.
 func (r frameReader) growFor(frameCount int) frameReader {
 	if frameCount >= smallReadFrameCount {
-		return newFrameReader(r.input) // r.input itself, if that is large already
+		r.input = bufio.NewReaderSize(r.input, readBufferBytes) // r.input itself, if that is large already
 	}
 	return r
 }
@@ -79,15 +85,29 @@ func (r frameReader) readFrame() ([]byte, error) {
 
 func (r frameReader) readBytes(size int) ([]byte, error) {
 	if size > r.input.Size() {
-		data := make([]byte, size)
-		_, err := io.ReadFull(r.input, data)
-		return data, err
+		return r.readChunks(size)
 	}
 	data, err := r.input.Peek(size)
 	if err != nil {
 		return nil, err
 	}
 	_, err = r.input.Discard(size)
+	return data, err
+}
+
+// readChunks allocates in proportion to the bytes that have arrived, because size is only the sender's claim.
+func (r frameReader) readChunks(size int) (data []byte, err error) {
+	for start := 0; start < size && err == nil; start = len(data) {
+		if start > 0 && r.onProgress != nil {
+			r.onProgress()
+		}
+		end := min(start+chunkBytes, size)
+		if end > cap(data) {
+			data = append(make([]byte, 0, min(max(2*start, end), size)), data...)
+		}
+		data = data[:end]
+		_, err = io.ReadFull(r.input, data[start:])
+	}
 	return data, err
 }
 
@@ -101,9 +121,15 @@ func (r frameReader) hasBufferedFrame() bool {
 	return err == nil && binary.LittleEndian.Uint32(header) <= uint32(bodyBytes)
 }
 
-// flushBuffer writes buffer and returns it empty for reuse, unless a large frame has grown it.
-func flushBuffer(output io.Writer, buffer []byte) ([]byte, error) {
-	_, err := output.Write(buffer)
+// flushBuffer writes buffer and returns it empty for reuse, unless a large frame has grown it. It calls onProgress after
+// each chunk but the last.
+func flushBuffer(output io.Writer, buffer []byte, onProgress func()) (_ []byte, err error) {
+	for start := 0; start < len(buffer) && err == nil; start += chunkBytes {
+		if start > 0 {
+			onProgress()
+		}
+		_, err = output.Write(buffer[start:min(start+chunkBytes, len(buffer))])
+	}
 	if cap(buffer) > 4*flushBytes {
 		return nil, err
 	}

@@ -17,19 +17,26 @@ import (
 // maxHandshakeReadBytes is below readBufferBytes, so one read of a frameReader takes all that follows the handshake.
 const maxHandshakeReadBytes = 1 << 10
 
-// serverConnection has goroutines and buffers only while it reads requests, runs queries or writes replies. Each Write
-// holds whole frames and net.Conn serializes concurrent calls, so the writers need no lock.
+// chunkTimeout is the time in which a client must send the next chunk of a frame that it has begun, or accept that of a
+// reply. Beyond it, the connection is closed.
+const chunkTimeout = 10 * time.Second
+
+// serverConnection has goroutines and buffers only while it reads requests, runs queries or writes replies.
 type serverConnection struct {
 	set    *connectionSet
 	server *Server
 	conn   net.Conn
 	// stream reads the requests from conn, and writes their replies.
 	stream io.ReadWriter
+	// writeSlot is held for each write of whole frames.
+	writeSlot chan struct{}
 	// socket and poller are nil if a goroutine has to wait for input.
 	socket        syscall.RawConn
 	poller        *listen.Poller
 	caller        Caller
 	inFlightCount atomic.Int64
+	// queryBytes is the size of the queries in flight.
+	queryBytes atomic.Int64
 	// onInput is the poller's callback. It is stored so that a wait for input allocates nothing.
 	onInput func()
 
@@ -142,7 +149,7 @@ func (c *serverConnection) close() {
 	c.mutex.Lock()
 	wasClosed := c.isClosed
 	c.isClosed = true
-	c.output.queries = nil
+	c.output.queries, c.output.repeatedQueries = nil, nil
 	if c.poller != nil {
 		c.poller.Unwatch(c.socket)
 	}

@@ -63,7 +63,9 @@ func (s *Server) startPoller(ctx context.Context) *listen.Poller {
 
 // startConnection serves conn until it is closed.
 func (s *connectionSet) startConnection(conn net.Conn) {
-	c := &serverConnection{set: s, server: s.server, conn: conn, stream: rawio.Wrap(conn)}
+	c := &serverConnection{
+		set: s, server: s.server, conn: conn, stream: rawio.Wrap(conn), writeSlot: make(chan struct{}, 1),
+	}
 	if c.socket = listen.GetSocket(conn); c.socket != nil {
 		c.poller = s.getPoller()
 	}

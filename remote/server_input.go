@@ -18,8 +18,15 @@ import (
 // cause refusals for the other groups on the connection. The host's MaxPendingBytes bounds the commands' bytes.
 const maxInFlightPerConnection = 1 << 16
 
-var errConnectionOverloaded = fmt.Errorf("%w: the connection has %d requests in flight",
-	termraft.ErrOverloaded, maxInFlightPerConnection)
+// maxQueryBytesPerConnection bounds the queries that wait for a read barrier or for their turn to run.
+const maxQueryBytesPerConnection = 8 * MaxRequestBytes
+
+var (
+	errConnectionOverloaded = fmt.Errorf("%w: the connection has %d requests in flight",
+		termraft.ErrOverloaded, maxInFlightPerConnection)
+	errQueriesOverloaded = fmt.Errorf("%w: the connection's queries in flight would exceed %d bytes",
+		termraft.ErrOverloaded, maxQueryBytesPerConnection)
+)
 
 var frameReaderPool = sync.Pool{New: func() any { return new(newFrameReader(nil)) }}
 
@@ -73,7 +80,7 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 				return err
 			}
 		}
-		request, err := frames.readRequest()
+		request, err := c.readRequest(*frames)
 		if err != nil {
 			return err
 		}
@@ -81,11 +88,26 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 			replies = appendReply(replies, reply)
 		}
 		if len(replies) > 0 && (len(replies) >= flushBytes || !frames.hasBufferedFrame()) {
-			if replies, err = flushBuffer(c.stream, replies); err != nil {
+			if replies, err = c.writeFrames(replies); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// readRequest waits for the first byte of a request indefinitely, and for the rest at most chunkTimeout for each chunk.
+func (c *serverConnection) readRequest(frames frameReader) (wireRequest, error) {
+	if _, err := frames.input.Peek(1); err != nil {
+		return wireRequest{}, err
+	}
+	if frames.hasBufferedFrame() {
+		return frames.readRequest()
+	}
+	// A deadline cannot be set on a closed connection, whose read fails too.
+	frames.onProgress = func() { _ = c.conn.SetReadDeadline(time.Now().Add(chunkTimeout)) }
+	frames.onProgress()
+	defer func() { _ = c.conn.SetReadDeadline(time.Time{}) }()
+	return frames.readRequest()
 }
 
 // takeDecryptedInput reports whether package tls had records that it has already taken from the socket, for which the
@@ -111,6 +133,8 @@ func (c *serverConnection) handleRequest(request *wireRequest) (reply *wireReply
 	case err != nil:
 	case c.inFlightCount.Load() >= maxInFlightPerConnection:
 		err = errConnectionOverloaded
+	case request.opcode.isRead() && c.queryBytes.Load()+int64(len(request.data)) > maxQueryBytesPerConnection:
+		err = errQueriesOverloaded
 	case request.opcode.isLookup() || request.opcode == opcodeRegisterSession:
 		reply, err = c.startControlRequest(request)
 	default:
@@ -140,6 +164,7 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	default:
 		call.querier = replica.Querier
 		call.query = slices.Clone(request.data)
+		c.queryBytes.Add(int64(len(call.query)))
 		c.set.completions.Add(replica.Group.ReadBarrierAsync(), call)
 	}
 	return nil

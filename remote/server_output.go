@@ -2,6 +2,7 @@ package remote
 
 import (
 	"sync"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 )
@@ -9,6 +10,9 @@ import (
 const (
 	// maxRunningQueries is the number of one connection's queries that may run at a time.
 	maxRunningQueries = 64
+	// maxUnwrittenValueBytes bounds the values that one connection holds for its writer. The size of a value is not known
+	// before its query has run, so one that exceeds the limit is dropped, and the query runs again later.
+	maxUnwrittenValueBytes = 16 << 20
 	// maxPooledReplies keeps the pool from retaining the arrays of a backlog.
 	maxPooledReplies = 4096
 )
@@ -23,6 +27,9 @@ type output struct {
 	// queries have passed their read barriers.
 	queries           []termraft.Completion[serverCall]
 	runningQueryCount int
+	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
+	repeatedQueries  []termraft.Completion[serverCall]
+	isRepeatingQuery bool
 }
 
 // replyBatch is the content of a write.
@@ -43,10 +50,26 @@ func (o *output) getBatch() *replyBatch {
 	return o.batch
 }
 
+func (o *output) getUnwrittenBytes() int {
+	if o.batch == nil {
+		return 0
+	}
+	return o.batch.replyDataBytes
+}
+
 // canRunQuery is false while results wait for the writer, so that they do not pile up for a client that does not read.
 func (o *output) canRunQuery() bool {
-	return len(o.queries) > 0 && o.runningQueryCount < maxRunningQueries &&
-		(o.batch == nil || o.batch.replyDataBytes < flushBytes)
+	return o.runningQueryCount < maxRunningQueries && o.getUnwrittenBytes() < flushBytes
+}
+
+// popQuery removes the first of queries.
+func popQuery(queries *[]termraft.Completion[serverCall]) termraft.Completion[serverCall] {
+	query := (*queries)[0]
+	(*queries)[0] = termraft.Completion[serverCall]{}
+	if *queries = (*queries)[1:]; len(*queries) == 0 {
+		*queries = nil
+	}
+	return query
 }
 
 // addCompletion queues the result of a library call, and reports whether the caller must call startOutput.
@@ -60,6 +83,8 @@ func (c *serverConnection) addCompletion(completion *termraft.Completion[serverC
 	case completion.Err == nil && completion.Tag.opcode.isRead():
 		o.queries = append(o.queries, *completion)
 	default:
+		c.queryBytes.Add(-int64(len(completion.Tag.query)))
+		completion.Tag.query = nil
 		batch := o.getBatch()
 		batch.completions = append(batch.completions, *completion)
 	}
@@ -92,23 +117,36 @@ func (c *serverConnection) startOutputTasks() {
 		o.isWriting = true
 		c.set.startTask(c.writeReplies)
 	}
-	for o.canRunQuery() {
-		query := o.queries[0]
-		o.queries[0] = termraft.Completion[serverCall]{}
-		if o.queries = o.queries[1:]; len(o.queries) == 0 {
-			o.queries = nil
-		}
-		o.runningQueryCount++
-		c.set.startTask(func() { c.runQuery(query) })
+	if len(o.repeatedQueries) > 0 && !o.isRepeatingQuery && o.canRunQuery() {
+		o.isRepeatingQuery = true
+		c.startQuery(popQuery(&o.repeatedQueries), true)
+	}
+	for len(o.queries) > 0 && o.canRunQuery() {
+		c.startQuery(popQuery(&o.queries), false)
 	}
 }
 
-func (c *serverConnection) runQuery(query termraft.Completion[serverCall]) {
+func (c *serverConnection) startQuery(query termraft.Completion[serverCall], isRepeated bool) {
+	c.output.runningQueryCount++
+	c.set.startTask(func() { c.runQuery(query, isRepeated) })
+}
+
+func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRepeated bool) {
 	reply := c.server.buildReply(&query)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.output.runningQueryCount--
-	c.addReply(&reply)
+	o, valueBytes := &c.output, len(reply.Value.Data)
+	o.runningQueryCount--
+	if isRepeated {
+		o.isRepeatingQuery = false
+	}
+	// maxRunningQueries bounds the small values well enough.
+	if !isRepeated && valueBytes > flushBytes && o.getUnwrittenBytes()+valueBytes > maxUnwrittenValueBytes {
+		o.repeatedQueries = append(o.repeatedQueries, query)
+	} else {
+		c.queryBytes.Add(-int64(len(query.Tag.query)))
+		c.addReply(&reply)
+	}
 	c.startOutputTasks()
 }
 
@@ -148,8 +186,19 @@ func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
 			reply = batch.replies[index-len(batch.completions)]
 		}
 		if batch.buffer = appendReply(batch.buffer, &reply); len(batch.buffer) >= flushBytes || index == count-1 {
-			batch.buffer, err = flushBuffer(c.stream, batch.buffer)
+			batch.buffer, err = c.writeFrames(batch.buffer)
 		}
 	}
 	return err
+}
+
+// writeFrames is flushBuffer with a deadline for each chunk.
+func (c *serverConnection) writeFrames(buffer []byte) ([]byte, error) {
+	c.writeSlot <- struct{}{}
+	defer func() { <-c.writeSlot }()
+	// A deadline cannot be set on a closed connection, whose write fails too.
+	extendDeadline := func() { _ = c.conn.SetWriteDeadline(time.Now().Add(chunkTimeout)) }
+	extendDeadline()
+	defer func() { _ = c.conn.SetWriteDeadline(time.Time{}) }()
+	return flushBuffer(c.stream, buffer, extendDeadline)
 }

@@ -1,0 +1,48 @@
+package remote
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// A host ends each library call within two election timeouts, but nothing bounds a service's Query. The other requests of
+// the connection keep succeeding meanwhile, so it is neither stalled nor silent.
+
+var errStuckQuery = fmt.Errorf("%w: the host answers later requests, but not this query", termraft.ErrTimeout)
+
+// isStuck reports whether the host has answered an attempt that started more than margin after attempt. A host that is
+// merely behind answers roughly in order, and must not get more work because of it.
+func (n *clientConnection) isStuck(attempt pendingAttempt, margin time.Duration) bool {
+	return n.answeredSentAt.Sub(attempt.sentAt) > margin
+}
+
+// duplicateRead sends a read that is stuck on source to another replica too.
+func (c *Client) duplicateRead(call *call, source *endpoint, now time.Time) {
+	if call.outstandingCount < len(call.route.replicas) {
+		if target := c.findHealthyEndpoint(call, source); target != nil {
+			c.sendDuplicate(call, target, now)
+		}
+	}
+}
+
+// abandonAttempts ends the attempts ids of connection, whose RetryTimeout has elapsed. The connection is closed once its
+// other attempts have ended, which frees the queries that wait behind the stuck ones on the host.
+func (c *Client) abandonAttempts(connection *clientConnection, ids []uint64, now time.Time) {
+	if len(ids) == 0 {
+		return
+	}
+	c.detachConnection(connection, now)
+	slices.Sort(ids)
+	reply := wireReply{Reply: newFailure(termraft.Unknown, connection.describeFailure(errStuckQuery))}
+	for _, id := range ids {
+		attempt := connection.attempts[id]
+		delete(connection.attempts, id)
+		c.endAttempt(connection.endpoint, attempt, &reply, false, now)
+	}
+	if len(connection.attempts) == 0 {
+		c.closeConnection(connection, errStuckQuery, now)
+	}
+}

@@ -1,0 +1,91 @@
+package remote
+
+import (
+	"errors"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+)
+
+// ignoreReads is a host whose Query never returns.
+func ignoreReads(conn net.Conn, reply wireReply) {
+	if !reply.opcode.isRead() {
+		commitRequest(conn, reply)
+	}
+}
+
+// readBesideProposals returns the response to a read and its latency. Proposals succeed meanwhile, for 20 s.
+func readBesideProposals(t *testing.T, client *Client) (response Response, latency time.Duration) {
+	require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+	read := mockRead
+	read.Data = make([]byte, maxCopyBytes+1)
+	startedAt, responses := time.Now(), make(chan Response, 1)
+	client.Send(read, func(response Response) {
+		latency = time.Since(startedAt)
+		responses <- response
+	})
+	for time.Since(startedAt) < 20*time.Second {
+		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+		time.Sleep(20 * time.Millisecond)
+	}
+	if len(responses) == 0 {
+		t.Fatal("the read has not ended after 20s")
+	}
+	response = <-responses
+	return response, latency
+}
+
+func TestStuckReadFailsOverWhileProposalsSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{}, ignoreReads, commitRequest)
+		if response, latency := readBesideProposals(t, client); response.Err != nil || latency > time.Second {
+			t.Errorf("the read has error %v after %v, expected success within 1s", response.Err, latency)
+		}
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		for connection := range client.connections {
+			if len(connection.attempts) > 0 {
+				t.Errorf("host %d has %d pending attempts, expected 0", connection.endpoint.host, len(connection.attempts))
+			}
+		}
+	})
+}
+
+func TestReadThatIsStuckOnEveryReplicaEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{}, ignoreReads)
+		if response, latency := readBesideProposals(t, client); !errors.Is(response.Err, termraft.ErrTimeout) ||
+			latency < 10*time.Second || latency > 14*time.Second {
+			t.Errorf("the read has error %v after %v, expected ErrTimeout after 10s to 14s", response.Err, latency)
+		}
+	})
+}
+
+func TestSlowProposalIsDuplicatedOnlyWithAllowSecondCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowFollower := func(conn net.Conn, reply wireReply) {
+			if reply.id == 1 {
+				delayHost(time.Second, commitRequest)(conn, reply)
+			} else {
+				commitRequest(conn, reply)
+			}
+		}
+		client, _, _ := newMockClient(t, ClientConfig{}, slowFollower, commitRequest)
+		responses := make(chan Response, 1)
+		client.Send(Request{Group: testGroup, Operation: OperationProposeIdempotent}, func(r Response) { responses <- r })
+		client.mutex.Lock()
+		client.routes[testGroup].leader = client.endpoints[2]
+		client.mutex.Unlock()
+		for len(responses) == 0 {
+			require.NoError(t, client.Do(t.Context(), otherGroupRequest).Err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		if response := <-responses; response.Err != nil || response.AttemptCount != 1 {
+			t.Fatalf("%+v, expected the success of the only attempt", response)
+		}
+	})
+}
