@@ -62,7 +62,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 	served.host, err = termraft.Open(termraft.Config{
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,
 		Peers: peers, ListenAddr: flags.listenAddress, ElectionTimeout: flags.electionTimeout,
-		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone, Metadata: flags.buildMetadata(),
+		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone, Metadata: flags.metadata,
 		DeadHostTimeout: flags.deadHostTimeout, Spare: flags.join && flags.zone == "",
 		TLS: tlsConfig, InsecurePlaintext: flags.insecurePlaintext, Logger: logger, OnUnknownGroup: served.joinGroup,
 	})
@@ -97,7 +97,7 @@ func (s *servedHost) newHTTPHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", s.service.NewHTTPHandler())
 	s.mountAdminHandlers(mux)
-	if s.flags.insecureRemoteClients {
+	if s.flags.allowsAnonymousClients() {
 		return access.ProtectWith(access.CheckOrigin, mux)
 	}
 	return access.Policy{Host: s.host, Role: access.AnyRole}.Protect(mux)
@@ -124,7 +124,7 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	httpListener = listen.LimitHTTP(httpListener, listen.TierHTTP, s.logger)
 	httpServer := s.newHTTPServer(s.newHTTPHandler())
 	var options scheduler.ServerOptions
-	if s.flags.insecureRemoteClients {
+	if s.flags.allowsAnonymousClients() {
 		options.Authorize = access.AllowConnection
 	}
 	clientServer := s.service.NewServer(options)

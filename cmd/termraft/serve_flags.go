@@ -71,6 +71,13 @@ type serveFlags struct {
 	tlsFiles                                  certs.Files
 	join, stopOnStdinClose                    bool
 	insecurePlaintext, insecureRemoteClients  bool
+	// metadata has the addresses as they were given. A client verifies the certificate against the name that it dials.
+	metadata map[string]string
+}
+
+// allowsAnonymousClients is false with TLS, where every client has a certificate, whose roles apply.
+func (f *serveFlags) allowsAnonymousClients() bool {
+	return f.insecureRemoteClients && f.tlsFiles == certs.Files{}
 }
 
 func newServeCommand() *cobra.Command {
@@ -93,6 +100,7 @@ Each flag can also be set in the environment: --data-dir is TERMRAFT_SERVE_DATA_
 		Args:    cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) error { return setFlagsFromEnvironment(command, os.Environ()) },
 		RunE: func(command *cobra.Command, _ []string) error {
+			f.metadata = f.buildMetadata()
 			if err := f.resolveListenAddresses(command.ErrOrStderr()); err != nil {
 				return err
 			}
@@ -121,7 +129,7 @@ Each flag can also be set in the environment: --data-dir is TERMRAFT_SERVE_DATA_
 	flags.StringVar(&f.tlsFiles.Key, "tls-key", "", "PEM file of this host's private key")
 	flags.BoolVar(&f.insecurePlaintext, "insecure-plaintext", false, "allow peers off loopback without TLS")
 	flags.BoolVar(&f.insecureRemoteClients, "insecure-remote-clients", false,
-		"allow clients off loopback without a certificate")
+		"allow clients off loopback without a certificate; no effect with TLS")
 	flags.BoolVar(&f.stopOnStdinClose, "stop-on-stdin-close", false,
 		"shut down when standard input closes, as a pipe does when the parent process dies")
 	command.MarkFlagsRequiredTogether("tls-ca", "tls-cert", "tls-key")
