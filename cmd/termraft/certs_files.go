@@ -1,18 +1,21 @@
 package main
 
 import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
-	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -26,10 +29,14 @@ type certificateSubject struct {
 	// IsFrontend says that a certificate with only the role worker names no worker.
 	IsFrontend bool `json:"frontend,omitempty"`
 	// DNSNames also holds IP addresses, and omits the loopback names that every host certificate has.
-	DNSNames  []string  `json:"names,omitempty"`
-	Path      string    `json:"path"`
-	ClusterID string    `json:"cluster_id"`
+	DNSNames  []string `json:"names,omitempty"`
+	Path      string   `json:"path"`
+	ClusterID string   `json:"cluster_id"`
+	// ExpiresAt is the earliest expiry in the file, which may hold a chain or a bundle.
 	ExpiresAt time.Time `json:"expires_at"`
+	// clientName is the name in the certificate, which may differ from that of its file.
+	clientName string
+	uris       []*url.URL
 }
 
 func newHostSubject(hostID uint64, dnsNames []string) certificateSubject {
@@ -60,6 +67,7 @@ func issueKeyPairs(
 	keyPairs := make([]namedKeyPair, len(subjects))
 	for i, subject := range subjects {
 		var err error
+		clientName := cmp.Or(subject.clientName, subject.Name)
 		switch keyPairs[i].name = subject.Name; {
 		case isIssued[subject.Name]:
 			err = errors.New("it is listed twice")
@@ -69,9 +77,9 @@ func issueKeyPairs(
 		case !clientNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
 			err = errors.New(`expected a client name of letters, digits and _.@-, other than "ca" and "host-ID"`)
 		case subject.IsFrontend:
-			keyPairs[i].KeyPair, err = authority.IssueFrontend(subject.Name, validity)
+			keyPairs[i].KeyPair, err = authority.IssueFrontend(clientName, validity)
 		default:
-			keyPairs[i].KeyPair, err = authority.IssueClientWithRoles(subject.Name, validity, subject.Roles...)
+			keyPairs[i].KeyPair, err = authority.IssueClientWithRoles(clientName, validity, subject.Roles...)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("certificate %q: %w", subject.Name, err)
@@ -129,9 +137,10 @@ func (s *certificateSubject) readCertificate() error {
 		return err
 	}
 	certificate := certificates[0]
-	s.ClusterID = strings.Join(certificate.Subject.OrganizationalUnit, ",")
-	s.ExpiresAt = certificate.NotAfter
-	s.Roles = certs.ListRoles(certificate, s.ClusterID)
+	s.ExpiresAt = slices.MinFunc(certificates, func(a, b *x509.Certificate) int {
+		return a.NotAfter.Compare(b.NotAfter)
+	}).NotAfter
+	s.readIdentities(certificate)
 	s.IsFrontend = slices.Equal(s.Roles, []certs.Role{certs.RoleWorker}) &&
 		certs.FindWorkerID(certificate, s.ClusterID) == ""
 	s.DNSNames = certificate.DNSNames
@@ -141,11 +150,38 @@ func (s *certificateSubject) readCertificate() error {
 	s.DNSNames = slices.DeleteFunc(s.DNSNames, func(name string) bool {
 		return name == "localhost" || name == "127.0.0.1" || name == "::1"
 	})
-	if len(certificate.URIs) == 1 && certificate.URIs[0].Host == "host" {
-		s.HostID = new(uint64)
-		*s.HostID, err = strconv.ParseUint(path.Base(certificate.URIs[0].Path), 10, 64)
+	return nil
+}
+
+// readIdentities reads the URI names, as a host does. The subject names the cluster only where those do not.
+func (s *certificateSubject) readIdentities(certificate *x509.Certificate) {
+	s.uris = certificate.URIs
+	var clusterIDs []string
+	for _, identity := range trust.ListIdentities(certificate) {
+		if identity.ClusterID != "" && !slices.Contains(clusterIDs, identity.ClusterID) {
+			clusterIDs = append(clusterIDs, identity.ClusterID)
+			s.clientName = identity.Name
+			s.Roles = append(s.Roles, certs.ListRoles(certificate, identity.ClusterID)...)
+		}
 	}
-	return err
+	s.ClusterID = cmp.Or(strings.Join(clusterIDs, ","), strings.Join(certificate.Subject.OrganizationalUnit, ","))
+	if hostIDs := (trust.Cluster{ID: s.ClusterID}).ListHosts(certificate); len(hostIDs) == 1 {
+		s.HostID = &hostIDs[0]
+	}
+}
+
+// checkRenewal returns an error if renewed lacks a URI name of s. That happens to forms that only another PKI issues.
+func (s *certificateSubject) checkRenewal(renewed certs.KeyPair) error {
+	parsed, err := tls.X509KeyPair(renewed.CertificatePEM, renewed.KeyPEM)
+	if err != nil {
+		return err
+	}
+	for _, uri := range s.uris {
+		if !slices.ContainsFunc(parsed.Leaf.URIs, func(other *url.URL) bool { return other.String() == uri.String() }) {
+			return fmt.Errorf("%s has the URI name %s, which its renewal would lose; renew it with its own PKI", s.Path, uri)
+		}
+	}
+	return nil
 }
 
 // renewCertificates replaces the named certificates, or all but the authority's, and returns their names.
@@ -170,6 +206,11 @@ func renewCertificates(directory string, names []string, validity time.Duration)
 	keyPairs, err := issueKeyPairs(authority, subjects, validity)
 	if err != nil {
 		return nil, err
+	}
+	for i, subject := range subjects {
+		if err := subject.checkRenewal(keyPairs[i].KeyPair); err != nil {
+			return nil, err
+		}
 	}
 	for _, keyPair := range keyPairs {
 		if err := replaceKeyPair(directory, keyPair); err != nil {
