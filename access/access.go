@@ -19,12 +19,15 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // ErrForbidden is wrapped by every error that refuses a caller.
 var ErrForbidden = errors.New("forbidden")
 
-// CheckConnection authorizes a raw connection. It completes the handshake of a *tls.Conn, bounded by ctx.
+// CheckConnection authorizes a raw connection. It completes the handshake of a *tls.Conn, bounded by ctx. conn may be
+// a wrapper that embeds its net.Conn. Any other wrapper is refused, because it could hide a certificate.
 //
 // A browser can send an HTTP request to any loopback port, so the protocol on conn must start with bytes that no HTTP
 // request starts with.
@@ -36,7 +39,14 @@ func CheckConnection(ctx context.Context, conn net.Conn) error {
 	if leaf != nil {
 		return checkLeaf(ctx, leaf)
 	}
-	return checkRemoteAddress(conn.RemoteAddr().String())
+	if err := checkRemoteAddress(conn.RemoteAddr().String()); err != nil {
+		return err
+	}
+	if _, isKnown := listen.FindTLS(conn); !isKnown {
+		return fmt.Errorf("%w: a connection of type %T could hide a client certificate: "+
+			"embed net.Conn in that type, or make tls.NewListener the outermost listener", ErrForbidden, conn)
+	}
+	return nil
 }
 
 // AllowConnection authorizes every connection. It replaces CheckConnection on a network that only trusted clients can
@@ -51,6 +61,10 @@ func CheckRequest(request *http.Request) error {
 	}
 	if leaf := getVerifiedLeaf(request.TLS); leaf != nil {
 		return checkLeaf(request.Context(), leaf)
+	}
+	if request.TLS != nil && !request.TLS.HandshakeComplete {
+		return fmt.Errorf("%w: a wrapper of the TLS connection hides the client certificate from net/http: "+
+			"make tls.NewListener or remote.LimitHTTPListener the outermost listener", ErrForbidden)
 	}
 	if err := checkRemoteAddress(request.RemoteAddr); err != nil {
 		return err

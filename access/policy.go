@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -124,8 +125,8 @@ func checkLeaf(ctx context.Context, leaf *x509.Certificate) error {
 
 // completeHandshake returns the verified client certificate of conn, or nil if it has none.
 func completeHandshake(ctx context.Context, conn net.Conn) (*x509.Certificate, error) {
-	tlsConn, isTLS := conn.(*tls.Conn)
-	if !isTLS {
+	tlsConn, _ := listen.FindTLS(conn)
+	if tlsConn == nil {
 		return nil, nil
 	}
 	if err := tlsConn.HandshakeContext(ctx); err != nil {

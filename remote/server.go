@@ -74,6 +74,8 @@ type Server struct {
 	startDraining, forceStop context.CancelFunc
 	mutex                    sync.Mutex // orders the first goroutines.Go before goroutines.Wait
 	goroutines               sync.WaitGroup
+	// openSockets counts the listeners and the connections. Unlike goroutines, it waits for none of the service's code.
+	openSockets sync.WaitGroup
 }
 
 // NewServer returns a Server for the groups of host.
@@ -119,7 +121,8 @@ func findQuerier(machine termraft.StateMachine) Querier {
 	return nil
 }
 
-func (s *Server) findReplica(id termraft.GroupID) (Replica, error) {
+func (s *Server) findReplica(id termraft.GroupID) (_ Replica, err error) {
+	defer s.recoverPanic(&err)
 	if replica, exists := s.options.FindReplica(id); exists {
 		return replica, nil
 	}
@@ -139,7 +142,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		_ = listener.Close()
 		return nil
 	}
-	defer set.users.Done()
+	defer set.releaseSocket()
 	for {
 		conn, err := listener.Accept()
 		switch {
@@ -158,18 +161,25 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown stops accepting connections and notifies the clients, which send new requests to other hosts and disconnect
 // once they have their replies. If ctx ends first, Shutdown closes the remaining connections and returns ctx's error.
-// Call it before closing the host.
+// It then does not wait for a Query or another function of the service that still runs. Call it before closing the host.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.mutex.Lock()
 	s.startDraining()
 	s.mutex.Unlock()
 	defer s.forceStop()
-	cancelForceStop := context.AfterFunc(ctx, s.forceStop)
-	s.goroutines.Wait()
-	if !cancelForceStop() {
+	isFinished := make(chan struct{})
+	go func() {
+		defer close(isFinished)
+		s.goroutines.Wait()
+	}()
+	select {
+	case <-isFinished:
+		return nil
+	case <-ctx.Done():
+		s.forceStop()
+		s.openSockets.Wait()
 		return ctx.Err()
 	}
-	return nil
 }
 
 // sleepFor returns after delay, or when ctx is done.

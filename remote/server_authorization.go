@@ -1,14 +1,16 @@
 package remote
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // Caller is the client of a connection that [ServerOptions].Authorize has accepted.
@@ -22,13 +24,33 @@ type Caller struct {
 
 func (s *Server) identifyCaller(conn net.Conn) Caller {
 	caller := Caller{Address: conn.RemoteAddr()}
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
+	if tlsConn, _ := listen.FindTLS(conn); tlsConn != nil {
 		if chains := tlsConn.ConnectionState().VerifiedChains; len(chains) > 0 {
 			caller.Certificate = chains[0][0]
 			caller.WorkerID = certs.FindWorkerID(caller.Certificate, s.clusterID)
 		}
 	}
 	return caller
+}
+
+// mayNameHost reports whether certificate, which may be nil, can be a host's. Those have the role of an operator.
+func (s *Server) mayNameHost(certificate *x509.Certificate) bool {
+	if certificate == nil {
+		return false
+	}
+	roles, err := s.host.ListCertificateRoles(certificate)
+	return err != nil || slices.Contains(roles, certs.RoleOperator)
+}
+
+// checkDecommission refuses a caller whose host has been decommissioned since its handshake.
+func (c *serverConnection) checkDecommission() error {
+	if !c.mayBeHost {
+		return nil
+	}
+	if _, err := c.server.host.ListCertificateRoles(c.caller.Certificate); err != nil {
+		return fmt.Errorf("%w: certificate %q: %w", access.ErrForbidden, c.caller.Certificate.Subject, err)
+	}
+	return nil
 }
 
 // checkRequest returns why request is refused, or nil. Probes and lookups need no right: they reveal no group's data.

@@ -34,6 +34,7 @@ type serverConnection struct {
 	socket        syscall.RawConn
 	poller        *listen.Poller
 	caller        Caller
+	mayBeHost     bool // of caller
 	inFlightCount atomic.Int64
 	// queryBytes is the size of the queries in flight.
 	queryBytes atomic.Int64
@@ -88,7 +89,9 @@ func (c *serverConnection) runHandshake() {
 }
 
 // acceptHandshake returns the bytes that it has read beyond the handshake.
-func (c *serverConnection) acceptHandshake(ctx context.Context) ([]byte, error) {
+func (c *serverConnection) acceptHandshake(ctx context.Context) (_ []byte, err error) {
+	// Authorize and the hooks of the TLS configuration are the service's code.
+	defer c.server.recoverPanic(&err)
 	if err := c.conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
@@ -103,6 +106,7 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) ([]byte, error) 
 	reply := wireReply{id: controlID}
 	if refusal == nil {
 		c.caller = c.server.identifyCaller(c.conn)
+		c.mayBeHost = c.server.mayNameHost(c.caller.Certificate)
 		reply.leader = c.server.host.ID()
 		reply.Value.Data = []byte(c.server.clusterID)
 	} else {

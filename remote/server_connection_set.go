@@ -39,7 +39,7 @@ func (s *Server) startConnectionSet() *connectionSet {
 		connections: map[*serverConnection]struct{}{}, workerPool: newWorkerPool(),
 	}
 	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
-	set.users.Add(1)
+	set.acquireSocket()
 	s.goroutines.Go(func() { set.dispatchCompletions(ctx) })
 	s.goroutines.Go(func() {
 		defer cancel()
@@ -76,7 +76,7 @@ func (s *connectionSet) startConnection(conn net.Conn) {
 		return
 	}
 	s.connections[c] = struct{}{}
-	s.users.Add(1)
+	s.acquireSocket()
 	s.startTask(c.startHandshake)
 }
 
@@ -84,6 +84,17 @@ func (s *connectionSet) removeConnection(c *serverConnection) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)
+	s.releaseSocket()
+}
+
+// acquireSocket counts the listener or a connection as a user of s.
+func (s *connectionSet) acquireSocket() {
+	s.users.Add(1)
+	s.server.openSockets.Add(1)
+}
+
+func (s *connectionSet) releaseSocket() {
+	s.server.openSockets.Done()
 	s.users.Done()
 }
 

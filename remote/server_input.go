@@ -84,6 +84,10 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 		if err != nil {
 			return err
 		}
+		if refusal := c.checkDecommission(); refusal != nil {
+			_, err = c.writeFrames(appendReply(replies, &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, refusal)}))
+			return errors.Join(refusal, err)
+		}
 		if reply := c.handleRequest(&request); reply != nil {
 			replies = appendReply(replies, reply)
 		}

@@ -36,7 +36,7 @@ func startPipeServer(t *testing.T, querier querierFunc) *pipeServer {
 	s := &pipeServer{Server: NewServer(c.GetHost(1), c.options), clientEnd: clientEnd, frames: newFrameReader(clientEnd)}
 	set := s.startConnectionSet()
 	set.startConnection(serverEnd)
-	set.users.Done()
+	set.releaseSocket()
 	t.Cleanup(func() {
 		_ = clientEnd.Close()
 		_ = s.Shutdown(t.Context())

@@ -136,7 +136,7 @@ func TestClientThatReadsNothingDelaysNoOther(t *testing.T) {
 		if reply := proposeCommand(t, client, "a"); string(reply.Value.Data) != "2" {
 			t.Errorf("the value is %q, expected 2", reply.Value.Data)
 		}
-		set.users.Done()
+		set.releaseSocket()
 		require.NoError(t, client.Close(), clientEnd.Close(), server.Shutdown(t.Context()))
 	})
 }

@@ -1,7 +1,6 @@
 package listen
 
 import (
-	"crypto/tls"
 	"net"
 	"runtime"
 	"time"
@@ -17,7 +16,7 @@ const (
 // waitForHandshakeTurn limits the rate of TLS connections. The others wait in the kernel's backlog. It returns false for
 // a client that has given up there: if those were served, a backlog longer than the clients' timeout would never end.
 func (l *limitedListener) waitForHandshakeTurn(conn net.Conn) bool {
-	if _, isTLS := conn.(*tls.Conn); !isTLS {
+	if tlsConn, _ := FindTLS(conn); tlsConn == nil {
 		return true
 	}
 	if socket := GetSocket(conn); socket != nil && isClosedByPeer(socket) {

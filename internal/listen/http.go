@@ -2,20 +2,55 @@ package listen
 
 import (
 	"bufio"
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 )
 
 // maxRefusedRequestBytes bounds what is read from a refused client.
 const maxRefusedRequestBytes = 16 << 20
 
+// httpHandshakeTimeout bounds the handshake of a wrappedTLSConn, to which the timeouts of the http.Server do not apply.
+const httpHandshakeTimeout = 10 * time.Second
+
 // LimitHTTP is [Limit] for an HTTP/1 server. A refused client gets the status 429, in the scheduler's error format.
 func LimitHTTP(listener net.Listener, tier Tier, logger *slog.Logger) net.Listener {
-	return Limit(listener, tier, logger, writeHTTPRefusal)
+	return httpListener{Limit(listener, tier, logger, writeHTTPRefusal)}
+}
+
+// httpListener shows net/http the TLS layer of a wrapped connection. Its requests would otherwise seem to have no
+// certificate.
+type httpListener struct{ net.Listener }
+
+// Accept implements net.Listener.
+func (l httpListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if _, isTLS := conn.(*tls.Conn); !isTLS {
+		if tlsConn, _ := FindTLS(conn); tlsConn != nil {
+			return wrappedTLSConn{conn, tlsConn}, err
+		}
+	}
+	return conn, err
+}
+
+type wrappedTLSConn struct {
+	net.Conn
+	tlsConn TLSConn
+}
+
+// ConnectionState completes the handshake first, because net/http calls it once, before its first read. That read
+// fails if the handshake has.
+func (c wrappedTLSConn) ConnectionState() tls.ConnectionState {
+	ctx, cancel := context.WithTimeout(context.Background(), httpHandshakeTimeout)
+	defer cancel()
+	_ = c.tlsConn.HandshakeContext(ctx)
+	return c.tlsConn.ConnectionState()
 }
 
 func writeHTTPRefusal(conn net.Conn, reason error) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -150,6 +151,12 @@ func (l *limitedListener) refuseConnection(conn net.Conn, reason error) {
 	defer l.refusalSlots.Release(1)
 	defer CloseSocket(conn)
 	defer context.AfterFunc(l.closed, func() { CloseSocket(conn) })()
+	// The refusal completes the TLS handshake, which calls the application's hooks.
+	defer func() {
+		if value := recover(); value != nil {
+			l.logger.Error("a refused client caused a panic", "panic", value, "stack", string(debug.Stack()))
+		}
+	}()
 	if conn.SetDeadline(time.Now().Add(refusalTimeout)) == nil {
 		l.writeRefusal(conn, reason)
 	}
@@ -157,10 +164,13 @@ func (l *limitedListener) refuseConnection(conn net.Conn, reason error) {
 
 // CloseSocket closes conn without blocking. The Close of a *tls.Conn first writes an alert, for up to 5 s.
 func CloseSocket(conn net.Conn) {
-	if tlsConn, isTLS := conn.(*tls.Conn); isTLS {
-		conn = tlsConn.NetConn()
+	if tlsConn, _ := FindTLS(conn); tlsConn != nil {
+		_ = tlsConn.NetConn().Close()
 	}
-	_ = conn.Close()
+	// A wrapper around the TLS layer may count its connections.
+	if _, isTLS := conn.(*tls.Conn); !isTLS {
+		_ = conn.Close()
+	}
 }
 
 func (l *limitedListener) logRefusal(reason error) {

@@ -1,0 +1,237 @@
+package remote
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+// wrappingListener wraps each connection, as limiters and metrics do.
+type wrappingListener struct {
+	net.Listener
+	wrap func(net.Conn) net.Conn
+}
+
+func (l wrappingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.wrap(conn), nil
+}
+
+type (
+	embeddingConn struct{ net.Conn }
+	privateConn   interface{ net.Conn }
+	// opaqueConn has no exported field.
+	opaqueConn struct{ privateConn }
+)
+
+func embedConn(conn net.Conn) net.Conn { return &embeddingConn{embeddingConn{conn}} }
+
+func hideConn(conn net.Conn) net.Conn { return opaqueConn{conn} }
+
+func serveListener(t *testing.T, host *termraft.Host, options ServerOptions, listener net.Listener) {
+	options.Logger = slog.New(slog.DiscardHandler)
+	server, result := NewServer(host, options), make(chan error, 1)
+	go func() { result <- server.Serve(listener) }()
+	t.Cleanup(func() {
+		_ = server.Shutdown(t.Context())
+		require.NoError(t, <-result)
+	})
+}
+
+func issueClientConfig(t *testing.T, authority *certs.Authority, name string, role certs.Role) *tls.Config {
+	keyPair, err := authority.IssueClientWithRoles(name, 0, role)
+	require.NoError(t, err)
+	config, err := authority.NewTLSConfig(keyPair)
+	require.NoError(t, err)
+	return config
+}
+
+// greetServer sends the handshake over rawConn, and returns the connection and the server's refusal, if any.
+func greetServer(t *testing.T, rawConn net.Conn, config *tls.Config) (net.Conn, error) {
+	t.Cleanup(func() { _ = rawConn.Close() })
+	conn, err := wrapTLS(rawConn, config, "localhost:1")
+	require.NoError(t, err, conn.SetDeadline(time.Now().Add(time.Minute)))
+	if _, err := conn.Write(appendHandshake(nil, anyHost)); err != nil {
+		return conn, err
+	}
+	reply, err := newFrameReader(conn).readReply()
+	return conn, errors.Join(err, reply.Err)
+}
+
+func connectToListener(t *testing.T, listener net.Listener, config *tls.Config) (net.Conn, error) {
+	rawConn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	return greetServer(t, rawConn, config)
+}
+
+// exchangeProposal returns the error of one proposal on conn.
+func exchangeProposal(conn net.Conn) error {
+	_, writeErr := conn.Write(appendRequest(nil, &wireRequest{id: 1, group: testGroup, data: []byte("a")}))
+	reply, err := newFrameReader(conn).readReply()
+	return errors.Join(writeErr, err, reply.Err)
+}
+
+func TestWrappedListenerHidesNoCertificate(t *testing.T) {
+	host := openSingleHost(t)
+	authority, hostTLS := newAuthority(t)
+	worker := issueClientConfig(t, authority, "worker-1", certs.RoleWorker)
+	monitor := issueClientConfig(t, authority, "monitor", certs.RoleMonitor)
+	for name, test := range map[string]struct {
+		wrap             func(net.Conn) net.Conn
+		clientTLS        *tls.Config
+		expectedErr      error
+		expectedWorkerID string
+	}{
+		"worker":                     {embedConn, worker, nil, "worker-1"},
+		"monitor":                    {embedConn, monitor, access.ErrForbidden, ""},
+		"plaintext":                  {embedConn, nil, nil, ""},
+		"monitor in an unknown type": {hideConn, monitor, access.ErrForbidden, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener := testcluster.ListenOnLoopback(t)
+			if test.clientTLS != nil {
+				listener = tls.NewListener(listener, hostTLS)
+			}
+			serveListener(t, host, ServerOptions{AuthorizeRequest: func(caller *Caller, _ Request) error {
+				if caller.WorkerID != test.expectedWorkerID {
+					t.Errorf("WorkerID is %q, expected %q", caller.WorkerID, test.expectedWorkerID)
+				}
+				return nil
+			}}, wrappingListener{listener, test.wrap})
+			conn, err := connectToListener(t, listener, test.clientTLS)
+			if err == nil {
+				err = exchangeProposal(conn)
+			}
+			if !errors.Is(err, test.expectedErr) {
+				t.Errorf("the error is %v, expected %v", err, test.expectedErr)
+			}
+		})
+	}
+}
+
+// checkHTTPRole calls a handler that requires the role worker, behind a TLS listener that wrap has wrapped.
+func checkHTTPRole(t *testing.T, role certs.Role, expectedStatus int, wrap func(net.Listener) net.Listener) {
+	authority, hostTLS := newAuthority(t)
+	listener := wrap(tls.NewListener(testcluster.ListenOnLoopback(t), hostTLS))
+	policy := access.Policy{ClusterID: socketClusterID, Role: certs.RoleWorker}
+	server := &http.Server{Handler: policy.Protect(http.NotFoundHandler()), ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }()
+	defer func() { require.NoError(t, server.Close()) }()
+	transport := &http.Transport{TLSClientConfig: issueClientConfig(t, authority, "client", role), DisableKeepAlives: true}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+listener.Addr().String(), nil)
+	require.NoError(t, err)
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	if response.StatusCode != expectedStatus {
+		t.Errorf("role %s has status %d, expected %d", role, response.StatusCode, expectedStatus)
+	}
+}
+
+func TestWrappedHTTPListenerHidesNoCertificate(t *testing.T) {
+	limit := func(listener net.Listener) net.Listener {
+		return LimitHTTPListener(wrappingListener{listener, embedConn})
+	}
+	checkHTTPRole(t, certs.RoleWorker, http.StatusNotFound, limit)
+	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, limit)
+	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, func(listener net.Listener) net.Listener {
+		return wrappingListener{listener, func(conn net.Conn) net.Conn { return struct{ *tls.Conn }{conn.(*tls.Conn)} }}
+	})
+}
+
+// net/http gives a handler neither the connection nor any sign that it carries TLS.
+func TestWrappedHTTPListenerWithoutLimitHidesNoCertificate(t *testing.T) {
+	knownissue.ExpectFailure(t, "role monitor has status 404, expected 403", func(t *testing.T) {
+		checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, func(listener net.Listener) net.Listener {
+			return wrappingListener{listener, embedConn}
+		})
+	})
+}
+
+func TestOpenConnectionOfADecommissionedHostIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{
+			HostCount: 4, VoterCount: 3, ConfigureHost: func(config *termraft.Config) { config.ClusterID = socketClusterID },
+		})
+		authority, hostTLS := newAuthority(t)
+		listener, err := c.network.Listen("tls:7201")
+		require.NoError(t, err)
+		serveListener(t, c.GetHost(1), ServerOptions{}, tls.NewListener(listener, hostTLS))
+		conns := map[uint64]net.Conn{}
+		for _, id := range []uint64{2, 4} {
+			keyPair, issueErr := authority.IssueHost(id, certs.Options{})
+			config, configErr := authority.NewTLSConfig(keyPair)
+			rawConn, dialErr := c.network.Dial(t.Context(), clientAddress, "tls:7201")
+			require.NoError(t, issueErr, configErr, dialErr)
+			conns[id], err = greetServer(t, rawConn, config)
+			require.NoError(t, err, exchangeProposal(conns[id]), conns[id].SetDeadline(time.Time{}))
+		}
+		require.NoError(t, c.GetHost(1).DecommissionHost(t.Context(), 4))
+		time.Sleep(5 * time.Second)
+		if err := exchangeProposal(conns[4]); !errors.Is(err, access.ErrForbidden) {
+			t.Errorf("the proposal of host 4 has error %v, expected ErrForbidden", err)
+		}
+		if err := exchangeProposal(conns[4]); err == nil || errors.Is(err, access.ErrForbidden) {
+			t.Errorf("the next proposal has error %v, expected that of a closed connection", err)
+		}
+		require.NoError(t, exchangeProposal(conns[2]))
+	})
+}
+
+func TestPanicInAHookFailsOnlyItsCaller(t *testing.T) {
+	host := openSingleHost(t)
+	_, hostTLS := newAuthority(t)
+	for _, hook := range []string{"VerifyConnection", "Authorize", "FindReplica"} {
+		t.Run(hook, func(t *testing.T) {
+			var hasPanicked atomic.Bool
+			panicOnce := func(name string) {
+				if name == hook && !hasPanicked.Swap(true) {
+					panic("index out of range")
+				}
+			}
+			serverTLS := hostTLS.Clone()
+			serverTLS.VerifyConnection = func(tls.ConnectionState) error {
+				panicOnce("VerifyConnection")
+				return nil
+			}
+			listener := tls.NewListener(testcluster.ListenOnLoopback(t), serverTLS)
+			serveListener(t, host, ServerOptions{
+				Authorize: func(context.Context, net.Conn) error {
+					panicOnce("Authorize")
+					return nil
+				},
+				FindReplica: func(id termraft.GroupID) (Replica, bool) {
+					panicOnce("FindReplica")
+					return findRunningReplica(host, id)
+				},
+			}, listener)
+			for _, isFailureExpected := range []bool{true, false} {
+				conn, err := connectToListener(t, listener, hostTLS)
+				if err == nil {
+					err = exchangeProposal(conn)
+				}
+				if (err != nil) != isFailureExpected {
+					t.Errorf("the error is %v, expected one only for the first client", err)
+				}
+			}
+		})
+	}
+}
