@@ -41,9 +41,11 @@ func (c slowConn) Read(output []byte) (int, error) {
 }
 
 func (c slowConn) Write(data []byte) (total int, err error) {
-	for count := 0; total < len(data) && err == nil; total += count {
+	for total < len(data) && err == nil {
+		var count int
 		count, err = c.Conn.Write(data[total:min(len(data), total+slowLinkSegmentBytes)])
 		c.link.waitForTransfer(count)
+		total += count
 	}
 	return total, err
 }
