@@ -13,7 +13,7 @@ import (
 // GroupRestoreOptions configures [Host.RestoreGroup].
 type GroupRestoreOptions struct {
 	// Voters must include the calling host. The default is the voters that the backup lists, and then
-	// the group also keeps those of its non-voters that this cluster knows.
+	// the group also keeps those of its learners and non-voters that this cluster knows.
 	Voters []HostID
 	// LastIndex, if set, drops the backup's entries after it. It cannot precede the backup's snapshot, so it is of use only
 	// with the backup of a halted or stopped replica.
@@ -56,10 +56,8 @@ func (h *Host) RestoreGroup(
 		h.core.DiscardStagedGroup(staged)
 		return BackupGroup{}, err
 	}
-	nonVoters := slices.DeleteFunc(slices.Clone(staged.Snapshot.Membership.NonVoters), func(host wire.HostID) bool {
-		return len(options.Voters) > 0 || !h.findAddress(ctx, HostID(host))
-	})
-	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), nonVoters, options.UsedTerm)
+	isKept := func(host wire.HostID) bool { return len(options.Voters) == 0 && h.findAddress(ctx, HostID(host)) }
+	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), isKept, options.UsedTerm)
 }
 
 func (h *Host) checkRestoredVoters(ctx context.Context, voters []HostID) error {

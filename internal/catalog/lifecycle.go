@@ -48,7 +48,8 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 	isStopped := summary.Group == nil
 	isUnused := summary.EmptyID != 0 && isStopped && !summary.IsTombstone
 	switch {
-	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage):
+	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage),
+		summary.Latest != nil && record.isDestroyedAfterRecovery(summary.Latest):
 		return replicaDeleteDestroyed
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		return replicaStoreFirstEntry
@@ -72,6 +73,13 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 		return replicaCreate
 	}
 	return replicaKeep
+}
+
+// isDestroyedAfterRecovery reports whether membership is from before a recovery of a group that has since been destroyed.
+// The record lists only the lineage that the group had last. A later group with the id has at least the record's term.
+func (r *GroupRecord) isDestroyedAfterRecovery(membership *wire.Membership) bool {
+	return r.HasHadLineage(membership.Lineage) && wire.HasTermJump(r.Term, membership.Position.Term) &&
+		(r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, membership.Lineage))
 }
 
 // hasLeftGroup reports whether the replica exists and follows no leader, nor is about to find one.

@@ -148,7 +148,8 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 			group = r.describeFormation()
 		case r.State != GroupPending || r.VoterCount == 0:
 			continue
-		case r.RequestedVoters != nil && !slices.ContainsFunc(r.RequestedVoters, isUnfit):
+		// The voters of a restore were checked against those of the destroyed group, so no others may replace them.
+		case r.RequestedVoters != nil && (r.RestoringHost != 0 || !slices.ContainsFunc(r.RequestedVoters, isUnfit)):
 			group = placement.Group{ID: r.ID, Voters: r.RequestedVoters, VoterCount: r.VoterCount, IsForming: true}
 		}
 		for _, host := range r.Voters {

@@ -41,7 +41,7 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
 			storage.HasTermJump(record.Term, request.UsedTerm) {
 			call.Groups = []*GroupRecord{record}
-			call.finish(nil)
+			call.finish(record.checkFormerVoters(request.Voters, received.Hosts)) // an earlier release may have chosen them
 		} else if err := record.checkRestorable(request.Voters, received.Hosts); err != nil {
 			call.finish(err)
 		} else if advanceCreation(call, received); call.action != nil {
@@ -53,8 +53,7 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 	return call
 }
 
-// checkRestorable fails if a group with the id exists, or could still elect a leader. A new voter has deleted its old
-// replica before it enrolls, and an excluded host is refused; any other may not have heard of the destruction.
+// checkRestorable fails if a group with the id exists, or could still elect a leader.
 func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) error {
 	if r.RestoringHost != 0 && r.Replicas != nil {
 		return fmt.Errorf("%w: host %d has not finished its restore with the voters %v; if that was interrupted, repeat "+
@@ -63,6 +62,12 @@ func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) 
 	if r.State == GroupCreated {
 		return fmt.Errorf("%w; to replace it, first run `termraft groups destroy` (Host.DestroyGroup)", ErrGroupExists)
 	}
+	return r.checkFormerVoters(voters, hosts)
+}
+
+// checkFormerVoters fails if a group that was destroyed by force could still elect a leader. A new voter has deleted its
+// old replica before it enrolls, and an excluded host is refused; any other may not have heard of the destruction.
+func (r *GroupRecord) checkFormerVoters(voters []wire.HostID, hosts []HostRecord) error {
 	uninformed := slices.DeleteFunc(slices.Clone(r.FormerVoters), func(voter wire.HostID) bool {
 		return slices.Contains(voters, voter) || slices.ContainsFunc(hosts, func(host HostRecord) bool {
 			return host.ID == voter && (host.State == HostLost || host.State == HostDecommissioned)
@@ -73,6 +78,13 @@ func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) 
 			"make them voters of the restored group, or declare them lost", uninformed)
 	}
 	return nil
+}
+
+// HasHadLineage reports whether a destroyed group with this id has had lineage, at its end or before a recovery.
+func (r *GroupRecord) HasHadLineage(lineage uint64) bool {
+	return slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
+		return destroyed == lineage || wire.IsLaterLineage(destroyed, lineage)
+	})
 }
 
 // listFormerVoters returns the FormerVoters of the record's next generation.

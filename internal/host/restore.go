@@ -44,10 +44,40 @@ func (h *Host) StageGroup(
 		return nil, err
 	}
 	if err := h.checkBackupCluster(&reader.Header); err != nil && !allowsOtherCluster {
-		return nil, fmt.Errorf("%w: %w; to use it all the same, set AllowOtherCluster (--allow-other-cluster)",
-			request.ErrInvalidChange, err)
+		return nil, newOtherClusterError(err)
 	}
-	return h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
+	staged, err := h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
+	if err != nil || allowsOtherCluster {
+		return staged, err
+	}
+	if err = h.checkBackupLineage(ctx, &reader.Header, staged); err != nil {
+		h.DiscardStagedGroup(staged)
+		return nil, err
+	}
+	return staged, nil
+}
+
+func newOtherClusterError(cause error) error {
+	return fmt.Errorf("%w: %w; to use it all the same, set AllowOtherCluster (--allow-other-cluster)",
+		request.ErrInvalidChange, cause)
+}
+
+// checkBackupLineage fails unless staged is known to be of this cluster. All upgraded and restored clusters have the same
+// incarnation, and an older backup has none, so only the catalog's record of the group tells those apart.
+func (h *Host) checkBackupLineage(ctx context.Context, header *storage.BackupHeader, staged *storage.StagedGroup) error {
+	if header.Incarnation != 0 && header.Incarnation != wire.InheritedIncarnation {
+		return nil
+	}
+	records, err := h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.ReadGroupRecord(staged.ID) })
+	if err != nil {
+		return err
+	}
+	record, lineage := records[0], staged.Snapshot.Membership.Lineage
+	if record.HasHadLineage(lineage) || record.State == catalog.GroupCreated && record.Replicas == nil { // the latter gets ErrGroupExists
+		return nil
+	}
+	return newOtherClusterError(fmt.Errorf("the backup may be of another cluster with the id %q: the catalog has no record "+
+		"of a destroyed group %d with its lineage %x", header.ClusterID, staged.ID, lineage))
 }
 
 // checkBackupCluster fails if header is of another cluster. Clusters that keep the default cluster id differ only in
@@ -70,9 +100,10 @@ func (h *Host) DiscardStagedGroup(staged *storage.StagedGroup) {
 	}
 }
 
-// RestoreGroup creates a group with voters and nonVoters from staged, and waits until it serves a read on this host.
+// RestoreGroup creates a group with voters from staged, and waits until it serves a read on this host. isKept selects
+// among the backup's other members.
 func (h *Host) RestoreGroup(
-	ctx context.Context, staged *storage.StagedGroup, voters, nonVoters []wire.HostID, usedTerm uint64,
+	ctx context.Context, staged *storage.StagedGroup, voters []wire.HostID, isKept func(wire.HostID) bool, usedTerm uint64,
 ) error {
 	minTerm, err := storage.ComputeRecoveryTerm(staged.SourceTerm, staged.CreatedAt, usedTerm)
 	var records []*catalog.GroupRecord
@@ -89,7 +120,7 @@ func (h *Host) RestoreGroup(
 		return err
 	}
 	membership := records[0].BuildRestoredMembership(staged.Last.Index + 1)
-	membership.NonVoters = nonVoters
+	staged.AddOtherMembers(membership, isKept)
 	if err = h.storeRestoredLog(staged, membership); err != nil {
 		return err
 	}

@@ -78,6 +78,21 @@ func (g *StagedGroup) readContent(reader *BackupReader, payload io.Writer, lastI
 	return err
 }
 
+// AddOtherMembers adds the learners and non-voters of g that satisfy isKept to membership. After a recovery the learners
+// are the group's other voters. One that was to replace a voter is dropped, since the group has all its voters without it.
+func (g *BackupGroup) AddOtherMembers(membership *wire.Membership, isKept func(wire.HostID) bool) {
+	for _, learner := range g.Snapshot.Membership.Learners {
+		if learner.Replaces == 0 && !membership.HasHost(learner.Host) && isKept(learner.Host) {
+			membership.Learners = append(membership.Learners, learner)
+		}
+	}
+	for _, host := range g.Snapshot.Membership.NonVoters {
+		if isKept(host) {
+			membership.NonVoters = append(membership.NonVoters, host)
+		}
+	}
+}
+
 // BuildLog returns the snapshot and the entries with which host begins the group. The last entry holds membership.
 // Before that entry host is the only voter, so that a replica with only a part of the backup cannot be elected.
 func (g *StagedGroup) BuildLog(host wire.HostID, membership *wire.Membership) (wire.Snapshot, []wire.Entry) {

@@ -1,0 +1,28 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestDestroyDeletesTheReplicasFromBeforeARecovery(t *testing.T) {
+	runManagedDeployment(t, 7, func(c *directoryCluster) {
+		c.createGroup(1, 2, listHosts(1, 7)...) // keeps a majority of the catalog among the survivors
+		c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
+		c.waitForMembers(1, 4, 5, 6, 7)
+		c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 4))
+		time.Sleep(3 * electionTimeout)
+		c.stopHosts(5, 6, 7)
+		c.expectRecovery(5, nil, []hostID{6, 7}, 1, 0)
+		c.startHosts(5)
+		c.waitForVoters(5)
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+
+		c.createGroup(1, 1, 2, 3, 4)
+		c.commitCommand(4, 1, "successor")
+		c.startHosts(6, 7)
+		time.Sleep(recoveryBound)
+		c.waitForDeletion(1, 5, 6, 7)
+		c.expectCommandsOn([]hostID{2, 3, 4}, 1, "successor")
+	})
+}

@@ -1,0 +1,68 @@
+package termraft_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// manageGroup makes group 1 a managed one, whose voters stay where they are, and saves its backup again.
+func (c *restoreFixture) manageGroup() {
+	c.Helper()
+	c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: 3}))
+	time.Sleep(recoveryBound)
+	c.waitForLocation(1, 1, c.voters...)
+	c.saveBackup(1, termraft.BackupOptions{})
+}
+
+func TestPlacementKeepsTheVotersOfAPendingRestore(t *testing.T) {
+	runGroupRestoreTest(t, 5, func(c *restoreFixture) {
+		c.manageGroup()
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		c.stopHosts(5)
+		for range 3 {
+			expectError(c.T, c.restoreGroup(3), termraft.ErrOutcomeUnknown)
+		}
+		c.startHosts(5)
+		c.checkError(c.restoreGroup(3))
+		c.expectCommands(3, 1, "first", fileSizedCommand, "after the backup")
+	})
+}
+
+func TestRestoreOfAManagedGroupNeverOmitsTheOldMajority(t *testing.T) {
+	runGroupRestoreTest(t, 5, func(c *restoreFixture) {
+		c.manageGroup()
+		c.stopHosts(4, 5)
+		time.Sleep(3 * electionTimeout)
+		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
+		expectTrue(c.T, c.restoreGroup(3) != nil, "the restore has succeeded without the voters 4 and 5")
+		time.Sleep(4 * recoveryBound)
+		c.expectErrorText(c.restoreGroup(3, 1, 2, 3), "hosts [4 5] are a majority")
+	})
+}
+
+// A restored cluster, like an upgraded one, has drawn no incarnation.
+func TestRestoreGroupRefusesAnotherClusterThatWasNeverInitialized(t *testing.T) {
+	runManagedDeployment(t, 3, func(c *directoryCluster) {
+		firstBackup := c.takeBackup(1, termraft.BackupOptions{})
+		c.commitCommand(1, 1, "second")
+		secondBackup := c.takeBackup(1, termraft.BackupOptions{})
+		other := c.restoreCluster(secondBackup)
+		otherBackup := other.takeBackup(1, termraft.BackupOptions{})
+		own := c.restoreCluster(firstBackup)
+		ownBackup := own.takeBackup(1, termraft.BackupOptions{})
+		restoreGroup := func(backup []byte, options termraft.GroupRestoreOptions) error {
+			_, err := own.hosts[1].RestoreGroup(own.newContext(), 1, bytes.NewReader(backup), options)
+			return err
+		}
+
+		own.checkError(own.hosts[1].DestroyGroup(own.newContext(), 1))
+		expectError(c.T, restoreGroup(otherBackup, termraft.GroupRestoreOptions{}), termraft.ErrInvalidChange)
+		own.checkError(restoreGroup(ownBackup, termraft.GroupRestoreOptions{}))
+		own.checkError(own.hosts[1].DestroyGroup(own.newContext(), 1))
+		own.checkError(restoreGroup(otherBackup, termraft.GroupRestoreOptions{AllowOtherCluster: true}))
+		own.expectCommands(1, 1, "first", "second")
+	})
+}
