@@ -86,6 +86,20 @@ func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 		}
 	}
 	isOutcomeUnknown, err := h.core.DeleteGroup(ctx, wire.GroupID(id))
+	return wrapDeletionError(id, isOutcomeUnknown, err)
+}
+
+// DeleteIfRemoved is [Host.DeleteGroup] for a replica whose [Status].Removed is set. It fails, and changes nothing, if
+// this replica has stopped or has been added again, so it never deletes a later group with the same id.
+func (g *Group) DeleteIfRemoved(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return wrapDeletionError(g.ID(), false, err)
+	}
+	isOutcomeUnknown, err := g.replica.DeleteIfRemoved(ctx)
+	return wrapDeletionError(g.ID(), isOutcomeUnknown, err)
+}
+
+func wrapDeletionError(id GroupID, isOutcomeUnknown bool, err error) error {
 	if isOutcomeUnknown {
 		err = joinOutcomeAndCause(request.Unknown, err)
 	}

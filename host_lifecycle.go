@@ -22,7 +22,8 @@ func (h *Host) WaitReady(ctx context.Context) error {
 // CheckSafeToStop returns nil if every group here has a majority of reachable, caught-up voters on other hosts that
 // are not draining. Only voters that answer their leader during the call count, and a group gets up to one election
 // timeout for that. The call reserves nothing, so stop one host at a time. The catalog counts as group 0 while it has
-// a leader. A group also fails the check while this host relays a connection between two of its voters.
+// a leader. A group also fails the check while this host relays a connection between two of its voters, or
+// stores a replica that the program has yet to start.
 func (h *Host) CheckSafeToStop(ctx context.Context) error {
 	return h.core.CheckSafeToStop(ctx)
 }

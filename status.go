@@ -47,7 +47,8 @@ type Member struct {
 	// Replaces is the voter that this learner's promotion will remove, or zero.
 	Replaces HostID
 	// MatchIndex is the last entry known to be on the member's disk, and LastContact the time of its last message.
-	// Only the leader knows them for all members, and refreshes them once per round of heartbeats.
+	// Only the leader knows them for all members, and refreshes them once per round of heartbeats. While a new
+	// leader awaits a member's first answer, LastContact is that of any message from the member's host.
 	MatchIndex  uint64
 	LastContact time.Time
 }

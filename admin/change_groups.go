@@ -174,7 +174,7 @@ func (h *handler) selectTargets(c *change) (targets []*target, err error) {
 // isApplicable reports whether "groups=all" includes the group.
 func (c *change) isApplicable(status *termraft.Status, self termraft.HostID) bool {
 	if c.action == ActionDeleteGroup || status.Removed {
-		return c.action == ActionDeleteGroup && status.Removed
+		return c.action == ActionDeleteGroup && status.Removed && !errors.Is(status.Err, termraft.ErrClosed)
 	}
 	member, isMember := diagnosis.FindMember(status, c.host)
 	// A replica without entries does not know its members, so it must try the change rather than omit the group.
@@ -236,10 +236,13 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 		_, err = t.group.Snapshot(ctx)
 		return err
 	default:
-		if !c.force && (t.group == nil || !t.group.Status().Removed) {
+		if c.force {
+			return h.host.DeleteGroup(ctx, t.id)
+		}
+		if t.group == nil || !t.group.Status().Removed {
 			return fmt.Errorf("host %d may still be a member; remove it first, or set force", h.host.ID())
 		}
-		return h.host.DeleteGroup(ctx, t.id)
+		return t.group.DeleteIfRemoved(ctx)
 	}
 	// A host that removes itself can learn of its removal before it has applied the change. And "groups=all" can select a
 	// replica that has yet to learn that a request to another host has replaced it.

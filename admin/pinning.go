@@ -22,7 +22,10 @@ func (h *handler) changePinnedGroups(ctx context.Context, c *change, result *Cha
 	if err != nil {
 		return err
 	}
-	if err = h.pinGroups(ctx, managed); err == nil {
+	if err = h.pinGroups(ctx, managed); err == nil && len(managed) > 0 && c.action == ActionReplaceMember {
+		err = h.checkPinnedReplacement(ctx, c, managed)
+	}
+	if err == nil {
 		err = h.changeGroups(ctx, c, result)
 	}
 	var failed []termraft.GroupID
@@ -85,14 +88,37 @@ func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.Gr
 	if !slices.ContainsFunc(managed, changesVoters) {
 		return nil, err
 	}
-	for _, location := range managed {
+	return managed, c.checkReplacement(managed)
+}
+
+// checkReplacement refuses a replacement that the cluster has already made a member of one of locations.
+func (c *change) checkReplacement(locations []termraft.GroupLocation) error {
+	for _, location := range locations {
 		members := slices.Concat(location.Voters, location.Others)
 		if slices.Contains(location.Voters, c.host) && slices.Contains(members, c.replacement) {
-			return nil, fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
+			return fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
 				"run `termraft decommission %d` instead", errRefused, location.ID, c.host)
 		}
 	}
-	return managed, nil
+	return nil
+}
+
+// checkPinnedReplacement repeats checkReplacement for pinned, which moves may have changed until they were pinned.
+func (h *handler) checkPinnedReplacement(ctx context.Context, c *change, pinned []termraft.GroupLocation) error {
+	cluster, err := h.host.DescribeCluster(ctx)
+	if err != nil {
+		return err
+	}
+	if cluster.PartialReason != "" {
+		return fmt.Errorf("the members of the pinned groups are unknown: %s", cluster.PartialReason)
+	}
+	isPinned := map[termraft.GroupID]bool{}
+	for _, location := range pinned {
+		isPinned[location.ID] = true
+	}
+	return c.checkReplacement(slices.DeleteFunc(cluster.Groups, func(location termraft.GroupLocation) bool {
+		return !isPinned[location.ID]
+	}))
 }
 
 // pinGroups pins locations, and lets their moves finish.
@@ -111,7 +137,7 @@ func (h *handler) pinGroups(ctx context.Context, locations []termraft.GroupLocat
 	}
 	const placementInterval = time.Second // each call transfers every record of the catalog
 	return waitUntil(ctx, placementInterval, func() bool {
-		status, _ := h.host.DescribePlacement(ctx) // without the catalog, the change proceeds
-		return !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return isPinned[move.Group] })
+		status, err := h.host.DescribePlacement(ctx)
+		return err == nil && !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return isPinned[move.Group] })
 	})
 }

@@ -27,12 +27,18 @@ func NewProbeHandler(host *termraft.Host) http.Handler {
 		"/serving": h.checkServing, "/ready": host.WaitReady, "/safe-to-stop": host.CheckSafeToStop,
 	} {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
-			_, err, _ := checks.Do(path, func() (any, error) {
+			hasRunCheck := false
+			runCheck := func() (any, error) {
+				hasRunCheck = true
 				timeout := checkTimeout.ToDuration(host.Info().ElectionTimeout)
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), timeout)
 				defer cancel()
 				return nil, check(ctx)
-			})
+			}
+			_, err, _ := checks.Do(path, runCheck)
+			if err == nil && !hasRunCheck { // that check began before this request, so its success may be outdated
+				_, err, _ = checks.Do(path, runCheck)
+			}
 			writer.Header().Set("Cache-Control", "no-store")
 			if err != nil {
 				writer.WriteHeader(http.StatusServiceUnavailable)
@@ -52,8 +58,12 @@ func (h *handler) checkServing(ctx context.Context) error {
 	if !catalog.Initialized {
 		return fmt.Errorf("host %d has not joined a cluster", h.host.ID())
 	}
-	if h.host.Stats().Draining {
+	stats := h.host.Stats()
+	if stats.Draining {
 		return fmt.Errorf("host %d is drained", h.host.ID())
+	}
+	if stats.DiskErr != nil {
+		return fmt.Errorf("the disk of host %d has failed: %w", h.host.ID(), stats.DiskErr)
 	}
 	return h.checkReplicasApply(ctx)
 }

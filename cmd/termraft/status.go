@@ -84,8 +84,10 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	if !slices.Contains([]string{"", "ready", "healthy"}, flags.waitFor) {
 		return fmt.Errorf("--wait is %q, expected ready or healthy", flags.waitFor)
 	}
+	var expectedIDs []termraft.HostID
 	if flags.isAllHosts {
-		if err := flags.discoverAddresses(command.Context()); err != nil {
+		var err error
+		if expectedIDs, err = flags.discoverAddresses(command.Context()); err != nil {
 			return fmt.Errorf("--all-hosts: %w", err)
 		}
 	}
@@ -101,10 +103,15 @@ func runStatus(command *cobra.Command, flags *statusFlags) error {
 	}
 	query := newGroupQuery(flags.groups)
 	var report *statusReport
+	var discoveryErr error
 	pollUntil(ctx, deadline, func() bool {
-		report = newStatusReport(fetchStatuses(ctx, clients, query))
-		return report.Healthy || flags.waitFor != "healthy"
+		statuses, errs := fetchStatuses(ctx, clients, query)
+		report, discoveryErr = newStatusReport(statuses, errs), checkDiscoveredHosts(statuses, expectedIDs)
+		return report.Healthy || flags.waitFor != "healthy" || discoveryErr != nil
 	})
+	if discoveryErr != nil {
+		return discoveryErr
+	}
 	if len(report.Hosts) == 0 {
 		return errors.New(strings.Join(report.Errors, "\n"))
 	}

@@ -11,28 +11,41 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
-// discoverAddresses replaces --address by the URLs of all hosts that are neither decommissioned nor declared lost.
-func (f *adminFlags) discoverAddresses(ctx context.Context) error {
+// discoverAddresses replaces --address by the URLs of all hosts that are neither decommissioned nor declared lost. It
+// returns their ids, in the same order.
+func (f *adminFlags) discoverAddresses(ctx context.Context) (ids []termraft.HostID, err error) {
 	client, _, err := f.selectClient(ctx, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	cluster, err := client.describeCluster(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if cluster.PartialReason != "" {
-		return fmt.Errorf("%s; list the hosts in --address", sanitizeText(cluster.PartialReason))
+		return nil, fmt.Errorf("%s; list the hosts in --address", sanitizeText(cluster.PartialReason))
 	}
 	f.addresses = nil
 	for _, host := range cluster.Hosts {
 		switch address := diagnosis.ResolveURL(host.Metadata[admin.URLMetadataKey], host.Address); {
 		case host.State == termraft.HostDecommissioned || host.State == termraft.HostLost:
 		case address == "":
-			return fmt.Errorf("host %d has published no URL in Config.Metadata[%q]; list the hosts in --address",
+			return nil, fmt.Errorf("host %d has published no URL in Config.Metadata[%q]; list the hosts in --address",
 				host.ID, admin.URLMetadataKey)
 		default:
 			f.addresses = append(f.addresses, address)
+			ids = append(ids, host.ID)
+		}
+	}
+	return ids, nil
+}
+
+// checkDiscoveredHosts fails if a status, which may be nil, is not of the host at the same index of expectedIDs.
+func checkDiscoveredHosts(statuses []*admin.Status, expectedIDs []termraft.HostID) error {
+	for i, id := range expectedIDs {
+		if status := statuses[i]; status != nil && status.HostID != id {
+			return fmt.Errorf("--all-hosts: host %d answers at the URL that host %d has published; "+
+				"publish URLs that other machines can open, or list the hosts in --address", status.HostID, id)
 		}
 	}
 	return nil

@@ -13,8 +13,7 @@ type Replica struct {
 	termraft.Status
 	// ApplyLag counts the committed entries that the state machine has yet to apply.
 	ApplyLag uint64
-	// Peers has one element for each of Members. It is nil unless this replica has led for an election timeout,
-	// because only then does it know their progress.
+	// Peers has one element for each of Members. It is nil unless this replica leads.
 	Peers []Peer
 }
 
@@ -35,7 +34,7 @@ func Inspect(group *termraft.Group, self termraft.HostID, electionTimeout time.D
 		return replica
 	}
 	term, isServing := group.CurrentTerm()
-	if !isServing || term.Number() != replica.Term || now.Sub(term.StartedAt()) < electionTimeout {
+	if !isServing || term.Number() != replica.Term {
 		return replica
 	}
 	// Match indexes are sampled together at each tick, so the leader's own is the reference that has their age.
@@ -47,7 +46,7 @@ func Inspect(group *termraft.Group, self termraft.HostID, electionTimeout time.D
 	for i, member := range replica.Members {
 		if member.HostID != self && now.Sub(member.LastContact) > electionTimeout {
 			replica.Peers[i].IsUnreachable = true
-		} else {
+		} else if member.MatchIndex > 0 || now.Sub(term.StartedAt()) >= electionTimeout { // a new leader has yet to learn it
 			replica.Peers[i].Lag = reference - min(reference, member.MatchIndex)
 		}
 	}

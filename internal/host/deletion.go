@@ -146,7 +146,19 @@ func (h *Host) waitForDeletionReports(timeout time.Duration) error {
 // DeleteGroup deletes the data of group id, which must not be running, and waits until the program has been told. If it
 // fails, isOutcomeUnknown says that the deletion has begun.
 func (h *Host) DeleteGroup(ctx context.Context, id wire.GroupID) (isOutcomeUnknown bool, err error) {
-	call := h.postDeletion(id)
+	return h.waitForDeletion(ctx, id, h.postDeletion(id))
+}
+
+// DeleteIfRemoved is Host.DeleteGroup for this run of a replica, which must be running and removed.
+func (r *Replica) DeleteIfRemoved(ctx context.Context) (isOutcomeUnknown bool, err error) {
+	call := &request.Request{}
+	if !r.host.Engine.PostCommand(loop.DeleteRemovedGroup{Group: r.Handle, Request: call}) {
+		return false, request.ErrClosed
+	}
+	return r.host.waitForDeletion(ctx, r.Handle.ID, call)
+}
+
+func (h *Host) waitForDeletion(ctx context.Context, id wire.GroupID, call *request.Request) (isOutcomeUnknown bool, err error) {
 	select {
 	case <-call.GetDoneChannel():
 	case <-ctx.Done():

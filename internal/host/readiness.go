@@ -51,9 +51,18 @@ func (h *Host) synchronizeRegistration(ctx context.Context) {
 
 // checkGroupsRunning returns an error if a group that lists this host has not been started.
 func (h *Host) checkGroupsRunning() (err error) {
-	var missing []wire.GroupID
-	h.Agent.Use(func(agent *catalog.Agent) { missing, err = agent.ListMissingGroups() })
+	var missing, rejoining []wire.GroupID
+	h.Agent.Use(func(agent *catalog.Agent) {
+		missing, err = agent.ListMissingGroups()
+		rejoining = agent.ListRejoiningGroups()
+	})
 	missing = slices.DeleteFunc(missing, func(id wire.GroupID) bool { return h.isStartedOrStopped(id) })
+	for _, id := range rejoining {
+		if replica := h.GetReplica(id); replica != nil && !replica.IsMember() || !h.isStartedOrStopped(id) {
+			return fmt.Errorf("group %d is not ready, because it has added host %d again, whose replica is still removed",
+				id, h.config.HostID)
+		}
+	}
 	if len(missing) > 0 {
 		return fmt.Errorf("%d groups are not ready, because they list host %d and do not run on it, such as group %d",
 			len(missing), h.config.HostID, missing[0])
@@ -139,6 +148,10 @@ func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []
 
 // CheckSafeToStop implements termraft.Host.CheckSafeToStop.
 func (h *Host) CheckSafeToStop(ctx context.Context) error {
+	if ids := h.listUnstartedGroups(true); len(ids) > 0 && !h.isClosed.Load() {
+		return fmt.Errorf("termraft: %d groups cannot be checked, because host %d stores them and they do not run, such as group %d",
+			len(ids), h.config.HostID, ids[0])
+	}
 	var checks []pendingCall
 	for _, replica := range h.listCheckedGroups() {
 		if replica.IsMember() {

@@ -78,8 +78,13 @@ func (h *Host) ListStartingGroups() []wire.GroupID {
 	if h.config.NewUnknownReplica == nil {
 		return nil
 	}
+	return h.listUnstartedGroups(false)
+}
+
+// listUnstartedGroups returns the stored groups that may list this host, and that have neither been started nor stopped.
+func (h *Host) listUnstartedGroups(includesDeclined bool) []wire.GroupID {
 	ids := h.listGroups(func(entry *groupEntry) bool {
-		return entry.isStored && entry.run == nil && !entry.isStoppedByProgram && !entry.isDeclined
+		return entry.isStored && entry.run == nil && !entry.isStoppedByProgram && (includesDeclined || !entry.isDeclined)
 	})
 	if len(ids) == 0 {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -21,6 +22,24 @@ func (event DeleteGroup) handle(l *Loop) {
 		return
 	}
 	l.deleteReplica(r, event.Request)
+}
+
+// DeleteRemovedGroup stops and deletes the run Group, if that still runs and is removed. Request ends once that is durable.
+type DeleteRemovedGroup struct {
+	Group   *task.Group
+	Request *request.Request
+}
+
+func (event DeleteRemovedGroup) handle(l *Loop) {
+	switch r := l.findRunning(event.Group); {
+	case r == nil:
+		event.Request.Abort(request.ErrClosed)
+	case !r.raft.IsRemoved():
+		event.Request.Abort(fmt.Errorf("host %d may still be a member", l.environment.Host))
+	default:
+		l.stopReplica(r, true)
+		l.deleteReplica(r, event.Request)
+	}
 }
 
 // DiscardGroup stops and deletes a replica, if it exists and its log has Lineage. The agent has decided that from a

@@ -34,7 +34,7 @@ func (l *Loop) queueHousekeeping(r *replica) {
 		h.totalCount++
 	} else if r.raft.IsLeader() || l.timers.intervalCount > 1 {
 		// On an idle host, the next housekeeping may come more than an election timeout after the published contact.
-		r.publishProgress()
+		l.publishProgress(r)
 	}
 }
 

@@ -58,15 +58,16 @@ func (l *Loop) publishView(r *replica, isFullRefresh bool) {
 	if state != view.State {
 		l.replaceView(group, state)
 	}
-	r.publishProgress()
+	l.publishProgress(r)
 	l.summarizeReplica(r)
 }
 
-func (r *replica) publishProgress() {
+func (l *Loop) publishProgress(r *replica) {
 	view := r.group.GetView()
 	for i := range view.Progress {
 		progress := &view.Progress[i]
 		match, contactAt := r.raft.GetProgress(progress.Host)
+		contactAt = l.estimateContact(r, progress, contactAt)
 		if match != progress.MatchIndex.Load() {
 			progress.MatchIndex.Store(match)
 		}

@@ -2,6 +2,7 @@ package task
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/feed"
@@ -79,6 +80,12 @@ func (g *Group) PublishState(state State) {
 		view.Progress = make([]Progress, len(hosts))
 		for i, host := range hosts {
 			view.Progress[i].Host = host
+			for j := range previous.Progress {
+				if earlier := &previous.Progress[j]; earlier.Host == host {
+					view.Progress[i].Silence = earlier.Silence
+					view.Progress[i].ContactAt.Store(earlier.ContactAt.Load())
+				}
+			}
 		}
 	}
 	g.view.Store(view)
@@ -118,4 +125,13 @@ type Progress struct {
 	ContactAt  atomic.Int64 // monotonic time, or zero
 	// IsUnableToApply says that this replica leads, and that the state machine on Host has halted or is far behind.
 	IsUnableToApply atomic.Bool
+	// Silence belongs to the loop.
+	Silence Silence
+}
+
+// Silence says for how long a replica has led without an answer from a member.
+type Silence struct {
+	Duration time.Duration
+	// ObservedAt is the end of Duration, or zero if the replica does not lead.
+	ObservedAt time.Duration
 }

@@ -1,0 +1,17 @@
+# `members prune` deleted the successor of a destroyed group
+
+Found by a model that tested the catalog. A group was destroyed and created again. While the old replica stopped, `members prune`
+deleted the new log, with acknowledged writes.
+
+## Cause
+
+The admin API checked `Removed` on the old replica, and later deleted by id.
+
+## Fix
+
+`Group.DeleteIfRemoved` has the loop check and delete one run in one step. That also protects a replica that is added again
+meanwhile. Package `admin` uses only the public API, which had no way to do that.
+
+**Cost.** One more public method.
+
+**Test.** `TestPruneKeepsTheSuccessorOfADestroyedGroup`.
