@@ -24,6 +24,8 @@ type DataDirReport struct {
 	Condition     Condition `json:"condition"`
 	// Incarnation is that of [ClusterStatus]. It is zero in format 1.
 	Incarnation uint64 `json:"incarnation,string,omitempty"`
+	// RecoveryVersion identifies the rules by which this release plans a recovery. All survivors need the same.
+	RecoveryVersion int `json:"recovery_version"`
 	// CatalogLineage is that of the catalog which the host last used. A recovered catalog that has not served has a higher one.
 	CatalogLineage uint64 `json:"catalog_lineage,string,omitempty"`
 	// Findings is the evidence for a Condition other than intact.

@@ -5,7 +5,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// RecoveryOptions configures the recovery of one surviving host. All survivors need the same LostHosts and Reports.
+// RecoveryOptions configures the recovery of one surviving host. All survivors need the same LostHosts and Reports,
+// and the same release of this module.
 type RecoveryOptions struct {
 	// DataDir is the survivor's directory. Its host must not be running.
 	DataDir string

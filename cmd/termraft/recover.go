@@ -171,6 +171,10 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 					group.SourceLast.Index-group.SourceCommitIndex)
 			}
 		}
+		isNonVoter := slices.Contains(replica.NonVoters, termraft.MemberReport{HostID: plan.HostID})
+		if group.Action == termraft.RecoveryPromote && isNonVoter {
+			consequence += " (and this non-voter becomes a voter)"
+		}
 		if group.Action == termraft.RecoveryPromote && replica.DatabaseLost {
 			consequence = fmt.Sprintf("host %d\tthe whole state: %s", group.Source, databaseLostText)
 		}

@@ -11,12 +11,16 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// recoveryVersion rises when a release may choose another source from the same reports than its predecessor.
+const recoveryVersion = 1
+
 // Report is what a recovery needs to know of a data directory. termraft.DataDirReport documents the fields.
 type Report struct {
 	ClusterID       string
 	HostID          wire.HostID
 	IsIntact        bool
 	Incarnation     uint64
+	RecoveryVersion int
 	CatalogLineage  uint64
 	PeerGenerations map[wire.HostID]uint64
 	Replicas        []Replica
@@ -53,7 +57,7 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 	report := Report{
 		ClusterID: description.ClusterID, HostID: description.HostID, IsIntact: stored.Loss == wire.LossNone,
 		Incarnation: stored.State.Incarnation, PeerGenerations: make(map[wire.HostID]uint64),
-		Replicas: make([]Replica, len(stored.Groups)),
+		Replicas: make([]Replica, len(stored.Groups)), RecoveryVersion: recoveryVersion,
 	}
 	for _, peer := range stored.Peers {
 		report.PeerGenerations[peer.Host] = peer.GetMaxGeneration()

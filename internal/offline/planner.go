@@ -139,12 +139,18 @@ func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) 
 	return decision, err
 }
 
-// selectNewest returns the replica with the most up-to-date log. Among equals, the choice differs by group, which
-// spreads the load of the rejoining learners over the survivors.
+// selectNewest returns the replica with the most up-to-date log. Among equals it avoids a permanent non-voter, and
+// otherwise differs by group, which spreads the load of the rejoining learners over the survivors.
 func selectNewest(replicas []survivingReplica) survivingReplica {
+	getRank := func(r survivingReplica) int {
+		if slices.Contains(r.NonVoters, r.host.HostID) {
+			return 0
+		}
+		return 1
+	}
 	offset := int(uint64(replicas[0].Group) % uint64(len(replicas)))
 	return slices.MaxFunc(slices.Concat(replicas[offset:], replicas[:offset]), func(a, b survivingReplica) int {
-		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index))
+		return cmp.Or(cmp.Compare(a.Last.Term, b.Last.Term), cmp.Compare(a.Last.Index, b.Last.Index), getRank(a)-getRank(b))
 	})
 }
 

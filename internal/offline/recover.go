@@ -139,6 +139,9 @@ func (o *RecoveryOptions) validate(own *Report) error {
 			return fmt.Errorf("report %d is of cluster %q, expected %q", i+1, report.ClusterID, own.ClusterID)
 		case report.Incarnation != own.Incarnation && report.Incarnation != 0 && own.Incarnation != 0:
 			return fmt.Errorf("report %d is of another cluster with the id %q", i+1, own.ClusterID)
+		case report.RecoveryVersion != recoveryVersion:
+			return fmt.Errorf("report %d has the recovery version %d, expected %d; inspect and recover all survivors with "+
+				"the same release", i+1, report.RecoveryVersion, recoveryVersion)
 		case slices.Contains(o.LostHosts, report.HostID):
 			return fmt.Errorf("host %d is both a survivor and one of the lost hosts %v", report.HostID, o.LostHosts)
 		case slices.Contains(survivors, report.HostID):

@@ -57,3 +57,26 @@ func TestRecoveryKeepsThePredecessorOfARecreatedGroup(t *testing.T) {
 		c.waitForCommands(2, 2, "first")
 	})
 }
+
+func TestRecoveryPrefersAVoterToANonVoterWithTheSameLog(t *testing.T) {
+	runDeployment(t, 4, placement{1: listHosts(1, 3), 2: listHosts(1, 3)}, func(c *directoryCluster) {
+		for id := range c.placement {
+			c.startGroup(4, id, nil)
+			c.checkError(c.getGroup(1, id).AddNonVoter(c.Context(), 4))
+		}
+		time.Sleep(3 * electionTimeout)
+		c.stopHosts(1, 4)
+		c.expectRecovery(1, c.inspectDisks(1, 4), []hostID{2, 3}, 2, 0)
+	})
+}
+
+// Two releases may choose different sources, and each would discard the other's.
+func TestRecoveryRefusesTheReportOfAnotherRelease(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 5)}, func(c *directoryCluster) {
+		c.stopAllHosts()
+		reports := c.inspectDisks(1, 2)
+		reports[1].RecoveryVersion = 0
+		_, err := c.recoverHost(1, reports, 3, 4, 5)
+		expectMessage(c.T, err, "report 2 has the recovery version 0", "the same release")
+	})
+}
