@@ -105,6 +105,9 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	if recovery := a.stored.Recovery; recovery != nil {
 		a.revokedHosts = sortHosts(append(a.revokedHosts, recovery.LostHosts...))
 	}
+	if stored.WasIntactFormat1 && a.stored.IsNew {
+		a.registry.update(func(content *registryContent) { content.IsFromFormat1 = true })
+	}
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -24,10 +25,20 @@ func (a *Agent) ReadGroupRecord(id wire.GroupID) *Call {
 	})
 }
 
-// EncodeRestoredRegistry returns the registry of a restored directory, whose managed groups have voterCounts. Like an
+// EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an
 // initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
-func EncodeRestoredRegistry(voterCounts map[wire.GroupID]int) []byte {
-	return encodeJSON(&registryContent{MinProtocolVersion: currentRules, RestoredVoterCounts: voterCounts})
+func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup) []byte {
+	content := registryContent{MinProtocolVersion: currentRules, RestoredVoterCounts: map[wire.GroupID]int{}}
+	for i := range groups {
+		group := &groups[i]
+		members := describeMembership(group.Snapshot.Membership, false)
+		members.Term = 0 // so that it never supersedes the report of a replica, whose host may have had another backup
+		content.RestoredGroups = append(content.RestoredGroups, report{Group: group.ID, Members: members, VoterCount: group.VoterCount})
+		if group.VoterCount > 0 && members.hasHost(host) {
+			content.RestoredVoterCounts[group.ID] = group.VoterCount
+		}
+	}
+	return encodeJSON(&content)
 }
 
 // getRestoredVoterCount returns the voter count that the report of a restored group carries, or zero.

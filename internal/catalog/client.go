@@ -26,6 +26,8 @@ type exchange struct {
 	request  exchangeRequest
 	replicas []*replica
 	calls    []*Call
+	// restoredReportCount counts the reports of request that are from registryContent.RestoredGroups.
+	restoredReportCount int
 }
 
 // client is the agent's side of the exchanges with the catalog.
@@ -45,6 +47,10 @@ type client struct {
 	// version is that of the last answer, or zero.
 	version   uint64
 	isFilling bool
+	// restoredReportCount counts the registryContent.RestoredGroups that the catalog has been told. hasRestoredGroups
+	// says that some host has told it all of them, and that the cluster has had no earlier catalog.
+	restoredReportCount int
+	hasRestoredGroups   bool
 	// destinationCount is that of the last answer.
 	destinationCount int
 	// hosts holds the records that this run has received. During a fill, those include all awaited hosts.
@@ -93,7 +99,11 @@ func (a *Agent) buildExchange() *exchange {
 	a.addCalls(e)
 	if c.version != 0 { // the first answer says what the catalog lacks
 		a.addReplicas(e)
-		if c.registeredRevision == 0 && a.replicas.queue.GetLength() == 0 {
+		restored := a.listRestoredReports()
+		e.request.Command.Reports = append(e.request.Command.Reports, restored...)
+		e.restoredReportCount = len(restored)
+		hasReportedAll := a.replicas.queue.GetLength() == 0 && len(restored) < maxExchangeReplicas
+		if c.registeredRevision == 0 && hasReportedAll && !a.stored.IsNew {
 			e.request.Command.Registration = a.buildRegistration()
 		}
 		if a.canEnroll() && a.replicas.queue.GetLength() == 0 {
@@ -146,6 +156,7 @@ func (a *Agent) handleAnswer(received *answer) {
 	c.version = received.Version
 	c.isFilling = received.IsFilling
 	c.destinationCount = received.DestinationCount
+	a.advanceRestoredReports(e)
 	a.storeHosts(received, e.request.Command.Registration != nil)
 	a.storeRecords(received, e)
 	c.listing.completeAnswer(a.now, &e.request.Query, received, c.hosts)

@@ -64,14 +64,16 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	isRegistered := own.IsDecommissioned ||
 		own.State == HostActive && isOwnDirectory && (hasRegistered || own.isEqualTo(&a.config.Settings))
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
-	if received.Epoch == a.stored.Epoch && !a.stored.IsNew && !isNewlyRegistered {
+	isJoining := a.stored.IsNew && a.mayJoinCatalog()
+	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered {
 		return
 	}
 	revision := a.registry.update(func(content *registryContent) {
 		content.Epoch = received.Epoch
 		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
-		if content.IsNew {
+		if isJoining {
 			content.IsNew = false
+			content.IsFromFormat1 = false
 			content.JoinedAt = wire.CatalogStamp{Lineage: content.Catalog.Lineage, Epoch: received.Version}
 		}
 	})
@@ -118,7 +120,7 @@ func (a *Agent) describeFill() error {
 		return nil
 	}
 	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; "+
-		"check that they run and are reachable",
+		"check that they run with their earlier data directories and are reachable, or declare them lost",
 		listAwaitedHosts(a.client.hosts))
 }
 

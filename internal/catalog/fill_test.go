@@ -56,7 +56,7 @@ func (f *fillFixture) startAgent(t *testing.T, host wire.HostID, state *wire.Hos
 	agent := NewAgent(Config{
 		ElectionTimeout: time.Second, Random: rand.New(rand.NewPCG(1, uint64(host))), Registry: registry,
 		Environment: passiveEnvironment{},
-	}, &wire.StoredHost{}, 0)
+	}, &wire.StoredHost{WasIntactFormat1: true}, 0)
 	agent.host.Incarnation = wire.InheritedIncarnation
 	agent.learnCatalog(&Members{Lineage: f.state.Lineage})
 	f.agents[host] = agent

@@ -15,6 +15,9 @@ type message struct {
 	Catalog   Members                `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
 
+	// IsNew is registryContent.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
+	IsNew             bool `json:"new_directory,omitempty"`
+	HasRestoredGroups bool `json:"restored,omitempty"`
 	// Relayed holds messages that the receiver passes on.
 	Relayed map[wire.HostID]*message `json:"relayed,omitempty"`
 	// Presence makes a request or a survey a poll. Alone, it corrects an earlier poll.
@@ -50,6 +53,8 @@ type message struct {
 
 func (a *Agent) send(host wire.HostID, m *message) {
 	m.Catalog = a.stored.Catalog
+	m.IsNew = a.stored.IsNew
+	m.HasRestoredGroups = a.client.hasRestoredGroups && a.client.isFilling
 	if host == a.self {
 		a.ownMessages = append(a.ownMessages, m)
 		a.environment.Wake()
@@ -145,6 +150,7 @@ func (a *Agent) receiveMessage(received loop.CatalogMessage) {
 	}
 	if a.isInitialized() && received.Incarnation != 0 {
 		a.learnCatalog(&m.Catalog)
+		a.learnRestoredGroups(&m)
 	}
 	a.handleMessage(received.Peer, received.Incarnation, &m)
 }

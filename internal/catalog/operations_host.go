@@ -34,10 +34,13 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
 		case record.IsDecommissioned || record.State == HostLost && call.action != nil:
 			call.finish(nil)
-		case call.action == nil && slices.Contains(a.listInitializedAnswers(&probe), host):
+		case call.action == nil && slices.Contains(a.listInitializedAnswers(&probe), host) && !a.getContact(host).isNew:
 			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
 		case call.action == nil && !a.advanceSurvey(&probe, []wire.HostID{host}, surveyRequest{}):
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
+		case a.isOnlyHostOfFill(host):
+			call.Err = fmt.Errorf("the new catalog knows only host %d; it waits for a host that has its data", host)
+			call.nextAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout)
 		default:
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
 		}

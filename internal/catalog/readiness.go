@@ -7,7 +7,8 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 func (a *Agent) SynchronizeRegistration() *Call {
 	hasAnswer := false
 	return a.startCall(&Call{isRoutine: true, handleAnswer: func(call *Call, _ *answer) {
-		if _, isRegistered := a.client.hosts[a.self]; isRegistered || a.client.registeredRevision != 0 {
+		// A directory that is still new after an answer registers only once the fill has ended.
+		if _, isRegistered := a.client.hosts[a.self]; isRegistered || a.client.registeredRevision != 0 || a.stored.IsNew {
 			call.finish(nil)
 		} else if hasAnswer {
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)

@@ -68,9 +68,13 @@ type registryContent struct {
 	// Epoch is that of the last answer. Peers and KnownHosts cover it, so a restart fetches only later changes.
 	Epoch              uint64 `json:"epoch,omitempty"`
 	MinProtocolVersion uint64 `json:"min_protocol,omitempty"`
-	// IsNew says that the directory began empty and has not reached the catalog. JoinedAt is when it did.
+	// IsNew says that the directory began empty and has not joined a catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// IsFromFormat1 says that a new directory has not replaced a missing volume: it had no group in disk format 1.
+	IsFromFormat1 bool `json:"from_format_1,omitempty"`
+	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.
+	RestoredGroups []report `json:"restored_groups,omitempty"`
 	// Address is the one that the last run announced.
 	Address string `json:"address,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.

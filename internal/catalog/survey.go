@@ -46,6 +46,7 @@ type contact struct {
 	heardAt, unreachableAt time.Duration
 	refusal                string // of the last failed handshake
 	addressRequestedAt     time.Duration
+	isNew                  bool // see message.IsNew
 	// census is the latest answer to a census, and censusID the id of its request.
 	census   *censusAnswer
 	censusID uint64
@@ -94,6 +95,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c := a.getContact(host)
 	c.incarnation = incarnation
 	c.catalog = m.Catalog
+	c.isNew = m.IsNew
 	c.heardAt = a.now
 	c.refusal = ""
 	if m.SurveyAnswer != nil {

@@ -30,6 +30,7 @@ func (w *world) followRunbooks() {
 	w.deleteOrphanedReplicas()
 	w.wipeRefusedHosts()
 	w.dropUnknownCatalog()
+	w.declareEmptiedHostsLost()
 	if w.now < w.operator.nextRebuildAt || !w.isCatalogLost() {
 		return
 	}
@@ -49,6 +50,23 @@ func (w *world) followRunbooks() {
 		}
 		w.resetCatalog(0)
 		w.initCluster()
+	}
+}
+
+// declareEmptiedHostsLost gives up each host that a fill awaits although its own volume has been emptied.
+func (w *world) declareEmptiedHostsLost() {
+	if w.findLeader(w.catalog) == nil || w.now < w.operator.nextDeclarationAt {
+		return
+	}
+	for _, h := range w.hosts {
+		if h.detached == nil && h.hasForgotten && h.hasNewDirectory() && w.readCatalog().Hosts[h.id].State == catalog.HostAwaited {
+			w.operator.nextDeclarationAt = w.now + operatorTimeouts*w.settings.electionTimeout
+			w.operator.declaredHosts = append(w.operator.declaredHosts, h)
+			begin := func(a *catalog.Agent) *catalog.Call { return a.DeclareHostLost(h.id) }
+			w.findLeader(w.catalog).process.host.callAgent(operatorTimeouts*w.settings.electionTimeout, begin, func(err error) {
+				w.log("operator: DeclareHostLost of emptied host %d returns %v", h.id, err)
+			})
+		}
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 // operator makes the calls on the cluster, and repeats each until it succeeds.
 type operator struct {
 	// pendingCount is the number of operations that have not succeeded yet.
-	pendingCount        int
-	hasRequestedRebuild bool
-	declaredHosts       []*host
-	nextRebuildAt       time.Duration
+	pendingCount                     int
+	hasRequestedRebuild              bool
+	declaredHosts                    []*host
+	nextRebuildAt, nextDeclarationAt time.Duration
 }
 
 // groupOperation is what the operator is doing to a group id.

@@ -38,8 +38,9 @@ type RestoreSettings struct {
 	Voters []wire.HostID
 	// UsedTerm is that of ComputeRecoveryTerm.
 	UsedTerm uint64
-	// EncodeRegistry, if set, returns the wire.HostState.Registry for the voter counts of the managed groups.
-	EncodeRegistry func(voterCounts map[wire.GroupID]int) []byte
+	// EncodeRegistry, if set, returns the wire.HostState.Registry of host for all groups of the backups, in ascending
+	// order and with their new memberships.
+	EncodeRegistry func(host wire.HostID, groups []BackupGroup) []byte
 }
 
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a member.
@@ -262,12 +263,8 @@ func deriveID(seed []byte, host wire.HostID) uint64 {
 func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 	return func(yield func(*wal.Batch) bool) {
 		var batch wal.Batch
-		voterCounts := map[wire.GroupID]int{}
 		for i := range groups {
 			group := &groups[i]
-			if group.VoterCount > 0 {
-				voterCounts[group.ID] = group.VoterCount
-			}
 			hardState := wire.HardState{Replica: wire.ReplicaID(r.options.Random.Uint64() | 1), Term: group.term}
 			for _, voter := range group.Snapshot.Membership.Voters {
 				if voter.Host == r.options.HostID { // the membership names no id of a non-voter
@@ -292,11 +289,19 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 			Boots: []wire.Boot{r.deriveFirstBoot()}, Incarnation: wire.InheritedIncarnation, IsRestoreUnchecked: true,
 		}
 		if r.EncodeRegistry != nil {
-			state.Registry = r.EncodeRegistry(voterCounts)
+			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups())
 		}
 		batch.PutHostState(state)
 		yield(&batch)
 	}
+}
+
+// listAllGroups returns the groups of the backups in ascending order, including those without this host.
+func (r *restorer) listAllGroups() (groups []BackupGroup) {
+	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
+		groups = append(groups, r.groups[id].BackupGroup)
+	}
+	return groups
 }
 
 func (r *restorer) commitGroups(groups []RestoredGroup) error {

@@ -262,6 +262,8 @@ type StoredHost struct {
 	Groups   []StoredGroup // ascending by ID
 	// IsMigrated says that Migrate may have changed the hard states.
 	IsMigrated bool
+	// WasIntactFormat1 says that Migrate has found a directory of format 1 that has never lost data.
+	WasIntactFormat1 bool
 }
 
 // Migrate gives a directory that has groups from format 1, or an earlier restore, its incarnation. It changes only h: the
@@ -281,6 +283,7 @@ func (h *StoredHost) Migrate() {
 		}
 	}
 	h.IsMigrated = true
+	h.WasIntactFormat1 = h.State.IsFormat1 && !h.State.HadLosses && h.Loss != LossDamaged
 	h.State.IsFormat1 = false
 	h.State.HadLosses = false
 }

@@ -1,0 +1,59 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A catalog that is being filled creates a group again if no host reports it. An empty directory may only lack its
+// volume, so it stays new, and does not register, until the fill can do without that volume.
+
+// mayJoinCatalog reports whether a new directory may register, according to the last answer.
+func (a *Agent) mayJoinCatalog() bool {
+	c := &a.client
+	own := c.hosts[a.self]
+	return !c.isFilling || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == HostLost || own.IsDecommissioned
+}
+
+// listRestoredReports returns the next part of registryContent.RestoredGroups that the fill may lack.
+func (a *Agent) listRestoredReports() []report {
+	c := &a.client
+	if !c.isFilling || c.hasRestoredGroups {
+		return nil
+	}
+	remaining := a.stored.RestoredGroups[min(c.restoredReportCount, len(a.stored.RestoredGroups)):]
+	return slices.Clone(remaining[:min(len(remaining), maxExchangeReplicas)])
+}
+
+// advanceRestoredReports follows the answer to e.
+func (a *Agent) advanceRestoredReports(e *exchange) {
+	c := &a.client
+	c.restoredReportCount += e.restoredReportCount
+	switch {
+	case len(a.stored.RestoredGroups) == 0:
+	case !c.isFilling:
+		a.registry.update(func(content *registryContent) { content.RestoredGroups = nil })
+	// A catalog with a higher counter has a predecessor, which may have created groups that the backups lack.
+	case c.restoredReportCount >= len(a.stored.RestoredGroups) && a.stored.Catalog.Lineage>>wire.LineageCounterShift == 1:
+		c.hasRestoredGroups = true
+	}
+}
+
+// learnRestoredGroups takes message.HasRestoredGroups from m.
+func (a *Agent) learnRestoredGroups(m *message) {
+	if c := &a.client; m.HasRestoredGroups && m.Catalog.Lineage == a.stored.Catalog.Lineage && !c.hasRestoredGroups {
+		c.hasRestoredGroups = true
+		c.isSyncDue = c.isSyncDue || a.stored.IsNew
+	}
+}
+
+// isOnlyHostOfFill reports whether the loss of host, which has founded the catalog, would end the fill before any report.
+func (a *Agent) isOnlyHostOfFill(host wire.HostID) bool {
+	for id, record := range a.client.hosts {
+		if id != host && (record.State == HostActive || record.State == HostAwaited) {
+			return false
+		}
+	}
+	return a.client.isFilling
+}

@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The silence of a host towards one other host may be due to a broken link or a missing address. So before a host is
+// declared lost, the voters of the catalog and its contacts probe it too.
+
+// probeRequest asks a witness to probe Host, and whether that has run with its data since the probe began, Age ago.
+type probeRequest struct {
+	Host wire.HostID   `json:"host"`
+	Age  time.Duration `json:"age"`
+}
+
+// lossProbe is one probe of a host, whose record has recordVersion.
+type lossProbe struct {
+	survey        survey
+	recordVersion uint64
+}
+
+// lossProbeTimeouts is the duration of a lossProbe, in election timeouts. A witness may have to look the address up.
+const lossProbeTimeouts = 2
+
+// advanceLossProbe probes the host of record. It starts again if the record has changed, as a registration does.
+func (a *Agent) advanceLossProbe(p *lossProbe, record *HostRecord) (isRunning, isComplete bool) {
+	if p.survey.firstID == 0 || p.recordVersion != record.Version {
+		*p = lossProbe{survey: survey{firstID: a.surveys.lastID + 1, startedAt: a.now}, recordVersion: record.Version}
+	}
+	witnesses := slices.Concat(selectContacts(a.stored.KnownHosts.listHosts(), record.ID), a.stored.Catalog.Voters)
+	witnesses = slices.DeleteFunc(sortHosts(append(witnesses, a.self)), func(host wire.HostID) bool {
+		return host == record.ID || a.registry.IsDecommissioned(host)
+	})
+	a.advanceSurvey(&p.survey, witnesses, surveyRequest{Probe: &probeRequest{Host: record.ID, Age: a.now - p.survey.startedAt}})
+	return a.getContact(record.ID).witnessedID >= p.survey.firstID, a.hasWaitedSince(p.survey.startedAt, lossProbeTimeouts)
+}
+
+// answerProbe returns surveyAnswer.RunningHost. The answer to this host's own probe counts for the next request.
+func (a *Agent) answerProbe(request *probeRequest) wire.HostID {
+	if c := a.getContact(request.Host); c.heardAt > a.now-request.Age && c.incarnation != 0 && !c.isNew {
+		return request.Host
+	}
+	if request.Age == 0 {
+		a.environment.Redial(request.Host) // a backoff could outlast the probe
+	}
+	a.sendSurvey(request.Host, surveyRequest{})
+	return 0
+}
