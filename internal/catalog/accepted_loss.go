@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -24,11 +25,16 @@ func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
 
 // coversReplica reports whether l, which may be nil, applies to the group of r.
 func (l *acceptedLoss) coversReplica(r *replica) bool {
+	return !l.excludesGroup(r.id) && (!r.summary.IsTombstone || slices.Contains(l.Tombstones, r.id))
+}
+
+// excludesGroup reports whether l is nil, or has ended for the group id.
+func (l *acceptedLoss) excludesGroup(id wire.GroupID) bool {
 	if l == nil {
-		return false
+		return true
 	}
-	_, isExcluded := slices.BinarySearch(l.Excluded, r.id)
-	return !isExcluded && (!r.summary.IsTombstone || slices.Contains(l.Tombstones, r.id))
+	_, isExcluded := slices.BinarySearch(l.Excluded, id)
+	return isExcluded
 }
 
 // narrowAcceptedLoss excludes the group of r once it is known not to be lost, since nobody has accepted a later loss.
@@ -37,6 +43,9 @@ func (a *Agent) narrowAcceptedLoss(r *replica) {
 	isDestroyed := r.record != nil && r.record.State == GroupDestroyed
 	if loss == nil || r.summary.Latest == nil && !r.summary.HasFoundGroup && !isDestroyed {
 		return
+	}
+	if r.recreation != nil {
+		a.Cancel(r.recreation, errors.New("the group is no longer lost"))
 	}
 	if i, isExcluded := slices.BinarySearch(loss.Excluded, r.id); !isExcluded {
 		a.registry.update(func(*registryContent) { loss.Excluded = slices.Insert(loss.Excluded, i, r.id) })
@@ -60,8 +69,19 @@ func (a *Agent) expireAcceptedLoss() {
 func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
 	voters := r.summary.Group.InitialVoters
 	isLost := r.summary.IsLost && record.State == GroupCreated
-	if isLost && !r.isRecreating && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
-		r.isRecreating = true
-		a.startAction(a.buildCreateAction(record, voters, record.VoterCount))
+	if isLost && r.recreation == nil && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
+		create := a.buildCreateAction(record, voters, record.VoterCount)
+		create.RequestID = a.getRecreationID()
+		r.recreation = a.startAction(create)
 	}
+}
+
+// getRecreationID returns the RequestID of this host's accepted losses. That of any other request is odd.
+func (a *Agent) getRecreationID() uint64 { return uint64(a.self) << 1 }
+
+// isRecreationWithdrawn reports whether this host has asked to create the group of r again, and has since found its
+// data. The request may commit at any later time, but creates nothing without this host's enrollment.
+func (a *Agent) isRecreationWithdrawn(r *replica) bool {
+	return r.record != nil && r.record.RequestID != 0 && r.record.RequestID == a.getRecreationID() &&
+		a.stored.AcceptedLoss.excludesGroup(r.id)
 }

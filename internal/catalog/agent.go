@@ -105,6 +105,8 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	if recovery := a.stored.Recovery; recovery != nil {
 		a.revokedHosts = sortHosts(append(a.revokedHosts, recovery.LostHosts...))
 	}
+	a.isDeclaredLost, a.isDecommissioned = a.stored.IsDeclaredLost, a.stored.IsDecommissioned
+	a.publishExclusion() // before the program can start a group
 	if stored.WasIntactFormat1 && a.stored.IsNew {
 		a.registry.update(func(content *registryContent) { content.IsFromFormat1 = true })
 	}

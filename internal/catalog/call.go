@@ -28,6 +28,8 @@ type Call struct {
 	isRoutine bool
 	// hasSentChange says that a request of the call may take effect, whenever the call ends.
 	hasSentChange bool
+	// rebuild is nil unless the call is a RebuildCatalog.
+	rebuild *rebuildCall
 }
 
 // ErrRequestSent says that a call has been canceled after it has sent a change.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -30,11 +29,6 @@ func (a *Agent) maintainCatalogReplica() {
 		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
 	}
 	a.reconcileCatalogReplica(loop.NoContact)
-	// Otherwise lost hosts that reach each other would create groups that the cluster has too.
-	if a.isDeclaredLost && s.group != nil && s.group != s.haltedGroup {
-		s.haltedGroup = s.group
-		a.environment.PostEvent(loop.SetHint{Group: s.group, Hint: raft.Hint{IsHostLost: true}})
-	}
 	// A removed host may share no group with any other, so that no frame tells it of the new members.
 	if s.group != nil && (s.summary.IsRemoved || s.summary.IsLeaderOverdue) && a.isDue(s.lookupAt) {
 		s.lookupAt = a.scheduleStep(a.config.ElectionTimeout)

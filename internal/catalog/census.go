@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type censusRequest struct {
 	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
 	// Replaced is storedRecovery.Replaced.
 	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
+	// IsForRebuild says that the asker runs a RebuildCatalog.
+	IsForRebuild bool `json:"for_rebuild,omitempty"`
 }
 
 type censusAnswer struct {
@@ -37,6 +40,9 @@ type censusAnswer struct {
 	VoterSets [][]wire.Member `json:"voter_sets,omitempty"`
 	Position  wire.Position   `json:"position,omitzero"`
 	Replica   wire.ReplicaID  `json:"replica,omitempty"`
+	// IsRebuilding says that the host runs a RebuildCatalog too. Founder is the host that it has selected, or zero.
+	IsRebuilding bool        `json:"rebuilding,omitempty"`
+	Founder      wire.HostID `json:"founder,omitempty"`
 	// Advanced lists the groups of the request of which the host has a later membership.
 	Advanced []wire.GroupID `json:"advanced,omitempty"`
 	// VotesInReplaced says that the host is still a voter in one of the lineages that the asker has replaced.
@@ -46,8 +52,17 @@ type censusAnswer struct {
 // census is one run. Its zero value has not started.
 type census struct {
 	// lostHosts are asked, but not awaited.
-	lostHosts []wire.HostID
-	survey    survey
+	lostHosts    []wire.HostID
+	survey       survey
+	isForRebuild bool
+}
+
+// findAnswer returns the latest answer of a host to this run, or nil.
+func (c *census) findAnswer(host *contact) *censusAnswer {
+	if c.survey.firstID == 0 || host.censusID < c.survey.firstID {
+		return nil
+	}
+	return host.census
 }
 
 // advanceCensus asks the hosts that have given no evidence yet. It returns the others' answers, and why the census is
@@ -56,11 +71,7 @@ func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer,
 	answers = map[wire.HostID]*censusAnswer{}
 	var pending, silent, empty []wire.HostID
 	for _, host := range a.listCensusHosts() {
-		contact := a.getContact(host)
-		answer := contact.census
-		if c.survey.firstID == 0 || contact.censusID < c.survey.firstID {
-			answer = nil
-		}
+		answer := c.findAnswer(a.getContact(host))
 		isEmpty := answer != nil && answer.IsEmpty
 		if answer != nil && !isEmpty && !answer.IsLoading {
 			answers[host] = answer
@@ -75,7 +86,7 @@ func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer,
 			silent = append(silent, host)
 		}
 	}
-	a.advanceSurvey(&c.survey, pending, surveyRequest{Census: &censusRequest{Recovered: a.recovery.listGroups()}})
+	a.advanceSurvey(&c.survey, pending, surveyRequest{Census: &censusRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild}})
 	if len(silent) > 0 {
 		err = fmt.Errorf("hosts %v do not answer", silent)
 	}
@@ -154,7 +165,12 @@ func (a *Agent) isCatalogReplicaLoading() bool {
 
 func (a *Agent) isCatalogReplicaWorking() bool {
 	s := &a.server
-	return s.group != nil && s.summary.Latest != nil && !errors.Is(s.group.GetView().Err, request.ErrHalted)
+	if s.group == nil || s.summary.Latest == nil {
+		return false
+	}
+	// A leader hands over if another replica can repair its snapshot, so one that stays has no source for its state.
+	view := s.group.GetView()
+	return !errors.Is(view.Err, request.ErrHalted) && (!view.IsLeader || !errors.Is(view.Err, snapshot.ErrCorrupt))
 }
 
 // storeCensusAnswer keeps the part of answer that a census needs, which the answers to other surveys do not replace.

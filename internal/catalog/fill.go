@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -48,12 +49,20 @@ func (a *Agent) learnRestoredGroups(m *message) {
 	}
 }
 
-// isOnlyHostOfFill reports whether the loss of host, which has founded the catalog, would end the fill before any report.
-func (a *Agent) isOnlyHostOfFill(host wire.HostID) bool {
+// checkFillOutlastsLoss fails if the fill awaits only its founder, host, whose loss would end it before any report,
+// unless s shows that no other known host has anything to report.
+func (a *Agent) checkFillOutlastsLoss(s *survey, host wire.HostID) error {
 	for id, record := range a.client.hosts {
-		if id != host && (record.State == HostActive || record.State == HostAwaited) {
-			return false
+		if id != host && record.isIncluded() {
+			return nil
 		}
 	}
-	return a.client.isFilling
+	awaited := slices.DeleteFunc(append(a.listKnownHosts(), a.self), func(id wire.HostID) bool {
+		return id == host || s.isAnsweredBy(a.getContact(id)) && a.getContact(id).isNew
+	})
+	if !a.client.isFilling || len(awaited) == 0 {
+		return nil
+	}
+	a.advanceSurvey(s, awaited, surveyRequest{})
+	return fmt.Errorf("the new catalog knows only host %d, and waits for a report from one of hosts %v", host, awaited)
 }

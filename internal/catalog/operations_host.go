@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -27,28 +26,62 @@ func (a *Agent) VacateHost(host wire.HostID) *Call {
 
 // DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
 func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
-	var probe survey
+	var probe lossProbe
+	var emptiness survey
 	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, _ *answer) {
-		switch record, exists := a.client.hosts[host]; {
-		case !exists:
+		record, exists := a.client.hosts[host]
+		if !exists {
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
-		case record.IsDecommissioned || record.State == HostLost && call.action != nil:
+			return
+		}
+		if record.IsDecommissioned || record.State == HostLost && call.hasSentChange {
 			call.finish(nil)
-		case call.action == nil && slices.Contains(a.listInitializedAnswers(&probe), host) && !a.getContact(host).isNew:
+			return
+		}
+		isRunning, isComplete := a.advanceLossProbe(&probe, &record)
+		call.action, call.Err = nil, a.checkFillOutlastsLoss(&emptiness, host)
+		switch {
+		case isRunning:
 			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
-		case call.action == nil && !a.advanceSurvey(&probe, []wire.HostID{host}, surveyRequest{}):
-			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
-		case a.isOnlyHostOfFill(host):
-			call.Err = fmt.Errorf("the new catalog knows only host %d; it waits for a host that has its data", host)
-			call.nextAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout)
-		default:
+		case isComplete && call.Err == nil:
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
+		default:
+			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
 		}
 	}})
 }
 
-// FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum.
-func (a *Agent) FinalizeUpgrade() *Call { return a.startAction(&action{Kind: actionFinalizeUpgrade}) }
+// FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum. A host may
+// have been rolled back since its last registration, so each must also answer with that version.
+func (a *Agent) FinalizeUpgrade() *Call {
+	var versions survey
+	return a.startCall(&Call{query: query{AllHosts: true}, handleAnswer: func(call *Call, received *answer) {
+		version := findCommonProtocolVersion(a.client.hosts)
+		if call.action != nil || version <= received.MinProtocolVersion {
+			call.finish(nil)
+			return
+		}
+		var silent []wire.HostID
+		for _, record := range received.Hosts {
+			switch c := a.getContact(record.ID); {
+			case !record.isIncluded():
+			case !versions.isAnsweredBy(c):
+				silent = append(silent, record.ID)
+			case max(c.answer.Rules, c.answer.MaxProtocolVersion) < version:
+				call.finish(nil)
+				return
+			}
+		}
+		if len(silent) == 0 {
+			call.action, call.Err = &action{Kind: actionFinalizeUpgrade}, nil
+			return
+		}
+		a.advanceSurvey(&versions, silent, surveyRequest{})
+		call.Err = fmt.Errorf("hosts %v do not answer, and may have last run an older build; "+
+			"start them, declare them lost or decommission them", silent)
+		call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
+	}})
+}
 
 // WaitUntilStored begins a call that ends once revision of the registry is durable.
 func (a *Agent) WaitUntilStored(revision uint64) *Call {

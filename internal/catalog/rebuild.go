@@ -26,14 +26,17 @@ type rebuildCall struct {
 	lineage       uint64
 	founder       wire.HostID
 	nextRequestAt time.Duration
+	// otherCallers lists the hosts whose census for a rebuild has reached this one.
+	otherCallers []wire.HostID
 }
 
 // RebuildCatalog begins the replacement of a catalog that has lost its majority with lostHosts. It waits for every
 // other host, and then asks the one with the newest copy to begin a catalog with that content.
 func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 	lostHosts = sortHosts(slices.Clone(lostHosts))
-	r := rebuildCall{census: census{lostHosts: lostHosts}, lineage: a.stored.Catalog.Lineage}
+	r := rebuildCall{census: census{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 	return a.startCall(&Call{
+		rebuild: &r,
 		handleAnswer: func(call *Call, _ *answer) {
 			if r.founder == 0 {
 				call.finish(describeMajority(a.stored.Catalog.Voters))
@@ -50,7 +53,7 @@ func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 			case a.stored.Catalog.Lineage != r.lineage && r.founder != 0:
 				call.finish(nil)
 			case a.stored.Catalog.Lineage != r.lineage:
-				r = rebuildCall{census: census{lostHosts: lostHosts}, lineage: a.stored.Catalog.Lineage}
+				r = rebuildCall{census: census{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 				a.scheduleStep(0)
 			case r.founder == 0:
 				a.selectFounder(call, &r)
@@ -75,7 +78,7 @@ func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
 		call.Err = fmt.Errorf("%w; a rebuild waits for every host that was not named as lost", err)
 	}
 	for _, host := range r.census.lostHosts {
-		if answers[host] != nil {
+		if answer := r.census.findAnswer(a.getContact(host)); answer != nil && !answer.IsEmpty {
 			call.finish(fmt.Errorf("%w: host %d was named as lost, but runs with its data", request.ErrInvalidChange, host))
 		}
 	}
@@ -91,8 +94,34 @@ func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
 		call.finish(describeMajority(a.stored.Catalog.Voters))
 		return
 	}
-	r.founder = chooseFounder(answers, a.self)
+	r.founder = chooseFounder(answers, a.findPreferredFounder(r, answers))
 	a.scheduleStep(0)
+}
+
+// findPreferredFounder returns the same host on the callers of overlapping rebuilds: the founder that one has selected,
+// or else the lowest caller. Of two callers, the later one has the other's answer, and the earlier one its request.
+func (a *Agent) findPreferredFounder(r *rebuildCall, answers map[wire.HostID]*censusAnswer) wire.HostID {
+	callers := append([]wire.HostID{a.self}, r.otherCallers...)
+	for _, host := range slices.Sorted(maps.Keys(answers)) {
+		if founder := answers[host].Founder; answers[founder] != nil {
+			return founder
+		}
+		if answers[host].IsRebuilding {
+			callers = append(callers, host)
+		}
+	}
+	return slices.Min(callers)
+}
+
+// announceRebuilds adds this host's rebuilds to its answer to caller, and lets them know of the rebuild of caller.
+func (a *Agent) announceRebuilds(answer *censusAnswer, caller wire.HostID) {
+	for _, call := range a.calls {
+		if r := call.rebuild; r != nil && !call.isDone {
+			answer.IsRebuilding = true
+			answer.Founder = max(answer.Founder, r.founder)
+			r.otherCallers = sortHosts(append(r.otherCallers, caller))
+		}
+	}
 }
 
 // chooseFounder returns the host with the newest copy of the catalog, and prefers caller among equal ones.
@@ -127,7 +156,14 @@ func hasCatalogMajority(answers map[wire.HostID]*censusAnswer) bool {
 	lacksMajority := func(voters []wire.Member) bool {
 		return len(voters) > 0 && len(slices.DeleteFunc(slices.Clone(voters), cannotVote)) <= len(voters)/2
 	}
-	return len(latest.VoterSets) > 0 && !slices.ContainsFunc(latest.VoterSets, lacksMajority)
+	// Only a replica that can vote becomes the leader, and it needs a majority of its own latest membership.
+	candidate := &censusAnswer{}
+	for _, voter := range slices.Concat(latest.VoterSets...) {
+		if !cannotVote(voter) && answers[voter.Host].Position.IsNewerThan(candidate.Position) {
+			candidate = answers[voter.Host]
+		}
+	}
+	return len(latest.VoterSets) > 0 && !slices.ContainsFunc(slices.Concat(latest.VoterSets, candidate.VoterSets), lacksMajority)
 }
 
 // bootstrapInheritedCatalog creates the first catalog of a cluster that was restored, or upgraded from a release without one.

@@ -174,7 +174,7 @@ func (a *Agent) listCreationVoters(r *replica) []wire.HostID {
 // findMissingEnrollment returns the enrollment of r if the catalog needs it, and nil otherwise.
 func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
 	voters, record := a.listCreationVoters(r), cmp.Or(r.record, &absentRecord)
-	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() {
+	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() || a.isRecreationWithdrawn(r) {
 		return nil
 	}
 	known := record.findEnrollment(a.self)

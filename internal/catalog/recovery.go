@@ -51,6 +51,7 @@ func RecordRecovery(
 		next.Replaced[id] = cmp.Or(lineage, next.Replaced[id])
 	}
 	content.Recovery = next
+	content.IsDeclaredLost, content.IsDecommissioned = false, false // the hosts that refused it may be the lost ones now
 	state.Registry = encodeJSON(&content)
 	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(next.Survivors) > len(previous.Survivors) ||
 		len(previous.ObjectingHosts) > 0, nil

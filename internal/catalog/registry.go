@@ -71,6 +71,9 @@ type registryContent struct {
 	// IsNew says that the directory began empty and has not joined a catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
+	// IsDeclaredLost and IsDecommissioned say that a peer has refused this directory for that reason.
+	IsDeclaredLost   bool `json:"declared_lost,omitempty"`
+	IsDecommissioned bool `json:"decommissioned,omitempty"`
 	// IsFromFormat1 says that a new directory has not replaced a missing volume: it had no group in disk format 1.
 	IsFromFormat1 bool `json:"from_format_1,omitempty"`
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.

@@ -33,8 +33,8 @@ type replica struct {
 	// hint and hintErrText are those that the current run has been given.
 	hint        raft.Hint
 	hintErrText string
-	// isRecreating says that an accepted loss has led to a request to create the group again.
-	isRecreating bool
+	// recreation is the request to create the group again to which an accepted loss has led, or nil.
+	recreation *Call
 }
 
 // replicas holds every group that this host stores, or of which the catalog has sent a record.
@@ -224,6 +224,9 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 		isRequested := record.State == GroupPending && slices.Contains(record.RequestedVoters, a.self)
 		if a.isKnownGroup(record.ID) || record.hasHost(a.self) || isRequested {
 			r := a.ensureReplica(record.ID)
+			if record.State == GroupPending && r.record != nil && r.record.State == GroupCreated {
+				r.reported = nil // a request has replaced the record of a group that may still run
+			}
 			r.record = record
 			r.recordAt = a.now
 			a.forgetRestoredVoterCount(r)

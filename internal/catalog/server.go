@@ -14,6 +14,4 @@ type server struct {
 	summary loop.ReplicaSummary
 	// lookupAt is the earliest time at which a replica without a leader asks for the catalog's members again.
 	lookupAt time.Duration
-	// haltedGroup is the last run that was halted because the host is declared lost.
-	haltedGroup *task.Group
 }

@@ -174,14 +174,25 @@ func (s *State) decommissionHost(id wire.HostID, isCatalogMember bool) {
 
 // raiseMinProtocolVersion makes the highest version that all hosts speak the minimum.
 func (s *State) raiseMinProtocolVersion() {
-	version := uint64(math.MaxUint64)
-	for _, record := range s.Hosts {
-		if record.State == HostActive || record.State == HostAwaited {
-			version = min(version, record.MaxProtocolVersion)
-		}
-	}
-	if version != math.MaxUint64 && version > s.MinProtocolVersion {
+	if version := findCommonProtocolVersion(s.Hosts); version > s.MinProtocolVersion {
 		s.MinProtocolVersion = version
 		s.Epoch = s.Version
 	}
 }
+
+// findCommonProtocolVersion returns the highest version that all included hosts speak, or zero if there are none.
+func findCommonProtocolVersion(records map[wire.HostID]HostRecord) uint64 {
+	version := uint64(math.MaxUint64)
+	for _, record := range records {
+		if record.isIncluded() {
+			version = min(version, record.MaxProtocolVersion)
+		}
+	}
+	if version == math.MaxUint64 {
+		return 0
+	}
+	return version
+}
+
+// isIncluded reports whether the host is neither lost nor decommissioned.
+func (r *HostRecord) isIncluded() bool { return r.State == HostActive || r.State == HostAwaited }

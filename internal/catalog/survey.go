@@ -20,6 +20,8 @@ type surveyRequest struct {
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	// AddressOf asks for the address of a host.
 	AddressOf wire.HostID `json:"address_of,omitempty"`
+	// Probe asks whether another host runs.
+	Probe *probeRequest `json:"probe,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
 }
@@ -29,6 +31,10 @@ type surveyAnswer struct {
 	// Rules is absent from the answer of a release that ignores a census.
 	Rules  uint64        `json:"rules,omitempty"`
 	Census *censusAnswer `json:"census,omitempty"`
+	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.
+	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
+	// RunningHost is the host of the probeRequest, if that runs with its data.
+	RunningHost wire.HostID `json:"running,omitempty"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -50,6 +56,8 @@ type contact struct {
 	// census is the latest answer to a census, and censusID the id of its request.
 	census   *censusAnswer
 	censusID uint64
+	// witnessedID is the id of the latest probeRequest whose witness has found this host running.
+	witnessedID uint64
 }
 
 type surveys struct {
@@ -101,6 +109,10 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	if m.SurveyAnswer != nil {
 		a.storeCensusAnswer(c, m.SurveyAnswer)
 	}
+	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {
+		probed := a.getContact(answer.RunningHost)
+		probed.witnessedID = max(probed.witnessedID, answer.ID)
+	}
 	if answer := m.SurveyAnswer; answer != nil && answer.ID > c.answer.ID && answer.ID <= a.surveys.lastID {
 		c.answer = *answer
 		c.answer.News = nil
@@ -118,14 +130,10 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	if refusal.Text != "" {
 		a.environment.PostEvent(loop.PeerDown{Peer: host})
 	}
-	if !a.isDeclaredLost && refusal.Code == wire.RefusalDeclaredLost {
-		a.isDeclaredLost = true
-		a.replicas.reviewedPhase = clientPhase{}
-	}
+	a.recordExclusion(refusal.Code)
 	if refusal.Code == wire.RefusalDuplicateID {
 		a.registry.markAsClone()
 	}
-	a.isDecommissioned = a.isDecommissioned || refusal.Code == wire.RefusalDecommissioned
 	// The members of a group must find each other even while the catalog has no majority.
 	if !a.hasAddress(host) && now-c.addressRequestedAt >= addressRequestInterval.ToDuration(a.config.ElectionTimeout) {
 		c.addressRequestedAt = now
@@ -153,8 +161,17 @@ func (s *surveys) allocateID() uint64 {
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID, HasDiskFault: a.host.HasDiskFault}}
 	m.SurveyAnswer.Rules = currentRules
+	if version := a.config.Settings.MaxProtocolVersion; version > currentRules {
+		m.SurveyAnswer.MaxProtocolVersion = version
+	}
+	if request.Probe != nil {
+		m.SurveyAnswer.RunningHost = a.answerProbe(request.Probe)
+	}
 	if request.Census != nil {
 		a.answerCensus(m, request.Census)
+		if request.Census.IsForRebuild {
+			a.announceRebuilds(m.SurveyAnswer.Census, from)
+		}
 	}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
 		a.offerCatalogReplica(from, request.CoordinatorID)

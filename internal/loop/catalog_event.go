@@ -19,7 +19,8 @@ type clusterState struct {
 	hasJoined        bool // the host had an incarnation at the end of the previous step
 	hasHadLeader     bool // see HostSummary
 	nextComparisonAt time.Duration
-	err              error // see SetClusterError
+	err              error        // see SetClusterError
+	exclusion        *ExcludeHost // nil unless the host is excluded
 }
 
 // repairCatalogState rebuilds a replica of the catalog whose hash differs from the majority's, for which a group needs an
@@ -89,6 +90,17 @@ func (event StoreFirstEntry) handle(l *Loop) {
 	r := l.findReplica(event.ID)
 	r.raft.StoreFirstEntry(event.Membership, r.group != nil)
 	l.markDirty(r)
+}
+
+// ExcludeHost halts the running replicas, and each that starts later, because the host is lost or else decommissioned.
+type ExcludeHost struct{ IsLost bool }
+
+func (event ExcludeHost) handle(l *Loop) {
+	l.cluster.exclusion = &event
+	for _, r := range l.running {
+		r.raft.HaltAsExcluded(event.IsLost)
+		l.markDirty(r)
+	}
 }
 
 // SetHint passes the catalog's knowledge to a running replica. Err, if set, is why its group does not exist.

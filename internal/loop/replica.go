@@ -91,6 +91,9 @@ func (event StartGroup) handle(l *Loop) {
 	r.leaderLoss = leaderLoss{lostAt: l.environment.Now}
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
+	if exclusion := l.cluster.exclusion; exclusion != nil {
+		r.raft.HaltAsExcluded(exclusion.IsLost)
+	}
 	l.assignSlot(r)
 	l.updateWeight(r)
 	group.RunningIndex = len(l.running)

@@ -116,11 +116,20 @@ func (r *Replica) advanceCommit() {
 	if index <= r.commit || index < l.firstIndex {
 		return
 	}
-	r.commit = index
+	r.raiseCommit(index)
 	if l.committedMembership != r.membership && r.membership.Position.Index <= index {
 		r.refreshFollowers()
 	}
 	r.leaveJointMembership()
+}
+
+// raiseCommit raises the commit index to index. The catalog stores it without waiting for its next entries, because a
+// rebuild begins with what a replica can apply without a leader.
+func (r *Replica) raiseCommit(index uint64) {
+	if index > r.commit {
+		r.commit = index
+		r.commitDirty = r.commitDirty || r.group == wire.CatalogGroup
+	}
 }
 
 // HasCommitNotices reports whether a follower has not been sent the commit index. Followers that wait for a forwarded

@@ -202,7 +202,7 @@ func (r *Replica) recordLeaderCommit(leaderCommit uint64) {
 	}
 	f.verified = max(f.verified, r.commit)
 	f.leaderCommit = max(f.leaderCommit, leaderCommit)
-	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
+	r.raiseCommit(min(f.leaderCommit, f.verified))
 	if f.verified >= f.leaderCommit {
 		f.synchronized = true
 	}

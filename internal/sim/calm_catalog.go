@@ -53,13 +53,13 @@ func (w *world) followRunbooks() {
 	}
 }
 
-// declareEmptiedHostsLost gives up each host that a fill awaits although its own volume has been emptied.
+// declareEmptiedHostsLost gives up each host that a fill awaits although its own volume is empty.
 func (w *world) declareEmptiedHostsLost() {
-	if w.findLeader(w.catalog) == nil || w.now < w.operator.nextDeclarationAt {
+	if w.findLeader(w.catalog) == nil || w.now < w.operator.nextDeclarationAt || w.areAllHostsIntact() {
 		return
 	}
 	for _, h := range w.hosts {
-		if h.detached == nil && h.hasForgotten && h.hasNewDirectory() && w.readCatalog().Hosts[h.id].State == catalog.HostAwaited {
+		if h.detached == nil && h.hasNewDirectory() && w.readCatalog().Hosts[h.id].State == catalog.HostAwaited {
 			w.operator.nextDeclarationAt = w.now + operatorTimeouts*w.settings.electionTimeout
 			w.operator.declaredHosts = append(w.operator.declaredHosts, h)
 			begin := func(a *catalog.Agent) *catalog.Call { return a.DeclareHostLost(h.id) }

@@ -1,0 +1,65 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
+)
+
+func TestDeclareHostLostRefusesAHostThatOnlyTheCallerCannotReach(t *testing.T) {
+	runDeployment(t, 7, placement{1: {6}, 2: {7}}, func(c *directoryCluster) {
+		c.partitionHosts([]hostID{6}, []hostID{7})
+		expectMessage(c.T, c.hosts[6].DeclareHostLost(c.newContext(), 7), "host 7 is running")
+		c.commitCommand(7, 2, "second")
+		c.stopHosts(7)
+		c.checkError(c.hosts[6].DeclareHostLost(c.newContext(), 7))
+	})
+}
+
+func TestExcludedHostServesNothingEvenAfterARestartInIsolation(t *testing.T) {
+	variants := map[string]func(*directoryCluster) error{
+		"declared lost":  func(c *directoryCluster) error { return c.hosts[1].DeclareHostLost(c.newContext(), 4) },
+		"decommissioned": func(c *directoryCluster) error { return c.hosts[1].DecommissionHost(c.newContext(), 4) },
+	}
+	runVariants(t, variants, func(t *testing.T, excludeHost func(*directoryCluster) error) {
+		runDeployment(t, 4, placement{1: {1, 2, 3}, 2: {4}}, func(c *directoryCluster) {
+			expectHalted := func() {
+				c.Helper()
+				result, err := c.getGroup(4, 2).Propose(c.newContext(), []byte("late"))
+				expectTrue(c.T, result.Outcome != termraft.Committed, "the excluded host has committed an entry")
+				expectError(c.T, err, termraft.ErrHalted)
+			}
+			c.stopHosts(4)
+			c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 2))
+			c.checkError(excludeHost(c))
+			c.startHosts(4)
+			time.Sleep(3 * electionTimeout)
+			expectHalted()
+			c.partitionHosts(listHosts(1, 3), []hostID{4})
+			c.restartHosts(4)
+			expectHalted()
+		})
+	})
+}
+
+func TestFinalizeUpgradeWaitsForAHostThatMayHaveBeenRolledBack(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		nextRelease, _ := newNextRelease()
+		c.rollHosts(nextRelease, 1, 2, 3)
+		c.stopAllHosts()
+		c.configure = nil
+		c.startHosts(3)
+		c.stopHosts(3)
+		c.configure = nextRelease
+		c.startHosts(1, 2)
+		c.waitForVoters(1, 2)
+		expectMessage(c.T, c.hosts[1].FinalizeUpgrade(c.newContext()), "hosts [3] do not answer")
+		c.configure = nil
+		c.startHosts(3)
+		c.finalizeUpgrade(transport.ProtocolVersion)
+		c.rollHosts(nextRelease, 3)
+		c.finalizeUpgrade(transport.ProtocolVersion + 1)
+	})
+}
