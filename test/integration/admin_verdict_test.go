@@ -134,7 +134,7 @@ func TestNewLeaderReportsItsSilentPredecessorAfterOneElectionTimeout(t *testing.
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		c.setLeader(3)
 		c.IsolateHost(3)
-		time.Sleep(electionTimeout * 5 / 4)
+		time.Sleep(electionTimeout * 21 / 20)
 		expectTrue(t, reportsUnreachableVoter(t, c.GetHost(1), c.GetHost(2)), "no host reports the silent voter")
 	})
 }
