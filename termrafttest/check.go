@@ -41,6 +41,7 @@ func (r *replica[M]) takeSample() (*sample, error) {
 	case <-time.After(r.history.cluster.config.ElectionTimeout):
 		return nil, nil
 	}
+	r.checkData(r.appliedEntries, r.appliedOriginals)
 	if !r.isValid || r.isRetired.Load() {
 		return nil, nil
 	}

@@ -225,6 +225,7 @@ func (c *Cluster[M]) Close() {
 		}
 		hosts.Wait()
 		c.crashedHosts.Wait()
+		time.Sleep(time.Second) // so that the replay differs if Apply reads the clock
 		c.CheckReplicas()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -24,13 +24,13 @@ type databaseReplica[M termraft.StateMachine] struct {
 }
 
 // entryApplier lets a state machine without ApplyBatch keep each Data, as Apply may.
-type entryApplier struct{ machine termraft.StateMachine }
+type entryApplier[M termraft.StateMachine] struct{ replica *replica[M] }
 
 // ApplyBatch implements termraft.BatchApplier.
-func (a entryApplier) ApplyBatch(entries []termraft.Entry, values []any) error {
+func (a entryApplier[M]) ApplyBatch(entries []termraft.Entry, values []any) error {
 	for i, entry := range entries {
 		entry.Data = bytes.Clone(entry.Data)
-		values[i] = a.machine.Apply(entry)
+		values[i] = a.replica.applyEntry(entry)
 	}
 	return nil
 }
@@ -55,7 +55,15 @@ func callChecked[M termraft.StateMachine](r *databaseReplica[M], name string, ca
 }
 
 // LoadLabel implements termraft.DatabaseLabeler.
-func (r *databaseReplica[M]) LoadLabel() (string, error) { return r.persistent.LoadLabel() }
+func (r *databaseReplica[M]) LoadLabel() (string, error) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	label, err := r.persistent.LoadLabel()
+	if err == nil {
+		r.label = label
+	}
+	return label, err
+}
 
 // StoreLabel implements termraft.DatabaseLabeler.
 func (r *databaseReplica[M]) StoreLabel(label string) error {

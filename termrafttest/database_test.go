@@ -35,6 +35,12 @@ func (c *fileCounter) Apply(entry termraft.Entry) any {
 		c.Index = entry.Index
 		_ = c.writeFile() // it cannot fail in memory
 	}
+	if c.defect == "modified data" {
+		clear(entry.Data)
+	}
+	if c.defect == "dropped label" && string(entry.Data) == "drop" {
+		c.Label = ""
+	}
 	c.Index = entry.Index
 	c.Total += uint64(len(entry.Data))
 	return c.Total

@@ -93,6 +93,8 @@ type replica[M termraft.StateMachine] struct {
 	// for a mutex stops the clock of testing/synctest.
 	lock       chan struct{}
 	entryCount int
+	// appliedEntries were passed to Apply, which may keep their Data, and appliedOriginals are copies from before that.
+	appliedEntries, appliedOriginals []termraft.Entry
 	// isValid is false after Apply has panicked or Restore has failed, when the state is undefined.
 	isValid, wasRestored, hasDiverged, hasModifiedData bool
 }
@@ -102,10 +104,17 @@ func (r *replica[M]) releaseLock() { <-r.lock }
 // Apply implements termraft.StateMachine.
 func (r *replica[M]) Apply(entry termraft.Entry) (value any) {
 	_ = r.applyChecked([]termraft.Entry{entry}, func() error {
-		value = r.machine.Apply(entry)
+		value = r.applyEntry(entry)
 		return nil
 	})
 	return value
+}
+
+// applyEntry calls the state machine's Apply. The caller holds the lock.
+func (r *replica[M]) applyEntry(entry termraft.Entry) any {
+	r.appliedEntries = append(r.appliedEntries, entry)
+	r.appliedOriginals = append(r.appliedOriginals, cloneEntries([]termraft.Entry{entry})...)
+	return r.machine.Apply(entry)
 }
 
 // applyChecked compares entries with those of the other replicas, and calls apply, which must not modify them.
@@ -120,6 +129,12 @@ func (r *replica[M]) applyChecked(entries []termraft.Entry, apply func() error) 
 	r.isValid = false
 	err := apply()
 	r.isValid = err == nil
+	r.checkData(entries, originals)
+	return err
+}
+
+// checkData reports the first of entries whose Data differs from that of its original.
+func (r *replica[M]) checkData(entries, originals []termraft.Entry) {
 	for i, entry := range entries {
 		if !r.hasModifiedData && !bytes.Equal(entry.Data, originals[i].Data) {
 			r.hasModifiedData = true
@@ -128,7 +143,6 @@ func (r *replica[M]) applyChecked(entries []termraft.Entry, apply func() error) 
 				r.history.group, r.host, entry.Index, originals[i].Data, entry.Data)
 		}
 	}
-	return err
 }
 
 func (r *replica[M]) checkEntry(entry termraft.Entry) {

@@ -145,10 +145,28 @@ func (c *Cluster[M]) CrashHost(id termraft.HostID) {
 		n.databaseDisk = n.databaseDisk.CloneAfterPowerLoss(c.random)
 	}
 	c.mutex.Unlock()
-	for _, group := range p.host.Groups() {
+	groups := p.host.Groups()
+	for _, group := range groups {
 		_ = group.Stop(p.context) // the context is done, so the stop continues in the background
 	}
 	c.crashedHosts.Go(func() { c.closeProcess(p) })
+	c.crashedHosts.Go(func() { c.checkJobsEnd(id, groups) })
+}
+
+// checkJobsEnd reports the stuck jobs of a crashed host, which closes before it could log them.
+func (c *Cluster[M]) checkJobsEnd(id termraft.HostID, groups []*termraft.Group) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*c.config.ElectionTimeout)
+	defer cancel()
+	for _, group := range groups {
+		if group.Stop(ctx) == nil {
+			continue
+		}
+		for _, job := range group.Jobs() {
+			if job.State == termraft.JobStopping || job.State == termraft.JobStuck {
+				c.reportViolation("a job outlives its term on host %d, which has crashed: group=%d job=%s", id, group.ID(), job.Name)
+			}
+		}
+	}
 }
 
 // RestartHost crashes a host, if it is running, and starts it again.

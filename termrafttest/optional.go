@@ -34,7 +34,7 @@ func addDatabaseInterfaces[M termraft.StateMachine](batches *batchReplica[M], ha
 		return nil // which the host refuses
 	}
 	if batches.applier == nil {
-		batches.applier = entryApplier{batches.machine}
+		batches.applier = entryApplier[M]{batches.replica}
 	}
 	database := &databaseReplica[M]{batchReplica: batches, persistent: persistent}
 	if hashes.hasher == nil {
