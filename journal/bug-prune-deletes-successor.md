@@ -12,6 +12,9 @@ The admin API checked `Removed` on the old replica, and later deleted by id.
 `Group.DeleteIfRemoved` has the loop check and delete one run in one step. That also protects a replica that is added again
 meanwhile. Package `admin` uses only the public API, which had no way to do that.
 
+That alone was not enough: a loop of destroy, create and prune on real processes still lost the group in its 48th round. An empty
+replica counts as removed while its id is already enrolled for the successor, and the deletion drew a new id. It now keeps its id.
+
 **Cost.** One more public method.
 
-**Test.** `TestPruneKeepsTheSuccessorOfADestroyedGroup`.
+**Test.** `TestPruneKeepsTheSuccessorOfADestroyedGroup` and `TestPruneOfAnEmptyReplicaKeepsItsID`.

@@ -38,7 +38,11 @@ func (event DeleteRemovedGroup) handle(l *Loop) {
 		event.Request.Abort(fmt.Errorf("host %d may still be a member", l.environment.Host))
 	default:
 		l.stopReplica(r, true)
+		state, isEmpty := r.raft.GetHardState(), r.raft.GetLastIndex() == 0
 		l.deleteReplica(r, event.Request)
+		if isEmpty { // it loses no entry, and may have enrolled its id for a successor of the group
+			r.raft.RestoreID(&state)
+		}
 	}
 }
 

@@ -193,3 +193,23 @@ func TestReplaceBesideAMoveLeavesNoGroupWithFewerVoters(t *testing.T) {
 		})
 	})
 }
+
+// An empty replica that a destroyed group has left may already have enrolled its id for the successor.
+func TestPruneOfAnEmptyReplicaKeepsItsID(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).RemoveMember(c.Context(), 3))
+		c.checkError(c.hosts[3].DeleteGroup(c.Context(), 1))
+		c.startGroup(3, 1, nil)
+		c.waitWithin(2*recoveryBound, "the replica is removed", func() bool { return c.getGroup(3, 1).Status().Removed })
+		getReplicaID := func() uint64 {
+			time.Sleep(electionTimeout)
+			report, err := termraft.InspectDataDirFS(c.cloneDisk(3), c.getDataDir(3))
+			c.checkError(err)
+			return report.Replicas[len(report.Replicas)-1].ReplicaID
+		}
+		expected := getReplicaID()
+		expectEqual(c.T, "the status code", sendAdminRequest(c.hosts[3], http.MethodPost, "/api/delete-group?groups=all").Code, http.StatusOK)
+		expectTrue(c.T, c.getGroup(3, 1) == nil, "the replica still runs")
+		expectEqual(c.T, "the replica id", getReplicaID(), expected)
+	})
+}
