@@ -77,7 +77,9 @@ func (r *GroupRecord) allowsMove(move placement.Move) bool {
 		return false
 	}
 	isCancellation := move.Add == 0 && r.hasLearner(move.Remove)
-	return isCancellation || len(r.Learners) == 0 && (r.Move == nil || r.Move.Add == 0) && r.fitsMove(move)
+	// The replacement of a leaving learner cannot wait for its promotion.
+	isNext := len(r.Learners) == 0 || move.Reason == placement.ReasonDecommission && r.hasLearner(move.Remove)
+	return isCancellation || isNext && (r.Move == nil || r.Move.Add == 0) && r.fitsMove(move)
 }
 
 // fitsMove reports whether move removes a member, if any, and adds a host that does not vote.

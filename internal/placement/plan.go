@@ -49,12 +49,14 @@ func (l *layout) resolveLearners(g *group) {
 	reachableCount := countHosts(g.voters, g.isWorkingOn)
 	g.hasMajority = reachableCount > len(g.voters)/2 || len(g.voters) == 0
 	isLeaving := func(id wire.HostID) bool { return l.getHost(id).IsLeaving }
-	var failed []*host
+	var failed, replaced []*host
 	for _, learner := range g.Learners {
 		h := l.getHost(learner.Host)
 		needsMoves := g.VoterCount > 0 || g.Target != nil ||
 			slices.ContainsFunc(slices.Concat(g.Voters, g.NonVoters), isLeaving)
-		if h.IsLeaving || needsMoves && h.Availability != Live {
+		if h.IsLeaving && learner.Replaces == 0 && g.VoterCount == 0 && g.Target == nil {
+			replaced = append(replaced, h) // only the learner records that the group is to have another voter
+		} else if h.IsLeaving || needsMoves && h.Availability != Live {
 			failed = append(failed, h)
 		} else if g.hasMajority {
 			l.replaceVoter(g, l.hostsByID[learner.Replaces], h)
@@ -68,6 +70,9 @@ func (l *layout) resolveLearners(g *group) {
 		} else if h.IsLeaving {
 			l.blockGroup(g, ReasonDecommission)
 		}
+	}
+	for _, h := range replaced {
+		l.addVoter(g, h, ReasonDecommission)
 	}
 }
 

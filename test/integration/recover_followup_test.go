@@ -26,3 +26,21 @@ func TestDestroyDeletesTheReplicasFromBeforeARecovery(t *testing.T) {
 		c.expectCommandsOn([]hostID{2, 3, 4}, 1, "successor")
 	})
 }
+
+func TestDecommissionReplacesTheLostVotersOfAPinnedGroup(t *testing.T) {
+	runManagedDeployment(t, 3, func(c *directoryCluster) {
+		c.stopAllHosts()
+		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		c.startHosts(1)
+		c.waitForVoters(1)
+		expectMessage(c.T, c.hosts[1].DecommissionHost(c.newContext(), 2), "host 2 is a member of group 1")
+
+		c.hostIDs = listHosts(1, 5)
+		c.startHosts(4, 5)
+		c.waitForVoters(4, 5)
+		for _, id := range []hostID{2, 3} {
+			c.checkError(c.hosts[1].DecommissionHost(newTimeout(c.T, time.Minute), id))
+		}
+		c.waitForMembers(1, 1, 4, 5)
+	})
+}
