@@ -27,9 +27,8 @@ type RestoredGroup struct {
 	inline      []byte
 	entryChunks [][]wire.Entry
 	term        uint64
-	// The cluster and the lineage in which the backup was made.
-	sourceClusterID string
-	sourceLineage   uint64
+	// sourceLineage is the one in which the backup was made.
+	sourceLineage uint64
 }
 
 // RestoreSettings holds the choices of a Restore.
@@ -131,7 +130,7 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		}
 		group := &RestoredGroup{
 			BackupGroup: *source, term: term,
-			sourceClusterID: reader.Header.ClusterID, sourceLineage: source.Snapshot.Membership.Lineage,
+			sourceLineage: source.Snapshot.Membership.Lineage,
 		}
 		group.Snapshot.Membership = r.deriveMembership(source)
 		group.Snapshot.File = 0
@@ -173,9 +172,7 @@ func (g *BackupGroup) AdaptVoterCount(voters []wire.HostID) {
 
 // isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
 func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
-	isLater := g.sourceClusterID != other.sourceClusterID || wire.IsLaterLineage(g.sourceLineage, other.sourceLineage)
-	return g.sourceLineage == other.sourceLineage ||
-		isLater && HasTermJump(g.Last.Term, other.Last.Term)
+	return g.sourceLineage == other.sourceLineage || IsRecoveryOf(g.sourceLineage, g.Last.Term, other.sourceLineage, other.Last.Term)
 }
 
 // isPreferredTo orders the copies of one group independently of the order of the backups.
@@ -238,13 +235,12 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 	for _, host := range hosts {
 		seed = wire.AppendUvarint(seed, host)
 	}
-	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: deriveID(seed, 0)}
-	if len(r.Voters) == 0 { // other voters may mean other hosts
-		membership.NonVoters = source.Snapshot.Membership.NonVoters
-	}
+	counter := source.Snapshot.Membership.Lineage>>wire.LineageCounterShift + 1 // for isContinuationOf
+	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: wire.MakeLineage(counter, deriveID(seed, 0))}
 	for _, host := range hosts {
 		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(seed, host))})
 	}
+	source.AddOtherMembers(membership, func(wire.HostID) bool { return len(r.Voters) == 0 }) // other voters may mean other hosts
 	return membership
 }
 

@@ -30,3 +30,11 @@ func TestRestoreGroupKeepsTheLearnersOfARecovery(t *testing.T) {
 		c.expectCommandsOn(c.hostIDs, 1, "first")
 	})
 }
+
+func TestRestoreKeepsTheLearnersOfARecovery(t *testing.T) {
+	runWithBackupOfSoleSurvivor(t, func(c *directoryCluster, backup []byte) {
+		restored := c.restoreCluster(backup)
+		restored.waitForMembers(1, 1, 2, 3)
+		restored.expectCommandsOn(restored.hostIDs, 1, "first")
+	})
+}
