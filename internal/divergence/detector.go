@@ -35,11 +35,6 @@ const (
 	ConfirmationComplete                // a majority has the replica's hash, or too few voters compute one
 )
 
-type report struct {
-	host wire.HostID
-	wire.StateHash
-}
-
 // Detector holds the checks of one run of one replica.
 type Detector struct {
 	host            wire.HostID
@@ -50,9 +45,12 @@ type Detector struct {
 
 	own      wire.StateHash
 	hashedAt time.Duration
-	// isOpen says that no hash has a majority at own.Index, and isAwaited that the wait for one has not timed out.
-	isOpen, isAwaited bool
-	reports           []report // the latest of each host, including this one
+	// isAwaited says that no hash has a majority at own.Index, and that the wait for one has not timed out.
+	// lacksReports says that the voters who are silent at that index could still make one.
+	isAwaited, lacksReports bool
+	// checks holds those after settledIndex, the last one with a majority, in ascending order.
+	checks       []check
+	settledIndex uint64
 
 	// isRequested says that a check is due at once. requestedAt is the time of this replica's last request for one.
 	isRequested bool
@@ -63,10 +61,13 @@ type Detector struct {
 	requestCount     int
 	firstRequestedAt time.Duration
 
-	isDisputed bool
-	// Snapshots up to releasedIndex may be offered. The one at neededIndex has been needed since neededSince.
+	// objectors lists the voters with another hash in a disputed check. Their silence in later checks withdraws nothing.
+	objectors     []wire.HostID
+	disputedIndex uint64 // of the last VerdictDisputed
+	// Snapshots up to releasedIndex may be offered. The one at neededIndex has been needed since neededSince, and it or
+	// its predecessors since withheldSince.
 	releasedIndex, neededIndex uint64
-	neededSince                time.Duration
+	neededSince, withheldSince time.Duration
 }
 
 // NewDetector returns the detector of the replica on host, which starts at the time now.
@@ -76,8 +77,9 @@ func NewDetector(host wire.HostID, electionTimeout, now time.Duration) *Detector
 
 // HandleRestore forgets the earlier state, and makes a check of the new one due.
 func (d *Detector) HandleRestore() {
+	d.ForgetHost(d.host)
 	*d = Detector{
-		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, reports: d.reports, isUnconfirmed: true,
+		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, checks: d.checks, isUnconfirmed: true,
 		SkipsIdleChecks: d.SkipsIdleChecks,
 	}
 }
@@ -91,12 +93,12 @@ func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Du
 	if host == d.host {
 		d.own = hash
 		d.hashedAt = now
-		d.isOpen = hash.Hash != 0
-		d.isAwaited = d.isOpen
-		d.isUnconfirmed = d.isUnconfirmed && d.isOpen
+		d.isAwaited, d.lacksReports = hash.Hash != 0, false
+		d.isUnconfirmed = d.isUnconfirmed && hash.Hash != 0
 	}
-	d.reports = slices.DeleteFunc(d.reports, func(r report) bool { return r.host == host || r.Index < d.own.Index })
-	d.reports = append(d.reports, report{host: host, StateHash: hash})
+	if hash.Index > d.settledIndex {
+		d.addReport(host, hash)
+	}
 }
 
 // GetConfirmation reports how far the replica's state is confirmed.
@@ -104,54 +106,84 @@ func (d *Detector) GetConfirmation(now time.Duration) Confirmation {
 	switch {
 	case !d.isUnconfirmed:
 		return ConfirmationComplete
-	case !d.isDisputed && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
+	case !d.isDisputed() && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
 		return ConfirmationUnanswered
 	}
 	return ConfirmationPending
 }
 
-// TakeVerdict returns a new verdict on the replica's latest hash. A dispute is reported after half an election timeout,
+func (d *Detector) isDisputed() bool { return len(d.objectors) > 0 }
+
+// TakeVerdict returns a new verdict on one of the replica's hashes. A dispute is reported after half an election timeout,
 // and a majority whenever it appears.
 func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict Verdict, index uint64) {
-	if !d.isOpen {
-		return VerdictNone, 0
-	}
-	ownCount := d.countVoters(voters, d.own)
-	otherCount := 0
-	for _, other := range d.reports {
-		if other.Index == d.own.Index && other.Hash != d.own.Hash && other.Hash != 0 {
-			otherCount = max(otherCount, d.countVoters(voters, other.StateHash))
+	d.isAwaited = d.isAwaited && now-d.hashedAt < hashReportTimeout.ToDuration(d.electionTimeout)
+	d.objectors = slices.DeleteFunc(d.objectors, func(host wire.HostID) bool {
+		return !slices.ContainsFunc(voters, func(voter wire.Member) bool { return voter.Host == host })
+	})
+	for i := range d.checks {
+		c := &d.checks[i]
+		switch checkVerdict := d.judgeCheck(c, voters); {
+		case checkVerdict == VerdictDiverged:
+			return VerdictDiverged, d.settleChecks(c.index)
+		case checkVerdict == VerdictConfirmed:
+			d.isUnconfirmed = false
+			d.releasedIndex = max(d.releasedIndex, c.index)
+			verdict, index = VerdictConfirmed, c.index
+			d.objectors = nil
+		case checkVerdict == VerdictDisputed && c.index > d.disputedIndex:
+			verdict, index = VerdictDisputed, c.index
+			d.disputedIndex = c.index
 		}
 	}
-	hashingCount := len(voters) - d.countVoters(voters, wire.StateHash{Index: d.own.Index})
-	if 2*hashingCount <= len(voters) && otherCount == 0 {
-		d.isUnconfirmed = false // no hash can have a majority
+	if verdict == VerdictConfirmed {
+		d.settleChecks(index)
 	}
-	switch {
-	case 2*ownCount > len(voters):
-		verdict = VerdictConfirmed
-		d.isUnconfirmed = false
-		d.releasedIndex = max(d.releasedIndex, d.own.Index)
-	case 2*otherCount > len(voters):
-		verdict = VerdictDiverged
-	case !d.isAwaited || now-d.hashedAt < hashReportTimeout.ToDuration(d.electionTimeout):
-		return VerdictNone, 0
-	case otherCount >= max(ownCount, 1):
-		verdict = VerdictDisputed
-	}
-	d.isOpen = 2*max(ownCount, otherCount) <= len(voters)
-	d.isAwaited = false
-	d.isDisputed = verdict == VerdictDisputed
-	return verdict, d.own.Index
+	return verdict, index
 }
 
-func (d *Detector) countVoters(voters []wire.Member, hash wire.StateHash) (count int) {
+// judgeCheck also updates the objectors.
+func (d *Detector) judgeCheck(c *check, voters []wire.Member) Verdict {
+	ownHash, _ := c.findHash(d.host)
+	if ownHash == 0 {
+		return VerdictNone
+	}
+	t := c.countVoters(voters, ownHash)
+	canHaveMajority := 2*t.zeroCount < len(voters)
+	if !canHaveMajority && t.otherCount == 0 {
+		d.isUnconfirmed = false
+	}
+	if c.index == d.own.Index {
+		d.lacksReports = canHaveMajority && t.silentCount > 0
+	}
+	switch {
+	case 2*t.ownCount > len(voters):
+		return VerdictConfirmed
+	case 2*t.otherCount > len(voters):
+		return VerdictDiverged
+	case d.isAwaited && c.index == d.own.Index:
+		return VerdictNone
+	}
+	d.objectors = slices.DeleteFunc(d.objectors, c.hasReport)
+	if t.otherCount < max(t.ownCount, 1) {
+		return VerdictNone
+	}
 	for _, voter := range voters {
-		if slices.Contains(d.reports, report{host: voter.Host, StateHash: hash}) {
-			count++
+		if hash, _ := c.findHash(voter.Host); hash != 0 && hash != ownHash {
+			d.objectors = append(d.objectors, voter.Host)
 		}
 	}
-	return count
+	return VerdictDisputed
+}
+
+// settleChecks closes the checks up to index, and returns that.
+func (d *Detector) settleChecks(index uint64) uint64 {
+	d.settledIndex = index
+	d.checks = slices.DeleteFunc(d.checks, func(c check) bool { return c.index <= index })
+	if index == d.own.Index {
+		d.isAwaited, d.lacksReports = false, false
+	}
+	return index
 }
 
 // TakeCheckRequest reports whether the replica, which has applied appliedIndex, should now append a check as the
@@ -161,6 +193,8 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	// A request, or the check itself, is lost with its leader. The backoff bounds the checks while voters are down.
 	backoff := min(time.Duration(d.requestCount)*d.electionTimeout, interval)
 	isDue := d.isUnconfirmed && (d.requestCount == 0 || now-d.requestedAt >= backoff)
+	// Hashes are sent once, so a replica that has missed them needs another check.
+	isDue = isDue || d.lacksReports && now-max(d.hashedAt, d.requestedAt) >= interval
 	hasChanged := appliedIndex > d.own.Index && (appliedIndex > d.seenIndex || !d.SkipsIdleChecks)
 	d.seenIndex = appliedIndex
 	if isLeader && now-d.requestedAt >= d.electionTimeout {
@@ -176,25 +210,4 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	}
 	d.requestCount++
 	return true
-}
-
-// ReleaseSnapshots returns the highest index of a snapshot that may be offered. neededIndex is that of a snapshot which
-// a follower needs, or zero.
-//
-// A snapshot waits for a check that covers it, or a wrong state could gain a majority by being copied. The group may
-// need that follower to commit the check, so the wait ends unless a voter has objected.
-func (d *Detector) ReleaseSnapshots(neededIndex uint64, now time.Duration) uint64 {
-	switch {
-	case neededIndex <= d.releasedIndex:
-	case neededIndex != d.neededIndex:
-		d.neededIndex = neededIndex
-		d.neededSince = now
-		d.isRequested = true
-		d.requestedAt = 0
-	case d.isDisputed:
-		d.isRequested = true
-	case !d.isAwaited && now-d.neededSince >= hashReportTimeout.ToDuration(d.electionTimeout):
-		d.releasedIndex = neededIndex
-	}
-	return d.releasedIndex
 }

@@ -39,10 +39,17 @@ func (l *Loop) maintainHashChecks(r *replica) {
 	now := l.environment.Now
 	l.compareStateHash(r)
 	var neededIndex uint64
+	var witnesses []wire.HostID
 	if r.raft.IsSnapshotNeeded() {
 		neededIndex = r.raft.GetSnapshot().Position.Index
+		witnesses = r.raft.ListCaughtUpQuorum()
+		for _, link := range r.raft.GetLinks() {
+			if r.raft.HasRequestedRepair(link.Host) {
+				detector.ForgetHost(link.Host)
+			}
+		}
 	}
-	r.raft.WithholdSnapshots(detector.ReleaseSnapshots(neededIndex, now) + 1)
+	r.raft.WithholdSnapshots(detector.ReleaseSnapshots(neededIndex, witnesses, now) + 1)
 	isLeader := r.raft.IsServingLeader()
 	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.IsReplaying()
 	switch {

@@ -1,6 +1,10 @@
 package raft
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // offers controls whether a leader offers its snapshot.
 type offers struct {
@@ -27,6 +31,32 @@ func (r *Replica) WithholdSnapshots(index uint64) { r.offers.withheldIndex = ind
 // IsSnapshotNeeded reports whether a follower has needed the snapshot within the last election timeout.
 func (r *Replica) IsSnapshotNeeded() bool {
 	return r.offers.neededAt != 0 && r.environment.Now-r.offers.neededAt < r.environment.ElectionTimeout
+}
+
+// ListCaughtUpQuorum returns the hosts of a leader and of its caught-up voters, or nil if they cannot commit by themselves.
+func (r *Replica) ListCaughtUpQuorum() (hosts []wire.HostID) {
+	isCaughtUp := func(voter wire.Member) bool {
+		f := r.leadership.findVoter(voter)
+		return voter == r.getSelf() || f != nil && r.isCaughtUp(f) && !f.link.isDiskFull
+	}
+	if r.leadership == nil || !hasQuorum(r.membership, isCaughtUp) {
+		return nil
+	}
+	for _, voter := range r.membership.Voters {
+		if isCaughtUp(voter) {
+			hosts = append(hosts, voter.Host)
+		}
+	}
+	return hosts
+}
+
+// HasRequestedRepair reports whether the replica on host has asked this leader for a snapshot to replace its data.
+func (r *Replica) HasRequestedRepair(host wire.HostID) bool {
+	if r.leadership == nil {
+		return false
+	}
+	f := r.leadership.findFollower(host)
+	return f != nil && f.isDamaged
 }
 
 // GetDatabaseLimit returns wire.HardState.DatabaseLimit, which may not be durable yet.
