@@ -20,13 +20,18 @@ type checkpoint struct {
 	header   []byte
 }
 
-func (m *Machine) loadDatabase(work *task.LoadDatabase) {
-	index, err := guard.CallForValue(m.Database.LoadAppliedIndex)
-	if err != nil {
-		m.halt(fmt.Errorf("PersistentStateMachine.LoadAppliedIndex: %w", err))
-		return
+// readDatabase reads the label even if the index is unreadable, for CheckOwner.
+func (m *Machine) readDatabase() (index uint64, stored label, err error) {
+	m.hasReadDatabase = true
+	index, indexErr := guard.CallForValue(m.Database.LoadAppliedIndex)
+	if stored, err = m.loadLabel(); indexErr != nil {
+		err = fmt.Errorf("PersistentStateMachine.LoadAppliedIndex: %w", indexErr)
 	}
-	stored, err := m.loadLabel()
+	return index, stored, err
+}
+
+func (m *Machine) loadDatabase(work *task.LoadDatabase) {
+	index, stored, err := m.readDatabase()
 	if err != nil {
 		m.halt(err)
 		return

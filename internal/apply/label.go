@@ -67,6 +67,14 @@ func (m *Machine) storeLabel(lineage uint64) error {
 	return err
 }
 
+// CheckOwner returns an error if the database of a run that has ended is known to belong to another group or cluster.
+func (m *Machine) CheckOwner() error {
+	if !m.hasReadDatabase { // the run was only started to report a deletion
+		_, _, _ = m.readDatabase()
+	}
+	return m.ownerErr
+}
+
 // loadLabel returns the database's label, or zero if it has none. Another owner is an error, because a Restore could
 // overwrite that owner's last copy.
 func (m *Machine) loadLabel() (stored label, err error) {
@@ -77,13 +85,14 @@ func (m *Machine) loadLabel() (stored label, err error) {
 	if err != nil {
 		return label{}, fmt.Errorf("DatabaseLabeler.LoadLabel: %w", err)
 	}
+	m.ownerErr = nil
 	if text == "" {
 		return label{}, nil
 	}
 	numbers, isOwned := strings.CutPrefix(text, m.formatOwner()+lineageSeparator)
 	if !isOwned {
-		return label{}, fmt.Errorf("the database belongs to %s, expected %s; restart with the right database or an empty one",
-			text, m.formatOwner())
+		m.ownerErr = fmt.Errorf("the database belongs to %s, expected %s", text, m.formatOwner())
+		return label{}, fmt.Errorf("%w; restart with the right database or an empty one", m.ownerErr)
 	}
 	lineage, historyID, hasHistory := strings.Cut(numbers, historySeparator)
 	if stored.lineage, err = strconv.ParseUint(lineage, 10, 64); err == nil && hasHistory {

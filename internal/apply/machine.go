@@ -65,6 +65,9 @@ type Machine struct {
 	sessions   session.Table
 	checkpoint *checkpoint // see selectCheckpoint
 	openViews  sync.WaitGroup
+
+	hasReadDatabase bool
+	ownerErr        error // see CheckOwner
 }
 
 // maxUnreportedCalls bounds the Apply calls for which the loop waits before it learns of their progress.

@@ -106,13 +106,14 @@ func (d *Detector) GetConfirmation(now time.Duration) Confirmation {
 	switch {
 	case !d.isUnconfirmed:
 		return ConfirmationComplete
-	case !d.isDisputed() && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
+	case !d.IsDisputed() && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
 		return ConfirmationUnanswered
 	}
 	return ConfirmationPending
 }
 
-func (d *Detector) isDisputed() bool { return len(d.objectors) > 0 }
+// IsDisputed reports whether a voter has objected to this replica's state, and no majority has decided since.
+func (d *Detector) IsDisputed() bool { return len(d.objectors) > 0 }
 
 // TakeVerdict returns a new verdict on one of the replica's hashes. A dispute is reported after half an election timeout,
 // and a majority whenever it appears.
@@ -125,6 +126,7 @@ func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict
 		c := &d.checks[i]
 		switch checkVerdict := d.judgeCheck(c, voters); {
 		case checkVerdict == VerdictDiverged:
+			d.objectors = nil
 			return VerdictDiverged, d.settleChecks(c.index)
 		case checkVerdict == VerdictConfirmed:
 			d.isUnconfirmed = false

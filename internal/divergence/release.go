@@ -35,7 +35,7 @@ func (d *Detector) ReleaseSnapshots(neededIndex uint64, witnesses []wire.HostID,
 		d.neededSince = now
 		d.isRequested = true
 		d.requestedAt = 0
-	case d.isDisputed():
+	case d.IsDisputed():
 		// Further checks would only lengthen the backlog of a slow objector.
 		d.isRequested = d.isRequested ||
 			!slices.ContainsFunc(d.objectors, func(host wire.HostID) bool { return !d.hasReportSince(host, d.own.Index) })

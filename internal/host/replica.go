@@ -67,6 +67,9 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		host: h, machine: config.Machine, machineDone: make(chan struct{}), done: make(chan struct{}),
 	}
 	r.onDeleted = config.OnDeleted
+	if config.OnDeleted != nil && config.Extensions.Labeler != nil {
+		r.onDeleted = r.protectForeignDatabase(config.OnDeleted)
+	}
 	r.Handle.VoterCount = config.VoterCount
 	r.Handle.HasDatabase = config.Extensions.Database != nil
 	r.Handle.HasLabel = config.Extensions.Labeler != nil
@@ -83,6 +86,19 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		Counters: &h.JobCounters, Label: fmt.Sprintf("host %d group %d", h.config.HostID, config.ID),
 	})
 	return r
+}
+
+// protectForeignDatabase keeps onDeleted from erasing the data of another group or cluster.
+func (r *Replica) protectForeignDatabase(onDeleted func()) func() {
+	return func() {
+		if err := r.mailbox.Machine.CheckOwner(); err != nil {
+			r.host.Engine.Log(loop.LogRecord{
+				Level: slog.LevelError, Message: "not calling GroupConfig.OnDeleted", Group: r.Handle.ID, Err: err,
+			})
+			return
+		}
+		onDeleted()
+	}
 }
 
 // Stop is StopAndWait, but first takes a snapshot if the replica has none. A database gets one too, because no

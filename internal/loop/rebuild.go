@@ -64,9 +64,9 @@ func (r *replica) getCallError(haltErr error) error {
 	return haltErr
 }
 
-func (r *replica) acceptsSnapshots() bool {
-	return r.applier.haltErr == nil || r.machine.rebuild != nil
-}
+// acceptsSnapshots also holds if the state machine has halted, because the group may need this replica's log. A log that
+// conflicts with the leader's may be the only copy of committed entries, so it stays.
+func (r *replica) acceptsSnapshots() bool { return r.raft.GetHaltError() == nil }
 
 // handleSnapshotReceived is called when a snapshot at index from another replica has become durable.
 func (r *replica) handleSnapshotReceived(index uint64) {

@@ -15,6 +15,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	}
 	switch {
 	case !r.canStoreSnapshot(offered) || !r.acceptsSnapshots() || e.DiskFaulty || e.Now < r.snapshots.retryAt:
+	case r.declineOffer(offered):
 	case l.hasSpaceForSnapshot(r, offered):
 		r.snapshots.space.hasRefusedOffer = false
 		l.receiver.Enqueue(r.id, &r.raft, offered, source)

@@ -13,6 +13,8 @@ type machineState struct {
 	detector *divergence.Detector // nil unless the state machine has a hash
 	stream   streamRetention
 	rebuild  *rebuild // nil unless one is in progress
+
+	unappliedLog unappliedLog
 }
 
 func (l *Loop) startStateMachine(r *replica) {
@@ -31,6 +33,7 @@ func (l *Loop) maintainStateMachine(r *replica) {
 	if r.machine.detector != nil {
 		l.maintainHashChecks(r)
 	}
+	l.boundUnappliedLog(r)
 	if r.id == wire.CatalogGroup {
 		l.repairCatalogState(r)
 	}

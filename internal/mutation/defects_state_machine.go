@@ -22,5 +22,5 @@ var stateMachineDefects = []defect{
 	{"database of another lineage is resumed", "loop/database.go", "d.lineage == lineage ||", "true ||"},
 	{"hash verdict is not stored", "loop/divergence.go", "r.raft.SetDiverged(true)", ""},
 	{"hash check does not precede an offer", "raft/state_machine.go", "r.offers.withheldIndex == 0 ||", "true ||"},
-	{"hash dispute does not withhold a snapshot", "divergence/release.go", "case d.isDisputed():", "case false:"},
+	{"hash dispute does not withhold a snapshot", "divergence/release.go", "case d.IsDisputed():", "case false:"},
 }

@@ -1,0 +1,66 @@
+package loop
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/timing"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// blockedApplyTimeout is how long a state machine may stay at one entry before its log is compacted without it.
+const blockedApplyTimeout = 10 * timing.ET
+
+// unappliedLog bounds the log of a follower whose state machine has halted, cannot be restored or is blocked. Such a
+// replica takes no snapshot, so it stores its leader's instead. The state machine and its database stay as they are.
+type unappliedLog struct {
+	// appliedIndex has been the applied index, with later entries waiting, since appliedSince.
+	appliedIndex uint64
+	appliedSince time.Duration
+	// isRequested says that the replica's repair index is only there to shorten the log.
+	isRequested bool
+}
+
+func (l *Loop) boundUnappliedLog(r *replica) {
+	u := &r.machine.unappliedLog
+	if applied := r.raft.GetApplied(); applied != u.appliedIndex || applied >= r.raft.GetCommit() || u.appliedSince == 0 {
+		u.appliedIndex, u.appliedSince = applied, l.getRunningTime()
+	}
+	switch isDue := l.needsLeaderSnapshot(r); {
+	case isDue && !r.raft.NeedsRepair():
+		u.isRequested = true
+		r.raft.SetRepairIndex(r.raft.GetCommit())
+	case !isDue && u.isRequested:
+		u.isRequested = false
+		r.raft.SetRepairIndex(0) // a repair or a rebuild repeats its own request
+	}
+}
+
+func (l *Loop) needsLeaderSnapshot(r *replica) bool {
+	a, e := &r.applier, &l.environment
+	isBlocked := l.getRunningTime()-r.machine.unappliedLog.appliedSince >= blockedApplyTimeout.ToDuration(e.ElectionTimeout)
+	// A slow Restore would never catch up if each one were followed by another.
+	isStalled := a.haltErr != nil || a.err != nil || isBlocked && (!a.isRestoreRequired || e.Space.IsScarce)
+	// In a dispute this replica may be the one whose data is right.
+	isDisputed := r.machine.detector != nil && r.machine.detector.IsDisputed()
+	if !isStalled || isDisputed || r.raft.IsLeader() || !r.acceptsSnapshots() || r.machine.rebuild != nil ||
+		r.raft.GetCommit() <= r.raft.GetSnapshot().Position.Index {
+		return false
+	}
+	stateBytes := max(r.raft.GetSnapshot().Size, r.snapshots.stateBytes)
+	limitBytes := l.getOverdueLogBytes(stateBytes)
+	if e.Space.IsScarce {
+		limitBytes = min(limitBytes, max(stateBytes, uint64(l.config.Limits.AppendBytes)))
+	}
+	return uint64(r.countLogBytes()) > limitBytes
+}
+
+// declineOffer reports whether offered was requested to shorten the log, but is larger than that. A replica with a
+// database learns the size of the state only from an offer.
+func (r *replica) declineOffer(offered *wire.Snapshot) bool {
+	if !r.machine.unappliedLog.isRequested || r.machine.rebuild != nil || offered.Position.Index > r.raft.GetCommit() ||
+		offered.Size <= r.raft.GetSnapshot().Size+uint64(r.countLogBytes()) {
+		return false
+	}
+	r.snapshots.stateBytes = offered.Size
+	return true
+}
