@@ -52,6 +52,18 @@ type DatabaseLabeler interface {
 	StoreLabel(label string) error
 }
 
+// HistoryTagger is an optional interface of a [PersistentStateMachine]. Copies of a cluster, such as a drill, can have the
+// same labels and indexes. A tag identifies the entries themselves, so the host restores the database of another copy
+// instead of resuming it.
+type HistoryTagger interface {
+	// SetHistoryTag sets the tag that later calls of Apply, ApplyBatch and Restore store atomically with the applied
+	// index, outside the state that Snapshot and HashState cover. The tag has up to 30 arbitrary bytes.
+	SetHistoryTag(tag string)
+	// LoadHistoryTag returns the tag that was stored with the current applied index, or "" if a version without tags has
+	// stored that. An error halts this replica.
+	LoadHistoryTag() (string, error)
+}
+
 // StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
 // ten election timeouts while the state changes, after a restart or a Restore, and before one sends a snapshot.
 // A replica that differs from a majority of the voters halts with [ErrDiverged].
@@ -100,6 +112,7 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 	}
 	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
 		extensions.Database, extensions.Labeler = database, database
+		extensions.Tagger, _ = machine.(HistoryTagger)
 	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions

@@ -19,7 +19,7 @@ import (
 // first one stores a start key, and each one replaces the marker key of its predecessor by its own. Unless the stored
 // batches are a prefix of the written ones, the start key is missing or two markers exist.
 //
-// A marker's key is the start key and a serial number. Its value is the applied index of its batch.
+// A marker's key is the start key and a serial number. Its value is the applied index and the history tag of its batch.
 
 var errMissingBatch = errors.New("a batch is missing, although a later one is stored")
 
@@ -64,6 +64,14 @@ type marker struct {
 
 func (m marker) hasIndex(index uint64) bool {
 	return len(m.value) >= 8 && binary.BigEndian.Uint64(m.value) == index
+}
+
+// getTag returns "" unless the marker is that of the batch with index.
+func (m marker) getTag(index uint64) string {
+	if !m.hasIndex(index) {
+		return ""
+	}
+	return string(m.value[8:])
 }
 
 // verifyChain returns the group's marker, or errMissingBatch.

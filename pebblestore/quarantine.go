@@ -178,11 +178,12 @@ func (s *Store) copyGroup(source *pebble.DB) error {
 }
 
 func (s *Store) copyState(source *pebble.DB) error {
-	_, chainErr := verifyChain(source, &s.keys)
+	last, chainErr := verifyChain(source, &s.keys)
 	index, indexErr := readAppliedIndex(source, &s.keys)
 	if err := errors.Join(chainErr, indexErr); err != nil {
 		return err
 	}
+	s.SetHistoryTag(last.getTag(index))
 	state := view{Snapshot: source.NewSnapshot(), store: s, appliedIndex: index}
 	reader, writer := io.Pipe()
 	readResult := make(chan error)

@@ -20,6 +20,8 @@ type Store struct {
 	group    termraft.GroupID
 	keys     keySpace
 	batch    Batch
+	// historyTag goes into the markers of the next batches.
+	historyTag string
 
 	// readMutex keeps readers away from a half restored state.
 	readMutex sync.RWMutex
@@ -29,6 +31,7 @@ type Store struct {
 var (
 	_ termraft.BatchApplier           = (*Store)(nil)
 	_ termraft.PersistentStateMachine = (*Store)(nil)
+	_ termraft.HistoryTagger          = (*Store)(nil)
 )
 
 // NewStore returns the state machine of group. Only one store of a group may be running.
@@ -100,9 +103,10 @@ func (s *Store) Apply(entry termraft.Entry) any {
 
 func (s *Store) commitBatch(appliedIndex uint64) error {
 	changes := s.batch.changes
-	encoded := binary.BigEndian.AppendUint64(nil, appliedIndex)
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(s.historyTag)), appliedIndex)
 	return s.database.runWrite(func() error {
-		err := errors.Join(changes.Set(s.keys.index, encoded, nil), s.database.chains.extendChain(changes, s.group, &s.keys, encoded))
+		err := errors.Join(changes.Set(s.keys.index, encoded, nil),
+			s.database.chains.extendChain(changes, s.group, &s.keys, append(encoded, s.historyTag...)))
 		if err != nil {
 			return err
 		}
@@ -153,6 +157,16 @@ func (s *Store) LoadLabel() (string, error) {
 // StoreLabel implements [termraft.DatabaseLabeler].
 func (s *Store) StoreLabel(label string) error {
 	return s.database.runWrite(func() error { return s.database.pebble.Set(s.keys.label, []byte(label), pebble.NoSync) })
+}
+
+// SetHistoryTag implements [termraft.HistoryTagger].
+func (s *Store) SetHistoryTag(tag string) { s.historyTag = tag }
+
+// LoadHistoryTag implements [termraft.HistoryTagger].
+func (s *Store) LoadHistoryTag() (string, error) {
+	index, indexErr := readAppliedIndex(s.database.pebble, &s.keys)
+	last, chainErr := verifyChain(s.database.pebble, &s.keys)
+	return last.getTag(index), errors.Join(indexErr, chainErr)
 }
 
 // deleteKeys lets a later group with this id start empty.

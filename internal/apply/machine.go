@@ -29,6 +29,7 @@ type Extensions struct {
 	Database     Database
 	Hasher       Hasher
 	Labeler      Labeler
+	Tagger       Tagger
 }
 
 // Hasher is a state machine whose replicas can be compared.
@@ -68,6 +69,9 @@ type Machine struct {
 
 	hasReadDatabase bool
 	ownerErr        error // see CheckOwner
+	// termStart is the Tagger's current tag, and loadedTerm the term of the one that it had at the start.
+	termStart  wire.TermStart
+	loadedTerm uint64
 }
 
 // maxUnreportedCalls bounds the Apply calls for which the loop waits before it learns of their progress.
@@ -88,6 +92,9 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 		case item.Work != nil:
 			m.runWork(item.Work)
 		case m.haltErr != nil:
+		case m.isNewTerm(&item.Entry):
+			m.beginTerm(&item.Entry)
+			continue
 		case item.Entry.Index < m.resumeIndex:
 			m.replayEntry(&item.Entry)
 		case item.Entry.IsHashCheck():
@@ -145,7 +152,7 @@ func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count i
 	if m.BatchApplier == nil {
 		maxCount = min(maxCount, maxUnreportedCalls)
 	}
-	for count < maxCount && items[count].Work == nil && !items[count].Entry.IsHashCheck() {
+	for count < maxCount && items[count].Work == nil && !items[count].Entry.IsHashCheck() && !m.isNewTerm(&items[count].Entry) {
 		count++
 	}
 	guard.Run(func() error {

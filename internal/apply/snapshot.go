@@ -100,6 +100,11 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 		m.halt(err)
 		return err
 	}
+	if !work.KeepsState || work.TermStart.ID != 0 { // otherwise the database's own tag may still apply
+		if err := m.setTag(work.TermStart); err != nil {
+			return err
+		}
+	}
 	if work.KeepsState {
 		return nil
 	}

@@ -42,8 +42,17 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
 		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
 	}
+	if r.isDatabaseOfLog() && r.contradictsTag(work) {
+		r.machine.database.history = task.HistoryForeign
+	}
 	r.recordDatabaseLoss()
 	l.markDirty(r)
+}
+
+// contradictsTag reports whether the database has applied entries of another copy of the cluster.
+func (r *replica) contradictsTag(work *task.LoadDatabase) bool {
+	return work.Tag.Position.Term != 0 && (r.raft.ContradictsState(work.Tag, work.AppliedIndex) ||
+		work.LoggedStart.ID != 0 && work.LoggedStart != work.Tag)
 }
 
 // canResumeDatabase reports whether the database holds a state of this log that includes the stored snapshot's.
@@ -173,7 +182,7 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	if !l.canCompact(r, s.compactIndex) {
 		limitBytes = max(limitBytes, l.getOverdueLogBytes(s.stateBytes))
 	}
-	if r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
+	if limitBytes > 0 && r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
 		return true
 	}
 	s.compactIndex = r.raft.GetSnapshot().Position.Index // the member needs a snapshot, and so none of these entries

@@ -32,7 +32,9 @@ func (l *Loop) startRestore(r *replica) {
 	default:
 		l.setReplayChunkSize(r, int(min(snapshot.Size, uint64(l.config.Limits.AppendBytes)))) // about the reader's buffer
 		l.dispatchItem(r, task.ApplyItem{
-			Work: &task.Restore{Group: r.group, Snapshot: *snapshot, KeepsState: keepsState},
+			Work: &task.Restore{
+				Group: r.group, Snapshot: *snapshot, KeepsState: keepsState, TermStart: r.raft.GetTermStart(snapshot.Position.Term),
+			},
 		})
 	}
 }
@@ -44,7 +46,7 @@ func (r *replica) newMissingStateError() error {
 	case !r.applier.hasDatabase:
 		return errors.New("the state is in a database, but the state machine is no PersistentStateMachine" + remedy)
 	case r.machine.database.history == task.HistoryForeign:
-		return fmt.Errorf("the database has applied index %d, and its label is from another copy of this cluster%s", index, remedy)
+		return fmt.Errorf("the database has applied index %d, and is from another copy of this cluster%s", index, remedy)
 	case index < commandIndex && r.isDatabaseOfLog():
 		return fmt.Errorf("the database has applied index %d, but had synced index %d%s", index, commandIndex, remedy)
 	}

@@ -32,7 +32,9 @@ type Restore struct {
 	Snapshot wire.Snapshot
 	// KeepsState restores only the sessions, because the state machine's database has the snapshot's commands.
 	KeepsState bool
-	Err        error
+	// TermStart is that of the snapshot's last term, or zero if it is unknown.
+	TermStart wire.TermStart
+	Err       error
 }
 
 // LoadDatabase asks a state machine for the AppliedIndex of its database. After an error, Halted is posted instead.
@@ -44,6 +46,9 @@ type LoadDatabase struct {
 	// Lineage is that of the database's label, or zero if it has none.
 	Lineage uint64
 	History HistoryMatch
+	// Tag is the term start that the database has stored with its index, and LoggedStart the one that the durable log has
+	// at that position. Each may be zero.
+	Tag, LoggedStart wire.TermStart
 }
 
 // HistoryMatch relates the history id in a database's label to the host's.

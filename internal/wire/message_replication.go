@@ -12,6 +12,14 @@ type TermStart struct {
 
 const minTermStartBytes = 10
 
+// GetTermStart returns the start that e records, if it is the first entry of its term and has an id.
+func (e *Entry) GetTermStart() (start TermStart, isStart bool) {
+	if e.Kind != EntryNoop || e.Origin.Boot == 0 || e.Origin.Sequence != 0 {
+		return start, false
+	}
+	return TermStart{Position: e.Position(), ID: uint64(e.Origin.Boot)}, true
+}
+
 func appendTermStarts(buffer []byte, starts []TermStart) []byte {
 	buffer = AppendUvarint(buffer, uint64(len(starts)))
 	for _, start := range starts {

@@ -1,0 +1,29 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// GetTermStart returns the start of term, or zero if the replica does not know it.
+func (r *Replica) GetTermStart(term uint64) wire.TermStart {
+	if i, isKnown := r.findTermStart(term); isKnown {
+		return r.termStarts[i]
+	}
+	return wire.TermStart{}
+}
+
+// ContradictsState reports whether this log is known to differ from one in which the term of start began there, and
+// lasted at least until appliedIndex. If only that term is known, the index and the id of start are zero.
+func (r *Replica) ContradictsState(start wire.TermStart, appliedIndex uint64) bool {
+	l := &r.log
+	last := wire.Position{Index: max(appliedIndex, start.Position.Index), Term: start.Position.Term}
+	if last.Index >= l.base.Index && last.Index <= l.last && !l.contains(last) {
+		return true
+	}
+	return slices.ContainsFunc(r.termStarts, func(known wire.TermStart) bool {
+		return known.Position.Term == last.Term && start.ID != 0 && known != start ||
+			known.Position.Term > last.Term && known.Position.Index <= last.Index
+	})
+}
