@@ -253,6 +253,7 @@ type GroupConfig struct {
 	//
 	// A deletion stays recorded until then, also across a crash, which may repeat the call. If the group has not run
 	// since [Open], the host asks [Config].OnUnknownGroup for it. Otherwise its next run stops at once, and makes the call.
+	// There is no call for a [PersistentStateMachine] whose database has the label of another group or cluster.
 	OnDeleted func()
 }
 

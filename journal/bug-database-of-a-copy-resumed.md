@@ -1,0 +1,28 @@
+# The database of a drill was resumed beside the original's log
+
+The journal admitted it, and a model that reran such limits showed four ways: a drill before the finalization, one at the same
+addresses, a second move, and a replaced end of the log. The host served the drill's writes, and lacked acknowledged ones.
+
+## Cause
+
+A history id describes where a directory has run, and not what its log holds. In these cases the labels were equal or acceptable.
+
+## Fix
+
+A `HistoryTagger` stores, with its applied index, the first index, the number and the random id of that entry's term. Every copy of a
+cluster elects its own leaders, so that identifies the entries. The host compares it with its log before it resumes the database, also
+as a sole voter. If a leader later replaces entries that the database claims, the replica halts before it serves.
+
+| Option | Result |
+|---|---|
+| The id in the label | Rejected on paper. Both earlier releases halt at a label that they cannot parse, which would break a rollback. Each election would also cost a sync |
+| A hash of the entries in `pebblestore`, as `StateHasher` | Rejected on paper. It needs other voters, and reads precede the check |
+| Compare during the replay only | Rejected on paper. The applied index would have to go back for the restore |
+
+**Cost.** Up to 30 bytes in each batch, and one read of the log at each start.
+
+**What remains.** Another database must implement the interface. One that an earlier release has written last has no tag. If the
+log has compacted that term's start and stored no id for it, only the term's number is compared, as far as it is known.
+
+**Tests.** `TestDatabaseOfACopyWithTheSameLabelIsRestored`, `TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn`. With tags added to
+its databases for one run, the simulator refused no correct database in 1,200 seeds.

@@ -1,0 +1,26 @@
+# A slow hash let a diverged leader's snapshot spread
+
+Found by a model that reran the limits which the documents admitted. With a `HashState` of 1.2 election timeouts on the correct
+follower, the leader copied its wrong state to the third voter, and the correct replica halted. Before the finalization of an
+upgrade, `WaitReady` passed although a voter had objected.
+
+## Cause
+
+The detector kept only the latest check, ignored an objection after half an election timeout, and took silence in the next check for
+its withdrawal.
+
+## Fix
+
+It keeps up to 16 open checks, and judges each when its hashes arrive. An objection stands until a majority decides, or its voter
+agrees, leaves or asks for a snapshot. If the caught-up voters can commit a check, the snapshot waits for their hashes.
+
+Waiting for them without a bound was rejected on paper: a halted voter never answers, and the leader cannot tell it from a slow one.
+The bound is the check interval, which a hash must beat anyway to keep up.
+
+**Cost.** Beside a halted voter, another replica gets its snapshot up to 10 election timeouts later. The group commits meanwhile.
+
+**What remains.** A wrong state is still copied if no other voter answers in that time, or if the group needs the receiver to commit.
+A restart of the leader forgets an objection until the next check.
+
+**Tests.** `TestDivergedLeaderSendsNoSnapshotWhileAHashIsSlow`, `TestLateObjectionKeepsARestoredStateUnconfirmed`,
+`TestSlowReplicaIsJudgedByAnEarlierCheck`. `TestSnapshotIsSentAlthoughAHaltedVoterSendsNoHash` checks the bound.
