@@ -3,9 +3,11 @@ package termraft
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/internal/host"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -87,6 +89,19 @@ func (h *Host) DeleteGroup(ctx context.Context, id GroupID) error {
 	}
 	isOutcomeUnknown, err := h.core.DeleteGroup(ctx, wire.GroupID(id))
 	return wrapDeletionError(id, isOutcomeUnknown, err)
+}
+
+// DeleteStoppedIfRemoved is [Host.DeleteGroup] for a replica that is not running and has learned that it was removed, such
+// as one that [Config].OnUnknownGroup has not started after a restart. For any other it returns false, and changes nothing.
+func (h *Host) DeleteStoppedIfRemoved(ctx context.Context, id GroupID) (isDeleted bool, err error) {
+	if err := cmp.Or(ctx.Err(), checkGroupID(id)); err != nil {
+		return false, wrapDeletionError(id, false, err)
+	}
+	isOutcomeUnknown, err := h.core.DeleteStoppedIfRemoved(ctx, wire.GroupID(id))
+	if errors.Is(err, loop.ErrNotRemoved) {
+		return false, nil
+	}
+	return err == nil, wrapDeletionError(id, isOutcomeUnknown, err)
 }
 
 // DeleteIfRemoved is [Host.DeleteGroup] for a replica whose [Status].Removed is set. It fails, and changes nothing, if

@@ -20,6 +20,8 @@ const (
 	completionInterval   = 50 * time.Millisecond
 )
 
+var errNotRemoved = errors.New("may still be a member; remove it first, or set force")
+
 var errIncomplete = errors.New("the change is committed and has not completed; " +
 	"a new member must be running, and every member needs its address")
 
@@ -47,6 +49,10 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	}
 	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
 	changeTargets(targets, func(t *target) error { return h.changeGroup(ctx, c, t) })
+	// "groups=all" selects every stopped replica for a deletion, since only the attempt shows whether it is removed.
+	targets = slices.DeleteFunc(targets, func(t *target) bool {
+		return c.isAllGroups && t.group == nil && errors.Is(t.err, errNotRemoved)
+	})
 	if c.shouldWait {
 		incomplete := slices.Clone(targets)
 		_ = waitUntil(ctx, completionInterval, func() bool { // a timeout leaves targets in incomplete
@@ -156,6 +162,9 @@ func (h *handler) selectTargets(c *change) (targets []*target, err error) {
 				targets = append(targets, &target{id: group.ID(), group: group})
 			}
 		}
+		if c.action == ActionDeleteGroup {
+			targets = append(targets, h.listStoppedTargets()...)
+		}
 		return targets, nil
 	case c.action != ActionDeleteGroup:
 		return h.findGroups(c.groups)
@@ -169,6 +178,15 @@ func (h *handler) selectTargets(c *change) (targets []*target, err error) {
 		targets = append(targets, &target{id: id, group: group})
 	}
 	return targets, nil
+}
+
+func (h *handler) listStoppedTargets() (targets []*target) {
+	for _, id := range h.host.StoredGroups() {
+		if _, isRunning := h.host.Group(id); !isRunning {
+			targets = append(targets, &target{id: id})
+		}
+	}
+	return targets
 }
 
 // isApplicable reports whether "groups=all" includes the group.
@@ -213,6 +231,20 @@ func (c *change) isComplete(status *termraft.Status, self termraft.HostID) bool 
 	return !isMember && (c.action == ActionRemoveMember || isReplaced) && !status.ChangingMembers
 }
 
+func (h *handler) deleteGroup(ctx context.Context, c *change, t *target) error {
+	switch {
+	case c.force:
+		return h.host.DeleteGroup(ctx, t.id)
+	case t.group == nil:
+		if isDeleted, err := h.host.DeleteStoppedIfRemoved(ctx, t.id); isDeleted || err != nil {
+			return err
+		}
+	case t.group.Status().Removed:
+		return t.group.DeleteIfRemoved(ctx)
+	}
+	return fmt.Errorf("host %d %w", h.host.ID(), errNotRemoved)
+}
+
 func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err error) {
 	switch c.action {
 	case ActionTransfer:
@@ -236,13 +268,7 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 		_, err = t.group.Snapshot(ctx)
 		return err
 	default:
-		if c.force {
-			return h.host.DeleteGroup(ctx, t.id)
-		}
-		if t.group == nil || !t.group.Status().Removed {
-			return fmt.Errorf("host %d may still be a member; remove it first, or set force", h.host.ID())
-		}
-		return t.group.DeleteIfRemoved(ctx)
+		return h.deleteGroup(ctx, c, t)
 	}
 	// A host that removes itself can learn of its removal before it has applied the change. And "groups=all" can select a
 	// replica that has yet to learn that a request to another host has replaced it.

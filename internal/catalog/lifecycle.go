@@ -34,6 +34,9 @@ type replicaFacts struct {
 	record   *GroupRecord
 	// isRecordConfirmed says that record arrived removalTimeouts after hasLeftGroup became true, or later.
 	isRecordConfirmed bool
+	// wasListedBefore says that an earlier generation of record has listed the host during this run of the replica.
+	// startsGroups is HostSettings.StartsGroups.
+	wasListedBefore, startsGroups bool
 	// contact is the role of the peer whose message for the stopped replica has caused the decision, if any.
 	contact loop.ContactKind
 }
@@ -60,6 +63,10 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 	case f.contact != loop.NoContact:
 		return replicaStart // a membership change does not wait for the catalog
 	case isUnused && record.hasWithdrawnFrom(f.self):
+		return replicaStop
+	case f.hasOutlivedGroup() && !f.isRecordConfirmed:
+		return replicaConfirmRecord
+	case f.hasOutlivedGroup():
 		return replicaStop
 	case f.hasMovedAway() && hasLeftGroup(summary) && !f.isRecordConfirmed:
 		return replicaConfirmRecord
@@ -103,6 +110,19 @@ func (f *replicaFacts) hasMovedAway() bool {
 	}
 	// A removed replica's log may end in a later membership that never committed. Only the loop can tell.
 	return latest.Lineage == record.Lineage && (f.summary.IsRemoved || !latest.Position.IsNewerThan(record.getPosition()))
+}
+
+// hasOutlivedGroup reports whether an empty replica runs, without a leader, for a group that has been destroyed. One
+// with InitialVoters stays for the next group with that id.
+func (f *replicaFacts) hasOutlivedGroup() bool {
+	summary, record := f.summary, f.record
+	if summary.Group == nil || summary.Latest != nil || len(summary.Group.InitialVoters) > 0 || !hasLeftGroup(summary) ||
+		len(record.DestroyedLineages) == 0 || !record.hasWithdrawnFrom(f.self) || record.needsHost(f.self) {
+		return false
+	}
+	// The replica may have found a successor that is adding the host, whose leader then has to start it again.
+	hasFoundPredecessor := record.State == GroupDestroyed || f.startsGroups && !slices.Contains(record.FormerOthers, f.self)
+	return f.wasListedBefore || summary.HasFoundGroup && hasFoundPredecessor
 }
 
 // isWaitingToJoin reports whether nothing shows that the host has ever been a member. The program may then have started

@@ -84,10 +84,19 @@ func (a *Agent) RecommissionHost(host wire.HostID) *Call {
 // pollDelayPerRecord slows the polls of a call whose answers are large.
 const pollDelayPerRecord = 100 * time.Microsecond
 
+// firstConditionTimeouts is the time, in election timeouts, for which a decommission waits until a starting host has
+// reported its disk space. If that host has failed, the decommission begins, and makes no move to it.
+const firstConditionTimeouts = 4
+
+func isAwaitingCondition(record HostRecord) bool {
+	host := record.DescribeForPlanner()
+	return record.IsStarting && host.IsDestination()
+}
+
 // DecommissionHost begins the moves of host's replicas, and then its permanent exclusion. It changes nothing if some
 // replica could not move.
 func (a *Agent) DecommissionHost(host wire.HostID) *Call {
-	var failAt time.Duration
+	var failAt, beginAt time.Duration
 	var firstVersion uint64
 	return a.startCall(&Call{
 		query: query{AllHosts: true, GroupsOf: []wire.HostID{host}},
@@ -95,6 +104,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			firstVersion = cmp.Or(firstVersion, received.Version)
 			// The report of a removal, or the registration of a new host, may be on its way.
 			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
+			beginAt = cmp.Or(beginAt, a.now+firstConditionTimeouts*a.config.ElectionTimeout)
 			groups := slices.DeleteFunc(slices.Clone(received.Groups), func(r *GroupRecord) bool { return !r.needsHost(host) })
 			obstacle := cmp.Or(a.describeFillForDecommission(), findDecommissionObstacle(host, BuildView(received.Hosts, groups)))
 			call.Err = cmp.Or(obstacle, a.describeDecommissionWait(host, len(groups)))
@@ -107,6 +117,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			case !record.IsLeaving && record.LeavingVersion > firstVersion:
 				call.finish(fmt.Errorf("%w: another call has canceled the decommission", request.ErrInvalidChange))
 			case record.IsLeaving && len(groups) > 0:
+			case obstacle == nil && slices.ContainsFunc(received.Hosts, isAwaitingCondition) && a.now < beginAt:
 			case obstacle == nil:
 				call.action = &action{Kind: actionDecommission, Host: host, Since: received.Version}
 				if !call.hasSentChange {

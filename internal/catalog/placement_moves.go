@@ -175,7 +175,8 @@ func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts) bool {
 	if move.Reason == placement.ReasonRegroup {
 		limit /= regroupLimitDivisor
 	}
-	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit
+	// A starting host has not reported its disk space, which the plan takes for unlimited.
+	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit && !findHost(a.placementJob.records.hosts, move.Add).IsStarting
 	isFree := move.Remove == 0 || move.Reason == placement.ReasonCancel || a.placementJob.monitor.isSilent(move.Remove)
 	return canAdd && (isFree || counts.outgoing[move.Remove] < sourceLimitFactor*limit)
 }

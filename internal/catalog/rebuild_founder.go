@@ -195,10 +195,18 @@ type recordImport struct {
 }
 
 // listCreatedGroups replaces the import in a catalog that older hosts may join, which could not apply one. Reports of
-// tombstones tell every release that the groups have existed, so that none is created again, empty.
+// tombstones tell every release that the groups have existed, so that none is created again, empty. Reports of the
+// destroyed lineages keep those from returning.
 func (r *recordImport) listCreatedGroups() (reports []report) {
 	for _, record := range r.Groups {
-		if record.State == GroupCreated {
+		for _, lineage := range record.DestroyedLineages {
+			reports = append(reports, report{Group: record.ID, Members: Members{Lineage: lineage, Term: record.Term}, IsDestroyed: true})
+		}
+		switch {
+		case record.State != GroupCreated:
+		case len(record.DestroyedLineages) > 0: // a tombstone does not replace the record of a destruction
+			reports = append(reports, report{Group: record.ID, Members: record.Members})
+		default:
 			reports = append(reports, report{Group: record.ID})
 		}
 	}

@@ -19,6 +19,9 @@ func (a *Agent) reconcileReplica(r *replica) {
 	if !a.host.IsVerified {
 		return // the disk may have been rolled back
 	}
+	if r.summary.Group != nil && r.isListed(a.self) {
+		r.listingRecord = r.record
+	}
 	if r.isDeleted() {
 		a.replicas.deletedCount++
 	}
@@ -75,6 +78,8 @@ func (a *Agent) collectFacts(r *replica) replicaFacts {
 	return replicaFacts{
 		self: a.self, summary: &r.summary, isStored: r.isStored, record: cmp.Or(r.record, &absentRecord),
 		isRecordConfirmed: r.leftAt != 0 && r.recordAt >= a.getConfirmationTime(r),
+		wasListedBefore:   r.listingRecord != nil && r.record != nil && r.record.Generation > r.listingRecord.Generation,
+		startsGroups:      a.config.Settings.StartsGroups,
 	}
 }
 

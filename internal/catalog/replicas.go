@@ -18,6 +18,8 @@ type replica struct {
 	summary  loop.ReplicaSummary
 	isStored bool
 	record   *GroupRecord // nil if the catalog has not sent one
+	// listingRecord is the last record that has listed this host during the current run of the replica, or nil.
+	listingRecord *GroupRecord
 	// reported is the membership, or tombstoneMembership, that the catalog has last been told. sent is the one in the
 	// current exchange.
 	reported, sent *wire.Membership
@@ -80,6 +82,7 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 	r := a.ensureReplica(summary.ID)
 	if summary.Group != r.summary.Group {
 		r.startedAt = a.now
+		r.listingRecord = nil
 	}
 	if summary.Group != r.summary.Group || (summary.Latest == nil) != (r.summary.Latest == nil) {
 		r.hint = raft.Hint{}
@@ -239,6 +242,7 @@ func (a *Agent) forgetRecords() {
 	a.expandTombstones()
 	for _, r := range a.replicas.list {
 		r.record = nil
+		r.listingRecord = nil // the generations of two catalogs are not comparable
 		r.reported = nil
 		r.sentEnrollment = nil
 	}

@@ -146,7 +146,12 @@ func (h *Host) waitForDeletionReports(timeout time.Duration) error {
 // DeleteGroup deletes the data of group id, which must not be running, and waits until the program has been told. If it
 // fails, isOutcomeUnknown says that the deletion has begun.
 func (h *Host) DeleteGroup(ctx context.Context, id wire.GroupID) (isOutcomeUnknown bool, err error) {
-	return h.waitForDeletion(ctx, id, h.postDeletion(id))
+	return h.waitForDeletion(ctx, id, h.postDeletion(id, false))
+}
+
+// DeleteStoppedIfRemoved is DeleteGroup for a stopped replica that is removed. For any other it returns loop.ErrNotRemoved.
+func (h *Host) DeleteStoppedIfRemoved(ctx context.Context, id wire.GroupID) (isOutcomeUnknown bool, err error) {
+	return h.waitForDeletion(ctx, id, h.postDeletion(id, true))
 }
 
 // DeleteIfRemoved is Host.DeleteGroup for this run of a replica, which must be running and removed.
@@ -176,14 +181,16 @@ func (h *Host) waitForDeletion(ctx context.Context, id wire.GroupID, call *reque
 	return err != nil, err
 }
 
-func (h *Host) postDeletion(id wire.GroupID) *request.Request {
+func (h *Host) postDeletion(id wire.GroupID, isOnlyIfRemoved bool) *request.Request {
 	call := &request.Request{}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	switch entry := cmp.Or(h.groups[id], &groupEntry{}); {
+	case entry.run != nil && isOnlyIfRemoved:
+		call.Abort(loop.ErrNotRemoved)
 	case entry.run != nil:
 		call.Abort(fmt.Errorf("group %d was started again", id))
-	case h.isClosed.Load() || !h.Engine.PostCommand(loop.DeleteGroup{ID: id, Request: call}):
+	case h.isClosed.Load() || !h.Engine.PostCommand(loop.DeleteGroup{ID: id, Request: call, IsOnlyIfRemoved: isOnlyIfRemoved}):
 		call.Abort(request.ErrClosed)
 	}
 	return call

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,10 +14,19 @@ import (
 type DeleteGroup struct {
 	ID      wire.GroupID
 	Request *request.Request
+	// IsOnlyIfRemoved keeps a replica that does not know that it was removed, and ends Request with ErrNotRemoved.
+	IsOnlyIfRemoved bool
 }
+
+// ErrNotRemoved says that a conditional DeleteGroup has kept the replica.
+var ErrNotRemoved = errors.New("the replica is not removed")
 
 func (event DeleteGroup) handle(l *Loop) {
 	r := l.findReplica(event.ID)
+	if event.IsOnlyIfRemoved && (r == nil || r.isTombstone() || !r.raft.IsRemoved()) {
+		event.Request.Abort(ErrNotRemoved)
+		return
+	}
 	if r == nil {
 		event.Request.Abort(fmt.Errorf("group %d is not stored on this host", event.ID))
 		return

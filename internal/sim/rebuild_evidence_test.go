@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
 // The destruction is the last command of the catalog, so no later entry has stored its commit index.
@@ -34,5 +36,27 @@ func TestOverlappingRebuildsFoundOneCatalog(t *testing.T) {
 		count := s.report.Counts["catalog founded"]
 		s.require(count == 1, "the hosts have founded %d catalogs, expected 1", count)
 		s.emptyLostHosts()
+	})
+}
+
+// The catalog's only voter can never load its snapshot, so its replica is neither a copy nor a majority.
+func TestRebuildReplacesASoleVoterWithACorruptSnapshot(t *testing.T) {
+	settings := getScriptSettings(1)
+	settings.inlineBytes = 1
+	runScript(t, settings, 2, func(s *script) {
+		h := s.getHost(1)
+		r := h.getReplica(s.catalog)
+		s.waitForSuccess(r.submit(r.newCall(request.KindSnapshot)))
+		s.runFor(8 * electionTimeout)
+		h.hasForgotten, h.hasFlippedBit = true, true
+		for _, file := range listFiles(h.disk.memory, dataDirectory+"/snapshots") {
+			if strings.Contains(file, "snapshot-0-") {
+				s.require(h.disk.memory.FlipBit(file, 0) == nil, "cannot flip bit 0 of %s", file)
+			}
+		}
+		h.restart(false, 0)
+		s.runFor(electionTimeout)
+		s.require(h.getReplica(s.catalog).hasDamagedSnapshot, "expected host 1 to fail its restore")
+		s.requireRebuild(1)
 	})
 }

@@ -1,0 +1,78 @@
+package termraft_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+func TestEmptyReplicaOfALostGroupEndsWithItsDestruction(t *testing.T) {
+	runDeletionTest(t, func(c *deletionFixture) {
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		c.expectDeleted(1)
+		c.createGroup(1, 1, 3)
+		c.wipeHosts(3)
+		c.startHosts(3)
+		c.waitWithin(recoveryBound, "host 3 runs an empty replica", func() bool { return len(c.hosts[3].Groups()) == 1 })
+		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
+		c.expectDeleted(2)
+	})
+}
+
+// Host 8 misses the destruction, and asks the emptied host 7 for its vote.
+func TestOutdatedMemberLeavesNoEmptyReplicaOnAnotherHost(t *testing.T) {
+	runEmptyDeployment(t, 8, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.deployGroups(nil)
+		c.createGroup(1, 1, 6, 7, 8)
+		c.commitCommand(8, 1, "first")
+		c.partitionHosts(listHosts(1, 6), []hostID{8})
+		c.wipeHosts(7)
+		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
+		c.checkError(c.requestGroup(1, 1, 1, 2, 3))
+		c.startHosts(7)
+		c.waitWithin(2*recoveryBound, "host 8 has started a replica on host 7", func() bool { return len(c.hosts[7].Groups()) == 1 })
+		time.Sleep(electionTimeout)
+		c.stopHosts(8)
+		time.Sleep(2 * recoveryBound)
+		expectEqual(c.T, "the number of replicas on host 7", len(c.hosts[7].Groups()), 0)
+	})
+}
+
+func TestStoppedReplicaIsDeletedOnlyIfItIsRemoved(t *testing.T) {
+	runDeletionTest(t, func(c *deletionFixture) {
+		c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 3))
+		time.Sleep(recoveryBound)
+		c.restartHosts(3)
+		c.checkError(c.getGroup(2, 1).Stop(c.newContext()))
+		for host, expected := range map[hostID]bool{1: false, 2: false, 3: true} {
+			isDeleted, err := c.hosts[host].DeleteStoppedIfRemoved(c.newContext(), 1)
+			c.checkError(err)
+			expectEqual(c.T, fmt.Sprint("isDeleted on host ", host), isDeleted, expected)
+		}
+		c.expectDeleted(1)
+		expectEqual(c.T, "the groups of host 2", fmt.Sprint(c.hosts[2].StoredGroups()), "[1]")
+	})
+}
+
+func TestRebuiltCatalogKeepsDestroyedIDsBeforeTheUpgradeIsFinalized(t *testing.T) {
+	lostHosts := listHosts(3, 5)
+	runDeployment(t, 5, placement{1: listHosts(1, 3), 2: {1, 2}, 3: {1, 2}, 4: lostHosts}, func(original *directoryCluster) {
+		c := original.startUnfinalizedCluster(original.takeBackup(1, termraft.BackupOptions{}))
+		for id := groupID(2); id <= 4; id++ {
+			c.checkError(c.hosts[1].DestroyGroup(c.newContext(), id))
+		}
+		c.waitForDeletion(3, 1, 2)
+		c.startGroup(1, 3, nil)
+		c.checkError(c.requestGroup(1, 3, 1))
+		time.Sleep(electionTimeout)
+		c.wipeHosts(lostHosts...)
+		c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), lostHosts...))
+		c.startHosts(lostHosts...)
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(1).Groups), "[{1 [1 2 3] [] 0} {3 [1] [] 0}]")
+		c.commitCommand(1, 3, "first")
+	})
+}
