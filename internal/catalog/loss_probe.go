@@ -20,27 +20,49 @@ type probeRequest struct {
 type lossProbe struct {
 	survey        survey
 	recordVersion uint64
+	advancedAt    time.Duration
 }
 
 // lossProbeTimeouts is the duration of a lossProbe, in election timeouts. A witness may have to look the address up.
 const lossProbeTimeouts = 2
 
-// advanceLossProbe probes the host of record. It starts again if the record has changed, as a registration does.
+// advanceLossProbe probes the host of record. It starts again if the record has changed, as a registration does, or
+// if the catalog has not answered for an election timeout, during which nobody was asked.
 func (a *Agent) advanceLossProbe(p *lossProbe, record *HostRecord) (isRunning, isComplete bool) {
-	if p.survey.firstID == 0 || p.recordVersion != record.Version {
+	if p.survey.firstID == 0 || p.recordVersion != record.Version || a.now > p.advancedAt+a.config.ElectionTimeout {
 		*p = lossProbe{survey: survey{firstID: a.surveys.lastID + 1, startedAt: a.now}, recordVersion: record.Version}
 	}
+	p.advancedAt = a.now
 	witnesses := slices.Concat(selectContacts(a.stored.KnownHosts.listHosts(), record.ID), a.stored.Catalog.Voters)
 	witnesses = slices.DeleteFunc(sortHosts(append(witnesses, a.self)), func(host wire.HostID) bool {
 		return host == record.ID || a.registry.IsDecommissioned(host)
 	})
 	a.advanceSurvey(&p.survey, witnesses, surveyRequest{Probe: &probeRequest{Host: record.ID, Age: a.now - p.survey.startedAt}})
-	return a.getContact(record.ID).witnessedID >= p.survey.firstID, a.hasWaitedSince(p.survey.startedAt, lossProbeTimeouts)
+	c := a.getContact(record.ID)
+	return c.witnessedID >= p.survey.firstID || c.hasRunWithDataSince(p.survey.startedAt), a.hasWaitedSince(p.survey.startedAt, lossProbeTimeouts)
+}
+
+func (c *contact) hasRunWithDataSince(start time.Duration) bool {
+	return c.heardAt > start && c.incarnation != 0 && !c.isNew
+}
+
+// withdrawLossDeclarations follows a failed attempt. A repetition could commit once the host has returned, even with its
+// vote, so the call decides again after the next answer.
+func (a *Agent) withdrawLossDeclarations() {
+	if a.client.current == nil {
+		return
+	}
+	for _, call := range a.client.current.calls {
+		if call.action != nil && call.action.Kind == actionDeclareLost {
+			call.action = nil
+			a.abandonExchange()
+		}
+	}
 }
 
 // answerProbe returns surveyAnswer.RunningHost. The answer to this host's own probe counts for the next request.
 func (a *Agent) answerProbe(request *probeRequest) wire.HostID {
-	if c := a.getContact(request.Host); c.heardAt > a.now-request.Age && c.incarnation != 0 && !c.isNew {
+	if a.getContact(request.Host).hasRunWithDataSince(a.now - request.Age) {
 		return request.Host
 	}
 	if request.Age == 0 {

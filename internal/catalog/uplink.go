@@ -127,6 +127,7 @@ func (a *Agent) failAttempt(failure serverFailure) {
 	u.server = 0
 	u.wait = nil
 	u.failureCount++
+	a.withdrawLossDeclarations()
 }
 
 // handleServerFailure ends the attempt, if host has it.

@@ -63,3 +63,22 @@ func TestFinalizeUpgradeWaitsForAHostThatMayHaveBeenRolledBack(t *testing.T) {
 		c.finalizeUpgrade(transport.ProtocolVersion + 1)
 	})
 }
+
+// The catalog loses its majority during the probe or at its end, and regains it with the host in question.
+func TestDeclareHostLostRefusesAHostThatReturnsWhileItWaits(t *testing.T) {
+	variants := map[string]time.Duration{"early": electionTimeout / 2, "late": 2*electionTimeout - time.Millisecond}
+	runVariants(t, variants, func(t *testing.T, delay time.Duration) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.stopHosts(3)
+			time.Sleep(recoveryBound)
+			result, caller, ctx := make(chan error, 1), c.hosts[1], newTimeout(c.T, time.Minute)
+			go func() { result <- caller.DeclareHostLost(ctx, 3) }()
+			time.Sleep(delay)
+			c.stopHosts(2)
+			time.Sleep(recoveryBound)
+			c.startHosts(3)
+			expectMessage(c.T, <-result, "host 3 is running")
+			c.waitForVoters(1, 3)
+		})
+	})
+}
