@@ -28,6 +28,16 @@ type probeResult struct {
 
 func (r *probeResult) isServing() bool { return r.err == nil && r.Cause == "" }
 
+// isSupersededBy reports whether the group has continued on the host of other, in a lineage that r cannot join. r may then
+// have the only copy of its entries. It need not have halted, since the fence of a recovery takes its vote first.
+func (r *probeResult) isSupersededBy(other *probeResult) bool {
+	if r.err != nil || r.isServing() || r.IsUnreadable || other.err != nil || !r.Membership.HasHost(r.host) {
+		return false
+	}
+	lineage := other.Membership.Lineage
+	return other.isServing() && lineage != r.Membership.Lineage || other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
+}
+
 func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.HostID) probeResult {
 	result := probeResult{host: host}
 	if _, isSilent := g.silentHosts.Load(host); isSilent {
@@ -75,6 +85,10 @@ func (g *Gatherer) findSource(ctx context.Context, group *Group, failedHosts []w
 	for len(results) < len(askedHosts) {
 		select {
 		case result := <-answers:
+			// With AllowStale the first answer is this host's.
+			if g.config.AllowStale && len(results) > 0 && results[0].isSupersededBy(&result) {
+				return source{host: results[0].host, scope: storage.ScopeStaleLog, last: results[0].Last}, nil
+			}
 			if result.isServing() && !slices.Contains(failedHosts, result.host) {
 				return source{host: result.host, scope: storage.ScopeSnapshot}, nil
 			}

@@ -1,6 +1,27 @@
 package catalog
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/placement"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// minRedundantVoterCount is the least number of voters that survives the failure of one.
+const minRedundantVoterCount = 3
+
+// IsAwaitedByCatalog reports whether a restored, recovered or rebuilt catalog still depends on each of its voters, and is
+// about to add this host or another one.
+func (a *Agent) IsAwaitedByCatalog() bool {
+	known, record := &a.stored.Catalog, a.client.hosts[a.self]
+	if !needsReconstruction(known.Lineage) || len(known.Voters) >= minRedundantVoterCount || slices.Contains(known.Voters, a.self) {
+		return false
+	}
+	isVoter := func(r *replica) bool { return r.summary.IsCommittedVoter && !r.summary.IsRemoved }
+	isCandidate := !a.IsExcluded() && !a.host.HasDiskFault && !record.IsLeaving &&
+		record.DescribeForPlanner().Availability == placement.Live
+	return isCandidate && a.describeUnavailability() == nil && slices.ContainsFunc(a.replicas.list, isVoter)
+}
 
 // SynchronizeRegistration begins a call that ends once the agent has the catalog's news, and the catalog has the record
 // of this host. The registration follows the first answer, so a new host needs two exchanges.

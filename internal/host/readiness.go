@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -55,6 +56,9 @@ func (h *Host) checkGroupsRunning() (err error) {
 	h.Agent.Use(func(agent *catalog.Agent) {
 		missing, err = agent.ListMissingGroups()
 		rejoining = agent.ListRejoiningGroups()
+		if err == nil && agent.IsAwaitedByCatalog() {
+			err = errors.New("the catalog (group 0) is not ready, because it is still adding voters")
+		}
 	})
 	missing = slices.DeleteFunc(missing, func(id wire.GroupID) bool { return h.isStartedOrStopped(id) })
 	for _, id := range rejoining {

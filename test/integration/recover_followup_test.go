@@ -3,6 +3,8 @@ package termraft_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 func TestDestroyDeletesTheReplicasFromBeforeARecovery(t *testing.T) {
@@ -42,5 +44,26 @@ func TestDecommissionReplacesTheLostVotersOfAPinnedGroup(t *testing.T) {
 			c.checkError(c.hosts[1].DecommissionHost(newTimeout(c.T, time.Minute), id))
 		}
 		c.waitForMembers(1, 1, 4, 5)
+	})
+}
+
+func TestStaleBackupOnAFencedHostSavesItsOwnReplica(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		time.Sleep(3 * electionTimeout)
+		c.commitCommand(2, 1, "second")
+		c.stopHosts(2, 3)
+		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		c.startHosts(1)
+		c.waitForVoters(1)
+		for range 2 {
+			c.restartHosts(2)
+			time.Sleep(recoveryBound)
+		}
+
+		restored := newDirectoryCluster(c.T, "restored", 1, 1)
+		c.checkError(restored.restoreHost(1, c.takeBackup(2, termraft.BackupOptions{Groups: []groupID{1}, AllowStale: true})))
+		restored.startHosts(1)
+		restored.waitForCommands(1, 1, "first", "second")
 	})
 }

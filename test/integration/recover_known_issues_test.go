@@ -1,0 +1,95 @@
+package termraft_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+)
+
+// See journal/bug-recovery-beside-cut-off-hosts.md.
+func TestRecoveryDoesNotServeBesideLostHostsThatAreOnlyCutOff(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 1 serves a read of group 1", func(t *testing.T) {
+		runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+			c.stopHosts(1)
+			c.partitionHosts([]hostID{1}, []hostID{2, 3})
+			time.Sleep(3 * electionTimeout)
+			c.commitCommand(2, 1, "second")
+			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+			c.startHosts(1)
+			c.expectNoAnswers(1, 1)
+		})
+	})
+}
+
+// Each synctest bubble starts at the same time. See journal/bug-terms-after-a-clock-that-was-ahead.md.
+func TestSecondRestoreHasHigherTermsThanOneWhoseClockWasAhead(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected one above", func(t *testing.T) {
+		var backup []byte
+		var usedTerm uint64
+		restoreBackup := func(t *testing.T, clusterID string) {
+			restored, err := restoreWithUsedTerm(t, clusterID, backup, 0)
+			requireNoError(t, err)
+			restored.startHosts(1)
+			restored.waitForVoters(1)
+			usedTerm = restored.expectTermAbove(1, usedTerm)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			c := newDirectoryCluster(t, "original", 1, 1)
+			c.startNewCluster(1)
+			c.waitForVoters(1)
+			backup = c.takeBackup(1, termraft.BackupOptions{})
+			time.Sleep(time.Hour)
+			restoreBackup(t, "second")
+		})
+		synctest.Test(t, func(t *testing.T) { restoreBackup(t, "third") })
+	})
+}
+
+// See journal/bug-recovery-of-a-host-that-was-declared-lost.md.
+func TestHostThatWasDeclaredLostServesItsRecoveredGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4, 5}}, func(c *directoryCluster) {
+			c.stopHosts(4, 5)
+			c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 4))
+			c.expectRecovery(4, nil, []hostID{5}, 1, 0)
+			c.startHosts(4)
+			c.waitForCommands(4, 2, "first")
+		})
+	})
+}
+
+// See journal/bug-former-replica-after-a-recovery.md.
+func TestFormerMemberRejoinsARecoveredGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "has the voters [4 5]", func(t *testing.T) {
+		runWithFormerMemberOfRecoveredGroup(t, func(c *directoryCluster) {
+			c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
+			c.waitForMembers(1, 4, 5)
+		})
+	})
+}
+
+func TestFormerMemberRejoinsARecoveredGroupOnceItsReplicaIsDeleted(t *testing.T) {
+	runWithFormerMemberOfRecoveredGroup(t, func(c *directoryCluster) {
+		c.checkError(c.hosts[4].DeleteGroup(c.newContext(), 1))
+		c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
+		c.waitForMembers(1, 4, 5)
+	})
+}
+
+// runWithFormerMemberOfRecoveredGroup runs test once host 5 is the only member of group 1, which host 4 left before the recovery.
+func runWithFormerMemberOfRecoveredGroup(t *testing.T, test func(c *directoryCluster)) {
+	runManagedDeployment(t, 6, func(c *directoryCluster) {
+		c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 4))
+		c.createGroup(1, 2, c.hostIDs...)
+		time.Sleep(recoveryBound)
+		c.stopHosts(5, 6)
+		c.expectRecovery(5, nil, []hostID{6}, 1, 0)
+		c.startHosts(5)
+		c.waitForVoters(5)
+		c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 6))
+		test(c)
+	})
+}
