@@ -17,7 +17,9 @@ func TestReadyRestoredClusterKeepsItsCatalogAfterOneCrash(t *testing.T) {
 		restored.startHosts(restored.hostIDs...)
 		var waits sync.WaitGroup
 		for _, id := range restored.hostIDs {
-			waits.Go(func() { expectTrue(c.T, restored.hosts[id].WaitReady(c.newContext()) == nil, "host %d is not ready", id) })
+			waits.Go(func() {
+				expectTrue(c.T, restored.hosts[id].WaitReady(c.newContext()) == nil, "host %d is not ready", id)
+			})
 		}
 		waits.Wait()
 		voters := restored.describeCluster(1).Catalog.Voters
