@@ -67,8 +67,20 @@ func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	return err
 }
 
-// waitForApplied ends on a removed replica, which would otherwise look like a group without changes.
+// waitForApplied waits through a rebuild, which ends the calls of its replica.
 func (r *Replica) waitForApplied(ctx context.Context, index uint64) error {
+	var callErr error
+	if err := r.host.WaitUntil(ctx, statusPollInterval.ToDuration(r.host.config.ElectionTimeout), func() bool {
+		callErr = r.waitForAppliedOnce(ctx, index)
+		return !errors.Is(callErr, request.ErrRebuilding)
+	}); err != nil {
+		return err
+	}
+	return callErr
+}
+
+// waitForAppliedOnce ends on a removed replica, which would otherwise look like a group without changes.
+func (r *Replica) waitForAppliedOnce(ctx context.Context, index uint64) error {
 	handle := r.Handle
 	call := r.beginCall(request.KindWaitApplied, index)
 	for {
