@@ -21,6 +21,9 @@ var ErrClusterExists = errors.New("the cluster is already initialized")
 type initStatus struct {
 	Reason           string        `json:"reason,omitempty"`
 	InitializedHosts []wire.HostID `json:"initialized_hosts,omitempty"`
+	// Lineage is that of the first entry that the lowest initial voter has stored for the request, or zero. An earlier
+	// release omits it.
+	Lineage *uint64 `json:"lineage,omitempty"`
 }
 
 type initialization struct {
@@ -28,6 +31,8 @@ type initialization struct {
 	requestedUntil             time.Duration
 	contactSurvey, voterSurvey survey
 	status                     initStatus
+	// lineage is the next initStatus.Lineage.
+	lineage uint64
 	// isDiscarding says that the host has asked the loop to delete an earlier first entry.
 	isDiscarding bool
 	// isRequestingOffers says that all voters have answered that they are empty. An offer replaces a voter's id, so an
@@ -37,6 +42,12 @@ type initialization struct {
 	receivedStatus *initStatus
 }
 
+// hasBegun reports whether the caller's request has begun the cluster with incarnation.
+func (i *initialization) hasBegun(incarnation uint64) bool {
+	s := i.receivedStatus
+	return i.lineage == incarnation || s != nil && (s.Lineage == nil || *s.Lineage == incarnation)
+}
+
 // InitCluster begins the initialization of a new cluster.
 func (a *Agent) InitCluster() *Call {
 	var contacts survey
@@ -44,11 +55,12 @@ func (a *Agent) InitCluster() *Call {
 	a.initialization.receivedStatus = nil
 	return a.startLocalCall(func(call *Call) {
 		hasRequested := nextRequestAt != 0
-		if a.isInitialized() && hasRequested {
+		if a.isInitialized() && hasRequested && a.initialization.hasBegun(a.host.Incarnation) {
 			call.finish(nil)
 			return
 		}
-		if a.isInitialized() {
+		// The incarnation may arrive before the status that names it.
+		if a.isInitialized() && (!hasRequested || a.hasWaitedSince(a.joinedAt, 1)) {
 			call.finish(ErrClusterExists)
 			return
 		}
@@ -75,9 +87,11 @@ func (a *Agent) InitCluster() *Call {
 	})
 }
 
-// surveyContacts asks the contacts, and the initialized hosts that have contacted this one, about their cluster.
+// surveyContacts asks the hosts of the address book, and the initialized ones that have contacted this host, about their
+// cluster. Only the contacts are asked again after an answer.
 func (a *Agent) surveyContacts(s *survey) (isComplete bool) {
-	hosts := sortHosts(append(a.registry.ListContacts(), a.listInitializedHosts()...))
+	unanswered := slices.DeleteFunc(a.listKnownHosts(), func(host wire.HostID) bool { return s.isAnsweredBy(a.getContact(host)) })
+	hosts := sortHosts(slices.Concat(a.registry.ListContacts(), a.listInitializedHosts(), unanswered))
 	return a.advanceSurvey(s, hosts, surveyRequest{}) && a.hasWaitedForContact()
 }
 
@@ -91,6 +105,7 @@ func (a *Agent) handleInitRequest(from wire.HostID) {
 		*i = initialization{receivedStatus: i.receivedStatus, status: initStatus{Reason: "asking the other hosts"}}
 	}
 	i.requestedUntil = a.now + a.config.ElectionTimeout
+	i.status.Lineage = new(i.lineage)
 	a.send(from, &message{InitStatus: new(i.status)})
 }
 
@@ -115,6 +130,7 @@ func (a *Agent) advanceInitialization() {
 			i.status.InitializedHosts = initialized
 		}
 	case earlier != nil:
+		i.lineage = earlier.Lineage
 		i.status.Reason = fmt.Sprintf("waiting for a majority of hosts %v", voters)
 		// An interrupted initialization starts again only if it can no longer commit: the answers may be outdated.
 		hasNewID := a.server.group != nil && a.server.group.GetView().Recovering
@@ -123,7 +139,7 @@ func (a *Agent) advanceInitialization() {
 			i.isDiscarding = true
 		}
 	case i.isDiscarding:
-		i.isDiscarding = false
+		i.isDiscarding, i.lineage = false, 0
 		a.restartVoterSurvey(false)
 	case err != nil:
 		i.status.Reason = err.Error()
@@ -131,7 +147,7 @@ func (a *Agent) advanceInitialization() {
 	case !i.isRequestingOffers:
 		a.restartVoterSurvey(true)
 	case isComplete:
-		a.beginCatalogLog(0, members)
+		i.lineage = cmp.Or(i.lineage, a.beginCatalogLog(0, members)) // the loop ignores a second first entry
 	}
 }
 

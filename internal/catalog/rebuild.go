@@ -213,9 +213,10 @@ func (a *Agent) hasUnannouncedCatalog() bool {
 }
 
 // beginCatalogLog stores the first entry of a catalog, unless this host's replica has one.
-func (a *Agent) beginCatalogLog(lineageCounter uint64, voters []wire.Member) {
+func (a *Agent) beginCatalogLog(lineageCounter uint64, voters []wire.Member) (lineage uint64) {
+	lineage = wire.MakeLineage(lineageCounter, a.config.Random.Uint64())
 	a.environment.PostEvent(loop.StoreFirstEntry{ID: wire.CatalogGroup, Membership: &wire.Membership{
-		Position: wire.Position{Index: 1, Term: 1}, Voters: voters,
-		Lineage: wire.MakeLineage(lineageCounter, a.config.Random.Uint64()),
+		Position: wire.Position{Index: 1, Term: 1}, Voters: voters, Lineage: lineage,
 	}})
+	return lineage
 }

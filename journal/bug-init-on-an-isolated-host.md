@@ -1,0 +1,16 @@
+# `init` on an emptied host that is cut off begins a second cluster (open)
+
+Known from [census.md](census.md), and reproduced by a model that tested the known limits.
+
+**Symptom.** The first host of a grown cluster has only itself in `Peers`. It is emptied and cut off, and `init` succeeds. Both sides commit.
+
+**Why no fix exists.** Two runs: (a) a new cluster of one host; (b) this one. In both, the host has an empty directory, the same flags,
+and receives no packet. In (a) `init` must succeed, and in (b) it must not. The other hosts see only that a minority is silent.
+
+After the network heals, the hosts refuse each other for their incarnations and log it. Halting the new side then is wrong too: it
+observes the same as a healthy cluster that a retired host of an earlier one dials.
+
+**What can be told apart** is fixed: [any host of `Peers` that answers](bug-init-misses-initialized-peers.md), and
+[a cluster that starts during the call](bug-init-reports-another-clusters-start.md).
+
+**Test.** `TestInitClusterOnAnIsolatedEmptiedHostBeginsNoSecondCluster`, expected to fail.

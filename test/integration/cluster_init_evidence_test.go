@@ -1,0 +1,57 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+)
+
+// Host 20 is not among the contacts that host 1 selects from 40 Peers.
+func TestInitClusterAsksEveryHostOfALargeAddressBook(t *testing.T) {
+	runDeployment(t, 40, nil, func(c *directoryCluster) {
+		c.stopAllHosts()
+		emptied := listHosts(1, 5)
+		c.wipeHosts(emptied...)
+		c.startHosts(20)
+		c.startHosts(emptied...)
+		err := c.hosts[1].InitCluster(c.newContext())
+		expectError(c.T, err, termraft.ErrClusterExists)
+		expectMessage(c.T, err, "hosts [20]")
+	})
+}
+
+func TestInitClusterFailsIfAnExistingClusterStartsDuringTheCall(t *testing.T) {
+	runVariants(t, map[string][]hostID{
+		"on the lowest host": {1}, "on another host": {3}, "beside an emptied lowest host": {3, 1},
+	}, func(t *testing.T, emptied []hostID) {
+		runDeployment(t, 5, nil, func(c *directoryCluster) {
+			c.wipeHosts(emptied...)
+			c.stopAllHosts()
+			c.startHosts(emptied...)
+			caller, result := c.hosts[emptied[0]], make(chan error)
+			go func() { result <- caller.InitCluster(newTimeout(c.T, 4*recoveryBound)) }()
+			time.Sleep(recoveryBound)
+			for _, host := range c.hostIDs {
+				if c.hosts[host] == nil {
+					c.startHosts(host)
+				}
+			}
+			expectError(c.T, <-result, termraft.ErrClusterExists)
+		})
+	})
+}
+
+// The host observes exactly what the first host of a new cluster does. See journal/bug-init-on-an-isolated-host.md.
+func TestInitClusterOnAnIsolatedEmptiedHostBeginsNoSecondCluster(t *testing.T) {
+	knownissue.ExpectFailure(t, "a second cluster has begun", func(t *testing.T) {
+		runDeployment(t, 3, nil, func(c *directoryCluster) {
+			c.wipeHosts(1)
+			c.partitionHosts([]hostID{1}, listHosts(2, 3))
+			c.hostIDs = []hostID{1}
+			c.startHosts(1)
+			expectTrue(c.T, c.hosts[1].InitCluster(c.newContext()) != nil, "a second cluster has begun")
+		})
+	})
+}
