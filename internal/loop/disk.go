@@ -151,13 +151,13 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 		batch.PutHardState(r.id, write.State)
 	}
 	if s.writing != nil && s.writing.discardsLog {
-		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, true)
+		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, true, r.raft.ListSnapshotStarts(&s.writing.snapshot)...)
 	}
 	if len(write.Entries) > 0 || write.HasCommit {
 		batch.AppendEntries(r.id, write.Entries, write.Commit)
 	}
 	if s.writing != nil && !s.writing.discardsLog {
-		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, false)
+		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, false, r.raft.ListSnapshotStarts(&s.writing.snapshot)...)
 	}
 	if s.isWritingBase {
 		s.hasNewBase = false

@@ -85,6 +85,7 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 	r := &Replica{
 		environment: environment, group: stored.ID, state: stored.HardState, log: newLog(environment, stored),
 		commit: max(stored.CommitIndex, stored.Snapshot.Position.Index), snapshot: stored.Snapshot,
+		termStarts: slices.Clone(stored.SnapshotStarts),
 	}
 	r.timer.deadline = Never
 	if r.state.Replica == 0 {

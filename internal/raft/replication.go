@@ -202,9 +202,10 @@ func (r *Replica) sendAppend(f *follower, entries []wire.Entry) {
 		r.environment.Await(f.link)
 	}
 	entries, data := r.environment.DetachLargeData(entries)
+	previous := wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)}
 	SendTo(r, f.link, f.replica, lane, wire.Append{
-		Epoch: f.epoch, Previous: wire.Position{Index: f.next - 1, Term: r.log.getTerm(f.next - 1)},
-		Commit: r.commit, Starts: r.listTermStarts(f, 0), Entries: entries, RefusesCommands: r.isRefusingCommands(),
+		Epoch: f.epoch, Previous: previous,
+		Commit: r.commit, Starts: r.listStartsToMatch(f, previous.Term), Entries: entries, RefusesCommands: r.isRefusingCommands(),
 	})
 	r.environment.AttachData(f.link, lane, data)
 	f.sentCommit = r.commit
@@ -231,7 +232,7 @@ func (r *Replica) sendOffer(f *follower) {
 		return
 	}
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{
-		Snapshot: r.snapshot, Starts: r.listTermStarts(f, 0),
+		Snapshot: r.snapshot, Starts: r.listStartsToMatch(f, r.snapshot.Position.Term),
 	})
 }
 

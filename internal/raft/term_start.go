@@ -15,9 +15,10 @@ import (
 //  3. Hosts 3, 4 and 5 elect host 4 in term 2, and commit a different entry 5.
 //
 // So the first entry of each term holds a random id, which a follower compares before it relies on a match. A replica
-// learns the ids from the entries that it appends or replays, and from its leaders. Snapshots do not store them.
+// learns the ids from the entries that it appends or replays, and from its leaders. It stores those
+// that it would not replay with its snapshot.
 
-// maxTermStarts bounds the memory of Replica.termStarts, which outlive compaction.
+// maxTermStarts bounds the latest starts in a message, and those that Replica.termStarts keeps after their compaction.
 const maxTermStarts = 8
 
 func (r *Replica) findTermStart(term uint64) (i int, isKnown bool) {
@@ -30,14 +31,36 @@ func (r *Replica) findTermStart(term uint64) (i int, isKnown bool) {
 // and then none. A restarted follower gets all of them again until it has replayed its log, because an earlier run may
 // have acknowledged entries before its replay reached the ids.
 func (r *Replica) listTermStarts(f *follower, firstTerm uint64) []wire.TermStart {
+	oldest := max(0, len(r.termStarts)-maxTermStarts)
 	switch {
 	case f.match < r.leadership.firstIndex:
 		i, _ := r.findTermStart(firstTerm)
-		return r.termStarts[i:]
+		return r.termStarts[max(i, oldest):]
 	case f.canApply || f.link.Down:
 		return nil
 	}
-	return r.termStarts
+	return r.termStarts[oldest:]
+}
+
+// listStartsToMatch returns the starts for a message with which f may match an entry of term, however old that is.
+func (r *Replica) listStartsToMatch(f *follower, term uint64) []wire.TermStart {
+	starts := r.listTermStarts(f, 0)
+	if len(starts) > 0 && term < starts[0].Position.Term {
+		if i, isKnown := r.findTermStart(term); isKnown {
+			return slices.Concat(r.termStarts[i:i+1], starts)
+		}
+	}
+	return starts
+}
+
+// ListSnapshotStarts returns the starts to store with snapshot. The result is valid until the next call on the replica.
+func (r *Replica) ListSnapshotStarts(snapshot *wire.Snapshot) []wire.TermStart {
+	first, _ := r.findTermStart(min(r.log.base.Term, snapshot.Position.Term))
+	end, isKnown := r.findTermStart(snapshot.Position.Term)
+	if isKnown {
+		end++
+	}
+	return r.termStarts[first:end]
 }
 
 // dropTermStarts forgets the terms that start after index last.
@@ -84,7 +107,8 @@ func (r *Replica) recordTermStart(start wire.TermStart) bool {
 	}
 	if !isKnown {
 		r.termStarts = slices.Insert(r.termStarts, i, start)
-		r.termStarts = slices.Delete(r.termStarts, 0, max(0, len(r.termStarts)-maxTermStarts))
+		compactedCount, _ := r.findTermStart(l.base.Term)
+		r.termStarts = slices.Delete(r.termStarts, 0, min(compactedCount, max(0, len(r.termStarts)-maxTermStarts)))
 	}
 	return true
 }

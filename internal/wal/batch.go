@@ -64,12 +64,16 @@ func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
 }
 
 // PutSnapshot replaces the group's snapshot with one of the same or a higher index. If discardLog is set, it drops all
-// entries and makes snapshot.Position the base; otherwise the log must hold that position.
-func (b *Batch) PutSnapshot(group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool) {
+// entries and makes snapshot.Position the base; otherwise the log must hold that position. starts becomes
+// wire.StoredGroup.SnapshotStarts.
+func (b *Batch) PutSnapshot(
+	group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool, starts ...wire.TermStart,
+) {
 	if discardLog {
 		b.finishRecord(snapshot.Position.AppendTo(beginRecord(b.records, recordDiscardLog, group)))
 	}
-	b.finishRecord(wire.AppendBytes(snapshot.AppendTo(beginRecord(b.records, recordSnapshot, group)), inlinePayload))
+	record := wire.AppendBytes(snapshot.AppendTo(beginRecord(b.records, recordSnapshot, group)), inlinePayload)
+	b.finishRecord(wire.AppendSnapshotStarts(record, starts))
 }
 
 // Compact drops the group's entries up to base.Index, which must not exceed the index of its snapshot.

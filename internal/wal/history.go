@@ -19,6 +19,7 @@ type entryRange struct {
 // older entries later and in any order.
 type groupHistory struct {
 	snapshot           wire.Snapshot
+	snapshotStarts     []wire.TermStart
 	termStarts         []wire.Position    // the lowest index seen in each term, ascending
 	memberships        []*wire.Membership // ascending
 	relocatedRanges    []entryRange       // those whose original record was not replayed, in order of replay
@@ -147,7 +148,7 @@ func (g *groupIndex) resolveHistory() recoveredGroup {
 	history.dropMemberships(snapshot.Index)
 	result := recoveredGroup{index: *g, intact: intact, stored: wire.StoredGroup{
 		ID: g.id, HardState: g.hardState, Snapshot: history.snapshot, Base: base, LastIndex: lastIndex,
-		CommitIndex: max(min(g.commitIndex, lastIndex), snapshot.Index),
+		CommitIndex: max(min(g.commitIndex, lastIndex), snapshot.Index), SnapshotStarts: history.snapshotStarts,
 		Memberships: append([]*wire.Membership(nil), history.memberships...),
 	}}
 	if lastIndex > base.Index && len(history.termStarts) > 0 {

@@ -97,6 +97,8 @@ func (x *index) applyGroupRecord(group *groupIndex, kind recordKind, decoder *wi
 		x.setLocation(&group.snapshot, stored)
 		if x.recovering {
 			group.history.snapshot = wire.DecodeSnapshot(decoder)
+			decoder.ReadBytes() // the inline payload
+			group.history.snapshotStarts = wire.DecodeSnapshotStarts(decoder)
 		}
 	case recordDiscardLog:
 		x.discardEntries(group, wire.DecodePosition(decoder))

@@ -35,6 +35,22 @@ func decodeTermStarts(d *Decoder) (starts []TermStart) {
 	return starts
 }
 
+// AppendSnapshotStarts appends starts to the record of a snapshot. Earlier releases ignore them.
+func AppendSnapshotStarts(record []byte, starts []TermStart) []byte {
+	if len(starts) == 0 {
+		return record
+	}
+	return appendTermStarts(record, starts)
+}
+
+// DecodeSnapshotStarts reads the result of AppendSnapshotStarts, which extends to the end of the input.
+func DecodeSnapshotStarts(d *Decoder) []TermStart {
+	if d.Len() == 0 {
+		return nil
+	}
+	return decodeTermStarts(d)
+}
+
 // Append carries the entries that follow Previous. Without entries it tests whether the logs match.
 type Append struct {
 	Epoch    uint64 // lets the leader ignore rejections of appends that it has given up on

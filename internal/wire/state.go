@@ -179,6 +179,8 @@ type HostState struct {
 	// Directory is the id that a copy has taken with its new replica ids, and AdoptedDirectory the one that an adoption
 	// brings back with the old ones. Zero stands for the id of the first boot.
 	Directory, AdoptedDirectory DirectoryID
+	// ForkedDirectories lists the values of Directory since AdoptedDirectory. They are retired once those two are equal.
+	ForkedDirectories RetiredDirectories
 	// IsRestoreUnchecked says that a restore has written the directory, and some voter of its groups has not answered since.
 	IsRestoreUnchecked bool
 	// IsFormat1 says that the record ends after Boots, and HadLosses that such a record noted a loss of data.
@@ -199,11 +201,12 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = AppendBytes(AppendUvarint(buffer, s.Incarnation), s.Registry)
-	if s.Directory == 0 && !s.IsRestoreUnchecked {
+	if s.Directory == 0 && !s.IsRestoreUnchecked && s.ForkedDirectories[0] == 0 {
 		return buffer
 	}
 	// A release with protocol version 4 ignores the rest.
-	return AppendBool(s.AdoptedDirectory.appendTo(s.Directory.appendTo(buffer)), s.IsRestoreUnchecked)
+	buffer = AppendBool(s.AdoptedDirectory.appendTo(s.Directory.appendTo(buffer)), s.IsRestoreUnchecked)
+	return s.ForkedDirectories.appendTo(buffer)
 }
 
 // DecodeHostState reads a HostState, which extends to the end of the input. The result does not alias the input.
@@ -225,6 +228,7 @@ func DecodeHostState(d *Decoder) HostState {
 		s.Directory = decodeDirectoryID(d)
 		s.AdoptedDirectory = decodeDirectoryID(d)
 		s.IsRestoreUnchecked = d.ReadBool()
+		s.ForkedDirectories = decodeRetiredDirectories(d)
 	}
 	return s
 }
@@ -234,6 +238,8 @@ type StoredGroup struct {
 	ID        GroupID
 	HardState HardState
 	Snapshot  Snapshot
+	// SnapshotStarts holds the starts of the terms from Base to Snapshot, as far as they were known when it was stored.
+	SnapshotStarts []TermStart
 	// Base precedes the first stored entry. Base.Index <= Snapshot.Position.Index <= LastIndex.
 	Base        Position
 	LastIndex   uint64

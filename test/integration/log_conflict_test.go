@@ -118,11 +118,8 @@ func checkForkIsHalted(t *testing.T, c *fixture, f fork) {
 	checkHalted(1)
 	checkHalted(2)
 	c.expectLog("level=ERROR", "failed assertion", "rolled back")
-	// A snapshot does not store the id that tells two leaders of one term apart.
-	if !f.hasEqualTerms || !f.isCompacted {
-		c.RestartHost(1)
-		checkHalted(1)
-	}
+	c.RestartHost(1)
+	checkHalted(1)
 
 	info, err := c.GetHost(2).Backup(t.Context(), io.Discard, termraft.BackupOptions{AllowStale: true})
 	requireNoError(t, err)

@@ -1,0 +1,26 @@
+package wire
+
+// RetiredDirectories lists the latest ids that a directory has had between a fork and its adoption, the newest first, and
+// then zeros. The adopted directory keeps the replica ids that were promoted under them, so their images must be outdated too.
+type RetiredDirectories [4]DirectoryID
+
+// Add inserts id, and drops the oldest one of a full list.
+func (r *RetiredDirectories) Add(id DirectoryID) {
+	copy(r[1:], r[:])
+	r[0] = id
+}
+
+// appendTo appends nothing for an empty list.
+func (r *RetiredDirectories) appendTo(buffer []byte) []byte {
+	for i := 0; r[0] != 0 && i < len(r); i++ {
+		buffer = r[i].appendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeRetiredDirectories(d *Decoder) (r RetiredDirectories) {
+	for i := 0; d.Len() > 0 && i < len(r); i++ {
+		r[i] = decodeDirectoryID(d)
+	}
+	return r
+}
