@@ -80,7 +80,7 @@ type Agent struct {
 	availabilityObservations map[wire.HostID]availabilityObservation
 	initialization           initialization
 	offer                    offer
-	founding                 survey
+	founding, swapSurvey     survey
 	founder                  founder
 	recovery                 recovery
 	calls                    []*Call
@@ -137,7 +137,9 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	a.answerCallers()
 	a.advanceLocalCalls()
+	a.advanceSwap()
 	if a.host.IsVerified {
+		a.lookUpUncheckedHosts()
 		a.discoverCatalog()
 		a.advanceInitialization()
 		a.advanceFounder()

@@ -111,7 +111,7 @@ func (a *Agent) startRequest(c *caller, received forwardedRequest) *inboundReque
 	isExcluded := r.Host != c.host && a.registry.checkAdmission(r.Host, &greeting{
 		IsNew: r.Request.IsNew, JoinedAt: r.Request.JoinedAt,
 	}) != nil
-	if isExcluded || r.Lineage != known.Lineage && !r.Request.Command.isEmpty() {
+	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.isEmpty() {
 		r.response = &exchangeResponse{ID: r.Request.ID, IsRefused: true}
 		return r
 	}

@@ -101,6 +101,9 @@ func (a *Agent) storePeer(record *HostRecord) {
 		hasNewExclusion = peer.Exclusion != previous
 		peer.State = record.State
 	})
+	if !a.registry.IsCopy() {
+		a.checkReportedAddress(record.ID, record.Address, true)
+	}
 	if hasNewExclusion {
 		a.environment.Disconnect(record.ID)
 	} else if hasNewAddress {

@@ -143,9 +143,8 @@ func (a *Agent) receiveMessage(received loop.CatalogMessage) {
 		return
 	}
 	for _, host := range slices.Sorted(maps.Keys(m.Addresses)) {
-		if host != a.self && len(a.registry.GetAddresses(host)) == 0 {
-			a.registry.updatePeer(host, func(peer *peerRecord) { peer.Announced = m.Addresses[host] })
-			a.environment.Redial(host)
+		if host != a.self {
+			a.storeReportedAddress(host, m.Addresses[host])
 		}
 	}
 	if a.isInitialized() && received.Incarnation != 0 {

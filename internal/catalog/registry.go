@@ -28,6 +28,10 @@ type Registry struct {
 	processes map[wire.HostID]process
 	// hasMetOriginal says that this run has admitted a host that is neither empty nor a copy.
 	hasMetOriginal bool
+	// uncheckedHosts lists the peers with peerRecord.IsUnchecked that have had a handshake since the agent's last step.
+	uncheckedHosts       []wire.HostID
+	isAddressUnconfirmed bool
+	swap                 addressSwap
 
 	hasNewAddress bool
 	// joinsFromNewAddress is set by NewRegistry, and joinOnce guards a later call of RegistryConfig.OnJoinFromNewAddress.
@@ -80,6 +84,11 @@ type registryContent struct {
 	RestoredGroups []report `json:"restored_groups,omitempty"`
 	// Address is the one that the last run announced.
 	Address string `json:"address,omitempty"`
+	// FormerName is set from a rename until a peer has confirmed it. PeersHash is that of the last Peers that were not in doubt.
+	FormerName formerName `json:"former_name,omitzero"`
+	PeersHash  uint64     `json:"peers_hash,omitempty"`
+	// Moves holds the directory's moves to its branch.Depth and to the next one, by depth. It is replaced, never modified.
+	Moves map[int]directoryMove `json:"moves,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.
 	DirectoryToken uint64 `json:"token,omitempty"`
 	// HasMoved says that the replicas still have the ids that they had at an earlier address. IsAdopted says that the
@@ -116,6 +125,11 @@ type peerRecord struct {
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`
+	// IsUnchecked says that the host had no other address of the peer when it stored Announced. RivalAddress is one that
+	// has been reported since, and that the next handshake checks.
+	IsUnchecked  bool     `json:"unchecked,omitempty"`
+	RivalAddress string   `json:"rival,omitempty"`
+	Move         peerMove `json:"move,omitzero"`
 	// HistoryID is from the peer's last handshake, and MetInHistoryID is the one that this host had then.
 	HistoryID      uint64 `json:"history,omitempty"`
 	MetInHistoryID uint64 `json:"met_in,omitempty"`

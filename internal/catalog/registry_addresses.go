@@ -28,7 +28,10 @@ func (r *Registry) GetAddresses(host wire.HostID) []string {
 // listAddresses is GetAddresses for a caller that holds the mutex.
 func (r *Registry) listAddresses(host wire.HostID) (addresses []string) {
 	peer := r.getUsablePeer(host)
-	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered} {
+	if host == r.swap.partner {
+		peer.Announced = r.swap.previousAddress
+	}
+	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered, peer.RivalAddress} {
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}

@@ -17,8 +17,8 @@ func (r *Registry) compareAddresses() {
 	// A release with protocol version 4 stores no Address.
 	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
 	r.hasNewAddress = previous != "" && previous != config.Address
-	// Another name for the same listener keeps its replica ids. It may still be a copy, since the image of a machine can
-	// resolve its original's name to itself.
+	// Another name for the same listener keeps its replica ids once a peer has confirmed that. Until then it is a copy,
+	// since the image of a machine can resolve its original's name to itself.
 	isRenamed := r.hasNewAddress && config.IsOwnAddress != nil && config.IsOwnAddress(previous)
 	formerAddresses := c.listKnownAddresses()
 	var hasUnmovedPeer, hasMovedPeer, isPreviousReassigned bool
@@ -29,20 +29,37 @@ func (r *Registry) compareAddresses() {
 			isPreviousReassigned = isPreviousReassigned || address == previous
 		}
 	}
+	if r.hasNewAddress && !isRenamed || c.IsAdopted {
+		c.FormerName = formerName{}
+	}
 	// No original runs at an address that the operator has given to another host.
-	if r.hasNewAddress && !isRenamed && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0 {
+	mayBeImage := r.hasNewAddress && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0
+	switch partner := r.findSwapPartner(formerAddresses); {
+	case !mayBeImage, isRenamed && c.Branch.IsPending:
+	case isRenamed:
+		c.FormerName, c.HasMoved = formerName{Address: previous, Depth: c.Branch.Depth}, true
+	case hasUnmovedPeer && partner != 0:
+		r.swap = addressSwap{partner: partner, previousAddress: previous}
+	default:
 		r.joinsFromNewAddress = hasUnmovedPeer
 		c.HasMoved = !hasUnmovedPeer
 	}
-	if !hasUnmovedPeer && (config.Address == "" && hasMovedPeer || config.Address != "" && r.hasNewAddress) {
+	hasLeftPeers := !hasUnmovedPeer && (config.Address == "" && hasMovedPeer || config.Address != "" && r.hasNewAddress)
+	peersHash := hashPeers(config.Peers)
+	r.isAddressUnconfirmed = !hasLeftPeers && !hasUnmovedPeer && hasMovedPeer && previous != "" && r.incarnation != 0 &&
+		peersHash != c.PeersHash
+	if !r.isAddressUnconfirmed {
+		c.PeersHash = peersHash
+	}
+	if hasLeftPeers || mayBeImage && isRenamed {
 		c.markAsCopy()
-		c.Branch.IsPending = true
+		r.beginMove()
 	} else if c.IsAdopted {
 		c.Branch = c.Branch.reopen()
 	}
 	r.hasNewAddress = r.hasNewAddress || c.IsAdopted && c.IsCopy // an adopted clone can be found to be one again
 	c.IsAdopted = false
-	c.Address = config.Address
+	c.Address = cmp.Or(r.swap.previousAddress, config.Address)
 }
 
 // listKnownAddresses returns the addresses at which the directory knows each peer.
@@ -65,6 +82,7 @@ func (c *registryContent) markAsCopy() {
 	for host, peer := range c.Peers {
 		peer.Registered = cmp.Or(peer.Announced, peer.Registered)
 		peer.Announced = ""
+		peer.IsUnchecked, peer.RivalAddress = false, ""
 		peer.IsOverrideCopied = peer.Override != ""
 		c.Peers[host] = peer
 	}
@@ -92,14 +110,22 @@ func (r *Registry) IsCopy() bool {
 	return r.content.IsCopy
 }
 
+// IsAddressUnconfirmed reports whether the host has kept its address while all its Peers have changed, and may be a copy
+// that announces the address of its original. It then uses only the addresses in its Peers.
+func (r *Registry) IsAddressUnconfirmed() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isAddressUnconfirmed
+}
+
 // MayLeadToOriginal reports whether this host is a copy, and has not confirmed the catalog's address of host.
 func (r *Registry) MayLeadToOriginal(host wire.HostID, address string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if host == r.config.Host {
-		return r.content.IsCopy && address != r.config.Address
+		return r.isAddressUnconfirmed || r.content.IsCopy && address != r.config.Address
 	}
-	return r.content.IsCopy && !slices.Contains(r.listAddresses(host), address)
+	return (r.isAddressUnconfirmed || r.content.IsCopy) && !slices.Contains(r.listAddresses(host), address)
 }
 
 // HasNewAddress reports whether the host's previous run announced another address.
@@ -108,6 +134,9 @@ func (r *Registry) HasNewAddress() bool { return r.hasNewAddress }
 // getUsablePeer returns the record of host without the addresses that a copy ignores. The caller holds the mutex.
 func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
 	peer := r.content.Peers[host]
+	if r.isAddressUnconfirmed {
+		peer.Override, peer.Announced, peer.Registered, peer.RivalAddress = "", "", "", ""
+	}
 	if r.content.IsCopy {
 		peer.Registered = ""
 		if peer.IsOverrideCopied {

@@ -24,20 +24,29 @@ type greeting struct {
 	HistoryID uint64 `json:"history,omitempty"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
+	// ProbedAddress, beside Newcomer, is the previous address of that process, which the sender has dialed.
+	ProbedAddress string `json:"probed,omitempty"`
+	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed. FormerName and Moves are those of registryContent.
+	IsAddressUnconfirmed bool                  `json:"unconfirmed,omitempty"`
+	FormerName           formerName            `json:"former_name,omitzero"`
+	Moves                map[int]directoryMove `json:"moves,omitempty"`
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
 func (g *greeting) isOriginal() bool { return !g.IsCopy && !g.IsNew }
 
 // GetGreeting returns this host's part of a handshake.
-func (r *Registry) GetGreeting() []byte {
+func (r *Registry) GetGreeting() []byte { return encodeJSON(r.buildGreeting()) }
+
+func (r *Registry) buildGreeting() *greeting {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return encodeJSON(&greeting{
+	return &greeting{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
-	})
+		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
+	}
 }
 
 // CheckGreeting returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
@@ -49,24 +58,37 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	}
 	if g.Newcomer != nil {
 		r.reportOwnDuplicate(g.Newcomer)
+		if r.isOwnProcess(g.Newcomer) {
+			r.confirmAddress(g.ProbedAddress)
+		}
 		return nil
 	}
 	if err := r.checkAdmission(host, &g); err != nil {
 		return err
 	}
 	g.IsCopy = g.IsCopy || r.isRolledBackCopy(host, &g)
+	if err := r.probePreviousAddress(host, &g); err != nil {
+		return err
+	}
+	isUnconfirmed := r.checkOwnAddress(host, &g)
 	if err := r.checkCloneStatus(host, &g); err != nil {
+		return err
+	}
+	if err := r.checkMove(host, &g); err != nil {
 		return err
 	}
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
 	r.joinUnmovedHost(&g)
+	if isUnconfirmed { // the next run must not take the sender for an unmoved peer
+		return nil
+	}
+	r.confirmSwap(&g)
 	r.recordHistory(host, &g)
 	r.compareCopyStatus(&g)
-	if g.Address != "" {
-		r.updatePeer(host, func(peer *peerRecord) { peer.Announced = g.Address })
-	}
+	r.recordMove(host, &g)
+	r.storeAnnouncedAddress(host, &g)
 	return nil
 }
 

@@ -22,7 +22,7 @@ func (r *Registry) joinUnmovedHost(g *greeting) {
 	// A concurrent handshake waits here, so the event precedes its frames too, and the write that clears HasMoved.
 	r.joinOnce.Do(func() {
 		r.config.OnJoinFromNewAddress()
-		r.update(func(content *registryContent) { content.HasMoved = false })
+		r.update(func(content *registryContent) { content.HasMoved, content.FormerName = false, formerName{} })
 		r.config.OnChange()
 	})
 }
@@ -58,6 +58,8 @@ func AdoptDirectory(state *wire.HostState) (hasChanged bool) {
 	content.IsClone = false
 	content.HasMoved = false
 	content.IsAdopted = true
+	content.Moves = nil
+	content.forgetPeerMoves(0)
 	state.Registry = encodeJSON(&content)
 	return true
 }

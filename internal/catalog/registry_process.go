@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -24,42 +23,57 @@ func (g *greeting) getProcess() process { return process{ID: g.Process, Address:
 // a machine can be replaced.
 func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
 	newcomer := g.getProcess()
-	if addresses := r.listConflictingAddresses(host, newcomer); len(addresses) > 0 && r.config.FetchGreetings != nil {
-		for _, data := range r.config.FetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
-			var answer greeting
-			// A process that is refused anyway, such as another cluster's, is no original of which newcomer could be a copy.
-			isValid := json.Unmarshal(data, &answer) == nil && r.checkAdmission(host, &answer) == nil
-			// A clone that was admitted while its original was down must not keep that out.
-			if isValid && answer.getProcess() != newcomer && (!answer.IsClone || r.IsCopy()) {
-				refusal := describeDuplicate(host, answer.Address, newcomer.Address)
-				// A machine that has restarted empty is not the original of the volume that was taken from it.
-				if answer.DirectoryToken == g.DirectoryToken {
-					refusal.Code = wire.RefusalDuplicateID
-				}
-				return refusal
+	addresses, rivalAddress := r.listConflictingAddresses(host, newcomer)
+	for _, answer := range r.fetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
+		// A clone that was admitted while its original was down must not keep that out.
+		if answer.getProcess() != newcomer && (!answer.IsClone || r.IsCopy()) {
+			r.finishRivalCheck(host, rivalAddress, true)
+			refusal := describeDuplicate(host, answer.Address, newcomer.Address)
+			// A machine that has restarted empty is not the original of the volume that was taken from it.
+			if answer.DirectoryToken == g.DirectoryToken {
+				refusal.Code = wire.RefusalDuplicateID
 			}
+			return refusal
 		}
 	}
+	r.finishRivalCheck(host, rivalAddress, false)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.processes[host] = newcomer
 	return nil
 }
 
-// listConflictingAddresses returns the addresses at which another process than newcomer may run as host.
-func (r *Registry) listConflictingAddresses(host wire.HostID, newcomer process) []string {
-	var recorded string
-	if state := r.catalogState.Load(); state != nil {
-		recorded = state.getHostAddress(host)
+// getRecordedAddress returns the address of host in this host's replica of the catalog, unless it is a copy, or "".
+func (r *Registry) getRecordedAddress(host wire.HostID) string {
+	if state := r.catalogState.Load(); state != nil && !r.IsCopy() && !r.IsAddressUnconfirmed() {
+		return state.getHostAddress(host)
 	}
+	return ""
+}
+
+// listConflictingAddresses returns the addresses at which another process than newcomer may run as host, and the
+// peerRecord.RivalAddress that they cover.
+func (r *Registry) listConflictingAddresses(host wire.HostID, newcomer process) (addresses []string, rivalAddress string) {
+	recorded := r.getRecordedAddress(host)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	switch rivalAddress = r.getUsablePeer(host).RivalAddress; rivalAddress {
+	case "":
+		return r.listEarlierAddresses(host, newcomer, recorded), ""
+	case newcomer.Address:
+		return nil, rivalAddress
+	}
+	return []string{rivalAddress}, rivalAddress
+}
+
+// listEarlierAddresses returns the addresses to check if newcomer is not the last process of host. The caller holds the mutex.
+func (r *Registry) listEarlierAddresses(host wire.HostID, newcomer process, recorded string) []string {
 	admitted, isKnown := r.processes[host]
 	if isKnown && admitted == newcomer {
 		return nil
 	}
 	addresses := r.listAddresses(host)
-	if len(addresses) == 0 && recorded != "" && !r.content.IsCopy {
+	if len(addresses) == 0 && recorded != "" {
 		addresses = []string{recorded}
 	}
 	if len(addresses) == 0 {
@@ -74,10 +88,13 @@ func (r *Registry) listConflictingAddresses(host wire.HostID, newcomer process) 
 	return nil
 }
 
+func (r *Registry) isOwnProcess(p *process) bool {
+	return *p == process{ID: r.config.Process, Address: r.config.Address}
+}
+
 // reportOwnDuplicate tells the program that a peer has met newcomer, unless that is this process.
 func (r *Registry) reportOwnDuplicate(newcomer *process) {
-	isOwn := *newcomer == process{ID: r.config.Process, Address: r.config.Address}
-	if !isOwn && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(newcomer.ID) != newcomer.ID {
+	if !r.isOwnProcess(newcomer) && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(newcomer.ID) != newcomer.ID {
 		r.config.OnDuplicateID(describeDuplicate(r.config.Host, r.config.Address, newcomer.Address))
 	}
 }

@@ -138,13 +138,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	if !a.hasAddress(host) && now-c.addressRequestedAt >= addressRequestInterval.ToDuration(a.config.ElectionTimeout) {
 		c.addressRequestedAt = now
 		a.resolveHosts([]wire.HostID{host})
-		peers := a.listMemberHosts()
-		if !a.host.IsVerified { // a restored host has no catalog to ask until it has reached every voter
-			peers = sortHosts(append(a.registry.ListContacts(), peers...))
-		}
-		for _, peer := range peers {
-			a.sendSurvey(peer, surveyRequest{AddressOf: host})
-		}
+		a.requestAddress(host)
 	}
 }
 

@@ -119,6 +119,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Limits:         limits,
 			AdmissionDelay: h.getAdmissionDelay(), HoldsFences: h.Registry.IsRecoveryUnchecked(),
 			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
+			SwapPartner: h.Registry.GetSwapPartner(),
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

@@ -42,6 +42,19 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	if l.config.JoinsFromNewAddress && stored.Loss != wire.LossCopied {
 		JoinFromNewAddress{}.handle(l)
 	}
+	if stored.Loss == wire.LossNone { // otherwise the replica ids are new in any case
+		l.peers.AwaitSwap(l.config.SwapPartner)
+	}
+}
+
+// FinishSwap says whether another host has taken the previous address of this one, as Config.SwapPartner suggests.
+type FinishSwap struct{ IsConfirmed bool }
+
+func (event FinishSwap) handle(l *Loop) {
+	if l.peers.GetSwapPartner() != 0 && !event.IsConfirmed {
+		JoinFromNewAddress{}.handle(l)
+	}
+	l.peers.AwaitSwap(0)
 }
 
 // JoinFromNewAddress says that the directory has a new address, and is about to meet hosts that have kept theirs. It may

@@ -42,6 +42,9 @@ func (l *Loop) getStatusError(r *replica) error {
 		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 && r.raft.IsLeaderOverdue() {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
 				"start hosts %v, restored or empty", hosts)
+		} else if partner := l.peers.GetSwapPartner(); partner != 0 {
+			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that soon starts at the "+
+				"previous address of this one; otherwise its replicas rejoin as new members", partner)
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause
 			groupErr, lastErr = nil, groupErr
 		} else if r.raft.GetLastIndex() == 0 {

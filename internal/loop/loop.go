@@ -41,6 +41,8 @@ type Config struct {
 	AdmissionDelay time.Duration
 	// JoinsFromNewAddress makes the loop begin with a JoinFromNewAddress.
 	JoinsFromNewAddress bool
+	// SwapPartner, unless zero, makes the host take part in no group until a FinishSwap.
+	SwapPartner wire.HostID
 	// HasNewHistory says that the stored host state has a history id which is not on disk yet.
 	HasNewHistory bool
 	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.

@@ -8,7 +8,7 @@ var identityDefects = []defect{
 
 	{"clone at a new address is admitted", "catalog/registry_process.go", `if newcomer.Address != "" && `, `if false && `},
 	{"clone at the same address is admitted", "catalog/registry_process.go", "if isKnown { //", "if false { //"},
-	{"copy is not detected", "catalog/registry_copy.go", "if !hasUnmovedPeer && (", "if false && !hasUnmovedPeer && ("},
+	{"copy is not detected", "catalog/registry_copy.go", "if hasLeftPeers || ", "if false || "},
 	{"copy keeps announced addresses", "catalog/registry_copy.go", `peer.Announced = ""`, ""},
 	{"copy uses the catalog's addresses", "catalog/registry_copy.go", `peer.Registered = ""`, ""},
 	{"empty host confirms a copy", "catalog/registry_greeting.go", "!g.IsCopy && !g.IsNew", "!g.IsCopy"},
@@ -44,7 +44,7 @@ var wholeHostDefects = []defect{
 	{"recovery shows its fence at once", "peer/output.go", "if t.holdsFences && ", "if false && "},
 	{"refused copy keeps trying", "catalog/registry_clone.go", "if r.hasNewAddress && ", "if false && "},
 	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
-	{"another cluster's host keeps a moved one out", "catalog/registry_process.go", " && r.checkAdmission(host, &answer) == nil", ""},
+	{"another cluster's host keeps a moved one out", "catalog/registry_reachability.go", " && r.checkAdmission(host, &answer) == nil", ""},
 	{"rebuild before a finalization forgets groups", "catalog/rebuild_founder.go", "c.Reports = f.imports[0].listCreatedGroups()", ""},
 	{"repeated restore is another directory", "storage/restore.go", "r.deriveFirstBoot()}", "{ID: wire.BootID(r.options.Random.Uint64())}}"},
 	{"moved directory starts with its ids", "loop/identity.go", "if l.config.JoinsFromNewAddress && ", "if false && "},
@@ -64,5 +64,5 @@ var wholeHostDefects = []defect{
 
 // renameDefects needs two names for one listener, which only a real network has.
 var renameDefects = []defect{
-	{"copy with its original's name is unmarked", "catalog/registry_copy.go", "&& r.hasNewAddress)", "&& r.hasNewAddress && !isRenamed)"},
+	{"copy with its original's name is unmarked", "catalog/registry_copy.go", "hasLeftPeers || mayBeImage && isRenamed", "hasLeftPeers && !isRenamed"},
 }

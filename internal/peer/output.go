@@ -59,6 +59,9 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holds
 		info.Echo = wire.Watermark{}
 	}
 	info.Directory = t.identity.directory
+	if own := &t.identity.state; own.Directory == own.AdoptedDirectory {
+		info.RetiredDirectories = own.ForkedDirectories
+	}
 	if p.state.Directory != 0 {
 		info.EchoDirectory = p.directory
 	}

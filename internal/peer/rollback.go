@@ -41,6 +41,9 @@ type identity struct {
 	restoreWitnesses []*Peer
 	dirtyPeers       []*Peer
 	isPeerWriteDue   bool
+	swapPartner      wire.HostID
+	// version4ResumeAt is when the host takes messages of protocol version 4 again, after it has taken adoptable ids.
+	version4ResumeAt time.Duration
 }
 
 // NewTable returns the table of a host that has recovered stored, and begins the check for a rollback. environment must
@@ -102,11 +105,20 @@ func (t *Table) ForkDirectory(isAdoptionPending bool) {
 	own := &t.identity
 	if !isAdoptionPending {
 		own.state.AdoptedDirectory = own.state.Directory
+		own.state.ForkedDirectories = wire.RetiredDirectories{}
 	}
 	own.directory = wire.DirectoryID(t.environment.DrawID()) | 1
 	own.state.Directory = own.directory
+	own.state.ForkedDirectories.Add(own.directory)
 	own.hasNewIDs = false // an adoption would bring the old ones back
 	own.isDirty = true
+	own.version4ResumeAt = t.environment.Now + version4Delay.ToDuration(t.environment.ElectionTimeout)
+}
+
+// MayPromoteWithoutQuorum reports whether the messages of a frame with info must be dropped for now. A leader with protocol
+// version 4 promotes a majority of new replica ids in one entry, which needs their old ids too, so no adoption would help.
+func (t *Table) MayPromoteWithoutQuorum(info *wire.FrameInfo) bool {
+	return info.IsVersion4 && t.environment.Now < t.identity.version4ResumeAt
 }
 
 // ExtendVerification gives the peers delay longer to answer.
@@ -179,7 +191,8 @@ func (t *Table) markVerified(p *Peer) {
 
 // IsVerifying reports whether the host still waits for the peers that may know of a rollback.
 func (t *Table) IsVerifying() bool {
-	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact || t.identity.state.IsRestoreUnchecked
+	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact || t.identity.state.IsRestoreUnchecked ||
+		t.identity.swapPartner != 0
 }
 
 // Tick asks the unverified peers again or gives up on them, and makes the peers' changed states due for a write.
@@ -205,7 +218,7 @@ func (t *Table) Tick() {
 // checked it, and until the consequences are durable.
 func (t *Table) getWatermark(p *Peer) wire.Watermark {
 	own := &t.identity
-	if !p.isChecked || own.isDirty || own.isWriting || !t.SharesIncarnation(p) {
+	if !p.isChecked || own.isDirty || own.isWriting || !t.SharesIncarnation(p) || own.swapPartner != 0 {
 		return wire.Watermark{}
 	}
 	return wire.Watermark{Generation: own.state.Generation, Boot: t.boot, Sequence: own.durable}
@@ -217,10 +230,20 @@ func (t *Table) RecordPeerState(p *Peer, info *wire.FrameInfo) {
 		p.state.AppVersion = info.AppVersion
 		t.markStateDirty(p)
 	}
-	next, last := info.Watermark, p.state.FindWatermark(info.Directory)
+	for i := 0; i < len(info.RetiredDirectories) && info.RetiredDirectories[i] != 0; i++ {
+		// No image of a retired directory has this boot, so its first watermark suffices.
+		if retired := info.RetiredDirectories[i]; p.state.FindWatermark(retired).Boot != info.Boot {
+			t.recordWatermark(p, retired, info.Watermark)
+		}
+	}
+	t.recordWatermark(p, info.Directory, info.Watermark)
+}
+
+func (t *Table) recordWatermark(p *Peer, directory wire.DirectoryID, next wire.Watermark) {
+	last := p.state.FindWatermark(directory)
 	isOlder := next.Generation < last.Generation || next.Generation == last.Generation && next.Sequence < last.Sequence
-	if next.Boot != 0 && !isOlder && (next != last || info.Directory != p.state.Directory) {
-		p.state.SetWatermark(info.Directory, next)
+	if next.Boot != 0 && !isOlder && (next != last || directory != p.state.Directory) {
+		p.state.SetWatermark(directory, next)
 		t.markStateDirty(p)
 	}
 }

@@ -62,6 +62,10 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		for i := range value.NumField() {
 			fillValue(random, value.Field(i))
 		}
+	case reflect.Array: // of ids, which are not zero
+		for i := range 1 + random.IntN(value.Len()) {
+			value.Index(i).SetUint(random.Uint64() | 1)
+		}
 	case reflect.Slice:
 		length := 1 + random.IntN(4)
 		value.Set(reflect.MakeSlice(value.Type(), length, length))

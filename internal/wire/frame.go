@@ -19,7 +19,9 @@ type FrameInfo struct {
 	Echo Watermark
 	// Directory is the sender's own. EchoDirectory is the one that Echo is about, or zero if it is about any.
 	Directory, EchoDirectory DirectoryID
-	AppVersion               uint64
+	// RetiredDirectories lists the sender's earlier directory ids for which Watermark holds too. Earlier releases ignore it.
+	RetiredDirectories RetiredDirectories
+	AppVersion         uint64
 	// Heartbeat marks a frame that completes the list of the groups that the sender leads and the recipient is in.
 	Heartbeat bool
 	// RoundSteps is how far before Sequence that list began.
@@ -45,7 +47,7 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = AppendUvarint(frame, info.RoundSteps)
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Suspects)
 	frame = info.Timing.appendTo(info.Report.appendTo(AppendBool(frame, info.DiskFull)))
-	frame = info.EchoDirectory.appendTo(info.Directory.appendTo(frame))
+	frame = info.RetiredDirectories.appendTo(info.EchoDirectory.appendTo(info.Directory.appendTo(frame)))
 	return append(frame, byte(len(frame)-len(messages)))
 }
 
@@ -68,6 +70,7 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	if info.IsVersion4 = d.Len() == 0; !info.IsVersion4 { // protocol version 4 neither writes nor reads these
 		info.Directory = decodeDirectoryID(&d)
 		info.EchoDirectory = decodeDirectoryID(&d)
+		info.RetiredDirectories = decodeRetiredDirectories(&d)
 	}
 	return info, frame[:start], d.Err()
 }

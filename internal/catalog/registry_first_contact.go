@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A host of a large cluster stores few addresses, so it may have none to check when a peer first dials it. It admits that
+// process, since a handshake must work without the catalog, and then looks up the address of its id. If that differs,
+// the peer needs a new handshake, which checks it.
+
+// storeAnnouncedAddress keeps the address of a peer that has been admitted with g.
+func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *greeting) {
+	if g.Address == "" {
+		return
+	}
+	recorded := r.getRecordedAddress(host)
+	r.updatePeer(host, func(peer *peerRecord) {
+		peer.IsUnchecked = peer.IsUnchecked || recorded == "" && len(r.listAddresses(host)) == 0
+		peer.Announced = g.Address
+		if peer.IsUnchecked {
+			r.uncheckedHosts = append(r.uncheckedHosts, host)
+			r.config.OnChange()
+		}
+	})
+}
+
+// lookUpUncheckedHosts asks for the addresses of the peers that were admitted without a check.
+func (a *Agent) lookUpUncheckedHosts() {
+	r := a.registry
+	r.mutex.Lock()
+	hosts := sortHosts(r.uncheckedHosts)
+	r.uncheckedHosts = nil
+	r.mutex.Unlock()
+	if !r.IsCopy() {
+		a.resolveHosts(hosts)
+		return
+	}
+	for _, host := range hosts {
+		a.requestAddress(host)
+	}
+}
+
+// checkReportedAddress compares the address of an unchecked peer with the one that another host has reported. That host
+// may have admitted the same process, so only the catalog's record confirms it.
+func (a *Agent) checkReportedAddress(host wire.HostID, address string, isFromCatalog bool) {
+	var hasRival bool
+	a.registry.updatePeer(host, func(peer *peerRecord) {
+		switch {
+		case !peer.IsUnchecked || address == "" || peer.RivalAddress != "":
+		case address != peer.Announced:
+			peer.RivalAddress, hasRival = address, true
+		case isFromCatalog:
+			peer.IsUnchecked = false
+		}
+	})
+	if hasRival {
+		a.environment.Disconnect(host)
+	}
+}
+
+// finishRivalCheck ends the check of host against rivalAddress, at which isRivalRunning says that another process answers.
+func (r *Registry) finishRivalCheck(host wire.HostID, rivalAddress string, isRivalRunning bool) {
+	r.updatePeer(host, func(peer *peerRecord) {
+		if rivalAddress != "" && peer.RivalAddress == rivalAddress {
+			peer.IsUnchecked, peer.RivalAddress = false, ""
+			if isRivalRunning {
+				peer.Announced = rivalAddress
+				delete(r.processes, host)
+			}
+		}
+	})
+}
+
+// storeReportedAddress handles the address of host in a message of another agent.
+func (a *Agent) storeReportedAddress(host wire.HostID, address string) {
+	if a.hasAddress(host) {
+		a.checkReportedAddress(host, address, false)
+	} else if !a.registry.IsAddressUnconfirmed() {
+		a.registry.updatePeer(host, func(peer *peerRecord) { peer.Announced = address })
+		a.environment.Redial(host)
+	}
+}
+
+// requestAddress asks other hosts for the address of host.
+func (a *Agent) requestAddress(host wire.HostID) {
+	peers := a.listMemberHosts()
+	// A restored host has no catalog to ask until it has reached every voter, and a copy ignores the catalog's addresses.
+	if isCopy := a.registry.IsCopy(); isCopy || !a.host.IsVerified {
+		peers = append(a.registry.ListContacts(), peers...)
+		if isCopy {
+			peers = append(peers, a.stored.Catalog.Voters...)
+		}
+	}
+	for _, peer := range sortHosts(peers) {
+		a.sendSurvey(peer, surveyRequest{AddressOf: host})
+	}
+}
+
+// checkForwardedRegistration reports whether a member may serve the request from sender. A new address needs a
+// handshake with the member, because the forwarder may not know at which one another process has the same id.
+func (a *Agent) checkForwardedRegistration(sender wire.HostID, received forwardedRequest) (isAccepted bool) {
+	host, r := received.Host, received.Request.Command.Registration
+	if r == nil || host == sender {
+		return true
+	}
+	if a.registry.IsCopy() && r.Address != "" && !a.hasAddress(host) {
+		a.storeReportedAddress(host, r.Address) // the other copies ask the members for it
+		return true
+	}
+	recorded := a.server.state.getHostAddress(host)
+	return recorded == "" || recorded == r.Address || a.registry.getSharedAddress(host) == r.Address
+}

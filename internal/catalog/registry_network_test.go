@@ -1,0 +1,156 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// registryNetwork connects registries by their handshakes alone.
+type registryNetwork struct {
+	*testing.T
+	// listeners maps each address to the process that the other hosts reach there.
+	listeners    map[string]*registryProcess
+	processes    []*registryProcess
+	processCount uint64
+}
+
+// registryProcess is one run of a host.
+type registryProcess struct {
+	*Registry
+	hasNewIDs bool
+	connected map[*registryProcess]bool
+}
+
+// startOptions describes a start. The host listens at address, and announces it unless advertised is set.
+type startOptions struct {
+	address, advertised string
+	peers               map[wire.HostID]string
+	// ownAddress is a name that the host itself resolves to its listener. If hasAlias is set, so do the other hosts.
+	ownAddress string
+	hasAlias   bool
+}
+
+// formatPeers gives each of hosts the address that consists of prefix and its id.
+func formatPeers(prefix string, hosts ...wire.HostID) map[wire.HostID]string {
+	peers := map[wire.HostID]string{}
+	for _, host := range hosts {
+		peers[host] = fmt.Sprint(prefix, host)
+	}
+	return peers
+}
+
+// newRegistryNetwork returns the directories of a stopped cluster at the addresses a1 to a5, with the seeds 1 to 3.
+func newRegistryNetwork(t *testing.T) (*registryNetwork, map[wire.HostID]wire.HostState) {
+	n := &registryNetwork{T: t, listeners: map[string]*registryProcess{}}
+	stored := registryContent{Peers: map[wire.HostID]peerRecord{}}
+	for host, address := range formatPeers("a", 1, 2, 3, 4, 5) {
+		stored.Peers[host] = peerRecord{Registered: address}
+	}
+	images := map[wire.HostID]wire.HostState{}
+	for host := range stored.Peers {
+		images[host] = wire.HostState{Incarnation: 7, Registry: encodeJSON(&stored)}
+	}
+	n.startHosts(images, "a", 1, 2, 3, 4, 5)
+	return n, n.stopHosts()
+}
+
+func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o startOptions) *registryProcess {
+	n.processCount++
+	p := &registryProcess{connected: map[*registryProcess]bool{}}
+	if o.advertised == "" {
+		o.advertised = o.address
+	}
+	var err error
+	p.Registry, err = NewRegistry(RegistryConfig{
+		Host: host, Address: o.advertised, Peers: o.peers, Process: n.processCount, OnChange: func() {},
+		IsOwnAddress: func(address string) bool { return address == o.ownAddress }, OnJoinFromNewAddress: func() { p.hasNewIDs = true },
+		FetchGreetings: func(peer wire.HostID, addresses []string, data []byte) (answers [][]byte) {
+			for _, address := range addresses {
+				if target := n.findListener(peer, address); target != nil && target.CheckGreeting(host, data) == nil {
+					answers = append(answers, target.GetGreeting())
+				}
+			}
+			return answers
+		},
+	}, &image)
+	require.NoError(n.T, err)
+	p.hasNewIDs = p.JoinsFromNewAddress()
+	n.listeners[o.address], n.processes = p, append(n.processes, p)
+	if o.hasAlias {
+		n.listeners[o.ownAddress] = p
+	}
+	return p
+}
+
+// startHosts starts hosts at the addresses with prefix, as are those of their seeds, and lets them have a leader.
+func (n *registryNetwork) startHosts(images map[wire.HostID]wire.HostState, prefix string, hosts ...wire.HostID) (first *registryProcess) {
+	for _, host := range slices.Backward(hosts) {
+		first = n.startHost(host, images[host], startOptions{address: fmt.Sprint(prefix, host), peers: formatPeers(prefix, 1, 2, 3)})
+	}
+	n.electLeader()
+	return first
+}
+
+// stopHosts stops processes, or else all, and returns their directories.
+func (n *registryNetwork) stopHosts(processes ...*registryProcess) map[wire.HostID]wire.HostState {
+	if len(processes) == 0 {
+		processes = slices.Clone(n.processes)
+	}
+	images := map[wire.HostID]wire.HostState{}
+	for _, p := range processes {
+		images[p.config.Host] = wire.HostState{Incarnation: p.incarnation, Registry: encodeJSON(&p.content)}
+		maps.DeleteFunc(n.listeners, func(_ string, listener *registryProcess) bool { return listener == p })
+		n.processes = slices.DeleteFunc(n.processes, func(other *registryProcess) bool { return other == p })
+	}
+	return images
+}
+
+func (n *registryNetwork) findListener(host wire.HostID, address string) *registryProcess {
+	if p := n.listeners[address]; p != nil && p.config.Host == host {
+		return p
+	}
+	return nil
+}
+
+// connectHosts lets each process dial each address that it has. The later rounds repeat the refused handshakes.
+func (n *registryNetwork) connectHosts() {
+	for range 3 {
+		for _, dialer := range n.processes {
+			for _, host := range slices.Sorted(maps.Keys(dialer.GetAddressBook())) {
+				for _, address := range dialer.GetAddresses(host) {
+					if acceptor := n.findListener(host, address); acceptor != nil && host != dialer.config.Host {
+						dialer.connectTo(acceptor)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (p *registryProcess) connectTo(acceptor *registryProcess) {
+	if err := acceptor.CheckGreeting(p.config.Host, p.GetGreeting()); err != nil {
+		if wire.NewRefusal(err).Code == wire.RefusalDuplicateID {
+			p.markAsClone()
+		}
+	} else if p.CheckGreeting(acceptor.config.Host, acceptor.GetGreeting()) == nil {
+		p.connected[acceptor], acceptor.connected[p] = true, true
+	}
+}
+
+// electLeader connects the processes, and tells each that it has had a leader.
+func (n *registryNetwork) electLeader() {
+	n.connectHosts()
+	for _, p := range n.processes {
+		p.markCopyAsClone()
+	}
+}
+
+func adoptImage(image wire.HostState) wire.HostState {
+	AdoptDirectory(&image)
+	return image
+}

@@ -1,0 +1,12 @@
+# A moved majority waits for `adopt` (open)
+
+Known from [clones-and-copies.md](clones-and-copies.md). It is the price of a safety rule.
+
+**Symptom.** A new address for a sole voter, for a majority, or for one voter while another is down stops the groups until `adopt`. A majority
+that is remounted after its replacement waits for the other directories, or for `recover`. The status names the step.
+
+**Why it stays.** Two runs: (a) the volumes of hosts 1 and 2 move; (b) images of them start at those addresses, after the originals have
+committed an entry without host 3 and stopped. Host 3 and both directories have the same bytes. (a) should serve, and (b) would lose the entry.
+Only the operator knows which it is.
+
+**Test.** `TestMovedMajorityServesWithoutAnAdoption`, expected to fail. `TestMajorityThatMovesToNewAddressesServesOnceItIsAdopted` shows that the step works.

@@ -1,0 +1,175 @@
+package termraft_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+)
+
+// runGrownDeployment runs test on five hosts whose Peers lists the first three. Each of groups has committed "first".
+func runGrownDeployment(t *testing.T, groups placement, test func(c *directoryCluster)) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		c.growCluster(4, 5)
+		for id, voters := range groups {
+			c.placement[id] = voters
+			for _, host := range voters {
+				c.startGroup(host, id, voters)
+			}
+			c.waitForVoters(voters...)
+			c.commitCommand(voters[0], id, "first")
+		}
+		time.Sleep(electionTimeout)
+		test(c)
+	})
+}
+
+func TestMovedHostsFindEachOtherThroughSeedsThatStartLast(t *testing.T) {
+	runDeployment(t, 5, nil, func(c *directoryCluster) {
+		c.growCluster(6, 8)
+		c.placement[1] = listHosts(6, 8)
+		c.restartHosts(6, 7, 8)
+		c.waitForVoters(6, 7, 8)
+		c.commitCommand(6, 1, "first")
+		c.stopAllHosts()
+		for _, host := range listHosts(1, 8) {
+			c.addresses[host] = fmt.Sprintf("moved%d.invalid:1", host)
+		}
+		c.startHosts(6, 7, 8)
+		time.Sleep(recoveryBound)
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(listHosts(1, 8)...)
+		c.expectCommandsEverywhere("first")
+	})
+}
+
+func TestHostsThatSwapAddressesKeepTheirVotesWithOnlySeedsInPeers(t *testing.T) {
+	runVariants(t, map[string]time.Duration{"at once": 0, "one starts later": 10 * electionTimeout}, func(t *testing.T, delay time.Duration) {
+		runGrownDeployment(t, placement{1: {1, 4, 5}, 2: {4}}, func(c *directoryCluster) {
+			c.stopHosts(4, 5)
+			c.addresses[4], c.addresses[5] = c.getAddress(5), c.getAddress(4)
+			c.startHosts(4)
+			time.Sleep(delay)
+			c.startHosts(5)
+			c.waitForVoters(listHosts(1, 5)...)
+			c.expectCommandsEverywhere("first")
+			c.expectNoIdentityResets()
+		})
+	})
+}
+
+// Hosts 1 and 4 commit an entry that host 2 and the image of host 4 lack.
+func TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry(t *testing.T) {
+	runGrownDeployment(t, placement{1: {1, 2, 4}, 2: {4}}, func(c *directoryCluster) {
+		c.stopHosts(2, 3, 5)
+		time.Sleep(recoveryBound)
+		copied := c.copyHosts(4)
+		copied.addresses[4] = c.getAddress(5)
+		c.commitCommand(1, 1, "second")
+		c.stopHosts(1, 4)
+		c.startHosts(2)
+		copied.startHosts(4)
+		time.Sleep(3 * electionTimeout)
+		expectMessage(c.T, copied.getGroup(4, 2).Status().Err, "this host has the address of host 5")
+		copied.restartHosts(4)
+		for range 4 {
+			copied.expectNoAnswers(1, 4)
+			copied.expectNoAnswers(2, 4)
+		}
+		expectEqual(c.T, "identity resets of the copy", copied.hosts[4].Stats().IdentityResets, 1)
+		copied.stopHosts(4)
+		c.startHosts(1, 3, 4)
+		c.waitForVoters(1, 2, 4)
+		c.expectCommandsOn([]hostID{1, 2, 4}, 1, "first", "second")
+		c.expectNoIdentityResets()
+	})
+}
+
+func TestCopyThatAnnouncesItsOriginalsAddressNeverWritesToIt(t *testing.T) {
+	runGrownDeployment(t, placement{1: {1, 3, 4}}, func(c *directoryCluster) {
+		copied := c.copyCluster()
+		c.stopHosts(3)
+		copied.configure = func(config *termraft.Config) { config.AdvertiseAddr = c.getAddress(4) }
+		copied.startHosts(4)
+		copied.configure = nil
+		copied.startHosts(3)
+		copied.expectNoAnswers(1, 3, 4)
+		expectMessage(c.T, copied.hosts[4].GetCatalogStatus().Err, "give it its own --advertise-address")
+
+		copied.restartHosts(4)
+		copied.waitForVoters(3, 4)
+		copied.commitCommand(3, 1, "drill")
+		c.expectCommandsOn([]hostID{1, 4}, 1, "first")
+		c.expectNoIdentityResets()
+	})
+}
+
+// Host 2 has not met the moved host 3, and lacks an entry that hosts 1 and 3 have committed.
+func TestOutdatedCopyFromBeforeAMoveOfAllHostsLosesNoCommittedEntry(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(original *directoryCluster) {
+		original.stopAllHosts()
+		c, copied := original.copyCluster(), original.copyCluster()
+		c.startHosts(1, 2)
+		c.waitForVoters(1, 2)
+		c.stopHosts(2)
+		c.startHosts(3)
+		c.waitForVoters(1, 3)
+		c.commitCommand(1, 1, "second")
+		c.stopHosts(1, 3)
+		c.startHosts(2)
+		copied.addresses[3] = "third.invalid:1"
+		copied.startHosts(3)
+		copied.expectNoAnswers(1, 3)
+		expectMessage(c.T, copied.hosts[3].GetCatalogStatus().Err, "so it may be a copy")
+		copied.stopHosts(3)
+		c.startHosts(1, 3)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first", "second")
+	})
+}
+
+func TestMovedHostThatItsPeersExpectElsewhereServesOnceItIsAdopted(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {3}}, func(original *directoryCluster) {
+		original.stopAllHosts()
+		c := original.copyCluster()
+		c.startHosts(1, 2)
+		c.waitForVoters(1, 2)
+		c.addresses[3] = "third.invalid:1"
+		c.startHosts(3)
+		c.expectNoAnswers(1, 3)
+		c.adoptHosts(3)
+		c.startHosts(3)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first")
+		c.expectNoIdentityResets()
+	})
+}
+
+// The peers receive the same bytes as from a host that has moved. See journal/bug-copy-with-an-original-in-peers.md.
+func TestCopyWithAnOriginalInItsPeersDoesNotWriteToIt(t *testing.T) {
+	knownissue.ExpectFailure(t, `has the commands ["first" "drill"]`, func(t *testing.T) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.stopHosts(3)
+			copied := c.copyHosts(3)
+			copied.startHosts(3)
+			time.Sleep(recoveryBound)
+			_, _ = copied.getGroup(3, 1).Propose(c.Context(), []byte("drill")) // the correct outcome is a refusal
+			c.expectCommands(1, 1, "first")
+		})
+	})
+}
+
+// The hosts cannot tell the moved volumes from outdated images. See journal/bug-moved-majority-waits-for-adopt.md.
+func TestMovedMajorityServesWithoutAnAdoption(t *testing.T) {
+	knownissue.ExpectFailure(t, "read group 1 on host 3", func(t *testing.T) {
+		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+			c.stopHosts(1, 2)
+			c.addresses[1], c.addresses[2] = "moved1.invalid:1", "moved2.invalid:1"
+			c.startHosts(1, 2)
+			time.Sleep(recoveryBound)
+			c.expectCommands(3, 1, "first")
+		})
+	})
+}
