@@ -6,8 +6,11 @@ Found by a model that tested the catalog.
 
 **Cause.** It asked only the contacts, which are a logarithmic sample of an address book with more than 32 other hosts.
 
-**Fix.** The caller and the lowest host ask every host of the address book until it has answered once.
+**Fix.** The caller and the lowest host search the whole address book. Each splits the hosts into ranges, and the first host of a range
+searches the rest of it in the same way. The range of a host that does not answer is split again.
 
-**Cost.** Those two hosts briefly dial all their `Peers`, once in a cluster's life.
+**Cost.** A few round trips in a cluster of over 33 hosts, and 2 ET for each level of silent hosts.
+
+**Failed attempt.** Asking all hosts directly took 1,019 sockets with 1,000 hosts, and failed the test of a host's cost.
 
 **Test.** `TestInitClusterAsksEveryHostOfALargeAddressBook`.

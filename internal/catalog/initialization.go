@@ -31,6 +31,7 @@ type initialization struct {
 	requestedUntil             time.Duration
 	contactSurvey, voterSurvey survey
 	status                     initStatus
+	search                     dataSearch
 	// lineage is the next initStatus.Lineage.
 	lineage uint64
 	// isDiscarding says that the host has asked the loop to delete an earlier first entry.
@@ -51,6 +52,7 @@ func (i *initialization) hasBegun(incarnation uint64) bool {
 // InitCluster begins the initialization of a new cluster.
 func (a *Agent) InitCluster() *Call {
 	var contacts survey
+	var search dataSearch
 	var nextRequestAt time.Duration
 	a.initialization.receivedStatus = nil
 	return a.startLocalCall(func(call *Call) {
@@ -68,9 +70,10 @@ func (a *Agent) InitCluster() *Call {
 		status := cmp.Or(a.initialization.receivedStatus,
 			&initStatus{Reason: fmt.Sprintf("waiting for hosts [%d]", coordinator)})
 		if !hasRequested {
-			isComplete := a.surveyContacts(&contacts)
+			isSearched := coordinator == a.self || a.searchAddressBook(&search) // the coordinator searches later
+			isComplete := a.surveyContacts(&contacts) && isSearched
 			call.Err = errors.New("waiting for contact from an existing cluster")
-			status = &initStatus{Reason: status.Reason, InitializedHosts: a.listInitializedAnswers(&contacts)}
+			status = &initStatus{Reason: status.Reason, InitializedHosts: sortHosts(append(a.listInitializedAnswers(&contacts), search.found...))}
 			if !isComplete && len(status.InitializedHosts) == 0 {
 				return
 			}
@@ -87,11 +90,9 @@ func (a *Agent) InitCluster() *Call {
 	})
 }
 
-// surveyContacts asks the hosts of the address book, and the initialized ones that have contacted this host, about their
-// cluster. Only the contacts are asked again after an answer.
+// surveyContacts asks the contacts, and the initialized hosts that have contacted this one, about their cluster.
 func (a *Agent) surveyContacts(s *survey) (isComplete bool) {
-	unanswered := slices.DeleteFunc(a.listKnownHosts(), func(host wire.HostID) bool { return s.isAnsweredBy(a.getContact(host)) })
-	hosts := sortHosts(slices.Concat(a.registry.ListContacts(), a.listInitializedHosts(), unanswered))
+	hosts := sortHosts(append(a.registry.ListContacts(), a.listInitializedHosts()...))
 	return a.advanceSurvey(s, hosts, surveyRequest{}) && a.hasWaitedForContact()
 }
 
@@ -146,6 +147,10 @@ func (a *Agent) advanceInitialization() {
 	case members[0].Replica == 0:
 	case !i.isRequestingOffers:
 		a.restartVoterSurvey(true)
+	case !a.searchAddressBook(&i.search): // as late as possible, since it asks each host only once
+		i.status.Reason = "asking the other hosts"
+	case len(i.search.found) > 0:
+		i.status.InitializedHosts = i.search.found
 	case isComplete:
 		i.lineage = cmp.Or(i.lineage, a.beginCatalogLog(0, members)) // the loop ignores a second first entry
 	}

@@ -18,6 +18,8 @@ type surveyRequest struct {
 	IsForInit bool `json:"for_init,omitempty"`
 	// CoordinatorID is the id of the asker's replica of the catalog, while that is empty.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
+	// Search asks an uninitialized host to look for initialized ones.
+	Search *searchRequest `json:"search,omitempty"`
 	// AddressOf asks for the address of a host.
 	AddressOf wire.HostID `json:"address_of,omitempty"`
 	// Probe asks whether another host runs.
@@ -42,6 +44,7 @@ type surveyAnswer struct {
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	HasDiskFault  bool           `json:"disk_fault,omitempty"`
 	News          *news          `json:"news,omitempty"`
+	Search        *searchAnswer  `json:"search,omitempty"`
 }
 
 // contact is the latest that the agent has heard from, or about, one host.
@@ -56,6 +59,8 @@ type contact struct {
 	// census is the latest answer to a census, and censusID the id of its request.
 	census   *censusAnswer
 	censusID uint64
+	// searches holds the latest answer about each search that the host has been asked for, by id.
+	searches map[uint64]receivedSearch
 	// witnessedID is the id of the latest probeRequest whose witness has found this host running.
 	witnessedID uint64
 }
@@ -65,6 +70,8 @@ type surveys struct {
 	lastID    uint64
 	contacts  map[wire.HostID]*contact
 	discovery survey
+	// delegated holds the searches that other hosts have asked for, by id.
+	delegated map[uint64]*dataSearch
 }
 
 // survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
@@ -108,6 +115,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.refusal = ""
 	if m.SurveyAnswer != nil {
 		a.storeCensusAnswer(c, m.SurveyAnswer)
+		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {
 		probed := a.getContact(answer.RunningHost)
@@ -176,6 +184,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
 		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()
 	}
+	m.SurveyAnswer.Search = a.answerSearch(request.Search)
 	if request.NewsSince != nil {
 		m.SurveyAnswer.News = a.buildNews(*request.NewsSince)
 	}

@@ -1,6 +1,8 @@
 package termraft_test
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -8,17 +10,26 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// Host 20 is not among the contacts that host 1 selects from 40 Peers.
+// Host 20 is not among the contacts that host 1 selects from 40 Peers, and cannot dial the emptied hosts itself.
 func TestInitClusterAsksEveryHostOfALargeAddressBook(t *testing.T) {
-	runDeployment(t, 40, nil, func(c *directoryCluster) {
-		c.stopAllHosts()
-		emptied := listHosts(1, 5)
-		c.wipeHosts(emptied...)
-		c.startHosts(20)
-		c.startHosts(emptied...)
-		err := c.hosts[1].InitCluster(c.newContext())
-		expectError(c.T, err, termraft.ErrClusterExists)
-		expectMessage(c.T, err, "hosts [20]")
+	runVariants(t, map[string][]hostID{
+		"the other hosts are down": listHosts(1, 5), "they are empty": append(listHosts(1, 19), listHosts(21, 40)...),
+	}, func(t *testing.T, emptied []hostID) {
+		runDeployment(t, 40, nil, func(c *directoryCluster) {
+			c.stopAllHosts()
+			c.wipeHosts(emptied...)
+			c.configure = func(config *termraft.Config) {
+				config.Dial = func(context.Context, hostID, string) (net.Conn, error) { return nil, errInjected }
+			}
+			c.startHosts(20)
+			c.configure = nil
+			c.startHosts(emptied...)
+			for _, caller := range listHosts(1, 2) {
+				err := c.hosts[caller].InitCluster(c.newContext())
+				expectError(c.T, err, termraft.ErrClusterExists)
+				expectMessage(c.T, err, "hosts [20]")
+			}
+		})
 	})
 }
 

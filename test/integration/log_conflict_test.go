@@ -93,13 +93,13 @@ func TestConflictingCommittedLogHaltsOneSide(t *testing.T) {
 			}
 			t.Run(fmt.Sprintf("%+v", f), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { checkForkIsHalted(t, newForkedFixture(t, f), f) })
+				synctest.Test(t, func(t *testing.T) { checkForkIsHalted(t, newForkedFixture(t, f)) })
 			})
 		}
 	}
 }
 
-func checkForkIsHalted(t *testing.T, c *fixture, f fork) {
+func checkForkIsHalted(t *testing.T, c *fixture) {
 	expected := c.GetStateMachine(1, 1).getState()
 	// Hosts 1 and 2 would tell host 3 that it was rolled back, and the second side would lose its majority.
 	c.HealNetwork()
