@@ -231,8 +231,7 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 	c.callbacks = append(c.callbacks,
 		callback{done: call.done, attempt: Attempt{Reply: *reply, Request: call.request, Number: call.attemptCount}})
 	if call.session != nil {
-		call.session.releaseSequence(call.sequence)
-		c.dispatchWaitingCalls(call.route)
+		c.leaveSession(call, reply.Outcome)
 	}
 	if call.isActive {
 		c.releaseSlot(&call.route.window)

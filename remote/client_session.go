@@ -3,6 +3,7 @@ package remote
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -29,6 +30,8 @@ func (s *session) hasFreeSequence() bool {
 	return s != nil && s.nextSequence < s.oldestSequence+s.getWindow()
 }
 
+func (s *session) isIdle() bool { return s.oldestSequence == s.nextSequence }
+
 func (s *session) releaseSequence(sequence uint64) {
 	s.isReleased[sequence%s.getWindow()] = true
 	for s.isReleased[s.oldestSequence%s.getWindow()] {
@@ -44,6 +47,21 @@ type sequencer struct {
 	isRegistering bool
 	// waiting holds the active calls that have no sequence number, in order of arrival.
 	waiting []*call
+	// unresolved holds the sessions in which a call has ended as Unknown. An attempt of it may still be on its way, and
+	// would undo later commands. So such a session is unregistered once it is idle, before another command is sent.
+	unresolved []*session
+}
+
+// findObsoleteSession returns a session that must be unregistered now, or nil.
+func (s *sequencer) findObsoleteSession() *session {
+	if index := slices.IndexFunc(s.unresolved, (*session).isIdle); index >= 0 {
+		return s.unresolved[index]
+	}
+	return nil
+}
+
+func (s *sequencer) canDispatch() bool {
+	return s.current.hasFreeSequence() && s.findObsoleteSession() == nil
 }
 
 // popWaiting removes the first waiting call.
@@ -57,7 +75,7 @@ func (s *sequencer) popWaiting() {
 // sequenceCall dispatches call as soon as it has a sequence number.
 func (c *Client) sequenceCall(call *call, now time.Time) {
 	s := &call.route.sequencer
-	if len(s.waiting) == 0 && s.current.hasFreeSequence() {
+	if len(s.waiting) == 0 && s.canDispatch() {
 		c.dispatchInSession(call, s.current, now)
 		return
 	}
@@ -82,7 +100,7 @@ func (c *Client) dispatchWaitingCalls(route *route) {
 		case first.isDone:
 		case now.Sub(first.startedAt) >= c.config.RetryTimeout:
 			c.expireCall(first)
-		case s.current.hasFreeSequence():
+		case s.canDispatch():
 			c.dispatchInSession(first, s.current, now)
 		default:
 			c.registerSession(route, now)
@@ -91,26 +109,49 @@ func (c *Client) dispatchWaitingCalls(route *route) {
 	}
 }
 
+// leaveSession frees the sequence number of a call that has ended with outcome.
+func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
+	s := &call.route.sequencer
+	if outcome == termraft.Unknown && !slices.Contains(s.unresolved, call.session) {
+		s.unresolved = append(s.unresolved, call.session)
+	}
+	call.session.releaseSequence(call.sequence)
+	c.dispatchWaitingCalls(call.route)
+	// The call may have been the repetition of an unresolved one, and the client's last.
+	if outcome == termraft.Committed && s.findObsoleteSession() != nil && c.ctx.Err() == nil {
+		c.registerSession(call.route, time.Now())
+	}
+}
+
 // registerSession starts a registration for the waiting calls of route, unless its session has the largest window.
+// The registration also unregisters an obsolete session.
 func (c *Client) registerSession(route *route, now time.Time) {
 	s := &route.sequencer
-	previousWindow := 0
-	if s.current != nil {
+	previousWindow, obsolete := 0, s.findObsoleteSession()
+	if s.current != nil && obsolete == nil {
 		previousWindow = len(s.current.isReleased)
 	}
 	if s.isRegistering || previousWindow == c.config.MaxSessionWindow {
 		return
 	}
 	s.isRegistering = true
-	window := min(windowGrowthFactor*max(previousWindow, len(s.waiting)), c.config.MaxSessionWindow)
+	window := min(windowGrowthFactor*max(previousWindow, len(s.waiting), 1), c.config.MaxSessionWindow)
+	startedAt := now
+	if len(s.waiting) > 0 {
+		startedAt = s.waiting[0].startedAt
+	}
+	arguments := binary.AppendUvarint(nil, uint64(window))
+	if obsolete != nil {
+		arguments = binary.AppendUvarint(arguments, uint64(obsolete.client))
+	}
 	c.dispatchCall(&call{
-		request: Request{Group: route.group, Data: binary.AppendUvarint(nil, uint64(window))},
-		opcode:  opcodeRegisterSession, route: route, startedAt: s.waiting[0].startedAt, outcome: termraft.NotLeader,
-		done: func(response Response) { c.handleRegistration(route, window, &response.Reply) },
+		request: Request{Group: route.group, Data: arguments},
+		opcode:  opcodeRegisterSession, route: route, startedAt: startedAt, outcome: termraft.NotLeader,
+		done: func(response Response) { c.handleRegistration(route, window, obsolete, &response.Reply) },
 	}, nil, now)
 }
 
-func (c *Client) handleRegistration(route *route, window int, reply *Reply) {
+func (c *Client) handleRegistration(route *route, window int, obsolete *session, reply *Reply) {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	s := &route.sequencer
@@ -121,6 +162,7 @@ func (c *Client) handleRegistration(route *route, window int, reply *Reply) {
 	}
 	if err == nil {
 		s.current = registered
+		s.unresolved = slices.DeleteFunc(s.unresolved, func(each *session) bool { return each == obsolete })
 	} else {
 		for _, waiting := range s.waiting {
 			if waiting.lastErr = err; isPermanent(err) || c.isGroupMissing(waiting) {
@@ -148,6 +190,7 @@ func (c *Client) handleEviction(call *call, now time.Time) bool {
 	case call.outstandingCount > 0:
 		return false
 	case call.outcome == termraft.NotLeader:
+		call.session.releaseSequence(call.sequence)
 		call.session = nil
 		c.sequenceCall(call, now)
 	default:

@@ -69,10 +69,16 @@ func (s *Server) parseControlRequest(request *wireRequest) (controlRequest, erro
 		host := termraft.HostID(argument)
 		return func(mayWait bool) ([]byte, error) { return s.hostAddresses.getAnswer(host, mayWait) }, nil
 	}
+	obsoleteClient, _ := binary.Uvarint(request.data[size:]) // 0 if it is absent
 	replica, err := s.findReplica(group)
 	return func(mayWait bool) ([]byte, error) {
 		if !mayWait {
 			return nil, errMustWait
+		}
+		if obsoleteClient != 0 {
+			if err := replica.Group.UnregisterClient(s.closed, termraft.ClientID(obsoleteClient)); err != nil {
+				return nil, err
+			}
 		}
 		client, err := replica.Group.RegisterClient(s.closed, int(min(argument, termraft.MaxClientWindow+1)))
 		return binary.AppendUvarint(nil, uint64(client)), err

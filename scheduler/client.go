@@ -31,14 +31,14 @@ type ClientConfig struct {
 	Dial func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error)
 	// ElectionTimeout is the hosts' setting, from which the failover and backoff delays derive. The default is 1 s.
 	ElectionTimeout time.Duration
-	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s. Keep it below
-	// FinishedTaskRetention lease durations, so that a retry cannot submit a finished task again.
+	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
 	RetryTimeout time.Duration
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
 	// is 262144.
 	MaxInFlight int
 	// MaxInFlightPerGroup is the number of a group's requests that are sent or retried at a time. The others wait in the
-	// Client, in order. The default is 4096.
+	// Client, in order. The default is 4096. Of the commands other than renewals, at most remote.DefaultMaxSessionWindow
+	// are in flight.
 	MaxInFlightPerGroup int
 	// ReadFromAnyReplica spreads reads over all replicas instead of sending them to the leader.
 	ReadFromAnyReplica bool
@@ -65,8 +65,8 @@ type Response struct {
 	AttemptCount int
 }
 
-// Attempt is one transmission of a request. Attempts overlap when a host is slow, so one may end, and may commit, after
-// its request is done.
+// Attempt is one transmission of a request. Attempts overlap when a host is slow, so one may end after its request is
+// done. It then has no effect, unless it is a renewal or the request has ended as Unknown.
 type Attempt struct {
 	Reply
 	Request Request

@@ -39,11 +39,12 @@ func encodeRequest(request *Request) (remote.Request, error) {
 		encoded.Data = append(append(make([]byte, 0, 1+len(request.ID)), byte(request.Operation)), request.ID...)
 		return encoded, validateQuery(encoded.Data)
 	}
-	encoded.Operation = remote.OperationProposeIdempotent
-	encoded.Data = request.Command
-	// A late renewal only postpones an expiry. The other commands could revive an expired worker, or take effect after
-	// the caller has seen their refusal.
-	encoded.AllowSecondCopy = len(request.Command) > 0 && CommandKind(request.Command[0]) == RenewLease
+	encoded.Operation, encoded.Data = remote.OperationPropose, request.Command
+	// A late copy of a renewal only postpones an expiry. The other commands need a session: any retry can leave a copy that
+	// would revive an expired worker, submit a finished task again, or take effect after the caller has seen a refusal.
+	if len(request.Command) > 0 && CommandKind(request.Command[0]) == RenewLease {
+		encoded.Operation, encoded.AllowSecondCopy = remote.OperationProposeIdempotent, true
+	}
 	return encoded, nil
 }
 

@@ -18,7 +18,9 @@ import (
 // startLoad submits tasks to every group, none of which may fail. The result stops that, and reads them all back.
 func (c *cluster) startLoad() (verifyTasks func()) {
 	config := scheduler.ClientConfig{ObserveAttempt: func(attempt scheduler.Attempt) {
-		if attempt.Replied && attempt.Outcome == termraft.Unknown && attempt.Request.Operation == scheduler.OperationPropose {
+		// The session's refusal of a late copy is a committed entry. The protocol has no number for its cause.
+		if attempt.Replied && attempt.Outcome == termraft.Unknown && attempt.Request.Operation == scheduler.OperationPropose &&
+			!strings.Contains(attempt.Err.Error(), termraft.ErrSequenceExpired.Error()) {
 			c.Errorf("a proposal to group %d on host %d ended Unknown: %v", attempt.Request.Group, attempt.Host, attempt.Err)
 		}
 	}}

@@ -26,6 +26,7 @@ const (
 )
 
 func (k operationKind) isRecorded() bool { return k <= readWorker }
+func (k operationKind) hasSession() bool { return k != renewLease && !k.isRead() }
 func (k operationKind) isRead() bool     { return k == readWorker || k == pollTask || k == pollWorker }
 
 // operation is one request, through all its attempts.
