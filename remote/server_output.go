@@ -30,6 +30,8 @@ type output struct {
 	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
 	repeatedQueries  []termraft.Completion[serverCall]
 	isRepeatingQuery bool
+	// isStartingQuery says that a task is about to call findRunnableQueries.
+	isStartingQuery bool
 }
 
 // replyBatch is the content of a write.
@@ -57,9 +59,17 @@ func (o *output) getUnwrittenBytes() int {
 	return o.batch.replyDataBytes
 }
 
-// canRunQuery is false while results wait for the writer, so that they do not pile up for a client that does not read.
-func (o *output) canRunQuery() bool {
-	return o.runningQueryCount < maxRunningQueries && o.getUnwrittenBytes() < flushBytes
+// findRunnableQueries returns the queue whose first query may run, or nil. None may while results wait for the writer, so
+// that they do not pile up for a client that does not read.
+func (o *output) findRunnableQueries() *[]termraft.Completion[serverCall] {
+	switch {
+	case o.runningQueryCount >= maxRunningQueries || o.getUnwrittenBytes() >= flushBytes:
+	case len(o.repeatedQueries) > 0 && !o.isRepeatingQuery:
+		return &o.repeatedQueries
+	case len(o.queries) > 0:
+		return &o.queries
+	}
+	return nil
 }
 
 // popQuery removes the first of queries.
@@ -117,18 +127,29 @@ func (c *serverConnection) startOutputTasks() {
 		o.isWriting = true
 		c.set.startTask(c.writeReplies)
 	}
-	if len(o.repeatedQueries) > 0 && !o.isRepeatingQuery && o.canRunQuery() {
-		o.isRepeatingQuery = true
-		c.startQuery(popQuery(&o.repeatedQueries), true)
-	}
-	for len(o.queries) > 0 && o.canRunQuery() {
-		c.startQuery(popQuery(&o.queries), false)
+	if !o.isStartingQuery && o.findRunnableQueries() != nil {
+		o.isStartingQuery = true
+		c.set.startTask(c.runNextQuery)
 	}
 }
 
-func (c *serverConnection) startQuery(query termraft.Completion[serverCall], isRepeated bool) {
-	c.output.runningQueryCount++
-	c.set.startTask(func() { c.runQuery(query, isRepeated) })
+// runNextQuery chooses its query only once it runs, and then starts the task for the next one. The values of the queries
+// that have ended meanwhile so keep further ones from starting.
+func (c *serverConnection) runNextQuery() {
+	c.mutex.Lock()
+	o := &c.output
+	o.isStartingQuery = false
+	queries := o.findRunnableQueries()
+	if queries == nil {
+		c.mutex.Unlock()
+		return
+	}
+	query, isRepeated := popQuery(queries), queries == &o.repeatedQueries
+	o.isRepeatingQuery = o.isRepeatingQuery || isRepeated
+	o.runningQueryCount++
+	c.startOutputTasks()
+	c.mutex.Unlock()
+	c.runQuery(query, isRepeated)
 }
 
 func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRepeated bool) {
