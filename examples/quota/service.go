@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -22,20 +23,20 @@ func newQuotas() *quotas { return &quotas{remaining: map[string]uint64{}} }
 
 // Apply runs "grant TENANT UNITS" or "reserve TENANT UNITS", and returns the tenant's remaining units or an error.
 func (q *quotas) Apply(entry termraft.Entry) any {
-	var verb, tenant string
-	var units uint32
-	_, err := fmt.Sscanln(string(entry.Data), &verb, &tenant, &units)
+	var verb, tenant, number string
+	_, scanErr := fmt.Sscanln(string(entry.Data), &verb, &tenant, &number)
+	units, err := strconv.ParseUint(number, 10, 32)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
-	case err != nil || verb != "grant" && verb != "reserve":
+	case scanErr != nil || err != nil || verb != "grant" && verb != "reserve":
 		return fmt.Errorf("the command is %.40q, expected grant or reserve, a tenant and a number", entry.Data)
 	case verb == "grant":
-		q.remaining[tenant] += uint64(units)
-	case q.remaining[tenant] < uint64(units):
+		q.remaining[tenant] += units
+	case q.remaining[tenant] < units:
 		return fmt.Errorf("tenant %q has %d units, expected at least %d", tenant, q.remaining[tenant], units)
 	default:
-		q.remaining[tenant] -= uint64(units)
+		q.remaining[tenant] -= units
 	}
 	return fmt.Sprint(q.remaining[tenant])
 }
