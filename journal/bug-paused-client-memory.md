@@ -9,4 +9,5 @@
 - **Cost:** A query can run twice. A client that reads nothing for 10 s must reconnect.
 - **Tests:** `remote/server_memory_test.go`.
 - **Attempts:** Running fewer queries at once was rejected: a slow query must delay no other, and a value's size is
-  unknown until it exists.
+  unknown until it exists. The first version still started all 64 at once, and the dropped values
+  took the resident sets to 1.3 GiB. Each query now starts only after the previous one has, which gave 0.3 GiB.

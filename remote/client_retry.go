@@ -63,12 +63,11 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		return
 	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
-	if remaining <= 0 || isPermanent(call.lastErr) || call.isValueLost() ||
-		errors.Is(call.lastErr, ErrGroupNotFound) && c.isGroupMissing(call) {
+	if remaining <= 0 || isPermanent(call.lastErr) || call.isValueLost() {
 		c.failCall(call, nil)
 		return
 	}
-	if c.handleEviction(call, now) {
+	if c.failIfGroupMissing(call) || c.handleEviction(call, now) {
 		return
 	}
 	if errors.Is(call.lastErr, termraft.ErrOverloaded) && failed.dialErr == nil {
@@ -85,6 +84,16 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	}
 	call.excluded = failed
 	c.scheduleRetry(call, now)
+}
+
+// failIfGroupMissing ends call if neither its last host nor the catalog has its group, and reports whether it has.
+func (c *Client) failIfGroupMissing(call *call) bool {
+	isMissing := isMisrouted(call.lastErr) && c.isGroupMissing(call)
+	if isMissing {
+		call.lastErr = call.route.lookupErr
+		c.failCall(call, nil)
+	}
+	return isMissing
 }
 
 // scheduleRetry adds call to c.retries. A call that excludes no host was refused for overload.
@@ -134,12 +143,15 @@ func (c *Client) sendDueRetries() {
 	now := time.Now()
 	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
 		switch due, _ := heap.Pop(&c.retries).(*call); {
-		case due.isDone:
+		case due.isDone, c.failIfGroupMissing(due):
 		case now.Sub(due.startedAt) >= c.config.RetryTimeout:
 			c.failCall(due, nil)
 		case c.reserveRetry(due.route, now):
 			c.dispatchCall(due, due.excluded, now)
 		default:
+			if isMisrouted(due.lastErr) {
+				c.locateGroup(due.route, nil, now)
+			}
 			due.deferralCount++
 			c.scheduleRetry(due, now)
 		}

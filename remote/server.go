@@ -29,6 +29,14 @@ type Querier interface {
 	Query(query []byte) (Value, error)
 }
 
+// CallerQuerier is a [Querier] whose answer depends on who asks. [ServerOptions].AuthorizeRequest cannot decide that by
+// the state, because it precedes the read barrier.
+type CallerQuerier interface {
+	Querier
+	// QueryAs is called in place of Query.
+	QueryAs(caller *Caller, query []byte) (Value, error)
+}
+
 // Replica is a host's replica of one group.
 type Replica struct {
 	Group *termraft.Group

@@ -36,6 +36,9 @@ func (s *Server) computeValue(call *serverCall, result *termraft.Result) (value 
 	case call.opcode.isProposal():
 		return s.options.EncodeResult(*result)
 	case call.opcode.isRead():
+		if querier, needsCaller := call.querier.(CallerQuerier); needsCaller {
+			return querier.QueryAs(&call.connection.caller, call.query)
+		}
 		return call.querier.Query(call.query)
 	}
 	return Value{}, nil

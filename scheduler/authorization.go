@@ -16,6 +16,12 @@ func authorizeWorker[T string | []byte](callerID string, worker T) error {
 		access.ErrForbidden, string(worker), callerID)
 }
 
+// mayReadSpec is false if the caller's certificate names a worker, and task has a spec that is not assigned to that one.
+// Such a read is refused: a worker that got an empty spec instead could run it.
+func mayReadSpec(callerID string, task *Task) bool {
+	return callerID == "" || callerID == task.Worker || len(task.Spec) == 0
+}
+
 // authorizeRequest checks a request that validateRequest has accepted.
 func authorizeRequest(caller *remote.Caller, request remote.Request) error {
 	switch {

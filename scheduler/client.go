@@ -193,7 +193,8 @@ func (c *Client) GetWorker(ctx context.Context, group termraft.GroupID, worker s
 	return response.Worker, response.getError()
 }
 
-// GetTask is a linearizable read of a task.
+// GetTask is a linearizable read of a task. A client whose certificate names a worker gets ErrTaskNotAssigned in place of
+// a spec that is not assigned to that worker.
 func (c *Client) GetTask(ctx context.Context, group termraft.GroupID, task string) (Task, error) {
 	response := c.Do(ctx, Request{Group: group, Operation: OperationGetTask, ID: task})
 	return response.Task, response.getError()

@@ -50,6 +50,9 @@ func (s *Service) NewHTTPHandler() http.Handler {
 			if err == nil {
 				err = handle(call)
 			}
+			if errors.Is(err, termraft.ErrRemoved) {
+				err = cmp.Or(s.checkGroupExists(request.Context(), call.shard.Group.ID()), err)
+			}
 			if err != nil {
 				call.writeError(err)
 			}
@@ -202,6 +205,9 @@ func (c *httpCall) getSpec() error {
 	task, err := c.readTask()
 	if err != nil {
 		return err
+	}
+	if !mayReadSpec(c.callerID, &task) {
+		return ErrTaskNotAssigned
 	}
 	c.writer.Header().Set("Content-Type", "application/octet-stream")
 	_, _ = c.writer.Write(task.Spec) // An error means that the client disconnected.

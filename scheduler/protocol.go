@@ -98,12 +98,18 @@ func getCode(result *termraft.Result) (Code, error) {
 // querier answers the queries that validateQuery accepts.
 type querier struct{ state *StateMachine }
 
-// Query implements remote.Querier. Worker.ID and Task.ID are not transmitted.
-func (q querier) Query(query []byte) (remote.Value, error) {
+// Query implements remote.Querier.
+func (q querier) Query(query []byte) (remote.Value, error) { return q.QueryAs(&remote.Caller{}, query) }
+
+// QueryAs implements remote.CallerQuerier. Worker.ID and Task.ID are not transmitted.
+func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, error) {
 	if Operation(query[0]) == OperationGetTask {
 		task, exists := q.state.GetTask(string(query[1:]))
 		if !exists {
 			return encodeValue(CodeTaskNotFound, nil), nil
+		}
+		if !mayReadSpec(caller.WorkerID, &task) {
+			return encodeValue(CodeTaskNotAssigned, nil), nil
 		}
 		data := appendField(appendNumbers(nil, uint64(task.State)), task.Worker)
 		return encodeValue(CodeOK, append(data, task.Spec...)), nil

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -124,6 +125,17 @@ func (s *Service) findShard(ctx context.Context, id termraft.GroupID) (*Shard, e
 		err = fmt.Errorf("%w, which is on hosts %v", err, location.Voters)
 	}
 	return nil, err
+}
+
+// checkGroupExists returns an error only if the catalog denies the group. A destroyed group that is started again has a
+// shard, whose replica is removed.
+func (s *Service) checkGroupExists(ctx context.Context, id termraft.GroupID) error {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	if _, err := s.host.LocateGroup(ctx, id); errors.Is(err, termraft.ErrGroupNotFound) {
+		return fmt.Errorf("%w: the cluster has no group %d", ErrGroupNotFound, id)
+	}
+	return nil
 }
 
 // NewRingPlacement returns the placement that puts group g on hosts[g%n], hosts[(g+1)%n] and so on, where n is
