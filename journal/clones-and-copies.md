@@ -89,7 +89,7 @@ brings the old one back, so that the peers still check the adopted ids against t
 
 The price: a group whose unmoved voters are no majority waits until they are, or for `adopt`. That includes a sole voter, and a move
 while another voter is down. Hosts that swap addresses keep their ids, since no twin can run at an address that `Peers` gives to another host.
-One gap remains: an image from between a move and its adoption has the copy's directory id, whose watermark no longer advances.
+An image from between a move and its adoption [needs one more watermark](bug-image-from-before-an-adoption.md).
 
 Wrong guess: *a majority with new ids can always be adopted.* The tests passed, but 7 of 8 drills with real processes stopped for good. The
 remaining host still led for one ET, and appended the promotion of both. That joint membership needed their old and their new ids. A leader
@@ -137,12 +137,14 @@ Wrong guess: *a previous name that resolves to the listener is no new address at
 `docker --hostname` or `/etc/hosts`, then was no copy: it dialed the originals' stored addresses with their replica ids. The resolution now
 decides only whether the ids are kept. A directory whose `Peers` are all new is a copy until it meets a host that is none, as after any move.
 
-What remains:
+## One table of all cases
 
-- A copy whose previous name resolves to itself, and whose `Peers` name an original while its twin is down, keeps its replica ids. It looks
-  the same as a renamed host.
-- A real move of a majority, including a rolling restart that does not wait for `/ready`, stops its groups until `adopt`. Keeping the ids once every
-  other voter has answered would cover sole voters and groups of two, but not two hosts that move within one handshake.
-- A leader with protocol version 4 may promote two moved voters at once. In 3 of 4 runs, 3 to 5 of 30 groups then stayed stopped after
-  `adopt`; the one that was inspected had a joint membership. `recover` with every host's report lost none of the checked writes.
-- A drill on images from before a whole cluster's move has that cluster's depth.
+These rules had grown one case at a time, and two of them broke documented moves. `TestOutcomeOfEachMoveAndCopy` in `internal/catalog` now lists every
+move and copy, with what the hosts can observe and the outcome. It was written first, and 13 of its 29 rows failed. A new rule needs its rows there.
+
+| Evidence | Separates | Bugs |
+|---|---|---|
+| A peer reaches the process at its previous address | A rename, or new routes, from a copy | [A renamed image](bug-renamed-image-keeps-its-votes.md), [a split by a rename](bug-rename-splits-a-cluster.md), [a copy with its original's address](bug-copy-announces-its-originals-address.md) |
+| Another host answers at the previous address | A swap from an image | [A swap](bug-swap-with-short-peers.md) |
+| The id and the address of a move | A late host from an earlier image | [An image from before a move](bug-image-from-before-a-move.md) |
+| None | | [A copy with an original in `Peers`](bug-copy-with-an-original-in-peers.md), [a moved majority](bug-moved-majority-waits-for-adopt.md) |

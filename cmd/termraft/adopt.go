@@ -18,7 +18,8 @@ func newAdoptCommand() *cobra.Command {
 		Long: `Declare a moved or copied data directory to be the host's current and only one.
 
 A host that finds its files replaced assumes an outdated copy, and catches up before it votes. That
-needs a majority elsewhere, so adopt is necessary only after moving a majority of a group at once.
+needs a majority elsewhere, so adopt is necessary if the other running voters of a group are no majority:
+after a majority has moved, while another voter is down, or with one or two voters.
 
 Adopt only a copy that was made after the host stopped for the last time, and never start the
 original again. An older copy can lose committed entries; for that case use "termraft recover".
