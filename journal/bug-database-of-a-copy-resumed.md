@@ -11,7 +11,7 @@ A history id describes where a directory has run, and not what its log holds. In
 
 A `HistoryTagger` stores, with its applied index, the first index, the number and the random id of that entry's term. Every copy of a
 cluster elects its own leaders, so that identifies the entries. The host compares it with its log before it resumes the database, also
-as a sole voter. If a leader later replaces entries that the database claims, the replica halts before it serves.
+as a sole voter. A checkpoint keeps the id of its last command's term. If a leader later replaces entries that the database claims, the replica halts before it serves.
 
 | Option | Result |
 |---|---|
@@ -22,7 +22,7 @@ as a sole voter. If a leader later replaces entries that the database claims, th
 **Cost.** Up to 30 bytes in each batch, and one read of the log at each start.
 
 **What remains.** Another database must implement the interface. One that an earlier release has written last has no tag. If the
-log has compacted that term's start and stored no id for it, only the term's number is compared, as far as it is known.
+log has compacted that term's start without learning its id, as under an earlier release, only the term's number is compared, as far as it is known.
 
 **Tests.** `TestDatabaseOfACopyWithTheSameLabelIsRestored`, `TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn`. With tags added to
 its databases for one run, the simulator refused no correct database in 1,200 seeds.

@@ -20,7 +20,8 @@ an earlier release has written get a marker and a flush at the first `Open`. Tha
 | A counter that each batch merges | Rejected on paper. The merge operator belongs to the program |
 | Check after the writable open | Rejected on paper. That open deletes the table which the manifest has lost |
 
-**Cost.** Two more keys in each batch, which a flush drops. `Open` reads Pebble's log twice.
+**Cost.** Two more keys in each batch, which a flush drops. A batch of one 128-byte value took 5.7 to 6.0 µs instead of 3.0 to 4.0, in
+three runs on a busy machine. `Open` reads Pebble's log twice.
 
 **What remains.** A gap from before the first `Open` of this release leaves no trace. If no batch follows the lost manifest record,
 the database is a correct prefix, so the host restores it or waits, but Pebble deletes the unlisted table.

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,6 +13,13 @@ func (r *Replica) GetTermStart(term uint64) wire.TermStart {
 		return r.termStarts[i]
 	}
 	return wire.TermStart{}
+}
+
+// findCommandStart returns the position in Replica.termStarts of the last start up to the last command of snapshot. An
+// idle database has that as its tag, however many terms follow.
+func (r *Replica) findCommandStart(snapshot *wire.Snapshot) (i int, isKnown bool) {
+	count := sort.Search(len(r.termStarts), func(i int) bool { return r.termStarts[i].Position.Index > snapshot.GetCommandIndex() })
+	return count - 1, count > 0
 }
 
 // ContradictsState reports whether this log is known to differ from one in which the term of start began there, and

@@ -56,6 +56,9 @@ func (r *Replica) listStartsToMatch(f *follower, term uint64) []wire.TermStart {
 // ListSnapshotStarts returns the starts to store with snapshot. The result is valid until the next call on the replica.
 func (r *Replica) ListSnapshotStarts(snapshot *wire.Snapshot) []wire.TermStart {
 	first, _ := r.findTermStart(min(r.log.base.Term, snapshot.Position.Term))
+	if i, isKnown := r.findCommandStart(snapshot); isKnown {
+		first = min(first, i)
+	}
 	end, isKnown := r.findTermStart(snapshot.Position.Term)
 	if isKnown {
 		end++
@@ -108,7 +111,12 @@ func (r *Replica) recordTermStart(start wire.TermStart) bool {
 	if !isKnown {
 		r.termStarts = slices.Insert(r.termStarts, i, start)
 		compactedCount, _ := r.findTermStart(l.base.Term)
-		r.termStarts = slices.Delete(r.termStarts, 0, min(compactedCount, max(0, len(r.termStarts)-maxTermStarts)))
+		droppedCount := min(compactedCount, max(0, len(r.termStarts)-maxTermStarts))
+		if kept, isKnown := r.findCommandStart(&r.snapshot); isKnown && kept < droppedCount {
+			droppedCount--
+			r.termStarts[droppedCount] = r.termStarts[kept]
+		}
+		r.termStarts = slices.Delete(r.termStarts, 0, droppedCount)
 	}
 	return true
 }
@@ -125,8 +133,8 @@ func (r *Replica) ObserveEntries(entries []wire.Entry) bool {
 }
 
 func (r *Replica) observeNoop(entry *wire.Entry) bool {
-	hasID := entry.Origin.Boot != 0 && entry.Origin.Sequence == 0
-	return !hasID || r.recordTermStart(wire.TermStart{Position: entry.Position(), ID: uint64(entry.Origin.Boot)})
+	start, isStart := entry.GetTermStart()
+	return !isStart || r.recordTermStart(start)
 }
 
 // adoptOfferedStart learns the id of the last term of snapshot, which has replaced the log, from the leader's offer.

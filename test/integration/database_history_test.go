@@ -89,11 +89,13 @@ func TestDatabaseOfACopyWithTheSameLabelIsRestored(t *testing.T) {
 }
 
 func TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn(t *testing.T) {
-	runVariants(t, map[string]int{"whole log": 0}, func(t *testing.T, snapshotLogBytes int) {
+	runVariants(t, map[string]int{"whole log": 0, "compacted log": 1}, func(t *testing.T, snapshotLogBytes int) {
 		runDeployment(t, 1, nil, func(c *directoryCluster) {
 			c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = snapshotLogBytes }
 			databases, foreign := c.runDrill()
-			c.runTagged(databases) // a later term follows the last command
+			for range 10 { // more terms follow the last command than a replica otherwise remembers
+				c.runTagged(databases)
+			}
 			c.startHosts(1)
 			c.startTaggedGroups([]*taggedDatabase{foreign})
 			time.Sleep(recoveryBound)
