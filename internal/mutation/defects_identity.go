@@ -2,7 +2,7 @@ package main
 
 // identityDefects removes the rules for directories, clones, copies and rebuilds.
 var identityDefects = []defect{
-	{"empty run outdates the real directory", "peer/output.go", "p.state.FindWatermark(p.directory)", "p.state.Watermark"},
+	{"empty run outdates the real directory", "peer/output.go", "p.state.FindEcho(p.directory)", "p.state.Watermark"},
 	{"empty run erases the real watermark", "wire/peer_state.go", " && s.Watermark.Boot != 0 {", " && false {"},
 	{"echo of another directory counts", "peer/rollback.go", "if t.isEchoMisdirected(info) {", "if false {"},
 

@@ -54,7 +54,7 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holds
 	info.Boot = t.boot
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
-	info.Echo = p.state.FindWatermark(p.directory)
+	info.Echo = p.state.FindEcho(p.directory)
 	if t.holdsFences && info.Echo.IsRevocation() {
 		info.Echo = wire.Watermark{}
 	}

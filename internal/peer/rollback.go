@@ -160,6 +160,9 @@ func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool)
 		own.state.Generation = max(own.state.Generation, echo.Generation) + 1
 		own.isDirty = true
 		t.finishRestoreCheck()
+	} else if echo.Generation > own.state.Generation && own.hasNewIDs { // see wire.PeerState.FindEcho
+		own.state.Generation = echo.Generation
+		own.isDirty = true
 	}
 	if !p.isChecked {
 		p.isChecked = true

@@ -57,6 +57,16 @@ func (s *PeerState) FindWatermark(directory DirectoryID) (watermark Watermark) {
 	return watermark
 }
 
+// FindEcho is FindWatermark, but gives a directory without a watermark a generation above those of the earlier ones. A
+// watermark that covers all directories, and that only a stopped host still holds, is then void for the new one.
+func (s *PeerState) FindEcho(directory DirectoryID) Watermark {
+	echo := s.FindWatermark(directory)
+	if s.Watermark.Boot != 0 && echo.Boot == 0 {
+		echo.Generation = s.GetMaxGeneration() + 1
+	}
+	return echo
+}
+
 // SetWatermark makes watermark the latest one, and keeps those of the other directories.
 func (s *PeerState) SetWatermark(directory DirectoryID, watermark Watermark) {
 	if directory == 0 {
