@@ -8,8 +8,9 @@ import (
 // process, since a handshake must work without the catalog, and then looks up the address of its id. If that differs,
 // the peer needs a new handshake, which checks it.
 
-// storeAnnouncedAddress keeps the address of a peer that has been admitted with g.
-func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *greeting) {
+// storeAnnouncedAddress keeps the address of a peer that has been admitted with g. Only a new process is looked up, because
+// a lookup causes handshakes itself.
+func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *greeting, isNewProcess bool) {
 	if g.Address == "" {
 		return
 	}
@@ -17,7 +18,7 @@ func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *greeting) {
 	r.updatePeer(host, func(peer *peerRecord) {
 		peer.IsUnchecked = peer.IsUnchecked || recorded == "" && len(r.listAddresses(host)) == 0
 		peer.Announced = g.Address
-		if peer.IsUnchecked {
+		if peer.IsUnchecked && isNewProcess {
 			r.uncheckedHosts = append(r.uncheckedHosts, host)
 			r.config.OnChange()
 		}
@@ -36,8 +37,16 @@ func (a *Agent) lookUpUncheckedHosts() {
 		return
 	}
 	for _, host := range hosts {
-		a.requestAddress(host)
+		for _, voter := range a.stored.Catalog.Voters {
+			a.sendSurvey(voter, surveyRequest{AddressOf: host})
+		}
 	}
+}
+
+func (r *Registry) hasAdmitted(host wire.HostID, p process) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.processes[host] == p
 }
 
 // checkReportedAddress compares the address of an unchecked peer with the one that another host has reported. That host

@@ -77,6 +77,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	if err := r.checkMove(host, &g); err != nil {
 		return err
 	}
+	isNewProcess := !r.hasAdmitted(host, g.getProcess())
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	r.recordHistory(host, &g)
 	r.compareCopyStatus(&g)
 	r.recordMove(host, &g)
-	r.storeAnnouncedAddress(host, &g)
+	r.storeAnnouncedAddress(host, &g, isNewProcess)
 	return nil
 }
 
