@@ -95,6 +95,8 @@ type ReplicaSummary struct {
 	ServesCatalog bool
 	// IsDeletionUnreported says that the program must be told of a deletion; see ConfirmDeletion.
 	IsDeletionUnreported bool
+	// IsDestroyed is wire.HardState.Destroyed.
+	IsDestroyed bool
 	// CatalogReplica is the id of the catalog's replica, and zero for any other.
 	CatalogReplica wire.ReplicaID
 	// RecoveredAfter is raft.Replica.GetRecoveredPosition.
@@ -108,6 +110,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 	p := &r.raft
 	summary := ReplicaSummary{
 		ID: r.id, Group: r.group, IsRemoved: p.IsRemoved(), IsDeletionUnreported: p.GetHardState().DeletionUnreported,
+		IsDestroyed: p.GetHardState().Destroyed,
 	}
 	if p.GetLastIndex() == 0 {
 		summary.EmptyID = p.GetDurableID()

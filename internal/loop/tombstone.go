@@ -37,6 +37,19 @@ func (l *Loop) findReplica(id wire.GroupID) *replica {
 	return l.addReplica(&wire.StoredGroup{ID: id, HardState: state})
 }
 
+// SetDestroyed sets wire.HardState.Destroyed of a stored replica.
+type SetDestroyed struct {
+	ID          wire.GroupID
+	IsDestroyed bool
+}
+
+func (event SetDestroyed) handle(l *Loop) {
+	if r := l.findReplica(event.ID); r != nil {
+		r.raft.SetDestroyed(event.IsDestroyed)
+		l.markDirty(r)
+	}
+}
+
 func (l *Loop) expandTombstones() {
 	for _, id := range slices.Sorted(maps.Keys(l.tombstones)) {
 		l.findReplica(id)

@@ -32,6 +32,12 @@ func (r *Replica) releaseRemovedFollowers() {
 	}
 }
 
+// SetDestroyed sets wire.HardState.Destroyed.
+func (r *Replica) SetDestroyed(isDestroyed bool) {
+	r.stateDirty = r.stateDirty || r.state.Destroyed != isDestroyed
+	r.state.Destroyed = isDestroyed
+}
+
 // SetDeletionUnreported sets wire.HardState.DeletionUnreported.
 func (r *Replica) SetDeletionUnreported(isUnreported bool) {
 	r.stateDirty = r.stateDirty || r.state.DeletionUnreported != isUnreported

@@ -11,6 +11,9 @@ type HardState struct {
 	Vote            ReplicaID
 	// Tombstone records that this host has deleted or lost the group's data, or was never a member.
 	Tombstone bool
+	// Destroyed records that the catalog has last said that the group of this tombstone is destroyed. Releases that lack
+	// the flag ignore it.
+	Destroyed bool
 	// DeletionUnreported records that the program has not been told of the last deletion. Releases that lack the flag
 	// ignore it.
 	DeletionUnreported bool
@@ -38,6 +41,7 @@ const (
 	hardStateDatabaseLost
 	hardStateDeletionUnreported
 	hardStateHasReaders
+	hardStateDestroyed
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -49,6 +53,9 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	}
 	if s.DeletionUnreported {
 		flags |= hardStateDeletionUnreported
+	}
+	if s.Destroyed {
+		flags |= hardStateDestroyed
 	}
 	if s.HasReaders {
 		flags |= hardStateHasReaders
@@ -78,6 +85,7 @@ func DecodeHardState(d *Decoder) HardState {
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.DeletionUnreported = flags&hardStateDeletionUnreported != 0
+	state.Destroyed = flags&hardStateDestroyed != 0
 	state.HasReaders = flags&hardStateHasReaders != 0
 	state.Removed = flags&hardStateRemoved != 0
 	state.DatabaseLost = flags&hardStateDatabaseLost != 0
