@@ -154,7 +154,10 @@ func (a *Agent) reviewReplicas() {
 	phase := clientPhase{
 		isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll(), isCatalogComplete: a.isCatalogComplete(),
 	}
-	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups) && a.isDue(s.reviewAt)
+	// The notice that lets a new directory register may be lost, and its host is then no longer awaited.
+	awaitsFill := a.stored.IsNew && a.client.isFilling
+	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups || awaitsFill) && a.isDue(s.reviewAt)
+	a.client.isSyncDue = a.client.isSyncDue || isPeriodic && awaitsFill
 	if !isPeriodic && phase == s.reviewedPhase {
 		return
 	}
