@@ -48,7 +48,8 @@ func (h *Host) InitCluster(ctx context.Context) error {
 // unknown or answers.
 //
 // The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions, and learns the
-// rest from the hosts. Before [Host.FinalizeUpgrade] it keeps only the copy's group ids, and every group is pinned.
+// rest from the hosts. Before [Host.FinalizeUpgrade] it keeps only the copy's group ids and destructions, and every
+// group is pinned.
 // If no copy survives, it starts empty. A group of which no host has any data is then forgotten, so a program that starts
 // it with InitialVoters creates it again.
 func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
@@ -60,9 +61,9 @@ func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
 	return wrapError(err, "rebuild the catalog of cluster %q", h.config.ClusterID)
 }
 
-// DeclareHostLost gives up the data of host id, which must not be running, so that a new catalog no longer waits for
-// it. The other hosts refuse it until it starts with an empty data directory. The call fails with [ErrInvalidChange]
-// if the host answers, or if the catalog does not know it.
+// DeclareHostLost gives up the data of host id, which must not be running with that data, so that a new catalog no longer
+// waits for it. The other hosts refuse it until it starts with an empty data directory. Several hosts probe it for two
+// election timeouts. The call fails with [ErrInvalidChange] if the host answers one, or if the catalog does not know it.
 func (h *Host) DeclareHostLost(ctx context.Context, id HostID) error {
 	return wrapError(h.excludeHost(ctx, id, (*catalog.Agent).DeclareHostLost), "declare host %d lost", id)
 }
@@ -103,7 +104,8 @@ func (h *Host) excludeHost(ctx context.Context, id HostID, begin func(*catalog.A
 }
 
 // FinalizeUpgrade makes the highest protocol version that every host speaks the minimum. Until then, an upgrade of
-// termraft can be rolled back; afterwards, a build without that version is refused.
+// termraft can be rolled back; afterwards, a build without that version is refused. Before it raises the minimum, it
+// waits, for as long as ctx allows, until every host has answered that is neither lost nor decommissioned.
 func (h *Host) FinalizeUpgrade(ctx context.Context) error {
 	_, err := h.callAgent(ctx, (*catalog.Agent).FinalizeUpgrade)
 	return wrapError(err, "finalize the upgrade of cluster %q", h.config.ClusterID)

@@ -70,10 +70,10 @@ Simulator seed 7612785, one of 173,000 at commit 7f21e66, created a group a seco
 them ran the rebuild and named both as lost. No copy survived, so the caller became the founder. A new catalog awaits only its founder until
 that has reported, and the founder's declaration of its own loss ended the fill. The founder is now a host that has answered with its data.
 
-Seed 7008265 had the same cause. Three other seeds of that run still fail:
+Seed 7008265 had the same cause. Three other seeds of that run failed:
 
-| Seed | Cause | Possible fix, not tried |
-|---|---|---|
-| 7409459 | After a restore, a sole voter starts without its volume and reports no group, so the catalog creates the group again | The fill waits for an empty host, as the census does |
-| 7019046 | Two hosts have a joint membership that needs a third, which cannot vote and alone stores the final one. `hasCatalogMajority` checks only the final one, so every rebuild is refused | Judge the latest membership of the replicas that can vote |
-| 7103177 | A backlog that includes 24 ms without a leader exceeds ET/4, so a call is refused during a graceful handover | Restart the backlog's time when the leader changes |
+| Seed | Cause |
+|---|---|
+| 7409459 | [After a restore, a sole voter started without its volume](bug-fill-takes-empty-directory.md) |
+| 7019046 | [A joint membership needed a host that could not vote](bug-rebuild-refused-in-joint-membership.md) |
+| 7103177 | A backlog that included 24 ms without a leader exceeded ET/4, so a call was refused during a graceful handover |

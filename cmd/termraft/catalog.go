@@ -30,7 +30,7 @@ shows its state, and "termraft hosts list" and "termraft groups list" its conten
 		Use:   "finalize-upgrade [--confirm]",
 		Short: "Make the newest common protocol version the minimum",
 		Long: `Make the highest protocol version that every host speaks the minimum. Until then, an upgrade of
-termraft can be rolled back. "termraft hosts list" shows the versions.`,
+termraft can be rolled back. Every host must answer. "termraft hosts list" shows the versions.`,
 		Example: "  termraft catalog finalize-upgrade --confirm",
 	}))
 	return command
