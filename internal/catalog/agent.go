@@ -83,6 +83,7 @@ type Agent struct {
 	founding, swapSurvey     survey
 	founder                  founder
 	recovery                 recovery
+	restoreComparison        restoreComparison
 	calls                    []*Call
 	clusterErrText           string
 }
@@ -137,6 +138,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	a.answerCallers()
 	a.advanceLocalCalls()
+	a.advanceRestoreComparison()
 	a.advanceSwap()
 	if a.host.IsVerified {
 		a.lookUpUncheckedHosts()
@@ -158,6 +160,10 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	a.isIdle = a.deadline == raft.Never
 	a.advancePoll()
 	a.registry.catalogState.Store(a.server.state)
+	a.postRegistry()
+}
+
+func (a *Agent) postRegistry() {
 	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {
 		a.postedRevision = event.Revision
 		a.environment.PostEvent(event)

@@ -28,6 +28,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	facts := a.collectFacts(r)
 	summary, record := facts.summary, facts.record
 	action := decideReplicaAction(&facts)
+	a.maintainFormerVoters(r, action)
 	switch action {
 	case replicaDeleteDestroyed, replicaDeleteMoved, replicaStop:
 		event := facts.buildDiscardEvent(action)
@@ -216,6 +217,8 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
 		record.Lineage != summary.Committed.Lineage &&
 		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
+	hint.HasRestoreConflict = a.hasRestoreConflict(r)
+	hint.IsRestoreCompared = summary.IsRestoreUncompared && a.restoreComparison.isComplete
 	var err error
 	hint.IsRecoveryConfirmed, err = a.checkRecovery(r, record)
 	if hint.IsDestroyed {

@@ -110,6 +110,10 @@ type registryContent struct {
 	UnstableRuns        unstableRuns         `json:"unstable_runs,omitzero"`
 	Recovery            *storedRecovery      `json:"recovery,omitempty"`
 	SavedCatalog        *savedCatalog        `json:"saved_catalog,omitempty"`
+	// FormerVoters holds those of the deleted logs of groups that were destroyed by force.
+	FormerVoters map[wire.GroupID]formerVoters `json:"former_voters,omitempty"`
+	// ConflictingRestores holds the lineages of the replicas of which another voter was restored from a different backup.
+	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

@@ -36,13 +36,18 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 	call := a.CreateGroup(request.Group, request.Voters)
 	call.query.AllHosts = true
 	advanceCreation := call.handleAnswer
+	check := &formerGroupCheck{answers: map[wire.HostID]*formerGroupAnswer{}}
 	call.handleAnswer = func(call *Call, received *answer) {
 		record := cmp.Or(findGroup(received.Groups, request.Group), &absentRecord)
 		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
 			storage.HasTermJump(record.Term, request.UsedTerm) {
 			call.Groups = []*GroupRecord{record}
-			call.finish(record.checkFormerVoters(request.Voters, received.Hosts)) // an earlier release may have chosen them
+			call.finish(checkFormerVoters(record.FormerVoters, request.Voters, received.Hosts)) // an earlier release may have chosen them
 		} else if err := record.checkRestorable(request.Voters, received.Hosts); err != nil {
+			call.finish(err)
+		} else if hasEnded, err := a.advanceFormerGroupCheck(check, record, request.Voters, received.Hosts); !hasEnded {
+			call.Err, call.nextAt = err, a.now+localPollInterval.ToDuration(a.config.ElectionTimeout)
+		} else if err != nil {
 			call.finish(err)
 		} else if advanceCreation(call, received); call.action != nil {
 			call.action.Host = a.self
@@ -62,18 +67,18 @@ func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) 
 	if r.State == GroupCreated {
 		return fmt.Errorf("%w; to replace it, first run `termraft groups destroy` (Host.DestroyGroup)", ErrGroupExists)
 	}
-	return r.checkFormerVoters(voters, hosts)
+	return checkFormerVoters(r.FormerVoters, voters, hosts)
 }
 
 // checkFormerVoters fails if a group that was destroyed by force could still elect a leader. A new voter has deleted its
 // old replica before it enrolls, and an excluded host is refused; any other may not have heard of the destruction.
-func (r *GroupRecord) checkFormerVoters(voters []wire.HostID, hosts []HostRecord) error {
-	uninformed := slices.DeleteFunc(slices.Clone(r.FormerVoters), func(voter wire.HostID) bool {
+func checkFormerVoters(former, voters []wire.HostID, hosts []HostRecord) error {
+	uninformed := slices.DeleteFunc(slices.Clone(former), func(voter wire.HostID) bool {
 		return slices.Contains(voters, voter) || slices.ContainsFunc(hosts, func(host HostRecord) bool {
 			return host.ID == voter && (host.State == HostLost || host.State == HostDecommissioned)
 		})
 	})
-	if len(uninformed) > len(r.FormerVoters)/2 {
+	if len(uninformed) > len(former)/2 {
 		return fmt.Errorf("hosts %v are a majority of the group that was destroyed by force, and could still run it; "+
 			"make them voters of the restored group, or declare them lost", uninformed)
 	}

@@ -24,6 +24,9 @@ type surveyRequest struct {
 	AddressOf wire.HostID `json:"address_of,omitempty"`
 	// Probe asks whether another host runs.
 	Probe *probeRequest `json:"probe,omitempty"`
+	// FormerGroup asks for the voters of a destroyed group, and RestoredLineages which of these groups differ.
+	FormerGroup      *formerGroupRequest     `json:"former_group,omitempty"`
+	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
 }
@@ -37,6 +40,9 @@ type surveyAnswer struct {
 	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
 	RunningHost wire.HostID `json:"running,omitempty"`
+	// FormerGroup and RestoreComparison answer surveyRequest.FormerGroup and RestoredLineages.
+	FormerGroup       *formerGroupAnswer       `json:"former_group,omitempty"`
+	RestoreComparison *restoreComparisonAnswer `json:"restore_comparison,omitempty"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -115,6 +121,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.refusal = ""
 	if m.SurveyAnswer != nil {
 		a.storeCensusAnswer(c, m.SurveyAnswer)
+		a.storeRestoreComparison(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {
@@ -168,6 +175,12 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.Probe != nil {
 		m.SurveyAnswer.RunningHost = a.answerProbe(request.Probe)
+	}
+	if request.FormerGroup != nil {
+		m.SurveyAnswer.FormerGroup = a.describeFormerGroup(request.FormerGroup)
+	}
+	if request.RestoredLineages != nil {
+		m.SurveyAnswer.RestoreComparison = a.answerRestoreComparison(request.RestoredLineages)
 	}
 	if request.Census != nil {
 		a.answerCensus(m, request.Census)

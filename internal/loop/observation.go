@@ -101,6 +101,8 @@ type ReplicaSummary struct {
 	CatalogReplica wire.ReplicaID
 	// RecoveredAfter is raft.Replica.GetRecoveredPosition.
 	RecoveredAfter wire.Position
+	// IsRestoreUncompared is raft.Replica.IsRestoreUncompared.
+	IsRestoreUncompared bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -118,6 +120,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 	} else {
 		summary.Latest = p.GetMembership()
 		summary.RecoveredAfter = p.GetRecoveredPosition()
+		summary.IsRestoreUncompared = p.IsRestoreUncompared()
 	}
 	if r.id == wire.CatalogGroup {
 		summary.CatalogReplica = p.GetHardState().Replica

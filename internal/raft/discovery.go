@@ -17,6 +17,8 @@ type Hint struct {
 	IsSuperseded bool
 	// IsRecoveryConfirmed lets a replica lead that a recovery has promoted.
 	IsRecoveryConfirmed bool
+	// IsRestoreCompared lets a restored voter campaign. HasRestoreConflict says that another one had a different backup.
+	IsRestoreCompared, HasRestoreConflict bool
 	// IsHostLost says that this host was declared lost, so that the cluster may have created the group again.
 	IsHostLost bool
 }
@@ -33,6 +35,9 @@ var errSuperseded = errors.New("the catalog lists a different group with this id
 	"again without this host; this replica may have the only copy of its entries, so save it with " +
 	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
 
+var errRestoreConflict = errors.New("another voter was restored from a different backup; " +
+	"stop all hosts, and restore each from the same backups")
+
 var errHostLost = fmt.Errorf("this host was %w; it may have the only copy of its entries, so save them with "+
 	"backup --allow-stale (BackupOptions.AllowStale) before you empty its data directory to let it rejoin", wire.ErrHostLost)
 
@@ -42,6 +47,8 @@ func (r *Replica) SetHint(hint Hint) {
 	r.discovery.emptyHosts = nil
 	if hint.IsHostLost {
 		r.halt(errHostLost)
+	} else if hint.HasRestoreConflict {
+		r.halt(errRestoreConflict)
 	} else if hint.IsSuperseded {
 		r.halt(errSuperseded)
 	}
@@ -65,10 +72,19 @@ func (r *Replica) GetRecoveredPosition() wire.Position {
 	return wire.FindRecoveredPosition(position.Index, r.log.findTerm)
 }
 
+// IsRestoreUncompared reports whether the replica is one of several voters that a restore has stored, and has no entry
+// of a later leader.
+func (r *Replica) IsRestoreUncompared() bool {
+	return r.log.last > 0 && wire.HasTermJump(r.state.Term, r.log.findTerm(r.log.last)) && r.group != wire.CatalogGroup &&
+		len(r.membership.Voters) > 1 && r.IsVoter()
+}
+
 // isRecoveryUnconfirmed reports whether the replica must not lead yet, because the group may run on other hosts, of
-// which this one never heard.
+// which this one never heard, or because another voter may have been restored from a newer backup.
 func (r *Replica) isRecoveryUnconfirmed() bool {
-	return !r.discovery.hint.IsRecoveryConfirmed && r.timer.leaderlessSince != 0 && r.GetRecoveredPosition().Index != 0
+	hint := &r.discovery.hint
+	return r.timer.leaderlessSince != 0 &&
+		(!hint.IsRecoveryConfirmed && r.GetRecoveredPosition().Index != 0 || !hint.IsRestoreCompared && r.IsRestoreUncompared())
 }
 
 // IsLost reports whether the group exists, and none of the hosts that the catalog lists has any of its entries.

@@ -66,3 +66,33 @@ func TestRestoreGroupRefusesAnotherClusterThatWasNeverInitialized(t *testing.T) 
 		own.expectCommands(1, 1, "first", "second")
 	})
 }
+
+// Group 1 replaces host 3 by host 6 while the catalog cannot hear of it.
+func TestRestoreGroupFollowsTheVotersThatTheCatalogHasMissed(t *testing.T) {
+	runVariants(t, map[string]bool{"host 4 keeps running": false, "host 4 restarts": true}, func(t *testing.T, isRestarted bool) {
+		runGroupRestoreTest(t, 5, func(c *restoreFixture) {
+			c.createGroup(1, 2, listHosts(1, 5)...) // keeps these hosts as the catalog's voters
+			c.hostIDs = listHosts(1, 6)
+			c.startHosts(6)
+			c.waitForVoters(6)
+			time.Sleep(recoveryBound)
+			c.partitionHosts(listHosts(1, 3), listHosts(4, 6))
+			time.Sleep(recoveryBound)
+			c.checkError(c.getGroup(4, 1).ReplaceMember(c.Context(), 3, 6))
+			c.waitForMembers(1, 4, 5, 6)
+			c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
+			c.stopHosts(5, 6)
+			c.network.HealAll()
+			c.waitWithin(4*recoveryBound, "host 4 has deleted its replica", func() bool { return c.getGroup(4, 1) == nil })
+			if isRestarted {
+				c.restartHosts(4)
+			}
+			c.expectErrorText(c.restoreGroup(3, 1, 3, 4), "hosts [5 6] are a majority")
+
+			c.startHosts(6)
+			c.waitForDeletion(1, 6)
+			c.checkError(c.restoreGroup(3, 1, 3, 4))
+			c.expectCommandsOn([]hostID{1, 3, 4}, 1, "first", fileSizedCommand)
+		})
+	})
+}
