@@ -15,6 +15,9 @@ import (
 // interval of a survey.
 const searchTimeouts = 2
 
+// searchFanout is the number of ranges. It is below DefaultFanout, because the lowest host also has its callers.
+const searchFanout = 8
+
 type searchRequest struct {
 	ID    uint64  `json:"id"`
 	Hosts hostSet `json:"hosts,omitempty"`
@@ -68,7 +71,7 @@ func (a *Agent) addSearchRanges(s *dataSearch, hosts []wire.HostID) {
 			s.unlisted = append(s.unlisted, host)
 		}
 	}
-	for part := range slices.Chunk(listed, 1+len(listed)/a.config.Fanout) {
+	for part := range slices.Chunk(listed, 1+len(listed)/searchFanout) {
 		s.ranges = append(s.ranges, &searchRange{id: a.surveys.allocateID(), hosts: part})
 	}
 }
