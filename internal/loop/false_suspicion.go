@@ -9,6 +9,7 @@ func (event FalseSuspicion) handle(l *Loop) {
 	for p := range l.peers.ListRecentPeers {
 		if p.Link.Host == event.Peer {
 			p.Health.ForceSuspicion(l.environment.Now)
+			l.publishSuspicion(p) // an answer in the same step would otherwise end it unseen
 			l.timers.linkCheckAt = l.environment.Now
 		}
 	}
