@@ -22,6 +22,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	if r.summary.Group != nil && r.isListed(a.self) {
 		r.listingRecord = r.record
 	}
+	a.maintainDestruction(r)
 	if r.isDeleted() {
 		a.replicas.deletedCount++
 	}

@@ -37,6 +37,8 @@ type replica struct {
 	hintErrText string
 	// recreation is the request to create the group again to which an accepted loss has led, or nil.
 	recreation *Call
+	// destruction is the last request of maintainDestruction, or nil.
+	destruction *Call
 }
 
 // replicas holds every group that this host stores, or of which the catalog has sent a record.

@@ -23,6 +23,24 @@ func (r *replica) isDeleted() bool {
 	return r.record != nil && r.record.State == GroupDestroyed && (isTombstone || !r.isStored)
 }
 
+// maintainDestruction stores with a tombstone whether its group is destroyed, and repeats the destruction in a catalog
+// that has learned of the id only from tombstones, which it takes for a lost group. That deletes no data, since the record
+// has no lineage, and the report of any replica undoes it.
+func (a *Agent) maintainDestruction(r *replica) {
+	summary, record := &r.summary, r.record
+	switch {
+	case record == nil:
+	case record.State == GroupDestroyed && summary.IsTombstone && !summary.IsDestroyed:
+		a.environment.PostEvent(loop.SetDestroyed{ID: r.id, IsDestroyed: true})
+	case record.State != GroupCreated || !summary.IsDestroyed:
+	case record.Lineage != 0:
+		a.environment.PostEvent(loop.SetDestroyed{ID: r.id})
+	case summary.IsTombstone && !a.client.isFilling && (r.destruction == nil || r.destruction.isDone):
+		r.destruction = a.startAction(record.buildAction(actionDestroy))
+		r.destruction.isRoutine = true
+	}
+}
+
 // compactTombstones drops the deleted replicas that await no lookup.
 func (a *Agent) compactTombstones() {
 	s := &a.replicas
@@ -50,7 +68,9 @@ func (a *Agent) compactTombstones() {
 func (a *Agent) buildReplica(id wire.GroupID) *replica {
 	r := &replica{id: id}
 	if stored, exists := a.replicas.tombstones[id]; exists {
-		r.summary = loop.ReplicaSummary{ID: id, IsTombstone: true, EmptyID: stored.emptyID, EmptyTerm: stored.emptyTerm}
+		r.summary = loop.ReplicaSummary{
+			ID: id, IsTombstone: true, IsDestroyed: true, EmptyID: stored.emptyID, EmptyTerm: stored.emptyTerm,
+		}
 		r.isStored = true
 		r.record = &GroupRecord{ID: id, State: GroupDestroyed}
 	}

@@ -76,3 +76,19 @@ func TestRebuiltCatalogKeepsDestroyedIDsBeforeTheUpgradeIsFinalized(t *testing.T
 		c.commitCommand(1, 3, "first")
 	})
 }
+
+func TestRebuildWithoutACopyKeepsADestroyedIDDestroyed(t *testing.T) {
+	lostHosts := listHosts(1, 5)
+	runDeployment(t, 6, placement{1: {6}, 2: {6}}, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 2))
+		c.waitForDeletion(2, 6)
+		time.Sleep(electionTimeout)
+		c.stopAllHosts()
+		c.startHosts(6)
+		c.checkError(c.hosts[6].RebuildCatalog(c.newContext(), lostHosts...))
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(6).Groups), "[{1 [6] [] 0}]")
+		c.takeBackup(6, termraft.BackupOptions{})
+		c.createGroup(6, 2, 6)
+	})
+}
