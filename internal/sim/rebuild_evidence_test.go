@@ -60,3 +60,14 @@ func TestRebuildReplacesASoleVoterWithACorruptSnapshot(t *testing.T) {
 		s.requireRebuild(1)
 	})
 }
+
+// Hosts 2 and 3 keep their logs of the catalog, under new replica ids.
+func TestRebuildCountsNoVoteOfACopiedDirectory(t *testing.T) {
+	runScript(t, getCatalogSettings(3, 1), 2, func(s *script) {
+		for _, h := range s.hosts[1:] {
+			h.revertDisk(h.disk.memory.CloneWithNewIdentity(), 0)
+		}
+		s.runFor(3 * electionTimeout)
+		s.requireRebuild(1)
+	})
+}

@@ -35,6 +35,7 @@ func (s *script) requireDestroyedRecord() {
 	s.dropUnknownCatalog() // an abandoned one may have drawn the higher lineage
 	record := s.getRecord()
 	s.require(record.State == catalog.GroupDestroyed, "the rebuilt catalog has %+v, expected a destroyed group", record)
+	s.require(len(record.DestroyedLineages) > 0, "the rebuilt catalog has %+v, expected its destroyed lineage", record)
 }
 
 func TestRebuildStartsFromTheNewestCopy(t *testing.T) {
