@@ -1,0 +1,42 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+)
+
+// beginDrainOfNeededHost leaves host draining, and waits until its peers know that. Drain times out on a sole voter.
+func (c *fixture) beginDrainOfNeededHost(host hostID) {
+	c.t.Helper()
+	err := c.GetHost(host).Drain(newTimeout(c.t, 2*electionTimeout))
+	c.t.Logf("Drain on host %d returned %v", host, err)
+	expectTrue(c.t, c.GetHost(host).Stats().Draining, "host %d is not draining", host)
+	time.Sleep(electionTimeout)
+}
+
+func TestDrainingSoleVoterPromotesALearner(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 2 is no voter", func(t *testing.T) {
+		runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
+			leader := c.getReplica(c.WaitForLeader(1))
+			c.beginDrainOfNeededHost(1)
+			requireNoError(t, leader.AddMember(t.Context(), 2))
+			time.Sleep(8 * electionTimeout)
+			expectTrue(t, leader.Status().Members[1].Voter, "host 2 is no voter: %+v", leader.Status().Members)
+		})
+	})
+}
+
+func TestDeadVoterIsRemovedWhileAFollowerDrains(t *testing.T) {
+	knownissue.ExpectFailure(t, "RemoveMember returned", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			leader := c.setLeader(1)
+			c.CrashHost(3)
+			time.Sleep(2 * electionTimeout)
+			c.beginDrainOfNeededHost(2)
+			err := leader.RemoveMember(t.Context(), 3)
+			expectTrue(t, err == nil, "RemoveMember returned %v", err)
+		})
+	})
+}
