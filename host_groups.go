@@ -105,7 +105,8 @@ func (h *Host) DeleteStoppedIfRemoved(ctx context.Context, id GroupID) (isDelete
 }
 
 // DeleteIfRemoved is [Host.DeleteGroup] for a replica whose [Status].Removed is set. It fails, and changes nothing, if
-// this replica has stopped or has been added again, so it never deletes a later group with the same id.
+// this replica has stopped or has been added again, so it never deletes a later group with the same id. It also fails for
+// a destroyed group, whose replicas the hosts delete by themselves.
 func (g *Group) DeleteIfRemoved(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return wrapDeletionError(g.ID(), false, err)

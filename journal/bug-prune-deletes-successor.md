@@ -12,9 +12,12 @@ The admin API checked `Removed` on the old replica, and later deleted by id.
 `Group.DeleteIfRemoved` has the loop check and delete one run in one step. That also protects a replica that is added again
 meanwhile. Package `admin` uses only the public API, which had no way to do that.
 
-That alone was not enough: a loop of destroy, create and prune on real processes still lost the group in its 48th round. An empty
-replica counts as removed while its id is already enrolled for the successor, and the deletion drew a new id. It now keeps its id.
+That alone was not enough: a loop of destroy, create and prune on real processes still stalled the group. The first guess was
+that an empty replica counts as removed while its id is enrolled for the successor. That can happen, so it now keeps its id, but the
+loop still failed. The prune had deleted a destroyed log before the host had reported it, so the catalog waited for a group without
+any data. A prune now leaves destroyed replicas to the host's agent.
 
 **Cost.** One more public method.
 
-**Test.** `TestPruneKeepsTheSuccessorOfADestroyedGroup` and `TestPruneOfAnEmptyReplicaKeepsItsID`.
+**Test.** `TestPruneKeepsTheSuccessorOfADestroyedGroup`, `TestPruneOfAnEmptyReplicaKeepsItsID` and
+`TestPruneDuringADestructionLetsItFinish`.

@@ -23,7 +23,7 @@ var ErrNotRemoved = errors.New("the replica is not removed")
 
 func (event DeleteGroup) handle(l *Loop) {
 	r := l.findReplica(event.ID)
-	if event.IsOnlyIfRemoved && (r == nil || r.isTombstone() || !r.raft.IsRemoved()) {
+	if event.IsOnlyIfRemoved && (r == nil || r.isTombstone() || !r.raft.IsRemoved() || r.isDestroyed()) {
 		event.Request.Abort(ErrNotRemoved)
 		return
 	}
@@ -46,6 +46,8 @@ func (event DeleteRemovedGroup) handle(l *Loop) {
 		event.Request.Abort(request.ErrClosed)
 	case !r.raft.IsRemoved():
 		event.Request.Abort(fmt.Errorf("host %d may still be a member", l.environment.Host))
+	case r.isDestroyed():
+		event.Request.Abort(errors.New("the group is destroyed, and the host deletes its replica once the catalog has recorded that"))
 	default:
 		l.stopReplica(r, true)
 		state, isEmpty := r.raft.GetHardState(), r.raft.GetLastIndex() == 0
@@ -97,6 +99,9 @@ func (event *DiscardGroup) appliesTo(r *replica) bool {
 	}
 	return event.RemovedAt == nil || !r.raft.MayHaveRejoined(*event.RemovedAt) && r.raft.GetLeader() == 0
 }
+
+// isDestroyed reports whether the log ends the group. It may be the only evidence of that until the catalog has it.
+func (r *replica) isDestroyed() bool { return r.raft.GetCommittedMembership().Destroyed }
 
 // isTombstone reports whether nothing is left of r to stop or to delete.
 func (r *replica) isTombstone() bool {

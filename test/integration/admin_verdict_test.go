@@ -171,12 +171,7 @@ func TestReplaceBesideAMoveLeavesNoGroupWithFewerVoters(t *testing.T) {
 		runEmptyDeployment(t, 4, func(c *directoryCluster) {
 			c.usesCallback = true
 			for _, host := range c.hostIDs { // slow syncs spread the steps of a move over time
-				c.disks[host] = vfs.WithFaults(vfs.NewMemory(), func(operation vfs.Operation, _ string) error {
-					if operation == vfs.OperationSync {
-						time.Sleep(20 * time.Millisecond)
-					}
-					return nil
-				})
+				c.disks[host] = withSlowSyncs(vfs.NewMemory())
 			}
 			c.deployGroups(nil)
 			c.createGroup(1, 1, 1, 2, 3)
@@ -211,5 +206,37 @@ func TestPruneOfAnEmptyReplicaKeepsItsID(t *testing.T) {
 		expectEqual(c.T, "the status code", sendAdminRequest(c.hosts[3], http.MethodPost, "/api/delete-group?groups=all").Code, http.StatusOK)
 		expectTrue(c.T, c.getGroup(3, 1) == nil, "the replica still runs")
 		expectEqual(c.T, "the replica id", getReplicaID(), expected)
+	})
+}
+
+// The log of a destroyed group is the only evidence of its end until the catalog has recorded that.
+func TestPruneDuringADestructionLetsItFinish(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1}}, func(c *directoryCluster) {
+		group := c.getGroup(1, 1)
+		var prune sync.WaitGroup
+		defer prune.Wait()
+		prune.Go(func() {
+			for status := range group.Watch(c.Context()) {
+				if status.Removed {
+					expectTrue(c.T, group.DeleteIfRemoved(c.Context()) != nil, "the prune has deleted the destroyed replica")
+					return
+				}
+			}
+		})
+		for _, host := range []hostID{2, 3} { // delays the catalog's record
+			c.disks[host] = withSlowSyncs(c.disks[host])
+			c.restartHosts(host)
+			c.waitForVoters(host)
+		}
+		c.checkError(c.hosts[2].DestroyGroup(c.newContext(), 1))
+	})
+}
+
+func withSlowSyncs(disk vfs.FS) vfs.FS {
+	return vfs.WithFaults(disk, func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationSync {
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
 	})
 }
