@@ -44,6 +44,8 @@ func encodeRequest(request *Request) (remote.Request, error) {
 	// would revive an expired worker, submit a finished task again, or take effect after the caller has seen a refusal.
 	if len(request.Command) > 0 && CommandKind(request.Command[0]) == RenewLease {
 		encoded.Operation, encoded.AllowSecondCopy = remote.OperationProposeIdempotent, true
+	} else if validateClientCommand(request.Command) != nil {
+		encoded.Operation = remote.OperationProposeIdempotent // the server refuses it, which must not wait for a session
 	}
 	return encoded, nil
 }
