@@ -21,22 +21,24 @@ import (
 
 const (
 	previousRelease = "7fc4405"
+	// latestRelease speaks the same protocol versions as the working tree.
+	latestRelease = "fd99a5c"
 	// initialHostCount exceeds the catalog's five voters, so that some hosts only call it.
 	initialHostCount = 7
 	groupCount       = 14
 	commandTimeout   = 2 * time.Minute
 )
 
-// buildCommands returns the paths of the termraft command of the previous release and of the working tree.
-func buildCommands(t *testing.T) (previous, current string) {
+// buildCommands returns the paths of the termraft command of release and of the working tree.
+func buildCommands(t *testing.T, release string) (previous, current string) {
 	directory := t.TempDir()
 	previous, current = filepath.Join(directory, "previous"), filepath.Join(directory, "current")
 	build := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", `cd ../..
 		go build -o "$3" ./cmd/termraft
 		git archive "$0" | tar -x -C "$1"
-		cd "$1" && go build -trimpath -o "$2" ./cmd/termraft`, previousRelease, t.TempDir(), previous, current)
+		cd "$1" && go build -trimpath -o "$2" ./cmd/termraft`, release, t.TempDir(), previous, current)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s and the working tree: %v\n%s", previousRelease, err, output)
+		t.Fatalf("build %s and the working tree: %v\n%s", release, err, output)
 	}
 	return previous, current
 }

@@ -76,7 +76,7 @@ func (c *cluster) expectMinProtocolVersion(h *host, expected int) {
 }
 
 func TestUpgrade(t *testing.T) {
-	previous, current := buildCommands(t)
+	previous, current := buildCommands(t, previousRelease)
 
 	t.Run("rolls back", func(t *testing.T) {
 		t.Parallel()
@@ -118,4 +118,31 @@ func TestUpgrade(t *testing.T) {
 		c.runCommand(joined, "status", "--wait", "ready")
 		verifyTasks()
 	})
+}
+
+func TestUpgradeFromTheLatestRelease(t *testing.T) {
+	previous, _ := buildCommands(t, previousRelease)
+	latest, current := buildCommands(t, latestRelease)
+
+	// A cluster that the latest release has begun is finalized, and one that it has taken over is not.
+	for name, founder := range map[string]string{"finalized": latest, "not finalized": previous} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, founder)
+			verifyTasks := c.startLoad()
+			if founder != latest {
+				c.rollHosts(latest, c.hosts)
+			}
+			c.rollHosts(current, c.hosts[:3])
+			c.useCatalog("101", c.hosts[0], c.hosts[6])
+			c.useCatalog("102", c.hosts[5], c.hosts[1])
+			c.joinHost(c.hosts[6], current)
+			c.rollHosts(current, c.hosts[3:initialHostCount])
+			c.useCatalog("103", c.hosts[6], c.hosts[1])
+			c.rollHosts(latest, c.hosts)
+			c.useCatalog("104", c.hosts[7], c.hosts[2])
+			c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
+			verifyTasks()
+		})
+	}
 }
