@@ -30,7 +30,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create the data directory of one host of a new cluster from backups. "-" reads standard input.
 
 Run it for every host, with the same backups, --cluster-id and --voters, then start the hosts with
-that cluster ID. A host gets the groups of which it is a voter, and managed groups stay managed.
+that cluster ID. A host gets the groups of which it is a member, and managed groups stay managed.
 If a group is in several backups, the newest copy is used. A backup that is truncated, damaged or lacks
 a group of its list is refused. So are a directory that is not empty,
 unrelated groups with one ID, and without --used-term a clock that is over a minute behind a backup.
