@@ -9,8 +9,8 @@
   or snapshot changes. A session in which a request has ended as `Unknown` is unregistered, through an optional argument
   of the next registration, which old servers ignore. A proposal without `AllowSecondCopy` no longer follows a leader
   change while its host works.
-- **Cost:** One more commit for each client and group, two after an `Unknown`, and at most 256 such commands of a client
-  in flight in a group. A late renewal can still postpone an expiry; renewals are the load, and have no window.
+- **Cost:** One more commit for each client and group, two after an `Unknown`, and
+  [session slots](bug-submit-burst-starves-renewals.md). A late renewal can still postpone an expiry; renewals are the load, and have no window.
 - **Tests:** `scheduler/late_copy_test.go`, `TestSlowProposalIsDuplicatedOnlyWithAllowSecondCopy`.
 - **Attempts:** Honouring `AllowSecondCopy` in every failover was rejected: a broken connection leaves a copy too.
   Sessions alone failed the tests in which the caller repeats an `Unknown` call. Unregistering only before the next

@@ -15,8 +15,8 @@ a map, a slice or a function, and would keep a deleted group's state in memory. 
 gives only its code. `weak.Make` ends the process for read-only memory, such as a `reflect.Type`, so `runtime.AddCleanup`, which
 only panics, is asked first.
 
-**Cost.** An equal value is now refused wherever the same pointer is, also after `OnDeleted` has reset the state behind it. Such a
-program must pass a new pointer. A value that refers to no memory, such as `struct{}`, may run again after a deletion.
+**Cost.** An equal value is now refused wherever the same pointer is, [unless `OnDeleted` has run](bug-handle-value-never-returns.md).
+A value that refers to no memory, such as `struct{}`, may run again after any deletion.
 
 **Test.** `TestTakeoverWithAnEqualStateMachineValueAppliesNothingTwice` and `TestUsedStateMachineValueIsRefusedWithoutASnapshot`.
 

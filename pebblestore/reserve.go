@@ -61,8 +61,11 @@ func (r *reserve) refillFiles() {
 	d := r.directory
 	for number := range r.targetFileCount {
 		path := d.joinPath(reserveDirectory, strconv.Itoa(number))
-		if _, err := d.fs.Stat(path); err == nil {
-			continue
+		if info, err := d.fs.Stat(path); err == nil {
+			// A copy of the directory has the files, but not their blocks.
+			if status, hasBlocks := info.Sys().(*syscall.Stat_t); !hasBlocks || status.Blocks > 0 {
+				continue
+			}
 		}
 		usage, err := d.fs.GetDiskUsage(d.path)
 		if errors.Is(err, pebblevfs.ErrUnsupported) {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,9 @@ import (
 
 // ErrClientClosed is the cause of the failure of requests that Client.Close ended or that followed it.
 var ErrClientClosed = remote.ErrClientClosed
+
+// defaultMaxSessionWindow equals the default of ClientConfig.MaxInFlightPerGroup.
+const defaultMaxSessionWindow = 4096
 
 // ClientConfig configures a Client. Only one of Addresses and Seeds is required.
 type ClientConfig struct {
@@ -37,8 +41,8 @@ type ClientConfig struct {
 	// is 262144.
 	MaxInFlight int
 	// MaxInFlightPerGroup is the number of a group's requests that are sent or retried at a time. The others wait in the
-	// Client, in order. The default is 4096. Of the commands other than renewals, at most remote.DefaultMaxSessionWindow
-	// are in flight.
+	// Client, in order. The default is 4096. A burst of commands other than renewals takes up to that many of the group's
+	// session slots; see [termraft.Group.RegisterClient].
 	MaxInFlightPerGroup int
 	// ReadFromAnyReplica spreads reads over all replicas instead of sending them to the leader.
 	ReadFromAnyReplica bool
@@ -102,6 +106,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 			})
 		}
 	}
+	// With a smaller window, commands that wait for a sequence number would hold the slots of renewals and reads.
+	remoteConfig.MaxSessionWindow = min(cmp.Or(max(config.MaxInFlightPerGroup, 0), defaultMaxSessionWindow), termraft.MaxClientWindow)
 	client, err := remote.NewClient(remoteConfig)
 	if err != nil {
 		return nil, err

@@ -74,6 +74,7 @@ func (h *Host) reportRecoveredDeletions() {
 
 // reportDeletion calls the OnDeleted of the previous run. The caller holds the mutex, which is released during the call.
 func (h *Host) reportDeletion(id wire.GroupID, entry *groupEntry) {
+	machine := entry.previous.machine
 	if onDeleted := entry.previous.onDeleted; onDeleted != nil {
 		h.mutex.Unlock()
 		err := guard.Call(func() error {
@@ -82,10 +83,11 @@ func (h *Host) reportDeletion(id wire.GroupID, entry *groupEntry) {
 		})
 		if err != nil {
 			h.Engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "GroupConfig.OnDeleted failed", Group: id, Err: err})
+		} else if machine.isValue {
+			machine = MachineIdentity{} // it may be a handle, which stays equal when OnDeleted has reset its state
 		}
 		h.mutex.Lock()
 	}
-	machine := entry.previous.machine
 	*entry = groupEntry{run: entry.run, isStored: entry.isStored, deletion: deletionConfirmed}
 	h.Engine.PostEvent(loop.ConfirmDeletion{ID: id})
 	// A state machine that refers to no memory has no state of its own, so it may run again.

@@ -17,6 +17,7 @@ type MachineIdentity struct {
 	// content has the types and scalars of the value, and marks the position of each of references.
 	content    string
 	references []weak.Pointer[byte]
+	isValue    bool // and no pointer
 }
 
 // IdentifyMachine returns the identity of the state machine in value.
@@ -24,6 +25,7 @@ func IdentifyMachine(value reflect.Value) (m MachineIdentity) {
 	if value.Kind() == reflect.Pointer && value.Type().Elem().Size() > 0 {
 		m.addReference(value.UnsafePointer()) // without the type, because a struct may embed the state machine
 	} else {
+		m.isValue = true
 		m.addDynamicValue(value)
 	}
 	return m

@@ -24,14 +24,18 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// releaseFrameBuffer frees the buffer of a burst if the log is quiet. It never waits for Write.
+// releaseFrameBuffer frees the buffer of a burst if the log is quiet, and one that a relocation has made much larger than
+// the batches need. It never waits for Write.
 func (l *Log) releaseFrameBuffer() {
 	l.mutex.Lock()
-	isQuiet := l.reclamation.isQuiet
+	maxBytes := 4 * (l.meanBatchSize + int(l.blockBytes))
+	if l.reclamation.isQuiet {
+		maxBytes = min(maxBytes, maxQuietBufferBytes)
+	}
 	l.mutex.Unlock()
-	if isQuiet && l.writeMutex.TryLock() {
+	if l.writeMutex.TryLock() {
 		defer l.writeMutex.Unlock()
-		if cap(l.frameBuffer) > maxQuietBufferBytes {
+		if cap(l.frameBuffer) > maxBytes {
 			l.frameBuffer = nil
 		}
 	}

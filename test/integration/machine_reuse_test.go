@@ -213,3 +213,21 @@ func TestNextRunReportsADeleteGroupThatPrecededTheFirstRun(t *testing.T) {
 		c.expectCommands(3, 1, "first")
 	})
 }
+
+func TestStateMachineValueRunsAgainAfterOnDeletedHasResetIt(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		list := newCommandList()
+		config := termraft.GroupConfig{
+			ID: 1, StateMachine: machineWrappers["struct"](list), OnDeleted: func() { list.commands = nil },
+		}
+		c.restartWithCallback(nil)
+		for range 2 {
+			group, err := c.hosts[3].StartGroup(config)
+			c.checkError(err)
+			c.machines[group] = list
+			c.waitForVoters(3)
+			c.expectCommands(3, 1, "first")
+			c.checkError(c.hosts[3].DeleteGroup(c.Context(), 1))
+		}
+	})
+}
