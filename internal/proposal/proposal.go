@@ -80,7 +80,7 @@ func (t *Tracker) dispatchProposals() {
 	case t.raft.IsLeader():
 		// A transfer holds all proposals, so one check saves a pass over the queue.
 		if t.raft.CheckAdmission(t.raft.GetTerm(), 0) != wire.RejectionRetry {
-			t.filterWithinWindow(func(item *pendingProposal) bool { return t.appendProposal(item.request) })
+			t.appendProposals()
 		}
 	case t.raft.ShouldForward():
 		t.forwardProposals()
@@ -110,6 +110,22 @@ func (t *Tracker) EnforceFence(call *request.Request) bool {
 		return false
 	}
 	return true
+}
+
+// appendProposals appends the pending proposals in order. None passes one that stays pending, or a barrier would commit
+// before it. A membership change is exempt in both directions, because it may wait for long, or free the disk.
+func (t *Tracker) appendProposals() {
+	isHeld := false
+	t.filterWithinWindow(func(item *pendingProposal) bool {
+		switch {
+		case item.request.EntryKind == wire.EntryMembership:
+			return t.appendProposal(item.request)
+		case isHeld:
+			return t.EnforceFence(item.request)
+		}
+		isHeld = t.appendProposal(item.request)
+		return isHeld
+	})
 }
 
 // appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
