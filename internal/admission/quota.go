@@ -47,13 +47,14 @@ func (h *HostQuota) SetIntakeLimit(count int) {
 // GroupQuota is one group's part of a HostQuota. Any goroutine may use it.
 type GroupQuota struct {
 	Host *HostQuota
-	// bytes includes fencedBytes. limitBytes, unless it is zero, limits each of the two.
-	bytes, fencedBytes, limitBytes atomic.Int64
-	hasFailedProposal              atomic.Bool
-	hasRefusedProposal             atomic.Bool
+	// bytes counts all calls, proposalBytes the proposals among them, and fencedBytes the fenced proposals. limitBytes,
+	// unless it is zero, limits each of the last two.
+	bytes, proposalBytes, fencedBytes, limitBytes atomic.Int64
+	hasFailedProposal                             atomic.Bool
+	hasRefusedProposal                            atomic.Bool
 }
 
-// SetLimit limits the bytes of the group's calls, or lifts the limit if limitBytes is zero. Only the loop calls it.
+// SetLimit limits the bytes of the group's proposals, or lifts the limit if limitBytes is zero. Only the loop calls it.
 func (q *GroupQuota) SetLimit(limitBytes int) {
 	previous := q.limitBytes.Load()
 	if previous == int64(limitBytes) || q.Host == nil {
@@ -107,12 +108,15 @@ func (q *GroupQuota) isAtLimit(isFenced bool) bool {
 	if isFenced {
 		return limit != 0 && q.fencedBytes.Load() >= max(limit, initialWindowBytes)
 	}
-	return limit != 0 && q.bytes.Load() >= limit
+	return limit != 0 && q.proposalBytes.Load() >= limit
 }
 
 func (q *GroupQuota) addBytes(call *request.Request, size int) (totalBytes, groupBytes int) {
-	if call.Fence != 0 {
-		q.fencedBytes.Add(int64(size))
+	if call.Kind == request.KindPropose {
+		q.proposalBytes.Add(int64(size))
+		if call.Fence != 0 {
+			q.fencedBytes.Add(int64(size))
+		}
 	}
 	return int(q.Host.Bytes.Add(int64(size))), int(q.bytes.Add(int64(size)))
 }

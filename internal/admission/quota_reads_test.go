@@ -4,24 +4,21 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // Refusals extend an overload, so one that waiting reads cause would never end.
 func TestWaitingReadsDoNotCountTowardsTheLimitOfProposals(t *testing.T) {
-	knownissue.ExpectFailure(t, "although only reads are waiting", func(t *testing.T) {
-		for _, fence := range []uint64{0, 1} {
-			quota := GroupQuota{Host: &HostQuota{LimitBytes: 1 << 30}}
-			quota.Host.GroupCount.Store(1)
-			quota.SetLimit(initialWindowBytes)
-			for range 2000 {
-				if !quota.Charge(&request.Request{Kind: request.KindRead, Fence: fence}, false) {
-					t.Fatalf("a read with fence %d was refused", fence)
-				}
-			}
-			if quota.RefuseEarly(nil) || !quota.Charge(&request.Request{Fence: fence}, false) {
-				t.Errorf("a proposal with fence %d was refused although only reads are waiting", fence)
+	for _, fence := range []uint64{0, 1} {
+		quota := GroupQuota{Host: &HostQuota{LimitBytes: 1 << 30}}
+		quota.Host.GroupCount.Store(1)
+		quota.SetLimit(initialWindowBytes)
+		for range 2000 {
+			if !quota.Charge(&request.Request{Kind: request.KindRead, Fence: fence}, false) {
+				t.Fatalf("a read with fence %d was refused", fence)
 			}
 		}
-	})
+		if quota.RefuseEarly(nil) || !quota.Charge(&request.Request{Fence: fence}, false) {
+			t.Errorf("a proposal with fence %d was refused although only reads are waiting", fence)
+		}
+	}
 }
