@@ -245,7 +245,12 @@ func (e *Environment) closeFrame(link *Link, lane wire.Lane, attachment []byte) 
 func (e *Environment) releaseWindow(window *linkWindow, bytes int) {
 	window.bytes -= bytes
 	if len(window.blocked) > 0 && window.bytes <= e.Limits.LinkWindowBytes/2 {
-		e.FlushDue = append(e.FlushDue, window.blocked...)
-		window.blocked = window.blocked[:0]
+		for _, blocked := range window.blocked {
+			e.FlushDue = append(e.FlushDue, blocked.group)
+			if blocked.follower.mode == modeReplicate {
+				blocked.follower.paused = false // so that it is queued again if the window fills before its Flush
+			}
+		}
+		window.blocked = slices.Delete(window.blocked, 0, len(window.blocked))
 	}
 }

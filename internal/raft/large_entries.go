@@ -77,7 +77,13 @@ func (e *Environment) RetainData(entries []wire.Entry) {
 // entries have a window of their own, because two of them would fill the common one.
 type linkWindow struct {
 	bytes   int
-	blocked []wire.GroupID
+	blocked []blockedFollower
+}
+
+// blockedFollower is a follower of group that waits for space in a linkWindow.
+type blockedFollower struct {
+	group    wire.GroupID
+	follower *follower
 }
 
 func (l *Link) getWindow(isLarge bool) *linkWindow {

@@ -126,8 +126,9 @@ func (r *Replica) hasWindow(f *follower) bool {
 	return int(f.inflightBytes+f.withheldBytes) < r.environment.Limits.GroupWindowBytes && !f.reading
 }
 
+// isFull also holds while groups wait for window, so that no later entry takes the space that they wait for.
 func (r *Replica) isFull(window *linkWindow) bool {
-	return window.bytes >= r.environment.Limits.LinkWindowBytes
+	return window.bytes >= r.environment.Limits.LinkWindowBytes || len(window.blocked) > 0
 }
 
 func (r *Replica) isLargeInMemory(index uint64) bool {
@@ -143,7 +144,7 @@ func (r *Replica) blockOnFullLink(f *follower) bool {
 	isFull := r.isFull(window)
 	if isFull && !f.paused {
 		f.paused = true
-		window.blocked = append(window.blocked, r.group)
+		window.blocked = append(window.blocked, blockedFollower{r.group, f})
 	}
 	return isFull
 }

@@ -38,24 +38,22 @@ func TestTransfersSucceedUnderALoadOfLargeEntries(t *testing.T) {
 }
 
 func TestGroupsThatFillALinkWindowStarveNoOtherGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "has committed nothing", func(t *testing.T) {
-		const groupCount = 7
-		runCluster(t, options{groupCount: groupCount, configure: limitUplinks(800 * bytesPerMegabit)}, func(t *testing.T, c *fixture) {
-			for group := range groupID(groupCount) {
-				c.SetLeader(group+1, 1)
+	const groupCount = 7
+	runCluster(t, options{groupCount: groupCount, configure: limitUplinks(800 * bytesPerMegabit)}, func(t *testing.T, c *fixture) {
+		for group := range groupID(groupCount) {
+			c.SetLeader(group+1, 1)
+		}
+		l := c.newLoad()
+		for group := groupID(2); group <= groupCount; group++ {
+			l.addSequentialProposer(c.GetGroup(1, group), 4<<20)
+		}
+		time.Sleep(electionTimeout / 2)
+		for range 3 {
+			_, err := c.getReplica(1).Propose(t.Context(), newPayload(300<<10))
+			if err != nil {
+				t.Fatalf("group 1 has committed nothing within the call's deadline: %v", err)
 			}
-			l := c.newLoad()
-			for group := groupID(2); group <= groupCount; group++ {
-				l.addSequentialProposer(c.GetGroup(1, group), 4<<20)
-			}
-			time.Sleep(electionTimeout / 2)
-			for range 3 {
-				_, err := c.getReplica(1).Propose(t.Context(), newPayload(300<<10))
-				if err != nil {
-					t.Fatalf("group 1 has committed nothing within the call's deadline: %v", err)
-				}
-			}
-		})
+		}
 	})
 }
 
