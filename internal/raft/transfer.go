@@ -158,6 +158,10 @@ func (r *Replica) advanceTransfer() {
 	if r.environment.Now >= t.deadline || isTargetGone ||
 		t.timeoutSent && (!r.isEligible(target) || target.mode != modeReplicate) {
 		*t = transfer{}
+		// A transfer waits for the term's first commit, which may depend on this disk.
+		if r.commit < l.firstIndex && r.environment.DiskFaulty && r.HasSuccessor() {
+			r.Resign()
+		}
 		return
 	}
 	if t.timeoutSent || r.commit < l.firstIndex {

@@ -43,21 +43,19 @@ func TestTransferDuringAStepDownToTheSameHostPinsIt(t *testing.T) {
 
 // The leader never completes a write, and its entries do not reach host 3, so only host 1 stores the first entry.
 func TestLeaderWhoseDiskStallsBeforeItsFirstCommitResigns(t *testing.T) {
-	knownissue.ExpectFailure(t, "still leads", func(t *testing.T) {
-		s := runTransferScript(t, "init voters=3", "elect 1 2 3", "transfer 1 host=2", "deliver 1 2", "sync 2",
-			"deliver 2 1", "sync 1", "deliver 1 2", "expect 2 role=leader", "set 2 disk-faulty=1")
-		leader, successor := s.hosts[1], s.hosts[0]
-		for range 20 {
-			s.advanceClock(s.now + leader.environment.GetHeartbeatInterval())
-			leader.replica.Tick()
-			for range 4 {
-				successor.syncWrite()
-				s.flushHosts()
-				s.deliverMessages(s.takeMessages(func(m *scriptMessage) bool { return m.from != 3 && m.to != 3 }))
-			}
+	s := runTransferScript(t, "init voters=3", "elect 1 2 3", "transfer 1 host=2", "deliver 1 2", "sync 2",
+		"deliver 2 1", "sync 1", "deliver 1 2", "expect 2 role=leader", "set 2 disk-faulty=1")
+	leader, successor := s.hosts[1], s.hosts[0]
+	for range 20 {
+		s.advanceClock(s.now + leader.environment.GetHeartbeatInterval())
+		leader.replica.Tick()
+		for range 4 {
+			successor.syncWrite()
+			s.flushHosts()
+			s.deliverMessages(s.takeMessages(func(m *scriptMessage) bool { return m.from != 3 && m.to != 3 }))
 		}
-		if leader.replica.IsLeader() {
-			t.Errorf("host 2 still leads after 2 election timeouts without a commit: %s", formatStatus(leader.replica))
-		}
-	})
+	}
+	if leader.replica.IsLeader() {
+		t.Errorf("host 2 still leads after 2 election timeouts without a commit: %s", formatStatus(leader.replica))
+	}
 }
