@@ -10,7 +10,7 @@ import (
 )
 
 // transfer is a leadership transfer in progress. Proposals continue while the target catches up, and are held only
-// from the TimeoutNow message on.
+// once it lacks no more than the latest entries.
 type transfer struct {
 	deadline    time.Duration // zero if there is no transfer
 	target      wire.HostID   // zero selects the best follower
@@ -174,7 +174,11 @@ func (r *Replica) advanceTransfer() {
 	if t.target == 0 {
 		target = r.selectSuccessor()
 	}
-	if target == nil || !r.isEligible(target) || !r.isCaughtUp(target) || target.next <= r.log.last {
+	if target == nil || !r.isEligible(target) || !r.isCaughtUp(target) {
+		return
+	}
+	if target.next <= r.log.last {
+		t.isHolding = true // further proposals could keep its window full until the deadline
 		return
 	}
 	if !r.hasRecentContact(target) && !r.isLate(target) {
@@ -226,7 +230,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	t.timeoutSent = true
 	t.deadline = e.Now + transferTimeout.ToDuration(e.ElectionTimeout)
 	r.sealStream()
-	SendTo(r, target.link, target.replica, wire.LaneData, wire.TimeoutNow{
+	SendTo(r, target.link, target.replica, target.getLane(), wire.TimeoutNow{
 		Last: r.getLastPosition(), Pinned: t.pinned,
 	})
 	e.Await(target.link)

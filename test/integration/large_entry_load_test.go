@@ -18,22 +18,20 @@ func (l *load) addSequentialProposer(replica *termraft.Group, size int) {
 }
 
 func TestTransfersSucceedUnderALoadOfLargeEntries(t *testing.T) {
-	knownissue.ExpectFailure(t, "the transfer to host", func(t *testing.T) {
-		runCluster(t, options{configure: limitUplinks(400 * bytesPerMegabit)}, func(t *testing.T, c *fixture) {
-			c.setLeader(1)
-			l := c.newLoad()
-			for _, host := range c.GetHostIDs() {
-				l.addSequentialProposer(c.getReplica(host), 1<<20)
-			}
-			for _, target := range []hostID{2, 3, 1} {
-				time.Sleep(electionTimeout / 4)
-				startedAt := time.Now()
-				err := c.getReplica(c.WaitForLeader(1)).TransferLeadership(t.Context(), target)
-				elapsed := time.Since(startedAt)
-				expectTrue(t, err == nil && elapsed < electionTimeout/2,
-					"the transfer to host %d ended after %v with error %v", target, elapsed, err)
-			}
-		})
+	runCluster(t, options{configure: limitUplinks(400 * bytesPerMegabit)}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		l := c.newLoad()
+		for _, host := range c.GetHostIDs() {
+			l.addSequentialProposer(c.getReplica(host), 1<<20)
+		}
+		for _, target := range []hostID{2, 3, 1} {
+			time.Sleep(electionTimeout / 4)
+			startedAt := time.Now()
+			err := c.getReplica(c.WaitForLeader(1)).TransferLeadership(t.Context(), target)
+			elapsed := time.Since(startedAt)
+			expectTrue(t, err == nil && elapsed < electionTimeout/2,
+				"the transfer to host %d ended after %v with error %v", target, elapsed, err)
+		}
 	})
 }
 
