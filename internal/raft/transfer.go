@@ -23,13 +23,11 @@ type transfer struct {
 // StepDown starts a transfer to the best follower, if the replica leads and has no transfer in progress.
 func (r *Replica) StepDown() { r.startTransfer(0, false) }
 
-// RequestTransfer asks the leader, if one is known, to transfer leadership to target.
+// RequestTransfer asks the leader, if one is known, to transfer leadership to target, or to pin it if it is the target.
 func (r *Replica) RequestTransfer(target wire.HostID) {
 	switch {
-	case r.GetLeader() == target:
-		if r.leadership != nil {
-			r.leadership.pinned = true
-		}
+	case r.leadership != nil && r.environment.Host == target:
+		r.leadership.pinned = true
 	case r.leadership != nil:
 		t := &r.leadership.transfer
 		f := r.leadership.findFollower(target)

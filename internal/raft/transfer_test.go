@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
-
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runTransferScript executes the script commands in lines.
@@ -22,23 +20,19 @@ func runTransferScript(t *testing.T, lines ...string) *script {
 }
 
 func TestTransferToTheLeaderOnAFollowerPinsIt(t *testing.T) {
-	knownissue.ExpectFailure(t, "is not pinned", func(t *testing.T) {
-		s := runTransferScript(t, "init voters=3", "elect 1 2 3", "transfer 2 host=1", "settle 1 2 3")
-		if !s.hosts[0].replica.leadership.pinned {
-			t.Error("the leadership of host 1 is not pinned")
-		}
-	})
+	s := runTransferScript(t, "init voters=3", "elect 1 2 3", "transfer 2 host=1", "settle 1 2 3")
+	if !s.hosts[0].replica.leadership.pinned {
+		t.Error("the leadership of host 1 is not pinned")
+	}
 }
 
 // The call repeats its request in each term, as the second transfer command does.
 func TestTransferDuringAStepDownToTheSameHostPinsIt(t *testing.T) {
-	knownissue.ExpectFailure(t, "is not pinned", func(t *testing.T) {
-		s := runTransferScript(t, "init voters=2", "elect 1 2", "step-down 1", "transfer 1 host=2", "settle 1 2",
-			"expect 2 role=leader", "transfer 1 host=2", "settle 1 2")
-		if !s.hosts[1].replica.leadership.pinned {
-			t.Error("the leadership of host 2 is not pinned")
-		}
-	})
+	s := runTransferScript(t, "init voters=2", "elect 1 2", "step-down 1", "transfer 1 host=2", "settle 1 2",
+		"expect 2 role=leader", "transfer 1 host=2", "settle 1 2")
+	if !s.hosts[1].replica.leadership.pinned {
+		t.Error("the leadership of host 2 is not pinned")
+	}
 }
 
 // The leader never completes a write, and its entries do not reach host 3, so only host 1 stores the first entry.
