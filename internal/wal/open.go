@@ -182,6 +182,10 @@ func (l *Log) resumeLog(r *recovery) error {
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
 	l.writtenBytes = l.countUsedBytes()
 	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
+	if l.marker == (progressMarker{frameNumber: r.lastFrame.number, segmentNumber: r.lastFrame.segmentNumber}) {
+		// The marker proves this copy of the last frame durable. Otherwise each start without a write would add a file.
+		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
+	}
 	l.spares = reusableFiles
 	if l.lacksSpaceToCopy(&r.lastFrame) {
 		l.spares = append(otherFiles, l.spares...)
