@@ -54,7 +54,7 @@ type segmentFile struct {
 	handle      *cachedHandle
 	filledBytes int64 // length of the prefix that has been written at least once
 	busy        bool  // a spare on which Maintain is doing I/O
-	failed      bool  // a write or sync failed, so the file is never written again
+	failed      bool  // a write, a sync or a checksum failed, so the file is never reused
 	discarded   bool  // the next metadata update omits and then deletes the file
 }
 

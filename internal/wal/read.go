@@ -135,6 +135,9 @@ func (l *Log) readGroupRecords(
 		err := read(reader)
 		l.mutex.Lock()
 		if err == nil || retiredCount == l.retiredCount {
+			if errors.Is(err, ErrCorrupt) {
+				l.scheduleRetirement(reader.windowSegment)
+			}
 			return err
 		}
 	}

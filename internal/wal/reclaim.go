@@ -67,6 +67,13 @@ func (l *Log) PlanReclamation(volume Volume) {
 	}
 }
 
+// scheduleRetirement extends the pass to a damaged segment, whose file is then deleted. Until then recovery would report
+// its invalid frame as a loss, even if the frame holds no live record. Segments retire in order, so all older ones do too.
+func (l *Log) scheduleRetirement(damaged *segment) {
+	damaged.file.failed = true
+	l.reclamation.lastSegment = max(l.reclamation.lastSegment, damaged.number)
+}
+
 func (l *Log) isInPass(s *segment) bool { return s.number <= l.reclamation.lastSegment }
 
 // countDeadBytes returns the space that the needed segments occupy beyond their live records.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -86,6 +87,9 @@ func (l *Log) runRelocationStep() error {
 	l.relocation = relocation{source: source, piece: piece, retryFrame: l.lastFrame.number + l.getIntervalFrames()}
 	if count < len(plan) {
 		l.relocation.plan = plan[count:]
+	}
+	if errors.Is(err, ErrCorrupt) {
+		l.scheduleRetirement(source)
 	}
 	l.damagedGroups = append(l.damagedGroups, damagedGroups...)
 	slices.Sort(l.damagedGroups)

@@ -1,0 +1,105 @@
+package wal
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// flipBitOfLastRecord damages the record that holds the last entry of group.
+func flipBitOfLastRecord(t *testing.T, memory *vfs.Memory, log *Log, group wire.GroupID) {
+	extents := log.index.groups[group].extents
+	damaged := extents[len(extents)-1].location
+	path := filepath.Join(testDirectory, formatSegmentName(log.index.getSegment(damaged.ordinal).file.number))
+	require.NoError(t, memory.FlipBit(path, int64(damaged.offset+30)*8))
+}
+
+// runQuietPeriods calls log as the engine of a host without proposals does.
+func runQuietPeriods(t *testing.T, log *Log, periodCount int) {
+	for range periodCount {
+		log.EndPeriod()
+		log.PlanReclamation(Volume{})
+		runMaintenance(t, log)
+		if log.NeedsWrite() {
+			require.NoError(t, log.Write(&Batch{}))
+		}
+	}
+}
+
+func TestRepairedRecordIsNoLossAtTheNextOpen(t *testing.T) {
+	const groupCount = 20
+	for name, group := range map[string]wire.GroupID{"oldest segment": 1, "middle": 10, "newest segment": groupCount - 1} {
+		t.Run(name, func(t *testing.T) {
+			memory := newTestMemory()
+			options := newTestOptions(memory, newRandom(1))
+			log, _ := openTestLog(t, options)
+			writeIdleGroups(t, log, groupCount)
+			flipBitOfLastRecord(t, memory, log, group)
+			if err := checkEntry(log, group, 2); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("ReadEntries returned %v, expected ErrCorrupt", err)
+			}
+			var batch Batch
+			addSnapshotAndCompact(&batch, group, 2)
+			require.NoError(t, log.Write(&batch))
+			runQuietPeriods(t, log, 50)
+			if log.NeedsWrite() {
+				t.Fatal("NeedsWrite is still true after 50 periods")
+			}
+			memory.Crash(nil)
+			log, host := openTestLog(t, options)
+			if host.Loss != wire.LossNone {
+				t.Fatalf("Loss is %d, expected LossNone", host.Loss)
+			}
+			for id := range wire.GroupID(groupCount) {
+				if id != group {
+					require.NoError(t, checkEntry(log, id, 2))
+				}
+			}
+		})
+	}
+}
+
+// requireLastIndexOrLoss fails unless host has the entry at lastIndex of its only group, or reports a loss.
+func requireLastIndexOrLoss(t *testing.T, host wire.StoredHost, lastIndex uint64) {
+	if host.Loss == wire.LossNone && host.Groups[0].LastIndex < lastIndex {
+		t.Fatalf("a synced entry is missing without a reported loss: LastIndex is %d, expected %d",
+			host.Groups[0].LastIndex, lastIndex)
+	}
+}
+
+func TestDamageToTheLastSyncedFrameIsReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
+		memory := newTestMemory()
+		options := newTestOptions(memory, newRandom(1))
+		log, _ := openTestLog(t, options)
+		require.NoError(t, errors.Join(writeBusyEntry(log, 1), writeBusyEntry(log, 2)))
+		memory.Crash(nil)
+		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		_, host := openTestLog(t, options)
+		requireLastIndexOrLoss(t, host, 2)
+	})
+}
+
+func TestTruncatedExtensionOfASegmentIsReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
+		b := &burstTest{T: t, random: newRandom(1)}
+		memory := vfs.NewMemory()
+		log, _ := b.openLog(memory)
+		b.writeEntry(log, 1)
+		path := filepath.Join(testDirectory, formatSegmentName(log.getNewestFile().number))
+		size := log.writeOffset
+		b.writeEntry(log, 2)
+		b.writeEntry(log, 3)
+		memory.Crash(nil)
+		file, err := memory.Open(path)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(file.Truncate(size), file.Sync(), file.Close()))
+		_, host := b.openLog(memory)
+		requireLastIndexOrLoss(t, host, 3)
+	})
+}

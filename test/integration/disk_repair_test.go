@@ -1,0 +1,120 @@
+package termraft_test
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+func TestRecordRepairedAtRunTimeCostsNoVoteAtTheNextStart(t *testing.T) {
+	runCluster(t, options{groupCount: 2}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.CrashHost(3)
+		payload := newPayload(0)
+		c.Propose(1, payload)
+		for range 10 {
+			c.Propose(1, newPayload(0))
+			c.Propose(2, newPayload(0))
+		}
+		time.Sleep(5 * electionTimeout)
+		c.flipBit(1, payload)
+		c.StartHost(3)
+		c.expectLog("stored data is damaged", "host=1")
+		c.expectSameState(3)
+		time.Sleep(5 * time.Second)
+		c.RestartHost(1)
+		c.expectRecovery(1)
+		expectEqual(t, "identity resets", c.GetHost(1).Stats().IdentityResets, 0)
+	})
+}
+
+func TestQuarantinedFilesDoNotKeepAHostFull(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 3 is full after the repair", func(t *testing.T) {
+		o := options{groupCount: 2, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 << 30 }}
+		runCluster(t, o, func(t *testing.T, c *fixture) {
+			c.setLeader(1)
+			c.limitVolumes()
+			for range 52 {
+				c.commit(1, 256<<10)
+			}
+			payload := newPayload(0)
+			c.Propose(2, payload)
+			time.Sleep(5 * time.Second)
+			if c.GetHost(3).Stats().DiskFull {
+				t.Fatal("host 3 is full before the damage")
+			}
+			c.StopHost(3)
+			c.flipBit(3, payload)
+			c.StartHost(3)
+			time.Sleep(time.Minute)
+			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "host 3 is full after the repair")
+		})
+	})
+}
+
+func TestDamagedRecordOfAStoppedGroupPinsNoSegments(t *testing.T) {
+	knownissue.ExpectFailure(t, "group 1 is refused for lack of space", func(t *testing.T) {
+		runCluster(t, options{hostCount: 1, groupCount: 2}, func(t *testing.T, c *fixture) {
+			c.limitVolumes()
+			payload := newPayload(0)
+			c.Propose(2, payload)
+			c.GetStateMachine(1, 2).setHook(stepSnapshot, func() error { return errInjected })
+			_ = c.GetGroup(1, 2).Stop(t.Context()) // without a final snapshot, the record stays live
+			c.flipBit(1, payload)
+			c.expectSpaceForCommands(2*volumeBytes, 256<<10)
+		})
+	})
+}
+
+// expectSpaceForCommands commits totalBytes to group 1 through host 1, in commands of commandBytes.
+func (c *fixture) expectSpaceForCommands(totalBytes, commandBytes int) {
+	c.t.Helper()
+	for sentBytes := 0; sentBytes < totalBytes; sentBytes += commandBytes {
+		_, err := c.getReplica(1).Propose(c.t.Context(), newPayload(commandBytes))
+		if errors.Is(err, termraft.ErrDiskFull) {
+			c.t.Fatalf("group 1 is refused for lack of space after %d bytes", sentBytes)
+		}
+		requireNoError(c.t, err)
+		time.Sleep(electionTimeout)
+	}
+}
+
+func TestStateOfHalfTheVolumeLeavesSpaceForCommands(t *testing.T) {
+	knownissue.ExpectFailure(t, "group 1 is refused for lack of space", func(t *testing.T) {
+		runCluster(t, options{hostCount: 1}, func(_ *testing.T, c *fixture) {
+			c.GetDisk(1).SetCapacity(2 * largeStateBytes)
+			c.compactLog(largeStateBytes)
+			c.expectSpaceForCommands(2*largeStateBytes, 64<<10)
+		})
+	})
+}
+
+// The hook fails the creation of files as a deleted snapshot directory does.
+func TestFollowerCatchesUpWhileTheLeaderLacksItsSnapshotDirectory(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 3 has not caught up", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			c.setLeader(1)
+			c.CrashHost(3)
+			c.compactLog(2 << 20)
+			for _, path := range c.listFiles(1, "snapshots") {
+				requireNoError(t, c.GetDisk(1).Remove(path))
+			}
+			c.SetDiskHook(1, func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationCreate && strings.Contains(path, "snapshots") {
+					return fs.ErrNotExist
+				}
+				return nil
+			})
+			index := c.Propose(1, newPayload(0)).Index
+			c.StartHost(3)
+			time.Sleep(time.Minute)
+			expectTrue(t, c.getStatus(3).AppliedIndex >= index, "host 3 has not caught up")
+		})
+	})
+}
