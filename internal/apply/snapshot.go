@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 )
@@ -84,12 +85,25 @@ func (m *Machine) restore(work *task.Restore) {
 		work.Err = err
 		return
 	}
-	work.Err = errors.Join(m.readSnapshot(work, reader), reader.Close())
+	work.Err = errors.Join(m.readSnapshot(work, interruptibleReader{reader, m.Group}), reader.Close())
 	if work.Err == nil {
 		m.haltErr = nil
 		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
 		m.Group.AppliedIndex.Store(work.Snapshot.Position.Index)
 	}
+}
+
+// interruptibleReader fails once group has stopped, so that the stop does not wait for the rest of a Restore.
+type interruptibleReader struct {
+	reader io.Reader
+	group  *task.Group
+}
+
+func (r interruptibleReader) Read(data []byte) (int, error) {
+	if r.group.GetView().Stopped {
+		return 0, request.ErrClosed
+	}
+	return r.reader.Read(data)
 }
 
 func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
