@@ -143,6 +143,9 @@ func (l *Loop) handleApplyError(r *replica, err error, index uint64) {
 	r.raft.SetApplyFault()
 	if isDamage(err) {
 		r.raft.SetRepairIndex(index)
+		if r.raft.IsRemoved() { // no snapshot will come
+			r.calls.AbortRequests(request.ErrRemoved)
+		}
 	}
 	l.publishView(r, true)
 }
