@@ -50,6 +50,7 @@ func (r *EntryReader) ReadCommand(ctx context.Context) (wire.Entry, error) {
 		}
 		r.batch = r.batch[1:]
 		r.position = entry.Position()
+		r.cursor.NextIndex.Store(entry.Index + 1) // a compaction would drop what extractCommand needs for the rest of batch
 		if isCommand {
 			return entry, nil
 		}
@@ -59,7 +60,6 @@ func (r *EntryReader) ReadCommand(ctx context.Context) (wire.Entry, error) {
 func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	if err = ctx.Err(); err == nil && len(r.batch) == 0 {
 		r.batch, err = r.fetchBatch(ctx)
-		r.cursor.NextIndex.Store(r.position.Index + 1 + uint64(len(r.batch)))
 	}
 	if r.replica.Handle.IsStopped.Load() {
 		return request.ErrClosed // checked last, because the disk may hold another group with this id by now

@@ -27,7 +27,7 @@ type snapshots struct {
 	isRequested, isDamaged bool
 	retryAt                time.Duration
 	space                  snapshotSpace
-	// appendedBytes is raft.GetAppendedBytes at the time of the latest snapshot.
+	// appendedBytes is raft.GetAppendedBytes at the index of the latest snapshot.
 	appendedBytes uint64
 
 	// storedAt is the time at which the latest snapshot became durable, and stateBytes the size of the latest full one.
@@ -39,6 +39,8 @@ type snapshots struct {
 	compactAt                          time.Duration
 	// servedAt is the last time that a peer fetched a chunk.
 	servedAt time.Duration
+	// stream describes the log, so it outlives a run of the replica and ends with the log's deletion.
+	stream streamRetention
 }
 
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
@@ -66,7 +68,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	l.trackReaders(r)
 	logBytes := uint64(r.countLogBytes())
 	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
-	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.machine.stream.lastIndex) {
+	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.snapshots.stream.lastIndex) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex = current.Position.Index
 		s.compactAppendedBytes = s.appendedBytes
@@ -162,7 +164,7 @@ func (l *Loop) startSaves() {
 		}
 		work := &task.SaveSnapshot{
 			Group: r.group, Snapshot: r.raft.DescribeSnapshot(r.applier.dispatched),
-			StartedAt: e.Now, AppendedBytes: r.raft.GetAppendedBytes(), RepairsDamage: r.snapshots.isDamaged,
+			StartedAt: e.Now, AppendedBytes: r.countAppendedBytesUpTo(r.applier.dispatched), RepairsDamage: r.snapshots.isDamaged,
 		}
 		l.limitSnapshot(r, work)
 		work.Snapshot.File = e.DrawID()

@@ -47,6 +47,13 @@ func (r *replica) countLogBytes() int64 {
 	return int64(r.raft.GetAppendedBytes() - r.snapshots.appendedBytes)
 }
 
+// countAppendedBytesUpTo returns raft.GetAppendedBytes without the entries in memory that follow index. A snapshot at
+// index does not cover those, so they count toward the next one.
+func (r *replica) countAppendedBytesUpTo(index uint64) uint64 {
+	laterEntries := r.raft.GetEntries(max(index+1, r.raft.GetFirstInMemory()))
+	return r.raft.GetAppendedBytes() - uint64(wire.SumSizes(laterEntries))
+}
+
 // limitSnapshot sets the space that work may take. As a rule it leaves the commands of other groups their headroom.
 func (l *Loop) limitSnapshot(r *replica, work *task.SaveSnapshot) {
 	space, s := &l.environment.Space, &r.snapshots

@@ -41,7 +41,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 			snapshot: work.Snapshot, inline: work.Inline,
 			repairsDamage: r.raft.NeedsRepair(), discardsLog: r.raft.InstallSnapshot(&work.Snapshot),
 		}
-		r.snapshots.appendedBytes = r.raft.GetAppendedBytes()
+		r.snapshots.appendedBytes = r.countAppendedBytesUpTo(work.Snapshot.Position.Index)
 		l.markDirty(r)
 	}
 }

@@ -11,14 +11,14 @@ import (
 type machineState struct {
 	database database
 	detector *divergence.Detector // nil unless the state machine has a hash
-	stream   streamRetention
-	rebuild  *rebuild // nil unless one is in progress
+	rebuild  *rebuild             // nil unless one is in progress
 
 	unappliedLog unappliedLog
 }
 
 func (l *Loop) startStateMachine(r *replica) {
-	r.machine = machineState{stream: streamRetention{readerSeenAt: l.environment.Now}}
+	r.machine = machineState{}
+	r.snapshots.stream.readerSeenAt = l.environment.Now
 	r.applier.hasDatabase = r.group.HasDatabase
 	if r.applier.hasDatabase {
 		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{Group: r.group, LastIndex: r.raft.GetDurableIndex()}})

@@ -25,13 +25,13 @@ type retainedSpan struct {
 }
 
 func (l *Loop) recordReader(r *replica) {
-	r.machine.stream.readerSeenAt = l.environment.Now
+	r.snapshots.stream.readerSeenAt = l.environment.Now
 	r.raft.SetHasReaders(true)
 }
 
 // trackReaders announces a reader once in each election timeout, which is before a new member's first compaction.
 func (l *Loop) trackReaders(r *replica) {
-	s, e := &r.machine.stream, &l.environment
+	s, e := &r.snapshots.stream, &l.environment
 	if !r.group.Feed.TakeActivity() {
 		if e.Now-s.readerSeenAt >= l.config.Limits.StreamRetention {
 			r.raft.SetHasReaders(false)
@@ -47,7 +47,7 @@ func (l *Loop) trackReaders(r *replica) {
 
 // releaseLog hands the compaction that is due to the retention.
 func (l *Loop) releaseLog(r *replica) {
-	s, due := &r.machine.stream, &r.snapshots
+	s, due := &r.snapshots.stream, &r.snapshots
 	bytes := due.compactAppendedBytes - min(s.appendedBytes, due.compactAppendedBytes)
 	s.spans = append(s.spans, retainedSpan{lastIndex: due.compactIndex, bytes: bytes, retainedAt: l.environment.Now})
 	s.retainedBytes += bytes
@@ -57,7 +57,7 @@ func (l *Loop) releaseLog(r *replica) {
 
 // compactReleasedLog drops the spans that no reader may still ask for.
 func (l *Loop) compactReleasedLog(r *replica) {
-	s, limits := &r.machine.stream, &l.config.Limits
+	s, limits := &r.snapshots.stream, &l.config.Limits
 	isRetaining := r.raft.GetHardState().HasReaders && !l.environment.Space.IsScarce
 	count := 0
 	for ; count < len(s.spans); count++ {
