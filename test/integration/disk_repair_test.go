@@ -52,6 +52,9 @@ func TestQuarantinedFilesDoNotKeepAHostFull(t *testing.T) {
 			c.StopHost(3)
 			c.flipBit(3, payload)
 			c.StartHost(3)
+			c.waitForVoters(1, 2, 3)
+			time.Sleep(10 * time.Second)
+			c.takeFreeSpace(3) // the quarantine holds over a third of the volume
 			time.Sleep(time.Minute)
 			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "host 3 is full after the repair")
 		})
