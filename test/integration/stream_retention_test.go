@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"testing"
@@ -147,8 +148,8 @@ func TestReaderOfAnIdleGroupResumesAtItsLastCommand(t *testing.T) {
 			c.setLeader(1)
 			position := c.commitAndGetPosition()
 			go func() {
-				for range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
-					continue
+				for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
+					expectError(t, err, context.DeadlineExceeded)
 				}
 			}()
 			c.setLeader(2)
