@@ -22,6 +22,8 @@ const (
 
 var errNotRemoved = errors.New("may still be a member; remove it first, or set force")
 
+var errUnknownHost = errors.New("is unknown")
+
 var errIncomplete = errors.New("the change is committed and has not completed; " +
 	"a new member must be running, and every member needs its address")
 
@@ -38,8 +40,8 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		return err
 	}
 	if err := errors.Join(h.checkHostKnown(ctx, c.host), h.checkHostKnown(ctx, c.replacement)); err != nil {
-		if len(targets) == 0 {
-			return fmt.Errorf("%w: %w", errNotFound, err)
+		if len(targets) == 0 || !errors.Is(err, errUnknownHost) {
+			return classifyHostError(err)
 		}
 		for _, t := range targets {
 			t.err = err
@@ -119,8 +121,19 @@ func (h *handler) checkHostKnown(ctx context.Context, id termraft.HostID) error 
 	if err != nil || slices.ContainsFunc(cluster.Hosts, func(host termraft.ClusterHost) bool { return host.ID == id }) {
 		return err
 	}
-	return fmt.Errorf("host %d is unknown: host %d finds it in no group, nor in its address book or the catalog",
-		id, h.host.ID())
+	if cluster.PartialReason != "" {
+		return fmt.Errorf("only the catalog can tell whether host %d exists: %s", id, cluster.PartialReason)
+	}
+	return fmt.Errorf("host %d %w: host %d finds it in no group, nor in its address book or the catalog",
+		id, errUnknownHost, h.host.ID())
+}
+
+// classifyHostError separates an unknown host from a checkHostKnown that has ended without a result.
+func classifyHostError(err error) error {
+	if errors.Is(err, errUnknownHost) {
+		return fmt.Errorf("%w: %w", errNotFound, err)
+	}
+	return err
 }
 
 // addTargets merges the failures whose messages differ only in the group id.

@@ -49,7 +49,7 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 
 func (h *handler) changeCluster(ctx context.Context, c *change) error {
 	if err := h.checkHostKnown(ctx, c.host); err != nil {
-		return fmt.Errorf("%w: %w", errNotFound, err)
+		return classifyHostError(err)
 	}
 	return classifyClusterError(clusterCalls[c.action](ctx, h.host, c))
 }

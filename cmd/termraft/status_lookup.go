@@ -96,6 +96,9 @@ func checkHostKnown(ctx context.Context, client *adminClient, statuses []*admin.
 	if err != nil || slices.ContainsFunc(cluster.Hosts, func(host termraft.ClusterHost) bool { return host.ID == id }) {
 		return err
 	}
+	if cluster.PartialReason != "" {
+		return fmt.Errorf("only the catalog can tell whether host %d exists: %s", id, sanitizeText(cluster.PartialReason))
+	}
 	return fmt.Errorf("host %d is unknown: the hosts of --address find it in no group, address book or catalog", id)
 }
 
