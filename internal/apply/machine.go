@@ -174,14 +174,20 @@ func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count i
 
 var errStopped = errors.New("the group has stopped")
 
+// EntryError is the cause of a halt at committed entries that could not be applied. The log and its snapshot are intact.
+type EntryError struct{ error }
+
+// Unwrap returns the error or the panic of the state machine.
+func (e EntryError) Unwrap() error { return e.error }
+
 func (m *Machine) haltAtEntries(cause error) {
 	switch {
 	case errors.Is(cause, errStopped):
 		m.haltErr = cause
 	case m.firstInProgress == m.lastInProgress:
-		m.halt(fmt.Errorf("apply entry %d: %w", m.lastInProgress, cause))
+		m.halt(fmt.Errorf("apply entry %d: %w", m.lastInProgress, EntryError{cause}))
 	default:
-		m.halt(fmt.Errorf("apply entries %d to %d: %w", m.firstInProgress, m.lastInProgress, cause))
+		m.halt(fmt.Errorf("apply entries %d to %d: %w", m.firstInProgress, m.lastInProgress, EntryError{cause}))
 	}
 }
 

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/backup"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
@@ -47,10 +49,11 @@ func (r *Replica) passBarrier(ctx context.Context) error {
 	return nil
 }
 
-// isStateUntrusted reports whether err is a halt that no panic of Apply has caused. The log may then mix two conflicting
-// histories, or the state may be wrong.
+// isStateUntrusted reports whether err is a halt for another cause than a panic, an entry that cannot be applied or a low
+// AppVersion. The log may then mix two conflicting histories, or the state may be wrong.
 func isStateUntrusted(err error) bool {
-	return errors.Is(err, request.ErrHalted) && !errors.Is(err, guard.ErrPanic)
+	return errors.Is(err, request.ErrHalted) && !errors.Is(err, guard.ErrPanic) &&
+		!errors.As(err, new(apply.EntryError)) && !errors.Is(err, request.ErrAppVersion)
 }
 
 func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.ReplicaState, error) {
@@ -59,7 +62,7 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 	if replica != nil {
 		if view := replica.Handle.GetView(); r.AllowStale && view.Leader == 0 {
 			cause = cmp.Or(view.Err, errNoLeader)
-		} else if cause = replica.passBarrier(ctx); cause == nil {
+		} else if cause = cmp.Or(replica.passBarrier(ctx), h.getDiskError()); cause == nil {
 			return backup.ReplicaState{Membership: replica.Handle.GetView().Membership}, nil
 		}
 	}
@@ -118,8 +121,35 @@ func (h *Host) captureReplica(ctx context.Context, id wire.GroupID, scope storag
 	return writer.Finish()
 }
 
+// getDiskError returns why the log's writes fail or stall, or nil. A follower then passes a read barrier, but cannot
+// store a snapshot.
+func (h *Host) getDiskError() error {
+	if err := h.Engine.Stats.DiskErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// diskFaultTimeouts is the time, in election timeouts, for which a backup's snapshot waits for the end of a disk fault.
+const diskFaultTimeouts = 4
+
+// storeSnapshot fails during a lasting disk fault, so that the backup turns to another replica.
 func (r *Replica) storeSnapshot(ctx context.Context) error {
-	if err := r.beginCall(request.KindSnapshot, 0).waitForResult(ctx).Err; err != nil {
+	call := r.beginCall(request.KindSnapshot, 0)
+	for faultCount := 0; !call.request.IsDone(); {
+		select {
+		case <-call.request.GetDoneChannel():
+		case <-ctx.Done():
+			call.request.Abort(ctx.Err())
+		case <-time.After(r.host.config.ElectionTimeout):
+			if err := r.host.getDiskError(); err == nil {
+				faultCount = 0
+			} else if faultCount++; faultCount > diskFaultTimeouts {
+				call.request.Abort(err)
+			}
+		}
+	}
+	if err := call.request.GetResult().Err; err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
 	return nil
