@@ -91,11 +91,8 @@ func (c *groupChange) checkHosts(ctx context.Context, client *adminClient, statu
 	if err := checkSameCluster(statuses); err != nil {
 		return err
 	}
-	for _, status := range statuses {
-		if c.joining != 0 && c.joining != status.HostID && findHost(status, c.joining).Address == "" {
-			return fmt.Errorf(`host %d has no address for host %d; start host %[2]d, or run `+
-				`"termraft members set-address %[2]d HOST:PORT" for every host`, status.HostID, c.joining)
-		}
+	if err := c.checkJoiningAddress(ctx, client, statuses); err != nil {
+		return err
 	}
 	if err := checkHostKnown(ctx, client, statuses, c.getExistingHost()); err != nil {
 		return err
@@ -105,6 +102,24 @@ func (c *groupChange) checkHosts(ctx context.Context, client *adminClient, statu
 		return fmt.Errorf("host %d is not a voter in any group on the hosts of --address", c.newLeader)
 	}
 	return nil
+}
+
+// checkJoiningAddress asks the catalog if a host lacks the address of c.joining. In a large cluster, a host fetches an
+// address only when it needs it.
+func (c *groupChange) checkJoiningAddress(ctx context.Context, client *adminClient, statuses []*admin.Status) error {
+	i := slices.IndexFunc(statuses, func(status *admin.Status) bool {
+		return c.joining != 0 && c.joining != status.HostID && findHost(status, c.joining).Address == ""
+	})
+	if i < 0 {
+		return nil
+	}
+	cluster, err := client.describeCluster(ctx)
+	hasAddress := func(host termraft.ClusterHost) bool { return host.ID == c.joining && host.Address != "" }
+	if err != nil || cluster.PartialReason == "" && slices.ContainsFunc(cluster.Hosts, hasAddress) {
+		return err
+	}
+	return fmt.Errorf(`host %d has no address for host %d; start host %[2]d, or run `+
+		`"termraft members set-address %[2]d HOST:PORT" for every host`, statuses[i].HostID, c.joining)
 }
 
 // getExistingHost returns the host that the change expects to be a current or former member, or zero.
@@ -141,11 +156,36 @@ func (c *groupChange) sendRequests(
 			return err
 		}
 		removeRetriedFailures(result, attempts)
+		if c.joining != 0 || c.leaving != 0 { // other actions, such as a snapshot, concern each replica
+			report.removeRedundantFailures(result)
+		}
 		if c.selection.isAll || len(result.Succeeded) > 0 || len(result.Failures) > 0 {
 			report.Results = append(report.Results, result)
 		}
 	}
 	return nil
+}
+
+// removeRedundantFailures removes from the failures of result the groups in which an earlier host has committed the
+// change, or may have. With --all-groups, a replica that has yet to learn of that change attempts it again.
+func (r *changeReport) removeRedundantFailures(result *admin.ChangeResult) {
+	mayHaveChanged := map[termraft.GroupID]bool{}
+	for _, earlier := range r.Results {
+		for _, id := range earlier.Succeeded {
+			mayHaveChanged[id] = true
+		}
+		for _, failure := range earlier.Failures {
+			for _, id := range failure.Groups {
+				mayHaveChanged[id] = mayHaveChanged[id] || failure.Pending
+			}
+		}
+	}
+	for i := range result.Failures {
+		if failure := &result.Failures[i]; !failure.Pending {
+			failure.Groups = slices.DeleteFunc(failure.Groups, func(id termraft.GroupID) bool { return mayHaveChanged[id] })
+		}
+	}
+	result.Failures = slices.DeleteFunc(result.Failures, func(failure admin.Failure) bool { return len(failure.Groups) == 0 })
 }
 
 // unpinFailedGroups lets the cluster manage the groups again that one host has pinned, and another has failed to change.
