@@ -23,6 +23,8 @@ type host struct {
 	zone *zone
 	// position is the host's index in layout.hosts.
 	position int
+	// isRegistered says that the view describes the host.
+	isRegistered bool
 	// groups holds the groups in which the host votes or has voted. The search for a move continues at groupCursor.
 	groups      []*group
 	groupCursor int
@@ -45,6 +47,8 @@ type group struct {
 	isMovable bool
 	// ignoresSpace is set while a new group, which is still empty, finds no host that keeps its margin.
 	ignoresSpace bool
+	// avoidsSpares is set while a new group looks for a host that is not an unused spare.
+	avoidsSpares bool
 }
 
 // newLayout returns the layout in which every learner has been promoted or, with a move, removed. baseLoads is nil,
@@ -54,7 +58,7 @@ func newLayout(view *View, baseLoads []int) *layout {
 	zones := map[string]*zone{}
 	for _, described := range view.Hosts {
 		h := l.getHost(described.ID)
-		h.Host = described
+		h.Host, h.isRegistered = described, true
 		if zones[h.Zone] == nil || h.Zone == "" {
 			zones[h.Zone] = h.zone
 		}
@@ -112,7 +116,9 @@ func (l *layout) hasMassFailure() bool {
 }
 
 // takesOnlyNeededVoters reports whether the host is an impaired one, or a spare without a voter.
-func (h *host) takesOnlyNeededVoters() bool { return h.IsImpaired || h.IsSpare && len(h.groups) == 0 }
+func (h *host) takesOnlyNeededVoters() bool { return h.IsImpaired || h.isUnusedSpare() }
+
+func (h *host) isUnusedSpare() bool { return h.IsSpare && len(h.groups) == 0 }
 
 // restrictDestinations precedes the moves that no group needs.
 func (l *layout) restrictDestinations() {
@@ -201,7 +207,9 @@ func (h *host) hasSpaceFor(g *group) bool {
 }
 
 // canAdd reports whether the planner may choose h as a further voter of g.
-func (g *group) canAdd(h *host) bool { return h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g) }
+func (g *group) canAdd(h *host) bool {
+	return h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g) && (!g.avoidsSpares || !h.isUnusedSpare())
+}
 
 // isWorkingOn reports whether the replica of g on h counts towards a majority.
 func (g *group) isWorkingOn(h *host) bool {

@@ -56,7 +56,7 @@ func (l *layout) resolveLearners(g *group) {
 			slices.ContainsFunc(slices.Concat(g.Voters, g.NonVoters), isLeaving)
 		if h.IsLeaving && learner.Replaces == 0 && g.VoterCount == 0 && g.Target == nil {
 			replaced = append(replaced, h) // only the learner records that the group is to have another voter
-		} else if h.IsLeaving || needsMoves && h.Availability != Live {
+		} else if h.IsLeaving || needsMoves && (h.Availability != Live || !h.isRegistered) {
 			failed = append(failed, h)
 		} else if g.hasMajority {
 			l.replaceVoter(g, l.hostsByID[learner.Replaces], h)
@@ -222,7 +222,11 @@ func (l *layout) addMissingVoters(g *group) {
 
 // addVoter plans a voter instead of replaced, which may be nil. It reports false if g is blocked.
 func (l *layout) addVoter(g *group, replaced *host, reason Reason) bool {
+	g.avoidsSpares = len(g.Voters) == 0
 	destination := l.chooseDestination(g, replaced)
+	if g.avoidsSpares = false; destination == nil && len(g.Voters) == 0 {
+		destination = l.chooseDestination(g, replaced)
+	}
 	if destination == nil && len(g.Voters) == 0 {
 		g.ignoresSpace = true
 		destination = l.chooseDestination(g, replaced)
