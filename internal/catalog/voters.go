@@ -40,8 +40,15 @@ type planner struct {
 	reviewAt, nextAt time.Duration
 	// silentAt holds when each host was last found to be silent.
 	silentAt map[wire.HostID]time.Duration
+	// storage holds when each member's log was last found to work.
+	storage map[wire.HostID]storageObservation
 	// hasReported says that the catalog has known all of this host's memberships at some time in this term.
 	hasReported bool
+}
+
+type storageObservation struct {
+	matchIndex uint64
+	workedAt   time.Duration
 }
 
 // maintainCatalogVoters is the work of the catalog's leader. Its changes are fenced by its term.
@@ -52,7 +59,10 @@ func (a *Agent) maintainCatalogVoters() {
 	}
 	view := s.group.GetView()
 	if view.Term != p.term {
-		*p = planner{term: view.Term, startedAt: a.now, silentAt: map[wire.HostID]time.Duration{}}
+		*p = planner{
+			term: view.Term, startedAt: a.now,
+			silentAt: map[wire.HostID]time.Duration{}, storage: map[wire.HostID]storageObservation{},
+		}
 	}
 	stamp, version := s.state.getProgress()
 	isPeriodic := a.isDue(p.nextAt)
@@ -102,10 +112,28 @@ func (a *Agent) contactPastMembers(current *wire.Membership) {
 	}
 }
 
+// observeStorage takes a member's log to work unless the polls report its host as silent, and it lacks entries and has
+// stored none since the last observation. A host whose disk fails reports itself, and still answers heartbeats.
+func (a *Agent) observeStorage(view *task.View) {
+	var highestIndex uint64
+	for i := range view.Progress {
+		highestIndex = max(highestIndex, view.Progress[i].MatchIndex.Load())
+	}
+	reported := a.collectPresence(true).Silent
+	for i := range view.Progress {
+		host, matchIndex := view.Progress[i].Host, view.Progress[i].MatchIndex.Load()
+		if matchIndex != a.planner.storage[host].matchIndex || matchIndex >= highestIndex || !reported.hasHost(host) {
+			a.planner.storage[host] = storageObservation{matchIndex: matchIndex, workedAt: a.now}
+		}
+	}
+}
+
 func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 	p, timeout := &a.planner, a.config.ElectionTimeout
+	a.observeStorage(view)
 	for i := range view.Progress {
-		host, contactAt := view.Progress[i].Host, time.Duration(view.Progress[i].ContactAt.Load())
+		host := view.Progress[i].Host
+		contactAt := min(time.Duration(view.Progress[i].ContactAt.Load()), p.storage[host].workedAt)
 		silentAfter := max(contactAt, p.startedAt) + silentVoterTimeouts*timeout
 		if slices.ContainsFunc(view.Membership.Learners, func(learner wire.Learner) bool { return learner.Host == host }) {
 			silentAfter = max(contactAt, p.startedAt, p.changedAt) + silentLearnerTimeouts*timeout
