@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
 	"encoding/base64"
@@ -29,9 +30,10 @@ var (
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"formatCount": formatCount, "formatQuantity": formatQuantity, "formatRate": formatRate, "formatHosts": formatHosts,
 	"formatPercent": formatPercent, "formatDuration": formatDuration, "splitCode": splitCode,
-	"formatAge":  func(since time.Time) time.Duration { return time.Since(since).Round(time.Second) },
-	"getPageURL": getPageURL,
-	"getScript":  func() template.JS { return pageScript },
+	"formatAge":     func(since time.Time) time.Duration { return time.Since(since).Round(time.Second) },
+	"getPageURL":    getPageURL,
+	"sortHostsByID": sortHostsByID,
+	"getScript":     func() template.JS { return pageScript },
 }).Parse(pageSource))
 
 // page is the data of the status page. Everything but the refresh works without its script.
@@ -109,6 +111,11 @@ func writeHTML[T any](writer http.ResponseWriter, statusCode int, templateName s
 
 func getPageURL(host OverviewHost) string {
 	return diagnosis.ResolveURL(host.Metadata[URLMetadataKey], host.Address)
+}
+
+// sortHostsByID is for a decommissioned host, whose view of the others' health is outdated, and so no useful order.
+func sortHostsByID(hosts []OverviewHost) []OverviewHost {
+	return slices.SortedFunc(slices.Values(hosts), func(a, b OverviewHost) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // textWithCode is a sentence that may contain one command.

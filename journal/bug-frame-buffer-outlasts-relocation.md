@@ -10,7 +10,7 @@ it was this part is an inference.
 
 ## Fix
 
-The periodic maintenance frees a frame buffer that is over four times what the batches need. The growth was then 229 to 252 KB in
+The periodic maintenance frees a frame buffer that is over four times the last frame. The growth was then 236 to 249 KB in
 24 runs, against 321 to 409 in 48 before.
 
 **Cost.** At most one allocation a second.

@@ -24,18 +24,15 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// releaseFrameBuffer frees the buffer of a burst if the log is quiet, and one that a relocation has made much larger than
-// the batches need. It never waits for Write.
+// releaseFrameBuffer frees the buffer of a burst if the log is quiet, and one that is much larger than the last frame, as
+// after a relocation. It never waits for Write.
 func (l *Log) releaseFrameBuffer() {
 	l.mutex.Lock()
-	maxBytes := 4 * (l.meanBatchSize + int(l.blockBytes))
-	if l.reclamation.isQuiet {
-		maxBytes = min(maxBytes, maxQuietBufferBytes)
-	}
+	isQuiet := l.reclamation.isQuiet
 	l.mutex.Unlock()
 	if l.writeMutex.TryLock() {
 		defer l.writeMutex.Unlock()
-		if cap(l.frameBuffer) > maxBytes {
+		if size := cap(l.frameBuffer); isQuiet && size > maxQuietBufferBytes || size > 4*len(l.frameBuffer) {
 			l.frameBuffer = nil
 		}
 	}
