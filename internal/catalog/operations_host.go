@@ -27,6 +27,7 @@ func (a *Agent) VacateHost(host wire.HostID) *Call {
 // DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
 func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	var probe lossProbe
+	var declared HostRecord // the record for which the latest action was built
 	var emptiness survey
 	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, _ *answer) {
 		record, exists := a.client.hosts[host]
@@ -34,7 +35,9 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
 			return
 		}
-		if record.IsDecommissioned || record.State == HostLost && call.hasSentChange {
+		// An empty directory may register between the declaration and this answer, which ends HostLost.
+		isExcluded := record.LostAt.IsNewerThan(declared.LostAt) && record.LostAt.IsNewerThan(declared.JoinedAt)
+		if record.IsDecommissioned || (record.State == HostLost || isExcluded) && call.hasSentChange {
 			call.finish(nil)
 			return
 		}
@@ -44,6 +47,7 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 		case isRunning:
 			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
 		case isComplete && call.Err == nil:
+			declared = record
 			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
 		default:
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
