@@ -109,8 +109,9 @@ func (r *Replica) hasQuorumWithSpace() bool {
 }
 
 // canStoreMembership also holds for a caught-up voter with a full disk, so that a group can be moved off such hosts.
+// A draining leader counts only if the other voters have no healthy quorum, because otherwise it may stop at any time.
 func (r *Replica) canStoreMembership(voter wire.Member) bool {
-	if e := r.environment; voter == r.getSelf() && e.Space.IsFull {
+	if e := r.environment; voter == r.getSelf() && (e.Space.IsFull || !hasQuorum(r.membership, r.isHealthyVoter)) {
 		return !e.DiskFaulty && r.canApply()
 	}
 	f := r.leadership.findVoter(voter)

@@ -17,14 +17,12 @@ func (c *fixture) beginDrainOfNeededHost(host hostID) {
 }
 
 func TestDrainingSoleVoterPromotesALearner(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 2 is no voter", func(t *testing.T) {
-		runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
-			leader := c.getReplica(c.WaitForLeader(1))
-			c.beginDrainOfNeededHost(1)
-			requireNoError(t, leader.AddMember(t.Context(), 2))
-			time.Sleep(8 * electionTimeout)
-			expectTrue(t, leader.Status().Members[1].Voter, "host 2 is no voter: %+v", leader.Status().Members)
-		})
+	runCluster(t, options{hostCount: 2, voterCount: 1}, func(t *testing.T, c *fixture) {
+		leader := c.getReplica(c.WaitForLeader(1))
+		c.beginDrainOfNeededHost(1)
+		requireNoError(t, leader.AddMember(t.Context(), 2))
+		time.Sleep(8 * electionTimeout)
+		expectTrue(t, leader.Status().Members[1].Voter, "host 2 is no voter: %+v", leader.Status().Members)
 	})
 }
 
