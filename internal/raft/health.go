@@ -15,5 +15,5 @@ func (r *Replica) canApply() bool {
 	return !r.faults.HasApplyFault && r.repairIndex == 0 && !r.IsReplaying()
 }
 
-// isServing reports whether both the log and the state machine of f have caught up.
-func (r *Replica) isServing(f *follower) bool { return f.canApply && r.isCaughtUp(f) }
+// isServing reports whether the log of f keeps up, and its state machine has caught up.
+func (r *Replica) isServing(f *follower) bool { return f.canApply && r.isKeepingUp(f) }

@@ -22,6 +22,9 @@ type leadership struct {
 	matchChanged bool // the next Flush must recompute the commit index
 	// commitAtTick is the commit index at the previous Tick. A follower that has reached it counts as caught up.
 	commitAtTick uint64
+	// commitSamples holds two earlier commit indexes, half of maxFollowerLag apart. The second is from commitSampledAt.
+	commitSamples   [2]uint64
+	commitSampledAt time.Duration
 	// heartbeatAt and previousHeartbeatAt are the times of the last two Ticks that sent heartbeats, or zero.
 	heartbeatAt, previousHeartbeatAt time.Duration
 
@@ -196,13 +199,16 @@ func (r *Replica) tickLeader() {
 	r.tickLearners()
 	r.YieldToBetterHost()
 	l.commitAtTick = r.commit
+	if e.Now+e.GetRoundInterval()-l.commitSampledAt > maxFollowerLag.ToDuration(e.ElectionTimeout)/2 {
+		l.commitSamples, l.commitSampledAt = [2]uint64{l.commitSamples[1], r.commit}, e.Now
+	}
 }
 
 // needsHeartbeats reports whether the group waits for something that heartbeats or their responses carry.
 func (r *Replica) needsHeartbeats() bool {
 	l := r.leadership
 	isUnsettled := func(f *follower) bool {
-		return !r.isServing(f) || f.behind || f.level != policy.LevelEligible || f.link.Suspected
+		return !f.canApply || !r.isCaughtUp(f) || f.behind || f.level != policy.LevelEligible || f.link.Suspected
 	}
 	return !r.isSteady() || l.heartbeatAt == 0 || l.headroom.follower != nil || r.HasUnpromotedMember() ||
 		slices.ContainsFunc(l.followers, isUnsettled)

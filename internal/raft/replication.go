@@ -33,6 +33,7 @@ type follower struct {
 	round                     uint64 // the latest read round that the follower has answered
 
 	contactAt, progressAt time.Duration
+	matchedAt             time.Duration // when match last advanced
 	repairIndex           uint64
 	// firstBatch is the number of the first batch that was meant for replica, and not for an earlier id on its host.
 	firstBatch uint64
@@ -73,10 +74,22 @@ func (r *Replica) isResponsive(f *follower) bool {
 	return f.contactAt != 0 && !f.link.Down && e.Now-f.contactAt < responseTimeout.ToDuration(e.ElectionTimeout)
 }
 
+// isCaughtUp reports whether f has the entries that were committed at the previous Tick.
 func (r *Replica) isCaughtUp(f *follower) bool {
-	l := r.leadership
-	return f.mode == modeReplicate && f.match >= max(l.commitAtTick, l.firstIndex) && r.isResponsive(f) &&
-		!f.isDamaged
+	return r.isReplicatingFrom(f, r.leadership.commitAtTick)
+}
+
+// isKeepingUp also holds for a follower with more latency than the majority, which is never caught up under load. It
+// must have stored entries within the last heartbeat interval, and be at most about maxFollowerLag behind.
+func (r *Replica) isKeepingUp(f *follower) bool {
+	e := r.environment
+	return r.isCaughtUp(f) ||
+		e.Now-f.matchedAt < e.GetHeartbeatInterval() && r.isReplicatingFrom(f, r.leadership.commitSamples[0])
+}
+
+// isReplicatingFrom reports whether f is responsive and undamaged, and has the term's first entry and that at index.
+func (r *Replica) isReplicatingFrom(f *follower, index uint64) bool {
+	return f.mode == modeReplicate && f.match >= max(index, r.leadership.firstIndex) && r.isResponsive(f) && !f.isDamaged
 }
 
 // replicate sends f what its mode and windows allow.
@@ -274,6 +287,7 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 			f.sentCommit = min(f.sentCommit, f.match)
 		}
 		f.match = m.Match
+		f.matchedAt = r.environment.Now
 		f.stallCount = 0
 		f.progressAt = r.environment.Now
 	}

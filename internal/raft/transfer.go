@@ -172,7 +172,7 @@ func (r *Replica) advanceTransfer() {
 	if t.target == 0 {
 		target = r.selectSuccessor()
 	}
-	if target == nil || !r.isEligible(target) || !r.isCaughtUp(target) {
+	if target == nil || !r.isEligible(target) || !r.isKeepingUp(target) {
 		return
 	}
 	if target.next <= r.log.last {

@@ -32,34 +32,28 @@ func (c *fixture) startSteadyLoadOnLeader() *termraft.Group {
 }
 
 func TestDistantLearnerIsPromotedUnderLoad(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 4 is no voter", func(t *testing.T) {
-		runCluster(t, withDistantHost(4, 4), func(t *testing.T, c *fixture) {
-			leader := c.startSteadyLoadOnLeader()
-			requireNoError(t, leader.AddMember(t.Context(), 4))
-			time.Sleep(8 * electionTimeout)
-			expectTrue(t, leader.Status().Members[3].Voter, "host 4 is no voter: %+v", leader.Status().Members)
-		})
+	runCluster(t, withDistantHost(4, 4), func(t *testing.T, c *fixture) {
+		leader := c.startSteadyLoadOnLeader()
+		requireNoError(t, leader.AddMember(t.Context(), 4))
+		time.Sleep(8 * electionTimeout)
+		expectTrue(t, leader.Status().Members[3].Voter, "host 4 is no voter: %+v", leader.Status().Members)
 	})
 }
 
 func TestDistantVoterTakesOverUnderLoad(t *testing.T) {
-	knownissue.ExpectFailure(t, "TransferLeadership returned", func(t *testing.T) {
-		runCluster(t, withDistantHost(3, 3), func(t *testing.T, c *fixture) {
-			err := c.startSteadyLoadOnLeader().TransferLeadership(t.Context(), 3)
-			expectTrue(t, err == nil, "TransferLeadership returned %v", err)
-		})
+	runCluster(t, withDistantHost(3, 3), func(t *testing.T, c *fixture) {
+		err := c.startSteadyLoadOnLeader().TransferLeadership(t.Context(), 3)
+		expectTrue(t, err == nil, "TransferLeadership returned %v", err)
 	})
 }
 
 func TestDistantVoterAllowsStopAndRemovalUnderLoad(t *testing.T) {
-	knownissue.ExpectFailure(t, "RemoveMember returned", func(t *testing.T) {
-		runCluster(t, withDistantHost(3, 3), func(t *testing.T, c *fixture) {
-			leader := c.startSteadyLoadOnLeader()
-			err := c.GetHost(2).CheckSafeToStop(t.Context())
-			expectTrue(t, err == nil, "CheckSafeToStop returned %v", err)
-			err = leader.RemoveMember(t.Context(), 2)
-			expectTrue(t, err == nil, "RemoveMember returned %v", err)
-		})
+	runCluster(t, withDistantHost(3, 3), func(t *testing.T, c *fixture) {
+		leader := c.startSteadyLoadOnLeader()
+		err := c.GetHost(2).CheckSafeToStop(t.Context())
+		expectTrue(t, err == nil, "CheckSafeToStop returned %v", err)
+		err = leader.RemoveMember(t.Context(), 2)
+		expectTrue(t, err == nil, "RemoveMember returned %v", err)
 	})
 }
 
