@@ -166,12 +166,12 @@ func (l *Loop) maintainDatabase(r *replica) {
 	}
 }
 
-// retainLogForMembers reports whether a compaction that is due waits for a member, even for one that is down.
+// retainLogForMembers reports whether a compaction that is due waits for a reader or for a member, even for one that is down.
 // A snapshot's size paces the compaction of other groups. Here the log is compacted within seconds, so that every
 // restart under load would otherwise cost a transfer of the whole database.
 func (l *Loop) retainLogForMembers(r *replica) bool {
 	s := &r.snapshots
-	if s.compactIndex <= r.machine.database.replicatedIndex {
+	if s.compactIndex <= r.machine.database.replicatedIndex && !l.isLogKeptForReader(r, s.compactIndex) {
 		return false
 	}
 	minBytes := uint64(l.config.Limits.RetainedLogBytes)

@@ -79,23 +79,21 @@ func TestRetentionKeepsTheEndOfALargeLog(t *testing.T) {
 }
 
 func TestActiveReaderOfADatabaseKeepsItsLog(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		runCluster(t, options{hostCount: 1, configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
-			c.startHashedGroup(1, &commandDatabase{})
-			c.waitForLeaders()
-			replica := c.GetGroup(1, databaseGroup)
-			next, stop := iter.Pull2(replica.ReadEntries(t.Context(), termraft.Position{}))
-			defer stop()
-			_, err, _ := next()
+	runCluster(t, options{hostCount: 1, configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
+		c.startHashedGroup(1, &commandDatabase{})
+		c.waitForLeaders()
+		replica := c.GetGroup(1, databaseGroup)
+		next, stop := iter.Pull2(replica.ReadEntries(t.Context(), termraft.Position{}))
+		defer stop()
+		_, err, _ := next()
+		requireNoError(t, err)
+		for range 4 {
+			_, err = replica.Propose(t.Context(), newPayload(512<<10))
 			requireNoError(t, err)
-			for range 4 {
-				_, err = replica.Propose(t.Context(), newPayload(512<<10))
-				requireNoError(t, err)
-				time.Sleep(10 * electionTimeout)
-			}
-			_, err, _ = next()
-			expectRetainedEntry(t, err)
-		})
+			time.Sleep(10 * electionTimeout)
+		}
+		_, err, _ = next()
+		expectRetainedEntry(t, err)
 	})
 }
 
