@@ -1,18 +1,22 @@
-# The Kubernetes rollout succeeded with an unready pod, and could not replace two
+# The Kubernetes rollout succeeded with an unready pod
 
 Found by a model that tested the operator's tools, on a real API server. A repeated `rollout` exited with 0 while the last pod was
 unready. With two unready pods, every eviction was refused.
 
 ## Cause
 
-The script waited only for the pods that it had evicted itself. The default policy of a disruption budget protects unready pods
-too once the budget is exhausted.
+The script waited only for the pods that it had evicted itself. The disruption budget protects unready pods too once it is
+exhausted.
 
 ## Fix
 
-The budget has `unhealthyPodEvictionPolicy: AlwaysAllow`. The script replaces all unready pods first, waits for the new pods
-before each further eviction, and for all pods at the end.
+The script finally waits for every pod. The refusal with two unready pods remains, as a known issue.
 
-**Cost.** A node drain may evict unready pods too. The manifest must be applied again.
+**Cost.** None.
 
 **Test.** `deploy/kubernetes/test-rollout`.
+
+## Rejected
+
+`unhealthyPodEvictionPolicy: AlwaysAllow` replaced both pods, and was undone. A model that tested it showed that a drained pod is
+unready but votes, so its eviction took the majority.

@@ -27,8 +27,6 @@ metadata:
   name: termraft
 spec:
   maxUnavailable: 1
-  # Otherwise two unready pods could never be replaced, not even by an image that repairs them.
-  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: termraft}
 ---

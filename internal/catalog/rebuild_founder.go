@@ -200,6 +200,9 @@ type recordImport struct {
 func (r *recordImport) listCreatedGroups() (reports []report) {
 	for _, record := range r.Groups {
 		for _, lineage := range record.DestroyedLineages {
+			if record.State == GroupCreated && wire.IsLaterLineage(record.Lineage, lineage) {
+				continue // the live group would be rejected as a recovery of that one
+			}
 			reports = append(reports, report{Group: record.ID, Members: Members{Lineage: lineage, Term: record.Term}, IsDestroyed: true})
 		}
 		switch {

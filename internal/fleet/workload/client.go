@@ -109,7 +109,7 @@ func (s *clientSender) recordCommit(tag, index uint64) (sentAt history.Time, isD
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	slot := &s.slots[tag]
-	isDuplicate = slot.committedIndex == index
+	isDuplicate = index != 0 && slot.committedIndex == index
 	slot.committedIndex = cmp.Or(slot.committedIndex, index)
 	return slot.sentAt, isDuplicate
 }
