@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0-20270108205733-065383cd3d18
+	github.com/lorimer-scheduling/termraft v0.0.0-20270108220440-d7adb66777d4
 )
 
 require (
