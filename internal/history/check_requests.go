@@ -29,6 +29,7 @@ type requestRecord struct {
 	outcomeCounts    [NoReply + 1]uint32
 	status           requestStatus
 	read, unmeasured bool
+	hasSession       bool
 	repeated         bool // this record is, or has, an element of groupChecker.repeatedCommits
 }
 
@@ -37,6 +38,9 @@ func (r *requestRecord) countPossibleApplies() uint32 {
 	count := r.outcomeCounts[Unknown] + r.outcomeCounts[NoReply]
 	if r.status != statusAbandoned {
 		count++ // the Committed attempt, or the one in flight
+	}
+	if r.hasSession {
+		return min(count, 1)
 	}
 	return count
 }
@@ -75,6 +79,10 @@ func (g *groupChecker) addAttempt(request *requestRecord, attempt Attempt) {
 	if !request.read {
 		g.checkCallDuration(request, attempt)
 	}
+	if attempt.HasSession {
+		g.addSessionAttempt(request, attempt)
+		return
+	}
 	if attempt.Outcome != Committed {
 		return
 	}
@@ -89,6 +97,30 @@ func (g *groupChecker) addAttempt(request *requestRecord, attempt Attempt) {
 	request.index, request.termOrValue = attempt.Index, attempt.Term
 	if request.read {
 		request.termOrValue = attempt.Value
+	}
+}
+
+// addSessionAttempt places the write between the start of its first attempt that was not refused, which may have
+// appended the entry, and the end of its first Committed attempt.
+func (g *groupChecker) addSessionAttempt(request *requestRecord, attempt Attempt) {
+	if !request.hasSession {
+		request.hasSession, request.start = true, maxTime
+	}
+	if attempt.Outcome != NotLeader {
+		request.start = min(request.start, attempt.Start)
+	}
+	switch {
+	case attempt.Outcome != Committed:
+	case request.status != statusCommitted:
+		request.status, request.host, request.end = statusCommitted, int32(attempt.Host), attempt.End
+		request.index, request.termOrValue = attempt.Index, attempt.Term
+	default:
+		g.findings[RuleCommittedEntry].Checked++
+		request.end = min(request.end, attempt.End)
+		if attempt.Index != request.index || attempt.Term != request.termOrValue {
+			g.addViolation(RuleCommittedEntry, attempt.Index, "%s has term %d, but host %d reports index %d and term %d",
+				g.describeRequest(request), request.termOrValue, attempt.Host, attempt.Index, attempt.Term)
+		}
 	}
 }
 

@@ -20,8 +20,11 @@ const (
 // NoValue is the Value of a successful read that found no such worker. Such a read must report its Index.
 const NoValue = math.MaxUint64
 
-// An attempt's flags are its Outcome and this bit.
-const unappliedFlag = 4
+// An attempt's flags are its Outcome and these bits.
+const (
+	unappliedFlag = 4
+	sessionFlag   = 8
+)
 
 // Request is one write or linearizable read, which a client attempts until it succeeds or is abandoned.
 type Request struct {
@@ -48,6 +51,9 @@ type Attempt struct {
 	Value uint64
 	// Unapplied marks a Committed write whose call ended before the entry was applied. It does not end the request.
 	Unapplied bool
+	// HasSession marks each attempt of a write that uses ProposeOnce. Such a write has at most one entry, which every
+	// Committed attempt reports after it was applied.
+	HasSession bool
 }
 
 // Ticket identifies a recorded request.
@@ -95,6 +101,9 @@ func (t Ticket) RecordAttempt(attempt Attempt) {
 	if attempt.Unapplied {
 		flags |= unappliedFlag
 	}
+	if attempt.HasSession {
+		flags |= sessionFlag
+	}
 	buffer := t.beginRecord(recordAttempt | flags<<kindBits)
 	buffer = binary.AppendVarint(buffer, int64(attempt.Host))
 	buffer = s.appendTime(s.appendTime(buffer, attempt.Start), attempt.End)
@@ -109,7 +118,8 @@ func (t Ticket) RecordAttempt(attempt Attempt) {
 
 func (c *codec) readAttempt(d *decoder, tag byte) Attempt {
 	flags := tag >> kindBits
-	attempt := Attempt{Outcome: Outcome(flags &^ unappliedFlag), Unapplied: flags&unappliedFlag != 0}
+	attempt := Attempt{Outcome: Outcome(flags &^ (unappliedFlag | sessionFlag))}
+	attempt.Unapplied, attempt.HasSession = flags&unappliedFlag != 0, flags&sessionFlag != 0
 	attempt.Host = int(d.readVarint())
 	attempt.Start, attempt.End = c.readTime(d), c.readTime(d)
 	attempt.CallDuration = time.Duration(d.readVarint()) * time.Microsecond
@@ -117,7 +127,6 @@ func (c *codec) readAttempt(d *decoder, tag byte) Attempt {
 		c.attemptIndex += uint64(d.readVarint())
 		attempt.Index, attempt.Term, attempt.Value = c.attemptIndex, d.readUvarint(), d.readUvarint()
 	}
-	d.failed = d.failed || attempt.Outcome > NoReply
 	return attempt
 }
 

@@ -23,10 +23,7 @@ type clientSender struct {
 
 // clientSlot keeps an operation until its response and all its attempts, which may end later, have been seen.
 type clientSlot struct {
-	op *operation
-	// sentAt precedes the first attempt. committedIndex is that of the first Committed reply.
-	sentAt             history.Time
-	committedIndex     uint64
+	op                 *operation
 	unobservedAttempts int
 	isDone, isApplied  bool
 }
@@ -57,7 +54,7 @@ func (s *clientSender) sendOperation(op *operation, command []byte) {
 	case pollTask:
 		request.Operation, request.ID = scheduler.OperationGetTask, op.task.name
 	default:
-		op.command = append(op.command, command...)
+		op.command, op.hasSession = append(op.command, command...), op.kind != renewLease
 		request.Operation, request.Command = scheduler.OperationPropose, op.command
 	}
 	// The task commands are sent by the worker that has renewed last.
@@ -72,7 +69,7 @@ func (s *clientSender) allocateSlot(op *operation) uint64 {
 		s.freeSlots, s.slots = append(s.freeSlots, uint64(len(s.slots))), append(s.slots, clientSlot{})
 	}
 	tag := s.freeSlots[len(s.freeSlots)-1]
-	s.freeSlots, s.slots[tag] = s.freeSlots[:len(s.freeSlots)-1], clientSlot{op: op, sentAt: history.Now()}
+	s.freeSlots, s.slots[tag] = s.freeSlots[:len(s.freeSlots)-1], clientSlot{op: op}
 	return tag
 }
 
@@ -83,35 +80,16 @@ func (s *clientSender) getOperation(tag uint64) *operation {
 }
 
 func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
-	op, start := s.getOperation(attempt.Request.Tag), history.TimeOf(attempt.SentAt)
 	// Without a reply, NotLeader means that the request never left the client.
-	isRecorded := attempt.Replied || attempt.Outcome != termraft.NotLeader
-	if op.kind.hasSession() && attempt.Outcome == termraft.Committed {
-		// Every attempt in a session reports the one applied entry, which an earlier attempt may have appended.
-		sentAt, isDuplicate := s.recordCommit(attempt.Request.Tag, attempt.Index)
-		if attempt.Number > 1 {
-			start = sentAt
-		}
-		isRecorded, attempt.Err = !isDuplicate, nil
-	}
-	if isRecorded {
+	if attempt.Replied || attempt.Outcome != termraft.NotLeader {
 		var reply *scheduler.Reply
 		if attempt.Replied {
 			reply = &attempt.Reply
 		}
-		op.recordAttempt(GetHostIndex(attempt.Host), start, history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
+		s.getOperation(attempt.Request.Tag).recordAttempt(GetHostIndex(attempt.Host),
+			history.TimeOf(attempt.SentAt), history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
 	}
 	s.updateSlot(attempt.Request.Tag, -1, false, attempt.Err == nil)
-}
-
-// recordCommit returns the start of a request, and whether an earlier reply to it has had the same index.
-func (s *clientSender) recordCommit(tag, index uint64) (sentAt history.Time, isDuplicate bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	slot := &s.slots[tag]
-	isDuplicate = index != 0 && slot.committedIndex == index
-	slot.committedIndex = cmp.Or(slot.committedIndex, index)
-	return slot.sentAt, isDuplicate
 }
 
 func (s *clientSender) handleResponse(response scheduler.Response) {

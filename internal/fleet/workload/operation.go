@@ -26,7 +26,6 @@ const (
 )
 
 func (k operationKind) isRecorded() bool { return k <= readWorker }
-func (k operationKind) hasSession() bool { return k != renewLease && !k.isRead() }
 func (k operationKind) isRead() bool     { return k == readWorker || k == pollTask || k == pollWorker }
 
 // operation is one request, through all its attempts.
@@ -48,6 +47,7 @@ type operation struct {
 	// These fields belong to the sender.
 	command      []byte
 	attemptStart history.Time
+	hasSession   bool
 }
 
 var operationPool = sync.Pool{New: func() any { return new(operation) }}
@@ -116,7 +116,7 @@ func (op *operation) recordAttempt(
 	if !op.kind.isRecorded() {
 		return
 	}
-	attempt := history.Attempt{Outcome: history.NoReply, Host: host, Start: start, End: end}
+	attempt := history.Attempt{Outcome: history.NoReply, Host: host, Start: start, End: end, HasSession: op.hasSession}
 	if reply != nil {
 		attempt.Outcome, attempt.CallDuration = history.Outcome(reply.Outcome), callDuration
 		attempt.Index, attempt.Term = reply.Index, reply.Term
