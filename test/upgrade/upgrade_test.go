@@ -4,9 +4,11 @@ package upgrade_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,12 +17,21 @@ import (
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
-// startLoad submits tasks to every group, none of which may fail. The result stops that, and reads them all back.
+// startLoad sends tasks, which use ProposeOnce, and renewals, which use Propose, to every group. None of them may fail.
+// The result stops that, and reads all tasks back.
 func (c *cluster) startLoad() (verifyTasks func()) {
+	// A task's tag is its number from 1, and that of a renewal is 0.
+	var committedTags [groupCount + 1]atomic.Uint64
+	// A session refuses the duplicate of a task that its window has passed. That refusal is a committed entry, so no
+	// proposal was lost. The protocol has no number for its cause.
+	isRefusedDuplicate := func(attempt *scheduler.Attempt) bool {
+		tag := attempt.Request.Tag
+		return tag != 0 && tag < committedTags[attempt.Request.Group].Load() &&
+			strings.Contains(attempt.Err.Error(), termraft.ErrSequenceExpired.Error())
+	}
 	config := scheduler.ClientConfig{ObserveAttempt: func(attempt scheduler.Attempt) {
-		// The session's refusal of a late copy is a committed entry. The protocol has no number for its cause.
 		if attempt.Replied && attempt.Outcome == termraft.Unknown && attempt.Request.Operation == scheduler.OperationPropose &&
-			!strings.Contains(attempt.Err.Error(), termraft.ErrSequenceExpired.Error()) {
+			!isRefusedDuplicate(&attempt) {
 			c.Errorf("a proposal to group %d on host %d ended Unknown: %v", attempt.Request.Group, attempt.Host, attempt.Err)
 		}
 	}}
@@ -33,12 +44,23 @@ func (c *cluster) startLoad() (verifyTasks func()) {
 	var groups sync.WaitGroup
 	for group := termraft.GroupID(1); group <= groupCount; group++ {
 		groups.Go(func() {
+			for ctx := c.Context(); loadCtx.Err() == nil && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				if err := client.RenewLease(ctx, group, "unregistered"); !errors.Is(err, scheduler.ErrWorkerNotFound) {
+					c.Errorf("a renewal in group %d returned %v, expected ErrWorkerNotFound", group, err)
+					return
+				}
+			}
+		})
+		groups.Go(func() {
 			ctx, taskCount := c.Context(), 0
 			for ; loadCtx.Err() == nil && ctx.Err() == nil; taskCount++ {
-				if err := client.SubmitTask(ctx, group, fmt.Sprint("task-", taskCount), []byte("spec")); err != nil {
+				command := scheduler.AppendSubmitTask(nil, fmt.Sprint("task-", taskCount), []byte("spec"))
+				response := client.Do(ctx, scheduler.Request{Group: group, Command: command, Tag: uint64(taskCount + 1)})
+				if err := errors.Join(response.Err, response.Code.Err()); err != nil {
 					c.Errorf("submit task %d to group %d: %v", taskCount, group, err)
 					return
 				}
+				committedTags[group].Store(response.Request.Tag)
 				time.Sleep(20 * time.Millisecond)
 			}
 			for task := 0; task < taskCount && ctx.Err() == nil; task++ {
