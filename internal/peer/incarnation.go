@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"slices"
+
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -29,7 +31,7 @@ func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uin
 	hasFirstEntry := envelope.Group == wire.CatalogGroup && lineage == p.incarnation
 	if hasFirstEntry || envelope.Lineage != 0 && envelope.Lineage == lineage {
 		t.BindIncarnation(p.incarnation)
-	} else if envelope.Kind == wire.KindHeartbeat {
+	} else if envelope.Kind == wire.KindHeartbeat && (envelope.Group == wire.CatalogGroup || t.isCorroborated(p)) {
 		t.ConsiderIncarnation(p)
 	}
 	switch {
@@ -45,17 +47,29 @@ func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uin
 // ConsiderIncarnation takes the incarnation of p, which a quorum has confirmed, unless another peer may have a
 // different one. Otherwise a retired host of an earlier cluster could capture this one.
 func (t *Table) ConsiderIncarnation(p *Peer) {
-	e := t.environment
 	if t.GetIncarnation() != 0 || t.IsVerifying() {
 		return
 	}
 	for _, other := range t.peers {
-		isRunning := !other.Link.Down && e.Now-other.contactAt < runningPeerTimeout.ToDuration(e.ElectionTimeout)
+		isRunning := t.isRunning(other)
 		if isRunning && other.incarnation != 0 && other.incarnation != p.incarnation {
 			return
 		}
 	}
 	t.BindIncarnation(p.incarnation)
+}
+
+// isCorroborated reports whether a second peer has had the incarnation of p, or every known peer runs and so could object.
+// A sole voter leads its group without any other host, even after its cluster has been retired.
+func (t *Table) isCorroborated(p *Peer) bool {
+	hasSameIncarnation := func(other *Peer) bool { return other != p && other.incarnation == p.incarnation }
+	isSilent := func(other *Peer) bool { return other.contactAt == 0 || !t.isRunning(other) }
+	return slices.ContainsFunc(t.peers, hasSameIncarnation) || !slices.ContainsFunc(t.peers, isSilent)
+}
+
+func (t *Table) isRunning(p *Peer) bool {
+	e := t.environment
+	return !p.Link.Down && e.Now-p.contactAt < runningPeerTimeout.ToDuration(e.ElectionTimeout)
 }
 
 // BindIncarnation sets the incarnation, if the host has none. It is stored in one batch with the first entries.

@@ -50,25 +50,13 @@ func TestRollbackToAnEnrolledReplicaLosesNoCommittedEntry(t *testing.T) {
 	})
 }
 
-// The emptied host 2 sees only a leader that knows it as a member, and that host 1 is down.
-func TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster(t *testing.T) {
+// The emptied host 2 sees only a catalog that serves, and that host 1 is down, as when a cluster of one host grows.
+func TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes(t *testing.T) {
 	knownissue.ExpectFailure(t, "host 2 serves a read of group 1", func(t *testing.T) {
 		runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
-			c.usesCallback = true
-			c.restartHosts(2)
-			c.checkError(c.getGroup(3, 1).AddNonVoter(c.Context(), 2))
-			c.stopAllHosts()
-			retired := c.cloneDisk(3)
-			c.wipeHosts(c.hostIDs...)
-			c.deployGroups(placement{1: {1}})
-			c.stopAllHosts()
-			c.wipeHosts(2)
-			c.disks[3] = retired
-			c.startHosts(2, 3)
-			time.Sleep(recoveryBound)
-			if c.getGroup(2, 1) != nil {
-				c.expectNoAnswers(1, 2)
-			}
+			c.startBesideRetiredHost(func() {
+				c.checkError(c.hosts[3].RebuildCatalog(c.newContext(), 1, 2))
+			})
 		})
 	})
 }

@@ -1,0 +1,54 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+)
+
+// startBesideRetiredHost replaces the cluster, in which host 3 is the sole voter of group 1, by one in which host 1 is.
+// It then starts host 3 on its retired volume and host 2 on an empty one, and expects no answer from host 2.
+// prepareRetirement runs while host 3 is the last running host of the first cluster.
+func (c *directoryCluster) startBesideRetiredHost(prepareRetirement func()) {
+	c.usesCallback = true
+	c.restartHosts(2)
+	c.checkError(c.getGroup(3, 1).AddNonVoter(c.Context(), 2))
+	c.stopHosts(1, 2)
+	prepareRetirement()
+	c.stopHosts(3)
+	retired := c.cloneDisk(3)
+	c.wipeHosts(c.hostIDs...)
+	c.deployGroups(placement{1: {1}})
+	c.checkError(c.getGroup(1, 1).AddNonVoter(c.Context(), 2))
+	c.stopAllHosts()
+	c.wipeHosts(2)
+	c.disks[3] = retired
+	c.startHosts(2, 3)
+	time.Sleep(recoveryBound)
+	if c.getGroup(2, 1) != nil {
+		c.expectNoAnswers(1, 2)
+	}
+}
+
+func TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster(t *testing.T) {
+	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) { c.startBesideRetiredHost(func() {}) })
+}
+
+func TestEmptyHostJoinsASoleVoterWithoutTheCatalog(t *testing.T) {
+	for name, test := range map[string]struct{ stopped, emptied []hostID }{
+		"a second host has the incarnation": {stopped: []hostID{1, 4}, emptied: []hostID{2}},
+		"all peers answer":                  {emptied: []hostID{1, 2, 4, 5}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDeployment(t, 5, placement{1: {3}}, func(c *directoryCluster) {
+				c.usesCallback = true
+				c.stopHosts(test.stopped...)
+				c.stopHosts(test.emptied...)
+				c.wipeHosts(test.emptied...)
+				c.startHosts(test.emptied...)
+				c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2))
+				time.Sleep(recoveryBound)
+				c.commitCommand(2, 1, "joined")
+			})
+		})
+	}
+}
