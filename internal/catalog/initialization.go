@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -122,8 +121,11 @@ func (a *Agent) advanceInitialization() {
 	if i.isRequestingOffers {
 		request.CoordinatorID = a.server.summary.EmptyID
 	}
-	a.advanceSurvey(&i.voterSurvey, voters, request)
 	initialized := a.listInitializedAnswers(&i.contactSurvey)
+	if isComplete && len(initialized) == 0 {
+		request.OrphanedID = a.findOrphanedReplica(voters)
+	}
+	a.advanceSurvey(&i.voterSurvey, voters, request)
 	members, err := a.collectEmptyVoters(voters)
 	switch {
 	case len(initialized) > 0:
@@ -136,7 +138,7 @@ func (a *Agent) advanceInitialization() {
 		// An interrupted initialization starts again only if it can no longer commit: the answers may be outdated.
 		hasNewID := a.server.group != nil && a.server.group.GetView().Recovering
 		if err == nil && (hasNewID || !retainsMajority(earlier, members[1:])) {
-			a.environment.PostEvent(loop.DiscardGroup{ID: wire.CatalogGroup, Lineage: earlier.Lineage, IsAbandoned: true})
+			a.discardFirstEntry(earlier.Lineage)
 			i.isDiscarding = true
 		}
 	case i.isDiscarding:

@@ -18,6 +18,8 @@ type surveyRequest struct {
 	IsForInit bool `json:"for_init,omitempty"`
 	// CoordinatorID is the id of the asker's replica of the catalog, while that is empty.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
+	// OrphanedID asks an uninitialized host to delete its log of the catalog, if its replica has this id.
+	OrphanedID wire.ReplicaID `json:"orphaned_id,omitempty"`
 	// Search asks an uninitialized host to look for initialized ones.
 	Search *searchRequest `json:"search,omitempty"`
 	// AddressOf asks for the address of a host.
@@ -46,6 +48,8 @@ type surveyAnswer struct {
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
+	// FirstEntry replaces EmptyID if that replica has a log.
+	FirstEntry *heldFirstEntry `json:"first_entry,omitempty"`
 	// CoordinatorID is that of the only replica that may name EmptyID in a first entry.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	HasDiskFault  bool           `json:"disk_fault,omitempty"`
@@ -190,11 +194,15 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
 		a.offerCatalogReplica(from, request.CoordinatorID)
+		if summary := &a.server.summary; summary.Latest != nil && summary.CatalogReplica == request.OrphanedID {
+			a.discardFirstEntry(summary.Latest.Lineage)
+		}
 	}
 	// The asker keeps only the latest answer, which may belong to another of its surveys.
 	if a.server.group != nil && !a.isInitialized() && a.host.IsVerified {
 		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
+		m.SurveyAnswer.FirstEntry = a.describeFirstEntry()
 		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()
 	}
 	m.SurveyAnswer.Search = a.answerSearch(request.Search)

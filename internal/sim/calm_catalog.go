@@ -35,21 +35,9 @@ func (w *world) followRunbooks() {
 		return
 	}
 	hasJoined := func(h *host) bool { return h.process != nil && h.process.incarnation != 0 && !h.isLost }
-	hasFirstEntry := func(h *host) bool { return h.process != nil && h.process.storedLogs[wire.CatalogGroup].lineage != 0 }
 	if h := pick(w.random, w.hosts...); hasJoined(h) {
 		w.operator.nextRebuildAt = w.now + operatorTimeouts*w.settings.electionTimeout
 		h.rebuildCatalog()
-	} else if !slices.ContainsFunc(w.hosts, hasJoined) && slices.ContainsFunc(w.hosts[1:], hasFirstEntry) {
-		isAvailable := func(voter wire.Member) bool { return w.holdsIntactReplica(w.catalog, voter) }
-		if w.catalog.lineage != 0 && w.catalog.getCommit() == 0 && hasQuorum(w.catalog.membership, isAvailable) {
-			return // at most entry 1 is missing, so the repeated call must succeed without a wipe
-		}
-		w.count("initialization has lost its majority")
-		for _, h := range w.hosts {
-			injectWipe(h, 0)
-		}
-		w.resetCatalog(0)
-		w.initCluster()
 	}
 }
 
