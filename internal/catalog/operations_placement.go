@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -98,6 +97,9 @@ func isAwaitingCondition(record HostRecord) bool {
 func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 	var failAt, beginAt time.Duration
 	var firstVersion uint64
+	var conflict error // why the call withdraws its own request
+	var isUnchecked bool
+	check := decommissionCheck{host: host, probes: map[wire.HostID]*survey{}}
 	return a.startCall(&Call{
 		query: query{AllHosts: true, GroupsOf: []wire.HostID{host}},
 		handleAnswer: func(call *Call, received *answer) {
@@ -105,25 +107,46 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			// The report of a removal, or the registration of a new host, may be on its way.
 			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
 			beginAt = cmp.Or(beginAt, a.now+firstConditionTimeouts*a.config.ElectionTimeout)
-			groups := slices.DeleteFunc(slices.Clone(received.Groups), func(r *GroupRecord) bool { return !r.needsHost(host) })
-			obstacle := cmp.Or(a.describeFillForDecommission(), findDecommissionObstacle(host, BuildView(received.Hosts, groups)))
+			record := a.client.hosts[host]
+			call.action = nil
+			if record.IsDecommissioned {
+				call.finish(nil)
+				return
+			}
+			leaving := []wire.HostID{host}
+			if !record.IsLeaving || isUnchecked {
+				leaving = append(leaving, listEarlierLeavingHosts(&record, received.Hosts)...)
+			}
+			if !slices.Equal(leaving, call.query.GroupsOf) {
+				call.query.GroupsOf, call.nextAt = leaving, a.now
+				return
+			}
+			groups := listGroupsOf(received.Groups, host)
+			isProbing, obstacle := a.checkDecommission(&check, received, leaving)
+			if isUnchecked && record.IsLeaving { // a concurrent call may have taken effect since the last check
+				isUnchecked, conflict = false, obstacle
+			}
+			obstacle = cmp.Or(a.describeFillForDecommission(), obstacle)
 			call.Err = cmp.Or(obstacle, a.describeDecommissionWait(host, len(groups)))
 			call.nextAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout) +
 				time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
-			call.action = nil
-			switch record := a.client.hosts[host]; {
-			case record.IsDecommissioned:
-				call.finish(nil)
+			switch {
+			case conflict != nil && record.IsLeaving:
+				call.action, call.nextAt = &action{Kind: actionRecommission, Host: host, Since: received.Version}, a.now
+			case conflict != nil:
+				call.finish(fmt.Errorf("%w: %w", request.ErrInvalidChange, conflict))
 			case !record.IsLeaving && record.LeavingVersion > firstVersion:
 				call.finish(fmt.Errorf("%w: another call has canceled the decommission", request.ErrInvalidChange))
 			case record.IsLeaving && len(groups) > 0:
+			case obstacle == nil && isProbing:
 			case obstacle == nil && slices.ContainsFunc(received.Hosts, isAwaitingCondition) && a.now < beginAt:
 			case obstacle == nil:
+				isUnchecked = !record.IsLeaving
 				call.action = &action{Kind: actionDecommission, Host: host, Since: received.Version}
 				if !call.hasSentChange {
 					call.nextAt = a.now
 				}
-			case a.now >= failAt:
+			case a.now >= failAt && (!record.IsLeaving || a.client.isFilling):
 				call.finish(fmt.Errorf("%w: %w", request.ErrInvalidChange, obstacle))
 			}
 		},
@@ -133,21 +156,6 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 func (a *Agent) describeFillForDecommission() error {
 	if err := a.describeFill(); err != nil {
 		return fmt.Errorf("the catalog may not know all groups of that host: %w", err)
-	}
-	return nil
-}
-
-// findDecommissionObstacle returns why a group of host cannot move off it, or nil.
-func findDecommissionObstacle(host wire.HostID, view *placement.View) error {
-	if i := slices.IndexFunc(view.Hosts, func(h placement.Host) bool { return h.ID == host }); i >= 0 {
-		view.Hosts[i].IsLeaving = true
-	} else {
-		view.Hosts = append(view.Hosts, placement.Host{ID: host, IsLeaving: true})
-	}
-	for _, blocked := range placement.MakePlan(view).Blocked {
-		if blocked.Need == placement.ReasonDecommission {
-			return fmt.Errorf("host %d is a member of group %d, and %s", host, blocked.Group, blocked.Cause)
-		}
 	}
 	return nil
 }

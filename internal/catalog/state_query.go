@@ -146,7 +146,7 @@ func (s *State) listVoterCandidates() (candidates []voterCandidate) {
 	for _, id := range s.hostIDs {
 		record := s.Hosts[id]
 		candidates = append(candidates, voterCandidate{
-			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0,
+			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0, isLeaving: record.IsLeaving,
 			isActive:  record.State == HostActive && record.DescribeForPlanner().Availability == placement.Live && !record.IsLeaving,
 			mustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
 		})

@@ -23,9 +23,9 @@ type voterCandidate struct {
 	host wire.HostID
 	zone string
 	// hasReplicas says that the host votes in a group. Any other may be a spare that is switched off without notice, or
-	// a lost host that has yet to be emptied, so the catalog does not move to it.
-	hasReplicas                   bool
-	isActive, isSilent, mustLeave bool
+	// a lost host that has yet to be emptied, so the catalog moves to it only if its last voter is being decommissioned.
+	hasReplicas                              bool
+	isActive, isSilent, mustLeave, isLeaving bool
 }
 
 // planner is the state of the catalog's leader.
@@ -171,6 +171,11 @@ func planVoterChange(membership *wire.Membership, candidates []voterCandidate) (
 	}
 	if moves := placement.ListRequiredMoves(view); len(moves) > 0 {
 		return buildChange(moves[0]), true
+	}
+	isSuccessor := func(c voterCandidate) bool { return c.isActive && !c.isSilent && !c.mustLeave }
+	isLastLeaving := func(c voterCandidate) bool { return c.isLeaving && c.host == uselessVoter && len(members.Voters) == 1 }
+	if i := slices.IndexFunc(candidates, isSuccessor); i >= 0 && slices.ContainsFunc(candidates, isLastLeaving) {
+		return buildChange(placement.Move{Add: candidates[i].host, Remove: uselessVoter}), true
 	}
 	return buildChange(placement.Move{Remove: uselessVoter}), uselessVoter != 0 && len(members.Voters) > 1
 }
