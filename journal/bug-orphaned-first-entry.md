@@ -1,11 +1,27 @@
-# `init` never finishes beside an orphaned entry 1
+# `init` and `CreateGroup` never finished beside an orphaned entry 1
 
-Found by the simulator, which repairs it by emptying all hosts. Open; no fix was tried.
+Found by the simulator, whose operator repaired both.
 
-If a majority of the catalog's initial voters is emptied during `init`, a host that has stored the catalog's entry 1 keeps it. That
-entry names replicas that no longer exist, and the repeated `init` does not finish. Empty that host too.
+## `init`
 
-**Test,** expected to fail: `TestInitFinishesAfterAllButOneHolderOfItsFirstEntryAreWiped`.
+**Cause.** If a majority of the catalog's initial voters was emptied during `init`, a host that had stored entry 1 kept it. That entry
+named replicas that no longer existed, and only the coordinator could discard its own.
 
-A similar hang of `CreateGroup` after a rebuild of the catalog did not show in a script in which one of three voters had an
-uncommitted entry 1. The group committed with either founder, after a restart of that voter, and after a wipe of it or of another.
+**Fix.** An uninitialized holder describes its entry. Once all initial voters have answered that they are uninitialized, the coordinator
+has it deleted if the ids that remain are no majority, or do not include the holder's. The simulator no longer empties the hosts.
+
+**Cost.** None: an uninitialized host has no data. A holder that runs an earlier release must still be emptied.
+
+**Test.** `TestInitFinishesAfterAllButOneHolderOfItsFirstEntryAreWiped`. `spec/init.pml` does not have this rule.
+
+## `CreateGroup`
+
+**Cause.** A rebuilt catalog lacked the destruction of a group that had never committed. Once it had destroyed a later group with
+that id, it ignored the first one's report, and its holder neither deleted the log nor enrolled.
+
+**Fix.** A host deletes a log whose terms precede those of a destroyed group, if it has no command and nothing known to be committed.
+
+**Test.** `TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup`.
+
+**Kept.** Such a log with commands stays until `DeleteGroup`, because the catalog has no record that this data was given up. The
+simulator's operator still deletes those.

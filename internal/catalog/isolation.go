@@ -48,7 +48,8 @@ func (a *Agent) describeIsolation() error {
 	first := a.getContact(hosts[0]).incarnation
 	agreeing := a.listContacts(func(c *contact) bool { return a.isRunning(c) && c.incarnation == first })
 	if len(agreeing) == len(hosts) {
-		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once a group of it has a leader; "+
+		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once its catalog has a leader, "+
+			"or a group has one and a second host with data, or every peer, answers; "+
 			"their status says whether the groups have lost their majority", hosts)
 	}
 	others := slices.DeleteFunc(hosts, func(host wire.HostID) bool { return slices.Contains(agreeing, host) })

@@ -103,6 +103,8 @@ type ReplicaSummary struct {
 	RecoveredAfter wire.Position
 	// IsRestoreUncompared is raft.Replica.IsRestoreUncompared.
 	IsRestoreUncompared bool
+	// HasUnusedLog says that raft.Replica.HasUnusedLog holds for a replica that is stopped, or whose leader is overdue.
+	HasUnusedLog bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -119,6 +121,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 		summary.IsTombstone = p.GetHardState().Tombstone
 	} else {
 		summary.Latest = p.GetMembership()
+		summary.HasUnusedLog = p.HasUnusedLog() && (r.group == nil || p.IsLeaderOverdue())
 		summary.RecoveredAfter = p.GetRecoveredPosition()
 		summary.IsRestoreUncompared = p.IsRestoreUncompared()
 	}
