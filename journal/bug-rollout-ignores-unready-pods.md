@@ -10,7 +10,8 @@ exhausted.
 
 ## Fix
 
-The script finally waits for every pod. The refusal with two unready pods remains, as a known issue.
+The script finally waits for every pod. It deletes an outdated pod directly while its container waits for a start, since that has no
+vote. Two unready pods that run are still not evicted: the API server cannot tell whether they vote.
 
 **Cost.** None.
 
