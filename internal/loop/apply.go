@@ -1,10 +1,12 @@
 package loop
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -197,7 +199,11 @@ func (l *Loop) handleFailedAssertion(r *replica, cause error) {
 		r.stored.pending = nil
 	}
 	r.applier.assertionErr = newHaltError(cause)
-	l.reportHalt(r, "replica halted by a failed assertion", cause)
+	message := "replica halted by a failed assertion"
+	if errors.Is(cause, raft.ErrHostDecommissioned) || errors.Is(cause, wire.ErrHostLost) {
+		message = "replica halted because the cluster has excluded this host"
+	}
+	l.reportHalt(r, message, cause)
 }
 
 func newHaltError(cause error) error { return fmt.Errorf("%w: %w", request.ErrHalted, cause) }

@@ -40,6 +40,8 @@ func TestExcludedHostServesNothingEvenAfterARestartInIsolation(t *testing.T) {
 			c.partitionHosts(listHosts(1, 3), []hostID{4})
 			c.restartHosts(4)
 			expectHalted()
+			expectTrue(c.T, c.logs.hasLine("the cluster has excluded this host"), "the halt is not logged")
+			expectTrue(c.T, !c.logs.hasLine("failed assertion"), "the exclusion is logged as a failed assertion")
 		})
 	})
 }
