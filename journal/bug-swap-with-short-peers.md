@@ -13,6 +13,8 @@ host announces that address, the ids are kept. After 20 ET without one it has mo
 never stored each other's address, the first is a moved host. Listing both in `Peers` avoids either.
 
 **Tests.** `TestHostsThatSwapAddressesKeepTheirVotesWithOnlySeedsInPeers`, `TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry`.
+`TestHostKeepsItsVotesIfItsSwapPartnerStartsLate` is expected to fail: until the partner starts, the first host sees the same as one that
+replaces a dead machine, and only the offline `adopt` returns ids.
 
 **Rejected.** Keeping the ids at once: an outdated image on the machine of a stopped host would vote. Refusing handshakes during the wait
 would end the check for a rollback early, and would not stop a sole voter.
