@@ -200,6 +200,11 @@ func (e *Environment) SealBatches() {
 
 // TickBatches drops the batches that have waited for a report for an election timeout, and frees unused memory.
 func (e *Environment) TickBatches() {
+	for _, s := range e.sender.opened {
+		if s.open != nil && s.open.sentAt < e.Now-e.ElectionTimeout {
+			e.sealBatch(s) // a record that joined it after its expiry would stay in undecidedCount
+		}
+	}
 	e.sender.expireBatches(e.Now - e.ElectionTimeout)
 	e.receiver.expireBatches(e.Now - e.ElectionTimeout)
 	e.buffers.dropUnused()
