@@ -73,6 +73,8 @@ type Completion struct {
 	// HasBacklog says that proposals are waiting for the window, and HasRefusal that the quota has refused one since the
 	// previous completion.
 	HasBacklog, HasRefusal bool
+	// FollowsElection says that the term in which the previously completed proposal was dispatched has ended.
+	FollowsElection bool
 }
 
 func (w *Window) getLimit() int { return initialWindowBytes + w.extraBytes }
@@ -170,6 +172,11 @@ func (w *Window) computeGain(t target, commitLatency, applyLatency time.Duration
 // recordDemand starts an overload once a backlog has lasted. A burst, and the backlog of an election, drain by
 // themselves. Refusals then keep the backlog short, so they extend the overload as it does.
 func (w *Window) recordDemand(now, electionTimeout time.Duration, c *Completion) {
+	if c.FollowsElection && w.backlogSince != 0 {
+		// The wait for this commit says nothing about the capacity. The backlog keeps its earlier duration, or short
+		// terms would hide an overload.
+		w.backlogSince += max(now-c.ApplyLatency-w.completedAt, 0)
+	}
 	w.completedAt = now
 	w.Host.completedAt = now
 	if !c.HasBacklog {

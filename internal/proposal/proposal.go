@@ -25,6 +25,8 @@ type proposals struct {
 	isBlocked bool
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
+	// appliedTerm is the term of the last proposal that was applied.
+	appliedTerm uint64
 	// forwardLane is that of the last forwarded attempt, and lastLargeSequence names the last large one.
 	forwardLane       wire.Lane
 	lastLargeSequence uint64
@@ -64,6 +66,7 @@ type committedProposal struct {
 	indexWaiter
 	dispatch
 	committedAt time.Duration
+	term        uint64
 }
 
 type indexWaiter struct {
@@ -375,6 +378,7 @@ func (t *Tracker) commitAttempt(a *attempt, position wire.Position) attempt {
 	}
 	p.committed.Push(committedProposal{
 		indexWaiter: indexWaiter{request: a.request, index: position.Index}, dispatch: a.dispatch, committedAt: now,
+		term: a.term,
 	})
 	a.request = nil
 	if a == &p.attempts.GetItems()[0] {

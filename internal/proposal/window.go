@@ -122,7 +122,9 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
 		IsUpperBound: isUpperBound, HasRefusal: t.group.Quota.TakeRefusal(),
+		FollowsElection: p.appliedTerm != t.raft.GetTerm(),
 	})
+	p.appliedTerm = last.term
 	p.committed.Drop(count)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 }
