@@ -17,7 +17,7 @@ has stored and applied everything that was committed at the call.
 **Cost.** After a promotion or a removal, commits may have to wait for the distant voter.
 
 **Limits.** A replica that stays further behind still does not count. The automatic choice of a successor keeps the strict test, so
-that load is not balanced onto lagging hosts: under load, a step-down does not choose a distant voter.
+that load is not balanced onto lagging hosts. Only a step-down [falls back](bug-step-down-ignores-distant-voter.md) to a distant voter.
 
 **Tests.** `TestDistantLearnerIsPromotedUnderLoad`, `TestDistantVoterTakesOverUnderLoad` and
 `TestDistantVoterAllowsStopAndRemovalUnderLoad`. `TestDistantVoterWithStalledDiskAllowsNoStopOrRemoval` passes before and after.

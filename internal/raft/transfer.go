@@ -170,7 +170,8 @@ func (r *Replica) advanceTransfer() {
 		return
 	}
 	if t.target == 0 {
-		target = r.selectSuccessor()
+		// Under load a distant voter is never caught up, and it may be the only successor.
+		target = cmp.Or(r.selectSuccessor(), r.selectSuccessorAmong(r.isKeepingUp))
 	}
 	if target == nil || !r.isEligible(target) || !r.isKeepingUp(target) {
 		return
@@ -248,10 +249,12 @@ func (r *Replica) mayBecomeEligible(f *follower) bool {
 // selectSuccessor returns the caught-up voter whose host has the highest priority and then the least load, or nil.
 // A late voter is chosen last, because a transfer to a failed host holds proposals until that is suspected.
 // A deferred voter is chosen only if there is no other.
-func (r *Replica) selectSuccessor() (best *follower) {
+func (r *Replica) selectSuccessor() *follower { return r.selectSuccessorAmong(r.isCaughtUp) }
+
+func (r *Replica) selectSuccessorAmong(isCandidate func(*follower) bool) (best *follower) {
 	var bestRank successorRank
 	for _, f := range r.leadership.followers {
-		if rank := r.rankSuccessor(f); r.isEligible(f) && r.isCaughtUp(f) &&
+		if rank := r.rankSuccessor(f); r.isEligible(f) && isCandidate(f) &&
 			(best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
 			best = f
 			bestRank = rank
