@@ -4,8 +4,6 @@ Models that tested the core and checked clients' histories found these. Each tes
 
 | Symptom | Cause | Test |
 |---|---|---|
-| A distant non-voter or learner gets no entry at four terms a second | Each leader spends round trips on its replica id and its match | `TestDistantNonVoterAppliesDuringShortTerms` |
-| A lost database is not repaired at 13 or more terms a second | The request needs a heartbeat and the offer the next tick, both in one term | `TestLostDatabaseIsRepairedDuringShortTerms` |
 | A host that reaches both ends of a cut link does not relay | Only the members of the largest shared group are asked | `TestMemberOfASmallerSharedGroupRelays`, `TestHostThatSharesALargerGroupWithEachEndRelays` |
 | A broken link replaces a leader soon after another link has healed | The healed link stays on its relay for 3 ET, and that route uses the broken link | `TestLinkThatBreaksAfterAnotherHasHealedKeepsTheLeader` |
 | Reads on a full follower time out once its group has committed a command | A waiting read does not let it use the reserve | `TestFullFollowerServesReadsAfterACommit` |

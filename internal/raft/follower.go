@@ -19,6 +19,8 @@ type following struct {
 	verified, acknowledged uint64
 	// responseDue says that the leader expects an AppendResponse even if acknowledged does not advance.
 	responseDue bool
+	// hasRequestedRepair says that the last HeartbeatResponse had a RepairIndex.
+	hasRequestedRepair bool
 	// refusedBytes is the size of the last append, if that exceeded the memory limit or the disk space.
 	refusedBytes int
 
@@ -223,8 +225,13 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	if m.ForRead {
 		lane = wire.LaneData
 	}
+	r.sendHeartbeatResponse(lane, m.Round)
+}
+
+func (r *Replica) sendHeartbeatResponse(lane wire.Lane, round uint64) {
+	r.following.hasRequestedRepair = r.repairIndex != 0
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: m.Round, RepairIndex: r.repairIndex, LeadershipIneligible: r.isReportedIneligible(),
+		Round: round, RepairIndex: r.repairIndex, LeadershipIneligible: r.isReportedIneligible(),
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 	})
@@ -286,6 +293,9 @@ func (r *Replica) flushFollower() {
 	}
 	r.sendGrant()
 	f := &r.following
+	if r.repairIndex != 0 && f.leader != nil && !f.hasRequestedRepair {
+		r.sendHeartbeatResponse(wire.LaneData, 0) // the term may end before its first heartbeat
+	}
 	match := min(max(f.verified, r.commit), r.log.durable)
 	isComplete := f.responseDue && match >= f.verified
 	if f.leader != nil && (match > f.acknowledged || isComplete) {

@@ -131,7 +131,7 @@ func (r *Replica) refreshFollowers() {
 		if host != e.Host && l.findFollower(host) == nil {
 			// Sending the first entry without a match search saves a round trip after every election.
 			l.followers = append(l.followers, &follower{
-				link: e.GetLink(host), replica: findVoterID(r.membership, host), next: max(r.log.last, l.firstIndex),
+				link: e.GetLink(host), replica: r.getExpectedID(host), next: max(r.log.last, l.firstIndex),
 				progressAt: e.Now, awaitedCommit: l.firstIndex, firstBatch: e.sender.nextNumber,
 			})
 		}
@@ -161,6 +161,7 @@ func (r *Replica) acceptFollower(from *Link, envelope *wire.Envelope) *follower 
 // handleIdentity starts over with a host that has a new replica id. Until a promotion lists that id, it is a learner.
 func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Identity) {
 	expected := wire.Member{Host: from.Host, Replica: m.Expected}
+	r.recordReportedID(from.Host, actual)
 	if r.campaign != nil {
 		r.recordReplacedVoter(expected)
 	}
@@ -246,6 +247,9 @@ func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse)
 	f.level = policy.DecodeLevel(&m)
 	f.behind = m.Behind
 	f.repairIndex = m.RepairIndex
+	if !f.isDamaged {
+		r.answerRepairRequest(f) // the term may end before the next Tick, which answers the repetitions
+	}
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
 	r.leadership.recordStability(f, m.Stable)

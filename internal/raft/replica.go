@@ -72,6 +72,8 @@ type Replica struct {
 	confirmedRedundancy wire.AttemptID
 	// termStarts holds the known starts of the latest terms of the log, in ascending order.
 	termStarts []wire.TermStart
+	// reportedIDs holds the last id that each learner and non-voter has reported, because no membership lists those.
+	reportedIDs map[wire.HostID]wire.ReplicaID
 
 	links     []*Link       // to the other hosts of membership
 	snapshot  wire.Snapshot // the latest durable one
@@ -233,6 +235,7 @@ func (r *Replica) refreshMembership() {
 	}
 	r.membership = r.log.getMembership()
 	r.refreshStability()
+	r.pruneReportedIDs()
 	r.links = r.links[:0]
 	r.lineage = r.membership.Lineage
 	r.destroyedAt = 0

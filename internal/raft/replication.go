@@ -315,6 +315,9 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	index := r.log.findPossibleMatch(m.Hint).Index
 	wasOnBulkLane := f.getLane() == wire.LaneBulk
 	r.startMatchSearch(f, index)
+	if f.match == 0 && !m.Busy && r.log.contains(m.Hint) {
+		f.mode = modeReplicate // both logs have the entry, and the term may end before a search has confirmed that
+	}
 	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
 	f.match = min(f.match, index)
 	f.paused = m.Busy
@@ -341,11 +344,16 @@ func (r *Replica) tickReplication(f *follower) {
 		// The lane is FIFO, so the follower rejects this append if an earlier one was lost.
 		r.sendAppend(f, nil)
 	}
+	f.behind = false
+	r.answerRepairRequest(f)
+}
+
+// answerRepairRequest offers f a snapshot that covers its repairIndex, or asks the loop for one.
+func (r *Replica) answerRepairRequest(f *follower) {
 	if f.repairIndex > r.snapshot.Position.Index {
 		r.snapshotRequested = true
 	} else if f.repairIndex != 0 {
 		r.sendOffer(f)
 	}
-	f.behind = false
 	f.repairIndex = 0
 }

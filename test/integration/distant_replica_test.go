@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 )
 
@@ -74,23 +73,21 @@ func TestDistantVoterWithStalledDiskAllowsNoStopOrRemoval(t *testing.T) {
 }
 
 func TestDistantNonVoterAppliesDuringShortTerms(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 4 has applied index", func(t *testing.T) {
-		runCluster(t, withDistantHost(4, 4), func(t *testing.T, c *fixture) {
-			requireNoError(t, c.setLeader(1).AddNonVoter(t.Context(), 4))
-			c.waitForNonVoter(4)
-			c.startLoad(1)
-			alternateLeaders := func(termCount int) {
-				for term := range termCount {
-					c.SetLeader(1, hostID(2-term%2))
-					time.Sleep(electionTimeout / 4)
-				}
+	runCluster(t, withDistantHost(4, 4), func(t *testing.T, c *fixture) {
+		requireNoError(t, c.setLeader(1).AddNonVoter(t.Context(), 4))
+		c.waitForNonVoter(4)
+		c.startLoad(1)
+		alternateLeaders := func(termCount int) {
+			for term := range termCount {
+				c.SetLeader(1, hostID(2-term%2))
+				time.Sleep(electionTimeout / 4)
 			}
-			alternateLeaders(10)
-			expectedIndex := c.getStatus(1).AppliedIndex
-			alternateLeaders(30)
-			appliedIndex := c.getStatus(4).AppliedIndex
-			expectTrue(t, appliedIndex >= expectedIndex, "host 4 has applied index %d, expected at least %d, which "+
-				"was committed 30 terms earlier", appliedIndex, expectedIndex)
-		})
+		}
+		alternateLeaders(10)
+		expectedIndex := c.getStatus(1).AppliedIndex
+		alternateLeaders(30)
+		appliedIndex := c.getStatus(4).AppliedIndex
+		expectTrue(t, appliedIndex >= expectedIndex, "host 4 has applied index %d, expected at least %d, which "+
+			"was committed 30 terms earlier", appliedIndex, expectedIndex)
 	})
 }
