@@ -25,6 +25,15 @@ func (r *Replica) retainRemovedFollower(f *follower) bool {
 
 func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }
 
+// isAwaitedByRemovedFollower reports whether a transfer must wait, because no successor replicates to a removed host.
+func (r *Replica) isAwaitedByRemovedFollower() bool {
+	e := r.environment
+	return !e.DiskFaulty && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool {
+		removedAt := f.forwarding.releaseAt - removedHostCallTimeout.ToDuration(e.ElectionTimeout)
+		return f.isRemoved() && r.isResponsive(f) && e.Now-removedAt < e.ElectionTimeout
+	})
+}
+
 func (r *Replica) releaseRemovedFollowers() {
 	isReleasable := func(f *follower) bool { return f.isRemoved() && !r.retainRemovedFollower(f) }
 	if slices.ContainsFunc(r.leadership.followers, isReleasable) {

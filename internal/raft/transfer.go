@@ -165,7 +165,7 @@ func (r *Replica) advanceTransfer() {
 	if t.timeoutSent || r.commit < l.firstIndex {
 		return
 	}
-	if r.hasWorkBeforeTransfer() {
+	if r.hasWorkBeforeTransfer() || r.isAwaitedByRemovedFollower() {
 		t.deadline = r.environment.Now + transferTimeout.ToDuration(r.environment.ElectionTimeout)
 		return
 	}
