@@ -15,8 +15,4 @@ fails on its host anyway, and does not use this rule.
 
 **Test.** `TestDrainingSoleVoterPromotesALearner`.
 
-## Still open
-
-A dead voter cannot be removed while a needed *follower* drains (`TestDeadVoterIsRemovedWhileAFollowerDrains`, expected to fail).
-A frame reports the same priority for a drain and for a failed disk. Counting a failed disk would begin a joint membership that
-cannot commit even after the dead voter has returned, so the fix needs a new flag on the wire.
+A draining follower needed [another fix](bug-draining-follower-blocks-removal.md).

@@ -109,13 +109,14 @@ func (r *Replica) hasQuorumWithSpace() bool {
 }
 
 // canStoreMembership also holds for a caught-up voter with a full disk, so that a group can be moved off such hosts.
-// A draining leader counts only if the other voters have no healthy quorum, because otherwise it may stop at any time.
+// A draining voter counts only if the other voters have no healthy quorum, because otherwise it may stop at any time.
 func (r *Replica) canStoreMembership(voter wire.Member) bool {
-	if e := r.environment; voter == r.getSelf() && (e.Space.IsFull || !hasQuorum(r.membership, r.isHealthyVoter)) {
+	isNeeded := !hasQuorum(r.membership, r.isHealthyVoter)
+	if e := r.environment; voter == r.getSelf() && (e.Space.IsFull || isNeeded) {
 		return !e.DiskFaulty && r.canApply()
 	}
 	f := r.leadership.findVoter(voter)
-	return r.isHealthyVoter(voter) || f != nil && f.link.isDiskFull && r.isServing(f)
+	return r.isHealthyVoter(voter) || f != nil && (f.link.isDiskFull || isNeeded && f.canStoreWhileIneligible) && r.isServing(f)
 }
 
 // hasSpaceForAppend reports whether the follower can store size bytes, which are the new entries of m or, if m is a

@@ -234,6 +234,7 @@ func (r *Replica) sendHeartbeatResponse(lane wire.Lane, round uint64) {
 		Round: round, RepairIndex: r.repairIndex, LeadershipIneligible: r.isReportedIneligible(),
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
+		CanStoreWhileIneligible: r.environment.Priority == wire.PriorityIneligible && !r.environment.DiskFaulty,
 	})
 }
 

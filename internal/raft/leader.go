@@ -252,6 +252,7 @@ func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse)
 	}
 	f.isDamaged = m.RepairIndex != 0
 	f.canApply = m.CanApply
+	f.canStoreWhileIneligible = m.CanStoreWhileIneligible
 	r.leadership.recordStability(f, m.Stable)
 	r.recordApplied(f, m.Applied)
 	f.round = max(f.round, min(m.Round, r.leadership.reads.round))

@@ -49,6 +49,8 @@ type follower struct {
 	// isDamaged says that the last heartbeat response asked for a repair. Unlike repairIndex, it outlasts the tick.
 	// canApply is the CanApply of the latest response of either kind, and is false before the first one.
 	isDamaged, canApply bool
+	// canStoreWhileIneligible is that of the latest heartbeat response.
+	canStoreWhileIneligible bool
 
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.

@@ -99,7 +99,13 @@ func TestRoundTrip(t *testing.T) {
 			}
 			for length := range encoded {
 				d.Reset(encoded[:length])
-				if c.decode(&d); d.Err() == nil {
+				actual := c.decode(&d)
+				if m, ok := expected.(HeartbeatResponse); ok && m.CanStoreWhileIneligible && length == len(encoded)-1 {
+					m.CanStoreWhileIneligible = false
+					if d.Err() != nil || actual != m {
+						t.Fatalf("without the optional byte, decoded %+v with error %v, expected %+v", actual, d.Err(), m)
+					}
+				} else if d.Err() == nil {
 					t.Fatalf("%T: the first %d of %d bytes decode without an error", expected, length, len(encoded))
 				}
 			}

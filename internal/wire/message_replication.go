@@ -174,6 +174,9 @@ type HeartbeatResponse struct {
 	CanApply             bool   // the sender's state machine works, and has caught up with its log
 	Applied              uint64 // the sender's applied index
 	Stable               bool   // the sender does not vote, and has worked without interruption for long enough
+	// CanStoreWhileIneligible says that the sender's host has PriorityIneligible although its disk works. It is encoded
+	// only if set, as a last byte that earlier releases ignore.
+	CanStoreWhileIneligible bool
 }
 
 // Kind implements Body.
@@ -187,7 +190,11 @@ func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.Behind)
 	buffer = AppendBool(buffer, m.CanApply)
 	buffer = AppendUvarint(buffer, m.Applied)
-	return AppendBool(buffer, m.Stable)
+	buffer = AppendBool(buffer, m.Stable)
+	if m.CanStoreWhileIneligible {
+		buffer = AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
@@ -200,6 +207,8 @@ func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 		CanApply:             d.ReadBool(),
 		Applied:              d.ReadUvarint(),
 		Stable:               d.ReadBool(),
+
+		CanStoreWhileIneligible: d.Len() > 0 && d.ReadBool(),
 	}
 }
 

@@ -3,8 +3,6 @@ package termraft_test
 import (
 	"testing"
 	"time"
-
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // beginDrainOfNeededHost leaves host draining, and waits until its peers know that. Drain times out on a sole voter.
@@ -27,14 +25,35 @@ func TestDrainingSoleVoterPromotesALearner(t *testing.T) {
 }
 
 func TestDeadVoterIsRemovedWhileAFollowerDrains(t *testing.T) {
-	knownissue.ExpectFailure(t, "RemoveMember returned", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			leader := c.setLeader(1)
-			c.CrashHost(3)
-			time.Sleep(2 * electionTimeout)
-			c.beginDrainOfNeededHost(2)
-			err := leader.RemoveMember(t.Context(), 3)
-			expectTrue(t, err == nil, "RemoveMember returned %v", err)
-		})
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		c.CrashHost(3)
+		time.Sleep(2 * electionTimeout)
+		c.beginDrainOfNeededHost(2)
+		err := leader.RemoveMember(t.Context(), 3)
+		expectTrue(t, err == nil, "RemoveMember returned %v", err)
+	})
+}
+
+func TestDrainingFollowerWithAStalledDiskAllowsNoRemoval(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		c.CrashHost(3)
+		c.beginDrainOfNeededHost(2)
+		c.StallDisk(2)
+		defer c.RepairDisk(2)
+		_, err := leader.Propose(t.Context(), newPayload(0))
+		expectTrue(t, err != nil, "a proposal has committed on one disk")
+		expectTrue(t, leader.RemoveMember(t.Context(), 3) != nil, "RemoveMember succeeded")
+		expectTrue(t, !leader.Status().ChangingMembers, "the leader has appended the removal")
+	})
+}
+
+func TestHealthyVoterIsNotRemovedWhileAFollowerDrains(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		requireNoError(t, c.GetHost(2).Drain(t.Context()))
+		time.Sleep(electionTimeout)
+		expectTrue(t, leader.RemoveMember(t.Context(), 3) != nil, "RemoveMember succeeded")
 	})
 }
