@@ -24,7 +24,9 @@ func (s *script) commitFor(duration time.Duration) {
 }
 
 func TestCongestedLeaderSendsHeartbeatsAsRarelyAsAnIdleOne(t *testing.T) {
-	runScript(t, getCongestedSettings(1), 5, func(s *script) {
+	settings := getCongestedSettings(1)
+	settings.networkDelay *= 2 // otherwise the random delays interrupt the congestion in about one seed of ten
+	runScript(t, settings, 20, func(s *script) {
 		s.commitFor(3 * electionTimeout)
 		electionCount, heartbeatCount := s.getElectionCount(), 0
 		s.observeMessages(func(m message) {
