@@ -17,8 +17,8 @@ That leaves the end of the log unprotected. Options for a missing or shortened l
 | Rename files to their segment number | A directory sync on every rotation, and a missing last file is still invisible |
 | **The metadata lists every file and its size** | Chosen. Files are created sparse at full size, so the list changes only when the pool does, and a rotation costs nothing |
 
-One gap remains: if `Write` needs a file while `Maintain` is updating the metadata, it extends the current file rather
-than wait, and a truncation of that extension is noticed only through the progress marker.
+If `Write` finds no spare, it extends the current file. A [seal](bug-damage-that-resembles-a-torn-tail.md) reveals a truncation
+of that extension.
 
 ## Restores over existing files
 

@@ -72,7 +72,7 @@ func (e *Engine) runWriter() {
 			if !isDurable {
 				postResult(err)
 			}
-			isAwaited := e.maintenance.awaitsWrite.Swap(false)
+			isAwaited := e.maintenance.awaitsWrite.Swap(false) || e.Storage.Log.HasDamagedSegment()
 			if isAwaited || unmeasuredBytes >= measurementIntervalBytes || e.Storage.Log.NeedsMaintenance() {
 				unmeasuredBytes = 0
 				e.wakeMaintenance()

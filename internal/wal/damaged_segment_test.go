@@ -19,6 +19,14 @@ func flipBitOfLastRecord(t *testing.T, memory *vfs.Memory, log *Log, group wire.
 	require.NoError(t, memory.FlipBit(path, int64(damaged.offset+30)*8))
 }
 
+// damageAndReadLastRecord lets log find damage in a group of writeIdleGroups.
+func damageAndReadLastRecord(t *testing.T, memory *vfs.Memory, log *Log, group wire.GroupID) {
+	flipBitOfLastRecord(t, memory, log, group)
+	if err := checkEntry(log, group, 2); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("ReadEntries returned %v, expected ErrCorrupt", err)
+	}
+}
+
 // runQuietPeriods calls log as the engine of a host without proposals does.
 func runQuietPeriods(t *testing.T, log *Log, periodCount int) {
 	for range periodCount {
@@ -39,10 +47,7 @@ func TestRepairedRecordIsNoLossAtTheNextOpen(t *testing.T) {
 			options := newTestOptions(memory, newRandom(1))
 			log, _ := openTestLog(t, options)
 			writeIdleGroups(t, log, groupCount)
-			flipBitOfLastRecord(t, memory, log, group)
-			if err := checkEntry(log, group, 2); !errors.Is(err, ErrCorrupt) {
-				t.Fatalf("ReadEntries returned %v, expected ErrCorrupt", err)
-			}
+			damageAndReadLastRecord(t, memory, log, group)
 			var batch Batch
 			addSnapshotAndCompact(&batch, group, 2)
 			require.NoError(t, log.Write(&batch))
@@ -72,7 +77,7 @@ func requireLastIndexOrLoss(t *testing.T, host wire.StoredHost, lastIndex uint64
 	}
 }
 
-func TestDamageToTheLastSyncedFrameIsReported(t *testing.T) {
+func TestDamageToTheLastFrameIsReportedAfterAPowerLoss(t *testing.T) {
 	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
 		memory := newTestMemory()
 		options := newTestOptions(memory, newRandom(1))
@@ -86,20 +91,71 @@ func TestDamageToTheLastSyncedFrameIsReported(t *testing.T) {
 }
 
 func TestTruncatedExtensionOfASegmentIsReported(t *testing.T) {
-	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
-		b := &burstTest{T: t, random: newRandom(1)}
-		memory := vfs.NewMemory()
-		log, _ := b.openLog(memory)
-		b.writeEntry(log, 1)
-		path := filepath.Join(testDirectory, formatSegmentName(log.getNewestFile().number))
-		size := log.writeOffset
-		b.writeEntry(log, 2)
-		b.writeEntry(log, 3)
-		memory.Crash(nil)
-		file, err := memory.Open(path)
-		require.NoError(t, err)
-		require.NoError(t, errors.Join(file.Truncate(size), file.Sync(), file.Close()))
-		_, host := b.openLog(memory)
-		requireLastIndexOrLoss(t, host, 3)
-	})
+	b := &burstTest{T: t, random: newRandom(1)}
+	memory := vfs.NewMemory()
+	log, _ := b.openLog(memory)
+	b.writeEntry(log, 1)
+	path := filepath.Join(testDirectory, formatSegmentName(log.getNewestFile().number))
+	size := log.writeOffset
+	b.writeEntry(log, 2)
+	b.writeEntry(log, 3)
+	memory.Crash(nil)
+	file, err := memory.Open(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(file.Truncate(size), file.Sync(), file.Close()))
+	_, host := b.openLog(memory)
+	requireLastIndexOrLoss(t, host, 3)
+}
+
+func TestDamageToTheLastFrameIsReportedAfterAKill(t *testing.T) {
+	for lastIndex := uint64(2); lastIndex < 2+sealSlotCount; lastIndex++ {
+		memory := newTestMemory()
+		options := newTestOptions(memory, newRandom(1))
+		log, _ := openTestLog(t, options)
+		for index := range lastIndex {
+			require.NoError(t, writeBusyEntry(log, index+1))
+		}
+		memory.CloseAll()
+		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		requireLoss(t, options, wire.LossDamaged)
+	}
+}
+
+func TestRepairedRecordIsNoLossAfterAnImmediateRestart(t *testing.T) {
+	const groupCount = 20
+	stopFunctions := map[string]func(*testing.T, *Log){
+		"close": func(t *testing.T, log *Log) { require.NoError(t, log.Close()) },
+		"crash before the period ends": func(t *testing.T, log *Log) {
+			for runMaintenance(t, log); log.NeedsWrite(); runMaintenance(t, log) {
+				require.NoError(t, log.Write(&Batch{}))
+			}
+		},
+	}
+	for name, stopLog := range stopFunctions {
+		t.Run(name, func(t *testing.T) {
+			for group := range wire.GroupID(groupCount) {
+				memory := newTestMemory()
+				options := newTestOptions(memory, newRandom(1))
+				log, _ := openTestLog(t, options)
+				writeIdleGroups(t, log, groupCount)
+				damageAndReadLastRecord(t, memory, log, group)
+				var batch Batch
+				addSnapshotAndCompact(&batch, group, 2)
+				require.NoError(t, log.Write(&batch))
+				stopLog(t, log)
+				memory.Crash(nil)
+				requireLoss(t, options, wire.LossNone)
+			}
+		})
+	}
+}
+
+func TestCloseDoesNotHideDamageThatWasNotRepaired(t *testing.T) {
+	memory := newTestMemory()
+	options := newTestOptions(memory, newRandom(1))
+	log, _ := openTestLog(t, options)
+	writeIdleGroups(t, log, 20)
+	damageAndReadLastRecord(t, memory, log, 10)
+	require.NoError(t, log.Close())
+	requireLoss(t, options, wire.LossDamaged)
 }

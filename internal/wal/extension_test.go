@@ -54,7 +54,7 @@ func (b *burstTest) recoverFromPowerLoss(memory *vfs.Memory, durableIndex uint64
 	return log, lastIndex
 }
 
-func TestWriteExtendsTheFileUpToSegmentBytesWithOneSync(t *testing.T) {
+func TestWriteExtendsTheFileUpToSegmentBytesWithoutANewFile(t *testing.T) {
 	b := &burstTest{T: t, random: newRandom(1)}
 	operationCounts := map[vfs.Operation]int{}
 	log, _ := b.openLog(vfs.WithFaults(vfs.NewMemory(), func(operation vfs.Operation, _ string) error {
@@ -65,8 +65,8 @@ func TestWriteExtendsTheFileUpToSegmentBytesWithOneSync(t *testing.T) {
 	for index := uint64(1); index <= fittingCount; index++ {
 		clear(operationCounts)
 		b.writeEntry(log, index)
-		if operationCounts[vfs.OperationCreate] != 0 || operationCounts[vfs.OperationSync] != 1 {
-			t.Fatalf("batch %d did %v, expected one sync and no new file", index, operationCounts)
+		if operationCounts[vfs.OperationCreate] != 0 || operationCounts[vfs.OperationSync] != 2 {
+			t.Fatalf("batch %d did %v, expected a sync of the frame, one of its seal, and no new file", index, operationCounts)
 		}
 	}
 	b.writeEntry(log, fittingCount+1)

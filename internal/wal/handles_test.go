@@ -63,7 +63,7 @@ func writeLongLog(t *testing.T, log *Log, entryCount uint64) {
 }
 
 func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
-	const entryCount, readerCount = 1000, 4
+	const entryCount, readerCount, sealFileCount = 1000, 4, 1
 	filesystem := &countingFS{FS: newTestMemory(), limit: 1000}
 	options := newTestOptions(filesystem, newRandom(1))
 	log, _ := openTestLog(t, options)
@@ -71,7 +71,7 @@ func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
 	if segmentCount := len(log.index.segments); segmentCount < 80 {
 		t.Fatalf("the log has %d segments, expected at least 80", segmentCount)
 	}
-	filesystem.requireOpenCount(t, maxOpenFiles)
+	filesystem.requireOpenCount(t, maxOpenFiles+sealFileCount)
 	require.NoError(t, log.Close())
 
 	log, _ = openTestLog(t, options)
@@ -90,10 +90,10 @@ func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
 		require.NoError(t, errors.Join(writeBusyEntry(log, entryIndex+1), log.Maintain()))
 	}
 	readers.Wait()
-	filesystem.requireOpenCount(t, maxOpenFiles+readerCount)
+	filesystem.requireOpenCount(t, maxOpenFiles+sealFileCount+readerCount)
 	runMaintenance(t, log)
 	require.NoError(t, log.Maintain())
-	filesystem.requireOpenCount(t, idleOpenFiles)
+	filesystem.requireOpenCount(t, idleOpenFiles+sealFileCount)
 	require.NoError(t, log.Close())
 	filesystem.requireOpenCount(t, 0)
 }

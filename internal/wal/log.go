@@ -86,6 +86,7 @@ type Log struct {
 	lastSegmentNumber uint64
 	prefersNewSegment bool // the newest segment is to be emptied
 	staging           staging
+	seals             sealWriter
 	indexErr          error // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex
@@ -131,8 +132,11 @@ func (l *Log) DiskBytes() int64 {
 func (l *Log) GetReserve() *reserve.File { return l.reserve }
 
 // Close waits for Write and Maintain to return, records that the last batch is durable, and releases the directory.
-// Further calls return nil.
+// It first retires the segments with repaired damage. Further calls return nil.
 func (l *Log) Close() error {
+	if err := l.finishRetirement(); err != nil {
+		l.logger.Warn("a damaged segment remains, so the next start may report a loss", "directory", l.directory.path, "error", err)
+	}
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.maintainMutex.Lock()
@@ -149,6 +153,9 @@ func (l *Log) Close() error {
 
 func (l *Log) closeFiles() error {
 	err := closeSegmentFiles(l.files)
+	if l.seals.file != nil {
+		err = errors.Join(err, l.seals.file.Close())
+	}
 	if l.unlistedFile != nil {
 		err = errors.Join(err, l.unlistedFile.handle.Close())
 	}

@@ -60,8 +60,10 @@ func checkEntry(log *Log, group wire.GroupID, entryIndex uint64) error {
 // Catalog case F34.
 func TestIdleGroupsPinNoSegments(t *testing.T) {
 	memory, operationCounts := newTestMemory(), map[vfs.Operation]int{}
-	options := newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, _ string) error {
-		operationCounts[operation]++
+	options := newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if operation != vfs.OperationWrite || filepath.Base(path) != sealName { // a seal only goes to the page cache
+			operationCounts[operation]++
+		}
 		return nil
 	}), newRandom(1))
 	log, _ := openTestLog(t, options)

@@ -78,6 +78,9 @@ func (r *recovery) adoptFiles() error {
 			return err
 		}
 	}
+	if err := r.directory.removeSealFile(); err != nil {
+		return err
+	}
 	if r.metadata.loss == wire.LossCopied {
 		r.metadata.loss = wire.LossNone
 	}

@@ -141,10 +141,13 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	} else {
 		err = l.resumeLog(r)
 	}
+	if err == nil {
+		err = l.advanceMarker()
+	}
 	if err != nil {
 		return host, err
 	}
-	return host, l.advanceMarker()
+	return host, l.createSealFile()
 }
 
 // commitRecovery atomically stores any detected loss, the present identity of all files, and formatVersion.

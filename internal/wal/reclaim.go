@@ -16,6 +16,8 @@ type reclamation struct {
 	ignoredBytes int64
 	// lastSegment is the newest segment that the running pass empties, or zero.
 	lastSegment uint64
+	// lastDamagedSegment is the newest segment in which a read has found damage, or zero.
+	lastDamagedSegment uint64
 	// residualBytes is the dead space that the previous pass has left, and that another would not free.
 	residualBytes int64
 }
@@ -67,13 +69,6 @@ func (l *Log) PlanReclamation(volume Volume) {
 	}
 }
 
-// scheduleRetirement extends the pass to a damaged segment, whose file is then deleted. Until then recovery would report
-// its invalid frame as a loss, even if the frame holds no live record. Segments retire in order, so all older ones do too.
-func (l *Log) scheduleRetirement(damaged *segment) {
-	damaged.file.failed = true
-	l.reclamation.lastSegment = max(l.reclamation.lastSegment, damaged.number)
-}
-
 func (l *Log) isInPass(s *segment) bool { return s.number <= l.reclamation.lastSegment }
 
 // countDeadBytes returns the space that the needed segments occupy beyond their live records.
@@ -109,13 +104,13 @@ func (l *Log) discardSurplus() {
 }
 
 // NeedsWrite reports whether space can be freed only by another Write, for which an empty batch suffices. It is false
-// for a busy log with enough space, where that write would delay the next batch.
+// for a busy log with enough space and no damage, where that write would delay the next batch.
 func (l *Log) NeedsWrite() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	segments := l.index.segments
 	switch {
-	case !l.reclamation.isQuiet && !l.reclamation.volume.IsScarce:
+	case !l.reclamation.isQuiet && !l.reclamation.volume.IsScarce && !l.hasDamagedSegment():
 		return false
 	case !l.isInPass(segments[0]) && l.countDeadBytes() <= preparedSpareCount*l.computeTargetFileBytes():
 		return false // the files would be kept as spares

@@ -83,6 +83,13 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	}
 	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
 	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
+	if r.detectedLoss == wire.LossNone { // a restore over the files may have left the seals of a later state
+		sealedFrame, err := r.directory.readSealedFrame(r.metadata.computeSealSeed())
+		if err != nil {
+			return err
+		}
+		durableFrame = max(durableFrame, sealedFrame)
+	}
 	if r.lastFrame.number < durableFrame {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
 			durableFrame, r.lastFrame.number)

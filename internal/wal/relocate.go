@@ -56,7 +56,10 @@ func (l *Log) needsRelocationStep() bool {
 	return closedBytes > spaceFactor*l.index.liveBytes+l.computeTargetFileBytes()
 }
 
-func (l *Log) runRelocationStep() error {
+func (l *Log) runRelocationStep() error { return l.relocatePiece(minPieceBytes) }
+
+// relocatePiece reads about pieceBytes of live records, if relocation is due.
+func (l *Log) relocatePiece(pieceBytes int64) error {
 	l.mutex.Lock()
 	if !l.needsRelocationStep() {
 		l.mutex.Unlock()
@@ -66,7 +69,7 @@ func (l *Log) runRelocationStep() error {
 	if source != l.relocation.source {
 		plan = nil
 	}
-	budgetBytes := max(min(minPieceBytes, l.segmentBytes/2), int64(l.meanBatchSize))
+	budgetBytes := max(min(pieceBytes, l.segmentBytes/2), int64(l.meanBatchSize))
 	l.mutex.Unlock()
 
 	if len(plan) == 0 {

@@ -40,6 +40,9 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	l.mutex.Unlock()
 
 	written, err := l.writeBatch(header, batch)
+	if err == nil {
+		err = l.sealFrame(&written)
+	}
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
 	}

@@ -1,0 +1,13 @@
+# A restart just after a repair reported the log as damaged
+
+- **Found by** a model that tested [the earlier fix](bug-repaired-record-fails-the-next-start.md).
+- **Symptom.** A host replaced a damaged record with a snapshot, and restarted within seconds. All its replicas lost their votes, and a
+  sole voter of another group lost its later entries.
+- **Cause.** The damaged segment retires only through further writes. Those waited for a quiet period and for the tick of each second,
+  and `Close` abandoned the pass.
+- **Fix.** The pass starts with the write of the repair, and waits for no timer. `Close` finishes it. If a damaged record is still
+  live, `Close` logs that and leaves the segment, so the next start reports the loss.
+- **Cost.** After damage, `Close` may copy the live log once. If that outlasts its timeout, it returns an error.
+- **Limit.** A crash during the copy still finds the damage, as one before its detection does. Recovery cannot skip the frame, which
+  may also have held another group's vote or truncation.
+- **Tests.** `TestRepairedRecordIsNoLossAfterAnImmediateRestart`, `TestCloseDoesNotHideDamageThatWasNotRepaired`.
