@@ -26,3 +26,6 @@ log has compacted that term's start without learning its id, as under an earlier
 
 **Tests.** `TestDatabaseOfACopyWithTheSameLabelIsRestored`, `TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn`. With tags added to
 its databases for one run, the simulator refused no correct database in 1,200 seeds.
+
+Without a tag or a hash, the host learns only a label and an index from the database, and both can equal the original's.
+Expected to fail: `TestUntaggedDatabaseOfACopyWithTheSameLabelIsRestored`.

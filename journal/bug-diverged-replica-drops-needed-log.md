@@ -11,7 +11,6 @@ The fix for halted replicas' logs replaced that log by the leader's snapshot, bu
 
 A diverged replica asks for a snapshot only when disk space is scarce.
 
-**Cost.** Its log grows until then. From then on the stall remains possible, which is a known issue. The full fix is to store that
-a snapshot was received after the verdict, and to supply that one.
+**Cost.** Its log grows until then. It then [supplies the snapshot that it has received](bug-diverged-replica-withholds-received-snapshot.md).
 
 **Test.** `TestDivergedReplicaKeepsItsLogWhileItHasSpace`.

@@ -24,3 +24,15 @@ A restart of the leader forgets an objection until the next check.
 
 **Tests.** `TestDivergedLeaderSendsNoSnapshotWhileAHashIsSlow`, `TestLateObjectionKeepsARestoredStateUnconfirmed`,
 `TestSlowReplicaIsJudgedByAnEarlierCheck`. `TestSnapshotIsSentAlthoughAHaltedVoterSendsNoHash` checks the bound.
+
+## Why the rest stays open
+
+Each case has two runs that are equal for the leader and the receiver, and that need opposite decisions.
+
+| The leader sees | One run | The other run | It chooses |
+|---|---|---|---|
+| The third voter is down | The leader has diverged since the last check | It is correct, and a majority must commit | To send |
+| The third voter sends no hash for 10 ET | Its hash is slow, and would object | Its `Apply` is blocked for good | To send |
+| The third voter objects, and then fails | The leader is wrong | The objector was wrong | To wait, since one state is known to be wrong |
+
+Expected to fail: `TestDivergedLeaderSendsNoSnapshotWhileTheOtherVoterIsDown`, `TestCorrectLeaderSendsASnapshotAfterItsObjectorHasCrashed`.
