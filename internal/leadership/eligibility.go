@@ -37,6 +37,8 @@ type ReplicaFaults struct {
 	HasApplyFault bool
 	// HasJobFault says that a leader job is stuck or keeps failing.
 	HasJobFault bool
+	// HasSupplyFault says that the replica keeps failing to read or to create what a follower needs to catch up.
+	HasSupplyFault bool
 }
 
 // Facts is the input of Evaluate. The zero value is a healthy voter on a healthy host.
@@ -80,6 +82,9 @@ func Evaluate(facts *Facts) Eligibility {
 	case facts.HasJobFault:
 		eligibility.Level = LevelDeferred
 		eligibility.Reason = "a leader job is stuck or keeps failing"
+	case facts.HasSupplyFault:
+		eligibility.Level = LevelDeferred
+		eligibility.Reason = "it cannot supply the entries or the snapshot that a follower needs"
 	default:
 		eligibility.Level = LevelEligible
 	}

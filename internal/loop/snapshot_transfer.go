@@ -69,7 +69,11 @@ func (l *Loop) handleChunkRead(work *task.ReadChunk) {
 	raft.SendTo(&r.raft, l.environment.GetLink(work.Receiver), 0, wire.LaneBulk, wire.Chunk{
 		Index: work.Snapshot.Position.Index, Offset: work.Offset, Missing: work.Err != nil, Data: work.Data,
 	})
-	if isDamage(work.Err) && r.isCurrentSnapshot(&work.Snapshot) {
+	switch {
+	case work.Err == nil || !r.isCurrentSnapshot(&work.Snapshot):
+	case isDamage(work.Err):
 		l.handleDamage(r, work.Err)
+	default:
+		l.recordSupplyFailure(r, work.Err)
 	}
 }

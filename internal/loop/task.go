@@ -130,6 +130,8 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 			r.raft.Resign()
 			r.raft.Abstain()
 		}
+	} else if isAwaited && work.Err != nil && !errors.Is(work.Err, wal.ErrUnavailable) {
+		l.recordSupplyFailure(r, work.Err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,6 +122,28 @@ func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bo
 		}
 	}
 	return s.fs.SyncDirectory(s.directory)
+}
+
+// RemoveQuarantinedFiles deletes the files that a loss has set aside, and returns how many it has found.
+func (s *Store) RemoveQuarantinedFiles() (fileCount int, err error) {
+	names, err := s.fs.ListDirectory(s.directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) })
+	return len(names), errors.Join(err, s.removeFiles(names))
+}
+
+// createFile also creates the subdirectory, if that alone has been deleted.
+func (s *Store) createFile(path string) (vfs.File, error) {
+	handle, err := s.fs.Create(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return handle, err
+	}
+	if _, err = s.fs.ListDirectory(filepath.Dir(s.directory)); err != nil {
+		return nil, err
+	}
+	if err = s.fs.MakeDirectory(s.directory); err != nil {
+		return nil, err
+	}
+	return s.fs.Create(path)
 }
 
 func (s *Store) removeFiles(names []string) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -262,4 +263,16 @@ func BenchmarkSnapshotFile(b *testing.B) {
 			require.NoError(b, store.Verify(testGroup, snapshot))
 		}
 	})
+}
+
+func TestWriterCreatesADeletedSubdirectoryButNoDataDirectory(t *testing.T) {
+	dataDirectory := t.TempDir()
+	store, err := OpenStore(vfs.OS(), dataDirectory, nil, wire.LossNone)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(store.directory))
+	require.NoError(t, store.Verify(testGroup, writeSnapshot(t, store, 1, generatePayload(1000))))
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	if _, err := writePayload(store, 2, generatePayload(1000)); !errors.Is(err, os.ErrNotExist) {
+		t.Fatalf("writePayload returned %v without a data directory, expected ErrNotExist", err)
+	}
 }

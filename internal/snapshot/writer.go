@@ -81,7 +81,7 @@ func (w *Writer) createFile() error {
 	}
 	var handle vfs.File
 	err := w.store.runWrite(headerBytes, func() (err error) {
-		handle, err = w.store.fs.Create(w.store.formatPath(w.group, w.file))
+		handle, err = w.store.createFile(w.store.formatPath(w.group, w.file))
 		return err
 	})
 	if err != nil {

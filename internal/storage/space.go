@@ -60,5 +60,8 @@ func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 	s.snapshots.SetSpareBytes(max(report.AvailableBytes-headroomBytes, 0), snapshots.LargestBytes)
 	report.IsScarce = report.AvailableBytes < 2*logBytes+snapshots.LargestBytes/4 // a large snapshot takes long
 	s.Log.PlanReclamation(wal.Volume{CapacityBytes: space.CapacityBytes, IsScarce: report.IsScarce})
+	if report.AvailableBytes < headroomBytes {
+		err = errors.Join(err, s.removeQuarantinedFiles())
+	}
 	return report, err
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
@@ -30,6 +31,10 @@ type Storage struct {
 	inlineBytes int
 	// attainedReserveBytes is the largest reserve that the volume has allowed, up to the present target.
 	attainedReserveBytes int64
+
+	logger                                        *slog.Logger // optional
+	isQuarantineEmpty, hasLoggedQuarantineRemoval bool
+
 	// Throttle, if set, is called before snapshot bytes are written, and may block to limit their rate.
 	Throttle func(byteCount int)
 }
@@ -47,6 +52,7 @@ func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, erro
 	snapshots.ShareReserve(log.GetReserve())
 	return &Storage{
 		Log: log, fs: options.FS, directory: options.Directory, snapshots: snapshots, inlineBytes: inlineBytes,
+		logger: options.Logger,
 	}, stored, nil
 }
 

@@ -159,3 +159,40 @@ func TestCloseDoesNotHideDamageThatWasNotRepaired(t *testing.T) {
 	require.NoError(t, log.Close())
 	requireLoss(t, options, wire.LossDamaged)
 }
+
+func TestDamagedRecordIsDeclaredLostOnAScarceVolume(t *testing.T) {
+	const groupCount, damagedGroup = 20, 10
+	for isReplaced, expectedLoss := range map[bool]wire.Loss{false: wire.LossDamaged, true: wire.LossNone} {
+		memory := newTestMemory()
+		options := newTestOptions(memory, newRandom(1))
+		log, _ := openTestLog(t, options)
+		writeIdleGroups(t, log, groupCount)
+		damageAndReadLastRecord(t, memory, log, damagedGroup)
+		for range 200 {
+			log.PlanReclamation(Volume{IsScarce: true})
+			log.EndPeriod()
+			_ = log.Maintain() // it reports the damage
+			var batch Batch
+			batch.PutHostState(wire.HostState{Generation: 1}) // must not acknowledge the loss
+			require.NoError(t, log.Write(&batch))
+		}
+		if err := checkEntry(log, damagedGroup, 2); log.HasDamagedSegment() || !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("HasDamagedSegment is %t and ReadEntries returned %v, expected false and ErrCorrupt", log.HasDamagedSegment(), err)
+		}
+		if isReplaced {
+			var batch Batch
+			addSnapshotAndCompact(&batch, damagedGroup, 2)
+			require.NoError(t, log.Write(&batch), log.Maintain())
+		}
+		memory.Crash(nil)
+		log, host := openTestLog(t, options)
+		if host.Loss != expectedLoss {
+			t.Fatalf("Loss is %d with isReplaced %t, expected %d", host.Loss, isReplaced, expectedLoss)
+		}
+		for id := range wire.GroupID(groupCount) {
+			if id != damagedGroup {
+				require.NoError(t, checkEntry(log, id, 2))
+			}
+		}
+	}
+}

@@ -117,7 +117,9 @@ func (x *index) setLocation(target *location, value location) {
 
 func (x *index) releaseExtents(extents []extent) {
 	for i := range extents {
-		x.addLiveBytes(extents[i].location.ordinal, -extents[i].location.getSize())
+		if stored := extents[i].location; stored != lostLocation {
+			x.addLiveBytes(stored.ordinal, -stored.getSize())
+		}
 	}
 }
 

@@ -93,6 +93,10 @@ type Log struct {
 	marker        progressMarker
 	// pieceBuffer holds the encodings of relocation.piece. Write consumes a piece before Maintain reads the next.
 	pieceBuffer []byte
+	// incompleteGroups have had a lost record since clearRepairedLoss last ran.
+	incompleteGroups []*groupIndex
+	// mayHaveStoredLoss says that the durable metadata may have been written with hasLostRecord.
+	mayHaveStoredLoss bool
 
 	metadataMutex  channelMutex
 	metadata       metadata
@@ -128,6 +132,12 @@ func (l *Log) DiskBytes() int64 {
 	return totalBytes
 }
 
+// RemoveQuarantinedFiles deletes the segment files that a loss has set aside, and returns how many it has found.
+func (l *Log) RemoveQuarantinedFiles() (fileCount int, err error) {
+	listing, err := l.directory.listFiles()
+	return len(listing.quarantinedNames), errors.Join(err, l.directory.clearQuarantine(&listing))
+}
+
 // GetReserve returns the disk space that the log uses when the volume is full.
 func (l *Log) GetReserve() *reserve.File { return l.reserve }
 
@@ -148,7 +158,7 @@ func (l *Log) Close() error {
 	if wasClosed {
 		return nil
 	}
-	return errors.Join(l.advanceMarker(), l.closeFiles(), l.lock.Close())
+	return errors.Join(l.clearRepairedLoss(), l.advanceMarker(), l.closeFiles(), l.lock.Close())
 }
 
 func (l *Log) closeFiles() error {

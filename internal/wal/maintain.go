@@ -133,7 +133,7 @@ func (l *Log) Maintain() error {
 		l.pieceBuffer = nil
 		l.releaseFrameBuffer()
 	}
-	err := errors.Join(l.runRelocationStep(), l.maintainFileList(), l.prepareSpare())
+	err := errors.Join(l.runRelocationStep(), l.clearRepairedLoss(), l.maintainFileList(), l.prepareSpare())
 	if advancesMarker {
 		err = errors.Join(err, l.advanceMarker())
 	}

@@ -38,6 +38,8 @@ type metadata struct {
 	markerIdentity vfs.Identity
 	markerTime     int64
 	files          []fileRecord
+	// hasLostRecord is encoded as one more loss, which no frame of this run acknowledges.
+	hasLostRecord bool
 }
 
 func appendIdentity(buffer []byte, identity vfs.Identity) []byte {
@@ -51,7 +53,11 @@ func decodeIdentity(d *wire.Decoder) vfs.Identity {
 func (m *metadata) encode() []byte {
 	buffer := binary.LittleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
 	buffer = wire.AppendFixed64(wire.AppendUvarint(wire.AppendBytes(buffer, []byte(m.clusterID)), m.hostID), m.logID)
-	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(m.loss)), m.lossCount)
+	loss, lossCount := m.loss, m.lossCount
+	if m.hasLostRecord {
+		loss, lossCount = wire.LossDamaged, lossCount+1
+	}
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, byte(loss)), lossCount)
 	buffer = appendIdentity(appendIdentity(buffer, m.identity), m.markerIdentity)
 	buffer = wire.AppendFixed64(buffer, uint64(m.markerTime))
 	buffer = wire.AppendUvarint(buffer, uint64(len(m.files)))

@@ -123,6 +123,9 @@ func (l *Log) readGroupRecords(
 		reader.requests, reader.windowSegment = reader.requests[:0], nil
 		if group := l.index.groups[id]; group != nil {
 			for selected := range selectRanges(group) {
+				if selected.location == lostLocation {
+					return fmt.Errorf("%w: a record was damaged, and its segment has been deleted", ErrCorrupt)
+				}
 				source := l.index.getSegment(selected.location.ordinal)
 				reader.requests = append(reader.requests, readRequest{segment: source, entryRange: selected})
 			}

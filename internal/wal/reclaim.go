@@ -36,7 +36,7 @@ func (l *Log) EndPeriod() {
 	r := &l.reclamation
 	r.isQuiet = r.batchBytes < minSegmentBytes
 	r.batchBytes = 0
-	if r.isQuiet { // the frames for which these retries wait may never come
+	if r.isQuiet || r.volume.IsScarce && l.hasDamagedSegment() { // the frames for which these retries wait may never come
 		l.schedule.resumeFrame = 0
 		l.relocation.retryFrame = 0
 	}

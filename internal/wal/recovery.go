@@ -322,7 +322,7 @@ func (r *recovery) buildStoredHost() wire.StoredHost {
 	}
 	host.State.Boots = slices.Clone(host.State.Boots)
 	for _, group := range r.groups {
-		if r.detectedLoss == wire.LossDamaged {
+		if host.Loss == wire.LossDamaged {
 			repairHardState(&group.stored)
 		}
 		host.Groups = append(host.Groups, group.stored)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 const (
@@ -70,6 +71,7 @@ func (l *Log) relocatePiece(pieceBytes int64) error {
 		plan = nil
 	}
 	budgetBytes := max(min(pieceBytes, l.segmentBytes/2), int64(l.meanBatchSize))
+	declaresLoss := l.reclamation.volume.IsScarce && l.hasDamagedSegment() // never at the first failed read
 	l.mutex.Unlock()
 
 	if len(plan) == 0 {
@@ -79,7 +81,10 @@ func (l *Log) relocatePiece(pieceBytes int64) error {
 	for ; count < len(plan) && budgetBytes > 0; count++ {
 		budgetBytes -= max(plan[count].location.getSize(), groupStateBytes)
 	}
-	piece, damagedGroups, err := l.readPiece(source, plan[:count])
+	piece, damagedGroups, invalidRecords, err := l.readPiece(source, plan[:count])
+	if declaresLoss && len(invalidRecords) > 0 && l.isOldestSegment(source) {
+		err = errors.Join(err, l.declareRecordsLost(invalidRecords))
+	}
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -100,6 +105,12 @@ func (l *Log) relocatePiece(pieceBytes int64) error {
 	return err
 }
 
+func (l *Log) isOldestSegment(s *segment) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return s == l.index.segments[0]
+}
+
 // findLiveRecords lists the live records of a segment, ascending by offset. No record becomes live in an old segment,
 // so the search may release the mutex as it goes.
 func (l *Log) findLiveRecords(ordinal uint16) (plan []liveRecord) {
@@ -115,7 +126,7 @@ func (l *Log) findLiveRecords(ordinal uint16) (plan []liveRecord) {
 		for start := 0; ; {
 			end := min(start+scanChunkExtents, len(group.extents))
 			for i, candidate := range group.extents[start:end] {
-				if candidate.location.ordinal == ordinal {
+				if candidate.location.ordinal == ordinal && candidate.location != lostLocation {
 					plan = append(plan, liveRecord{group: group, entryRange: group.getRange(start + i)})
 				}
 			}
@@ -137,10 +148,10 @@ func (l *Log) findLiveRecords(ordinal uint16) (plan []liveRecord) {
 }
 
 // readPiece reads and encodes records of source. It leaves out those that it cannot read, and returns their groups and
-// the last error.
+// the last error. invalidRecords are those among them whose bytes were read, and are wrong.
 func (l *Log) readPiece(
 	source *segment, records []liveRecord,
-) (piece []relocatedRecord, damagedGroups []wire.GroupID, lastErr error) {
+) (piece []relocatedRecord, damagedGroups []wire.GroupID, invalidRecords []liveRecord, lastErr error) {
 	reader := readerPool.Get().(*recordReader)
 	defer reader.release()
 	for _, record := range records {
@@ -159,6 +170,9 @@ func (l *Log) readPiece(
 			switch {
 			case err != nil:
 				damagedGroups, lastErr = append(damagedGroups, id), err
+				if errors.Is(err, ErrCorrupt) && !vfs.IsDataLoss(err) {
+					invalidRecords = append(invalidRecords, record)
+				}
 				continue
 			case record.last > 0:
 				encodings = reserveBytes(encodings, len(stored))
@@ -170,23 +184,16 @@ func (l *Log) readPiece(
 		piece = append(piece, relocatedRecord{liveRecord: record, encoding: encodings[start:]})
 	}
 	l.pieceBuffer = encodings
-	return piece, damagedGroups, lastErr
+	return piece, damagedGroups, invalidRecords, lastErr
 }
 
 // appendRelocatedRecords consumes the piece, and appends those of its records that are still live.
 func (l *Log) appendRelocatedRecords(buffer []byte) []byte {
 	for _, record := range l.relocation.piece {
-		switch group := record.group; {
-		case record.location.getSize() == 0:
-			buffer = group.appendStateRecords(buffer)
-		case record.last == 0:
-			if group.snapshot == record.location {
-				buffer = append(buffer, record.encoding...)
-			}
-		default:
-			if current := group.findExtent(record.last); current != nil && current.location == record.location {
-				buffer = append(buffer, record.encoding...)
-			}
+		if record.location.getSize() == 0 {
+			buffer = record.group.appendStateRecords(buffer)
+		} else if record.findLocation() != nil {
+			buffer = append(buffer, record.encoding...)
 		}
 	}
 	l.relocation.piece = nil
@@ -203,7 +210,7 @@ func (g *groupIndex) appendStateRecords(buffer []byte) []byte {
 }
 
 // TakeDamagedGroups returns, ascending, the groups with live records that Maintain could not read since the last call.
-// Such a record keeps its segment from being reused until a snapshot and a compaction replace it.
+// Such a record keeps its segment from being reused until a snapshot and a compaction replace it, or it is declared lost.
 func (l *Log) TakeDamagedGroups() []wire.GroupID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

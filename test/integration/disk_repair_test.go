@@ -35,43 +35,39 @@ func TestRecordRepairedAtRunTimeCostsNoVoteAtTheNextStart(t *testing.T) {
 }
 
 func TestQuarantinedFilesDoNotKeepAHostFull(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 3 is full after the repair", func(t *testing.T) {
-		o := options{groupCount: 2, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 << 30 }}
-		runCluster(t, o, func(t *testing.T, c *fixture) {
-			c.setLeader(1)
-			c.limitVolumes()
-			for range 52 {
-				c.commit(1, 256<<10)
-			}
-			payload := newPayload(0)
-			c.Propose(2, payload)
-			time.Sleep(5 * time.Second)
-			if c.GetHost(3).Stats().DiskFull {
-				t.Fatal("host 3 is full before the damage")
-			}
-			c.StopHost(3)
-			c.flipBit(3, payload)
-			c.StartHost(3)
-			c.waitForVoters(1, 2, 3)
-			time.Sleep(10 * time.Second)
-			c.takeFreeSpace(3) // the quarantine holds over a third of the volume
-			time.Sleep(time.Minute)
-			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "host 3 is full after the repair")
-		})
+	o := options{groupCount: 2, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 << 30 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.limitVolumes()
+		for range 52 {
+			c.commit(1, 256<<10)
+		}
+		payload := newPayload(0)
+		c.Propose(2, payload)
+		time.Sleep(5 * time.Second)
+		if c.GetHost(3).Stats().DiskFull {
+			t.Fatal("host 3 is full before the damage")
+		}
+		c.StopHost(3)
+		c.flipBit(3, payload)
+		c.StartHost(3)
+		c.waitForVoters(1, 2, 3)
+		time.Sleep(10 * time.Second)
+		c.takeFreeSpace(3) // the quarantine holds over a third of the volume
+		time.Sleep(time.Minute)
+		expectTrue(t, !c.GetHost(3).Stats().DiskFull, "host 3 is full after the repair")
 	})
 }
 
 func TestDamagedRecordOfAStoppedGroupPinsNoSegments(t *testing.T) {
-	knownissue.ExpectFailure(t, "group 1 is refused for lack of space", func(t *testing.T) {
-		runCluster(t, options{hostCount: 1, groupCount: 2}, func(t *testing.T, c *fixture) {
-			c.limitVolumes()
-			payload := newPayload(0)
-			c.Propose(2, payload)
-			c.GetStateMachine(1, 2).setHook(stepSnapshot, func() error { return errInjected })
-			_ = c.GetGroup(1, 2).Stop(t.Context()) // without a final snapshot, the record stays live
-			c.flipBit(1, payload)
-			c.expectSpaceForCommands(2*volumeBytes, 256<<10)
-		})
+	runCluster(t, options{hostCount: 1, groupCount: 2}, func(t *testing.T, c *fixture) {
+		c.limitVolumes()
+		payload := newPayload(0)
+		c.Propose(2, payload)
+		c.GetStateMachine(1, 2).setHook(stepSnapshot, func() error { return errInjected })
+		_ = c.GetGroup(1, 2).Stop(t.Context()) // without a final snapshot, the record stays live
+		c.flipBit(1, payload)
+		c.expectSpaceForCommands(2*volumeBytes, 256<<10)
 	})
 }
 
@@ -100,24 +96,43 @@ func TestStateOfHalfTheVolumeLeavesSpaceForCommands(t *testing.T) {
 
 // The hook fails the creation of files as a deleted snapshot directory does.
 func TestFollowerCatchesUpWhileTheLeaderLacksItsSnapshotDirectory(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 3 has not caught up", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			c.setLeader(1)
-			c.CrashHost(3)
-			c.compactLog(2 << 20)
-			for _, path := range c.listFiles(1, "snapshots") {
-				requireNoError(t, c.GetDisk(1).Remove(path))
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.CrashHost(3)
+		c.compactLog(2 << 20)
+		for _, path := range c.listFiles(1, "snapshots") {
+			requireNoError(t, c.GetDisk(1).Remove(path))
+		}
+		c.SetDiskHook(1, func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationCreate && strings.Contains(path, "snapshots") {
+				return fs.ErrNotExist
 			}
-			c.SetDiskHook(1, func(operation vfs.Operation, path string) error {
-				if operation == vfs.OperationCreate && strings.Contains(path, "snapshots") {
-					return fs.ErrNotExist
-				}
-				return nil
-			})
-			index := c.Propose(1, newPayload(0)).Index
-			c.StartHost(3)
-			time.Sleep(time.Minute)
-			expectTrue(t, c.getStatus(3).AppliedIndex >= index, "host 3 has not caught up")
+			return nil
 		})
+		index := c.Propose(1, newPayload(0)).Index
+		c.StartHost(3)
+		time.Sleep(time.Minute)
+		expectTrue(t, c.getStatus(3).AppliedIndex >= index, "host 3 has not caught up")
+	})
+}
+
+func TestLeaderThatCannotReadItsLogHandsOver(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.CrashHost(3)
+		index := c.Propose(1, newPayload(0)).Index
+		time.Sleep(5 * electionTimeout) // for the eviction of the entry
+		c.SetDiskHook(1, func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationRead {
+				return fs.ErrPermission
+			}
+			return nil
+		})
+		c.StartHost(3)
+		time.Sleep(10 * electionTimeout)
+		expectTrue(t, c.getStatus(3).AppliedIndex >= index, "host 3 has not caught up")
+		expectError(t, c.getStatus(1).Err, fs.ErrPermission)
+		time.Sleep(15 * electionTimeout)
+		requireNoError(t, c.getStatus(1).Err)
 	})
 }
