@@ -51,31 +51,40 @@ func (r *reserve) releaseFile() (isReleased bool) {
 	return true
 }
 
-// refillFiles adds the missing files for which the volume has space. After an error the next call tries again.
+// refillFiles adds missing files while the volume keeps at least as much free space as the reserve holds. The host's log
+// may share the volume, and cannot release them. If any is left out, the next call tries again.
 func (r *reserve) refillFiles() {
 	if r.isComplete.Load() {
 		return
 	}
 	r.semaphore <- struct{}{}
 	defer func() { <-r.semaphore }()
-	d := r.directory
+	missingPaths := r.listMissingPaths()
+	heldBytes := uint64(r.targetFileCount-len(missingPaths)) * reserveFileBytes
+	for _, path := range missingPaths {
+		usage, err := r.directory.fs.GetDiskUsage(r.directory.path)
+		if errors.Is(err, pebblevfs.ErrUnsupported) {
+			break
+		}
+		if heldBytes += reserveFileBytes; err != nil || usage.AvailBytes < heldBytes+reserveFileBytes || r.createFile(path) != nil {
+			return
+		}
+	}
+	r.isComplete.Store(true)
+}
+
+func (r *reserve) listMissingPaths() (paths []string) {
 	for number := range r.targetFileCount {
-		path := d.joinPath(reserveDirectory, strconv.Itoa(number))
-		if info, err := d.fs.Stat(path); err == nil {
+		path := r.directory.joinPath(reserveDirectory, strconv.Itoa(number))
+		if info, err := r.directory.fs.Stat(path); err == nil {
 			// A copy of the directory has the files, but not their blocks.
 			if status, hasBlocks := info.Sys().(*syscall.Stat_t); !hasBlocks || status.Blocks > 0 {
 				continue
 			}
 		}
-		usage, err := d.fs.GetDiskUsage(d.path)
-		if errors.Is(err, pebblevfs.ErrUnsupported) {
-			break
-		}
-		if err != nil || usage.AvailBytes < 2*reserveFileBytes || r.createFile(path) != nil {
-			return
-		}
+		paths = append(paths, path)
 	}
-	r.isComplete.Store(true)
+	return paths
 }
 
 func (r *reserve) createFile(path string) error {

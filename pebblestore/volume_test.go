@@ -154,3 +154,30 @@ func TestReplacedDirectoryIsLeftUntouched(t *testing.T) {
 		t.Error("the files of the other database have changed")
 	}
 }
+
+// smallVolume has unusedBytes free, less 4 MiB for each file of the reserve.
+type smallVolume struct {
+	pebblevfs.FS
+	unusedBytes uint64
+}
+
+func (v *smallVolume) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
+	names, _ := v.List("database/reserve") // it may not exist yet
+	return pebblevfs.DiskUsage{AvailBytes: v.unusedBytes - uint64(len(names))*(4<<20)}, nil
+}
+
+func TestReserveLeavesHalfOfTheUnusedSpace(t *testing.T) {
+	volume := &smallVolume{FS: pebblevfs.NewMem()}
+	for _, step := range []struct{ unusedMiB, expectedFreeMiB uint64 }{{72, 36}, {72, 36}, {200, 132}} {
+		volume.unusedBytes = step.unusedMiB << 20
+		database, err := pebblestore.Open("database", pebblestore.Options{
+			Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS = volume },
+		})
+		require.NoError(t, err)
+		usage, err := volume.GetDiskUsage("database")
+		require.NoError(t, err, database.Close())
+		if freeMiB := usage.AvailBytes >> 20; freeMiB != step.expectedFreeMiB {
+			t.Errorf("%d of %d MiB are free, expected %d", freeMiB, step.unusedMiB, step.expectedFreeMiB)
+		}
+	}
+}
