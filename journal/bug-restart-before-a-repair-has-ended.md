@@ -11,3 +11,4 @@
 - **Limit.** A crash during the copy still finds the damage, as one before its detection does. Recovery cannot skip the frame, which
   may also have held another group's vote or truncation.
 - **Tests.** `TestRepairedRecordIsNoLossAfterAnImmediateRestart`, `TestCloseDoesNotHideDamageThatWasNotRepaired`.
+  Expected to fail: `TestCrashDuringARepairKeepsTheEntriesOfOtherGroups`.

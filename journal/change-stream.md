@@ -36,5 +36,4 @@ With the defaults the log kept about 4 s of entries, so a consumer's outage of 1
 | A marker entry in the log | Rejected. Reads would cause writes, and a restart does not replay a marker from before its snapshot |
 | A notice to the members, and a flag in the hard state | Chosen. A group without a reader costs one atomic load in its housekeeping |
 
-The log yields to a scarce disk at once. One gap remains: the indexes of refused session commands are only in memory, so a
-restarted replica cannot yield session commands from before its snapshot.
+The log yields to a scarce disk at once.

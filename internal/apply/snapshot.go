@@ -53,6 +53,8 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 			header, err := m.selectCheckpoint(&work.Snapshot, durableIndex)
 			return bytes.NewReader(header), err
 		}
+	} else {
+		work.TrailingCount = work.Snapshot.Position.Index - min(m.commandIndex, work.Snapshot.Position.Index)
 	}
 	view, err := m.openStateView(m.sessions.EncodeHeader())
 	if err != nil {

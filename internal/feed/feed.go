@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // ErrCompacted says that a replica can no longer supply an entry.
@@ -33,6 +35,8 @@ type Feed struct {
 	// skippedIndexes ascends, and follows compactedIndex.
 	skippedIndexes []uint64
 	compactedIndex uint64
+	// loaded is what an earlier run has recorded, or nil.
+	loaded *wire.SkippedCommands
 }
 
 // OpenCursor registers a reader that begins at nextIndex.
@@ -84,11 +88,43 @@ func (f *Feed) RecordSkipped(index uint64) {
 	}
 }
 
-// IsSkipped reports whether RecordSkipped was called with index, or returns ErrCompacted.
-func (f *Feed) IsSkipped(index uint64) (bool, error) {
+// LoadSkipped takes the records of an earlier run, if stored is not nil. It must precede RecordSkipped.
+func (f *Feed) LoadSkipped(stored *wire.SkippedCommands) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if index <= f.compactedIndex {
+	if f.loaded = stored; stored != nil {
+		f.skippedIndexes = slices.Clone(stored.Indexes)
+	}
+}
+
+// getLastUnknownIndex returns the index after which the records are complete. This run has applied no entry up to
+// restoredIndex, so only the records that were stored with that snapshot say which of them are duplicates.
+func (f *Feed) getLastUnknownIndex(restoredIndex uint64) uint64 {
+	if f.loaded != nil && f.loaded.LastIndex == restoredIndex {
+		return max(f.compactedIndex, f.loaded.AfterIndex)
+	}
+	return max(f.compactedIndex, restoredIndex)
+}
+
+// ListSkipped returns the records to store with a snapshot at lastIndex, which is applied, or nil if they are unknown.
+func (f *Feed) ListSkipped(lastIndex, restoredIndex uint64) *wire.SkippedCommands {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	afterIndex := f.getLastUnknownIndex(restoredIndex)
+	if afterIndex >= lastIndex {
+		return nil
+	}
+	start, _ := slices.BinarySearch(f.skippedIndexes, afterIndex+1)
+	end, _ := slices.BinarySearch(f.skippedIndexes, lastIndex+1)
+	return &wire.SkippedCommands{AfterIndex: afterIndex, LastIndex: lastIndex, Indexes: slices.Clone(f.skippedIndexes[start:end])}
+}
+
+// IsSkipped reports whether index is recorded as skipped, or returns ErrCompacted. restoredIndex is that of the last
+// snapshot that the state machine has restored.
+func (f *Feed) IsSkipped(index, restoredIndex uint64) (bool, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if index <= f.getLastUnknownIndex(restoredIndex) {
 		return false, ErrCompacted
 	}
 	_, isSkipped := slices.BinarySearch(f.skippedIndexes, index)

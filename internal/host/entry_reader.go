@@ -186,10 +186,7 @@ func (r *EntryReader) extractCommand(entry *wire.Entry) (isCommand bool, err err
 	if err != nil || operation.Kind != session.KindCommand {
 		return false, err
 	}
-	if entry.Index <= r.replica.Handle.RestoredIndex.Load() {
-		return false, feed.ErrCompacted // this run has not applied it, so it may be a duplicate
-	}
 	entry.Data = operation.Data
-	isSkipped, err := r.replica.Handle.Feed.IsSkipped(entry.Index)
+	isSkipped, err := r.replica.Handle.Feed.IsSkipped(entry.Index, r.replica.Handle.RestoredIndex.Load())
 	return !isSkipped, err
 }

@@ -51,6 +51,9 @@ type storedSnapshot struct {
 	snapshot                   wire.Snapshot
 	inline                     []byte
 	discardsLog, repairsDamage bool
+	// These are set only for a replica's own snapshot. trailingCount is task.SaveSnapshot.TrailingCount.
+	skipped       *wire.SkippedCommands
+	trailingCount uint64
 }
 
 type deletion struct {
@@ -157,7 +160,8 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 		batch.AppendEntries(r.id, write.Entries, write.Commit)
 	}
 	if s.writing != nil && !s.writing.discardsLog {
-		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, false, r.raft.ListSnapshotStarts(&s.writing.snapshot)...)
+		starts := r.raft.ListSnapshotStarts(&s.writing.snapshot)
+		batch.PutSnapshotWithSkipped(r.id, s.writing.snapshot, s.writing.inline, false, starts, s.writing.skipped)
 	}
 	if s.isWritingBase {
 		s.hasNewBase = false

@@ -48,6 +48,7 @@ type replica struct {
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
 	r := &replica{id: stored.ID, raft: *raft.NewReplica(&l.environment, stored)}
+	r.snapshots.stream.skipped = stored.SkippedCommands
 	l.replicas[r.id] = r
 	l.markDirty(r)
 	return r

@@ -73,6 +73,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		s.compactIndex = current.Position.Index
 		s.compactAppendedBytes = s.appendedBytes
+		s.stream.commandIndex = s.compactIndex - max(current.TrailingCount, s.stream.trailingCount)
 		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout)
 	}
 	switch {
@@ -210,7 +211,8 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 		l.stats.SnapshotsSaved.Add(1)
 		r.snapshots.appendedBytes = work.AppendedBytes
 		r.snapshots.saved = &storedSnapshot{
-			snapshot: work.Snapshot, inline: work.Inline, repairsDamage: work.RepairsDamage,
+			snapshot: work.Snapshot, inline: work.Inline, repairsDamage: work.RepairsDamage, trailingCount: work.TrailingCount,
+			skipped: r.group.Feed.ListSkipped(work.Snapshot.Position.Index, r.group.RestoredIndex.Load()),
 		}
 		r.stored.pending = r.snapshots.saved
 	}
@@ -234,6 +236,7 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	r.applier.retryAt = 0
 	s := &r.snapshots
 	s.storedAt = l.environment.Now
+	s.stream.skipped, s.stream.trailingCount = stored.skipped, stored.trailingCount
 	if stored.snapshot.HasState() {
 		s.stateBytes = stored.snapshot.Size
 		s.isRequested = false // whoever needs a later one asks again

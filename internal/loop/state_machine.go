@@ -19,6 +19,7 @@ type machineState struct {
 func (l *Loop) startStateMachine(r *replica) {
 	r.machine = machineState{}
 	r.snapshots.stream.readerSeenAt = l.environment.Now
+	r.group.Feed.LoadSkipped(r.snapshots.stream.skipped)
 	r.applier.hasDatabase = r.group.HasDatabase
 	if r.applier.hasDatabase {
 		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{Group: r.group, LastIndex: r.raft.GetDurableIndex()}})

@@ -16,12 +16,28 @@ type streamRetention struct {
 	retainedBytes             uint64
 	// lastIndex and appendedBytes describe the end of the last span that was ever added.
 	lastIndex, appendedBytes uint64
+	// marks divide the log after lastIndex into the next spans.
+	marks []logMark
+	// trailingCount and skipped are those of the current storedSnapshot.
+	trailingCount uint64
+	skipped       *wire.SkippedCommands
+	// commandIndex is that of the last command of the compaction that is due.
+	commandIndex uint64
 }
+
+// spansPerRetention is the number of spans that fill Limits.StreamRetentionBytes. The sizes of the entries within one
+// span are taken as equal.
+const spansPerRetention = 16
+
+// logMark holds raft.GetAppendedBytes at index.
+type logMark struct{ index, appendedBytes uint64 }
 
 // retainedSpan is the part of the log whose compaction was due at retainedAt.
 type retainedSpan struct {
 	lastIndex, bytes uint64
 	retainedAt       time.Duration
+	// commandIndex is where a reader that has passed the span resumes, since it gets only the positions of commands.
+	commandIndex uint64
 }
 
 func (l *Loop) recordReader(r *replica) {
@@ -32,6 +48,7 @@ func (l *Loop) recordReader(r *replica) {
 // trackReaders announces a reader once in each election timeout, which is before a new member's first compaction.
 func (l *Loop) trackReaders(r *replica) {
 	s, e := &r.snapshots.stream, &l.environment
+	l.markLog(r)
 	if !r.group.Feed.TakeActivity() {
 		if e.Now-s.readerSeenAt >= l.config.Limits.StreamRetention {
 			r.raft.SetHasReaders(false)
@@ -45,33 +62,92 @@ func (l *Loop) trackReaders(r *replica) {
 	}
 }
 
+func (l *Loop) markLog(r *replica) {
+	if !r.raft.GetHardState().HasReaders {
+		return
+	}
+	s := &r.snapshots.stream
+	previousBytes := s.appendedBytes
+	if count := len(s.marks); count > 0 {
+		previousBytes = s.marks[count-1].appendedBytes
+	}
+	if bytes := r.raft.GetAppendedBytes(); bytes > previousBytes+uint64(l.config.Limits.StreamRetentionBytes/spansPerRetention) {
+		s.marks = append(s.marks, logMark{index: r.raft.GetLastIndex(), appendedBytes: bytes})
+	}
+}
+
 // releaseLog hands the compaction that is due to the retention.
 func (l *Loop) releaseLog(r *replica) {
 	s, due := &r.snapshots.stream, &r.snapshots
-	bytes := due.compactAppendedBytes - min(s.appendedBytes, due.compactAppendedBytes)
-	s.spans = append(s.spans, retainedSpan{lastIndex: due.compactIndex, bytes: bytes, retainedAt: l.environment.Now})
-	s.retainedBytes += bytes
-	s.lastIndex, s.appendedBytes = min(due.compactIndex, r.raft.GetCommit()), due.compactAppendedBytes
+	for _, mark := range s.marks {
+		if s.lastIndex < mark.index && mark.index < due.compactIndex && mark.appendedBytes < due.compactAppendedBytes {
+			s.addSpan(mark, l.environment.Now)
+		}
+	}
+	s.marks = slices.DeleteFunc(s.marks, func(mark logMark) bool { return mark.index <= due.compactIndex })
+	s.addSpan(logMark{index: due.compactIndex, appendedBytes: due.compactAppendedBytes}, l.environment.Now)
+	s.lastIndex = min(s.lastIndex, r.raft.GetCommit())
 	due.compactIndex = 0
 }
 
-// compactReleasedLog drops the spans that no reader may still ask for.
+func (s *streamRetention) addSpan(end logMark, now time.Duration) {
+	bytes := end.appendedBytes - min(s.appendedBytes, end.appendedBytes)
+	s.spans = append(s.spans, retainedSpan{lastIndex: end.index, bytes: bytes, retainedAt: now, commandIndex: min(s.commandIndex, end.index)})
+	s.retainedBytes += bytes
+	s.lastIndex, s.appendedBytes = end.index, end.appendedBytes
+}
+
+// compactReleasedLog drops the entries that no reader may still ask for.
 func (l *Loop) compactReleasedLog(r *replica) {
 	s, limits := &r.snapshots.stream, &l.config.Limits
-	isRetaining := r.raft.GetHardState().HasReaders && !l.environment.Space.IsScarce
-	count := 0
-	for ; count < len(s.spans); count++ {
-		span := &s.spans[count]
-		isNeeded := l.environment.Now-span.retainedAt < limits.StreamRetention ||
-			r.group.Feed.HasCursorIn(r.raft.GetBase().Index, span.lastIndex)
-		if isRetaining && isNeeded && s.retainedBytes <= uint64(limits.StreamRetentionBytes) {
-			break
-		}
-		s.retainedBytes -= span.bytes
+	if len(s.spans) == 0 {
+		return
 	}
-	if count > 0 {
-		r.compactLog(s.spans[count-1].lastIndex)
+	baseIndex := r.raft.GetBase().Index
+	index := s.spans[len(s.spans)-1].lastIndex
+	if r.raft.GetHardState().HasReaders && !l.environment.Space.IsScarce {
+		index = s.findEndOfExcess(baseIndex, uint64(limits.StreamRetentionBytes))
+		for _, span := range s.spans {
+			if l.environment.Now-span.retainedAt < limits.StreamRetention || r.group.Feed.HasCursorIn(baseIndex, span.lastIndex) {
+				break
+			}
+			index = max(index, span.commandIndex)
+		}
+	}
+	if index > baseIndex || s.spans[0].lastIndex <= index {
+		s.dropSpans(baseIndex, index)
+		r.compactLog(index)
 		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
-		s.spans = slices.Delete(s.spans, 0, count)
+	}
+}
+
+// findEndOfExcess returns the index, at least baseIndex, after which at most limitBytes are retained.
+func (s *streamRetention) findEndOfExcess(baseIndex, limitBytes uint64) uint64 {
+	index, excessBytes := baseIndex, s.retainedBytes-min(s.retainedBytes, limitBytes)
+	for _, span := range s.spans {
+		entryCount := max(span.lastIndex, index) - index
+		switch {
+		case excessBytes == 0:
+			return index
+		case excessBytes < span.bytes:
+			return index + (excessBytes*entryCount+span.bytes-1)/span.bytes
+		}
+		index, excessBytes = index+entryCount, excessBytes-span.bytes
+	}
+	return index
+}
+
+// dropSpans removes the entries after baseIndex, up to lastIndex, from the spans.
+func (s *streamRetention) dropSpans(baseIndex, lastIndex uint64) {
+	count := 0
+	for ; count < len(s.spans) && s.spans[count].lastIndex <= lastIndex; count++ {
+		s.retainedBytes -= s.spans[count].bytes
+		baseIndex = max(baseIndex, s.spans[count].lastIndex)
+	}
+	if s.spans = slices.Delete(s.spans, 0, count); len(s.spans) > 0 && lastIndex > baseIndex {
+		first := &s.spans[0]
+		droppedBytes := first.bytes * (lastIndex - baseIndex) / (first.lastIndex - baseIndex)
+		first.bytes -= droppedBytes
+		s.retainedBytes -= droppedBytes
 	}
 }

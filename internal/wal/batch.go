@@ -69,11 +69,19 @@ func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
 func (b *Batch) PutSnapshot(
 	group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool, starts ...wire.TermStart,
 ) {
+	b.PutSnapshotWithSkipped(group, snapshot, inlinePayload, discardLog, starts, nil)
+}
+
+// PutSnapshotWithSkipped is PutSnapshot, and skipped becomes wire.StoredGroup.SkippedCommands.
+func (b *Batch) PutSnapshotWithSkipped(
+	group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool, starts []wire.TermStart,
+	skipped *wire.SkippedCommands,
+) {
 	if discardLog {
 		b.finishRecord(snapshot.Position.AppendTo(beginRecord(b.records, recordDiscardLog, group)))
 	}
 	record := wire.AppendBytes(snapshot.AppendTo(beginRecord(b.records, recordSnapshot, group)), inlinePayload)
-	b.finishRecord(wire.AppendSnapshotStarts(record, starts))
+	b.finishRecord(wire.AppendSnapshotSuffix(record, starts, skipped))
 }
 
 // Compact drops the group's entries up to base.Index, which must not exceed the index of its snapshot.

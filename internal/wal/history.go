@@ -20,6 +20,7 @@ type entryRange struct {
 type groupHistory struct {
 	snapshot           wire.Snapshot
 	snapshotStarts     []wire.TermStart
+	skippedCommands    *wire.SkippedCommands
 	termStarts         []wire.Position    // the lowest index seen in each term, ascending
 	memberships        []*wire.Membership // ascending
 	relocatedRanges    []entryRange       // those whose original record was not replayed, in order of replay
@@ -149,7 +150,7 @@ func (g *groupIndex) resolveHistory() recoveredGroup {
 	result := recoveredGroup{index: *g, intact: intact, stored: wire.StoredGroup{
 		ID: g.id, HardState: g.hardState, Snapshot: history.snapshot, Base: base, LastIndex: lastIndex,
 		CommitIndex: max(min(g.commitIndex, lastIndex), snapshot.Index), SnapshotStarts: history.snapshotStarts,
-		Memberships: append([]*wire.Membership(nil), history.memberships...),
+		Memberships: append([]*wire.Membership(nil), history.memberships...), SkippedCommands: history.skippedCommands,
 	}}
 	if lastIndex > base.Index && len(history.termStarts) > 0 {
 		history.termStarts[0].Index = base.Index + 1

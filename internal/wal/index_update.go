@@ -99,6 +99,7 @@ func (x *index) applyGroupRecord(group *groupIndex, kind recordKind, decoder *wi
 			group.history.snapshot = wire.DecodeSnapshot(decoder)
 			decoder.ReadBytes() // the inline payload
 			group.history.snapshotStarts = wire.DecodeSnapshotStarts(decoder)
+			group.history.skippedCommands = wire.DecodeSkippedCommands(decoder)
 		}
 	case recordDiscardLog:
 		x.discardEntries(group, wire.DecodePosition(decoder))

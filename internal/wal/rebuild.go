@@ -37,7 +37,7 @@ func (l *Log) copyGroup(source *Log, group *wire.StoredGroup, batch *Batch) erro
 		if err != nil {
 			return err
 		}
-		batch.PutSnapshot(group.ID, snapshot, payload, false, group.SnapshotStarts...)
+		batch.PutSnapshotWithSkipped(group.ID, snapshot, payload, false, group.SnapshotStarts, group.SkippedCommands)
 		batch.Compact(group.ID, group.Base)
 	}
 	for next := group.Base.Index + 1; ; {

@@ -257,6 +257,8 @@ type StoredGroup struct {
 	Snapshot  Snapshot
 	// SnapshotStarts holds the starts of the terms from Base to Snapshot, as far as they were known when it was stored.
 	SnapshotStarts []TermStart
+	// SkippedCommands is nil unless it was stored with Snapshot.
+	SkippedCommands *SkippedCommands
 	// Base precedes the first stored entry. Base.Index <= Snapshot.Position.Index <= LastIndex.
 	Base        Position
 	LastIndex   uint64

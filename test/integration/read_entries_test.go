@@ -110,13 +110,9 @@ func TestReadEntriesYieldsNoDuplicateAfterARestart(t *testing.T) {
 		}
 		requireNoError(t, err)
 		c.RestartHost(1)
-		index := c.Propose(1, newPayload(0)).Index
+		c.Propose(1, newPayload(0))
 		c.WaitForReplicas(1)
-		if reader := c.openEntryReader(t.Context(), 1, 0); restores {
-			expectError(t, reader.readUpTo(index), termraft.ErrCompacted)
-		} else {
-			c.expectStateOf(1, reader)
-		}
+		c.expectStateOf(1, c.openEntryReader(t.Context(), 1, 0))
 	})
 }
 

@@ -64,17 +64,15 @@ func TestRetentionSurvivesARestartOfTheGroup(t *testing.T) {
 
 // The log between two snapshots exceeds ChangeStreamBytes, but the reader needs only its last two entries.
 func TestRetentionKeepsTheEndOfALargeLog(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		runCluster(t, options{hostCount: 1, configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
-			c.compactLog(4 << 20)
-			position := c.commitAndGetPosition()
-			c.commit(20, 100<<10)
-			requireNoError(t, readFirstCommand(t, c.getReplica(1), position))
-			position = c.commitAndGetPosition()
-			c.commit(1, 0)
-			c.compactLog(4 << 20)
-			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
-		})
+	runCluster(t, options{hostCount: 1, configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
+		c.compactLog(4 << 20)
+		position := c.commitAndGetPosition()
+		c.commit(20, 100<<10)
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), position))
+		position = c.commitAndGetPosition()
+		c.commit(1, 0)
+		c.compactLog(4 << 20)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
 	})
 }
 
@@ -125,34 +123,50 @@ func TestActiveReaderKeepsTheSessionCommandsThatItHasFetched(t *testing.T) {
 }
 
 func TestRetainedSessionCommandsAreReadableAfterARestart(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
-			c.proposeSessionCommands(1)
-			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-			c.compactLog(100)
-			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-			c.RestartHost(1)
-			c.WaitForReplicas(1)
-			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-		})
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		c.proposeSessionCommands(1)
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		c.compactLog(100)
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		c.RestartHost(1)
+		c.WaitForReplicas(1)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
 	})
 }
 
 // The reader has passed the new term's empty entry, but its program knows only the position of the last command.
 func TestReaderOfAnIdleGroupResumesAtItsLastCommand(t *testing.T) {
+	o := options{configure: func(config *termraft.Config) { config.ChangeStreamRetention = 10 * time.Second }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		position := c.commitAndGetPosition()
+		go func() {
+			for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
+				expectError(t, err, context.DeadlineExceeded)
+			}
+		}()
+		c.setLeader(2)
+		requireNoError(t, c.saveSnapshot())
+		time.Sleep(26 * time.Second)
+		c.commit(1, 0)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
+	})
+}
+
+func TestReaderOfAnIdleGroupResumesAfterARestart(t *testing.T) {
 	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
 		o := options{configure: func(config *termraft.Config) { config.ChangeStreamRetention = 10 * time.Second }}
 		runCluster(t, o, func(t *testing.T, c *fixture) {
 			c.setLeader(1)
 			position := c.commitAndGetPosition()
-			go func() {
-				for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
-					expectError(t, err, context.DeadlineExceeded)
-				}
-			}()
+			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
 			c.setLeader(2)
+			time.Sleep(electionTimeout)
 			requireNoError(t, c.saveSnapshot())
-			time.Sleep(26 * time.Second)
+			c.RestartHost(1)
+			for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
+				expectError(t, err, context.DeadlineExceeded)
+			}
 			c.commit(1, 0)
 			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
 		})
