@@ -19,7 +19,8 @@ has it deleted if the ids that remain are no majority, or do not include the hol
 **Cause.** A rebuilt catalog lacked the destruction of a group that had never committed. Once it had destroyed a later group with
 that id, it ignored the first one's report, and its holder neither deleted the log nor enrolled.
 
-**Fix.** A host deletes a log whose terms precede those of a destroyed group, if it has no command and nothing known to be committed.
+**Fix.** A host deletes a log whose terms precede those of a destroyed group, if it has no command. A first version also required that
+nothing was committed, but another initial voter can return with its enrolled id and commit entry 1.
 
 **Test.** `TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup`.
 

@@ -39,10 +39,10 @@ func (r *Replica) beginLog(entries []wire.Entry, isRunning bool) {
 	}
 }
 
-// HasUnusedLog reports whether no entry is known to be committed, and none is a command: each one is the first of its
-// term, so it is entry 1 or the no-op of a leader.
+// HasUnusedLog reports whether the replica has never had a command: each entry is the first of its term, so it is
+// entry 1 or the no-op of a leader.
 func (r *Replica) HasUnusedLog() bool {
-	return r.commit == 0 && r.log.last == uint64(len(r.log.termStarts))
+	return r.log.last == uint64(len(r.log.termStarts))
 }
 
 // IsDormant reports whether the replica has no log, no leader and no host to ask for one. Its timers then have nothing
