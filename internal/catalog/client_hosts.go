@@ -24,7 +24,7 @@ func (a *Agent) buildRegistration() *registration {
 		named := HostRecord{ID: host, State: HostAwaited, Exclusion: peers[host].Exclusion}
 		named.Address = a.registry.getSharedAddress(host)
 		// A host that an earlier catalog listed as lost may have rejoined since, so it is awaited.
-		if slices.Contains(a.revokedHosts, host) {
+		if slices.Contains(a.revokedHosts, host) && !a.stored.Recovery.isRefusedFor(host) {
 			named.State = HostLost
 		}
 		// Otherwise every host would write every other one to the catalog's log.

@@ -27,10 +27,13 @@ type storedRecovery struct {
 	// ObjectingHosts still vote in a replaced group. Their later silence proves nothing, so only the operator clears it.
 	IsChecked      bool          `json:"checked,omitempty"`
 	ObjectingHosts []wire.HostID `json:"objecting,omitempty"`
+	// IsAbandoned says that the host has had no promoted replica since an objection. The record then only holds back the
+	// fences, and keeps Replaced for a repetition, whose reports no longer have those lineages.
+	IsAbandoned bool `json:"abandoned,omitempty"`
 }
 
 // RecordRecovery adds lostHosts, survivors and replaced to the recovery in state. A zero in replaced keeps the recorded
-// lineage. If replaced is empty, it changes only a state that has a recovery.
+// lineage. If replaced is empty, it changes only a state that has a recovery. The hosts of an abandoned one are dropped.
 func RecordRecovery(
 	state *wire.HostState, lostHosts, survivors []wire.HostID, replaced map[wire.GroupID]uint64,
 ) (hasChanged bool, err error) {
@@ -39,6 +42,14 @@ func RecordRecovery(
 		return false, err
 	}
 	previous := cmp.Or(content.Recovery, &storedRecovery{CatalogLineage: content.Catalog.Lineage})
+	if abandoned := previous; abandoned.IsAbandoned {
+		previous = &storedRecovery{CatalogLineage: content.Catalog.Lineage, ObjectingHosts: abandoned.ObjectingHosts}
+		if slices.ContainsFunc(lostHosts, abandoned.isRefusedFor) {
+			previous.Replaced = abandoned.Replaced
+		} else if len(replaced) == 0 {
+			return false, nil
+		}
+	}
 	next := &storedRecovery{
 		LostHosts: sortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
 		Survivors: sortHosts(slices.Concat(previous.Survivors, survivors)), Replaced: map[wire.GroupID]uint64{},
@@ -61,11 +72,29 @@ func (c *registryContent) isRecoveryUnchecked() bool {
 	return c.Recovery != nil && !c.Recovery.IsChecked
 }
 
-// IsRecoveryUnchecked reports whether the host must not show its fences yet, which take the votes of the lost hosts.
-func (r *Registry) IsRecoveryUnchecked() bool {
+// isRefusedFor reports whether s, which may be nil, has named host as lost and has met an objection.
+func (s *storedRecovery) isRefusedFor(host wire.HostID) bool {
+	return s != nil && len(s.ObjectingHosts) > 0 && slices.Contains(s.LostHosts, host)
+}
+
+func (c *registryContent) listHeldFences() []wire.HostID {
+	if !c.isRecoveryUnchecked() {
+		return nil
+	}
+	return slices.Clone(c.Recovery.LostHosts)
+}
+
+// ListHeldFences returns the hosts that must not see their fences yet, which would take their votes.
+func (r *Registry) ListHeldFences() []wire.HostID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.content.isRecoveryUnchecked()
+	return r.content.listHeldFences()
+}
+
+// ReadHeldFences is Registry.ListHeldFences for the registry in state.
+func ReadHeldFences(state *wire.HostState) ([]wire.HostID, error) {
+	content, err := decodeRegistry(state)
+	return content.listHeldFences(), err
 }
 
 // ListStoredHosts returns the hosts of which state records that they are part of the cluster.
@@ -123,6 +152,10 @@ func (a *Agent) advanceRecovery() {
 				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
 		}
 	}
+	hasPromotion := len(state.groups) > 0 || needsCensus
+	if len(stored.ObjectingHosts) > 0 && !hasPromotion && !stored.IsAbandoned {
+		a.registry.update(func(*registryContent) { stored.IsAbandoned = true })
+	}
 	if !stored.IsChecked {
 		return
 	}
@@ -133,7 +166,7 @@ func (a *Agent) advanceRecovery() {
 			a.replicas.hasUnsettled = true
 		}
 	}
-	if len(state.groups) == 0 && !needsCensus {
+	if !hasPromotion {
 		a.registry.update(func(content *registryContent) { content.Recovery = nil })
 		return
 	}
@@ -251,7 +284,7 @@ func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (id
 
 // findRecovery returns the stored recovery if that has promoted r, and r has not led since.
 func (a *Agent) findRecovery(r *replica) *storedRecovery {
-	if stored := a.stored.Recovery; stored != nil && r.summary.RecoveredAfter.Index != 0 {
+	if stored := a.stored.Recovery; stored != nil && !stored.IsAbandoned && r.summary.RecoveredAfter.Index != 0 {
 		if _, isReplaced := stored.Replaced[r.id]; isReplaced {
 			return stored
 		}

@@ -117,7 +117,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits:         limits,
-			AdmissionDelay: h.getAdmissionDelay(), HoldsFences: h.Registry.IsRecoveryUnchecked(),
+			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
 			SwapPartner: h.Registry.GetSwapPartner(),
 		},

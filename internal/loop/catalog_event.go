@@ -56,7 +56,9 @@ type StoreRegistry struct {
 }
 
 func (event StoreRegistry) handle(l *Loop) {
-	l.peers.HoldFences(event.HoldsFences)
+	if !event.HoldsFences {
+		l.peers.ReleaseFences()
+	}
 	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
 	l.environment.IsUpgradeFinalized = event.IsUpgradeFinalized

@@ -21,7 +21,7 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 		}
 	}
 	l.peers = peer.NewTable(&l.environment, boot, stored, l.config.Contacts, isSoleVoter)
-	l.peers.HoldFences(l.config.HoldsFences)
+	l.peers.HoldFences(l.config.HeldFences)
 	l.peers.ExtendVerification(l.config.AdmissionDelay)
 	if stored.State.IsRestoreUnchecked {
 		l.peers.AwaitRestoreWitnesses(slices.Sorted(maps.Keys(voterHosts)))

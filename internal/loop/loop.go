@@ -35,8 +35,8 @@ import (
 // Config configures a Loop.
 type Config struct {
 	Host wire.HostID
-	// HoldsFences is the first value of StoreRegistry.HoldsFences.
-	HoldsFences bool
+	// HeldFences lists the hosts whose fences have no effect before a StoreRegistry without HoldsFences.
+	HeldFences []wire.HostID
 	// AdmissionDelay is the time for which peers may hold back their first frames, because the host has a new address.
 	AdmissionDelay time.Duration
 	// JoinsFromNewAddress makes the loop begin with a JoinFromNewAddress.

@@ -152,7 +152,7 @@ var protocolDefects = []defect{
 	},
 	{"rollback is ignored", "peer/rollback.go", "if !own.includes(echo) {", "if false {"},
 	{"no wait for witnesses at start", "peer/rollback.go", "return len(t.identity.unverified) > 0", "return false"},
-	{"peer watermarks are not stored", "peer/storage.go", "batch.PutPeerState(p.state)", ""},
+	{"peer watermarks are not stored", "peer/storage.go", "batch.PutPeerState(p.buildStoredState())", ""},
 	{"copied directory keeps its ids", "loop/identity.go", "case wire.LossCopied:", "case 99:"},
 	{"damaged directory keeps its ids", "loop/identity.go", "case wire.LossDamaged:", "case 99:"},
 

@@ -41,7 +41,7 @@ var wholeHostDefects = []defect{
 	{"recovered catalog is announced at once", "catalog/rebuild_founder.go", "(awaitsCensus || ", "(awaitsCensus && false || "},
 	{"recovered catalog replaces a running one", "catalog/recovery.go", "if isOutdated {", "if false {"},
 	{"recovery ignores a running lost host", "catalog/census.go", "a.votesInAny(asked.Replaced)", "false"},
-	{"recovery shows its fence at once", "peer/output.go", "if t.holdsFences && ", "if false && "},
+	{"recovery shows its fence at once", "peer/fence.go", "if p.state.Watermark.IsRevocation() && ", "if false && "},
 	{"refused copy keeps trying", "catalog/registry_clone.go", "if r.hasNewAddress && ", "if false && "},
 	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
 	{"another cluster's host keeps a moved one out", "catalog/registry_reachability.go", " && r.checkAdmission(host, &answer) == nil", ""},

@@ -93,11 +93,27 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	if plan.storesFences {
 		maps.Copy(replaced, promoted)
 		planner.recovery.Survivors = planner.otherSurvivors
+	} else { // a fence would cost the lost hosts their votes in groups that the recovery has kept
+		planner.recovery.LostGenerations = nil
 	}
 	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
+	if err != nil {
+		return nil, err
+	}
 	plan.recovery.Registry = state.Registry
 	plan.AddsLostHosts = hasChanged && !changesReplicas
-	return plan, err
+	return plan, plan.withdrawFences(&own.Log.Host.State, &state)
+}
+
+// withdrawFences selects the fences that previous holds back, and that the plan replaces or next no longer covers.
+func (p *Plan) withdrawFences(previous, next *wire.HostState) error {
+	previousHosts, previousErr := catalog.ReadHeldFences(previous)
+	nextHosts, nextErr := catalog.ReadHeldFences(next)
+	p.recovery.WithdrawnFences = slices.DeleteFunc(previousHosts, func(host wire.HostID) bool {
+		_, isReplaced := p.recovery.LostGenerations[host]
+		return !isReplaced && slices.Contains(nextHosts, host)
+	})
+	return errors.Join(previousErr, nextErr)
 }
 
 // lacksFences reports whether the directory belongs to a cluster, and has yet to store a fence above one of generations.
@@ -112,13 +128,12 @@ func (r *Report) lacksFences(generations map[wire.HostID]uint64) bool {
 
 // Execute changes the data directory, unless the plan has nothing to do.
 func (p *Plan) Execute() error {
-	if p.storesFences {
+	if p.storesFences || len(p.recovery.WithdrawnFences) > 0 {
 		return storage.Recover(p.log, p.recovery)
 	}
 	if !p.AddsLostHosts {
 		return nil
 	}
-	// These hosts get no fence, which would cost them their votes in groups that the recovery has kept.
 	return storage.UpdateHostState(p.log, func(stored *wire.StoredHost) error {
 		stored.State.Registry = p.recovery.Registry
 		return nil

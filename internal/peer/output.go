@@ -55,9 +55,6 @@ func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holds
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
 	info.Echo = p.state.FindEcho(p.directory)
-	if t.holdsFences && info.Echo.IsRevocation() {
-		info.Echo = wire.Watermark{}
-	}
 	info.Directory = t.identity.directory
 	if own := &t.identity.state; own.Directory == own.AdoptedDirectory {
 		info.RetiredDirectories = own.ForkedDirectories

@@ -16,6 +16,8 @@ type Peer struct {
 	Link         *raft.Link
 	state        wire.PeerState
 	isStateDirty bool
+	// heldFence replaces state at ReleaseFences. It is zero for most peers.
+	heldFence wire.Watermark
 
 	boot        wire.BootID
 	sequence    uint64           // of the latest frame
@@ -41,11 +43,8 @@ type Table struct {
 	boot        wire.BootID
 	peers       []*Peer // by raft.Link.Index
 	identity    identity
-	holdsFences bool
+	heldPeers   []*Peer // those with a heldFence
 }
-
-// HoldFences sets whether the watermarks that a recovery has stored are kept from the hosts that it has given up.
-func (t *Table) HoldFences(isHeld bool) { t.holdsFences = isHeld }
 
 // ListPeers returns the peers in the order of their links. The caller must not modify the slice.
 func (t *Table) ListPeers() []*Peer { return t.peers }

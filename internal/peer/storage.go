@@ -41,7 +41,7 @@ func (t *Table) EncodeWrite(batch *wal.Batch) {
 	batch.SetSequence(own.submitted)
 	for _, p := range own.dirtyPeers {
 		p.isStateDirty = false
-		batch.PutPeerState(p.state)
+		batch.PutPeerState(p.buildStoredState())
 	}
 	own.dirtyPeers = own.dirtyPeers[:0]
 	own.isPeerWriteDue = false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -41,6 +42,8 @@ type Recovery struct {
 	LostGenerations map[wire.HostID]uint64
 	// Survivors lists the other hosts that take part. The fences of earlier recoveries no longer concern them.
 	Survivors []wire.HostID
+	// WithdrawnFences lists the hosts whose latest fence has never had an effect, and is removed or replaced.
+	WithdrawnFences []wire.HostID
 }
 
 // Recover stores recovery. After a crash, each group is either unchanged or completely changed.
@@ -129,16 +132,28 @@ func (w *recoveryWriter) encodeHostChanges() {
 		}
 	}
 	w.batch.PutHostState(state)
+	w.encodeFences()
+}
+
+func (w *recoveryWriter) encodeFences() {
+	peers := map[wire.HostID]wire.PeerState{}
 	for _, peer := range w.stored.Peers {
-		if peer.Watermark.IsRevocation() && slices.Contains(w.recovery.Survivors, peer.Host) {
-			w.batch.PutPeerState(wire.PeerState{Host: peer.Host})
+		if slices.Contains(w.recovery.WithdrawnFences, peer.Host) {
+			peer = peer.RemoveFence()
 		}
+		for peer.Watermark.IsRevocation() && slices.Contains(w.recovery.Survivors, peer.Host) {
+			peer = peer.RemoveFence()
+		}
+		peers[peer.Host] = peer
 	}
 	// A lost host that returns is echoed a watermark that it never reached, and takes new ids before it votes.
 	for host, generation := range w.recovery.LostGenerations {
-		w.batch.PutPeerState(wire.PeerState{Host: host, Watermark: wire.Watermark{
-			Generation: generation + RecoveryIncrement, Boot: wire.BootID(w.drawID()),
-		}})
+		peer := peers[host]
+		peer.Host = host
+		peers[host] = peer.AddFence(wire.Watermark{Generation: generation + RecoveryIncrement, Boot: wire.BootID(w.drawID())})
+	}
+	for _, host := range slices.Sorted(maps.Keys(peers)) {
+		w.batch.PutPeerState(peers[host])
 	}
 }
 

@@ -36,6 +36,21 @@ type PeerState struct {
 	AppVersion uint64
 	// Earlier holds the watermarks of the peer's other directories. It is replaced, never modified.
 	Earlier []DirectoryWatermark
+	// Unfenced is the state that applies instead of a fence, until its recovery has checked that the peer does not run.
+	Unfenced *PeerState
+}
+
+// AddFence returns the state that consists of fence, and from which RemoveFence returns s.
+func (s PeerState) AddFence(fence Watermark) PeerState {
+	return PeerState{Host: s.Host, Watermark: fence, AppVersion: s.AppVersion, Unfenced: &s}
+}
+
+// RemoveFence returns the state without its latest fence, if any. The fence of an earlier release leaves no watermark.
+func (s PeerState) RemoveFence() PeerState {
+	if !s.Watermark.IsRevocation() {
+		return s
+	}
+	return *cmp.Or(s.Unfenced, &PeerState{Host: s.Host, AppVersion: s.AppVersion})
 }
 
 // maxEarlierDirectories bounds PeerState.Earlier, which a host that restarts without its volume would keep extending.
@@ -83,6 +98,7 @@ func (s *PeerState) SetWatermark(directory DirectoryID, watermark Watermark) {
 	}
 	s.Directory = directory
 	s.Watermark = watermark
+	s.Unfenced = nil
 }
 
 // GetMaxGeneration returns the highest generation of any of the peer's directories.
@@ -91,18 +107,24 @@ func (s *PeerState) GetMaxGeneration() uint64 {
 	for _, earlier := range s.Earlier {
 		generation = max(generation, earlier.Watermark.Generation)
 	}
+	if s.Unfenced != nil {
+		generation = max(generation, s.Unfenced.GetMaxGeneration())
+	}
 	return generation
 }
 
 // AppendTo appends the encoding of s to buffer. A release with protocol version 4 ignores what follows AppVersion.
 func (s PeerState) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(s.Watermark.AppendTo(AppendUvarint(buffer, s.Host)), s.AppVersion)
-	if s.Directory == 0 {
+	if s.Directory == 0 && s.Unfenced == nil {
 		return buffer
 	}
 	buffer = AppendUvarint(s.Directory.appendTo(buffer), uint64(len(s.Earlier)))
 	for _, earlier := range s.Earlier {
 		buffer = earlier.Watermark.AppendTo(earlier.Directory.appendTo(buffer))
+	}
+	if s.Unfenced != nil {
+		buffer = s.Unfenced.AppendTo(buffer)
 	}
 	return buffer
 }
@@ -117,6 +139,9 @@ func DecodePeerState(d *Decoder) PeerState {
 	const minEarlierBytes = 14
 	for range d.ReadCount(minEarlierBytes) {
 		s.Earlier = append(s.Earlier, DirectoryWatermark{decodeDirectoryID(d), DecodeWatermark(d)})
+	}
+	if d.Len() > 0 && d.Err() == nil {
+		s.Unfenced = new(DecodePeerState(d))
 	}
 	return s
 }
