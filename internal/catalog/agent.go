@@ -95,7 +95,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
-		poller: newPoller(),
+		poller: newPoller(), restoreComparison: newRestoreComparison(config.Registry.content.RestoredGroups),
 		client: client{hosts: map[wire.HostID]HostRecord{}}, availabilityObservations: map[wire.HostID]availabilityObservation{},
 	}
 	for _, peer := range stored.Peers {

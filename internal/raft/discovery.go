@@ -35,7 +35,7 @@ var errSuperseded = errors.New("the catalog lists a different group with this id
 	"again without this host; this replica may have the only copy of its entries, so save it with " +
 	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
 
-var errRestoreConflict = errors.New("another voter was restored from a different backup; " +
+var errRestoreConflict = errors.New("another host was restored from a different backup; " +
 	"stop all hosts, and restore each from the same backups")
 
 var errHostLost = fmt.Errorf("this host was %w; it may have the only copy of its entries, so save them with "+
@@ -72,15 +72,14 @@ func (r *Replica) GetRecoveredPosition() wire.Position {
 	return wire.FindRecoveredPosition(position.Index, r.log.findTerm)
 }
 
-// IsRestoreUncompared reports whether the replica is one of several voters that a restore has stored, and has no entry
+// IsRestoreUncompared reports whether the replica is a voter that a restore has stored, and has no entry
 // of a later leader.
 func (r *Replica) IsRestoreUncompared() bool {
-	return r.log.last > 0 && wire.HasTermJump(r.state.Term, r.log.findTerm(r.log.last)) && r.group != wire.CatalogGroup &&
-		len(r.membership.Voters) > 1 && r.IsVoter()
+	return r.log.last > 0 && wire.HasTermJump(r.state.Term, r.log.findTerm(r.log.last)) && r.group != wire.CatalogGroup && r.IsVoter()
 }
 
 // isRecoveryUnconfirmed reports whether the replica must not lead yet, because the group may run on other hosts, of
-// which this one never heard, or because another voter may have been restored from a newer backup.
+// which this one never heard, or because another host may have been restored from a newer backup.
 func (r *Replica) isRecoveryUnconfirmed() bool {
 	hint := &r.discovery.hint
 	return r.timer.leaderlessSince != 0 &&
