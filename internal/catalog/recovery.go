@@ -275,7 +275,9 @@ func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (id
 		if r == nil || r.summary.Latest == nil || r.summary.RecoveredAfter == recovered[id] {
 			continue
 		}
-		if r.summary.Latest.Position.IsNewerThan(recovered[id]) {
+		// The term of a promotion that has not led does not make a destroyed group newer than its successor.
+		isPredecessor := r.summary.RecoveredAfter.Index != 0 && wire.HasTermJump(recovered[id].Term, r.summary.RecoveredAfter.Term)
+		if !isPredecessor && r.summary.Latest.Position.IsNewerThan(recovered[id]) {
 			ids = append(ids, id)
 		}
 	}

@@ -26,7 +26,7 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 			return history{}, err
 		} else if isOutdated {
 			h.superseded = append(h.superseded, replica)
-		} else {
+		} else if !replica.isRecoveryOfPredecessor(replicas) {
 			remaining = append(remaining, replica)
 		}
 	}
@@ -47,7 +47,7 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 			h.candidates = append(h.candidates, replica)
 		case newest.Group == wire.CatalogGroup || newest.isRecoveryOf(replica.Replica):
 			h.superseded = append(h.superseded, replica)
-		case !newest.isSuccessorOf(replica.Replica):
+		case !isSuccessor(newest.Lineage, newest.Last, replica.Lineage, replica.Last):
 			return history{}, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
 				newest.host.HostID, replica.host.HostID)
 		}
@@ -67,10 +67,19 @@ func (r *Replica) isRecoveryOf(earlier *Replica) bool {
 	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
 }
 
-// isSuccessorOf reports whether r differs from earlier as the creation of a destroyed group makes it differ. Only the
-// catalog knows of the destruction, so only it deletes earlier.
-func (r *Replica) isSuccessorOf(earlier *Replica) bool {
-	return !wire.AreRelatedByRecovery(r.Lineage, earlier.Lineage) && wire.HasTermJump(r.Last.Term, earlier.Last.Term)
+// isSuccessor reports whether lineage and last differ from the earlier ones as the creation of a destroyed group makes
+// them differ. Only the catalog knows of the destruction, so only it deletes the earlier replica.
+func isSuccessor(lineage uint64, last wire.Position, earlierLineage uint64, earlierLast wire.Position) bool {
+	return !wire.AreRelatedByRecovery(lineage, earlierLineage) && wire.HasTermJump(last.Term, earlierLast.Term)
+}
+
+// isRecoveryOfPredecessor reports whether r is a promotion that has not served, of a group that one of replicas succeeds.
+// The term of that promotion may be the higher one.
+func (r survivingReplica) isRecoveryOfPredecessor(replicas []survivingReplica) bool {
+	recovered := r.findRecoveredPosition()
+	return recovered.Index != 0 && r.Group != wire.CatalogGroup && slices.ContainsFunc(replicas, func(other survivingReplica) bool {
+		return isSuccessor(other.Lineage, cmp.Or(other.findRecoveredPosition(), other.Last), r.Lineage, recovered)
+	})
 }
 
 // findRecoveredPosition returns the last entry from before the recovery that has promoted r, if that has not served yet,

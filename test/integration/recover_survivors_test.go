@@ -39,6 +39,15 @@ func TestSurvivorThatPromotesNothingFencesTheLostHosts(t *testing.T) {
 }
 
 func TestRecoveryKeepsThePredecessorOfARecreatedGroup(t *testing.T) {
+	runRecoveryOfRecreatedGroup(t, func(*directoryCluster) {})
+}
+
+func TestUnservedRecoveryOfADestroyedGroupDoesNotOutrankItsSuccessor(t *testing.T) {
+	runRecoveryOfRecreatedGroup(t, func(c *directoryCluster) { c.expectRecovery(1, nil, listHosts(2, 5), 2, 0) })
+}
+
+// runRecoveryOfRecreatedGroup calls prepare before the recovery of hosts 1 and 2, of which host 1 has missed a destruction.
+func runRecoveryOfRecreatedGroup(t *testing.T, prepare func(c *directoryCluster)) {
 	runDeployment(t, 5, placement{1: listHosts(1, 5), 2: listHosts(1, 5)}, func(c *directoryCluster) {
 		c.stopHosts(1)
 		time.Sleep(3 * electionTimeout)
@@ -51,6 +60,7 @@ func TestRecoveryKeepsThePredecessorOfARecreatedGroup(t *testing.T) {
 		time.Sleep(electionTimeout)
 		c.stopAllHosts()
 
+		prepare(c)
 		c.recoverSurvivors([]hostID{1, 2}, 3, 4, 5)
 		c.waitForVoters(2)
 		c.waitForCommands(2, 1, "successor")
