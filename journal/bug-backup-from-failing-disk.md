@@ -12,6 +12,3 @@ another replica.
 **Cost.** A backup fails, instead of waiting, if the disks of all its sources fail or stall through all five attempts.
 
 **Test.** `TestBackupAvoidsAReplicaWhoseWritesFail`.
-
-**Still open.** A `Snapshot` that blocks in the state machine hangs the backup too (`TestBackupAvoidsAReplicaWhoseSnapshotBlocks`). A
-timeout cannot tell it from a large one, so the gatherer would have to open a second source and take the first that delivers. That was not tried.

@@ -137,6 +137,7 @@ func (g *Gatherer) copyGroup(ctx context.Context, group *plannedGroup, writer *s
 	for attempt := 1; ; attempt++ {
 		if group.err == nil {
 			g.openCopy(ctx, group)
+			g.waitForFirstCopy(ctx, group)
 			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last)
 			_ = group.answer.Close() // it only ends the stream
 			if group.answer = nil; err == nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -52,20 +51,18 @@ func TestBackupAvoidsAReplicaWhoseWritesFail(t *testing.T) {
 }
 
 func TestBackupAvoidsAReplicaWhoseSnapshotBlocks(t *testing.T) {
-	knownissue.ExpectFailure(t, "the backup has failed, although two replicas work", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			c.setLeader(2)
-			c.commit(1, 0)
-			c.WaitForReplicas(1)
-			wait, open := newGate(t)
-			defer open()
-			c.GetStateMachine(1, 1).setHook(stepSnapshot, func() error {
-				wait()
-				return nil
-			})
-			_, err := c.GetHost(1).Backup(newTimeout(t, 200*electionTimeout), io.Discard, termraft.BackupOptions{})
-			expectTrue(t, err == nil, "the backup has failed, although two replicas work: %v", err)
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(2)
+		c.commit(1, 0)
+		c.WaitForReplicas(1)
+		wait, open := newGate(t)
+		defer open()
+		c.GetStateMachine(1, 1).setHook(stepSnapshot, func() error {
+			wait()
+			return nil
 		})
+		_, err := c.GetHost(1).Backup(newTimeout(t, 200*electionTimeout), io.Discard, termraft.BackupOptions{})
+		expectTrue(t, err == nil, "the backup has failed, although two replicas work: %v", err)
 	})
 }
 
