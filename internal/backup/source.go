@@ -30,12 +30,14 @@ func (r *probeResult) isServing() bool { return r.err == nil && r.Cause == "" }
 
 // isSupersededBy reports whether the group has continued on the host of other, in a lineage that r cannot join. r may then
 // have the only copy of its entries. It need not have halted, since the fence of a recovery takes its vote first.
+// A group that was created again does not continue the destroyed one.
 func (r *probeResult) isSupersededBy(other *probeResult) bool {
 	if r.err != nil || r.isServing() || r.IsUnreadable || other.err != nil || !r.Membership.HasHost(r.host) {
 		return false
 	}
 	lineage := other.Membership.Lineage
-	return other.isServing() && lineage != r.Membership.Lineage || other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
+	return other.isServing() && lineage != r.Membership.Lineage && wire.AreRelatedByRecovery(lineage, r.Membership.Lineage) ||
+		other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
 }
 
 func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.HostID) probeResult {

@@ -67,3 +67,24 @@ func TestStaleBackupOnAFencedHostSavesItsOwnReplica(t *testing.T) {
 		restored.waitForCommands(1, 1, "first", "second")
 	})
 }
+
+func TestStaleBackupPrefersAServingGroupToItsDestroyedPredecessor(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		time.Sleep(3 * electionTimeout)
+		c.checkError(c.hosts[2].DestroyGroup(c.newContext(), 1))
+		c.placement[1] = []hostID{1}
+		c.usesCallback = true
+		c.restartHosts(2)
+		c.createGroup(2, 1, 2)
+		c.commitCommand(2, 1, "successor")
+		c.stopHosts(3, 4, 5) // so that no catalog tells host 1 of the destruction
+		c.startHosts(1)
+		time.Sleep(recoveryBound)
+
+		restored := newDirectoryCluster(c.T, "restored", 1, 1)
+		c.checkError(restored.restoreHost(1, c.takeBackup(1, termraft.BackupOptions{AllowStale: true})))
+		restored.startHosts(1)
+		restored.waitForCommands(1, 1, "successor")
+	})
+}
