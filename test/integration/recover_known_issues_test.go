@@ -93,3 +93,26 @@ func runWithFormerMemberOfRecoveredGroup(t *testing.T, test func(c *directoryClu
 		test(c)
 	})
 }
+
+// See journal/bug-recovery-fences-replacement-disks.md.
+func TestRecoveryKeepsTheVotesOfReplacementDisks(t *testing.T) {
+	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+			c.usesCallback = true
+			c.restartHosts(4)
+			c.wipeHosts(2, 3)
+			c.startHosts(2, 3)
+			time.Sleep(2 * recoveryBound)
+			c.checkError(c.requestGroup(4, 2, 2, 3, 4))
+			time.Sleep(recoveryBound)
+			c.commitCommand(4, 2, "first")
+			c.stopHosts(2, 3)
+			c.recoverSurvivors([]hostID{1}, 2, 3)
+			time.Sleep(2 * recoveryBound)
+			c.expectCommands(1, 1, "first")
+			c.startHosts(2, 3)
+			time.Sleep(recoveryBound)
+			c.waitForCommands(4, 2, "first")
+		})
+	})
+}
