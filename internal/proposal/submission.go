@@ -90,6 +90,9 @@ func (t *Tracker) abortAfterRemoval() {
 	}
 	t.proposals.filterWaiting(abort)
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	t.reads.waiters.Filter(func(item *indexWaiter) bool {
+		return item.request.Kind != request.KindRead || item.index <= t.raft.GetCommit() || abort(item.request)
+	})
 }
 
 // filterReadsAndOperations drops the calls, other than proposals, for which keep returns false.

@@ -20,7 +20,15 @@ func (r *Replica) retainRemovedFollower(f *follower) bool {
 	if f.forwarding.releaseAt == 0 {
 		f.forwarding.releaseAt = e.Now + removedHostCallTimeout.ToDuration(e.ElectionTimeout)
 	}
-	return f.match < f.forwarding.lastIndex && e.Now < f.forwarding.releaseAt
+	return (f.match < f.forwarding.lastIndex || r.mayAwaitEarlierTerms(f)) && e.Now < f.forwarding.releaseAt
+}
+
+// mayAwaitEarlierTerms reports whether f may have attempts of earlier terms, which this term's first entry resolves. A
+// snapshot would resolve none.
+func (r *Replica) mayAwaitEarlierTerms(f *follower) bool {
+	e, l := r.environment, r.leadership
+	return f.match < l.firstIndex && f.mode != modeSnapshot && !f.link.Down &&
+		e.Now-max(f.contactAt, l.startedAt) < responseTimeout.ToDuration(e.ElectionTimeout)
 }
 
 func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }
