@@ -7,6 +7,6 @@ succeeded, and balancing then moved the leadership. So did a transfer during a s
 
 **Fix.** The follower always sends the request. A call repeats it in each term, which also covers the step-down.
 
-**Cost.** One more message for each call. It is not acknowledged, so if a connection loses it, the leadership is not pinned.
+**Cost.** One more message for each call. Its loss was [another bug](bug-lost-transfer-request.md).
 
 **Tests.** `TestTransferToTheLeaderOnAFollowerPinsIt` and `TestTransferDuringAStepDownToTheSameHostPinsIt`.

@@ -20,6 +20,10 @@ type operation struct {
 	lastSequence uint64
 	// requestedTerm is the term whose leader was last asked for the transfer or the check. Housekeeping clears it.
 	requestedTerm uint64
+	// hasSeenOtherLeader says that a transfer has asked a leader other than its target, whose handover pins the target.
+	hasSeenOtherLeader bool
+	// Every read request of pinTerm from pinSequence on asks the leader to pin itself.
+	pinTerm, pinSequence uint64
 }
 
 func (t *Tracker) addOperation(call *request.Request) {
@@ -69,12 +73,7 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 			return true
 		}
 	case request.KindTransfer:
-		target := wire.HostID(call.Argument)
-		if leader != 0 && o.requestedTerm != term {
-			o.requestedTerm = term
-			t.raft.RequestTransfer(target)
-		}
-		if leader != target {
+		if t.advanceTransfer(o) {
 			return true
 		}
 	case request.KindCheckRedundancy:
@@ -107,6 +106,36 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 	t.host.PublishView(t.id)
 	call.Complete(position, nil, nil)
 	return false
+}
+
+// advanceTransfer reports whether o has yet to finish. If the target leads already, only an answer shows that it has
+// received the request.
+func (t *Tracker) advanceTransfer(o *operation) bool {
+	target, leader, term := wire.HostID(o.request.Argument), t.raft.GetLeader(), t.raft.GetTerm()
+	if leader == 0 {
+		return true
+	}
+	o.hasSeenOtherLeader = o.hasSeenOtherLeader || leader != target
+	isDue := o.requestedTerm != term
+	o.requestedTerm = term
+	if o.hasSeenOtherLeader || t.raft.IsLeader() {
+		if isDue {
+			t.raft.RequestTransfer(target)
+		}
+		return leader != target
+	}
+	if isDue {
+		id := t.newAttemptID()
+		if o.pinTerm != term {
+			o.pinTerm, o.pinSequence = term, id.Sequence
+		}
+		t.raft.RequestReadAndPin(id)
+	}
+	return t.reads.confirmedSequence < o.pinSequence
+}
+
+func (t *Tracker) isAwaitingPin() bool {
+	return slices.ContainsFunc(t.operations.GetItems(), func(o operation) bool { return o.pinTerm == t.raft.GetTerm() })
 }
 
 // FailSnapshotOperations ends the explicit snapshot calls with cause.

@@ -15,6 +15,8 @@ type reads struct {
 	// sequenceAtHousekeeping is the last attempt sequence at the previous housekeeping. A request up to it that is
 	// still unanswered is presumed lost.
 	sequenceAtHousekeeping uint64
+	// confirmedSequence is that of the latest request that was answered.
+	confirmedSequence uint64
 }
 
 // unconfirmedRead waits for a read index. The answer to any request that was sent after the read arrived serves it.
@@ -37,7 +39,11 @@ func (t *Tracker) dispatchReads() {
 		items[i].sequence = id.Sequence
 	}
 	t.reads.term = t.raft.GetTerm()
-	t.raft.RequestRead(id)
+	if t.isAwaitingPin() {
+		t.raft.RequestReadAndPin(id) // its answer may replace that of the operation's own request
+	} else {
+		t.raft.RequestRead(id)
+	}
 }
 
 // confirmReads makes the reads that the latest response serves wait for its index.
@@ -46,6 +52,7 @@ func (t *Tracker) confirmReads(isStatePartial bool) {
 	if response.ID.Boot != t.host.Environment.Boot {
 		return
 	}
+	t.reads.confirmedSequence = response.ID.Sequence
 	items := t.reads.unconfirmed.GetItems()
 	count := 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {

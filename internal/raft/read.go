@@ -35,6 +35,17 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 	}
 }
 
+// RequestReadAndPin is RequestRead on a follower, with a request to pin the leader. Both are in one frame, so the
+// answer to the read proves that the leader has received the other.
+func (r *Replica) RequestReadAndPin(id wire.AttemptID) {
+	link := r.following.leader
+	if len(link.Buffers[wire.LaneData]) > 0 {
+		r.environment.closeFrame(link, wire.LaneData, nil)
+	}
+	SendToLeader(r, wire.LaneData, wire.TransferRequest{Target: link.Host})
+	r.RequestRead(id)
+}
+
 func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 	if q := &r.leadership.reads; len(q.pending) < maxQueuedReads {
 		q.pending = append(q.pending, pendingRead{requester: requester, id: id, round: q.round + 1, exposed: q.exposed})
