@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -212,18 +213,47 @@ func (l *Log) extendSpare(spare *segmentFile, size int64) error {
 	return l.updateMetadata(nil)
 }
 
-// CheckDirectory fails if the next start would not find the log, as after a deletion of the directory or its content.
+// CheckDirectory fails if the next start would not find the log, as after a deletion of the directory or of one of its files.
 // Writes to the open files would still succeed, so they then fail too, until a later call succeeds.
 func (l *Log) CheckDirectory() error {
 	l.maintainMutex.Lock()
 	defer l.maintainMutex.Unlock()
 	_, err := l.directory.fs.Stat(l.directory.joinPath(l.marker.formatName())) // the only file that is never created again
+	if err == nil {
+		err = l.checkListedFiles()
+	}
 	if err != nil {
 		err = fmt.Errorf("check the data directory: %w", err)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.directoryErr = err
+	return err
+}
+
+// checkListedFiles fails if the metadata, or a segment file that it lists, is missing.
+func (l *Log) checkListedFiles() error {
+	l.mutex.Lock()
+	files := slices.Clone(l.files)
+	l.mutex.Unlock()
+	// The listing only saves calls of Stat. It may fail for lack of a descriptor, or miss a file that is being replaced.
+	listing, _ := l.directory.listFiles()
+	for _, file := range files {
+		if _, isPresent := slices.BinarySearch(listing.fileNumbers, file.number); isPresent {
+			continue
+		}
+		_, err := l.directory.fs.Stat(file.handle.path)
+		l.mutex.Lock()
+		isDiscarded := file.discarded // Write may have deleted it meanwhile
+		l.mutex.Unlock()
+		if err != nil && !isDiscarded {
+			return err
+		}
+	}
+	if listing.hasMetadata {
+		return nil
+	}
+	_, err := l.directory.fs.Stat(l.directory.joinPath(metadataName))
 	return err
 }
 
