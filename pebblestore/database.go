@@ -103,7 +103,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	if d.pebble, err = pebble.Open(path, settings); err != nil || settings.ReadOnly {
 		return err
 	}
-	if err := errors.Join(d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
+	if err := errors.Join(d.directory.storeOptionsChecksum(), d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
 		return errors.Join(err, d.Close())
 	}
 	d.reserve.refillFiles()

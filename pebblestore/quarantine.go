@@ -68,6 +68,9 @@ func (d directory) verifyOrQuarantine(settings *pebble.Options) (found inventory
 		defer func() { err = errors.Join(err, settings.Lock.Close()) }()
 	}
 	isMarked, err := d.hasEntry(quarantineMoving)
+	if err == nil && !settings.ReadOnly {
+		err = d.removeDamagedOptions()
+	}
 	if err != nil {
 		return found, err
 	}
