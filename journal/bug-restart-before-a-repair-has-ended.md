@@ -12,3 +12,6 @@
   may also have held another group's vote or truncation.
 - **Tests.** `TestRepairedRecordIsNoLossAfterAnImmediateRestart`, `TestCloseDoesNotHideDamageThatWasNotRepaired`.
   Expected to fail: `TestCrashDuringARepairKeepsTheEntriesOfOtherGroups`.
+- **Failed attempt.** To keep the other groups' entries after such a crash, a second replay joined a group's entries if they continued
+  across one missing frame in the same term. That passed the test above, but in one seed of `TestBitFlipIsHarmlessOrReported` it
+  recovered a log that had never existed. The rule relies on Raft's log matching, which the log does not require of its callers.
