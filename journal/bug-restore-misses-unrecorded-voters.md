@@ -19,3 +19,10 @@ Waiting for every host of the cluster was rejected: one host that is down would 
 missed if only hosts that were declared lost, or that run an earlier release, know of it.
 
 **Test.** `TestRestoreGroupFollowsTheVotersThatTheCatalogHasMissed`.
+
+## What remains
+
+`restore-group` and `recover` miss a change of which no reachable host knows. Two runs: (a) hosts 4 and 5 of a group are lost, and an
+unrelated host 6 is cut off; (b) they have first moved the group to host 6, behind that partition. Hosts 1 to 3 have the same bytes and
+packets in both. Only a wait for every host of the cluster is safe in (b), and it prevents the documented repair in (a).
+`TestRestoreGroupFindsAVoterOfWhichOnlyLostHostsKnow` and `TestRecoveryFindsAMoveOfWhichTheCatalogHasNotHeard` are expected to fail.

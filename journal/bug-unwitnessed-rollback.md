@@ -7,7 +7,9 @@ with their times. Hosts 2 and 3 then serve without the entry.
 
 **Why no fix exists.** Two runs: (a) hosts 1 and 3 crash at the time of the image; (b) this one. Hosts 2 and 3 have the same bytes, and receive the
 same packets. In (a) a majority must resume within 5 seconds, and in (b) it must wait for host 1. After an in-place restore only the inodes' change
-times differ, as they do after a `chown` or `chmod`, which must not cost a vote.
+times differ, as they do after a `chown` or `chmod`, which must not cost a vote. An experiment confirmed that: `cp -a backup/. data/`
+and a `chown -R` to the same owner both kept every inode number, birth time and modification time, and moved every change time, also
+the directory's.
 
 **What can be told apart** is fixed: [the two histories do not both serve once their hosts meet](bug-silent-log-conflict.md).
 
