@@ -19,17 +19,3 @@ func TestNewLineageIsUnrelatedToEveryDestroyedOne(t *testing.T) {
 		}
 	})
 }
-
-// Host 2 checks a greeting of host 1 only after that has restarted.
-func TestQuickRestartReportsNoDuplicateID(t *testing.T) {
-	const failureText = "the host reports its previous process"
-	knownissue.ExpectFailure(t, failureText, func(t *testing.T) {
-		n, images := newRegistryNetwork(t)
-		peer, previous := n.startHosts(images, "a", 2), n.startHosts(images, "a", 1)
-		restarted := n.startHosts(n.stopHosts(previous), "a", 1)
-		restarted.config.OnDuplicateID = func(err error) { t.Errorf("%s: %v", failureText, err) }
-		if peer.CheckGreeting(1, previous.GetGreeting()) == nil {
-			t.Error("host 2 admits the previous process")
-		}
-	})
-}

@@ -39,6 +39,8 @@ type Registry struct {
 	joinOnce            sync.Once
 	// reportedDuplicate is the last other process with this host's id that was passed to OnDuplicateID.
 	reportedDuplicate atomic.Uint64
+	// previousProcess is registryContent.Process as it was stored.
+	previousProcess uint64
 	// catalogState is that of this host's replica of the catalog, or nil.
 	catalogState atomic.Pointer[State]
 }
@@ -84,6 +86,8 @@ type registryContent struct {
 	RestoredGroups []report `json:"restored_groups,omitempty"`
 	// Address is the one that the last run announced.
 	Address string `json:"address,omitempty"`
+	// Process is RegistryConfig.Process of the last run.
+	Process uint64 `json:"process,omitempty"`
 	// FormerName is set from a rename until a peer has confirmed it. PeersHash is that of the last Peers that were not in doubt.
 	FormerName formerName `json:"former_name,omitzero"`
 	PeersHash  uint64     `json:"peers_hash,omitempty"`
@@ -172,6 +176,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	r := &Registry{
 		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]process{},
 	}
+	r.previousProcess, r.content.Process = content.Process, config.Process
 	r.compareAddresses()
 	return r, err
 }

@@ -92,8 +92,12 @@ func (r *Registry) isOwnProcess(p *process) bool {
 	return *p == process{ID: r.config.Process, Address: r.config.Address}
 }
 
-// reportOwnDuplicate tells the program that a peer has met newcomer, unless that is this process.
+// reportOwnDuplicate tells the program that a peer has met newcomer, unless that is this process or its predecessor,
+// whose last handshake the peer may check only after a restart.
 func (r *Registry) reportOwnDuplicate(newcomer *process) {
+	if r.previousProcess != 0 && *newcomer == (process{ID: r.previousProcess, Address: r.config.Address}) {
+		return
+	}
 	if !r.isOwnProcess(newcomer) && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(newcomer.ID) != newcomer.ID {
 		r.config.OnDuplicateID(describeDuplicate(r.config.Host, r.config.Address, newcomer.Address))
 	}
