@@ -63,6 +63,14 @@ func (h *Host) PinGroup(ctx context.Context, id GroupID) error {
 	return wrapError(h.placeGroup(ctx, id, pinGroup), "pin group %d", id)
 }
 
+// DeferPin is [Host.PinGroup] for a group of this host whose voters have just been changed while the catalog does not
+// answer. It returns once this host has stored the request, which the group's members pass on when the catalog is back.
+// isManaged says that the group is known to be managed until then; a host that has restarted meanwhile does not know.
+func (h *Host) DeferPin(ctx context.Context, id GroupID) (isManaged bool, err error) {
+	records, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.DeferPin(wire.GroupID(id)) })
+	return len(records) > 0, wrapError(err, "defer the pin of group %d", id)
+}
+
 func (h *Host) placeGroup(
 	ctx context.Context, id GroupID, begin func(*catalog.Agent, wire.GroupID) *catalog.Call,
 ) error {

@@ -90,6 +90,8 @@ type change struct {
 	address           string
 	shouldWait, force bool
 	timeout           time.Duration
+	// defersPins says that the action changes voters while the catalog does not answer.
+	defersPins bool
 }
 
 func parseChange(request *http.Request, action Action, extraNames ...string) (*change, error) {

@@ -32,6 +32,8 @@ type target struct {
 	id    termraft.GroupID
 	group *termraft.Group
 	err   error
+	// isPinDeferred says that the group is managed, and is pinned once the catalog answers.
+	isPinDeferred bool
 }
 
 func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeResult) error {
@@ -50,7 +52,12 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		return nil
 	}
 	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
-	changeTargets(targets, func(t *target) error { return h.changeGroup(ctx, c, t) })
+	changeTargets(targets, func(t *target) error { return h.changeAndDeferPin(ctx, c, t) })
+	for _, t := range targets {
+		if t.isPinDeferred {
+			result.Pinned = append(result.Pinned, t.id)
+		}
+	}
 	// "groups=all" selects every stopped replica for a deletion, since only the attempt shows whether it is removed.
 	targets = slices.DeleteFunc(targets, func(t *target) bool {
 		return c.isAllGroups && t.group == nil && errors.Is(t.err, errNotRemoved)

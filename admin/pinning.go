@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
 )
 
 var voterActions = []Action{ActionAddMember, ActionAddNonVoter, ActionRemoveMember, ActionReplaceMember}
 
-// unpinTimeout bounds the work after a failed change, whose own timeout may have passed.
+// unpinTimeout bounds the work after a change, whose own timeout may have passed.
 const unpinTimeout = 3 * time.Second
 
 // changePinnedGroups is changeGroups, but first pins the managed groups that a change of voters names. The cluster would
@@ -54,6 +55,25 @@ func (h *handler) changePinnedGroups(ctx context.Context, c *change, result *Cha
 	return reportStillPinned(unchanged, result, err)
 }
 
+// changeAndDeferPin is changeGroup, and then defers the pin of a group whose voters may have changed, if c asks for that.
+func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) error {
+	if !c.defersPins {
+		return h.changeGroup(ctx, c, t)
+	}
+	member, _ := diagnosis.FindMember(new(t.group.Status()), c.host)
+	err := h.changeGroup(ctx, c, t)
+	if member.Voter == (c.action == ActionAddMember) || err != nil && !errors.Is(err, termraft.ErrOutcomeUnknown) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
+	defer cancel()
+	var pinErr error
+	if t.isPinDeferred, pinErr = h.host.DeferPin(ctx, t.id); err == nil && pinErr != nil {
+		return fmt.Errorf("%w: the change is committed, but the cluster may undo it: %w", termraft.ErrOutcomeUnknown, pinErr)
+	}
+	return err
+}
+
 // reportStillPinned adds the groups whose placement could not be restored to result, or to changeErr if that is set.
 func reportStillPinned(unchanged []*target, result *ChangeResult, changeErr error) error {
 	for _, t := range unchanged {
@@ -69,9 +89,13 @@ func reportStillPinned(unchanged []*target, result *ChangeResult, changeErr erro
 	return changeErr
 }
 
-// listGroupsToPin returns nothing without the catalog: then nothing moves, and the change proceeds.
+// listGroupsToPin returns nothing without the catalog: it then sets c.defersPins, and the change proceeds.
 func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.GroupLocation, error) {
-	if !slices.Contains(voterActions, c.action) || !h.host.GetCatalogStatus().HasManagedReplicas {
+	if !slices.Contains(voterActions, c.action) {
+		return nil, nil
+	}
+	if status := h.host.GetCatalogStatus(); !status.HasManagedReplicas {
+		c.defersPins = status.Err != nil // after a restart, only the catalog can tell
 		return nil, nil
 	}
 	_, groupErr := h.findGroups(c.groups)
@@ -79,6 +103,7 @@ func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.Gr
 		return nil, nil // the change reports it
 	}
 	cluster, err := h.host.DescribeCluster(ctx)
+	c.defersPins = cluster.PartialReason != ""
 	managed := slices.DeleteFunc(c.selectLocations(cluster.Groups), func(location termraft.GroupLocation) bool {
 		return location.VoterCount == 0
 	})

@@ -12,8 +12,3 @@ address in the catalog is enough.
 **Cost.** One request for the cluster's description if a host lacks the address.
 
 **Tests.** `TestGroupThatOneHostHasChangedStaysPinnedIfAnotherFails`, `TestMemberIsAddedIfOnlyTheCatalogHasItsAddress`.
-
-**Still open.** Without the catalog, the change succeeds but pins nothing, and is undone later
-(`TestMemberThatIsAddedWithoutTheCatalogStaysAVoter`). A refusal would break the rule that membership changes need no catalog, so
-the pin would have to be stored and sent later. That was not tried. Every member would have to store it, and withhold its
-report until the pin has committed, because the catalog records a removal on the first report and never withdraws a move.

@@ -85,6 +85,7 @@ type Agent struct {
 	recovery                 recovery
 	restoreComparison        restoreComparison
 	calls                    []*Call
+	pinReviewAt              time.Duration
 	clusterErrText           string
 }
 
@@ -147,6 +148,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.advanceFounder()
 		a.advanceRecovery()
 		a.reviewReplicas()
+		a.maintainDeferredPins()
 		a.maintainCondition()
 		a.lookUpRemovedReplicas()
 		a.resolveMemberAddresses()

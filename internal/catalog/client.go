@@ -99,6 +99,9 @@ func (a *Agent) buildExchange() *exchange {
 	a.addCalls(e)
 	if c.version != 0 { // the first answer says what the catalog lacks
 		a.addReplicas(e)
+		for _, r := range e.replicas {
+			e.request.Command.Actions = append(e.request.Command.Actions, a.listPinActions(r)...)
+		}
 		restored := a.listRestoredReports()
 		e.request.Command.Reports = append(e.request.Command.Reports, restored...)
 		e.restoredReportCount = len(restored)

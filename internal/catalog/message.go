@@ -43,12 +43,13 @@ type message struct {
 	Survey       *surveyRequest `json:"survey,omitempty"`
 	SurveyAnswer *surveyAnswer  `json:"survey_answer,omitempty"`
 	// IsNotice says that the catalog has news for the recipient.
-	IsNotice      bool            `json:"notice,omitempty"`
-	IsInitRequest bool            `json:"init,omitempty"`
-	InitStatus    *initStatus     `json:"init_status,omitempty"`
-	Rebuild       *rebuildRequest `json:"rebuild,omitempty"`
-	Destroy       *destroyRequest `json:"destroy,omitempty"`
-	Moves         []RecordedMove  `json:"moves,omitempty"`
+	IsNotice      bool                         `json:"notice,omitempty"`
+	IsInitRequest bool                         `json:"init,omitempty"`
+	InitStatus    *initStatus                  `json:"init_status,omitempty"`
+	Rebuild       *rebuildRequest              `json:"rebuild,omitempty"`
+	Destroy       *destroyRequest              `json:"destroy,omitempty"`
+	Moves         []RecordedMove               `json:"moves,omitempty"`
+	Pins          map[wire.GroupID]deferredPin `json:"pins,omitempty"`
 }
 
 func (a *Agent) send(host wire.HostID, m *message) {
@@ -188,6 +189,8 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 		a.initialization.receivedStatus = m.InitStatus
 	case m.Rebuild != nil:
 		a.handleRebuildRequest(from, m.Rebuild)
+	case m.Pins != nil:
+		a.storeDeferredPins(m.Pins)
 	case m.Destroy != nil:
 		a.handleDestroyRequest(m.Destroy)
 	case m.Moves != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:

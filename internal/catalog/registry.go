@@ -118,6 +118,8 @@ type registryContent struct {
 	FormerVoters map[wire.GroupID]formerVoters `json:"former_voters,omitempty"`
 	// ConflictingRestores holds the lineages of the replicas of which another voter was restored from a different backup.
 	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
+	// DeferredPins holds the pins that the catalog has yet to record.
+	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

@@ -1,26 +1,74 @@
 package termraft_test
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
+// runWithoutCatalog runs test while the catalog has no majority, and manages group 1 on hosts 7 to 9.
+func runWithoutCatalog(t *testing.T, test func(c *directoryCluster)) {
+	runManagedDeployment(t, 9, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: 3}))
+		time.Sleep(recoveryBound)
+		c.stopHosts(1, 2, 3)
+		test(c)
+	})
+}
+
+func (c *directoryCluster) changeMemberOnHost7(action string, host hostID) {
+	c.Helper()
+	path := fmt.Sprintf("/api/%s?groups=1&host=%d&wait=true&timeout=10s", action, host)
+	expectEqual(c.T, "status", sendAdminRequest(c.hosts[7], http.MethodPost, path).Code, http.StatusOK)
+	time.Sleep(2 * electionTimeout)
+}
+
+func (c *directoryCluster) expectSettledVoters(voterCount int, voters ...hostID) {
+	c.Helper()
+	time.Sleep(4 * recoveryBound)
+	location := c.describeCluster(1).Groups[0]
+	expectTrue(c.T, location.VoterCount == voterCount && slices.Equal(location.Voters, voters),
+		"the group is %+v, expected VoterCount %d and the voters %v", location, voterCount, voters)
+}
+
 func TestMemberThatIsAddedWithoutTheCatalogStaysAVoter(t *testing.T) {
-	const failureText = "the cluster has undone a change that succeeded"
-	knownissue.ExpectFailure(t, failureText, func(t *testing.T) {
-		runManagedDeployment(t, 9, func(c *directoryCluster) {
-			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: 3}))
-			time.Sleep(recoveryBound)
-			c.stopHosts(1, 2, 3)
-			response := sendAdminRequest(c.hosts[7], http.MethodPost, "/api/add-member?groups=1&host=6&wait=true&timeout=10s")
+	type variant struct{ restartedBefore, restartedAfter []hostID }
+	runVariants(t, map[string]variant{
+		"no restart": {}, "restart before": {restartedBefore: listHosts(6, 9)}, "restart after": {restartedAfter: listHosts(6, 9)},
+	}, func(t *testing.T, v variant) {
+		runWithoutCatalog(t, func(c *directoryCluster) {
+			c.restartHosts(v.restartedBefore...)
+			time.Sleep(time.Duration(len(v.restartedBefore)) * electionTimeout)
+			c.changeMemberOnHost7("add-member", 6)
+			c.restartHosts(v.restartedAfter...)
 			c.startHosts(1, 2, 3)
-			time.Sleep(4 * recoveryBound)
-			voters := c.describeCluster(1).Groups[0].Voters
-			expectTrue(c.T, response.Code != http.StatusOK || len(voters) == 4, "%s: the voters are %v", failureText, voters)
+			c.expectSettledVoters(0, 6, 7, 8, 9)
 		})
+	})
+}
+
+func TestMemberThatIsRemovedWithoutTheCatalogIsNotReplaced(t *testing.T) {
+	runVariants(t, map[string]hostID{"the caller": 7, "another host": 8}, func(t *testing.T, removed hostID) {
+		runWithoutCatalog(t, func(c *directoryCluster) {
+			c.changeMemberOnHost7("remove-member", removed)
+			c.startHosts(1, 2, 3)
+			c.expectSettledVoters(0, 7+8-removed, 9)
+		})
+	})
+}
+
+func TestDeferredPinNeedsNoOriginAndUndoesNoLaterPlacement(t *testing.T) {
+	runWithoutCatalog(t, func(c *directoryCluster) {
+		c.changeMemberOnHost7("add-member", 6)
+		c.stopHosts(7)
+		c.startHosts(1, 2, 3)
+		c.expectSettledVoters(0, 6, 7, 8, 9)
+		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+		c.startHosts(7)
+		c.expectSettledVoters(4, 6, 7, 8, 9)
 	})
 }

@@ -1,0 +1,105 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The placement job undoes a change of a managed group's voters as soon as any member reports it. So every member stores
+// a pin that the catalog could not record, and sends it in the same command as its report.
+
+// deferredPin asks to pin the group with Lineage, whose membership has changed at Index.
+type deferredPin struct {
+	Lineage uint64 `json:"lineage"`
+	Index   uint64 `json:"index"`
+	// Origin is the host on which the pin was requested, and Since the last version of the catalog that it had seen, or zero.
+	Origin wire.HostID `json:"origin"`
+	Since  uint64      `json:"since,omitempty"`
+}
+
+// DeferPin begins a call that ends once the pin of a stored group is durable on this host. It returns the group's record
+// if that is known to be managed.
+func (a *Agent) DeferPin(id wire.GroupID) *Call {
+	r := a.replicas.byID[id]
+	if r == nil || r.summary.Latest == nil {
+		return a.startLocalCall(func(call *Call) { call.finish(ErrGroupNotFound) })
+	}
+	pin := deferredPin{Lineage: r.summary.Latest.Lineage, Index: r.summary.Latest.Position.Index, Origin: a.self, Since: a.client.version}
+	if r.summary.Group != nil { // the summary may lag
+		pin.Index = max(pin.Index, r.summary.Group.GetView().Membership.Position.Index)
+	}
+	a.pinReviewAt = min(a.pinReviewAt, a.now+burstDelay.ToDuration(a.config.ElectionTimeout))
+	call := a.WaitUntilStored(a.putDeferredPin(id, pin))
+	if r.record != nil && a.isPinNeeded(pin, r.record) {
+		call.Groups = []*GroupRecord{r.record}
+	}
+	return call
+}
+
+func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) (revision uint64) {
+	return a.registry.update(func(content *registryContent) {
+		if content.DeferredPins == nil {
+			content.DeferredPins = map[wire.GroupID]deferredPin{}
+		}
+		content.DeferredPins[id] = pin
+	})
+}
+
+// storeDeferredPins takes the pins of another member.
+func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
+	for id, pin := range pins {
+		if known := a.stored.DeferredPins[id]; known.Lineage != pin.Lineage || known.Index < pin.Index {
+			a.putDeferredPin(id, pin)
+		}
+	}
+}
+
+// isPinNeeded reports whether record is managed, and no later request has set its placement. Once the catalog has the
+// change, only the origin persists: the report may have come from a member without the pin.
+func (a *Agent) isPinNeeded(pin deferredPin, record *GroupRecord) bool {
+	return record.Lineage == pin.Lineage && record.VoterCount > 0 && (pin.Since == 0 || record.PlacementVersion <= pin.Since) &&
+		(pin.Origin == a.self || record.Index < pin.Index)
+}
+
+// listPinActions returns the action that records the deferred pin of r, if there is one.
+func (a *Agent) listPinActions(r *replica) []action {
+	pin, exists := a.stored.DeferredPins[r.id]
+	if !exists || r.record == nil || !a.isPinNeeded(pin, r.record) {
+		return nil
+	}
+	place := r.record.buildAction(actionPlace)
+	place.Since = r.record.PlacementVersion
+	return []action{*place}
+}
+
+// maintainDeferredPins drops the pins that are settled, and repeats the others once in each election timeout.
+func (a *Agent) maintainDeferredPins() {
+	if len(a.stored.DeferredPins) == 0 || !a.isDue(a.pinReviewAt) {
+		return
+	}
+	a.pinReviewAt = a.scheduleStep(a.config.ElectionTimeout)
+	messages := map[wire.HostID]*message{}
+	for _, id := range slices.Sorted(maps.Keys(a.stored.DeferredPins)) {
+		pin, r := a.stored.DeferredPins[id], a.ensureReplica(id)
+		isUnrecorded := r.record == nil && r.recordAt != 0 && a.canEnroll()
+		if isUnrecorded || r.record != nil && !a.isPinNeeded(pin, r.record) {
+			a.registry.update(func(content *registryContent) { delete(content.DeferredPins, id) })
+			continue
+		}
+		a.queueReplica(r)
+		if pin.Origin != a.self || r.summary.Latest == nil {
+			continue
+		}
+		// A host that the change has removed reports it too.
+		for _, host := range append(cmp.Or(r.record, &absentRecord).ListHosts(), r.summary.Latest.ListHosts()...) {
+			if messages[host] == nil {
+				messages[host] = &message{Pins: map[wire.GroupID]deferredPin{}}
+			}
+			messages[host].Pins[id] = pin
+		}
+	}
+	a.sendToHosts(messages)
+}
