@@ -48,7 +48,8 @@ type sequencer struct {
 	// waiting holds the active calls that have no sequence number, in order of arrival.
 	waiting []*call
 	// unresolved holds the sessions in which a call has ended as Unknown. An attempt of it may still be on its way, and
-	// would undo later commands. So such a session is unregistered once it is idle, before another command is sent.
+	// would undo later commands. So no call gets a sequence number until all of them are unregistered. That waits until
+	// the session is idle, because it would make the outcomes of its other calls Unknown too.
 	unresolved []*session
 }
 
@@ -61,7 +62,7 @@ func (s *sequencer) findObsoleteSession() *session {
 }
 
 func (s *sequencer) canDispatch() bool {
-	return s.current.hasFreeSequence() && s.findObsoleteSession() == nil
+	return s.current.hasFreeSequence() && len(s.unresolved) == 0
 }
 
 // popWaiting removes the first waiting call.
@@ -117,10 +118,6 @@ func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
 	}
 	call.session.releaseSequence(call.sequence)
 	c.dispatchWaitingCalls(call.route)
-	// The call may have been the repetition of an unresolved one, and the client's last.
-	if outcome == termraft.Committed && s.findObsoleteSession() != nil && c.ctx.Err() == nil {
-		c.registerSession(call.route, time.Now())
-	}
 }
 
 // registerSession starts a registration for the waiting calls of route, unless its session has the largest window.
@@ -131,7 +128,7 @@ func (c *Client) registerSession(route *route, now time.Time) {
 	if s.current != nil && obsolete == nil {
 		previousWindow = len(s.current.isReleased)
 	}
-	if s.isRegistering || previousWindow == c.config.MaxSessionWindow {
+	if s.isRegistering || previousWindow == c.config.MaxSessionWindow || obsolete == nil && len(s.unresolved) > 0 {
 		return
 	}
 	s.isRegistering = true

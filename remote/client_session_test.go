@@ -139,3 +139,34 @@ func TestRequestWithoutASessionEndsAsNotLeader(t *testing.T) {
 		})
 	}
 }
+
+// proposeUntilUnknown ends the test unless command is still in flight after timeout.
+func proposeUntilUnknown(t *testing.T, client *Client, command string, timeout time.Duration) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	if reply, _ := client.Propose(ctx, testGroup, []byte(command)); reply.Outcome != termraft.Unknown {
+		t.Fatalf("%+v, expected Unknown", reply)
+	}
+}
+
+func TestUnknownCommandIsNotAppliedAfterALaterOneOfABusySession(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		c.SetLeader(testGroup, 1)
+		client := c.newClient(ClientConfig{}, 1)
+		proposeConcurrently(t, client, 100)
+		c.network.Cut(clientAddress, getServerAddress(1))
+		// A large request fails over later than a small one, so it keeps the session busy.
+		responses := make(chan Response, 1)
+		client.Send(Request{Group: testGroup, Data: make([]byte, MaxRequestBytes/2)}, func(r Response) { responses <- r })
+		proposeUntilUnknown(t, client, "unknown", time.Millisecond)
+		proposeCommand(t, client, "later")
+		c.network.HealAll()
+		require.NoError(t, (<-responses).Err)
+		time.Sleep(time.Second)
+		if commands := c.getCommands(); slices.Index(commands, "unknown") > slices.Index(commands, "later") {
+			t.Error("the command that ended as Unknown was applied after a later command")
+		}
+	})
+}
