@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -51,6 +52,28 @@ type sequencer struct {
 	// would undo later commands. So no call gets a sequence number until all of them are unregistered. That waits until
 	// the session is idle, because it would make the outcomes of its other calls Unknown too.
 	unresolved []*session
+	// windowLimit is the largest window that the client may request without having used as many sequence numbers in
+	// its current session. Zero stands for DefaultMaxSessionWindow. An eviction lowers it.
+	windowLimit int
+}
+
+// selectWindow returns the window of the next session, or that of the current one if it may not grow yet.
+//
+// A registration can evict sessions whose commands are in flight. Beyond windowLimit, each slot therefore needs a
+// finished call, which keeps the refused attempts in proportion to the finished ones.
+func (s *sequencer) selectWindow(maxWindow int) int {
+	limit := min(cmp.Or(s.windowLimit, DefaultMaxSessionWindow), maxWindow)
+	window := min(windowGrowthFactor*max(len(s.waiting), 1), limit)
+	if s.current == nil {
+		return window
+	}
+	currentWindow := len(s.current.isReleased)
+	grownWindow := min(windowGrowthFactor*currentWindow, maxWindow)
+	// Each growth abandons a session, so the replacement of an unresolved one keeps its window.
+	if len(s.unresolved) > 0 || grownWindow > limit && uint64(grownWindow) >= s.current.oldestSequence {
+		return currentWindow
+	}
+	return max(window, grownWindow)
 }
 
 // findObsoleteSession returns a session that must be unregistered now, or nil.
@@ -120,19 +143,16 @@ func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
 	c.dispatchWaitingCalls(call.route)
 }
 
-// registerSession starts a registration for the waiting calls of route, unless its session has the largest window.
-// The registration also unregisters an obsolete session.
+// registerSession starts a registration for the waiting calls of route, if that gives them a larger window or
+// unregisters an obsolete session.
 func (c *Client) registerSession(route *route, now time.Time) {
 	s := &route.sequencer
-	previousWindow, obsolete := 0, s.findObsoleteSession()
-	if s.current != nil && obsolete == nil {
-		previousWindow = len(s.current.isReleased)
-	}
-	if s.isRegistering || previousWindow == c.config.MaxSessionWindow || obsolete == nil && len(s.unresolved) > 0 {
+	window, obsolete := s.selectWindow(c.config.MaxSessionWindow), s.findObsoleteSession()
+	isGrowing := len(s.unresolved) == 0 && (s.current == nil || window > len(s.current.isReleased))
+	if s.isRegistering || obsolete == nil && !isGrowing {
 		return
 	}
 	s.isRegistering = true
-	window := min(windowGrowthFactor*max(previousWindow, len(s.waiting), 1), c.config.MaxSessionWindow)
 	startedAt := now
 	if len(s.waiting) > 0 {
 		startedAt = s.waiting[0].startedAt
@@ -180,6 +200,7 @@ func (c *Client) handleEviction(call *call, now time.Time) bool {
 		return false
 	}
 	if s := &call.route.sequencer; s.current == call.session {
+		s.windowLimit = min(max(len(s.current.isReleased)/windowGrowthFactor, windowGrowthFactor), DefaultMaxSessionWindow)
 		s.current = nil
 		c.dispatchWaitingCalls(call.route)
 	}

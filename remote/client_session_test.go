@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -102,18 +104,21 @@ func TestSessionWindowFollowsTheDemand(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{})
 		c.delayDisks()
 		client := c.newClient(ClientConfig{}, 1)
-		for _, step := range []struct{ concurrency, expectedWindow int }{
-			{1, windowGrowthFactor}, {windowGrowthFactor, windowGrowthFactor}, {1000, DefaultMaxSessionWindow},
-		} {
-			proposeConcurrently(t, client, step.concurrency)
-			client.mutex.Lock()
-			window := int(client.routes[testGroup].sequencer.current.getWindow())
-			client.mutex.Unlock()
-			if window != step.expectedWindow {
-				t.Errorf("%d concurrent requests gave the window %d, expected %d", step.concurrency, window, step.expectedWindow)
-			}
-		}
+		checkSessionWindow(t, client, 1, windowGrowthFactor)
+		checkSessionWindow(t, client, windowGrowthFactor, windowGrowthFactor)
+		checkSessionWindow(t, client, 1000, DefaultMaxSessionWindow)
 	})
+}
+
+// checkSessionWindow proposes concurrency commands at once, and checks the window of the session afterwards.
+func checkSessionWindow(t *testing.T, client *Client, concurrency, expectedWindow int) {
+	t.Helper()
+	proposeConcurrently(t, client, concurrency)
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if window := int(client.routes[testGroup].sequencer.current.getWindow()); window != expectedWindow {
+		t.Errorf("%d concurrent requests gave the window %d, expected %d", concurrency, window, expectedWindow)
+	}
 }
 
 func TestRequestWithoutASessionEndsAsNotLeader(t *testing.T) {
@@ -168,5 +173,66 @@ func TestUnknownCommandIsNotAppliedAfterALaterOneOfABusySession(t *testing.T) {
 		if commands := c.getCommands(); slices.Index(commands, "unknown") > slices.Index(commands, "later") {
 			t.Error("the command that ended as Unknown was applied after a later command")
 		}
+	})
+}
+
+func TestUnknownCallsAbandonNoSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 5
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
+		var registrationCount atomic.Int64
+		c.options.AuthorizeRequest = func(_ *Caller, request Request) error {
+			if request.Operation == OperationRegisterSession {
+				registrationCount.Add(1)
+			}
+			return nil
+		}
+		c.restartServer(1)
+		c.delayDisks()
+		client := c.newClient(ClientConfig{}, 1)
+		proposeConcurrently(t, client, 100)
+		registrationCount.Store(0)
+		for range roundCount {
+			proposeUntilUnknown(t, client, "unknown", time.Millisecond)
+			proposeConcurrently(t, client, 100)
+		}
+		// Only the registration that follows an Unknown also unregisters a session.
+		if count := registrationCount.Load(); count != roundCount {
+			t.Errorf("the client has registered %d sessions, expected %d", count, roundCount)
+		}
+	})
+}
+
+func TestBurstsOfManyClientsDoNotKeepEvictingEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, burstSize = 64, 600
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
+		c.delayDisks()
+		var evictedCount atomic.Int64
+		var bursts sync.WaitGroup
+		for range clientCount {
+			client := c.newClient(ClientConfig{MaxSessionWindow: termraft.MaxClientWindow, ObserveAttempt: func(a Attempt) {
+				if errors.Is(a.Err, termraft.ErrClientEvicted) {
+					evictedCount.Add(1)
+				}
+			}}, 1)
+			bursts.Go(func() { proposeConcurrently(t, client, burstSize) })
+		}
+		bursts.Wait()
+		if count := evictedCount.Load(); count > 0 {
+			t.Errorf("%d attempts met an eviction, expected none: the group has a slot for every request", count)
+		}
+	})
+}
+
+func TestSessionWindowShrinksAfterAnEvictionAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
+		c.delayDisks()
+		client := c.newClient(ClientConfig{}, 1)
+		proposeConcurrently(t, client, 100)
+		c.evictSessions()
+		checkSessionWindow(t, client, 100, DefaultMaxSessionWindow/windowGrowthFactor)
+		checkSessionWindow(t, client, 1000, DefaultMaxSessionWindow)
 	})
 }
