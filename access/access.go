@@ -101,12 +101,28 @@ func Protect(next http.Handler) http.Handler { return ProtectWith(CheckRequest, 
 // ProtectWith answers 403 to the requests for which authorize returns an error, and passes the others to next.
 func ProtectWith(authorize func(*http.Request) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request = restoreTLSState(writer, request)
 		if err := authorize(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(writer, request)
 	})
+}
+
+// restoreTLSState sets the TLS field of a copy of request if a wrapper has hidden the TLS connection from net/http. A
+// caller with a certificate would otherwise count as a local one without.
+func restoreTLSState(writer http.ResponseWriter, request *http.Request) *http.Request {
+	if request.TLS != nil {
+		return request
+	}
+	tlsConn, _ := listen.FindTLS(listen.FindHTTPConn(writer))
+	if tlsConn == nil {
+		return request
+	}
+	restored := *request
+	restored.TLS = new(tlsConn.ConnectionState())
+	return &restored
 }
 
 func checkRemoteAddress(remoteAddress string) error {

@@ -13,8 +13,15 @@
 - **Attempts:** Refusing every wrapper would have broken plaintext listeners behind `netutil.LimitListener`. The first
   version also refused `net.Pipe`.
 
+## An application's own `http.Server`
+
+Without `LimitHTTPListener` outside the wrapper, handlers get requests whose `TLS` is nil. `access.ProtectWith` now takes the
+connection from the `http.ResponseWriter` and restores that field. `TestWrappedHTTPListenerWithoutLimitHidesNoCertificate` shows it.
+The cost is a dependency on two unexported fields of `net/http`, which that test guards. `Hijack` would end the request, and
+`ConnContext` belongs to the application.
+
 ## What remains
 
-An application's own `http.Server` on a wrapped TLS listener, without `LimitHTTPListener` outside it, gives its handlers
-requests whose `TLS` is nil, and no access to the connection. That request equals one from a plaintext listener on
-loopback, which must be accepted. `TestWrappedHTTPListenerWithoutLimitHidesNoCertificate` is expected to fail.
+A wrapper that keeps its connection in a private field, or middleware whose `http.ResponseWriter` has no `Unwrap`, still hides the
+certificate from an HTTP handler. Refusing those would break plaintext servers on loopback that use them.
+`TestHTTPConnectionInAPrivateFieldHidesNoCertificate` is expected to fail.

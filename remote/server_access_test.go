@@ -157,11 +157,16 @@ func TestWrappedHTTPListenerHidesNoCertificate(t *testing.T) {
 	})
 }
 
-// net/http gives a handler neither the connection nor any sign that it carries TLS.
 func TestWrappedHTTPListenerWithoutLimitHidesNoCertificate(t *testing.T) {
+	wrap := func(listener net.Listener) net.Listener { return wrappingListener{listener, embedConn} }
+	checkHTTPRole(t, certs.RoleWorker, http.StatusNotFound, wrap)
+	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, wrap)
+}
+
+func TestHTTPConnectionInAPrivateFieldHidesNoCertificate(t *testing.T) {
 	knownissue.ExpectFailure(t, "role monitor has status 404, expected 403", func(t *testing.T) {
 		checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, func(listener net.Listener) net.Listener {
-			return wrappingListener{listener, embedConn}
+			return wrappingListener{listener, hideConn}
 		})
 	})
 }
