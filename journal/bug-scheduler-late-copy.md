@@ -19,7 +19,7 @@
 ## What remains
 
 HTTP requests and clients of earlier releases carry no request id. Take two runs in which worker `w` registers and expires.
-In the first, a `PUT` of `w` that its sender had given up on now leaves a paused host's socket buffer or a proxy. In the
+In the first, a `PUT` of `w` that its sender had given up on now leaves a proxy, on a connection that is [still open](bug-http-request-of-closed-connection.md). In the
 second, `w` restarts and sends the same `PUT`. The host reads the same bytes in the same state, and must ignore the first
 and apply the second. Only a request id, and so a new API, can separate them.
 - **Regression:** An invalid command also waited for its session's commit. On a busy machine that outlasted the `RetryTimeout` of

@@ -126,7 +126,13 @@ func (c *httpCall) finishTask() error {
 	return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
 }
 
+var errClientDisconnected = errors.New("the client has closed its side of the connection")
+
 func (c *httpCall) proposeCommand(command []byte) error {
+	// The request may have waited in the socket of a paused host, while its sender repeated it on another.
+	if listen.IsHTTPClientDisconnected(c.writer) {
+		return errClientDisconnected
+	}
 	result, err := c.shard.Group.Propose(c.request.Context(), command)
 	c.outcome = outcomeNames[result.Outcome]
 	if err != nil {

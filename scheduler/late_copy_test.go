@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -27,6 +29,7 @@ type lateCopyFixture struct {
 	network   *memnet.Network
 	state     *StateMachine
 	client    *Client
+	handler   http.Handler
 	dialCount atomic.Int64
 }
 
@@ -38,6 +41,7 @@ func newLateCopyFixture(t *testing.T) *lateCopyFixture {
 	service, err := NewService(f.GetHost(1), Options{})
 	checkError(t, err)
 	service.shards[testGroup] = &Shard{Group: f.GetGroup(1, testGroup), State: f.state}
+	f.handler = service.NewHTTPHandler()
 	listener, err := f.network.Listen(memoryServerAddress)
 	checkError(t, err)
 	server := service.NewServer(ServerOptions{Authorize: access.AllowConnection})
@@ -160,5 +164,30 @@ func TestLateCopyHasNoEffectAfterARepetitionBesideAnotherCommand(t *testing.T) {
 		checkError(t, f.client.RegisterWorker(t.Context(), testGroup, "w", 1))
 		time.Sleep(DefaultLeaseDuration)
 		f.expectWorkerStaysExpired()
+	})
+}
+
+// A proxy can deliver a request on a connection that stays open after the sender has given up.
+func TestLateHTTPRequestOnAnOpenConnectionRegistersNoExpiredWorker(t *testing.T) {
+	knownissue.ExpectFailure(t, "the expired worker is registered again", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const httpAddress = "server:7101"
+			f := newLateCopyFixture(t)
+			listener, err := f.network.Listen(httpAddress)
+			checkError(t, err)
+			server := &http.Server{Handler: f.handler, ReadHeaderTimeout: time.Hour}
+			go func() { _ = server.Serve(listener) }()
+			defer func() { _ = server.Close() }()
+			conn, err := f.network.Dial(t.Context(), "proxy", httpAddress)
+			checkError(t, err)
+			defer func() { _ = conn.Close() }()
+			f.network.Cut("proxy", httpAddress)
+			_, err = fmt.Fprint(conn, "PUT /v1/groups/1/workers/w HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			checkError(t, err)
+			if response := callHandler(f.handler, http.MethodPut, "1/workers/w", nil); response.Code != http.StatusOK {
+				t.Fatalf("the repetition has status %d, expected 200", response.Code)
+			}
+			f.expectWorkerStaysExpired()
+		})
 	})
 }

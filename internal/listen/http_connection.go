@@ -32,3 +32,14 @@ func FindHTTPConn(writer http.ResponseWriter) net.Conn {
 	}
 	return *(*net.Conn)(value.Addr().UnsafePointer())
 }
+
+// IsHTTPClientDisconnected reports whether the kernel knows that the client of writer has closed its side of the
+// connection. The context of the request shows that only after a concurrent read, which a handler can precede.
+func IsHTTPClientDisconnected(writer http.ResponseWriter) bool {
+	conn := FindHTTPConn(writer)
+	if tlsConn, _ := FindTLS(conn); tlsConn != nil {
+		conn = tlsConn.NetConn()
+	}
+	socket := GetSocket(conn)
+	return socket != nil && isClosedByPeer(socket)
+}
