@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -234,5 +235,19 @@ func TestSessionWindowShrinksAfterAnEvictionAndRecovers(t *testing.T) {
 		c.evictSessions()
 		checkSessionWindow(t, client, 100, DefaultMaxSessionWindow/windowGrowthFactor)
 		checkSessionWindow(t, client, 1000, DefaultMaxSessionWindow)
+	})
+}
+
+func TestCallInAnEvictedSessionFailsOverFromAStalledHost(t *testing.T) {
+	knownissue.ExpectFailure(t, "or was evicted", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t, termrafttest.Config[*commandList]{})
+			c.SetLeader(testGroup, 1)
+			client := c.newClient(ClientConfig{}, 1)
+			proposeCommand(t, client, "first")
+			c.evictSessions()
+			c.network.Cut(clientAddress, getServerAddress(1))
+			proposeCommand(t, client, "second")
+		})
 	})
 }

@@ -1,0 +1,10 @@
+# A call in an evicted session cannot leave a stalled host (open)
+
+- **Found by:** the model that gave the scheduler's commands sessions.
+- **Symptom:** The first attempt gets no reply, the second meets the eviction, and the call ends as `Unknown`.
+- **Cause:** Take two runs. In one, the session is evicted and then the first attempt is lost. In the other, that attempt is applied, its
+  reply is lost, and then the session is evicted. The client sees the same replies, and the session tables are equal. Sending the
+  command in a new session is right in the first run and applies it twice in the second, which `TestRetryAfterAnEvictionIsUnknown` forbids.
+- **Not done:** Confirming the session before each call doubles its commits, and the eviction can still follow that. Keeping the highest
+  sequence number of evicted sessions changes the replicated state and its snapshots, and needs a bound of its own.
+- **Test:** `TestCallInAnEvictedSessionFailsOverFromAStalledHost` is expected to fail.
