@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,6 +30,9 @@ func (a *Agent) describeIsolation() error {
 		return describeDeclaredLoss(a.self)
 	}
 	if a.isInitialized() {
+		if a.client.failureCount > 0 && a.registry.IsAddressUnconfirmed() {
+			return cmp.Or(a.describeRefusal(), errAddressUnconfirmed)
+		}
 		if a.client.failureCount > 0 {
 			return a.describeRefusal()
 		}

@@ -132,6 +132,8 @@ type peerRecord struct {
 	IsRemoved         bool   `json:"removed,omitempty"`
 	// IsOverrideCopied says that Override was set before the host became a copy.
 	IsOverrideCopied bool `json:"override_copied,omitempty"`
+	// IsOverrideUnconfirmed says that Override was set while the host's address was unconfirmed, so it may lead to a copy.
+	IsOverrideUnconfirmed bool `json:"override_unconfirmed,omitempty"`
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`

@@ -99,6 +99,7 @@ func (r *Registry) SetAddress(host wire.HostID, address string) uint64 {
 		peer.Override = address
 		peer.OverriddenAddress = r.config.Peers[host]
 		peer.IsOverrideCopied = false
+		peer.IsOverrideUnconfirmed = r.isAddressUnconfirmed
 		peer.IsRemoved = address == ""
 	})
 	return revision

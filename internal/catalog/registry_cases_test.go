@@ -49,7 +49,47 @@ func renameSeeds(n *registryNetwork, images imageSet, hasAlias bool) (last *regi
 	return last
 }
 
+// startWithoutSeeds starts hosts 4 and 5 at their addresses, with Peers at which no host answers.
+func startWithoutSeeds(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+	return n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB}),
+		n.startHost(5, images[5], startOptions{address: "a5", peers: seedsAtB})
+}
+
+// restartWithOverrides starts hosts 4 and 5 with peers. They listen at b4 and b5, announce a4 and a5, and get each other's
+// listener by SetAddress. It then restarts them with seedsAtB.
+func restartWithOverrides(peers map[wire.HostID]string) func(*registryNetwork, imageSet) (subject, member *registryProcess) {
+	return func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+		n.startHost(4, images[4], startOptions{address: "b4", advertised: "a4", peers: peers}).SetAddress(5, "b5")
+		n.startHost(5, images[5], startOptions{address: "b5", advertised: "a5", peers: peers}).SetAddress(4, "b4")
+		images = n.stopHosts()
+		return n.startHost(4, images[4], startOptions{address: "b4", advertised: "a4", peers: seedsAtB}),
+			n.startHost(5, images[5], startOptions{address: "b5", advertised: "a5", peers: seedsAtB})
+	}
+}
+
 var moveCases = []addressCase{
+	{"the seeds change and are down", "a probe reaches it at its stored address", outcomeKeepsIDs, startWithoutSeeds},
+	{"the seeds have aliases and are down after an upgrade", "a probe reaches it at its stored address", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			subject, member = startWithoutSeeds(n, images)
+			subject.content.PeersHash, member.content.PeersHash = 0, 0 // earlier releases store none
+			return startWithoutSeeds(n, n.stopHosts())
+		}},
+	{"the seeds change and are down, and the hosts have private routes", "a probe reaches it at an earlier override", outcomeKeepsIDs,
+		restartWithOverrides(seedsAtA)},
+	{"the seeds change and are down, and the running host lacks its address", "that host returns the probe", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			member = n.startHosts(images, "a", 5)
+			delete(member.content.Peers, 4)
+			return n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB}), member
+		}},
+	{"a moved cluster's seeds change and are down", "a probe reaches it at its stored address", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			n.startHosts(images, "c", 1, 2, 3)
+			images = n.stopHosts()
+			return n.startHost(2, images[2], startOptions{address: "c2", peers: formatPeers("b", 1)}),
+				n.startHost(3, images[3], startOptions{address: "c3", peers: formatPeers("b", 1)})
+		}},
 	{"restart", "nothing is new", outcomeKeepsIDs, startBesideSeeds(startOptions{address: "a4", peers: seedsAtA})},
 	{"one host moves, or its image starts while it is down", "a new address beside unmoved Peers", outcomeNewIDs,
 		startBesideSeeds(startOptions{address: "b4", peers: seedsAtA})},
@@ -139,6 +179,17 @@ func startDrillBeforeMove(n *registryNetwork, images imageSet) (image wire.HostS
 }
 
 var copyCases = []addressCase{
+	{"two hosts of a drill announce their originals' addresses, and get overrides", "no earlier address leads to them", outcomeApart,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			subject, _ = restartWithOverrides(seedsAtB)(n, images)
+			return subject, n.startHosts(images, "a", 1, 2, 3)
+		}},
+	{"a drill's host from an earlier release announces its original's address", "the returned probe misses it", outcomeApart,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			n.startHosts(images, "a", 4).content.PeersHash = 0
+			images[4] = n.stopHosts()[4]
+			return startBesideSeeds(startOptions{address: "b4", advertised: "a4", peers: seedsAtB})(n, images)
+		}},
 	{"an image starts beside its original", "another process answers at the known address", outcomeApart,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			member = n.startHosts(images, "a", 1, 2, 3, 4)

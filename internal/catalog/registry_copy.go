@@ -111,7 +111,7 @@ func (r *Registry) IsCopy() bool {
 }
 
 // IsAddressUnconfirmed reports whether the host has kept its address while all its Peers have changed, and may be a copy
-// that announces the address of its original. It then uses only the addresses in its Peers.
+// that announces the address of its original. It then connects only to the addresses in its Peers.
 func (r *Registry) IsAddressUnconfirmed() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -133,11 +133,17 @@ func (r *Registry) HasNewAddress() bool { return r.hasNewAddress }
 
 // getUsablePeer returns the record of host without the addresses that a copy ignores. The caller holds the mutex.
 func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
-	peer := r.content.Peers[host]
+	peer := r.content.getUncopiedPeer(host)
 	if r.isAddressUnconfirmed {
 		peer.Override, peer.Announced, peer.Registered, peer.RivalAddress = "", "", "", ""
 	}
-	if r.content.IsCopy {
+	return peer
+}
+
+// getUncopiedPeer returns the record of host without the addresses from before the directory was marked as a copy.
+func (c *registryContent) getUncopiedPeer(host wire.HostID) peerRecord {
+	peer := c.Peers[host]
+	if c.IsCopy {
 		peer.Registered = ""
 		if peer.IsOverrideCopied {
 			peer.Override = ""

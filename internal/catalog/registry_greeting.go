@@ -24,7 +24,8 @@ type greeting struct {
 	HistoryID uint64 `json:"history,omitempty"`
 	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
 	Newcomer *process `json:"newcomer,omitempty"`
-	// ProbedAddress, beside Newcomer, is the previous address of that process, which the sender has dialed.
+	// ProbedAddress, beside Newcomer, is the previous address of that process, which the sender has dialed. Beside an
+	// empty Newcomer it is the address that the sender has stored for the receiver.
 	ProbedAddress string `json:"probed,omitempty"`
 	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed. FormerName and Moves are those of registryContent.
 	IsAddressUnconfirmed bool                  `json:"unconfirmed,omitempty"`
@@ -55,6 +56,10 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	var g greeting
 	if err := json.Unmarshal(data, &g); err != nil {
 		return fmt.Errorf("decode the greeting of host %d: %w", host, err)
+	}
+	if g.isAddressProbe() {
+		r.handleAddressProbe(host, &g)
+		return nil
 	}
 	if g.Newcomer != nil {
 		r.reportOwnDuplicate(g.Newcomer)

@@ -119,8 +119,11 @@ func (n *registryNetwork) findListener(host wire.HostID, address string) *regist
 
 // connectHosts lets each process dial each address that it has. The later rounds repeat the refused handshakes.
 func (n *registryNetwork) connectHosts() {
-	for range 3 {
+	for round := range 3 {
 		for _, dialer := range n.processes {
+			if dialer.IsAddressUnconfirmed() {
+				dialer.ProbeStoredAddresses(round)
+			}
 			for _, host := range slices.Sorted(maps.Keys(dialer.GetAddressBook())) {
 				for _, address := range dialer.GetAddresses(host) {
 					if acceptor := n.findListener(host, address); acceptor != nil && host != dialer.config.Host {

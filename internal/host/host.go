@@ -135,6 +135,9 @@ func (h *Host) Start() {
 	h.reportRecoveredDeletions()
 	h.startBackupService()
 	h.startCertificateChecks()
+	if h.Registry.IsAddressUnconfirmed() {
+		go h.probeStoredAddresses()
+	}
 	address := h.config.Listener.Addr().String()
 	h.Engine.Log(loop.LogRecord{Level: slog.LevelInfo, Message: "listening for peers on " + address})
 }
