@@ -34,19 +34,21 @@ func (a *Agent) separateCopy() {
 	}
 }
 
-func (r *Registry) markCopyAsClone() (hasChanged bool) {
+// markCopyAsClone reports whether the host has only now become a clone. One that markAsClone has marked may still be
+// connected to its original.
+func (r *Registry) markCopyAsClone() (isNewClone bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c := &r.content
-	if hasChanged = c.IsCopy && (!c.IsClone || c.Branch.IsPending); hasChanged {
-		c.IsClone = true
+	if c.IsCopy && (!c.IsClone || c.Branch.IsPending) {
+		isNewClone, c.IsClone = !c.IsClone, true
 		if c.Branch.IsPending {
 			c.Branch = branch{Depth: c.Branch.Depth + 1}
 			c.HasMoved = false
 		}
 		r.revision++
 	}
-	return hasChanged
+	return isNewClone
 }
 
 // AdoptDirectory lets the host of state replace its original, at any address. It reports whether that has changed state.

@@ -173,3 +173,18 @@ func TestMovedMajorityServesWithoutAnAdoption(t *testing.T) {
 		})
 	})
 }
+
+// The copy of host 1 follows the original's leader, until the copy of host 2 is refused and reveals that both are clones.
+func TestCopyThatHasFollowedTheOriginalsLeaderDisconnectsOnceItIsAClone(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		copied := c.copyHosts(1, 2)
+		c.stopHosts(1)
+		copied.startHosts(1)
+		time.Sleep(recoveryBound)
+		copied.commitCommand(1, 1, "as a moved host")
+		copied.startHosts(2)
+		time.Sleep(recoveryBound)
+		_, _ = copied.getGroup(1, 1).Propose(c.Context(), []byte("drill")) // the correct outcome is a refusal
+		c.expectCommandsOn([]hostID{2, 3}, 1, "first", "as a moved host")
+	})
+}
