@@ -112,7 +112,7 @@ func (l *Loop) handleMessage(from *raft.Link) {
 	switch envelope.Kind {
 	case wire.KindForward:
 		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) {
-			l.calls.HandleForward(&r.raft, from, envelope, m)
+			r.calls.HandleForward(from, envelope, m)
 		})
 	case wire.KindForwardRejection:
 		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {

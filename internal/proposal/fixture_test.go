@@ -75,7 +75,7 @@ func (h *testHost) sendMessages(receiver *testHost) {
 			var envelope wire.Envelope
 			switch body := wire.NewDecoder(wire.DecodeMessage(&messages, &envelope)); envelope.Kind {
 			case wire.KindForward:
-				receiver.host.HandleForward(receiver.raft, from, &envelope, wire.DecodeForward(&body))
+				receiver.HandleForward(from, &envelope, wire.DecodeForward(&body))
 			case wire.KindForwardRejection:
 				receiver.HandleForwardRejection(wire.DecodeForwardRejection(&body))
 			default:

@@ -81,3 +81,30 @@ func TestForwardingResumesAfterARejectionAndALostAttempt(t *testing.T) {
 	exchangeMessages(leader, follower)
 	checkCommitOrder(t, follower, later)
 }
+
+// The transfer ends while the rejection of the first command and the second command are on their way.
+func TestFailedTransferRefusesNoForwardedCommand(t *testing.T) {
+	leader, follower := electLeader(t)
+	follower.raft.SetApplied(follower.raft.GetCommit())
+	leader.submitCommand() // the follower's response says that it can lead
+	exchangeMessages(leader, follower)
+	leader.raft.RequestTransfer(2)
+	leader.Flush(false)
+	if leader.raft.CheckAdmission(leader.raft.GetTerm(), 0) != wire.RejectionRetry {
+		t.Fatal("the transfer does not hold proposals")
+	}
+	link := leader.host.Environment.GetLink(2)
+	clear(link.Buffers[:]) // drops TimeoutNow
+	first := follower.submitCommand()
+	follower.sendMessages(leader)
+	link.Down = true
+	leader.Flush(false)
+	link.Down = false
+	second := follower.submitCommand()
+	follower.sendMessages(leader)
+	exchangeMessages(leader, follower)
+	leader.host.Environment.Now += time.Second / 4
+	follower.EnableRetries()
+	exchangeMessages(leader, follower)
+	checkCommitOrder(t, follower, first, second)
+}

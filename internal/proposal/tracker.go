@@ -43,6 +43,8 @@ type Tracker struct {
 	proposals  proposals
 	reads      reads
 	operations fifo.Queue[operation]
+	// firstRejections has an element for each follower whose latest attempt was rejected during a transfer.
+	firstRejections map[wire.HostID]firstRejection
 }
 
 // Start binds t, which must hold no call, to one run of replica.
