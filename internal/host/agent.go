@@ -17,6 +17,7 @@ import (
 
 // loadRegistry reads what the host has stored about its cluster.
 func (h *Host) loadRegistry(state *wire.HostState) (err error) {
+	catalog.RecordMigration(h.recovered)
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
 		IsOwnAddress: h.config.isOwnAddress,

@@ -48,6 +48,7 @@ func (h *host) getZone() string {
 func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	h, w := p.host, p.host.world
 	a := &agentRunner{process: p}
+	catalog.RecordMigration(stored)
 	var err error
 	a.registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.id, Address: formatAddress(h.id), Peers: h.peers, OnChange: a.Wake,

@@ -19,3 +19,12 @@ func TestFillTakesNoEmptyDirectoryForAReport(t *testing.T) {
 		s.require(s.getLastIndex(1) == 0, "host 1 has created the group again")
 	})
 }
+
+// Host 3 has no group, and loses power during its first start on a directory of format 1.
+func TestFillTakesNoMigratedDirectoryForAnEmptyOne(t *testing.T) {
+	runScript(t, getCatalogSettings(3, 1), 12, func(s *script) {
+		injectUpgrade(s.getHost(1), 0)
+		s.runFor(0)
+		s.crashAtStep(3, s.seed, electionTimeout)
+	})
+}
