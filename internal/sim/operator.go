@@ -113,7 +113,7 @@ func (w *world) initCluster() {
 }
 
 func (w *world) createGroup(g *groupRecord, voters []wire.HostID) {
-	g.operation = operationCreate
+	g.operation = max(g.operation, operationCreate)
 	g.requestedVoters = append(g.requestedVoters, voters)
 	begin := func(a *catalog.Agent) *catalog.Call {
 		// The faults may leave too few hosts that take replicas.
@@ -126,7 +126,9 @@ func (w *world) createGroup(g *groupRecord, voters []wire.HostID) {
 		if err != nil && !errors.Is(err, catalog.ErrGroupExists) {
 			return false
 		}
-		g.operation = operationNone
+		if g.operation == operationCreate { // a destruction may overlap the first creation
+			g.operation = operationNone
+		}
 		return true
 	})
 }

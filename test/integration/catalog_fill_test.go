@@ -37,7 +37,7 @@ func TestRecoveryOfAGroupNeedsNoReportFromOtherMembersOfTheCatalog(t *testing.T)
 }
 
 func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
-	runDeployment(t, 3, placement{1: {1, 2}, 2: {3}}, func(c *directoryCluster) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {3}}, func(c *directoryCluster) {
 		backup := c.takeBackup(3, termraft.BackupOptions{})
 		c.wipeHosts(c.hostIDs...)
 		c.clusterID = "restored"
@@ -49,6 +49,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		}
 		c.startHosts(1, 2)
 		expectError(c.T, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
+		c.runEmptyHostBriefly(3)
 		c.waitForVoters(1, 2)
 		c.expectCommandsEverywhere("first")
 		c.startGroup(1, 2, []hostID{1})
@@ -59,7 +60,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		c.waitForVoters(c.hostIDs...)
 		c.expectNoAnswers(2, 1)
 		c.expectCommands(3, 2, "first")
-		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(2).Groups), "[{1 [1 2] [] 0} {2 [3] [] 0} {3 [1] [] 0}]")
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(2).Groups), "[{1 [1 2 3] [] 0} {2 [3] [] 0} {3 [1] [] 0}]")
 		c.waitForLocation(2, termraft.CatalogGroupID, c.hostIDs...)
 	})
 }
