@@ -171,6 +171,9 @@ func (a *Agent) reviewReplicas() {
 	for _, r := range s.list {
 		a.reconcileReplica(r)
 		a.client.isSyncDue = a.client.isSyncDue || isPeriodic && len(a.listCreationVoters(r)) > 0 // a notice may be lost
+		if isPeriodic && r.record != nil && r.record.RequestID != 0 && len(a.listCreationVoters(r)) > 0 {
+			a.queueReplica(r) // the catalog sends no change to a host that it has replaced among the requested voters
+		}
 		lacksGroup = lacksGroup || !r.isStored && r.isListed(a.self)
 	}
 	a.expireAcceptedLoss()
