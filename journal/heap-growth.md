@@ -1,0 +1,24 @@
+# What fills the heap of an idle host
+
+The figures are sums of five hosts with 300 groups on six cores, from one run each. The parts come from heap profiles.
+
+## Sessions
+
+The heap of `lorimer.json` rose after fd99a5c from 47 to 70 MiB before the load, and from 63 to 84 MiB after it. Session tables have
+22 MiB. That is a cost of the fix for [late copies](bug-scheduler-late-copy.md): the burst that registers a group's workers takes
+a large window, and each slot has 56 bytes on each replica. The 65,536 slots bound that at about 3.5 MiB a group, plus the commands' values.
+
+## The soak
+
+| Duration | Leader changes | Idle heap, MiB | The scheduler's tasks | The log's index | Goroutines | Descriptors |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | | 61 | | | 1,979 | 126 |
+| 40 s | 20,004 | 94 | 10 | 16 | 1,980 | 130 |
+| 200 s | 100,020 | 110 | 25 | 16 | 1,980 | 130 |
+
+The growth ends after about 110 s, when the first finished tasks reach `FinishedTaskRetention`. An earlier run of 30 minutes ended at 115 MiB.
+
+## The allowance of the growth check
+
+The check allows 64 MiB a host. The mean growth of a host was 10 MiB in the soak and in `large-entries`, 8 in `lorimer-faults`, and 25 in
+`overload`. The allowance is unchanged, because the other scenarios were not measured.
