@@ -236,6 +236,26 @@ func TestRebuildStopsBypass(t *testing.T) {
 	})
 }
 
+func TestRecordIsNotAppliedWhileARebuildAwaitsItsSnapshot(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.commitEntries(1, 1)
+		s.waitForSuccess(s.submitCall(1, request.KindSnapshot))
+		s.waitForApply(3, commitDelay)
+		offers := s.holdMessages(wire.KindSnapshotOffer, 1, 3)
+		reports := s.holdMessages(wire.KindCommitNotice, 1, 3)
+		s.commitEntries(1, 1)
+		s.runFor(commitDelay)
+		s.getReplica(3).startRebuild(electionTimeout)
+		s.runFor(commitDelay)
+		appliedIndex := s.getApplied(3)
+		s.releaseFrames(reports)
+		s.runFor(commitDelay)
+		s.require(s.getApplied(3) == appliedIndex, "host 3 applies entry %d during its rebuild", s.getApplied(3))
+		s.releaseFrames(offers)
+		s.rebuildReplica(3)
+	})
+}
+
 func TestRedundancyCheckSeesBypassedEntriesAsApplied(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
 		for range 4 {

@@ -42,5 +42,9 @@ func TestDamageBeforeTheGapOfAStagedFrameIsReported(t *testing.T) {
 	require.NoError(t, err)
 	content[frameHeaderBytes] ^= 1
 	overwriteFile(t, memory, path, content)
+	unsealed := memory.Clone() // as an earlier release leaves the directory, so that only the frames reveal the damage
+	requireLoss(t, options, wire.LossDamaged)
+	require.NoError(t, unsealed.Remove(filepath.Join(testDirectory, sealName)))
+	options.FS = unsealed
 	requireLoss(t, options, wire.LossDamaged)
 }
