@@ -160,8 +160,7 @@ func TestPlacement_CreationReplacesAFailedInitialVoter(t *testing.T) {
 	settings := getPlacementSettings(4, 3)
 	settings.groupCount = 2 // which keeps the job active, so that it assigns voters before it notices the failure
 	runScript(t, settings, 3, func(s *script) {
-		s.group.operation = operationDestroy
-		s.requireAgentCall(2, func(a *catalog.Agent) *catalog.Call { return a.DestroyGroup(1, false) })
+		s.requireDestruction(2, operationDestroy)
 		s.crashHosts(wire.HostID(s.seed))
 		s.createGroup(s.group, s.group.initialVoters)
 		s.waitUntil(7*electionTimeout, "the creation", func() bool { return s.group.isLive() })
