@@ -37,7 +37,9 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 		}
 		// An empty directory may register between the declaration and this answer, which ends HostLost.
 		isExcluded := record.LostAt.IsNewerThan(declared.LostAt) && record.LostAt.IsNewerThan(declared.JoinedAt)
-		if record.IsDecommissioned || (record.State == HostLost || isExcluded) && call.hasSentChange {
+		// While the record has the declared version, the action can still commit, and exclude a later directory.
+		isLost := record.State == HostLost && record.Version != declared.Version
+		if record.IsDecommissioned || (isLost || isExcluded) && call.hasSentChange {
 			call.finish(nil)
 			return
 		}
