@@ -44,9 +44,13 @@ func (a *Agent) lookUpUncheckedHosts() {
 }
 
 func (r *Registry) hasAdmitted(host wire.HostID, p process) bool {
+	return r.getAdmittedProcess(host) == p
+}
+
+func (r *Registry) getAdmittedProcess(host wire.HostID) process {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.processes[host] == p
+	return r.processes[host]
 }
 
 // checkReportedAddress compares the address of an unchecked peer with the one that another host has reported. That host

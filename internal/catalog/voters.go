@@ -38,12 +38,18 @@ type planner struct {
 	view             *task.View
 	version          uint64
 	reviewAt, nextAt time.Duration
-	// silentAt holds when each host was last found to be silent.
-	silentAt map[wire.HostID]time.Duration
+	// silences holds when each host was last found to be silent.
+	silences map[wire.HostID]silenceObservation
 	// storage holds when each member's log was last found to work.
 	storage map[wire.HostID]storageObservation
 	// hasReported says that the catalog has known all of this host's memberships at some time in this term.
 	hasReported bool
+}
+
+// silenceObservation excludes a host from the voters for silentVoterTimeouts, or until it has another process.
+type silenceObservation struct {
+	process    process
+	observedAt time.Duration
 }
 
 type storageObservation struct {
@@ -61,7 +67,7 @@ func (a *Agent) maintainCatalogVoters() {
 	if view.Term != p.term {
 		*p = planner{
 			term: view.Term, startedAt: a.now,
-			silentAt: map[wire.HostID]time.Duration{}, storage: map[wire.HostID]storageObservation{},
+			silences: map[wire.HostID]silenceObservation{}, storage: map[wire.HostID]storageObservation{},
 		}
 	}
 	stamp, version := s.state.getProgress()
@@ -138,14 +144,15 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 		if slices.ContainsFunc(view.Membership.Learners, func(learner wire.Learner) bool { return learner.Host == host }) {
 			silentAfter = max(contactAt, p.startedAt, p.changedAt) + silentLearnerTimeouts*timeout
 		}
-		delete(p.silentAt, host)
+		delete(p.silences, host)
 		if a.now >= silentAfter && host != a.self {
-			p.silentAt[host] = a.now
+			p.silences[host] = silenceObservation{process: a.registry.getAdmittedProcess(host), observedAt: a.now}
 		}
 	}
 	for i := range candidates {
-		silentAt, wasSilent := p.silentAt[candidates[i].host]
-		candidates[i].isSilent = wasSilent && a.now-silentAt < silentVoterTimeouts*timeout
+		c := &candidates[i]
+		silence, wasSilent := p.silences[c.host]
+		c.isSilent = wasSilent && a.registry.hasAdmitted(c.host, silence.process) && a.now-silence.observedAt < silentVoterTimeouts*timeout
 	}
 }
 
