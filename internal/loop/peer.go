@@ -27,8 +27,8 @@ func (l *Loop) handlePeerTermination(p *peer.Peer) {
 	}
 }
 
-// GroupPeer says whether a running replica has Peer in its membership. Members lists the other hosts of one such
-// membership, Peer included, and is never modified. It is empty if there is none.
+// GroupPeer says whether a running replica has Peer in its membership. Members lists the other hosts of all such
+// memberships, Peer included, and is never modified. It is empty if there is none.
 type GroupPeer struct {
 	Peer    wire.HostID
 	Members []wire.HostID
@@ -36,9 +36,7 @@ type GroupPeer struct {
 
 // publishGroupPeer outputs the GroupPeer of p if it has changed.
 func (l *Loop) publishGroupPeer(p *peer.Peer) {
-	if !l.isShared(p.Link) {
-		p.Link.SharedLinks = nil
-	}
+	p.Link.ExpireSharedLinks(l.getRoundStart().time)
 	hasHost := func(link *raft.Link, host wire.HostID) bool { return link.Host == host }
 	if slices.EqualFunc(p.Link.SharedLinks, p.PublishedMembers, hasHost) {
 		return

@@ -26,7 +26,7 @@ type Peer struct {
 	contactAt   time.Duration    // of the latest frame
 	refusedAt   time.Duration
 	Health      health.Link
-	// PublishedMembers is what the transport was last told: the other hosts of a group that has this peer, or nil.
+	// PublishedMembers is what the transport was last told: the other hosts of the groups that have this peer, or nil.
 	PublishedMembers []wire.HostID
 	// peakFrameBytes is the size of each lane's largest frame since the last tick.
 	peakFrameBytes [wire.LaneCount]int

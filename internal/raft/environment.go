@@ -166,9 +166,10 @@ type Link struct {
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
 	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
-	// SharedLinks holds the links of the largest such membership, this one included.
+	// SharedLinks holds the links of all such memberships, this one included, and sharedTimes the last Tick of each.
 	SharedAt    time.Duration
 	SharedLinks []*Link
+	sharedTimes []time.Duration
 	// BrokenAt is when one end of the link last suspected the other, or zero.
 	BrokenAt time.Duration
 

@@ -157,10 +157,7 @@ func (r *Replica) ReplaceID(adoptable bool) {
 // Tick runs once per round of heartbeats. It reports whether a Flush is due.
 func (r *Replica) Tick() bool {
 	for _, link := range r.links {
-		if link.SharedAt != r.environment.Now || len(r.links) > len(link.SharedLinks) {
-			link.SharedAt, link.SharedLinks = r.environment.Now, r.links
-			r.environment.recordUse(link)
-		}
+		r.environment.recordSharedLinks(link, r.links)
 	}
 	if r.leadership != nil {
 		r.tickLeader()

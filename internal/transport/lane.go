@@ -187,7 +187,12 @@ func (l *laneState) replaceReceiver(c *connection, start startSignal) (previous 
 	// Each host has dialed before it read the other's start signal. Only one may give way, or both connections would end.
 	mustGiveWay := l.peer.transport.config.HostID > l.peer.id
 	if s := l.sender; s != nil && s != c && l.canAdoptReceiver() && (mustGiveWay || s.relay != 0) {
-		s.endGracefully()
+		// A peer abandons its sender without an end signal only if the route is dead, and a dead tunnel cannot be drained.
+		if s.relay != 0 && previous != nil && !previous.hasReadEnd.Load() {
+			l.replaceSender()
+		} else {
+			s.endGracefully()
+		}
 	}
 	return previous, true
 }

@@ -52,7 +52,7 @@ func (t *Transport) getPeer(id wire.HostID) *peer {
 	return p
 }
 
-// SetSharedGroup sets the other members of one group that this host shares with host id, or none if it shares no group.
+// SetSharedGroup sets the other members of the groups that this host shares with host id, or none if it shares none.
 // They are the relays to id. members must not be modified afterwards. It never blocks.
 func (t *Transport) SetSharedGroup(id wire.HostID, members []wire.HostID) {
 	t.mutex.Lock()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // expectRelayByHost3 starts group 2 on hosts 3, 6 and 7 and one group for each of voterSets. It crashes hosts 4 and 5,
@@ -31,36 +30,30 @@ func (c *fixture) expectRelayByHost3(voterSets ...[]hostID) {
 }
 
 func TestMemberOfASmallerSharedGroupRelays(t *testing.T) {
-	knownissue.ExpectFailure(t, "Propose on host 7 returned termraft", func(t *testing.T) {
-		runCluster(t, options{hostCount: 7, voterCount: 3}, func(_ *testing.T, c *fixture) {
-			c.expectRelayByHost3([]hostID{4, 5, 6, 7})
-		})
+	runCluster(t, options{hostCount: 7, voterCount: 3}, func(_ *testing.T, c *fixture) {
+		c.expectRelayByHost3([]hostID{4, 5, 6, 7})
 	})
 }
 
 func TestHostThatSharesALargerGroupWithEachEndRelays(t *testing.T) {
-	knownissue.ExpectFailure(t, "Propose on host 7 returned termraft", func(t *testing.T) {
-		runCluster(t, options{hostCount: 7, voterCount: 3}, func(_ *testing.T, c *fixture) {
-			c.expectRelayByHost3([]hostID{4, 5, 6, 7}, []hostID{3, 4, 5, 6}, []hostID{3, 4, 5, 7})
-		})
+	runCluster(t, options{hostCount: 7, voterCount: 3}, func(_ *testing.T, c *fixture) {
+		c.expectRelayByHost3([]hostID{4, 5, 6, 7}, []hostID{3, 4, 5, 6}, []hostID{3, 4, 5, 7})
 	})
 }
 
 func TestLinkThatBreaksAfterAnotherHasHealedKeepsTheLeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "term on host 2", func(t *testing.T) {
-		runCluster(t, options{configure: addLatency}, func(t *testing.T, c *fixture) {
-			c.startLoad(1)
-			for round := 0; round < 100 && !t.Failed(); round++ { // the outcome of one round depends on the phase of the timers
-				term := c.setLeader(1).Status().Term
-				time.Sleep(6 * electionTimeout)
-				for _, follower := range []hostID{2, 3} {
-					c.CutLink(1, follower)
-					time.Sleep(electionTimeout / 2)
-					c.HealNetwork()
-					time.Sleep(electionTimeout)
-				}
-				expectEqual(t, "term on host 2", c.getStatus(2).Term, term)
+	runCluster(t, options{configure: addLatency}, func(t *testing.T, c *fixture) {
+		c.startLoad(1)
+		for round := 0; round < 100 && !t.Failed(); round++ { // the outcome of one round depends on the phase of the timers
+			term := c.setLeader(1).Status().Term
+			time.Sleep(6 * electionTimeout)
+			for _, follower := range []hostID{2, 3} {
+				c.CutLink(1, follower)
+				time.Sleep(electionTimeout / 2)
+				c.HealNetwork()
+				time.Sleep(electionTimeout)
 			}
-		})
+			expectEqual(t, "term on host 2", c.getStatus(2).Term, term)
+		}
 	})
 }
