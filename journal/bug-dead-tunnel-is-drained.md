@@ -9,3 +9,4 @@
 - **Cost:** Frames in that tunnel are lost, even if it has another relay that works. That needs a fault of the peer's route.
 - **Test:** `TestLinkThatBreaksAfterAnotherHasHealedKeepsTheLeader`.
 - **Wrong guess:** We blamed the 3 ET for which a healed link stays on its relay. A trace of the dials showed the drain.
+  With only this fix the test passed, but the case on real processes still failed in 5 of 5 rounds, for [a second cause](bug-dead-relay-counts-against-the-leader.md).

@@ -20,7 +20,7 @@ import (
 // Config configures an Engine.
 type Config struct {
 	Loop loop.Config
-	// Transport lacks Deliver, PeerDown and PeerProgress, which the engine sets.
+	// Transport lacks Deliver, PeerDown, PeerProgress and PeerRoute, which the engine sets.
 	Transport transport.Config
 	Storage   *storage.Storage
 	Stored    *wire.StoredHost
@@ -81,6 +81,9 @@ func Start(config Config) (*Engine, error) {
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
 	config.Transport.PeerProgress = func(peer wire.HostID, lane wire.Lane) {
 		e.PostEvent(loop.PeerProgress{Peer: peer, Lane: lane})
+	}
+	config.Transport.PeerRoute = func(peer wire.HostID, isRelayed bool) {
+		e.PostEvent(loop.PeerRoute{Peer: peer, IsRelayed: isRelayed})
 	}
 	var err error
 	if e.Transport, err = transport.New(config.Transport); err != nil {

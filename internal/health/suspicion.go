@@ -17,6 +17,9 @@ import (
 //  3. After the rest of the timeout, without any new echo, the peer is suspected.
 //  4. The suspicion ends with an echo that is not itself overdue.
 //
+// The silence of a relayed link may be the relay's. So step 3 first suspects only the route, and another route gets a
+// whole timeout.
+//
 // Bytes that arrive are progress, and start the wait anew: the probe or its answer may be behind them.
 //
 // See journal/suspicion.md.
@@ -46,7 +49,18 @@ type suspicion struct {
 	// peakSilence is the longest recent silence that ended by itself.
 	peakSilence time.Duration
 	isSuspected bool
+	// isRouteSuspected precedes isSuspected if isRelayed is set.
+	isRelayed, isRouteSuspected bool
 }
+
+// SetRelayed records whether the peer's data lane arrives through a relay.
+func (l *Link) SetRelayed(isRelayed bool) { l.isRelayed = isRelayed }
+
+// ResetMeasurements forgets everything but the route, which is known before the first frame of the peer's new boot.
+func (l *Link) ResetMeasurements() { *l = Link{suspicion: suspicion{isRelayed: l.isRelayed}} }
+
+// IsRouteSuspected reports whether the transport must look for another route to the peer.
+func (l *Link) IsRouteSuspected() bool { return l.isRouteSuspected || l.isSuspected }
 
 // IsSuspected reports whether the peer has stopped answering.
 func (l *Link) IsSuspected() bool { return l.isSuspected }
@@ -132,7 +146,7 @@ func (m *Monitor) RecordProgress(l *Link, now time.Duration) {
 	if m.isAwaited(l) {
 		l.awaitedAt = now
 	}
-	l.silentSince, l.probedAt, l.isSuspected = now, 0, false
+	l.silentSince, l.probedAt, l.isSuspected, l.isRouteSuspected = now, 0, false, false
 }
 
 // PrecedesAnswer reports whether a frame of the data lane with timing left the peer before the frame that it has to
@@ -171,6 +185,10 @@ func (m *Monitor) Check(l *Link, now time.Duration) (needsProbe bool) {
 		l.probedAtRunning = m.GetRunningTime(now)
 		l.nextProbeAt = now
 	}
+	if l.isRelayed && !l.IsRouteSuspected() && m.getRemainingProbeTime(l, now) <= 0 {
+		l.isRouteSuspected = true
+		l.probedAtRunning = m.GetRunningTime(now) + m.getProbeDelay(l, true)
+	}
 	l.isSuspected = l.isSuspected || m.getRemainingProbeTime(l, now) <= 0
 	if now < l.nextProbeAt {
 		return false
@@ -184,7 +202,7 @@ func (m *Monitor) Check(l *Link, now time.Duration) (needsProbe bool) {
 
 // EndProbes ends the wait for an answer, and any suspicion.
 func (l *Link) EndProbes() {
-	l.isSuspected = false
+	l.isSuspected, l.isRouteSuspected = false, false
 	l.probedAt = 0
 	l.silentSince = 0
 }

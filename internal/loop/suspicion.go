@@ -81,6 +81,16 @@ func (event PeerProgress) handle(l *Loop) {
 	l.reviewLink(p)
 }
 
+// PeerRoute reports that the data lane from Peer has a new connection.
+type PeerRoute struct {
+	Peer      wire.HostID
+	IsRelayed bool
+}
+
+func (event PeerRoute) handle(l *Loop) {
+	l.peers.GetPeer(l.environment.GetLink(event.Peer)).Health.SetRelayed(event.IsRelayed)
+}
+
 // reviewLink follows input that may have ended the suspicion of p, or moved its next check.
 func (l *Loop) reviewLink(p *peer.Peer) {
 	l.timers.linkCheckAt = min(l.timers.linkCheckAt, l.monitor.GetCheckTime(&p.Health, l.environment.Now))
@@ -90,11 +100,14 @@ func (l *Loop) reviewLink(p *peer.Peer) {
 // publishSuspicion tells the replicas, the peer and the transport if the suspicion of p has begun or ended.
 func (l *Loop) publishSuspicion(p *peer.Peer) {
 	link := p.Link
+	if p.IsRouteSuspected != p.Health.IsRouteSuspected() {
+		p.IsRouteSuspected = !p.IsRouteSuspected
+		l.output.Suspicions = append(l.output.Suspicions, Suspicion{Peer: link.Host, IsSuspected: p.IsRouteSuspected})
+	}
 	if link.Suspected == p.Health.IsSuspected() {
 		return
 	}
 	link.Suspected = !link.Suspected
-	l.output.Suspicions = append(l.output.Suspicions, Suspicion{Peer: link.Host, IsSuspected: link.Suspected})
 	l.recordBrokenLink(p)
 	if link.Suspected {
 		l.stats.Suspicions.Add(1)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -17,7 +16,7 @@ func (p *Peer) RecordBoot(boot wire.BootID) (isNew bool) {
 	p.sequence = 0
 	p.Link.HeartbeatSequence = 0
 	p.Link.Down = false
-	p.Health = health.Link{}
+	p.Health.ResetMeasurements()
 	return true
 }
 

@@ -26,6 +26,8 @@ type Peer struct {
 	contactAt   time.Duration    // of the latest frame
 	refusedAt   time.Duration
 	Health      health.Link
+	// IsRouteSuspected is the value of Health.IsRouteSuspected that the transport was last told.
+	IsRouteSuspected bool
 	// PublishedMembers is what the transport was last told: the other hosts of the groups that have this peer, or nil.
 	PublishedMembers []wire.HostID
 	// peakFrameBytes is the size of each lane's largest frame since the last tick.

@@ -57,6 +57,8 @@ type Config struct {
 	// PeerProgress, which must not block, is called about every 10 ms while a frame from or to peer is arriving slowly,
 	// on another lane than the control lane. It is optional.
 	PeerProgress func(peer wire.HostID, lane wire.Lane)
+	// PeerRoute, which must not block, is called before a new connection of peer's data lane delivers. It is optional.
+	PeerRoute func(peer wire.HostID, isRelayed bool)
 	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
 	GetGreeting func() []byte
 	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
@@ -135,6 +137,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.PeerProgress == nil {
 		c.PeerProgress = func(wire.HostID, wire.Lane) {}
+	}
+	if c.PeerRoute == nil {
+		c.PeerRoute = func(wire.HostID, bool) {}
 	}
 	if c.PeerUnreachable == nil {
 		c.PeerUnreachable = func(wire.HostID, wire.RefusalError) {}

@@ -144,5 +144,8 @@ func (c *connection) startReceiving(start startSignal) error {
 	if previous != nil {
 		<-previous.readerDone
 	}
+	if c.lane.index == wire.LaneData {
+		t.config.PeerRoute(p.id, start.isRelayed)
+	}
 	return nil
 }

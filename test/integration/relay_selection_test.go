@@ -42,9 +42,19 @@ func TestHostThatSharesALargerGroupWithEachEndRelays(t *testing.T) {
 }
 
 func TestLinkThatBreaksAfterAnotherHasHealedKeepsTheLeader(t *testing.T) {
+	checkConsecutiveCuts(t, 100, []hostID{1})
+}
+
+// Followers with calls of their own notice the silence as early as the leader.
+func TestLinkOfARelayThatBreaksUnderForwardedLoadKeepsTheLeader(t *testing.T) {
+	checkConsecutiveCuts(t, 30, []hostID{1, 2, 3})
+}
+
+func checkConsecutiveCuts(t *testing.T, roundCount int, loadedHosts []hostID) {
+	t.Helper()
 	runCluster(t, options{configure: addLatency}, func(t *testing.T, c *fixture) {
-		c.startLoad(1)
-		for round := 0; round < 100 && !t.Failed(); round++ { // the outcome of one round depends on the phase of the timers
+		c.startLoad(loadedHosts...)
+		for round := 0; round < roundCount && !t.Failed(); round++ { // the outcome of one round depends on the phase of the timers
 			term := c.setLeader(1).Status().Term
 			time.Sleep(6 * electionTimeout)
 			for _, follower := range []hostID{2, 3} {
