@@ -116,7 +116,8 @@ type Config struct {
 	SnapshotLogBytes int
 	// ChangeStreamRetention and ChangeStreamBytes bound the log that each group keeps beyond its snapshot, so that a
 	// reader of [Group.ReadEntries] can resume after an outage, on any replica. A group keeps none unless it has had a
-	// reader within ChangeStreamRetention, or while the disk is nearly full.
+	// reader within ChangeStreamRetention, or while the disk is nearly full. Other replicas than the reader's keep it
+	// only after [Host.FinalizeUpgrade].
 	ChangeStreamRetention time.Duration
 	ChangeStreamBytes     int
 	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.

@@ -5,8 +5,9 @@ import (
 )
 
 // WaitReady returns once this host has joined its cluster, and every group that lists it as a member runs here, is a
-// voter, and has applied everything that was committed before the call. Groups that the program has stopped are left
-// out. So is the catalog while it has no leader. A rolling restart waits for WaitReady before it stops the next host.
+// voter or a permanent non-voter, and has applied everything that was committed before the call. Groups that the
+// program has stopped are left out. So is the catalog while it has no leader. A rolling restart waits for WaitReady
+// before it stops the next host.
 //
 // A started group that has never listed this host is left out too, after one election timeout without a message from
 // it. To wait until the host is added to such a group, use [Group.Watch].

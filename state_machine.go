@@ -27,7 +27,8 @@ type BatchApplier interface {
 //
 // Apply stores [Entry].Index atomically with the entry's changes, also if there are none, and need not sync. That
 // holds for a call that panics too, because a backup then calls LoadAppliedIndex and Snapshot. A snapshot includes the
-// index. A database that is empty, outdated or not from this log is restored from another replica.
+// index. A database that is empty, outdated or not from this log is restored from another replica. One with the label
+// of another group or cluster is left untouched, and halts the replica.
 type PersistentStateMachine interface {
 	DatabaseLabeler
 	// LoadAppliedIndex returns the index of the last entry in the database. It is the first call of every run, and the

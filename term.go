@@ -42,6 +42,7 @@ func (g *Group) CurrentTerm() (*Term, bool) {
 }
 
 // Number returns the Raft term. It rises with every leadership, so outside systems can use it as a fencing token.
+// A group counts from 1 again only if all its data and every copy of the catalog are lost.
 func (t *Term) Number() uint64 { return t.run.Leadership.Term }
 
 // Group returns the replica that leads the term. Its calls are not fenced.
