@@ -17,6 +17,9 @@ import (
 // storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
 type storedRecovery struct {
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
+	// HostsWithoutHeldFence lists those of LostHosts for which no fence has been stored since the last check. Any fence
+	// that they have is that of a recovery that may have served.
+	HostsWithoutHeldFence []wire.HostID `json:"without_held_fence,omitempty"`
 	// Survivors lists the other hosts whose logs the recovery has compared with this host's.
 	Survivors []wire.HostID `json:"survivors,omitempty"`
 	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
@@ -34,6 +37,7 @@ type storedRecovery struct {
 
 // RecordRecovery adds lostHosts, survivors and replaced to the recovery in state. A zero in replaced keeps the recorded
 // lineage. If replaced is empty, it changes only a state that has a recovery. The hosts of an abandoned one are dropped.
+// The caller stores a fence for each of lostHosts, unless replaced is empty.
 func RecordRecovery(
 	state *wire.HostState, lostHosts, survivors []wire.HostID, replaced map[wire.GroupID]uint64,
 ) (hasChanged bool, err error) {
@@ -57,6 +61,10 @@ func RecordRecovery(
 	if len(replaced) > 0 { // the disk of a lost host has been found
 		next.LostHosts = slices.DeleteFunc(next.LostHosts, func(host wire.HostID) bool { return slices.Contains(survivors, host) })
 	}
+	heldFences := content.listHeldFences()
+	next.HostsWithoutHeldFence = slices.DeleteFunc(slices.Clone(next.LostHosts), func(host wire.HostID) bool {
+		return slices.Contains(heldFences, host) || len(replaced) > 0 && slices.Contains(lostHosts, host)
+	})
 	maps.Copy(next.Replaced, previous.Replaced)
 	for id, lineage := range replaced {
 		next.Replaced[id] = cmp.Or(lineage, next.Replaced[id])
@@ -81,7 +89,9 @@ func (c *registryContent) listHeldFences() []wire.HostID {
 	if !c.isRecoveryUnchecked() {
 		return nil
 	}
-	return slices.Clone(c.Recovery.LostHosts)
+	return slices.DeleteFunc(slices.Clone(c.Recovery.LostHosts), func(host wire.HostID) bool {
+		return slices.Contains(c.Recovery.HostsWithoutHeldFence, host)
+	})
 }
 
 // ListHeldFences returns the hosts that must not see their fences yet, which would take their votes.

@@ -86,3 +86,22 @@ func TestRepetitionOfARefusedRecoveryFencesTheLostHostsAtEverySurvivor(t *testin
 		c.expectNoAnswers(1, 2, 3)
 	})
 }
+
+// The record of the first recovery outlasts its check, because host 1 does not start group 2.
+func TestSecondRecoveryKeepsTheFencesOfTheFirst(t *testing.T) {
+	runDeployment(t, 6, placement{1: listHosts(1, 3), 2: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.stopHosts(2, 3)
+		delete(c.placement, 2)
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		c.waitForCommands(1, 1, "first")
+		for _, host := range listHosts(2, 3) {
+			c.checkError(c.getGroup(1, 1).RemoveMember(c.Context(), host))
+		}
+		c.commitCommand(1, 1, "recovered")
+		c.stopAllHosts()
+
+		c.recoverSurvivors([]hostID{1}, 2, 3, 6)
+		c.startHosts(2, 3)
+		c.expectNoAnswers(1, 2, 3)
+	})
+}
