@@ -8,6 +8,6 @@ other lineage.
 
 **Fix.** It does so only if a recovery relates the two lineages. A creation draws one that is unrelated to its predecessor's.
 
-**Cost.** None.
+**Cost.** It [dropped a forgotten group](bug-stale-backup-drops-forgotten-group.md), and was replaced.
 
 **Test.** `TestStaleBackupPrefersAServingGroupToItsDestroyedPredecessor`.

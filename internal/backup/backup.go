@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -38,13 +39,27 @@ type ReplicaState struct {
 	IsUnreadable bool `json:"unreadable,omitempty"`
 	// HasConflict says that the replica has left its group for good, with entries of which it may have the only copy.
 	HasConflict bool `json:"conflict,omitempty"`
+	// Predecessors is from the last record of the group that the host of a serving replica has received.
+	Predecessors Predecessors `json:"predecessors,omitzero"`
+}
+
+// Predecessors describes the destroyed groups that have had a group's id.
+type Predecessors struct {
+	// IsKnown says that Lineages is from a record of the catalog.
+	IsKnown  bool     `json:"known,omitempty"`
+	Lineages []uint64 `json:"lineages,omitempty"`
+}
+
+// hasLineage reports whether lineage is that of a predecessor, before or after a recovery.
+func (p Predecessors) hasLineage(lineage uint64) bool {
+	return slices.ContainsFunc(p.Lineages, func(destroyed uint64) bool { return wire.AreRelatedByRecovery(destroyed, lineage) })
 }
 
 // Group is what the catalog knows about a group.
 type Group struct {
 	storage.ListedGroup
-	Hosts             []wire.HostID
-	DestroyedLineages []uint64
+	Hosts        []wire.HostID
+	Predecessors Predecessors
 }
 
 // Cluster is the way to the catalog and to the replicas.

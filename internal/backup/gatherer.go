@@ -119,7 +119,7 @@ func (g *Gatherer) relocateGroup(ctx context.Context, group *plannedGroup) (hasC
 	}
 	if err == nil {
 		hasChanged = !slices.Equal(located.Hosts, group.Hosts)
-		group.Hosts, group.DestroyedLineages = located.Hosts, located.DestroyedLineages
+		group.Hosts, group.Predecessors = located.Hosts, located.Predecessors
 	}
 	return hasChanged, nil
 }

@@ -30,14 +30,27 @@ func (r *probeResult) isServing() bool { return r.err == nil && r.Cause == "" }
 
 // isSupersededBy reports whether the group has continued on the host of other, in a lineage that r cannot join. r may then
 // have the only copy of its entries. It need not have halted, since the fence of a recovery takes its vote first.
-// A group that was created again does not continue the destroyed one.
 func (r *probeResult) isSupersededBy(other *probeResult) bool {
 	if r.err != nil || r.isServing() || r.IsUnreadable || other.err != nil || !r.Membership.HasHost(r.host) {
 		return false
 	}
 	lineage := other.Membership.Lineage
-	return other.isServing() && lineage != r.Membership.Lineage && wire.AreRelatedByRecovery(lineage, r.Membership.Lineage) ||
-		other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
+	return other.isServing() && lineage != r.Membership.Lineage || other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
+}
+
+// isPreferredTo reports whether r is superseded by other without having been destroyed. A catalog that has forgotten the
+// group of r creates it again just as after a destruction, so only a record tells the two apart.
+func (r *probeResult) isPreferredTo(other *probeResult, group *Group) (bool, error) {
+	switch {
+	case !r.isSupersededBy(other):
+		return false, nil
+	case wire.AreRelatedByRecovery(other.Membership.Lineage, r.Membership.Lineage):
+		return true, nil
+	case !group.Predecessors.IsKnown && !other.Predecessors.IsKnown:
+		return false, fmt.Errorf("host %d serves another group with this id than host %d stores, and only the catalog knows "+
+			"whether that was destroyed; restore the catalog's majority, or back up the serving group on host %[1]d", other.host, r.host)
+	}
+	return !group.Predecessors.hasLineage(r.Membership.Lineage) && !other.Predecessors.hasLineage(r.Membership.Lineage), nil
 }
 
 func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.HostID) probeResult {
@@ -51,7 +64,7 @@ func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.Hos
 	switch {
 	case errors.Is(result.err, pull.ErrSilent):
 		g.silentHosts.Store(host, true)
-	case result.err == nil && slices.Contains(group.DestroyedLineages, result.Membership.Lineage):
+	case result.err == nil && slices.Contains(group.Predecessors.Lineages, result.Membership.Lineage):
 		result.err = errors.New("its replica is that of a destroyed group with this id")
 	}
 	return result
@@ -88,8 +101,12 @@ func (g *Gatherer) findSource(ctx context.Context, group *Group, failedHosts []w
 		select {
 		case result := <-answers:
 			// With AllowStale the first answer is this host's.
-			if g.config.AllowStale && len(results) > 0 && results[0].isSupersededBy(&result) {
-				return source{host: results[0].host, scope: storage.ScopeStaleLog, last: results[0].Last}, nil
+			if g.config.AllowStale && len(results) > 0 {
+				if isPreferred, err := results[0].isPreferredTo(&result, group); err != nil {
+					return source{}, err
+				} else if isPreferred {
+					return source{host: results[0].host, scope: storage.ScopeStaleLog, last: results[0].Last}, nil
+				}
 			}
 			if result.isServing() && !slices.Contains(failedHosts, result.host) {
 				return source{host: result.host, scope: storage.ScopeSnapshot}, nil

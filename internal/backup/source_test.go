@@ -52,3 +52,29 @@ func TestStoppedLogIsCurrentOnlyIfItCouldWinAnElection(t *testing.T) {
 		}
 	}
 }
+
+func TestUnrelatedReplicaIsPreferredOnlyIfARecordShowsNoDestruction(t *testing.T) {
+	ownLineage := wire.MakeLineage(1, 1)
+	own := probeResult{host: 1, ReplicaState: ReplicaState{
+		Membership: &wire.Membership{Lineage: ownLineage, Voters: listMembers(1)}, Cause: "stopped",
+	}}
+	for name, test := range map[string]struct {
+		predecessors                Predecessors
+		isPreferred, expectsFailure bool
+	}{
+		"no record":                  {expectsFailure: true},
+		"forgotten":                  {predecessors: Predecessors{IsKnown: true}, isPreferred: true},
+		"destroyed":                  {predecessors: Predecessors{IsKnown: true, Lineages: []uint64{ownLineage}}},
+		"destroyed after a recovery": {predecessors: Predecessors{IsKnown: true, Lineages: []uint64{wire.MakeLineage(2, 3)}}},
+	} {
+		for _, records := range [][2]Predecessors{{test.predecessors, {}}, {{}, test.predecessors}} {
+			serving := probeResult{host: 2, ReplicaState: ReplicaState{
+				Membership: &wire.Membership{Lineage: wire.MakeLineage(1000, 1)}, Predecessors: records[0],
+			}}
+			isPreferred, err := own.isPreferredTo(&serving, &Group{Predecessors: records[1]})
+			if isPreferred != test.isPreferred || (err != nil) != test.expectsFailure {
+				t.Errorf("%s: isPreferredTo returns %t and the error %v for the records %+v", name, isPreferred, err, records)
+			}
+		}
+	}
+}

@@ -25,6 +25,21 @@ func (a *Agent) ReadGroupRecord(id wire.GroupID) *Call {
 	})
 }
 
+// FindLocalRecord returns a record of group id with lineage that this host has received or stores, or nil.
+func (a *Agent) FindLocalRecord(id wire.GroupID, lineage uint64) *GroupRecord {
+	if r := a.replicas.byID[id]; r != nil && r.record != nil && r.record.Lineage == lineage {
+		return r.record
+	}
+	if _, state := a.findCatalogCopy(); state != nil {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		if record := state.getGroup(id); record.Lineage == lineage {
+			return &record
+		}
+	}
+	return nil
+}
+
 // EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an
 // initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
 func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup) []byte {

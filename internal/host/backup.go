@@ -44,7 +44,7 @@ func (h *Host) getIncarnation() (incarnation uint64) {
 func DescribeBackupGroup(record *catalog.GroupRecord) backup.Group {
 	return backup.Group{
 		ListedGroup: storage.ListedGroup{ID: record.ID, VoterCount: record.VoterCount},
-		Hosts:       record.ListHosts(), DestroyedLineages: record.DestroyedLineages,
+		Hosts:       record.ListHosts(), Predecessors: backup.Predecessors{IsKnown: true, Lineages: record.DestroyedLineages},
 	}
 }
 

@@ -56,6 +56,16 @@ func isStateUntrusted(err error) bool {
 		!errors.As(err, new(apply.EntryError)) && !errors.Is(err, request.ErrAppVersion)
 }
 
+func (r *Replica) describeServingState() backup.ReplicaState {
+	state := backup.ReplicaState{Membership: r.Handle.GetView().Membership}
+	r.host.Agent.Use(func(agent *catalog.Agent) {
+		if record := agent.FindLocalRecord(r.Handle.ID, state.Membership.Lineage); record != nil {
+			state.Predecessors = DescribeBackupGroup(record).Predecessors
+		}
+	})
+	return state
+}
+
 func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.ReplicaState, error) {
 	cause := errNotRunning
 	replica := h.GetReplica(r.Group)
@@ -63,7 +73,7 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 		if view := replica.Handle.GetView(); r.AllowStale && view.Leader == 0 {
 			cause = cmp.Or(view.Err, errNoLeader)
 		} else if cause = cmp.Or(replica.passBarrier(ctx), h.getDiskError()); cause == nil {
-			return backup.ReplicaState{Membership: replica.Handle.GetView().Membership}, nil
+			return replica.describeServingState(), nil
 		}
 	}
 	// A replica that its protocol has halted still stores a snapshot, unlike one whose state machine has halted.

@@ -1,0 +1,61 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// runWithForgottenGroup runs test once host 1 has created group 1 again, because its recovered catalog had missed it.
+// Host 2 is stopped, and has the only copy of the earlier group.
+func runWithForgottenGroup(t *testing.T, test func(c *directoryCluster)) {
+	runDeployment(t, 3, placement{2: {1}}, func(c *directoryCluster) {
+		c.stopHosts(1)
+		c.usesCallback = true
+		c.restartHosts(2, 3)
+		c.createGroup(2, 1, 2, 3)
+		c.commitCommand(2, 1, "forgotten")
+		c.stopHosts(2)
+		c.wipeHosts(3)
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		time.Sleep(recoveryBound)
+		c.hostIDs = listHosts(1, 5)
+		c.startHosts(3, 4, 5)
+		c.waitForVoters(1, 3, 4, 5)
+		c.createGroup(1, 1, 1)
+		c.commitCommand(1, 1, "created again")
+		time.Sleep(recoveryBound)
+		test(c)
+	})
+}
+
+func TestStaleBackupOnAReturnedHostSavesItsForgottenGroup(t *testing.T) {
+	runVariants(t, map[string][]hostID{"the catalog answers": nil, "it has no majority": {3, 4, 5}}, func(t *testing.T, downHosts []hostID) {
+		runWithForgottenGroup(t, func(c *directoryCluster) {
+			c.startHosts(2)
+			time.Sleep(recoveryBound)
+			c.stopHosts(downHosts...)
+			time.Sleep(recoveryBound)
+
+			restored := newDirectoryCluster(c.T, "restored", 1, 1)
+			c.checkError(restored.restoreHost(1, c.takeBackup(2, termraft.BackupOptions{Groups: []groupID{1}, AllowStale: true})))
+			restored.startHosts(1)
+			restored.waitForCommands(1, 1, "forgotten")
+		})
+	})
+}
+
+func TestRecoveryOfAForgottenGroupDoesNotReplaceTheRunningOne(t *testing.T) {
+	runVariants(t, map[string][]hostID{"the catalog answers": {3}, "it has no majority": {3, 4, 5}}, func(t *testing.T, lostHosts []hostID) {
+		runWithForgottenGroup(t, func(c *directoryCluster) {
+			c.startHosts(2)
+			time.Sleep(recoveryBound)
+			c.stopHosts(lostHosts...)
+			c.recoverSurvivors([]hostID{2}, lostHosts...)
+			time.Sleep(2 * recoveryBound)
+			c.expectNoAnswers(1, 2)
+			c.expectCommands(1, 1, "created again")
+		})
+	})
+}
