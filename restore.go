@@ -31,7 +31,7 @@ type RestoreOptions struct {
 
 // RestoreDataDir creates the data directory of one host of a new cluster from the results of [Host.Backup], and returns
 // the groups of which that host is a member. Call it for each host, with the same backups, then start the hosts. A host
-// serves once every voter of its groups has run, restored or empty: a silent one may know of an earlier restore. If a
+// serves once every voter of its groups has run on its restored directory: that may know of an earlier restore. If a
 // group is in several backups, the copy with the highest last term and index is used. Unrelated groups with one id are
 // an error. The entries that follow the snapshots are held in memory, and all of them become committed.
 //

@@ -101,8 +101,8 @@ empty, and only a rival with the same token marks it.
 ## A repeated restore
 
 Hosts 2 and 3 cannot tell whether silent host 1 is late, or has committed with an earlier restore of host 2. So a restored directory takes
-part in no group until every voter has answered once. An empty host's answer counts, which is the way out if a voter is gone; by then
-every other voter is a witness. Random ids would avoid the wait, but each host restores alone, so no other would know them.
+part in no group until every voter has answered once. An empty host's answer counted at first, as the way out if a voter is gone, which
+[lost writes](bug-empty-host-witnesses-restore.md). Random ids would avoid the wait, but each host restores alone, so no other would know them.
 
 ## A majority that is remounted after its replacement
 

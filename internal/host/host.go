@@ -120,6 +120,9 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
 			SwapPartner: h.Registry.GetSwapPartner(),
+			GetRestoredDirectory: func(host wire.HostID) wire.DirectoryID {
+				return storage.DeriveRestoredDirectory(config.ClusterID, host)
+			},
 		},
 		Transport: h.newTransportConfig(), Storage: store, Stored: stored, Logger: config.Logger, Quota: &h.Quota,
 		SnapshotBytesPerSecond: config.SnapshotBytesPerSecond, EnqueueApplies: h.pool.Enqueue, Observe: h.routeObservations,

@@ -24,7 +24,7 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	l.peers.HoldFences(l.config.HeldFences)
 	l.peers.ExtendVerification(l.config.AdmissionDelay)
 	if stored.State.IsRestoreUnchecked {
-		l.peers.AwaitRestoreWitnesses(slices.Sorted(maps.Keys(voterHosts)))
+		l.peers.AwaitRestoreWitnesses(slices.Sorted(maps.Keys(voterHosts)), l.config.GetRestoredDirectory)
 	}
 	for _, r := range l.listReplicas() {
 		if stored.State.Incarnation == 0 && r.id != wire.CatalogGroup {

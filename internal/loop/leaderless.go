@@ -41,7 +41,8 @@ func (l *Loop) getStatusError(r *replica) error {
 		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
 		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 && r.raft.IsLeaderOverdue() {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
-				"start hosts %v, restored or empty", hosts)
+				"start hosts %v on their restored directories, and restore the backup on any that has none; "+
+				"if the restored cluster has already served, start this host empty instead", hosts)
 		} else if partner := l.peers.GetSwapPartner(); partner != 0 {
 			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that soon starts at the "+
 				"previous address of this one; otherwise its replicas rejoin as new members", partner)

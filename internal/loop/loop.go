@@ -37,6 +37,8 @@ type Config struct {
 	Host wire.HostID
 	// HeldFences lists the hosts whose fences have no effect before a StoreRegistry without HoldsFences.
 	HeldFences []wire.HostID
+	// GetRestoredDirectory returns the id that a restore gives to the directory of a host. Only a restored host needs it.
+	GetRestoredDirectory func(wire.HostID) wire.DirectoryID
 	// AdmissionDelay is the time for which peers may hold back their first frames, because the host has a new address.
 	AdmissionDelay time.Duration
 	// JoinsFromNewAddress makes the loop begin with a JoinFromNewAddress.

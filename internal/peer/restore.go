@@ -8,11 +8,14 @@ import (
 
 // A repeated restore brings back the replica ids of the first one, without the entries that those have acknowledged.
 // Only a voter that has met the first one knows that, and it may be the one that is silent. So a restored directory
-// takes part in no group until every voter has answered once. See journal/clones-and-copies.md.
+// takes part in no group until every voter has answered once from its restored directory. On any other one, the voter
+// may only lack its volume. See journal/clones-and-copies.md.
 
 // AwaitRestoreWitnesses makes the verification of a restored directory wait for voters, without a timeout.
-func (t *Table) AwaitRestoreWitnesses(voters []wire.HostID) {
+// getDirectory returns the id that a restore gives to the directory of a host.
+func (t *Table) AwaitRestoreWitnesses(voters []wire.HostID, getDirectory func(wire.HostID) wire.DirectoryID) {
 	own := &t.identity
+	own.getRestoredDirectory = getDirectory
 	for _, host := range voters {
 		if host != t.environment.Host {
 			own.restoreWitnesses = append(own.restoreWitnesses, t.GetPeer(t.environment.GetLink(host)))
@@ -33,6 +36,9 @@ func (t *Table) ListRestoreWitnesses() (hosts []wire.HostID) {
 
 func (t *Table) recordRestoreWitness(p *Peer) {
 	own := &t.identity
+	if !slices.Contains(own.restoreWitnesses, p) || p.directory != own.getRestoredDirectory(p.Link.Host) {
+		return
+	}
 	own.restoreWitnesses = slices.DeleteFunc(own.restoreWitnesses, func(other *Peer) bool { return other == p })
 	if len(own.restoreWitnesses) == 0 {
 		t.finishRestoreCheck()

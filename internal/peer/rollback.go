@@ -38,10 +38,11 @@ type identity struct {
 	isAwaitingContact bool
 	memberLinkCount   int // the links below this index lead to members of the stored groups
 	// restoreWitnesses lists the peers that must answer while state.IsRestoreUnchecked is set.
-	restoreWitnesses []*Peer
-	dirtyPeers       []*Peer
-	isPeerWriteDue   bool
-	swapPartner      wire.HostID
+	restoreWitnesses     []*Peer
+	getRestoredDirectory func(wire.HostID) wire.DirectoryID
+	dirtyPeers           []*Peer
+	isPeerWriteDue       bool
+	swapPartner          wire.HostID
 	// version4ResumeAt is when the host takes messages of protocol version 4 again, after it has taken adoptable ids.
 	version4ResumeAt time.Duration
 }
@@ -143,7 +144,6 @@ func (t *Table) MayHideRollback(info *wire.FrameInfo) bool {
 func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool) {
 	if p.incarnation == 0 {
 		t.markVerified(p) // it holds no watermarks
-		t.recordRestoreWitness(p)
 		return false
 	}
 	if t.isEchoMisdirected(info) {
@@ -167,8 +167,8 @@ func (t *Table) DetectRollback(p *Peer, info *wire.FrameInfo) (needsNewIDs bool)
 	if !p.isChecked {
 		p.isChecked = true
 		t.markVerified(p)
-		t.recordRestoreWitness(p)
 	}
+	t.recordRestoreWitness(p)
 	return needsNewIDs
 }
 

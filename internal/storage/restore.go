@@ -246,8 +246,14 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 
 // deriveFirstBoot gives every restore of this host the same directory id. A repeated restore brings back the replica ids
 // of the first without the entries that those have acknowledged, so the peers must detect it as a rollback.
-func (r *restorer) deriveFirstBoot() wire.Boot {
-	return wire.Boot{ID: wire.BootID(deriveID([]byte(r.options.ClusterID), r.options.HostID))}
+func deriveFirstBoot(clusterID string, host wire.HostID) wire.Boot {
+	return wire.Boot{ID: wire.BootID(deriveID([]byte(clusterID), host))}
+}
+
+// DeriveRestoredDirectory returns the directory id that every restore gives to host in the cluster with clusterID.
+func DeriveRestoredDirectory(clusterID string, host wire.HostID) wire.DirectoryID {
+	state := wire.HostState{Boots: []wire.Boot{deriveFirstBoot(clusterID, host)}}
+	return state.GetDirectoryID()
 }
 
 func deriveID(seed []byte, host wire.HostID) uint64 {
@@ -282,7 +288,7 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 			}
 		}
 		state := wire.HostState{
-			Boots: []wire.Boot{r.deriveFirstBoot()}, Incarnation: wire.InheritedIncarnation, IsRestoreUnchecked: true,
+			Boots: []wire.Boot{deriveFirstBoot(r.options.ClusterID, r.options.HostID)}, Incarnation: wire.InheritedIncarnation, IsRestoreUnchecked: true,
 		}
 		if r.EncodeRegistry != nil {
 			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups())

@@ -13,7 +13,8 @@ import (
 func (c *directoryCluster) startRestoredCluster(backup []byte) *directoryCluster {
 	restored := newDirectoryCluster(c.T, "restored", 3, c.groupCount)
 	c.checkError(errors.Join(restored.restoreHost(1, backup), restored.restoreHost(2, backup)))
-	restored.startHosts(1, 2, 3)
+	restored.startHosts(1, 2)
+	restored.startEmptyAfterRestore(3, backup)
 	restored.waitForVoters(1, 2, 3)
 	return restored
 }

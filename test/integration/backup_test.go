@@ -50,7 +50,7 @@ func TestRestoreSeedsNewClusterFromSeveralBackups(t *testing.T) {
 		newer := c.takeBackup(3, termraft.BackupOptions{Groups: []termraft.GroupID{3}})
 		c.proposeToGroups(1, "after the backups")
 
-		// Host 2 gets the backups in the other order, and host 3 none.
+		// Host 2 gets the backups in the other order, and host 3 loses its disk.
 		restored := newDirectoryCluster(c.T, "restored", 3, 3)
 		c.checkError(errors.Join(restored.restoreHost(1, older, newer), restored.restoreHost(2, newer, older)))
 		reports := restored.inspectHosts(1, 2)
@@ -61,7 +61,8 @@ func TestRestoreSeedsNewClusterFromSeveralBackups(t *testing.T) {
 				c.Fatalf("group %d must have one new lineage on both hosts", replica.Group)
 			}
 		}
-		restored.startHosts(1, 2, 3)
+		restored.startHosts(1, 2)
+		restored.startEmptyAfterRestore(3, older, newer)
 		restored.waitForVoters(1, 2, 3)
 		duplicate, err := restored.getGroup(3, 3).ProposeOnce(c.Context(), client, 1, []byte("once"))
 		if !errors.Is(err, termraft.ErrValueUnavailable) || duplicate.Index != original.Index {

@@ -49,7 +49,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		}
 		c.startHosts(1, 2)
 		expectError(c.T, c.hosts[1].InitCluster(c.newContext()), termraft.ErrClusterExists)
-		c.runEmptyHostBriefly(3)
+		c.runHostBriefly(3)
 		c.waitForVoters(1, 2)
 		c.expectCommandsEverywhere("first")
 		c.startGroup(1, 2, []hostID{1})

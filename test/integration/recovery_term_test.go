@@ -129,9 +129,10 @@ func TestHostsThatRestoreAtDifferentTimesFormOneCluster(t *testing.T) {
 		}
 		restored.startHosts(1, 2)
 		startedAt := time.Now()
-		restored.runEmptyHostBriefly(3)
-		usedTerm := restored.expectTermAbove(1, uint64(startedAt.UnixMicro()))
+		time.Sleep(recoveryBound)
 		c.checkError(restored.restoreHost(3, backup))
+		restored.runHostBriefly(3)
+		usedTerm := restored.expectTermAbove(1, uint64(startedAt.UnixMicro()))
 		restored.startHosts(3)
 		restored.waitForVoters(1, 2, 3)
 		restored.expectTermAbove(3, usedTerm)

@@ -15,15 +15,22 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// runEmptyHostBriefly lets host answer the restored hosts from an empty directory, and stops it again.
-func (c *directoryCluster) runEmptyHostBriefly(id hostID) {
+// runHostBriefly lets host id answer the restored hosts that wait for it, without starting any group.
+func (c *directoryCluster) runHostBriefly(id hostID) {
 	c.Helper()
-	config := c.newHostConfig(id)
-	config.FS = vfs.NewMemory()
-	host, err := termraft.Open(config)
+	host, err := termraft.Open(c.newHostConfig(id))
 	c.checkError(err)
 	time.Sleep(time.Millisecond)
 	c.checkError(host.Close())
+}
+
+// startEmptyAfterRestore starts host id on an empty directory, after its restore of backups has answered the running hosts.
+func (c *directoryCluster) startEmptyAfterRestore(id hostID, backups ...[]byte) {
+	c.Helper()
+	c.checkError(c.restoreHost(id, backups...))
+	c.runHostBriefly(id)
+	c.wipeHosts(id)
+	c.startHosts(id)
 }
 
 // Hosts 1 and 2 commit an entry that host 3 lacks. Host 2 is then restored again, which repeats its replica id.
@@ -91,11 +98,14 @@ func TestRestoredGroupsStayManagedIfOneVoterStartsEmpty(t *testing.T) {
 		backup := original.takeBackup(1, termraft.BackupOptions{})
 		c := newDirectoryCluster(original.T, "restored", 3, 0)
 		c.usesCallback = true
-		for _, id := range listHosts(2, 3) {
+		for _, id := range c.hostIDs {
 			c.checkError(c.restoreHost(id, backup))
 		}
 		c.hostIDs = listHosts(1, 7)
-		c.startHosts(1, 2, 3)
+		c.startHosts(2, 3)
+		c.runHostBriefly(1)
+		c.wipeHosts(1)
+		c.startHosts(1)
 		time.Sleep(recoveryBound)
 		c.stopHosts(1)
 		c.hostIDs = listHosts(1, 3)

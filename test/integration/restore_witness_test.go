@@ -24,22 +24,35 @@ func TestRestoredMajorityServesWithoutItsThirdVoter(t *testing.T) {
 	})
 }
 
-// Host 1 answers like the empty replacement of a dead voter. See journal/bug-restore-waits-for-every-voter.md.
 func TestHostWithoutItsVolumeIsNoWitnessOfARestore(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 2 serves a read", func(t *testing.T) {
-		runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
-			backup := original.takeBackup(1, termraft.BackupOptions{})
-			c := original.startRestoredCluster(backup)
-			c.commitCommand(1, 1, "second")
-			time.Sleep(electionTimeout)
-			c.stopHosts(1)
-			c.wipeHosts(2, 3)
-			for _, id := range listHosts(2, 3) {
-				c.checkError(c.restoreHost(id, backup))
-			}
-			c.startHosts(2, 3)
-			c.runEmptyHostBriefly(1)
-			c.expectNoAnswers(1, 2)
-		})
+	runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
+		backup := original.takeBackup(1, termraft.BackupOptions{})
+		c := original.startRestoredCluster(backup)
+		c.commitCommand(1, 1, "second")
+		time.Sleep(electionTimeout)
+		c.stopHosts(1)
+		c.wipeHosts(2, 3)
+		for _, id := range listHosts(2, 3) {
+			c.checkError(c.restoreHost(id, backup))
+		}
+		c.startHosts(2, 3)
+		c.startWithoutVolumes(1)
+		c.expectNoAnswers(1, 2)
+	})
+}
+
+// Hosts 4 to 7 found the catalog, so the empty directory of host 1 joins the cluster.
+func TestJoinedHostWithoutItsVolumeIsNoWitnessOfARestore(t *testing.T) {
+	runDeployment(t, 7, placement{1: listHosts(1, 3), 2: listHosts(4, 7)}, func(c *directoryCluster) {
+		c.restoreToNewDisks()
+		c.startHosts(listHosts(4, 7)...)
+		mountVolumes := c.startWithoutVolumes(1)
+		time.Sleep(2 * recoveryBound)
+		c.describeCluster(1)
+		c.startHosts(2, 3)
+		c.expectNoAnswers(1, 2)
+		expectMessage(c.T, c.getGroup(2, 1).Status().Err, "start hosts [1] on their restored directories")
+		mountVolumes()
+		c.waitForCommands(2, 1, "first")
 	})
 }
