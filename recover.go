@@ -28,7 +28,8 @@ type RecoveryAction string
 // The actions.
 const (
 	// RecoveryKeep changes nothing: the group has a majority, or the replica is empty, recovered already, that of an
-	// earlier group with its id, or removed and without a newer log than the members.
+	// earlier group with its id, or removed and without a newer log than the members. A removed replica is discarded
+	// instead if the promoted one has all its committed entries.
 	RecoveryKeep RecoveryAction = "keep"
 	// RecoveryPromote makes the replica the only voter, commits its whole log, and makes the other members learners.
 	RecoveryPromote RecoveryAction = "promote"

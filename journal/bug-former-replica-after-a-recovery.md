@@ -7,7 +7,12 @@ replica.
 
 A replica is deleted after a move only if it has the record's lineage.
 
-## Why it is open
+## Fix for a host that takes part
+
+Its `recover` has the report of the promoted replica. It discards its own if that log covers its last position, and has the database.
+`TestFormerMemberThatTakesPartInARecoveryRejoins` shows it. The cost is one redundant, outdated copy.
+
+## Why it is open for other hosts
 
 Such a replica may have the only copy of entries that the recovery has lost. Nothing records up to which position the new lineage
 continues the old one, and the catalog's record of the recovery is replaced by the next membership. Deleting without that evidence was

@@ -5,7 +5,11 @@ Found by a model that tested the operator's tools. Two hosts lost their disks, r
 
 **Cause.** A fence covers every directory of its host.
 
-**Why it is open.** No fix has been tried. The survivor does not record which directory had the replaced replica ids, and exempting
-the latest one would exempt the lost disk of a host that has not rejoined.
+**Why it is open.** The survivor does not know which directory votes in the replaced lineage: the group may have promoted a new one
+without it. Exempting the latest directory of a host that has had several was tried. The test passed, but two lost hosts whose disks had been
+replaced before the loss then served the old group beside the survivor. Asking each directory before it sees its fence was not tried: it needs
+the replaced lineages for ever, and a new step in the peer protocol.
+
+`TestRecoveryWithTheReportsOfReplacementDisksKeepsTheirVotes` shows the remedy.
 
 **Test.** `TestRecoveryKeepsTheVotesOfReplacementDisks`, which is expected to fail.

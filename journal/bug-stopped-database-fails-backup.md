@@ -12,7 +12,7 @@ timeout for a snapshot, and `Host.Close` takes none.
 
 | Option | Result |
 |---|---|
-| Let `Stop` wait for the snapshot | Rejected on paper. Each stop would write the whole database, and a group that is not started after a restart would still fail |
+| Let `Stop` wait for the snapshot | Tried, and the test passed. Dropped: `Stop` would last as long as writing the whole database, against its documented half election timeout, and a group that is not started after a restart would still fail |
 | Read the stopped state machine | Rejected on paper. The program may have closed its database after `Stop` |
 | Start the group through `OnUnknownGroup` | Rejected on paper. It overrides the program's decision to stop it |
 | Leave the group out | Rejected on paper. The backup would look complete |

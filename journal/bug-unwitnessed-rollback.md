@@ -11,6 +11,9 @@ times differ, as they do after a `chown` or `chmod`, which must not cost a vote.
 and a `chown -R` to the same owner both kept every inode number, birth time and modification time, and moved every change time, also
 the directory's.
 
+**Failed attempt.** A starting host was made to wait for every member, without a timeout. The test passed, but two of three voters no longer
+served after a restart while the third was down, which P4 requires.
+
 **What can be told apart** is fixed: [the two histories do not both serve once their hosts meet](bug-silent-log-conflict.md).
 
 **Test.** `TestRollbackWithoutAWitnessLosesNoCommittedEntry`, expected to fail.

@@ -125,9 +125,14 @@ func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOut
 // hasCommittedEntriesOf reports whether r is known to hold every entry of recovered up to last that was committed. The
 // commit index of recovered is of no use, because its promotion has raised that.
 func (r *Replica) hasCommittedEntriesOf(recovered *Replica, last wire.Position) bool {
-	if r.CommitIndex >= last.Index || r.Last.Index >= last.Index && r.getTerm(last.Index) == last.Term {
+	if r.coversPosition(last) {
 		return true
 	}
 	term := recovered.getTerm(r.CommitIndex)
 	return term != 0 && term != r.getTerm(r.CommitIndex) // none of its entries after a conflict was committed
+}
+
+// coversPosition reports whether r holds every entry that can have been committed of a log that ends at last.
+func (r *Replica) coversPosition(last wire.Position) bool {
+	return r.CommitIndex >= last.Index || r.Last.Index >= last.Index && r.getTerm(last.Index) == last.Term
 }

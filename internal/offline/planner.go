@@ -72,6 +72,13 @@ type groupPlan struct {
 	hasQuorum bool
 }
 
+// promotesEntriesOf reports whether the plan promotes a log that makes that of replica redundant. A former member that
+// kept such a log could not join the new lineage. The catalog replaces its own replicas.
+func (p *groupPlan) promotesEntriesOf(replica *Replica) bool {
+	return len(p.candidates) > 0 && !p.hasQuorum && p.source.Lineage == replica.Lineage && !p.source.DatabaseLost &&
+		replica.Group != wire.CatalogGroup && p.source.coversPosition(replica.Last)
+}
+
 // decideGroup may return a history together with an error.
 func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err error) {
 	if plan.history, err = selectHistory(p.replicas[id]); err != nil || len(plan.candidates) == 0 {
@@ -117,7 +124,7 @@ func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) 
 		return decision, errOutdatedReport
 	}
 	plan, err := p.decideGroup(current.Group)
-	isAffected := findReplica(plan.listReplicas(), p.hostID) != nil
+	isAffected := findReplica(plan.listReplicas(), p.hostID) != nil || err == nil && plan.promotesEntriesOf(reported.Replica)
 	switch {
 	case !isAffected && (err == nil || current.isFormerMember() || len(plan.candidates) > 0),
 		plan.hasQuorum && reported.Lineage == plan.source.Lineage:

@@ -97,22 +97,31 @@ func runWithFormerMemberOfRecoveredGroup(t *testing.T, test func(c *directoryClu
 // See journal/bug-recovery-fences-replacement-disks.md.
 func TestRecoveryKeepsTheVotesOfReplacementDisks(t *testing.T) {
 	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
-		runDeployment(t, 5, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
-			c.usesCallback = true
-			c.restartHosts(4)
-			c.wipeHosts(2, 3)
-			c.startHosts(2, 3)
-			time.Sleep(2 * recoveryBound)
-			c.checkError(c.requestGroup(4, 2, 2, 3, 4))
-			time.Sleep(recoveryBound)
-			c.commitCommand(4, 2, "first")
-			c.stopHosts(2, 3)
+		runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) {
 			c.recoverSurvivors([]hostID{1}, 2, 3)
 			time.Sleep(2 * recoveryBound)
 			c.expectCommands(1, 1, "first")
 			c.startHosts(2, 3)
-			time.Sleep(recoveryBound)
-			c.waitForCommands(4, 2, "first")
 		})
+	})
+}
+
+// runRecoveryBesideReplacementDisks calls recoverGroup for group 1, whose voters 2 and 3 have lost their disks. Their
+// new disks are stopped, and are the majority of group 2.
+func runRecoveryBesideReplacementDisks(t *testing.T, recoverGroup func(c *directoryCluster)) {
+	runDeployment(t, 5, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.restartHosts(4)
+		c.wipeHosts(2, 3)
+		c.startHosts(2, 3)
+		time.Sleep(2 * recoveryBound)
+		c.checkError(c.requestGroup(4, 2, 2, 3, 4))
+		time.Sleep(recoveryBound)
+		c.commitCommand(4, 2, "first")
+		c.stopHosts(2, 3)
+		recoverGroup(c)
+		time.Sleep(recoveryBound)
+		c.waitForCommands(4, 2, "first")
+		c.waitForCommands(1, 1, "first")
 	})
 }

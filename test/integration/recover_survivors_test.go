@@ -90,3 +90,28 @@ func TestRecoveryRefusesTheReportOfAnotherRelease(t *testing.T) {
 		expectMessage(c.T, err, "report 2 has the recovery version 0", "the same release")
 	})
 }
+
+func TestFormerMemberThatTakesPartInARecoveryRejoins(t *testing.T) {
+	runVariants(t, map[string]bool{"the callback starts it": true, "the program starts it": false}, func(t *testing.T, usesCallback bool) {
+		runDeployment(t, 6, placement{1: listHosts(4, 6), 2: listHosts(1, 6)}, func(c *directoryCluster) {
+			c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 4))
+			c.commitCommand(5, 1, "second")
+			time.Sleep(recoveryBound)
+			c.stopHosts(6)
+			if c.usesCallback = usesCallback; usesCallback {
+				c.placement[1] = listHosts(5, 6)
+			}
+			c.recoverSurvivors([]hostID{4, 5}, 6)
+			c.waitForVoters(5)
+			c.checkError(c.hosts[4].WaitReady(c.newContext()))
+			c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 6))
+			c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
+			c.waitForMembers(1, 4, 5)
+			c.expectCommands(4, 1, "first", "second")
+		})
+	})
+}
+
+func TestRecoveryWithTheReportsOfReplacementDisksKeepsTheirVotes(t *testing.T) {
+	runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) { c.recoverSurvivors(listHosts(1, 3)) })
+}
