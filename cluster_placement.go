@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	planner "github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -63,12 +64,15 @@ func (h *Host) PinGroup(ctx context.Context, id GroupID) error {
 	return wrapError(h.placeGroup(ctx, id, pinGroup), "pin group %d", id)
 }
 
-// DeferPin is [Host.PinGroup] for a group of this host whose voters have just been changed while the catalog does not
-// answer. It returns once this host has stored the request, which the group's members pass on when the catalog is back.
-// isManaged says that the group is known to be managed until then; a host that has restarted meanwhile does not know.
-func (h *Host) DeferPin(ctx context.Context, id GroupID) (isManaged bool, err error) {
-	records, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.DeferPin(wire.GroupID(id)) })
-	return len(records) > 0, wrapError(err, "defer the pin of group %d", id)
+func init() {
+	host.DeferPin = func(ctx context.Context, publicHost any, id wire.GroupID) (bool, error) {
+		return publicHost.(*Host).deferPin(ctx, id)
+	}
+}
+
+func (h *Host) deferPin(ctx context.Context, id wire.GroupID) (isManaged bool, err error) {
+	records, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.DeferPin(id) })
+	return len(records) > 0, wrapError(err, "defer the pin of group %d", GroupID(id))
 }
 
 func (h *Host) placeGroup(

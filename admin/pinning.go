@@ -9,6 +9,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis"
+	"github.com/lorimer-scheduling/termraft/internal/host"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 var voterActions = []Action{ActionAddMember, ActionAddNonVoter, ActionRemoveMember, ActionReplaceMember}
@@ -68,7 +70,7 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
 	defer cancel()
 	var pinErr error
-	if t.isPinDeferred, pinErr = h.host.DeferPin(ctx, t.id); err == nil && pinErr != nil {
+	if t.isPinDeferred, pinErr = host.DeferPin(ctx, h.host, wire.GroupID(t.id)); err == nil && pinErr != nil {
 		return fmt.Errorf("%w: the change is committed, but the cluster may undo it: %w", termraft.ErrOutcomeUnknown, pinErr)
 	}
 	return err

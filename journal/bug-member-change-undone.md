@@ -4,13 +4,13 @@ Found by a model that tested the catalog. `members add` exited with 0, and the c
 
 **Cause.** Only the catalog could record a pin, and the change proceeded without one.
 
-**Fix.** After the change, the admin handler calls `Host.DeferPin`. The host stores the pin and passes it to the group's other members.
+**Fix.** After the change, the admin handler defers the pin, through an internal hook. The host stores the pin and passes it to the group's other members.
 Each sends it in the same command as its report, so the placement job never sees the change without it. The action is the
 existing one, and a later placement voids it.
 
-**Cost.** One public method, a field of the registry, and a message that earlier releases ignore. If the catalog returns during
+**Cost.** A field of the registry, and a message that earlier releases ignore. If the catalog returns during
 the change, or a member without the pin reports first, one move may be recorded before the pin. If the host has restarted during
-the outage, the command does not list the group as pinned, and that host's pin can follow a later `groups manage`.
+the outage, the command does not list the group as pinned. The first version [undid later placements](bug-deferred-pin-undoes-placement.md).
 
 **Tests.** Those in `test/integration/admin_pinning_test.go`.
 

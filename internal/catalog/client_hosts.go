@@ -65,16 +65,18 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 		own.State == HostActive && isOwnDirectory && (hasRegistered || own.isEqualTo(&a.config.Settings))
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	isJoining := a.stored.IsNew && a.mayJoinCatalog()
-	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered {
+	hasNewPlacement := slices.ContainsFunc(received.Groups, a.hasUnseenPlacement)
+	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered && !hasNewPlacement {
 		return
 	}
 	revision := a.registry.update(func(content *registryContent) {
 		content.Epoch = received.Epoch
+		content.SeenPlacement = a.stampVersion(received.Version)
 		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
 		if isJoining {
 			content.IsNew = false
 			content.IsFromFormat1 = false
-			content.JoinedAt = wire.CatalogStamp{Lineage: content.Catalog.Lineage, Epoch: received.Version}
+			content.JoinedAt = a.stampVersion(received.Version)
 		}
 	})
 	if c.isFilling {

@@ -15,9 +15,10 @@ import (
 type deferredPin struct {
 	Lineage uint64 `json:"lineage"`
 	Index   uint64 `json:"index"`
-	// Origin is the host on which the pin was requested, and Since the last version of the catalog that it had seen, or zero.
-	Origin wire.HostID `json:"origin"`
-	Since  uint64      `json:"since,omitempty"`
+	// Origin is the host on which the pin was requested. Since has the last version of the catalog that it had seen as its
+	// Epoch, and is zero if it had seen none with this release.
+	Origin wire.HostID       `json:"origin"`
+	Since  wire.CatalogStamp `json:"since_stamp,omitzero"`
 }
 
 // DeferPin begins a call that ends once the pin of a stored group is durable on this host. It returns the group's record
@@ -27,7 +28,12 @@ func (a *Agent) DeferPin(id wire.GroupID) *Call {
 	if r == nil || r.summary.Latest == nil {
 		return a.startLocalCall(func(call *Call) { call.finish(ErrGroupNotFound) })
 	}
-	pin := deferredPin{Lineage: r.summary.Latest.Lineage, Index: r.summary.Latest.Position.Index, Origin: a.self, Since: a.client.version}
+	pin := deferredPin{
+		Lineage: r.summary.Latest.Lineage, Index: r.summary.Latest.Position.Index, Origin: a.self, Since: a.stored.SeenPlacement,
+	}
+	if a.client.version != 0 {
+		pin.Since = a.stampVersion(a.client.version)
+	}
 	if r.summary.Group != nil { // the summary may lag
 		pin.Index = max(pin.Index, r.summary.Group.GetView().Membership.Position.Index)
 	}
@@ -57,11 +63,24 @@ func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
 	}
 }
 
+func (a *Agent) stampVersion(version uint64) wire.CatalogStamp {
+	return wire.CatalogStamp{Lineage: a.stored.Catalog.Lineage, Epoch: version}
+}
+
+// hasUnseenPlacement reports whether record lists this host, and registryContent.SeenPlacement precedes its placement.
+func (a *Agent) hasUnseenPlacement(record *GroupRecord) bool {
+	return a.stampVersion(record.PlacementVersion).IsNewerThan(a.stored.SeenPlacement) && record.hasHost(a.self)
+}
+
 // isPinNeeded reports whether record is managed, and no later request has set its placement. Once the catalog has the
 // change, only the origin persists: the report may have come from a member without the pin.
 func (a *Agent) isPinNeeded(pin deferredPin, record *GroupRecord) bool {
-	return record.Lineage == pin.Lineage && record.VoterCount > 0 && (pin.Since == 0 || record.PlacementVersion <= pin.Since) &&
-		(pin.Origin == a.self || record.Index < pin.Index)
+	lacksChange := record.Index < pin.Index
+	isPlacementEarlier := record.PlacementVersion <= pin.Since.Epoch
+	if pin.Since.Lineage != a.stored.Catalog.Lineage { // the versions of two catalogs are not comparable
+		isPlacementEarlier = lacksChange || record.PlacementVersion == 0
+	}
+	return record.Lineage == pin.Lineage && record.VoterCount > 0 && isPlacementEarlier && (pin.Origin == a.self || lacksChange)
 }
 
 // listPinActions returns the action that records the deferred pin of r, if there is one.

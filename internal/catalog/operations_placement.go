@@ -29,6 +29,8 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
 		voterCount := getVoterCount(record)
 		isReached := record.Target == nil && record.Move == nil && slices.Equal(record.Voters, voters)
+		// The request is sent even if the group is managed already, so that it voids a deferred pin.
+		hasVoterCount := record.VoterCount == voterCount && (voterCount == 0 || call.hasSentChange)
 		i := slices.IndexFunc(voters, func(id wire.HostID) bool {
 			host, exists := a.client.hosts[id]
 			return !exists || host.DescribeForPlanner().IsLeaving
@@ -41,7 +43,7 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 		case i >= 0:
 			call.finish(fmt.Errorf("%w: host %d has not joined the cluster, or is being decommissioned",
 				request.ErrInvalidChange, voters[i]))
-		case record.VoterCount == voterCount && (isReached || slices.Equal(record.Target, voters)):
+		case hasVoterCount && (isReached || slices.Equal(record.Target, voters)):
 			call.finish(nil)
 		default:
 			call.action = record.buildAction(actionPlace)

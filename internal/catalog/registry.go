@@ -120,6 +120,8 @@ type registryContent struct {
 	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
 	// DeferredPins holds the pins that the catalog has yet to record.
 	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
+	// SeenPlacement has a version of the catalog as its Epoch, which covers every placement of this host's groups that it has seen.
+	SeenPlacement wire.CatalogStamp `json:"seen_placement,omitzero"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

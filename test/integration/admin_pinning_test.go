@@ -61,14 +61,49 @@ func TestMemberThatIsRemovedWithoutTheCatalogIsNotReplaced(t *testing.T) {
 	})
 }
 
+// runWithDeferredPin runs test after host 7 has added host 6 without the catalog, with and without a restart before that.
+func runWithDeferredPin(t *testing.T, test func(c *directoryCluster)) {
+	runVariants(t, map[string][]hostID{"no restart": nil, "restart before": {7}}, func(t *testing.T, restarted []hostID) {
+		runWithoutCatalog(t, func(c *directoryCluster) {
+			c.restartHosts(restarted...)
+			time.Sleep(time.Duration(len(restarted)) * recoveryBound)
+			c.changeMemberOnHost7("add-member", 6)
+			test(c)
+		})
+	})
+}
+
 func TestDeferredPinNeedsNoOriginAndUndoesNoLaterPlacement(t *testing.T) {
-	runWithoutCatalog(t, func(c *directoryCluster) {
-		c.changeMemberOnHost7("add-member", 6)
+	runWithDeferredPin(t, func(c *directoryCluster) {
 		c.stopHosts(7)
 		c.startHosts(1, 2, 3)
 		c.expectSettledVoters(0, 6, 7, 8, 9)
 		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
 		c.startHosts(7)
 		c.expectSettledVoters(4, 6, 7, 8, 9)
+	})
+}
+
+func TestDeferredPinUndoesNoLaterPlacementThatReachesTheCatalogFirst(t *testing.T) {
+	runVariants(t, map[string]int{"same count": 3, "other count": 4}, func(t *testing.T, voterCount int) {
+		runWithDeferredPin(t, func(c *directoryCluster) {
+			c.stopHosts(6, 7, 8, 9)
+			c.startHosts(1, 2, 3)
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount}))
+			c.startHosts(6, 7, 8, 9)
+			time.Sleep(2 * recoveryBound)
+			expectEqual(c.T, "VoterCount", c.describeCluster(1).Groups[0].VoterCount, voterCount)
+		})
+	})
+}
+
+// The versions of a rebuilt catalog start again.
+func TestDeferredPinUndoesNoPlacementInARebuiltCatalog(t *testing.T) {
+	runWithDeferredPin(t, func(c *directoryCluster) {
+		c.stopHosts(4, 5)
+		c.checkError(c.hosts[8].RebuildCatalog(c.newContext(), listHosts(1, 5)...))
+		c.checkError(c.hosts[8].ManageGroup(c.newContext(), 1))
+		time.Sleep(2 * recoveryBound)
+		expectEqual(c.T, "VoterCount", c.describeCluster(8).Groups[0].VoterCount, 4)
 	})
 }
