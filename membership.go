@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -98,10 +99,13 @@ func (h *Host) newNoAddressError(id HostID) error {
 // changeMembership proposes a change. A change of voters is certain once its joint membership has committed, but the
 // old voters are needed until the next membership has too, so the call waits for that, within the same deadline.
 func (g *Group) changeMembership(ctx context.Context, change *request.Request) error {
-	startedAt := change.StartedAt
+	startedAt, requested := change.StartedAt, wire.DecodeMembershipChange(new(wire.NewDecoder(change.Data)))
 	result, err := g.call(ctx, change)
 	if err != nil {
 		return err
+	}
+	if requested.Kind == wire.ChangeAdd || requested.Kind == wire.ChangeAddNonVoter {
+		g.host.agent.Use(func(agent *catalog.Agent) { agent.InviteHost(requested.Host) })
 	}
 	wait := g.newRequest(request.KindWaitChange)
 	wait.StartedAt, wait.Argument = startedAt, result.Index

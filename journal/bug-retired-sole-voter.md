@@ -10,7 +10,7 @@ any other host, so the silence of the current cluster counted as consent.
 peer that the empty host knows answers. A catalog that serves suffices, as before.
 
 **Cost.** An empty host waits while the catalog has no majority, it reaches only one host with data, and another peer is down.
-Starting that peer, with or without data, or rebuilding the catalog ends the wait.
+[A call that adds the host](bug-sole-voter-cannot-add-empty-host.md), starting that peer, with or without data, or rebuilding the catalog ends the wait.
 
 **Tests.** `TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster`, `TestEmptyHostJoinsASoleVoterWithoutTheCatalog`.
 

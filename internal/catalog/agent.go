@@ -144,6 +144,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	if a.host.IsVerified {
 		a.lookUpUncheckedHosts()
 		a.discoverCatalog()
+		a.advanceInvitations()
 		a.advanceInitialization()
 		a.advanceFounder()
 		a.advanceRecovery()

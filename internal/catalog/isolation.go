@@ -53,7 +53,8 @@ func (a *Agent) describeIsolation() error {
 	agreeing := a.listContacts(func(c *contact) bool { return a.isRunning(c) && c.incarnation == first })
 	if len(agreeing) == len(hosts) {
 		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once its catalog has a leader, "+
-			"or a group has one and a second host with data, or every peer, answers; "+
+			"or a group has one and a second host with data, or every peer, answers, "+
+			"or `termraft members add` or `add-non-voter` adds it, even again; "+
 			"their status says whether the groups have lost their majority", hosts)
 	}
 	others := slices.DeleteFunc(hosts, func(host wire.HostID) bool { return slices.Contains(agreeing, host) })

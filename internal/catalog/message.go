@@ -68,7 +68,7 @@ func (a *Agent) send(host wire.HostID, m *message) {
 	}
 	hasAnswer := slices.ContainsFunc(responses, func(response *exchangeResponse) bool { return response.Answer != nil })
 	a.environment.PostEvent(loop.SendCatalogMessage{Peer: host, Lane: lane, Message: wire.CatalogMessage{
-		IsConfirmed: hasAnswer, Data: encodeJSON(m),
+		IsConfirmed: hasAnswer || m.Survey != nil && m.Survey.isInvitation, Data: encodeJSON(m),
 	}})
 }
 

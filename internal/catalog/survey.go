@@ -31,6 +31,8 @@ type surveyRequest struct {
 	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
+	// isInvitation is sent as wire.CatalogMessage.IsConfirmed.
+	isInvitation bool
 }
 
 type surveyAnswer struct {
@@ -82,6 +84,8 @@ type surveys struct {
 	discovery survey
 	// delegated holds the searches that other hosts have asked for, by id.
 	delegated map[uint64]*dataSearch
+	// invitations holds the survey of each host for which InviteHost is in effect.
+	invitations map[wire.HostID]*survey
 }
 
 // survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
@@ -91,7 +95,7 @@ type survey struct {
 }
 
 func newSurveys(random *rand.Rand) surveys {
-	return surveys{lastID: random.Uint64() >> 1, contacts: map[wire.HostID]*contact{}}
+	return surveys{lastID: random.Uint64() >> 1, contacts: map[wire.HostID]*contact{}, invitations: map[wire.HostID]*survey{}}
 }
 
 func (a *Agent) getContact(host wire.HostID) *contact {

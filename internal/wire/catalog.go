@@ -38,7 +38,7 @@ func decodeCatalogStamp(d *Decoder) CatalogStamp {
 
 // CatalogMessage passes between the catalog agents of two hosts.
 type CatalogMessage struct {
-	IsConfirmed bool // a quorum of the catalog has confirmed the content
+	IsConfirmed bool // a quorum of the catalog has confirmed the content, or a call on the sender has added the recipient
 	Data        []byte
 }
 

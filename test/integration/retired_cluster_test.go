@@ -3,6 +3,8 @@ package termraft_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // startBesideRetiredHost replaces the cluster, in which host 3 is the sole voter of group 1, by one in which host 1 is.
@@ -51,4 +53,53 @@ func TestEmptyHostJoinsASoleVoterWithoutTheCatalog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyHostIsAddedByASoleVoterWhileAllOtherHostsAreDown(t *testing.T) {
+	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.stopHosts(1, 2)
+		c.wipeHosts(2)
+		c.checkError(c.getGroup(3, 1).AddMember(c.newContext(), 2))
+		time.Sleep(recoveryBound)
+		c.startHosts(2)
+		time.Sleep(recoveryBound)
+		if c.getGroup(2, 1) == nil {
+			c.Fatal("host 2 has not joined")
+		}
+		c.waitForMembers(1, 2, 3)
+		c.commitCommand(2, 1, "joined")
+	})
+}
+
+// runWithEmptiedNonVoter runs test after host 2, a non-voter, has lost its disk, while only the sole voter on host 3 runs.
+// It then expects host 2 to rejoin.
+func runWithEmptiedNonVoter(t *testing.T, test func(c *directoryCluster)) {
+	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.restartHosts(2)
+		c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2))
+		time.Sleep(recoveryBound)
+		c.stopAllHosts()
+		c.wipeHosts(2)
+		c.startHosts(2, 3)
+		time.Sleep(recoveryBound)
+		test(c)
+		time.Sleep(recoveryBound)
+		if c.getGroup(2, 1) == nil {
+			c.Fatal("host 2 has not rejoined")
+		}
+		c.commitCommand(2, 1, "rejoined")
+	})
+}
+
+func TestEmptiedMemberRejoinsASoleVoterThatAddsItAgain(t *testing.T) {
+	runWithEmptiedNonVoter(t, func(c *directoryCluster) { c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2)) })
+}
+
+// Hosts 2 and 3 have the same disks and messages as in TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster.
+func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 2 has not rejoined", func(t *testing.T) {
+		runWithEmptiedNonVoter(t, func(*directoryCluster) {})
+	})
 }
