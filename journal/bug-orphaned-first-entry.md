@@ -19,10 +19,7 @@ has it deleted if the ids that remain are no majority, or do not include the hol
 **Cause.** A rebuilt catalog lacked the destruction of a group that had never committed. Once it had destroyed a later group with
 that id, it ignored the first one's report, and its holder neither deleted the log nor enrolled.
 
-**Fix.** A host deletes a log whose terms precede those of a destroyed group, if it has no command. A first version also required that
-nothing was committed, but another initial voter can return with its enrolled id and commit entry 1.
+**Open.** The log stays until `DeleteGroup`, which the error of `CreateGroup` names, and which the simulator's operator calls.
+`TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup` is expected to fail.
 
-**Test.** `TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup`.
-
-**Kept.** Such a log with commands stays until `DeleteGroup`, because the catalog has no record that this data was given up. The
-simulator's operator still deletes those.
+**Tried.** Deleting such a log if it has no command [deleted groups that nobody had destroyed](bug-forgotten-group-deleted.md).

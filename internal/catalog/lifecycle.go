@@ -54,8 +54,6 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage),
 		summary.Latest != nil && record.isDestroyedAfterRecovery(summary.Latest):
 		return replicaDeleteDestroyed
-	case f.hasOrphanedFirstEntry():
-		return replicaDeleteDestroyed
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		return replicaStoreFirstEntry
 	case f.contact != loop.NoContact && record.State == GroupDestroyed:
@@ -89,14 +87,6 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 func (r *GroupRecord) isDestroyedAfterRecovery(membership *wire.Membership) bool {
 	return r.HasHadLineage(membership.Lineage) && wire.HasTermJump(r.Term, membership.Position.Term) &&
 		(r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, membership.Lineage))
-}
-
-// hasOrphanedFirstEntry reports whether the log has no command, and precedes a destroyed group. A rebuilt
-// catalog may lack that lineage, and the replica could then never enroll. Every later group has at least the record's term.
-func (f *replicaFacts) hasOrphanedFirstEntry() bool {
-	record := f.record
-	return f.summary.HasUnusedLog && record.State != GroupCreated && len(record.DestroyedLineages) > 0 &&
-		f.summary.Latest.Position.Term < record.Term && !record.HasHadLineage(f.summary.Latest.Lineage)
 }
 
 // hasLeftGroup reports whether the replica exists and follows no leader, nor is about to find one.
@@ -175,7 +165,6 @@ func (f *replicaFacts) buildDiscardEvent(action replicaAction) loop.DiscardGroup
 		event.IsUnused = f.summary.Group == nil
 	} else {
 		event.Lineage = f.summary.Latest.Lineage
-		event.HasUnusedLog = f.hasOrphanedFirstEntry()
 	}
 	if action != replicaDeleteDestroyed {
 		event.RemovedAt = new(f.record.getPosition())

@@ -207,7 +207,12 @@ func (r *GroupRecord) describeWait(voters []wire.HostID) error {
 				host, enrollment.Voters, voters)
 		}
 	}
-	return fmt.Errorf("the group is created once all its initial voters run it; waiting for hosts %v", missingHosts)
+	err := fmt.Errorf("the group is created once all its initial voters run it; waiting for hosts %v", missingHosts)
+	if len(r.DestroyedLineages) > 0 {
+		return fmt.Errorf("%w; one that stores an earlier group with this id, which a rebuilt catalog has forgotten, "+
+			"keeps that replica until Host.DeleteGroup", err)
+	}
+	return err
 }
 
 // needsReconstruction reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage

@@ -67,8 +67,6 @@ type DiscardGroup struct {
 	Lineage uint64
 	// IsAbandoned restricts the event to a log of which no entry is known to be committed.
 	IsAbandoned bool
-	// HasUnusedLog restricts it to a replica for which raft.Replica.HasUnusedLog holds.
-	HasUnusedLog bool
 	// IsUnused restricts it to a replica that is not running.
 	IsUnused bool
 	// RemovedAt, if set, restricts it to a replica that has not rejoined since that position, and has no leader.
@@ -95,8 +93,6 @@ func (event DiscardGroup) handle(l *Loop) {
 func (event *DiscardGroup) appliesTo(r *replica) bool {
 	switch {
 	case r.raft.GetMembership().Lineage != event.Lineage:
-		return false
-	case event.HasUnusedLog && !r.raft.HasUnusedLog():
 		return false
 	case event.IsAbandoned && r.raft.GetCommit() > 0, event.IsUnused && r.group != nil:
 		return false

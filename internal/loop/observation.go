@@ -103,8 +103,6 @@ type ReplicaSummary struct {
 	RecoveredAfter wire.Position
 	// IsRestoreUncompared is raft.Replica.IsRestoreUncompared.
 	IsRestoreUncompared bool
-	// HasUnusedLog says that raft.Replica.HasUnusedLog holds for a replica that is stopped, halted or long without a leader.
-	HasUnusedLog bool
 	// IsCommittedVoter says that Committed names this replica's id as a voter.
 	IsCommittedVoter bool
 }
@@ -121,7 +119,6 @@ func (l *Loop) summarizeReplica(r *replica) {
 		summary.IsTombstone = p.GetHardState().Tombstone
 	} else {
 		summary.Latest = p.GetMembership()
-		summary.HasUnusedLog = p.HasUnusedLog() && (r.group == nil || p.IsLeaderOverdue() || p.GetHaltError() != nil)
 		summary.RecoveredAfter = p.GetRecoveredPosition()
 		summary.IsRestoreUncompared = p.IsRestoreUncompared()
 	}

@@ -39,12 +39,6 @@ func (r *Replica) beginLog(entries []wire.Entry, isRunning bool) {
 	}
 }
 
-// HasUnusedLog reports whether the replica has never had a command: each entry is the first of its term, so it is
-// entry 1 or the no-op of a leader.
-func (r *Replica) HasUnusedLog() bool {
-	return r.log.last == uint64(len(r.log.termStarts))
-}
-
 // IsDormant reports whether the replica has no log, no leader and no host to ask for one. Its timers then have nothing
 // to do, until it gets a first entry, a hint or a message.
 func (r *Replica) IsDormant() bool {

@@ -3,10 +3,13 @@ package termraft_test
 import (
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// Host 7 stores an uncommitted entry 1 of a first group. A rebuilt catalog forgets that group's destruction, and records the next one's.
-func TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup(t *testing.T) {
+// runWithForgottenDestruction runs test while host 7 stores an uncommitted entry 1 of a first group. A rebuilt catalog has
+// forgotten that group's destruction, and has recorded the next one's.
+func runWithForgottenDestruction(t *testing.T, test func(c *directoryCluster)) {
 	runDeployment(t, 8, nil, func(c *directoryCluster) {
 		c.usesCallback = true
 		c.restartHosts(6, 8)
@@ -27,7 +30,45 @@ func TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup(t *testing.T) {
 		c.checkError(c.hosts[8].RebuildCatalog(c.newContext(), lostHosts...))
 		time.Sleep(recoveryBound)
 		c.checkError(c.hosts[8].DestroyGroup(c.newContext(), 1))
-		c.createGroup(8, 1, 6, 7, 8)
+		test(c)
+	})
+}
+
+func TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "keeps that replica until Host.DeleteGroup", func(t *testing.T) {
+		runWithForgottenDestruction(t, func(c *directoryCluster) {
+			c.createGroup(8, 1, 6, 7, 8)
+			c.commitCommand(7, 1, "third group")
+		})
+	})
+}
+
+func TestCreateGroupFinishesOnceTheReplicaOfAForgottenGroupIsDeleted(t *testing.T) {
+	runWithForgottenDestruction(t, func(c *directoryCluster) {
+		expectMessage(c.T, c.requestGroup(8, 1, 7, 8), "waiting for hosts [7]; one that stores an earlier group")
+		c.checkError(c.hosts[7].DeleteGroup(c.newContext(), 1))
+		time.Sleep(recoveryBound)
+		c.waitForVoters(7, 8)
 		c.commitCommand(7, 1, "third group")
+	})
+}
+
+// Host 6 has never heard of hosts 7 and 8, so its rebuilt catalog uses the id of their group again.
+func TestDestroyGroupDeletesNoLogOfAForgottenGroupWithTheSameID(t *testing.T) {
+	runDeployment(t, 6, nil, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.stopHosts(6)
+		c.growCluster(7, 8)
+		c.createGroup(7, 1, 7, 8)
+		time.Sleep(recoveryBound)
+		c.stopAllHosts()
+
+		c.startHosts(6)
+		c.checkError(c.hosts[6].RebuildCatalog(c.newContext(), listHosts(1, 5)...))
+		c.createGroup(6, 1, 6)
+		c.checkError(c.hosts[6].DestroyGroup(c.newContext(), 1))
+		c.startHosts(7)
+		time.Sleep(2 * recoveryBound)
+		expectEqual(c.T, "the number of groups that host 7 stores", len(c.hosts[7].StoredGroups()), 1)
 	})
 }
