@@ -36,7 +36,9 @@ func (a *Agent) prepareProposal(call *request.Request, c command) {
 	c.CatalogLineage = a.stored.Catalog.Lineage
 	c.CatalogHosts = a.listCatalogHosts()
 	c.Random = a.config.Random.Uint64()
+	reportedVersion := c.FinalizedVersion
 	c.versioning = a.getVersioning()
+	c.FinalizedVersion = max(c.FinalizedVersion, reportedVersion)
 	call.Kind = request.KindPropose
 	call.Data = encodeJSON(&c)
 }

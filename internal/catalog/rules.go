@@ -8,7 +8,7 @@ const currentRules = 5
 type versioning struct {
 	// Rules is the newest version that the proposer knows. Apply lowers it to the cluster's minimum.
 	Rules uint64 `json:"rules,omitempty"`
-	// FinalizedVersion is the minimum that the proposer has stored. It lets a rebuilt catalog keep a finalization.
+	// FinalizedVersion is the minimum that the proposer or a registering host has stored. It lets a new catalog keep a finalization.
 	FinalizedVersion uint64 `json:"finalized,omitempty"`
 }
 

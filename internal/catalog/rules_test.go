@@ -3,6 +3,8 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -31,5 +33,18 @@ func TestSelectRules(t *testing.T) {
 		if c.hasCurrentRules() != test.expectsCurrentRules {
 			t.Errorf("%s: rules version %d, expected current rules: %t", test.name, c.Rules, test.expectsCurrentRules)
 		}
+	}
+}
+
+// After a restore, the catalog's only member may be a host that was started empty.
+func TestRegistrationFinalizesACatalogWhoseMemberHasMissedTheFinalization(t *testing.T) {
+	f := newFillFixture(t, 2)
+	member, restored := f.agents[1], f.agents[2]
+	member.server.group = task.NewGroup(wire.CatalogGroup, nil)
+	restored.stored.MinProtocolVersion, restored.stored.IsNew, restored.client.version = currentRules, false, 1
+	var proposal request.Request
+	member.prepareProposal(&proposal, restored.buildExchange().request.Command)
+	if f.state.Apply(wire.Position{}, proposal.Data); f.state.MinProtocolVersion != currentRules {
+		t.Errorf("MinProtocolVersion is %d, expected %d", f.state.MinProtocolVersion, currentRules)
 	}
 }
