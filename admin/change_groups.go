@@ -143,6 +143,11 @@ func classifyHostError(err error) error {
 	return err
 }
 
+// isChangePending reports whether a change that has failed with err may still take effect.
+func isChangePending(err error) bool {
+	return errors.Is(err, errIncomplete) || errors.Is(err, termraft.ErrOutcomeUnknown) || errors.Is(err, termraft.ErrApplyTimeout)
+}
+
 // addTargets merges the failures whose messages differ only in the group id.
 func (r *ChangeResult) addTargets(targets []*target) {
 	indexByMessage := map[string]int{}
@@ -155,9 +160,7 @@ func (r *ChangeResult) addTargets(targets []*target) {
 		index, isKnown := indexByMessage[message]
 		if !isKnown {
 			index, indexByMessage[message] = len(r.Failures), len(r.Failures)
-			isPending := errors.Is(t.err, errIncomplete) || errors.Is(t.err, termraft.ErrOutcomeUnknown) ||
-				errors.Is(t.err, termraft.ErrApplyTimeout)
-			r.Failures = append(r.Failures, Failure{Error: message, Pending: isPending})
+			r.Failures = append(r.Failures, Failure{Error: message, Pending: isChangePending(t.err)})
 		}
 		r.Failures[index].Groups = append(r.Failures[index].Groups, t.id)
 	}

@@ -64,7 +64,7 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 	}
 	member, _ := diagnosis.FindMember(new(t.group.Status()), c.host)
 	err := h.changeGroup(ctx, c, t)
-	if member.Voter == (c.action == ActionAddMember) || err != nil && !errors.Is(err, termraft.ErrOutcomeUnknown) {
+	if member.Voter == (c.action == ActionAddMember) || err != nil && !isChangePending(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)

@@ -9,7 +9,7 @@ Each sends it in the same command as its report, so the placement job never sees
 existing one, and a later placement voids it.
 
 **Cost.** A field of the registry, and a message that earlier releases ignore. If the catalog returns during
-the change, or a member without the pin reports first, one move may be recorded before the pin. If the host has restarted during
+the change, [one move may be recorded before the pin](bug-deferred-pin-lost.md). If the host has restarted during
 the outage, the command does not list the group as pinned. The first version [undid later placements](bug-deferred-pin-undoes-placement.md).
 
 **Tests.** Those in `test/integration/admin_pinning_test.go`.

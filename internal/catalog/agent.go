@@ -86,6 +86,7 @@ type Agent struct {
 	restoreComparison        restoreComparison
 	calls                    []*Call
 	pinReviewAt              time.Duration
+	pinReviewCount           uint64
 	clusterErrText           string
 }
 

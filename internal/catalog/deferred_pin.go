@@ -21,8 +21,8 @@ type deferredPin struct {
 	Since  wire.CatalogStamp `json:"since_stamp,omitzero"`
 }
 
-// DeferPin begins a call that ends once the pin of a stored group is durable on this host. It returns the group's record
-// if that is known to be managed.
+// DeferPin begins a call that ends once the pin of a stored group is durable on this host, and has reached another
+// voter, or has had one election timeout for that. It returns the group's record if that is known to be managed.
 func (a *Agent) DeferPin(id wire.GroupID) *Call {
 	r := a.replicas.byID[id]
 	if r == nil || r.summary.Latest == nil {
@@ -38,11 +38,27 @@ func (a *Agent) DeferPin(id wire.GroupID) *Call {
 		pin.Index = max(pin.Index, r.summary.Group.GetView().Membership.Position.Index)
 	}
 	a.pinReviewAt = min(a.pinReviewAt, a.now+burstDelay.ToDuration(a.config.ElectionTimeout))
-	call := a.WaitUntilStored(a.putDeferredPin(id, pin))
+	revision, reviewCount := a.putDeferredPin(id, pin), a.pinReviewCount
+	var receipt survey // its requests follow the pin on the same lane
+	call := a.startLocalCall(func(call *Call) {
+		if a.pinReviewCount == reviewCount {
+			a.scheduleStep(localPollInterval.ToDuration(a.config.ElectionTimeout))
+		} else if a.hasReachedOtherVoter(&receipt, r) && a.host.DurableRevision >= revision {
+			call.finish(nil)
+		}
+	})
 	if r.record != nil && a.isPinNeeded(pin, r.record) {
 		call.Groups = []*GroupRecord{r.record}
 	}
 	return call
+}
+
+// hasReachedOtherVoter advances s, and reports whether another voter of r has answered it, or none will.
+func (a *Agent) hasReachedOtherVoter(s *survey, r *replica) bool {
+	voters := describeMembership(cmp.Or(r.summary.Latest, tombstoneMembership), false).Voters
+	voters = slices.DeleteFunc(voters, func(host wire.HostID) bool { return host == a.self })
+	return a.advanceSurvey(s, voters, surveyRequest{}) ||
+		slices.ContainsFunc(voters, func(host wire.HostID) bool { return s.isAnsweredBy(a.getContact(host)) })
 }
 
 func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) (revision uint64) {
@@ -100,6 +116,7 @@ func (a *Agent) maintainDeferredPins() {
 		return
 	}
 	a.pinReviewAt = a.scheduleStep(a.config.ElectionTimeout)
+	a.pinReviewCount++
 	messages := map[wire.HostID]*message{}
 	for _, id := range slices.Sorted(maps.Keys(a.stored.DeferredPins)) {
 		pin, r := a.stored.DeferredPins[id], a.ensureReplica(id)
@@ -109,7 +126,7 @@ func (a *Agent) maintainDeferredPins() {
 			continue
 		}
 		a.queueReplica(r)
-		if pin.Origin != a.self || r.summary.Latest == nil {
+		if r.summary.Latest == nil {
 			continue
 		}
 		// A host that the change has removed reports it too.
@@ -120,5 +137,7 @@ func (a *Agent) maintainDeferredPins() {
 			messages[host].Pins[id] = pin
 		}
 	}
-	a.sendToHosts(messages)
+	for _, host := range slices.Sorted(maps.Keys(messages)) {
+		a.send(host, messages[host]) // without a relay, which a survey of DeferPin could overtake
+	}
 }

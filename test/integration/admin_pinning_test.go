@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,5 +106,44 @@ func TestDeferredPinUndoesNoPlacementInARebuiltCatalog(t *testing.T) {
 		c.checkError(c.hosts[8].ManageGroup(c.newContext(), 1))
 		time.Sleep(2 * recoveryBound)
 		expectEqual(c.T, "VoterCount", c.describeCluster(8).Groups[0].VoterCount, 4)
+	})
+}
+
+func TestDeferredPinSurvivesTheFailureOfItsOriginRightAfterTheChange(t *testing.T) {
+	runWithoutCatalog(t, func(c *directoryCluster) {
+		expectEqual(c.T, "status", sendAdminRequest(c.hosts[7], http.MethodPost, "/api/add-member?groups=1&host=6").Code, http.StatusOK)
+		c.partitionHosts([]hostID{7}, listHosts(1, 9))
+		c.stopHosts(7)
+		c.startHosts(1, 2, 3)
+		c.expectSettledVoters(0, 6, 7, 8, 9)
+	})
+}
+
+func TestDeferredPinReachesAMemberThatReturnsAfterItsOriginHasFailed(t *testing.T) {
+	runWithoutCatalog(t, func(c *directoryCluster) {
+		c.stopHosts(9)
+		c.changeMemberOnHost7("add-member", 6)
+		c.stopHosts(7)
+		c.startHosts(9)
+		time.Sleep(recoveryBound)
+		c.stopHosts(4, 5, 6, 8) // hosts 4 and 5 hold requests with the pin
+		c.startHosts(listHosts(1, 5)...)
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "VoterCount", c.describeCluster(1).Groups[0].VoterCount, 0)
+	})
+}
+
+func TestPinIsDeferredForAChangeThatItsOriginHasNotApplied(t *testing.T) {
+	runWithoutCatalog(t, func(c *directoryCluster) {
+		machine, _ := c.callbackMachines.Load(replicaKey{7, 1})
+		gate := make(chan struct{})
+		machine.(*commandList).gate = gate
+		// Apply blocks shortly before host 7 gives the catalog up, so that host still admits the change.
+		time.AfterFunc(electionTimeout, func() { c.commitCommand(8, 1, "blocks Apply") })
+		body := sendAdminRequest(c.hosts[7], http.MethodPost, "/api/add-member?groups=1&host=6").Body.String()
+		close(gate)
+		expectTrue(c.T, strings.Contains(body, "not applied on this host"), "the response is %s, expected ErrApplyTimeout", body)
+		c.startHosts(1, 2, 3)
+		c.expectSettledVoters(0, 6, 7, 8, 9)
 	})
 }
