@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -332,12 +333,18 @@ func (r *replica) isRecoveryRejected() bool {
 
 const repeatRecoveryAdvice = "stop them and this host, and repeat the recovery on each with all their reports, or name them as lost"
 
+var errRecoveryOfDestroyedGroup = errors.New("this replica was recovered from a group that was destroyed, so it does not serve; " +
+	"delete it (Host.DeleteGroup)")
+
 // checkRecordedHosts fails if the record of r names a surviving host that may have later entries, and of which the
-// recovery knew nothing.
+// recovery knew nothing, or shows that the recovered group was destroyed.
 func (a *Agent) checkRecordedHosts(r *replica) error {
 	stored, record := a.findRecovery(r), r.record
 	if stored == nil || record == nil || record.Lineage == r.summary.Latest.Lineage || r.isRecoveryRejected() {
 		return nil
+	}
+	if slices.Contains(record.DestroyedLineages, stored.Replaced[r.id]) {
+		return errRecoveryOfDestroyedGroup // the catalog compares only lineage counters, which may be related by chance
 	}
 	lostHosts := a.listRecoveryLostHosts()
 	isCovered := func(host wire.HostID) bool {
