@@ -79,6 +79,11 @@ func (a *Agent) abandonExchange() {
 		for _, r := range current.replicas {
 			a.queueReplica(r)
 		}
+		for _, call := range current.calls {
+			if call.hasLossDeclaration() {
+				call.action = nil
+			}
+		}
 	}
 }
 

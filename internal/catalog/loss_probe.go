@@ -46,17 +46,16 @@ func (c *contact) hasRunWithDataSince(start time.Duration) bool {
 	return c.heardAt > start && c.incarnation != 0 && !c.isNew
 }
 
-// withdrawLossDeclarations follows a failed attempt. A repetition could commit once the host has returned, even with its
-// vote, so the call decides again after the next answer.
+// hasLossDeclaration reports whether the action of c must not be sent twice. A repetition could commit once the host has
+// returned, even with its vote, so the call decides again after the next answer.
+func (c *Call) hasLossDeclaration() bool {
+	return c.action != nil && c.action.Kind == actionDeclareLost
+}
+
+// withdrawLossDeclarations follows a failed attempt.
 func (a *Agent) withdrawLossDeclarations() {
-	if a.client.current == nil {
-		return
-	}
-	for _, call := range a.client.current.calls {
-		if call.action != nil && call.action.Kind == actionDeclareLost {
-			call.action = nil
-			a.abandonExchange()
-		}
+	if current := a.client.current; current != nil && slices.ContainsFunc(current.calls, (*Call).hasLossDeclaration) {
+		a.abandonExchange()
 	}
 }
 
