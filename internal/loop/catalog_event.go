@@ -115,6 +115,9 @@ type SetHint struct {
 func (event SetHint) handle(l *Loop) {
 	if r := l.findRunning(event.Group); r != nil {
 		r.raft.SetHint(event.Hint)
+		if event.Hint.IsDestroyed && r.raft.GetLastIndex() == 0 { // no deletion of a log will end its transfer
+			l.receiver.Abandon(r.id)
+		}
 		r.creationErr = event.Err
 		l.markDirty(r)
 	}

@@ -72,3 +72,21 @@ func TestSnapshotStreamResumes(t *testing.T) {
 		s.require(*sentBytes < streamBytes*5/4, "%d bytes were sent for a payload of %d", *sentBytes, streamBytes)
 	})
 }
+
+// The empty replica of host 3 has no log whose deletion would end its transfer. The source is deleted, and never answers.
+func TestDestructionEndsTheSnapshotStreamOfAnEmptyReplica(t *testing.T) {
+	settings := getStreamSettings()
+	settings.voterCount = 2
+	runScript(t, settings, 2, func(s *script) {
+		s.compactLog(1)
+		s.getHost(3).inboundBytesPerSecond = streamBytesPerSecond
+		s.waitForSuccess(s.changeMember(1, wire.ChangeAdd, 3))
+		s.runFor(electionTimeout)
+		isIdle := func() bool { return s.getHost(3).process.loop.CountBackgroundWork() == 0 }
+		s.require(!isIdle() && s.getLastIndex(3) == 0, "expected host 3 to fetch a snapshot")
+		s.requireDestruction(1, operationDestroy)
+		s.waitUntil(2*electionTimeout, "the hint on host 3", s.getRaft(3).IsRemoved)
+		s.require(s.runCreation(1, 2) == nil, "the creation failed")
+		s.waitUntil(electionTimeout, "the end of the transfer", isIdle)
+	})
+}
