@@ -10,6 +10,7 @@ A model that had written none of these checks reviewed them at 3c8ef8d.
 | The upgrade test sent no `Propose`, and excused `ErrSequenceExpired` | It sends renewals too, and excuses only the duplicate of a committed task |
 | A lineage counted as forgotten once intact hosts had deleted it | Their tombstones count, so `term order` applies |
 | A converged group could refuse the final calls as overloaded | It must serve them |
+| One group without a majority excused the snapshot calls and leaked requests of all | The other groups must finish and release theirs |
 
 ## Exemptions that remain
 
@@ -22,7 +23,7 @@ These verdicts come from reading.
 | New replica ids on an uninitialized host after a retired host ran | Wider than needed: it does not require that the two have met |
 | The operator empties refused hosts and destroyed databases, deletes orphans, and forces destructions | Each needs lost data or a kept database. They are limits of the product, not impossibilities |
 | Damaged replicas count for no majority | Needed, as in P4 |
-| Leaks, snapshot calls and stalled moves once a group has lost its majority | Wider than needed: it covers the other groups too |
+| A host's byte counters and background tasks, and stalled moves, once a group has lost its majority | Wider than needed: they are not counted by group |
 | No third lost disk, `recover`, short `Peers`, or restore of a database | Gaps of the fault generator |
 | The fleet does not bound the duration of reads | A gap: `ReadBarrier` has the bound of 2 ET too |
 | 64 MiB of idle heap growth for each host | It hides any smaller leak |
@@ -46,15 +47,17 @@ The originals of the first six ran again.
 ## Seeds
 
 The nine seeds that failed at fd99a5c still fail there, and pass at 3c8ef8d. That proves little, since a schedule changes with the code.
-These seeds fail at 3c8ef8d, and got no fix in this review:
+These seeds fail at 3c8ef8d, and the last two at 97531ac:
 
-| Seed | Failure |
-|---|---|
-| 200000761 | After a restore, an empty host founds a catalog that is not finalized. A restored host, which is, repeats an ignored report every 2 ET |
-| 230009346 | A snapshot transfer of a destroyed group stays suspended |
-| 220036107 | A host runs a replica of the catalog without being a member. Not traced |
-| 240011358 and 240023610 of `TestStateMachineSeeds` | A leaving host is never decommissioned. Not traced |
-| 240018922 and 240024793 of `TestStateMachineSeeds` | A call of the operator, and a membership change, never finish. Not traced |
+| Seed | Failure | Cause |
+|---|---|---|
+| 200000761 | A restored host repeats an ignored report every 2 ET | An empty host has founded a catalog that is not finalized |
+| 230009346 | A snapshot transfer stays suspended | [Its group was destroyed](bug-destroyed-group-keeps-its-transfer.md) |
+| 220036107, and 240018922 of `TestStateMachineSeeds` | An emptied host is refused as lost | The symptom is that of [a repeated declaration](bug-repeated-declaration-excludes-new-directory.md) |
+| 240011358 and 240023610 of `TestStateMachineSeeds` | A leaving host is never decommissioned | The check was wrong. The host is the destination of a recorded move, which a sole voter without its database can neither begin nor rule out |
+| 240024793 of `TestStateMachineSeeds` | A membership change does not finish without the catalog | The added host knows only that the group's predecessor was destroyed |
+| 300022805 | A converged leader refuses a call as overloaded | The check was wrong. A group without a majority held half of 8,000 bytes of memory, and the leader still held the check's previous entry. The check now waits up to 1 ET for its release, in that case only |
+| 1000300013326 | Two lineages of a group commit | The simulated operator rebuilt the catalog on both sides of a partition, and each time named every host as lost. No host can detect that. The generator is unchanged |
 
 With the stricter checks, 3 of about 244,000 further seeds failed. None is traced: a catalog was rebuilt although no host had lost data,
 `DestroyGroup` succeeded before its lineage had ended, and a converged host refused a call as overloaded.

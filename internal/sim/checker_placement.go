@@ -101,9 +101,11 @@ func (w *world) findUnsettledPlacement(content *catalogContent) string {
 	for i, record := range hosts {
 		// The learner of a group that has lost its majority never catches up.
 		isExcused := record.Availability == placement.Stalled && !isIntact
-		// Such a group cannot leave a host either, whatever the plan says.
+		// Such a group cannot leave a host either, whatever the plan says, nor rule out a recorded move to it.
 		isImmovable := func(g *groupRecord) bool {
-			return g.isLive() && g.membership.HasHost(record.ID) && !w.hasIntactMajority(g)
+			move := content.Groups[g.id].Move
+			needsHost := g.membership.HasHost(record.ID) || move != nil && move.Add == record.ID
+			return g.isLive() && needsHost && !w.hasIntactMajority(g)
 		}
 		canLeave := record.IsLeaving && plan.ReplicaCounts[i] == 0 && !slices.ContainsFunc(w.groups, isImmovable)
 		if record.Availability != placement.Live && !isExcused || canLeave {

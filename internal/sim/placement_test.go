@@ -211,3 +211,20 @@ func TestScale_RepairReachesHostsBeyondTheFirstProbes(t *testing.T) {
 		})
 	})
 }
+
+// The leader cannot begin its recorded move, nor rule it out, so the decommission of its destination has to wait.
+func TestPlacement_DecommissionWaitsForTheMoveOfAGroupWithoutItsDatabase(t *testing.T) {
+	settings := getPlacementSettings(3, 1)
+	settings.hasDatabases, settings.limits.SnapshotLogBytes, settings.limits.RetainedLogBytes = true, 100, 100
+	runScript(t, settings, 2, func(s *script) {
+		s.commitEntries(1, 20)
+		s.waitUntil(8*electionTimeout, "compaction", func() bool { return s.getRaft(1).GetBase().Index > 2 })
+		s.getReplica(1).replaceDatabase(databaseContent{}, 0)
+		s.runFor(3 * electionTimeout)
+		s.placeGroup(2)
+		s.waitUntil(5*electionTimeout, "a recorded move", func() bool { return s.getRecord().Move != nil })
+		destination := s.getRecord().Move.Add
+		err := s.runAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.DecommissionHost(destination) })
+		s.require(err != nil && s.readCatalog().Hosts[destination].IsLeaving, "the decommission returns %v", err)
+	})
+}
