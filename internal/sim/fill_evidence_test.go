@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Host 1 has the only replica of the group.
@@ -26,5 +29,28 @@ func TestFillTakesNoMigratedDirectoryForAnEmptyOne(t *testing.T) {
 		injectUpgrade(s.getHost(1), 0)
 		s.runFor(0)
 		s.crashAtStep(3, s.seed, electionTimeout)
+	})
+}
+
+// Only the restored directories of hosts 1 and 2 say that the cluster is finalized, and another host leads the new catalog.
+func TestCatalogOfAnEmptyFounderIsFinalizedAfterARestore(t *testing.T) {
+	runScript(t, getCatalogSettings(5, 2), 3, func(s *script) {
+		answers := s.holdFrames(func(m message) bool { return m.receiver <= 2 && m.sender > 2 && m.hasAgentField("survey_answer") })
+		injectClusterRestore(s.getHost(1), 0)
+		s.waitForSuccess(s.changeMember(s.waitForLeader(5*electionTimeout, 0).getHostID(), wire.ChangeAdd, 3))
+		s.waitUntil(5*electionTimeout, "the incarnation on host 3", func() bool { return s.getIncarnation(3) != 0 })
+		s.partition(hostIDs{1, 2}, hostIDs{3, 4, 5})
+		s.waitUntil(10*electionTimeout, "a catalog", func() bool { return s.catalog.isLive() })
+		answers.stop()
+		// A member of the catalog may propose its own commands, with its own minimum.
+		replication := s.holdFrames(func(m message) bool {
+			return m.receiver <= 2 && m.Group == wire.CatalogGroup && m.Kind == wire.KindAppend
+		})
+		s.healNetwork()
+		s.waitUntil(5*electionTimeout, "the registration of host 1", func() bool {
+			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[1].State == catalog.HostActive
+		})
+		s.waitUntil(2*electionTimeout, "the finalization on host 3", s.getHost(3).process.runner.registry.IsUpgradeFinalized)
+		replication.stop()
 	})
 }
