@@ -51,11 +51,11 @@ These seeds fail at 3c8ef8d, and the last two at 97531ac:
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 200000761 | A restored host repeats an ignored report every 2 ET | An empty host has founded a catalog that is not finalized |
+| 200000761 | A restored host repeats an ignored report every 2 ET | An empty host has founded [a catalog that is not finalized](bug-restored-catalog-not-finalized.md) |
 | 230009346 | A snapshot transfer stays suspended | [Its group was destroyed](bug-destroyed-group-keeps-its-transfer.md) |
 | 220036107, and 240018922 of `TestStateMachineSeeds` | An emptied host is refused as lost | The symptom is that of [a repeated declaration](bug-repeated-declaration-excludes-new-directory.md) |
 | 240011358 and 240023610 of `TestStateMachineSeeds` | A leaving host is never decommissioned | The check was wrong. The host is the destination of a recorded move, which a sole voter without its database can neither begin nor rule out |
-| 240024793 of `TestStateMachineSeeds` | A membership change does not finish without the catalog | The added host knows only that the group's predecessor was destroyed |
+| 240024793 of `TestStateMachineSeeds` | A membership change does not finish without the catalog | The added host knows only [that the group's predecessor was destroyed](bug-successor-cannot-add-former-member.md) |
 | 300022805 | A converged leader refuses a call as overloaded | The check was wrong. A group without a majority held half of 8,000 bytes of memory, and the leader still held the check's previous entry. The check now waits up to 1 ET for its release, in that case only |
 | 1000300013326 | Two lineages of a group commit | The simulated operator rebuilt the catalog on both sides of a partition, and each time named every host as lost. No host can detect that. The generator is unchanged |
 

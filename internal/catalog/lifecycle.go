@@ -38,7 +38,9 @@ type replicaFacts struct {
 	// startsGroups is HostSettings.StartsGroups.
 	wasListedBefore, startsGroups bool
 	// contact is the role of the peer whose message for the stopped replica has caused the decision, if any.
-	contact loop.ContactKind
+	// contactTerm is the term of that message.
+	contact     loop.ContactKind
+	contactTerm uint64
 }
 
 // decideReplicaAction is the one decision about which replicas a host stores and runs, for the catalog's too.
@@ -56,7 +58,7 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 		return replicaDeleteDestroyed
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		return replicaStoreFirstEntry
-	case f.contact != loop.NoContact && record.State == GroupDestroyed:
+	case f.contact != loop.NoContact && record.State == GroupDestroyed && !f.isContactFromSuccessor():
 		return replicaConfirmRecord // the id may have been created again, on other hosts
 	case f.contact == loop.CandidateContact && f.hasMovedAway():
 		return replicaConfirmRecord // an outdated member asks for votes for as long as it runs
@@ -80,6 +82,12 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 		return replicaCreate
 	}
 	return replicaKeep
+}
+
+// isContactFromSuccessor reports whether the contact is from the leader of a later group than the record's destroyed one.
+// The host is not told of that group's creation, and the catalog may be unavailable when the group adds it.
+func (f *replicaFacts) isContactFromSuccessor() bool {
+	return f.contact == loop.LeaderContact && f.record.Term != 0 && wire.HasTermJump(f.contactTerm, f.record.Term)
 }
 
 // isDestroyedAfterRecovery reports whether membership is from before a recovery of a group that has since been destroyed.

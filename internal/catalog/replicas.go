@@ -122,7 +122,7 @@ func (a *Agent) handleContactedGroup(contact loop.Contact) {
 		r = a.buildReplica(contact.Group)
 	}
 	facts := a.collectFacts(r)
-	facts.contact = contact.Kind
+	facts.contact, facts.contactTerm = contact.Kind, contact.Term
 	switch action := decideReplicaAction(&facts); {
 	case action == replicaStart:
 		a.environment.RequestStart(r.id)

@@ -12,6 +12,8 @@ import (
 type tombstone struct {
 	emptyID   wire.ReplicaID
 	emptyTerm uint64
+	// recordTerm is the Term of the group's record.
+	recordTerm uint64
 }
 
 // compactionDivisor bounds the share of replicas.list that compactTombstones leaves, and so the cost of its passes.
@@ -57,7 +59,7 @@ func (a *Agent) compactTombstones() {
 			return false
 		}
 		if r.isStored {
-			s.tombstones[r.id] = tombstone{emptyID: r.summary.EmptyID, emptyTerm: r.summary.EmptyTerm}
+			s.tombstones[r.id] = tombstone{emptyID: r.summary.EmptyID, emptyTerm: r.summary.EmptyTerm, recordTerm: r.record.Term}
 		}
 		delete(s.byID, r.id)
 		return true
@@ -72,7 +74,7 @@ func (a *Agent) buildReplica(id wire.GroupID) *replica {
 			ID: id, IsTombstone: true, IsDestroyed: true, EmptyID: stored.emptyID, EmptyTerm: stored.emptyTerm,
 		}
 		r.isStored = true
-		r.record = &GroupRecord{ID: id, State: GroupDestroyed}
+		r.record = &GroupRecord{ID: id, State: GroupDestroyed, Members: Members{Term: stored.recordTerm}}
 	}
 	return r
 }

@@ -159,7 +159,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind == wire.KindMemberQueryResponse && isForeign && r.raft.GetCommit() > 0:
 		l.reportForeignGroup(r, from)
 	case envelope.Kind == wire.KindVoteRequest && !isForeign && (r == nil || r.group == nil):
-		l.reportContact(envelope.Group, CandidateContact)
+		l.reportContact(envelope, CandidateContact)
 	case envelope.Kind != wire.KindHeartbeat: // the remaining cases concern heartbeats
 	case isForeign && r.group != nil && r.raft.GetCommit() == 0 && !l.peers.IsVerifying():
 		// A creation that never committed has left its first entry here, and the group has since been created again.
@@ -173,7 +173,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case isForeign:
 		l.reportForeignGroup(r, from)
 	case r == nil || r.group == nil:
-		l.reportContact(envelope.Group, LeaderContact)
+		l.reportContact(envelope, LeaderContact)
 	}
 }
 
@@ -185,6 +185,7 @@ func (l *Loop) reportForeignGroup(r *replica, from *raft.Link) {
 	})
 }
 
-func (l *Loop) reportContact(id wire.GroupID, kind ContactKind) {
-	l.output.Observations.Contacts = append(l.output.Observations.Contacts, Contact{Group: id, Kind: kind})
+func (l *Loop) reportContact(envelope *wire.Envelope, kind ContactKind) {
+	contact := Contact{Group: envelope.Group, Kind: kind, Term: envelope.Term}
+	l.output.Observations.Contacts = append(l.output.Observations.Contacts, contact)
 }

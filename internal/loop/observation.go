@@ -38,6 +38,7 @@ const (
 type Contact struct {
 	Group wire.GroupID
 	Kind  ContactKind
+	Term  uint64
 }
 
 // IsEmpty reports whether o holds nothing.

@@ -24,3 +24,20 @@ func TestPlacement_OutageStopsACatalogWithOneVoterToo(t *testing.T) {
 		s.network.dropsCatalogMessages = false
 	})
 }
+
+// Host 3 hears of the destruction, but not of the successor's creation.
+func TestSuccessorAddsAFormerMemberWithoutTheCatalog(t *testing.T) {
+	settings := getScriptSettings(3)
+	settings.onDemandRate = 1
+	runScript(t, settings, 3, func(s *script) {
+		s.requireDestruction(1, operationDestroy)
+		s.runFor(3 * electionTimeout)
+		s.partition(hostIDs{1, 2}, hostIDs{3})
+		s.require(s.runCreation(1, 1, 2) == nil, "the creation failed")
+		s.waitForConvergence()
+		s.healNetwork()
+		s.network.dropsCatalogMessages = true
+		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 3})
+		s.network.dropsCatalogMessages = false
+	})
+}
