@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,30 +35,29 @@ func TestPipelinedRequestsReachLeaderAndReadTheirWrites(t *testing.T) {
 	}
 	const requestCount = 2000
 	var pending sync.WaitGroup
-	pending.Add(requestCount)
 	checkRead := func(response Response) {
 		defer pending.Done()
 		if response.Err != nil || response.Worker.ID != "w" || response.Worker.RenewalIndex < response.Request.Tag {
 			t.Errorf("a read after the renewal at index %d gave %+v", response.Request.Tag, response.Reply)
 		}
 	}
-	for range requestCount {
-		client.Send(Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil)}, func(response Response) {
-			if response.Code != CodeOK || response.Outcome != termraft.Committed || response.Index == 0 {
-				t.Errorf("a renewal gave %+v", response.Reply)
-			}
-			client.Send(
-				Request{Group: testGroup, Operation: OperationGetWorker, ID: "w", Tag: response.Index},
-				checkRead,
-			)
-		})
-	}
-	pending.Wait()
-	for _, host := range testHostIDs {
-		if countReads(host, true) == 0 {
-			t.Errorf("host %d served none of the reads that followed a renewal", host)
+	// The client avoids a host while it is slow, so one burst may not reach all of them.
+	waitUntil(t, "every host serves a read that follows a renewal", func() bool {
+		pending.Add(requestCount)
+		for range requestCount {
+			client.Send(Request{Group: testGroup, Command: AppendRenewLease(nil, "w", nil)}, func(response Response) {
+				if response.Code != CodeOK || response.Outcome != termraft.Committed || response.Index == 0 {
+					t.Errorf("a renewal gave %+v", response.Reply)
+				}
+				client.Send(
+					Request{Group: testGroup, Operation: OperationGetWorker, ID: "w", Tag: response.Index},
+					checkRead,
+				)
+			})
 		}
-	}
+		pending.Wait()
+		return !slices.ContainsFunc(testHostIDs, func(host termraft.HostID) bool { return countReads(host, true) == 0 })
+	})
 	for _, target := range testHostIDs {
 		waitUntil(t, "proposals follow the leader", func() bool {
 			_ = cluster.getShard(cluster.waitForLeader()).Group.TransferLeadership(t.Context(), target)
