@@ -184,7 +184,15 @@ func TestCopyThatHasFollowedTheOriginalsLeaderDisconnectsOnceItIsAClone(t *testi
 		copied.commitCommand(1, 1, "as a moved host")
 		copied.startHosts(2)
 		time.Sleep(recoveryBound)
-		_, _ = copied.getGroup(1, 1).Propose(c.Context(), []byte("drill")) // the correct outcome is a refusal
+		for _, leader := range []hostID{3, 2} {
+			c.waitWithin(recoveryBound, "the leadership is transferred", func() bool {
+				for _, host := range []hostID{2, 3} {
+					_ = c.getGroup(host, 1).TransferLeadership(c.newContext(), leader) // a follower refuses
+				}
+				return c.getGroup(leader, 1).Status().Role == termraft.Leader
+			})
+			_, _ = copied.getGroup(1, 1).Propose(c.Context(), []byte("drill")) // the correct outcome is a refusal
+		}
 		c.expectCommandsOn([]hostID{2, 3}, 1, "first", "as a moved host")
 	})
 }
