@@ -61,3 +61,17 @@ These seeds fail at 3c8ef8d, and the last two at 97531ac:
 
 With the stricter checks, 3 of about 244,000 further seeds failed. None is traced: a catalog was rebuilt although no host had lost data,
 `DestroyGroup` succeeded before its lineage had ended, and a converged host refused a call as overloaded.
+
+Seed 12033 failed once, on an unpublished commit: a host used its id of the catalog after a rollback. The generator injects only
+rollbacks that a peer can witness, but took an echo without a watermark for one. That directory had never joined the cluster.
+
+## Scripts under other timing
+
+With another stream of random numbers, these scripts fail. None was changed.
+
+| Script | Failures | Cause |
+|---|---|---|
+| `TestControllersLeaveEachOtherAlone` | 1 of 60 streams | Three healthy hosts lower their priority when all round trips rise at once. They regain it at different ticks, and the balancer makes one needless handover |
+| `TestF16_OneVotePerTerm` | 1 of 9 | The voter grants neither request. Not traced |
+| `TestF15_FlowControlReturnsToZero` | 1 of 9 | The follower receives no snapshot. Not traced |
+| `TestF26_SlowTransferCompletes` | 1 of 9 | Repeated requests for delayed chunks exceed the script's 25 frames |
