@@ -67,11 +67,11 @@ rollbacks that a peer can witness, but took an echo without a watermark for one.
 
 ## Scripts under other timing
 
-With another stream of random numbers, these scripts fail. None was changed.
+With another stream of random numbers, these scripts failed. Only the second was changed.
 
 | Script | Failures | Cause |
 |---|---|---|
 | `TestControllersLeaveEachOtherAlone` | 1 of 60 streams | Three healthy hosts lower their priority when all round trips rise at once. They regain it at different ticks, and the balancer makes one needless handover |
-| `TestF16_OneVotePerTerm` | 1 of 9 | The voter grants neither request. Not traced |
-| `TestF15_FlowControlReturnsToZero` | 1 of 9 | The follower receives no snapshot. Not traced |
+| `TestF16_OneVotePerTerm` | 1 of 40 | It took a candidate of the catalog for one of its group. It now selects the group, and passes in all 40 |
+| `TestF15_FlowControlReturnsToZero` | 1 of 9 | Its flaky links delay frames by up to 3 ET, and it expects the snapshot within 2 ET |
 | `TestF26_SlowTransferCompletes` | 1 of 9 | Repeated requests for delayed chunks exceed the script's 25 frames |

@@ -20,7 +20,7 @@ func TestF16_OneVotePerTerm(t *testing.T) {
 				if m.sender != id || len(requests[id].frames) > 0 {
 					return m.sender == id
 				}
-				if m.Kind != wire.KindVoteRequest || wire.DecodeVoteRequest(m.body).PreVote {
+				if m.Group != s.group.id || m.Kind != wire.KindVoteRequest || wire.DecodeVoteRequest(m.body).PreVote {
 					return false
 				}
 				candidates = append(candidates, id)
