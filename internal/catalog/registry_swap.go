@@ -11,7 +11,8 @@ import (
 // A directory at the stored address of another host has either swapped with it, or has moved, and may be an image. It
 // takes part in no group until a host announces its previous address, where its original then cannot run.
 
-// swapTimeouts is the time, in election timeouts, after which such a directory takes new replica ids as after any move.
+// swapTimeouts is the time, in election timeouts, after which such a directory takes new replica ids as after any move,
+// unless needsSwapPartner holds.
 const swapTimeouts = 20
 
 // addressSwap is a possible swap of addresses. It is zero if there is none.
@@ -62,7 +63,7 @@ func (a *Agent) advanceSwap() {
 	if swap.partner == 0 {
 		return
 	}
-	if !swap.isConfirmed && !a.hasWaitedSince(a.startedAt, swapTimeouts) {
+	if !swap.isConfirmed && (!a.hasWaitedSince(a.startedAt, swapTimeouts) || a.needsSwapPartner(swap.partner)) {
 		a.advanceSurvey(&a.swapSurvey, []wire.HostID{swap.partner}, surveyRequest{})
 		return
 	}
@@ -72,4 +73,19 @@ func (a *Agent) advanceSwap() {
 		content.Address = a.registry.config.Address
 		a.registry.swap = addressSwap{}
 	})
+}
+
+// needsSwapPartner reports whether partner may still start at this host's previous address, and some group could not
+// promote new replica ids: it has no majority without both hosts.
+func (a *Agent) needsSwapPartner(partner wire.HostID) bool {
+	needsVote := func(summary *loop.ReplicaSummary) bool {
+		if !summary.IsCommittedVoter || summary.IsRemoved {
+			return false
+		}
+		voters := describeMembership(summary.Committed, true).Voters
+		voterCount := len(voters)
+		return len(slices.DeleteFunc(voters, func(host wire.HostID) bool { return host == a.self || host == partner })) <= voterCount/2
+	}
+	return a.getContact(partner).heardAt == 0 &&
+		(needsVote(&a.server.summary) || slices.ContainsFunc(a.replicas.list, func(r *replica) bool { return needsVote(&r.summary) }))
 }

@@ -44,8 +44,9 @@ func (l *Loop) getStatusError(r *replica) error {
 				"start hosts %v on their restored directories, and restore the backup on any that has none; "+
 				"if the restored cluster has already served, start this host empty instead", hosts)
 		} else if partner := l.peers.GetSwapPartner(); partner != 0 {
-			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that soon starts at the "+
-				"previous address of this one; otherwise its replicas rejoin as new members", partner)
+			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that starts at the "+
+				"previous address of this one; otherwise its replicas rejoin as new members, or, if a group has no majority "+
+				"without both hosts, wait for `termraft adopt`", partner)
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause
 			groupErr, lastErr = nil, groupErr
 		} else if r.raft.GetLastIndex() == 0 {

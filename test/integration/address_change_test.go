@@ -74,12 +74,20 @@ func TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry(t *testing.T
 		time.Sleep(3 * electionTimeout)
 		expectMessage(c.T, copied.getGroup(4, 2).Status().Err, "this host has the address of host 5")
 		copied.restartHosts(4)
-		for range 4 {
-			copied.expectNoAnswers(1, 4)
-			copied.expectNoAnswers(2, 4)
+		expectNoAnswers := func() {
+			for range 4 {
+				copied.expectNoAnswers(1, 4)
+				copied.expectNoAnswers(2, 4)
+			}
 		}
+		expectNoAnswers()
+		c.addresses[5] = "moved5.invalid:1" // this shows the copy that host 5 has not swapped with it
+		c.startHosts(5)
+		c.checkError(copied.hosts[4].SetPeerAddress(5, c.getAddress(5)))
+		expectNoAnswers()
 		expectEqual(c.T, "identity resets of the copy", copied.hosts[4].Stats().IdentityResets, 1)
 		copied.stopHosts(4)
+		c.stopHosts(5)
 		c.startHosts(1, 3, 4)
 		c.waitForVoters(1, 2, 4)
 		c.expectCommandsOn([]hostID{1, 2, 4}, 1, "first", "second")
