@@ -84,7 +84,11 @@ func newCluster(t *testing.T, hostCount, groupCount int) *cluster {
 		c.nodesByAddress[n.address] = n
 		c.peers[n.id] = n.address
 	}
-	t.Cleanup(func() { c.switchOff(c.listRunningNodes()...) })
+	t.Cleanup(func() {
+		c.switchOff(c.listRunningNodes()...)
+		// Close may time out during a slow sync, which must return before the bubble ends.
+		time.Sleep(time.Duration(c.writeTime.Swap(0)))
+	})
 	return c
 }
 
