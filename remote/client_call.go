@@ -22,6 +22,8 @@ type call struct {
 	// session is set while an OperationPropose has a sequence number.
 	session  *session
 	sequence uint64
+	// isUnresolved says that the call has ended as Unknown in session, and no later reply has shown it to be applied.
+	isUnresolved bool
 	// attemptCount is also the number of the latest attempt. Only that attempt's failure starts another.
 	attemptCount     int
 	outstandingCount int
@@ -179,6 +181,9 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		if call.outstandingCount > 0 && attempt.number > 1 {
 			call.route.window.duplicateSucceededAt = now
 		}
+	}
+	if reply.isFromService() {
+		c.resolveCall(call)
 	}
 	if reply.Err == nil {
 		c.finishCall(call, &reply.Reply)

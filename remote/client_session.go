@@ -23,7 +23,15 @@ type session struct {
 	oldestSequence, nextSequence uint64
 	// isReleased marks, at sequence%window, the numbers between the two whose calls are done.
 	isReleased []bool
+	// inheritedCount is the number of calls that were finished in the preceding sessions with the same window.
+	inheritedCount uint64
+	// unresolvedCount is the number of the session's calls with isUnresolved.
+	unresolvedCount int
+	// isUnregistering says that a request to unregister the session has been started.
+	isUnregistering bool
 }
+
+func (s *session) getFinishedCount() uint64 { return s.inheritedCount + s.oldestSequence - 1 }
 
 func (s *session) getWindow() uint64 { return uint64(len(s.isReleased)) }
 
@@ -49,11 +57,11 @@ type sequencer struct {
 	// waiting holds the active calls that have no sequence number, in order of arrival.
 	waiting []*call
 	// unresolved holds the sessions in which a call has ended as Unknown. An attempt of it may still be on its way, and
-	// would undo later commands. So no call gets a sequence number until all of them are unregistered. That waits until
-	// the session is idle, because it would make the outcomes of its other calls Unknown too.
+	// would undo later commands. So no call gets a sequence number until each of them is resolved by late replies, or
+	// unregistered. That waits until the session is idle, because it would make its other calls Unknown too.
 	unresolved []*session
-	// windowLimit is the largest window that the client may request without having used as many sequence numbers in
-	// its current session. Zero stands for DefaultMaxSessionWindow. An eviction lowers it.
+	// windowLimit is the largest window that the client may request without having finished as many calls with its
+	// current window. Zero stands for DefaultMaxSessionWindow. An eviction lowers it.
 	windowLimit int
 }
 
@@ -69,8 +77,9 @@ func (s *sequencer) selectWindow(maxWindow int) int {
 	}
 	currentWindow := len(s.current.isReleased)
 	grownWindow := min(windowGrowthFactor*currentWindow, maxWindow)
-	// Each growth abandons a session, so the replacement of an unresolved one keeps its window.
-	if len(s.unresolved) > 0 || grownWindow > limit && uint64(grownWindow) >= s.current.oldestSequence {
+	// Calls wait for an unresolved session even if its window is large enough.
+	isSufficient := len(s.unresolved) > 0 && len(s.waiting) <= currentWindow
+	if isSufficient || grownWindow > limit && uint64(grownWindow) > s.current.getFinishedCount() {
 		return currentWindow
 	}
 	return max(window, grownWindow)
@@ -136,11 +145,31 @@ func (c *Client) dispatchWaitingCalls(route *route) {
 // leaveSession frees the sequence number of a call that has ended with outcome.
 func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
 	s := &call.route.sequencer
-	if outcome == termraft.Unknown && !slices.Contains(s.unresolved, call.session) {
-		s.unresolved = append(s.unresolved, call.session)
+	if outcome == termraft.Unknown {
+		call.isUnresolved = true
+		if call.session.unresolvedCount++; call.session.unresolvedCount == 1 {
+			s.unresolved = append(s.unresolved, call.session)
+		}
 	}
 	call.session.releaseSequence(call.sequence)
 	c.dispatchWaitingCalls(call.route)
+}
+
+// resolveCall handles a reply that shows that the command of call was applied. Any other attempt of it is then a
+// duplicate without effect, so the session needs no replacement because of call.
+func (c *Client) resolveCall(call *call) {
+	if !call.isUnresolved {
+		return
+	}
+	call.isUnresolved = false
+	if call.session.unresolvedCount--; call.session.unresolvedCount == 0 && !call.session.isUnregistering {
+		call.route.sequencer.removeUnresolved(call.session)
+		c.dispatchWaitingCalls(call.route)
+	}
+}
+
+func (s *sequencer) removeUnresolved(resolved *session) {
+	s.unresolved = slices.DeleteFunc(s.unresolved, func(each *session) bool { return each == resolved })
 }
 
 // registerSession starts a registration for the waiting calls of route, if that gives them a larger window or
@@ -159,6 +188,7 @@ func (c *Client) registerSession(route *route, now time.Time) {
 	}
 	arguments := binary.AppendUvarint(nil, uint64(window))
 	if obsolete != nil {
+		obsolete.isUnregistering = true
 		arguments = binary.AppendUvarint(arguments, uint64(obsolete.client))
 	}
 	c.dispatchCall(&call{
@@ -178,8 +208,11 @@ func (c *Client) handleRegistration(route *route, window int, obsolete *session,
 		_, err = decodeNumbers(reply.Value.Data, (*uint64)(&registered.client))
 	}
 	if err == nil {
+		if s.current != nil && s.current.getWindow() == registered.getWindow() {
+			registered.inheritedCount = s.current.getFinishedCount()
+		}
 		s.current = registered
-		s.unresolved = slices.DeleteFunc(s.unresolved, func(each *session) bool { return each == obsolete })
+		s.removeUnresolved(obsolete)
 	} else {
 		for _, waiting := range s.waiting {
 			if waiting.lastErr = err; isPermanent(err) || c.isGroupMissing(waiting) {

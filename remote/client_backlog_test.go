@@ -1,0 +1,88 @@
+package remote
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// proposeAtRate starts callsPerMillisecond proposals each millisecond for duration, and returns the number of failures.
+// Each context is cancelled after timeout and has no deadline, like that of an HTTP request.
+func proposeAtRate(client *Client, callsPerMillisecond int, timeout, duration time.Duration) int64 {
+	var calls sync.WaitGroup
+	var failureCount atomic.Int64
+	for range duration / time.Millisecond {
+		for range callsPerMillisecond {
+			calls.Go(func() {
+				ctx, cancel := context.WithCancel(context.Background())
+				defer time.AfterFunc(timeout, cancel).Stop()
+				if _, err := client.Propose(ctx, testGroup, nil); err != nil {
+					failureCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Millisecond)
+	}
+	calls.Wait()
+	return failureCount.Load()
+}
+
+func TestClientRecoversFromABacklogOfExpiringCalls(t *testing.T) {
+	const commitLatency, recoveryDuration = 23 * time.Millisecond, 3 * time.Second
+	for name, test := range map[string]struct {
+		callsPerMillisecond int
+		timeout, outage     time.Duration
+		isEvicted           bool
+	}{
+		"outage":              {8, 300 * time.Millisecond, 500 * time.Millisecond, false},
+		"outage and eviction": {1, 300 * time.Millisecond, 500 * time.Millisecond, true},
+		"eviction":            {1, 100 * time.Millisecond, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var isEvicted atomic.Bool
+				loadStart := time.Now().Add(time.Second)
+				client, _, _ := newMockClient(t, ClientConfig{}, func(conn net.Conn, reply wireReply) {
+					host, delay := acceptSessions(commitRequest), commitLatency
+					if reply.opcode == opcodeProposeOnce && isEvicted.Swap(false) {
+						host = failRequest(termraft.Unknown, termraft.ErrClientEvicted)
+					}
+					if !time.Now().Before(loadStart) {
+						delay += max(time.Until(loadStart.Add(test.outage)), 0)
+					}
+					delayHost(delay, host)(conn, reply)
+				})
+				isEvicted.Store(test.isEvicted)
+				proposeCommand(t, client, "first")
+				time.Sleep(time.Until(loadStart))
+				var recovery sync.WaitGroup
+				defer recovery.Wait()
+				recovery.Go(func() { proposeAtRate(client, test.callsPerMillisecond, test.timeout, recoveryDuration) })
+				time.Sleep(recoveryDuration)
+				if count := proposeAtRate(client, test.callsPerMillisecond, test.timeout, test.timeout); count > 0 {
+					t.Errorf("%d calls failed after %v of load, expected 0", count, recoveryDuration)
+				}
+			})
+		})
+	}
+}
+
+func TestLateReplyDoesNotReopenASessionThatIsBeingUnregistered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitLatency = 20 * time.Millisecond
+		client, _, _ := newMockClient(t, ClientConfig{}, delayHost(commitLatency, acceptSessions(commitRequest)))
+		proposeCommand(t, client, "first")
+		proposeUntilUnknown(t, client, "unknown", commitLatency/2)
+		startedAt := time.Now()
+		proposeCommand(t, client, "later")
+		if elapsed := time.Since(startedAt); elapsed < 2*commitLatency {
+			t.Errorf("the call took %v, expected %v for a registration and the command", elapsed, 2*commitLatency)
+		}
+	})
+}
