@@ -11,6 +11,6 @@ The fix for halted replicas' logs replaced that log by the leader's snapshot, bu
 
 A diverged replica asks for a snapshot only when disk space is scarce.
 
-**Cost.** Its log grows until then. It then [supplies the snapshot that it has received](bug-diverged-replica-withholds-received-snapshot.md).
+**Cost.** Its log grows until then. From then on [the stall remains possible](bug-diverged-replica-withholds-received-snapshot.md).
 
 **Test.** `TestDivergedReplicaKeepsItsLogWhileItHasSpace`.

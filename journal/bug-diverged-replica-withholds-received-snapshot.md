@@ -1,11 +1,13 @@
-# A diverged replica withheld its leader's snapshot
+# A diverged replica withholds its leader's snapshot (open)
 
 - **Found by** the author of [the earlier fix](bug-diverged-replica-drops-needed-log.md), a model.
 - **Symptom.** On a nearly full disk, a diverged replica replaced its log by the leader's snapshot. The leader failed, and the third
   replica could not catch up, so the group stopped.
-- **Cause.** The replica did not record that this snapshot was not of its own state.
-- **Fix.** The hard state records a snapshot that arrives after the verdict, and the replica supplies that one. A rebuild clears the
-  record, and a save from before the verdict cannot replace the snapshot. The flags had no free bit, so it shares that of a destroyed
-  group's tombstone, which is never diverged.
-- **Cost.** None. The record follows the snapshot by one write; after a crash between the two, the snapshot is withheld.
-- **Test.** `TestDivergedReplicaSuppliesASnapshotThatItHasReceivedSince`.
+- **Cause.** A diverged replica supplies no snapshot, as the documentation promises.
+- **Attempt, undone.** In 22750de the hard state recorded a snapshot that had arrived after the verdict, and the replica supplied that one.
+  The group then continued. A model that reviewed it found that this weakens the promise. A received snapshot is also not certain to be
+  correct, because a leader [can send one unchecked](bug-slow-hash-lets-wrong-state-spread.md), and a halted replica never hashes it.
+- **Format.** The record shared flag 128 with a destroyed group's tombstone. No release wrote it. fd99a5c ignores that flag, and clears it
+  with the next hard state.
+- **Tests.** `TestDivergedReplicaWithholdsASnapshotThatItHasReceived`. Expected to fail:
+  `TestGroupCommitsWhileOnlyADivergedReplicaHasItsSnapshot`.

@@ -70,10 +70,6 @@ func (r *replica) acceptsSnapshots() bool { return r.raft.GetHaltError() == nil 
 
 // handleSnapshotReceived is called when a snapshot at index from another replica has become durable.
 func (r *replica) handleSnapshotReceived(index uint64) {
-	if r.raft.GetHardState().Diverged {
-		r.raft.SetSnapshotReceived(true)
-		r.snapshots.isSaveObsolete = true // a save from before the verdict must not replace it
-	}
 	if b := r.machine.rebuild; b != nil && b.stage == rebuildFetching && index >= b.index {
 		b.stage = rebuildStored
 	}

@@ -42,7 +42,7 @@ func (l *Loop) needsLeaderSnapshot(r *replica) bool {
 	isStalled := a.haltErr != nil || a.err != nil || isBlocked && (!a.isRestoreRequired || e.Space.IsScarce)
 	// In a dispute this replica may be the one whose data is right.
 	isDisputed := r.machine.detector != nil && r.machine.detector.IsDisputed()
-	// A diverged replica cannot take a newer snapshot, or replace a damaged one, so it keeps its log while it can.
+	// A diverged replica supplies no snapshot, so only its log can pass committed entries on.
 	isLogNeeded := r.raft.GetHardState().Diverged && !e.Space.IsScarce
 	if !isStalled || isDisputed || isLogNeeded || r.raft.IsLeader() || !r.acceptsSnapshots() || r.machine.rebuild != nil ||
 		r.raft.GetCommit() <= r.raft.GetSnapshot().Position.Index {

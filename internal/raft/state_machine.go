@@ -23,9 +23,7 @@ func (r *Replica) prepareOffer() bool {
 }
 
 // CanSupplySnapshot reports whether another replica may restore the stored snapshot.
-func (r *Replica) CanSupplySnapshot() bool {
-	return r.snapshot.HasState() && (!r.state.Diverged || r.state.HasReceivedSnapshot)
-}
+func (r *Replica) CanSupplySnapshot() bool { return r.snapshot.HasState() && !r.state.Diverged }
 
 // WithholdSnapshots stops the offers of snapshots at or after index. Zero lifts the restriction.
 func (r *Replica) WithholdSnapshots(index uint64) { r.offers.withheldIndex = index }
@@ -80,14 +78,6 @@ func (r *Replica) SetDatabaseLost(isLost bool) {
 func (r *Replica) SetDiverged(hasDiverged bool) {
 	r.stateDirty = r.stateDirty || r.state.Diverged != hasDiverged
 	r.state.Diverged = hasDiverged
-	r.SetSnapshotReceived(false)
-}
-
-// SetSnapshotReceived sets wire.HardState.HasReceivedSnapshot, if the replica has diverged.
-func (r *Replica) SetSnapshotReceived(isReceived bool) {
-	isReceived = isReceived && r.state.Diverged
-	r.stateDirty = r.stateDirty || r.state.HasReceivedSnapshot != isReceived
-	r.state.HasReceivedSnapshot = isReceived
 }
 
 // SetHasReaders stores wire.HardState.HasReaders.

@@ -62,10 +62,6 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		for i := range value.NumField() {
 			fillValue(random, value.Field(i))
 		}
-		if state, isHardState := value.Addr().Interface().(*HardState); isHardState { // a tombstone has not diverged
-			state.Destroyed = state.Destroyed && !state.Diverged
-			state.HasReceivedSnapshot = state.HasReceivedSnapshot && state.Diverged
-		}
 	case reflect.Array: // of ids, which are not zero
 		for i := range 1 + random.IntN(value.Len()) {
 			value.Index(i).SetUint(random.Uint64() | 1)

@@ -21,9 +21,6 @@ type HardState struct {
 	Removed bool
 	// Diverged records that the state machine's hash has differed from the majority's.
 	Diverged bool
-	// HasReceivedSnapshot records that the snapshot has come from a leader since Diverged was set. Releases that lack it
-	// ignore it.
-	HasReceivedSnapshot bool
 	// HasReaders records that the group has recently had a reader of its change stream. Releases that lack it ignore it.
 	HasReaders bool
 	// DatabaseLost records that the last run found a database that does not continue the checkpoint.
@@ -45,8 +42,6 @@ const (
 	hardStateDeletionUnreported
 	hardStateHasReaders
 	hardStateDestroyed
-	// hardStateHasReceivedSnapshot is the meaning of that bit beside hardStateDiverged, which a deletion clears.
-	hardStateHasReceivedSnapshot = hardStateDestroyed
 )
 
 // AppendTo appends the encoding of s to buffer.
@@ -59,11 +54,8 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 	if s.DeletionUnreported {
 		flags |= hardStateDeletionUnreported
 	}
-	if s.Destroyed && !s.Diverged {
+	if s.Destroyed {
 		flags |= hardStateDestroyed
-	}
-	if s.HasReceivedSnapshot && s.Diverged {
-		flags |= hardStateHasReceivedSnapshot
 	}
 	if s.HasReaders {
 		flags |= hardStateHasReaders
@@ -93,12 +85,11 @@ func DecodeHardState(d *Decoder) HardState {
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.DeletionUnreported = flags&hardStateDeletionUnreported != 0
+	state.Destroyed = flags&hardStateDestroyed != 0
 	state.HasReaders = flags&hardStateHasReaders != 0
 	state.Removed = flags&hardStateRemoved != 0
 	state.DatabaseLost = flags&hardStateDatabaseLost != 0
 	state.Diverged = flags&hardStateDiverged != 0
-	state.Destroyed = flags&hardStateDestroyed != 0 && !state.Diverged
-	state.HasReceivedSnapshot = flags&hardStateHasReceivedSnapshot != 0 && state.Diverged
 	if flags&hardStateHasDatabaseLimit != 0 {
 		state.DatabaseLimit = d.ReadUvarint()
 	}

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
+// A diverged replica supplies no snapshot, so only its log can pass committed entries on.
 func TestDivergedReplicaKeepsItsLogWhileItHasSpace(t *testing.T) {
 	runDatabaseCluster(t, func(t *testing.T, c *databaseCluster) {
 		const entryCount, entryBytes = 72, 1 << 20 // more than the 64 MiB that a group may retain
@@ -26,36 +28,55 @@ func TestDivergedReplicaKeepsItsLogWhileItHasSpace(t *testing.T) {
 	})
 }
 
-func TestDivergedReplicaSuppliesASnapshotThatItHasReceivedSince(t *testing.T) {
-	runCluster(t, options{}, func(t *testing.T, c *fixture) {
-		machines := c.startHashedMachines()
-		machines[3].corruptChecksum()
-		c.commitThrough(1, databaseGroup)
-		c.waitForError(3, databaseGroup, termraft.ErrDiverged)
-		restartHost := func(host hostID) {
-			c.StartHost(host)
-			machines[host] = &delayedHashMachine{}
-			c.startHashedGroup(host, machines[host])
+// leaveEntriesInDivergedSnapshot ends with host 1 down, and host 2 in need of a snapshot that the diverged host 3 has received.
+func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) {
+	machines := c.startHashedMachines()
+	machines[3].corruptChecksum()
+	c.commitThrough(1, databaseGroup)
+	c.waitForError(3, databaseGroup, termraft.ErrDiverged)
+	restartHost := func(host hostID) {
+		c.StartHost(host)
+		machines[host] = &delayedHashMachine{}
+		c.startHashedGroup(host, machines[host])
+	}
+	c.StopHost(2)
+	c.GetDisk(3).SetCapacity(volumeBytes)
+	for i := 0; c.GetHost(3).Stats().SnapshotsReceived == 0; i++ {
+		if i == 1000 {
+			t.Fatal("host 3 has received no snapshot")
 		}
-		c.StopHost(2)
-		c.GetDisk(3).SetCapacity(volumeBytes)
-		for i := 0; c.GetHost(3).Stats().SnapshotsReceived == 0; i++ {
-			if i == 1000 {
-				t.Fatal("host 3 has received no snapshot")
-			}
-			_, err := c.GetGroup(1, databaseGroup).Propose(t.Context(), newPayload(256<<10))
-			requireNoError(t, err)
-			time.Sleep(electionTimeout)
-		}
+		_, err := c.GetGroup(1, databaseGroup).Propose(t.Context(), newPayload(256<<10))
+		requireNoError(t, err)
 		time.Sleep(electionTimeout)
-		expected := machines[1].getState()
-		c.CrashHost(1)
-		c.CrashHost(3)
-		restartHost(3)
-		restartHost(2)
+	}
+	time.Sleep(electionTimeout)
+	c.CrashHost(1)
+	c.CrashHost(3)
+	restartHost(3)
+	restartHost(2)
+	time.Sleep(20 * electionTimeout)
+	expectError(t, c.GetGroup(3, databaseGroup).Status().Err, termraft.ErrDiverged)
+}
+
+func TestDivergedReplicaWithholdsASnapshotThatItHasReceived(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leaveEntriesInDivergedSnapshot(t, c)
+		appliedIndex, commitIndex := c.GetGroup(2, databaseGroup).Status().AppliedIndex, c.GetGroup(3, databaseGroup).Status().CommitIndex
+		expectTrue(t, appliedIndex < commitIndex, "host 2 has applied index %d, expected less than %d", appliedIndex, commitIndex)
+		c.StartHost(1)
+		c.startHashedGroup(1, &delayedHashMachine{})
 		time.Sleep(20 * electionTimeout)
-		expectEqual(t, "state of host 2", machines[2].getState(), expected)
 		c.commitThrough(2, databaseGroup)
-		expectError(t, c.GetGroup(3, databaseGroup).Status().Err, termraft.ErrDiverged)
+	})
+}
+
+func TestGroupCommitsWhileOnlyADivergedReplicaHasItsSnapshot(t *testing.T) {
+	knownissue.ExpectFailure(t, "Propose on host 2 returned", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			leaveEntriesInDivergedSnapshot(t, c)
+			if _, err := c.GetGroup(2, databaseGroup).Propose(t.Context(), newPayload(64)); err != nil {
+				t.Errorf("Propose on host 2 returned %v", err)
+			}
+		})
 	})
 }
