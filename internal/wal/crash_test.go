@@ -208,7 +208,7 @@ func requireConsistentAccounting(t *testing.T, log *Log) {
 	}
 	fileCount := len(log.index.segments) + len(log.spares)
 	for _, file := range log.files {
-		if file.discarded {
+		if file.discarded || file == log.seals.unsealedFile {
 			fileCount++
 		}
 	}

@@ -162,10 +162,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) closeFiles() error {
-	err := closeSegmentFiles(l.files)
-	if l.seals.file != nil {
-		err = errors.Join(err, l.seals.file.Close())
-	}
+	err := errors.Join(closeSegmentFiles(l.files), l.seals.closeFile())
 	if l.unlistedFile != nil {
 		err = errors.Join(err, l.unlistedFile.handle.Close())
 	}

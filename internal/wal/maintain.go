@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 )
 
@@ -224,6 +225,8 @@ func (l *Log) CheckDirectory() error {
 	}
 	if err != nil {
 		err = fmt.Errorf("check the data directory: %w", err)
+	} else if _, sealErr := l.directory.fs.Stat(l.directory.joinPath(sealName)); errors.Is(sealErr, fs.ErrNotExist) {
+		l.seals.isUnlinked.Store(true)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

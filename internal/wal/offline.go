@@ -78,7 +78,7 @@ func (r *recovery) adoptFiles() error {
 			return err
 		}
 	}
-	if err := r.directory.removeSealFile(); err != nil {
+	if err := r.moveSealToMarker(); err != nil {
 		return err
 	}
 	if r.metadata.loss == wire.LossCopied {

@@ -144,10 +144,10 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	if err == nil {
 		err = l.advanceMarker()
 	}
-	if err != nil {
-		return host, err
+	if err == nil {
+		l.openSealFile()
 	}
-	return host, l.createSealFile()
+	return host, err
 }
 
 // commitRecovery atomically stores any detected loss, the present identity of all files, and formatVersion.

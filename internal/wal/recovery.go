@@ -83,13 +83,17 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	}
 	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
 	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
-	if r.detectedLoss == wire.LossNone { // a restore over the files may have left the seals of a later state
-		sealedFrame, err := r.directory.readSealedFrame(r.metadata.computeSealSeed())
-		if err != nil {
-			return err
-		}
-		durableFrame = max(durableFrame, sealedFrame)
+	sealed, err := r.readSealedFrame()
+	if err != nil {
+		return err
 	}
+	if r.detectedLoss == wire.LossCopied && sealed.frameNumber > r.scanner.maxFrameNumber {
+		sealed = progressMarker{} // a running host's seal may have been copied after its segments
+	}
+	if r.lastFrame.number == sealed.frameNumber && r.lastFrame.segmentNumber < sealed.segmentNumber {
+		r.reportLoss(wire.LossDamaged, "only a superseded write of frame %d is valid", sealed.frameNumber)
+	}
+	durableFrame = max(durableFrame, sealed.frameNumber)
 	if r.lastFrame.number < durableFrame {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
 			durableFrame, r.lastFrame.number)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -14,7 +15,9 @@ import (
 // tell damage to the last frame from a torn write. See journal/bug-damage-that-resembles-a-torn-tail.md.
 const (
 	sealName  = "seal"
-	sealBytes = 12
+	sealBytes = sealBodyBytes + 4
+	// sealBodyBytes covers the numbers of the frame and of its segment.
+	sealBodyBytes = 16
 	// Consecutive frames use different blocks, so a torn seal leaves the previous one valid.
 	sealSlotCount = 2
 	sealSlotBytes = defaultBlockBytes
@@ -25,25 +28,51 @@ func (m *metadata) computeSealSeed() uint32 {
 	return wire.UpdateChecksum(m.lossCount, appendIdentity(wire.AppendFixed64(nil, m.logID), m.markerIdentity))
 }
 
-// sealWriter is the open seal file. Its zero value stands for a log that Open has not returned yet.
+// sealWriter is the state of the seal file. writeMutex guards it.
 type sealWriter struct {
-	file   vfs.File
+	file   vfs.File // nil if the file must be replaced
 	seed   uint32
 	buffer [sealBytes]byte
+	// unsealedFile starts with a frame whose seal has failed. That seal may be durable, so the frame must outlive it.
+	unsealedFile *segmentFile
+	// isUnlinked is set by CheckDirectory.
+	isUnlinked atomic.Bool
 }
 
-// readSealedFrame returns the highest frame number of a valid seal, or zero.
-func (d directory) readSealedFrame(seed uint32) (frameNumber uint64, err error) {
-	content, err := vfs.ReadFile(d.fs, d.joinPath(sealName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+// readSealedFrame returns the latest frame with a valid seal, or zero. An unreadable seal counts as an invalid one.
+func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
+	if len(r.listing.markers) != 1 { // a restore over the files may have left the seals of a later state
+		return sealed, nil
 	}
+	content, err := vfs.ReadFile(r.directory.fs, r.directory.joinPath(sealName))
+	if vfs.IsDataLoss(err) {
+		err = nil
+	}
+	seed := r.metadata.computeSealSeed()
 	for offset := 0; offset+sealBytes <= len(content); offset += sealSlotBytes {
-		if seal := content[offset:]; binary.LittleEndian.Uint32(seal[8:]) == wire.UpdateChecksum(seed, seal[:8]) {
-			frameNumber = max(frameNumber, binary.LittleEndian.Uint64(seal))
+		d := wire.NewDecoder(content[offset:])
+		next := progressMarker{frameNumber: d.ReadFixed64(), segmentNumber: d.ReadFixed64()}
+		if d.ReadFixed32() == wire.UpdateChecksum(seed, content[offset:][:sealBodyBytes]) && next.frameNumber > sealed.frameNumber {
+			sealed = next
 		}
 	}
-	return frameNumber, err
+	return sealed, err
+}
+
+// moveSealToMarker removes the seal file, after it has made the progress marker cover the sealed frame.
+func (r *recovery) moveSealToMarker() error {
+	d, marker := r.directory, r.listing.getOldestMarker()
+	sealed, err := r.readSealedFrame()
+	if err == nil && sealed.frameNumber > marker.frameNumber {
+		r.listing.markers[0] = sealed
+		if err = d.fs.Rename(d.joinPath(marker.formatName()), d.joinPath(sealed.formatName())); err == nil {
+			err = d.syncEntries()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return d.removeSealFile()
 }
 
 func (d directory) removeSealFile() error {
@@ -53,54 +82,101 @@ func (d directory) removeSealFile() error {
 	return nil
 }
 
-// createSealFile replaces the seals of the previous run, so the progress marker must cover the last frame.
-func (l *Log) createSealFile() error {
-	err := l.directory.removeSealFile()
-	if err == nil {
-		err = l.changeDirectory(func() error {
-			_, err := l.directory.createFile(sealName, func(file vfs.File, _ vfs.FileInfo) error {
-				_, err := file.WriteAt(zeroBytes[:sealSlotCount*sealSlotBytes], 0)
-				return err
-			})
-			return err
-		})
+// openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.
+func (l *Log) openSealFile() {
+	s := &l.seals
+	s.seed = l.metadata.computeSealSeed()
+	if file, err := l.directory.fs.Open(l.directory.joinPath(sealName)); err == nil {
+		s.file = file
 	}
+	if err := l.ensureSealFile(); err != nil {
+		l.logger.Warn("writes fail until the seal file can be created", "directory", l.directory.path, "error", err)
+	}
+}
+
+// ensureSealFile replaces a missing or failed seal file by one with the seal of the last frame.
+func (l *Log) ensureSealFile() error {
+	s := &l.seals
+	if s.isUnlinked.Swap(false) {
+		_ = s.closeFile() // each write has reported its error
+	}
+	if s.file != nil || l.deferMetadata {
+		return nil
+	}
+	if err := l.changeDirectory(l.replaceSealFile); err != nil {
+		return fmt.Errorf("replace the seal file: %w", err)
+	}
+	if s.unsealedFile != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.discardFile(s.unsealedFile)
+		s.unsealedFile = nil
+	}
+	return nil
+}
+
+func (l *Log) replaceSealFile() error {
+	d, s := l.directory, &l.seals
+	if err := d.removeSealFile(); err != nil {
+		return err
+	}
+	_, err := d.createFile(sealName, func(file vfs.File, _ vfs.FileInfo) error {
+		if _, err := file.WriteAt(zeroBytes[:sealSlotCount*sealSlotBytes], 0); err != nil {
+			return err
+		}
+		return s.writeSeal(file, &l.lastFrame)
+	})
 	if err == nil {
-		err = l.directory.syncEntries()
+		err = d.syncEntries()
 	}
 	if err != nil {
 		return err
 	}
-	file, err := l.directory.fs.Open(l.directory.joinPath(sealName))
+	file, err := d.fs.Open(d.joinPath(sealName))
 	if err == nil {
-		l.seals = sealWriter{file: file, seed: l.metadata.computeSealSeed()}
+		s.file = file
 	}
 	return err
 }
 
-// sealFrame writes the seal of a durable frame to the page cache, where it survives the process. If the frame has extended
-// its file beyond the size in the metadata, only the seal reveals a truncation, so it must become durable too.
-func (l *Log) sealFrame(written *writtenFrame) error {
+func (s *sealWriter) writeSeal(file vfs.File, header *frameHeader) error {
+	body := wire.AppendFixed64(wire.AppendFixed64(s.buffer[:0], header.number), header.segmentNumber)
+	seal := binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
+	_, err := file.WriteAt(seal, int64(header.number%sealSlotCount)*sealSlotBytes)
+	return err
+}
+
+func (s *sealWriter) closeFile() error {
+	file := s.file
+	if s.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// RequireDurableSeal makes Write sync the batch's seal, so that damage to the batch is reported after a power loss too.
+func (b *Batch) RequireDurableSeal() { b.needsDurableSeal = true }
+
+// sealFrame follows ensureSealFile, and writes the seal of a durable frame to the page cache, where it survives the process.
+// It syncs the seal if needsSync is set, or if the frame has extended its file: only the seal then reveals a truncation.
+func (l *Log) sealFrame(written *writtenFrame, needsSync bool) error {
+	if l.deferMetadata { // recovery must not expect a frame in a file that is not listed yet
+		return nil
+	}
 	s := &l.seals
-	if s.file == nil || l.deferMetadata { // recovery must not expect a frame in a file that is not listed yet
-		return nil
-	}
-	binary.LittleEndian.PutUint64(s.buffer[:], written.number)
-	binary.LittleEndian.PutUint32(s.buffer[8:], wire.UpdateChecksum(s.seed, s.buffer[:8]))
-	offset := int64(written.number%sealSlotCount) * sealSlotBytes
-	if written.offset+written.countFrameBytes() <= written.file.size {
-		_, _ = s.file.WriteAt(s.buffer[:], offset) // after an error, as after a power loss, the next frame or the marker covers it
-		return nil
-	}
+	needsSync = needsSync || written.offset+written.countFrameBytes() > written.file.size
 	err := l.changeDirectory(func() error {
-		if _, err := s.file.WriteAt(s.buffer[:], offset); err != nil {
+		if err := s.writeSeal(s.file, &written.frameHeader); err != nil || !needsSync {
 			return err
 		}
 		return s.file.Sync()
 	})
-	if err != nil {
-		l.writeOffset = 0 // the retry must not overwrite a frame that may be sealed
-		return fmt.Errorf("seal the frame: %w", err)
+	if err == nil {
+		return nil
 	}
-	return nil
+	l.writeOffset = 0 // the retry must not overwrite a frame that may be sealed
+	if written.offset == 0 {
+		s.unsealedFile = written.file
+	}
+	return fmt.Errorf("seal the frame: %w", errors.Join(err, s.closeFile()))
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Write stores the batch atomically, with one write and one sync. After an error the batch may or may not be durable;
+// Write stores the batch atomically, in one frame, and seals that. After an error the batch may or may not be durable;
 // the caller writes it again, and the log continues in a new segment.
 func (l *Log) Write(batch *Batch) error { return l.WriteAndNotify(batch, func() {}) }
 
@@ -26,13 +26,18 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if l.indexErr != nil {
 		return l.indexErr
 	}
+	l.mutex.Lock()
+	err := l.directoryErr
+	l.mutex.Unlock()
+	if err == nil {
+		err = l.ensureSealFile()
+	}
+	if err != nil {
+		return err
+	}
 	piece := batch.piece // notify lets the caller reuse the batch
 	var gapBytes int64
 	l.mutex.Lock()
-	if err := l.directoryErr; err != nil {
-		l.mutex.Unlock()
-		return err
-	}
 	header, deadCount := l.beginFrame(batch)
 	if piece.data != nil && piece.start == 0 {
 		gapBytes = l.planStaging(&piece)
@@ -41,7 +46,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 
 	written, err := l.writeBatch(header, batch)
 	if err == nil {
-		err = l.sealFrame(&written)
+		err = l.sealFrame(&written, batch.needsDurableSeal)
 	}
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
