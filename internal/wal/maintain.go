@@ -234,7 +234,7 @@ func (l *Log) CheckDirectory() error {
 	return err
 }
 
-// checkListedFiles fails if the metadata, or a segment file that it lists, is missing.
+// checkListedFiles fails if the metadata, or a segment file that it lists, is missing. It discards a missing spare.
 func (l *Log) checkListedFiles() error {
 	l.mutex.Lock()
 	files := slices.Clone(l.files)
@@ -247,6 +247,9 @@ func (l *Log) checkListedFiles() error {
 		}
 		_, err := l.directory.fs.Stat(file.handle.path)
 		l.mutex.Lock()
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(l.spares, file) {
+			l.discardFile(file)
+		}
 		isDiscarded := file.discarded // Write may have deleted it meanwhile
 		l.mutex.Unlock()
 		if err != nil && !isDiscarded {
