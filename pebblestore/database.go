@@ -103,7 +103,10 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	if d.pebble, err = pebble.Open(path, settings); err != nil || settings.ReadOnly {
 		return err
 	}
-	if err := errors.Join(d.directory.storeOptionsChecksum(), d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
+	if err := d.directory.storeOptionsChecksum(); err != nil {
+		slog.Warn("the options file has no checksum until the next start", "directory", path, "error", err)
+	}
+	if err := errors.Join(d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
 		return errors.Join(err, d.Close())
 	}
 	d.reserve.refillFiles()

@@ -3,10 +3,13 @@ package pebblestore_test
 import (
 	"bytes"
 	"os"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
@@ -39,4 +42,19 @@ func TestDamagedOptionsFileIsReplacedButAnotherMergerIsRefused(t *testing.T) {
 	if _, err := pebblestore.Open(directory, options); err == nil {
 		t.Error("Open has accepted another merger")
 	}
+}
+
+func TestOpenNeedsNoSpaceForTheOptionsChecksum(t *testing.T) {
+	fs := errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, "options-checksum") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+	runSession(t, fs, func(database *pebblestore.Database) {
+		if index := checkPrefix(t, database, 1); index != 3 {
+			t.Errorf("the applied index is %d, expected 3", index)
+		}
+	})
 }
