@@ -10,4 +10,6 @@
 ## Open: a slow `Open` on a large damaged value
 
 After a checksum mismatch, Pebble searches for a flipped bit, with up to 327,680 checksums of the whole block. No option disables that,
-and no callback precedes it. This cause is from reading Pebble's `bitflip` package, and no fix was tried.
+and no callback precedes it. A model that tested the storage saw a read of 4 MiB spend 135 s in that search. A fix needs a change in
+Pebble, or values that are split across keys, which earlier releases could not read. Neither was tried.
+Expected to fail: `TestDamageToALargeValueIsReportedPromptly`.

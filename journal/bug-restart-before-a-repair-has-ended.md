@@ -15,3 +15,6 @@
 - **Failed attempt.** To keep the other groups' entries after such a crash, a second replay joined a group's entries if they continued
   across one missing frame in the same term. That passed the test above, but in one seed of `TestBitFlipIsHarmlessOrReported` it
   recovered a log that had never existed. The rule relies on Raft's log matching, which the log does not require of its callers.
+- **No repair closes the window.** A crash between the detection and the next durable write leaves the disk of a host that has detected
+  nothing. A note in the metadata that names the damaged record would shorten the window to one write, but only for damage within that
+  record; it was not built. Only a second copy of each frame would close it.
