@@ -50,6 +50,8 @@ type Database struct {
 	reserve   reserve
 	chains    chains
 
+	appendedFiles appendedFiles
+
 	isOpen      atomic.Bool
 	failureOnce sync.Once
 	failure     atomic.Pointer[error]
@@ -118,7 +120,7 @@ func (d *Database) Close() error {
 	if failure := d.failure.Load(); failure != nil {
 		return *failure // Pebble's Close would wait for the lock that the failed write has kept
 	}
-	return d.pebble.Close()
+	return errors.Join(d.checkAppendedFiles(), d.pebble.Close())
 }
 
 // GetMetrics returns Pebble's metrics.
@@ -143,7 +145,12 @@ func (d *Database) runWrite(write func() error) (err error) {
 
 // syncLog syncs Pebble's own log, and with it every earlier batch.
 func (d *Database) syncLog() error {
-	return d.runWrite(func() error { return d.pebble.LogData(nil, pebble.Sync) })
+	return d.runWrite(func() error {
+		if err := d.pebble.LogData(nil, pebble.Sync); err != nil {
+			return err
+		}
+		return d.checkAppendedFiles()
+	})
 }
 
 // recordFailure returns the database's first failure.

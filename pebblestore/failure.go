@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
@@ -30,7 +29,7 @@ type failureFS struct {
 // Create implements pebblevfs.FS.
 func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
 	watched := watchedFile{
-		database: fs.database, isLog: strings.HasSuffix(name, ".log"), usesReserve: category != compactionCategory,
+		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory,
 	}
 	if err := watched.runWrite(func() (err error) {
 		watched.File, err = fs.FS.Create(name, category)
@@ -44,6 +43,9 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 // ReuseForWrite implements pebblevfs.FS. Pebble reuses only the files of its log.
 func (fs failureFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
 	file, err := fs.FS.ReuseForWrite(oldName, name, category)
+	if errors.Is(err, os.ErrNotExist) { // another program has deleted the obsolete log
+		return fs.Create(name, category)
+	}
 	if err != nil {
 		return nil, fs.database.recordFailure(err)
 	}

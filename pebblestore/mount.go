@@ -59,14 +59,23 @@ func (m mountFS) openChecked(open func() (pebblevfs.File, error)) (pebblevfs.Fil
 	return open()
 }
 
+func (m mountFS) createChecked(name string, create func() (pebblevfs.File, error)) (pebblevfs.File, error) {
+	file, err := m.openChecked(create)
+	if err == nil {
+		m.database.appendedFiles.addPath(name)
+	}
+	return file, err
+}
+
 // Create implements pebblevfs.FS.
 func (m mountFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
-	return m.openChecked(func() (pebblevfs.File, error) { return m.FS.Create(name, category) })
+	return m.createChecked(name, func() (pebblevfs.File, error) { return m.FS.Create(name, category) })
 }
 
 // ReuseForWrite implements pebblevfs.FS.
 func (m mountFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
-	return m.openChecked(func() (pebblevfs.File, error) { return m.FS.ReuseForWrite(oldName, name, category) })
+	m.database.appendedFiles.paths.Delete(oldName)
+	return m.createChecked(name, func() (pebblevfs.File, error) { return m.FS.ReuseForWrite(oldName, name, category) })
 }
 
 // Open implements pebblevfs.FS.
@@ -76,6 +85,7 @@ func (m mountFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.F
 
 // Remove implements pebblevfs.FS.
 func (m mountFS) Remove(name string) error {
+	m.database.appendedFiles.paths.Delete(name)
 	return m.runChecked(func() error { return m.FS.Remove(name) })
 }
 

@@ -1,0 +1,61 @@
+package pebblestore_test
+
+import (
+	"errors"
+	"io/fs"
+	"testing"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
+)
+
+func removeDatabaseFiles(t *testing.T, memory pebblevfs.FS, namePart string) {
+	for _, path := range listPaths(t, memory, "database", namePart) {
+		if err := memory.Remove(path); !errors.Is(err, fs.ErrNotExist) { // Pebble removes obsolete files concurrently
+			require.NoError(t, err)
+		}
+	}
+	directory, err := memory.OpenDir("database")
+	require.NoError(t, err)
+	require.NoError(t, directory.Sync(), directory.Close())
+}
+
+func expectStoredIndex(t *testing.T, memory pebblevfs.FS, expected uint64) {
+	runSession(t, memory, func(database *pebblestore.Database) {
+		if index := checkPrefix(t, database, 1); index != expected {
+			t.Errorf("the applied index is %d after a restart, expected %d", index, expected)
+		}
+	})
+}
+
+func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
+	const roundCount, commandCount = 6, 3 // Pebble reuses a log after two rounds
+	memory := pebblevfs.NewCrashableMem()
+	runSession(t, memory, func(database *pebblestore.Database) {
+		store := database.NewStore(1)
+		for range roundCount {
+			removeDatabaseFiles(t, memory, ".log")
+			appendValues(t, store, commandCount, 10)
+			index, err := store.SyncState()
+			require.NoError(t, err)
+			expectStoredIndex(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}), index)
+		}
+		appendValues(t, store, 1, 10)
+		removeDatabaseFiles(t, memory, ".log")
+	})
+	expectStoredIndex(t, memory, roundCount*commandCount+1)
+}
+
+func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
+	memory := pebblevfs.NewMem()
+	database, failures, err := openWithFailures(memory, "database")
+	require.NoError(t, err)
+	removeDatabaseFiles(t, memory, "MANIFEST-")
+	store := database.NewStore(1)
+	appendValues(t, store, 1, 10)
+	if _, err := store.SyncState(); !errors.Is(err, fs.ErrNotExist) || len(failures) != 1 {
+		t.Errorf("SyncState returned %v after %d calls of OnFailure, expected ErrNotExist after 1", err, len(failures))
+	}
+}
