@@ -16,6 +16,8 @@ type streamRetention struct {
 	retainedBytes             uint64
 	// lastIndex and appendedBytes describe the end of the last span that was ever added.
 	lastIndex, appendedBytes uint64
+	// recoveredBytes is the log that the previous run had retained. No appendedBytes counts it, so the first span adds it.
+	recoveredBytes uint64
 	// marks divide the log after lastIndex into the next spans.
 	marks []logMark
 	// trailingCount and skipped are those of the current storedSnapshot.
@@ -91,7 +93,8 @@ func (l *Loop) releaseLog(r *replica) {
 }
 
 func (s *streamRetention) addSpan(end logMark, now time.Duration) {
-	bytes := end.appendedBytes - min(s.appendedBytes, end.appendedBytes)
+	bytes := end.appendedBytes - min(s.appendedBytes, end.appendedBytes) + s.recoveredBytes
+	s.recoveredBytes = 0
 	s.spans = append(s.spans, retainedSpan{lastIndex: end.index, bytes: bytes, retainedAt: now, commandIndex: min(s.commandIndex, end.index)})
 	s.retainedBytes += bytes
 	s.lastIndex, s.appendedBytes = end.index, end.appendedBytes

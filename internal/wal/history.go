@@ -159,9 +159,17 @@ func (g *groupIndex) resolveHistory() recoveredGroup {
 	resolved := &result.index
 	resolved.extents, resolved.firstIndex, resolved.base, resolved.history = extents, base.Index+1, base, nil
 	resolved.lastIndex, resolved.commitIndex = lastIndex, result.stored.CommitIndex
-	result.stored.LogBytes = (lastIndex - snapshot.Index) * wire.EntryOverheadBytes
-	for _, live := range extents[resolved.searchExtents(snapshot.Index+1):] {
-		result.stored.LogBytes += uint64(live.location.getSize())
-	}
+	retainedCount := resolved.searchExtents(snapshot.Index + 1)
+	result.stored.RetainedBytes = estimateEntryBytes(extents[:retainedCount], snapshot.Index-base.Index)
+	result.stored.LogBytes = estimateEntryBytes(extents[retainedCount:], lastIndex-snapshot.Index)
 	return result
+}
+
+// estimateEntryBytes approximates the total Entry.Size of the entryCount entries in extents.
+func estimateEntryBytes(extents []extent, entryCount uint64) uint64 {
+	totalBytes := entryCount * wire.EntryOverheadBytes
+	for _, live := range extents {
+		totalBytes += uint64(live.location.getSize())
+	}
+	return totalBytes
 }

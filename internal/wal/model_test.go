@@ -201,6 +201,9 @@ func (h *hostModel) compareStoredHost(actual wire.StoredHost) error {
 		if i < len(actual.Groups) && (actual.Groups[i].LogBytes > 0) == (actual.Groups[i].LastIndex >
 			actual.Groups[i].Snapshot.Position.Index) {
 			expected.Groups[i].LogBytes = actual.Groups[i].LogBytes // approximate
+			if group := &actual.Groups[i]; (group.RetainedBytes > 0) == (group.Snapshot.Position.Index > group.Base.Index) {
+				expected.Groups[i].RetainedBytes = group.RetainedBytes
+			}
 		}
 	}
 	if !reflect.DeepEqual(actual, expected) {

@@ -257,6 +257,8 @@ type StoredGroup struct {
 	TermStarts  []Position    // the first entry of each term in (Base.Index, LastIndex], ascending
 	Memberships []*Membership // of the membership entries in (Snapshot.Position.Index, LastIndex], ascending
 	LogBytes    uint64        // approximate total Entry.Size in (Snapshot.Position.Index, LastIndex]
+	// RetainedBytes is like LogBytes, for (Base.Index, Snapshot.Position.Index].
+	RetainedBytes uint64
 }
 
 // Loss says why a data directory may lack data that its host once made durable.
