@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,8 +15,8 @@ func TestBurstOfSubmitsDoesNotStarveARenewal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const submitCount, syncDuration = 16_000, 50 * time.Millisecond
 		f := newLateCopyFixture(t)
-		f.SetDiskHook(1, func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationSync {
+		f.SetDiskHook(1, func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationSync && filepath.Base(path) != "seal" { // one delay for each commit
 				time.Sleep(syncDuration)
 			}
 			return nil
