@@ -218,6 +218,10 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	if cause == nil {
 		cause = call.lastErr
+		// One host's lack of a replica says nothing about a group that has served, and that no lookup has denied since.
+		if errors.Is(cause, ErrGroupNotFound) && call.route.confirmedAt.After(call.route.missingAt) {
+			cause = termraft.ErrTimeout
+		}
 	}
 	c.finishCall(call, &Reply{
 		Outcome: call.outcome, Index: call.index, Term: call.term,

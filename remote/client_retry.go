@@ -67,23 +67,30 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		c.failCall(call, nil)
 		return
 	}
-	if c.failIfGroupMissing(call) || c.handleEviction(call, now) {
+	if c.failIfGroupMissing(call) || c.handleEviction(call, now) || c.handleMissingValue(call, now) {
 		return
 	}
 	if errors.Is(call.lastErr, termraft.ErrOverloaded) && failed.dialErr == nil {
 		// Another replica would forward the request to the same leader.
 		failed = nil
-	} else if call.attemptCount < len(call.route.replicas) {
-		if target := c.findHealthyEndpoint(call, failed); target != nil && c.reserveRetry(call.route, now) {
-			c.sendAttempt(call, target, now)
-			return
-		}
+	} else if call.attemptCount < len(call.route.replicas) && c.retryOnHealthyReplica(call, failed, now) {
+		return
 	}
 	if failed != nil {
 		c.locateGroup(call.route, nil, now)
 	}
 	call.excluded = failed
 	c.scheduleRetry(call, now)
+}
+
+// retryOnHealthyReplica reports whether a healthy replica and the budget have allowed another attempt of call.
+func (c *Client) retryOnHealthyReplica(call *call, excluded *endpoint, now time.Time) bool {
+	target := c.findHealthyEndpoint(call, excluded)
+	if target == nil || !c.reserveRetry(call.route, now) {
+		return false
+	}
+	c.sendAttempt(call, target, now)
+	return true
 }
 
 // failIfGroupMissing ends call if neither its last host nor the catalog has its group, and reports whether it has.

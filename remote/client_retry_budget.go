@@ -1,6 +1,11 @@
 package remote
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
 
 // maxRetryBurst is the credit of a group with no request in flight.
 const maxRetryBurst = 8
@@ -12,7 +17,17 @@ type retryBudget struct {
 	nextTrialAt time.Time
 }
 
-// addRetryCredit is called for each new request and each success.
+// creditReply adds credit for retries and dials if reply shows that the group applies entries. The errors of its session
+// table show that as well as a success does.
+func (c *Client) creditReply(route *route, reply *Reply) {
+	if reply.isFromService() || errors.Is(reply.Err, termraft.ErrValueUnavailable) ||
+		errors.Is(reply.Err, termraft.ErrClientEvicted) {
+		route.addRetryCredit()
+		c.addDialCredit(1)
+	}
+}
+
+// addRetryCredit is also called for each new request.
 func (r *route) addRetryCredit() {
 	r.retryBudget.credit = min(r.retryBudget.credit+1, maxRetryBurst+r.window.activeCount)
 }

@@ -108,10 +108,9 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 // updateRoute takes leader hints from successful replies only: a host that fails requests may be cut off from the
 // current leader. A late reply does not replace the hint of a later attempt.
 func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
+	c.creditReply(route, &reply.Reply)
 	switch {
 	case reply.isFromService():
-		route.addRetryCredit()
-		c.addDialCredit(1)
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
 			return
 		}

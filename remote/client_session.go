@@ -29,6 +29,9 @@ type session struct {
 	unresolvedCount int
 	// isUnregistering says that a request to unregister the session has been started.
 	isUnregistering bool
+	// isPinned says that a committed call has had to wait for a replica that may hold its value. That can keep
+	// oldestSequence from advancing for RetryTimeout, so the session is replaced when it has no free sequence number.
+	isPinned bool
 }
 
 func (s *session) getFinishedCount() uint64 { return s.inheritedCount + s.oldestSequence - 1 }
@@ -172,13 +175,13 @@ func (s *sequencer) removeUnresolved(resolved *session) {
 	s.unresolved = slices.DeleteFunc(s.unresolved, func(each *session) bool { return each == resolved })
 }
 
-// registerSession starts a registration for the waiting calls of route, if that gives them a larger window or
+// registerSession starts a registration for the waiting calls of route, if that gives them more sequence numbers or
 // unregisters an obsolete session.
 func (c *Client) registerSession(route *route, now time.Time) {
 	s := &route.sequencer
 	window, obsolete := s.selectWindow(c.config.MaxSessionWindow), s.findObsoleteSession()
-	isGrowing := len(s.unresolved) == 0 && (s.current == nil || window > len(s.current.isReleased))
-	if s.isRegistering || obsolete == nil && !isGrowing {
+	addsSequences := s.current == nil || s.current.isPinned || window > len(s.current.isReleased)
+	if s.isRegistering || obsolete == nil && (len(s.unresolved) > 0 || !addsSequences) {
 		return
 	}
 	s.isRegistering = true
@@ -222,6 +225,20 @@ func (c *Client) handleRegistration(route *route, window int, obsolete *session,
 	}
 	s.isRegistering = false
 	c.dispatchWaitingCalls(route)
+}
+
+// handleMissingValue follows the failure of the latest attempt of call. After ErrValueUnavailable it asks a further
+// replica without a backoff, and reports whether it has.
+func (c *Client) handleMissingValue(call *call, now time.Time) bool {
+	if call.session == nil || !errors.Is(call.lastErr, termraft.ErrValueUnavailable) {
+		return false
+	}
+	if c.retryOnHealthyReplica(call, nil, now) {
+		return true
+	}
+	call.session.isPinned = true
+	c.dispatchWaitingCalls(call.route)
+	return false
 }
 
 // handleEviction follows the failure of the latest attempt of call, and reports whether it has replaced the retry.

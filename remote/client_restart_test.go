@@ -1,0 +1,102 @@
+package remote
+
+import (
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+func TestCallsEndSoonAfterAnOutageThatHasSpentTheRetryBudget(t *testing.T) {
+	for cause, outcome := range map[error]termraft.Outcome{
+		termraft.ErrValueUnavailable: termraft.Committed, termraft.ErrClientEvicted: termraft.Unknown,
+	} {
+		t.Run(outcome.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				outageStart := time.Now().Add(time.Second)
+				outageEnd := outageStart.Add(1500 * time.Millisecond)
+				host := delayHost(5*time.Millisecond, acceptSessions(func(conn net.Conn, reply wireReply) {
+					switch now := time.Now(); {
+					case now.Before(outageStart):
+						commitRequest(conn, reply)
+					case now.Before(outageEnd):
+						failRequest(termraft.Unknown, termraft.ErrTimeout)(conn, reply)
+					default:
+						failRequest(outcome, cause)(conn, reply)
+					}
+				}))
+				client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
+				proposeConcurrently(t, client, DefaultMaxSessionWindow)
+				time.Sleep(time.Until(outageStart))
+				errs := make(chan error, DefaultMaxSessionWindow)
+				for range DefaultMaxSessionWindow {
+					client.Send(Request{Group: testGroup}, func(response Response) { errs <- response.Err })
+				}
+				for range DefaultMaxSessionWindow {
+					err := <-errs
+					if elapsed := time.Since(outageEnd); !errors.Is(err, cause) || elapsed > 6*time.Second {
+						t.Fatalf("the error is %v at %v after the outage, expected %v within 6s", err, elapsed, cause)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestCallThatWaitsForTheValueOfAStoppedReplicaDelaysNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		c.SetLeader(testGroup, 1)
+		c.serverStoppers[3]()
+		client := c.newClient(ClientConfig{RetryTimeout: time.Minute}, 1)
+		proposeConcurrently(t, client, 1000)
+		c.network.Stall(getServerAddress(1), clientAddress)
+		c.serverStoppers[2]()
+		var response atomic.Pointer[Response]
+		client.Send(Request{Group: testGroup}, func(r Response) { response.Store(&r) })
+		c.WaitUntil("the command is applied", func() bool { return len(c.getCommands()) == 1001 })
+		for _, host := range []termraft.HostID{1, 2} {
+			_, err := c.GetGroup(host, testGroup).Snapshot(t.Context())
+			require.NoError(t, err)
+			c.StopHost(host)
+			c.serverStoppers[host]()
+			c.startProcess(host)
+		}
+		time.Sleep(5 * time.Second)
+		startedAt := time.Now()
+		proposeConcurrently(t, client, 1000)
+		if elapsed := time.Since(startedAt); elapsed > 3*time.Second {
+			t.Fatalf("later calls took %v, expected at most 3s", elapsed)
+		}
+		c.startServer(3)
+		c.WaitUntil("the call has ended", func() bool { return response.Load() != nil })
+		if string(response.Load().Value.Data) != "1001" {
+			t.Errorf("%+v, expected the value 1001 from host 3", response.Load())
+		}
+	})
+}
+
+func TestRestartingHostDoesNotMakeAGroupSeemMissing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isRestarting atomic.Bool
+		client, _, _ := newMockClient(t, ClientConfig{}, acceptSessions(func(conn net.Conn, reply wireReply) {
+			if isRestarting.Load() {
+				failRequest(termraft.NotLeader, ErrGroupNotFound)(conn, reply)
+			} else {
+				commitRequest(conn, reply)
+			}
+		}))
+		proposeCommand(t, client, "first")
+		isRestarting.Store(true)
+		_, err := client.Propose(t.Context(), testGroup, nil)
+		if errors.Is(err, ErrGroupNotFound) || !errors.Is(err, termraft.ErrTimeout) {
+			t.Errorf("the error is %v, expected a match of ErrTimeout and not of ErrGroupNotFound", err)
+		}
+	})
+}
