@@ -99,6 +99,10 @@ func (f watchedFile) Write(data []byte) (totalCount int, err error) {
 	return totalCount, err
 }
 
+// Preallocate implements pebblevfs.File, and does nothing. Pebble would allocate the size of a full memtable for each log
+// file, also for the seven small memtables with which every run begins.
+func (watchedFile) Preallocate(_, _ int64) error { return nil }
+
 // Sync implements pebblevfs.File.
 func (f watchedFile) Sync() error { return f.checkResult(f.File.Sync()) }
 

@@ -2,12 +2,14 @@ package pebblestore
 
 import (
 	"bufio"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -21,6 +23,9 @@ const partialIndex = math.MaxUint64
 
 // chunkBytes is the size of one write to a snapshot, and of one batch of a restore.
 const chunkBytes = 8 << 10
+
+// discardTimeout bounds the wait for a compaction, whose flush Pebble repeats without end on a full volume.
+const discardTimeout = 10 * time.Second
 
 type view struct {
 	*pebble.Snapshot // the host closes it
@@ -61,7 +66,8 @@ func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	return writtenBytes, errors.Join(err, scanErr)
 }
 
-// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch.
+// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch. It fails with ENOSPC
+// rather than fill the volume, and the host then repeats it.
 func (s *Store) Restore(input io.Reader) error {
 	reader := bufio.NewReader(input)
 	index, err := binary.ReadUvarint(reader)
@@ -69,14 +75,20 @@ func (s *Store) Restore(input io.Reader) error {
 		return err
 	}
 	s.setPartial(true)
-	s.batch.changes = s.database.pebble.NewBatch()
-	if err := s.batch.DeleteRange(nil, nil); err != nil {
+	if err := s.startClearingBatch(); err != nil {
 		return err
 	}
-	for {
+	budget := restoreBudget{database: s.database, remainingBytes: chunkBytes} // a small state needs no more than a command
+	for isFirst := true; ; isFirst = false {
 		isLast, err := s.fillBatch(reader)
 		if err != nil {
 			return err
+		}
+		if err := budget.takeBytes(s.batch.changes.Len()); err != nil {
+			if isFirst {
+				return err
+			}
+			return errors.Join(err, s.discardPartialState())
 		}
 		if isLast {
 			err = s.commitBatch(index)
@@ -88,6 +100,27 @@ func (s *Store) Restore(input io.Reader) error {
 		}
 		s.batch.changes = s.database.pebble.NewBatch()
 	}
+}
+
+// startClearingBatch starts a batch that deletes all values of the group.
+func (s *Store) startClearingBatch() error {
+	s.batch.changes = s.database.pebble.NewBatch()
+	return s.batch.DeleteRange(nil, nil)
+}
+
+// discardPartialState frees the space of an unfinished restore, which other restores may need.
+func (s *Store) discardPartialState() error {
+	if err := errors.Join(s.startClearingBatch(), s.commitBatch(partialIndex)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), discardTimeout)
+	defer cancel()
+	var compactionErr error // it does not fail the database
+	err := s.database.runWrite(func() error {
+		compactionErr = s.database.pebble.Compact(ctx, s.keys.prefix, s.keys.limit, false)
+		return nil
+	})
+	return errors.Join(err, compactionErr)
 }
 
 func (s *Store) fillBatch(reader *bufio.Reader) (isLast bool, err error) {

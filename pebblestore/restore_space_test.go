@@ -1,0 +1,90 @@
+package pebblestore_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
+)
+
+func TestLogFilesTakeOnlyTheSpaceOfTheirContent(t *testing.T) {
+	const stateBytes = 4 << 20
+	directory := t.TempDir()
+	database, err := pebblestore.Open(directory, pebblestore.Options{Apply: applyQueueCommand})
+	require.NoError(t, err)
+	appendValues(t, database.NewStore(1), stateBytes/(32<<10), 32<<10)
+	require.NoError(t, database.Close())
+	var allocatedBytes int64
+	for _, path := range listPaths(t, pebblevfs.Default, directory, ".log") {
+		var status syscall.Stat_t
+		require.NoError(t, syscall.Stat(path, &status))
+		allocatedBytes += status.Blocks * 512
+	}
+	if allocatedBytes == 0 || allocatedBytes > 4*stateBytes {
+		t.Errorf("the log files take %d bytes for a state of %d", allocatedBytes, stateBytes)
+	}
+}
+
+// measuredVolume reports capacityBytes less the size of the database's files as free.
+type measuredVolume struct {
+	pebblevfs.FS
+	capacityBytes atomic.Int64
+}
+
+func (v *measuredVolume) GetDiskUsage(directory string) (pebblevfs.DiskUsage, error) {
+	names, err := v.List(directory)
+	freeBytes := v.capacityBytes.Load()
+	for _, name := range names {
+		if info, err := v.Stat(v.PathJoin(directory, name)); err == nil { // Pebble deletes files concurrently
+			freeBytes -= info.Size()
+		}
+	}
+	return pebblevfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0)), TotalBytes: uint64(v.capacityBytes.Load())}, err
+}
+
+func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
+	const keyCount, valueBytes = 512, 64 << 10
+	source := openDatabase(t, pebblevfs.NewMem()).NewStore(1)
+	appendValues(t, source, keyCount, valueBytes)
+	view, err := source.Snapshot()
+	require.NoError(t, err)
+	var snapshot bytes.Buffer
+	_, err = view.WriteTo(&snapshot)
+	require.NoError(t, err, view.(io.Closer).Close())
+
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(keyCount * valueBytes / 2)
+	database, err := pebblestore.Open("database", pebblestore.Options{
+		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = volume, 1<<20 },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	appendValues(t, database.NewStore(2), 3, 10)
+	store := database.NewStore(1)
+	if err := store.Restore(bytes.NewReader(snapshot.Bytes())); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Restore of twice the capacity returned %v, expected ENOSPC", err)
+	}
+	if _, err := countKeys(database.NewStore(1)); !errors.Is(err, pebblestore.ErrUnavailable) {
+		t.Errorf("a read after the failed Restore returned %v, expected ErrUnavailable", err)
+	}
+	for deadline := time.Now().Add(time.Minute); database.GetMetrics().Total().TablesSize > 2<<20; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the tables keep %d bytes of the partial state", database.GetMetrics().Total().TablesSize)
+		}
+	}
+
+	volume.capacityBytes.Store(1 << 30)
+	require.NoError(t, store.Restore(bytes.NewReader(snapshot.Bytes())))
+	if restored, other := checkPrefix(t, database, 1), checkPrefix(t, database, 2); restored != keyCount || other != 3 {
+		t.Errorf("the groups have the applied indexes %d and %d, expected %d and 3", restored, other, keyCount)
+	}
+}
