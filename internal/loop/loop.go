@@ -163,6 +163,7 @@ type Loop struct {
 	saves        saveScheduler
 	condition    conditionMonitor
 	receiver     *transfer.Receiver
+	restores     pendingRestores
 	monitor      health.Monitor
 	priority     leadership.PriorityTracker
 	balancer     leadership.Balancer
@@ -202,6 +203,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 		MaxReadBytes: maxActiveReads * config.Limits.AppendBytes,
 	}
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
+	l.restores = pendingRestores{}
 	l.calls = proposal.Host{
 		Environment: &l.environment, Peers: l.peers, Monitor: &l.monitor,
 		CommitLatency:  &l.stats.CommitLatency,

@@ -3,6 +3,7 @@ package loop
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -98,8 +99,8 @@ func (l *Loop) isBackingOff(r *replica) bool {
 	return l.environment.Now < s.retryAt && (s.hasTriedReserve || !l.mayUseReserve(r))
 }
 
-// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot, beside the transfers that
-// have begun. Only a voter, which a majority may need, takes the space of commands.
+// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot, beside the transfers and
+// restores that have begun. Only a voter, which a majority may need, takes the space of commands.
 func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 	space := &l.environment.Space
 	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
@@ -110,7 +111,41 @@ func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 	if l.hasNoHeadroom() && r.raft.IsVoter() {
 		spareBytes = space.AvailableBytes + space.OverdraftBytes
 	}
-	return growthBytes <= spareBytes && growthBytes+l.receiver.CountUnwrittenBytes() <= spareBytes
+	if growthBytes > spareBytes {
+		return false
+	}
+	// The database may be on another volume, so its space only limits concurrency, and never refuses a sole restore.
+	restoreBytes := l.countPendingRestoreBytes(r)
+	if restoreBytes > 0 && r.applier.hasDatabase {
+		growthBytes += restoreBytes + estimateRestoreBytes(offered)
+	}
+	return growthBytes+l.receiver.CountUnwrittenBytes() <= spareBytes
+}
+
+// estimateRestoreBytes returns the space that a database needs to restore snapshot: once for its log, and once for its tables.
+func estimateRestoreBytes(snapshot *wire.Snapshot) int64 { return 2 * int64(snapshot.Size) }
+
+// pendingRestores holds estimateRestoreBytes for the accepted snapshots that a database has yet to restore.
+type pendingRestores map[wire.GroupID]int64
+
+func (l *Loop) recordPendingRestore(r *replica, offered *wire.Snapshot) {
+	if r.applier.hasDatabase && l.environment.Space.IsLimited {
+		l.restores[r.id] = estimateRestoreBytes(offered)
+	}
+}
+
+// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended.
+func (l *Loop) countPendingRestoreBytes(excluded *replica) (totalBytes int64) {
+	maps.DeleteFunc(l.restores, func(id wire.GroupID, byteCount int64) bool {
+		r := l.replicas[id]
+		isPending := r != nil && r.group != nil &&
+			(l.receiver.IsReceiving(id) || r.stored.hasSnapshot() || r.applier.isWaiting || reserve.IsVolumeFull(r.applier.err))
+		if isPending && r != excluded {
+			totalBytes += byteCount
+		}
+		return !isPending
+	})
+	return totalBytes
 }
 
 // refuseOffer logs the first of the consecutive offers that do not fit. The leader repeats them, at no cost to the disk.

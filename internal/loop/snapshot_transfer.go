@@ -19,6 +19,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	case l.hasSpaceForSnapshot(r, offered):
 		r.snapshots.space.hasRefusedOffer = false
 		l.receiver.Enqueue(r.id, &r.raft, offered, source)
+		l.recordPendingRestore(r, offered)
 	default:
 		l.refuseOffer(r, offered)
 	}

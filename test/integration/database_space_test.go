@@ -1,0 +1,75 @@
+package termraft_test
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+func TestConcurrentRestoresOfDatabasesDoNotFillTheVolume(t *testing.T) {
+	checkSpaceDuringRestores(t, 0)
+}
+
+func TestTemporaryFilesOfADatabaseDoNotFillTheVolume(t *testing.T) {
+	knownissue.ExpectFailure(t, "0 bytes are available", func(t *testing.T) { checkSpaceDuringRestores(t, 32<<20) })
+}
+
+// checkSpaceDuringRestores restores databases on a volume that holds all states, but not all snapshots beside them.
+// The restore of one group takes temporaryBytes more until it returns.
+func checkSpaceDuringRestores(t *testing.T, temporaryBytes int64) {
+	const groupCount, stateBytes = 6, 4 << 20
+	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		var restoreCount atomic.Int32
+		createFile := func(path string, byteCount int64) {
+			file, err := c.GetDisk(3).Create(path)
+			requireNoError(t, err)
+			requireNoError(t, errors.Join(vfs.ExtendFile(file, 0, byteCount), file.Close()))
+		}
+		startGroups := func(host hostID) {
+			for offset := range groupID(groupCount) {
+				database := &databaseMachine{}
+				database.setHook(stepRestore, func() error {
+					time.Sleep(electionTimeout)
+					defer restoreCount.Add(1)
+					createFile(fmt.Sprint("/table-", offset), stateBytes)
+					if offset == 0 {
+						createFile("/temporary", temporaryBytes)
+						defer func() { requireNoError(t, c.GetDisk(3).Remove("/temporary")) }()
+					}
+					time.Sleep(2 * time.Second) // the host measures its volume meanwhile
+					return nil
+				})
+				_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{
+					ID: databaseGroup + offset, InitialVoters: c.GetHostIDs(), StateMachine: database,
+				})
+				requireNoError(t, err)
+			}
+		}
+		for _, host := range c.GetHostIDs() {
+			startGroups(host)
+		}
+		requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
+		for offset := range groupID(groupCount) {
+			_, err := c.GetGroup(1, databaseGroup+offset).Propose(t.Context(), newPaddingCommand(stateBytes))
+			requireNoError(t, err)
+		}
+		time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
+		c.GetDisk(3).SetCapacity(128 << 20)
+		c.leaveAvailableSpace(10*stateBytes, 3)
+		c.RestartHost(3)
+		time.Sleep(2 * time.Second)
+		startGroups(3)
+		c.waitWithin(time.Minute, "all databases are restored", func() bool {
+			availableBytes := c.GetHost(3).Stats().DiskAvailableBytes
+			expectTrue(t, availableBytes > 0, "%d bytes are available after %d restores", availableBytes, restoreCount.Load())
+			return restoreCount.Load() == groupCount
+		})
+	})
+}
