@@ -150,6 +150,10 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 		default:
 		}
 	}
+	if len(call.request.Data) > chunkBytes {
+		connection.sendBuffer = appendRequest(connection.sendBuffer,
+			&wireRequest{id: progressRequestID, opcode: opcodeReportProgress})
+	}
 	request := wireRequest{id: c.lastAttemptID, group: call.request.Group, opcode: call.opcode, data: call.request.Data}
 	if call.session != nil {
 		request.client = call.session.client

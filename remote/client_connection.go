@@ -37,6 +37,8 @@ type clientConnection struct {
 	stalledCheckCount, silentCheckCount int
 	// answeredSentAt is the latest start of an attempt that has had a reply.
 	answeredSentAt time.Time
+	// progressReportedAt is when the host last reported the arrival of input.
+	progressReportedAt time.Time
 	// surplusCheckAt is when the client next decides whether to keep the connection. Each attempt postpones it.
 	surplusCheckAt time.Time
 	// isDialled says that the host's kernel has accepted the connection.
@@ -202,6 +204,9 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		reply := &replies[index]
 		if reply.id == controlID {
 			c.detachConnection(connection, now)
+		}
+		if reply.opcode == opcodeReportProgress {
+			connection.progressReportedAt = now
 		}
 		attempt, ok := connection.attempts[reply.id]
 		if !ok {

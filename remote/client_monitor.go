@@ -190,9 +190,12 @@ func (n *clientConnection) creditTransfers() {
 }
 
 // mayBeTransferring reports whether the request of call may still be on its way, so that a duplicate would only share
-// the link with it. Socket buffers hide the end of a transfer, which gets a share of silentCheckLimit by its size.
-func (n *clientConnection) mayBeTransferring(call *call) bool {
-	return n.isEstablished && n.silentCheckCount < len(call.request.Data)*silentCheckLimit/MaxRequestBytes
+// the link with it. After a report of progress, the next chunk has half an election timeout. Without reports, socket
+// buffers hide the end of a transfer, which gets a share of silentCheckLimit by its size.
+func (c *Client) mayBeTransferring(n *clientConnection, call *call, now time.Time) bool {
+	size := len(call.request.Data)
+	return size > chunkBytes && now.Sub(n.progressReportedAt) < c.config.ElectionTimeout/2 ||
+		n.isEstablished && n.silentCheckCount < size*silentCheckLimit/MaxRequestBytes
 }
 
 // failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
@@ -202,7 +205,7 @@ func (c *Client) failOverAttempts(connection *clientConnection) {
 	for _, attempt := range connection.attempts {
 		call := attempt.call
 		if call.route == unhealthyRoute || call.done == nil || call.isDone || attempt.number != call.attemptCount ||
-			now.Sub(call.startedAt) >= c.config.RetryTimeout || connection.mayBeTransferring(call) {
+			now.Sub(call.startedAt) >= c.config.RetryTimeout || c.mayBeTransferring(connection, call, now) {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
@@ -228,7 +231,7 @@ func (c *Client) checkAttempts() {
 				if call.opcode.isRead() && connection.isStuck(attempt, silentCheckLimit*interval) {
 					stuckIDs = append(stuckIDs, id)
 				}
-			case call.isDone || attempt.number != call.attemptCount || connection.mayBeTransferring(call):
+			case call.isDone || attempt.number != call.attemptCount || c.mayBeTransferring(connection, call, now):
 			case call.opcode.isProposal():
 				c.followLeaderChange(call, connection.endpoint, now)
 			case call.opcode.isRead() && connection.isStuck(attempt, now.Sub(sentBefore)):

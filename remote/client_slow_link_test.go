@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 // slowLink is the bandwidth that all connections of a client share.
@@ -88,6 +90,63 @@ func TestLargeRequestLeavesASilentHost(t *testing.T) {
 		require.NoError(t, client.Do(t.Context(), request).Err)
 		if elapsed := time.Since(startedAt); elapsed > time.Second {
 			t.Errorf("the request took %v, expected at most 1s", elapsed)
+		}
+	})
+}
+
+// proxiedConn accepts writes at once, as a local proxy with large socket buffers does.
+type proxiedConn struct {
+	net.Conn
+	writes chan []byte
+}
+
+func (c proxiedConn) Write(data []byte) (int, error) {
+	c.writes <- slices.Clone(data)
+	return len(data), nil
+}
+
+func (c proxiedConn) forwardWrites(ctx context.Context) {
+	for {
+		select {
+		case data := <-c.writes:
+			// After a failure, the client's read fails too.
+			_, _ = c.Conn.Write(data)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func TestLargeRequestThroughABufferingProxyHasOneAttempt(t *testing.T) {
+	for _, test := range []struct{ megabitsPerSecond, requestBytes int }{{10, 4 << 20}, {5, 1 << 20}, {2, 512 << 10}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t, termrafttest.Config[*commandList]{})
+			c.SetLeader(testGroup, 1)
+			var proxies sync.WaitGroup
+			t.Cleanup(proxies.Wait)
+			client := c.newClient(ClientConfig{}, 1)
+			link, dial := &slowLink{bytesPerSecond: test.megabitsPerSecond * 1e6 / 8}, client.config.Dial
+			client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+				conn, err := dial(ctx, host, address)
+				proxied := proxiedConn{slowConn{conn, link}, make(chan []byte, 1024)}
+				proxies.Go(func() { proxied.forwardWrites(ctx) })
+				return proxied, err
+			}
+			response := client.Do(t.Context(), Request{Group: testGroup, Data: make([]byte, test.requestBytes)})
+			if response.Err != nil || response.AttemptCount != 1 {
+				t.Errorf("%+v: the error is %v after %d attempts, expected the success of attempt 1",
+					test, response.Err, response.AttemptCount)
+			}
+		})
+	}
+}
+
+func TestServerReportsNoProgressUnlessAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPipeServer(t, func([]byte) (Value, error) { return Value{}, nil })
+		s.sendReads(t, 1, make([]byte, 4*chunkBytes))
+		if reply, err := s.frames.readReply(); err != nil || reply.id != 1 || reply.opcode != opcodeRead {
+			t.Errorf("the first reply is %+v with error %v, expected that of the read", reply, err)
 		}
 	})
 }

@@ -40,7 +40,13 @@ const (
 	opcodeProposeOnce
 	opcodeLocateGroup
 	opcodeResolveHost
+	// opcodeReportProgress asks for a reply with its ID at once, and after each chunk of the connection's later requests.
+	opcodeReportProgress
 )
+
+// progressRequestID is the ID that a Client gives to opcodeReportProgress. No attempt has it, so the refusal of a host
+// that does not know the opcode is ignored.
+const progressRequestID = math.MaxUint64
 
 func (o opcode) isProposal() bool { return o == opcodeProposeIdempotent || o == opcodeProposeOnce }
 

@@ -65,7 +65,8 @@ func (s *Server) checkRequest(caller *Caller, request *wireRequest) error {
 		checked.Operation = OperationRead
 	case request.opcode == opcodeRegisterSession:
 		return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationRegisterSession})
-	case request.opcode.isLookup(), request.opcode == opcodeProbe && len(request.data) == 0:
+	case request.opcode.isLookup(),
+		(request.opcode == opcodeProbe || request.opcode == opcodeReportProgress) && len(request.data) == 0:
 		return nil
 	default:
 		return fmt.Errorf("%w: unknown operation %d with a body of %d bytes",

@@ -38,6 +38,8 @@ type serverConnection struct {
 	inFlightCount atomic.Int64
 	// queryBytes is the size of the queries in flight.
 	queryBytes atomic.Int64
+	// progressID is the ID of the latest opcodeReportProgress, or 0. Only the reader of requests uses it.
+	progressID uint64
 	// onInput is the poller's callback. It is stored so that a wait for input allocates nothing.
 	onInput func()
 

@@ -108,10 +108,26 @@ func (c *serverConnection) readRequest(frames frameReader) (wireRequest, error) 
 		return frames.readRequest()
 	}
 	// A deadline cannot be set on a closed connection, whose read fails too.
-	frames.onProgress = func() { _ = c.conn.SetReadDeadline(time.Now().Add(chunkTimeout)) }
-	frames.onProgress()
+	extendDeadline := func() { _ = c.conn.SetReadDeadline(time.Now().Add(chunkTimeout)) }
+	extendDeadline()
+	frames.onProgress = func() {
+		extendDeadline()
+		c.reportProgress()
+	}
 	defer func() { _ = c.conn.SetReadDeadline(time.Time{}) }()
 	return frames.readRequest()
+}
+
+// reportProgress tells a client that has asked for it that input has arrived. A client that does not read gets no
+// further reports, so they do not accumulate.
+func (c *serverConnection) reportProgress() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.progressID != 0 && c.output.batch == nil {
+		c.inFlightCount.Add(1) // the writer subtracts each reply
+		c.addReply(&wireReply{id: c.progressID, opcode: opcodeReportProgress})
+		c.startOutputTasks()
+	}
 }
 
 // takeDecryptedInput reports whether package tls had records that it has already taken from the socket, for which the
@@ -135,6 +151,9 @@ func (c *serverConnection) handleRequest(request *wireRequest) (reply *wireReply
 	err := c.server.checkRequest(&c.caller, request)
 	switch {
 	case err != nil:
+	case request.opcode == opcodeReportProgress:
+		c.progressID = request.id
+		c.reportProgress()
 	case c.inFlightCount.Load() >= maxInFlightPerConnection:
 		err = errConnectionOverloaded
 	case request.opcode.isRead() && c.queryBytes.Load()+int64(len(request.data)) > maxQueryBytesPerConnection:
