@@ -51,6 +51,8 @@ func (l *commandList) Apply(entry termraft.Entry) any {
 		return fmt.Errorf("the quota is used up: %w", termraft.ErrOverloaded)
 	case "integer":
 		return 1
+	case "mebibyte":
+		return make([]byte, 1<<20)
 	}
 	return strconv.Itoa(len(l.commands))
 }
