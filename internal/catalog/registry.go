@@ -93,6 +93,8 @@ type registryContent struct {
 	PeersHash  uint64     `json:"peers_hash,omitempty"`
 	// Moves holds the directory's moves to its branch.Depth and to the next one, by depth. It is replaced, never modified.
 	Moves map[int]directoryMove `json:"moves,omitempty"`
+	// PreparedMoveID is the id of a move that is not stored in Moves yet. See PrepareMove.
+	PreparedMoveID uint64 `json:"prepared_move,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.
 	DirectoryToken uint64 `json:"token,omitempty"`
 	// HasMoved says that the replicas still have the ids that they had at an earlier address. IsAdopted says that the
@@ -184,6 +186,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	}
 	r.previousProcess, r.content.Process = content.Process, config.Process
 	r.compareAddresses()
+	r.content.PreparedMoveID = 0
 	return r, err
 }
 

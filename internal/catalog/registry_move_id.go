@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,13 +32,33 @@ func (r *Registry) beginMove() {
 		return
 	}
 	c.Branch.IsPending = true
-	move := directoryMove{ID: r.config.Process}
+	move := directoryMove{ID: cmp.Or(c.PreparedMoveID, r.config.Process)}
 	if !c.IsAdopted {
 		move.Address = r.config.Address
 	}
 	c.forgetPeerMoves(c.Branch.Depth + 1) // those hosts have returned to this depth since
 	c.Moves = map[int]directoryMove{c.Branch.Depth: c.Moves[c.Branch.Depth], c.Branch.Depth + 1: move}
 	maps.DeleteFunc(c.Moves, func(_ int, move directoryMove) bool { return move.ID == 0 })
+}
+
+// PrepareMove puts the id of a move that this run has begun into stored, so that the run after a crash announces the
+// same one. It reports whether stored.State must be durable before the first handshake. Call it directly after NewRegistry.
+func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
+	previous, err := decodeRegistry(&stored.State)
+	depth := r.content.Branch.Depth + 1
+	move := r.content.Moves[depth]
+	if err != nil || move.ID != r.config.Process {
+		return false
+	}
+	// A host state would acknowledge a loss before the replicas have new ids, so the id is derived instead. An image that
+	// derives the same one takes new replica ids too.
+	if stored.Loss != wire.LossNone {
+		move.ID = (previous.Process ^ hashPeers(map[wire.HostID]string{r.config.Host: r.config.Address})) | 1
+		r.content.Moves[depth] = move
+	}
+	previous.PreparedMoveID = move.ID
+	stored.State.Registry = encodeJSON(&previous)
+	return stored.Loss == wire.LossNone
 }
 
 func (c *registryContent) forgetPeerMoves(minDepth int) {

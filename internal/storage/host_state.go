@@ -16,6 +16,11 @@ func UpdateHostState(options wal.Options, change func(*wire.StoredHost) error) e
 	return errors.Join(writeHostState(log, &stored, change), log.Close())
 }
 
+// StoreHostState makes stored.State durable before the loop has started.
+func (s *Storage) StoreHostState(stored *wire.StoredHost) error {
+	return writeHostState(s.Log, stored, func(*wire.StoredHost) error { return nil })
+}
+
 func writeHostState(log *wal.Log, stored *wire.StoredHost, change func(*wire.StoredHost) error) error {
 	if stored.Loss != wire.LossNone { // the host state would acknowledge it before the replicas have new ids
 		return errors.New("the directory is damaged or a copy; first start the host on it, which shows the missing groups")
