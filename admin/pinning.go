@@ -62,7 +62,14 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 	if !c.defersPins {
 		return h.changeGroup(ctx, c, t)
 	}
-	member, _ := diagnosis.FindMember(new(t.group.Status()), c.host)
+	status := t.group.Status()
+	member, _ := diagnosis.FindMember(&status, c.host)
+	replacement, _ := diagnosis.FindMember(&status, c.replacement)
+	// Both hosts also vote during the last step of this replacement, which the caller may be repeating.
+	if c.action == ActionReplaceMember && member.Voter && replacement.Voter && !status.ChangingMembers {
+		return fmt.Errorf("%w: hosts %d and %d are both voters, so the group would lose a voter; "+
+			"if that is intended, run `termraft members remove %[2]d`", errRefused, c.host, c.replacement)
+	}
 	err := h.changeGroup(ctx, c, t)
 	if member.Voter == (c.action == ActionAddMember) || err != nil && !isChangePending(err) {
 		return err

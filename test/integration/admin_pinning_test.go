@@ -147,3 +147,17 @@ func TestPinIsDeferredForAChangeThatItsOriginHasNotApplied(t *testing.T) {
 		c.expectSettledVoters(0, 6, 7, 8, 9)
 	})
 }
+
+func TestReplacementByAVoterIsRefusedWithoutTheCatalog(t *testing.T) {
+	runVariants(t, map[string][]hostID{"no restart": nil, "restart before": {7}}, func(t *testing.T, restarted []hostID) {
+		runWithoutCatalog(t, func(c *directoryCluster) {
+			c.restartHosts(restarted...)
+			time.Sleep(time.Duration(len(restarted)) * recoveryBound)
+			path := "/api/replace-member?groups=1&host=9&replacement=8&wait=true&timeout=10s"
+			body := sendAdminRequest(c.hosts[7], http.MethodPost, path).Body.String()
+			c.startHosts(1, 2, 3)
+			c.expectSettledVoters(3, 7, 8, 9)
+			expectTrue(c.T, strings.Contains(body, "would lose a voter"), "the response is %s, expected a refusal", body)
+		})
+	})
+}
