@@ -15,7 +15,7 @@ vote. Two unready pods that run are still not evicted: the API server cannot tel
 
 **Cost.** None.
 
-**Test.** `deploy/kubernetes/test-rollout`.
+**Test.** `deploy/kubernetes/test-rollout`. Its rollout with two unready pods that run is expected to fail.
 
 ## Rejected
 
