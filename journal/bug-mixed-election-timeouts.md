@@ -1,0 +1,13 @@
+# Hosts with a short election timeout replace a healthy leader (open)
+
+Found by a model that tested the product with several hosts in one process.
+
+**Symptom.** One of three hosts restarts with an ET of 3 s instead of 300 ms, as in a rolling change. The leaders change 100 times in 10 s.
+
+**Cause.** A leader sends heartbeats every tenth of its own ET, which here is the followers' whole ET.
+
+**Options**, of which none was built. The handshake reply has the acceptor's ET, so a leader could follow its fastest peer. But one tick
+drives a host's heartbeats to all peers, its idle mode and its congestion checks, and all of them take the interval for constant. Refusing a
+peer with another ET would forbid every rolling change. `Config.ElectionTimeout` asks for the same value on all hosts.
+
+**Test**, expected to fail: `TestLeaderWithALongerElectionTimeoutKeepsItsFollowers`.
