@@ -9,7 +9,8 @@ import (
 // A repeated restore brings back the replica ids of the first one, without the entries that those have acknowledged.
 // Only a voter that has met the first one knows that, and it may be the one that is silent. So a restored directory
 // takes part in no group until every voter has answered once from its restored directory. On any other one, the voter
-// may only lack its volume. See journal/clones-and-copies.md.
+// may only lack its volume. The answers are stored in the directory that they concern, so a repeated restore has none.
+// See journal/clones-and-copies.md.
 
 // AwaitRestoreWitnesses makes the verification of a restored directory wait for voters, without a timeout.
 // getDirectory returns the id that a restore gives to the directory of a host.
@@ -17,7 +18,7 @@ func (t *Table) AwaitRestoreWitnesses(voters []wire.HostID, getDirectory func(wi
 	own := &t.identity
 	own.getRestoredDirectory = getDirectory
 	for _, host := range voters {
-		if host != t.environment.Host {
+		if host != t.environment.Host && !slices.Contains(own.state.AnsweredVoters, host) {
 			own.restoreWitnesses = append(own.restoreWitnesses, t.GetPeer(t.environment.GetLink(host)))
 		}
 	}
@@ -40,6 +41,8 @@ func (t *Table) recordRestoreWitness(p *Peer) {
 		return
 	}
 	own.restoreWitnesses = slices.DeleteFunc(own.restoreWitnesses, func(other *Peer) bool { return other == p })
+	own.state.AnsweredVoters = append(slices.Clip(own.state.AnsweredVoters), p.Link.Host)
+	own.isDirty = true
 	if len(own.restoreWitnesses) == 0 {
 		t.finishRestoreCheck()
 	}

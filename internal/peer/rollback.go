@@ -76,6 +76,9 @@ func NewTable(
 		}
 		p.directory = p.state.Directory
 	}
+	if stored.Loss != wire.LossNone {
+		own.state.AnsweredVoters = nil // they may have met a later state of the directory
+	}
 	if stored.Loss == wire.LossDamaged {
 		own.state.Generation++
 		own.hasNewIDs = true

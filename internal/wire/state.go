@@ -191,6 +191,8 @@ type HostState struct {
 	ForkedDirectories RetiredDirectories
 	// IsRestoreUnchecked says that a restore has written the directory, and some voter of its groups has not answered since.
 	IsRestoreUnchecked bool
+	// AnsweredVoters lists the hosts that have answered while IsRestoreUnchecked is set. Releases that lack it ignore it.
+	AnsweredVoters []HostID
 	// IsFormat1 says that the record ends after Boots, and HadLosses that such a record noted a loss of data.
 	IsFormat1, HadLosses bool
 }
@@ -214,7 +216,17 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 	}
 	// A release with protocol version 4 ignores the rest.
 	buffer = AppendBool(s.AdoptedDirectory.appendTo(s.Directory.appendTo(buffer)), s.IsRestoreUnchecked)
-	return s.ForkedDirectories.appendTo(buffer)
+	buffer = s.ForkedDirectories.appendTo(buffer)
+	if s.IsRestoreUnchecked && len(s.AnsweredVoters) > 0 {
+		for i := 0; s.ForkedDirectories[0] == 0 && i < len(s.ForkedDirectories); i++ {
+			buffer = DirectoryID(0).appendTo(buffer) // an empty list has no bytes, so it could only be the last field
+		}
+		buffer = AppendUvarint(buffer, uint64(len(s.AnsweredVoters)))
+		for _, host := range s.AnsweredVoters {
+			buffer = AppendUvarint(buffer, host)
+		}
+	}
+	return buffer
 }
 
 // DecodeHostState reads a HostState, which extends to the end of the input. The result does not alias the input.
@@ -237,6 +249,11 @@ func DecodeHostState(d *Decoder) HostState {
 		s.AdoptedDirectory = decodeDirectoryID(d)
 		s.IsRestoreUnchecked = d.ReadBool()
 		s.ForkedDirectories = decodeRetiredDirectories(d)
+	}
+	if s.IsRestoreUnchecked && d.Len() > 0 {
+		for range d.ReadCount(1) {
+			s.AnsweredVoters = append(s.AnsweredVoters, HostID(d.ReadUvarint()))
+		}
 	}
 	return s
 }

@@ -9,6 +9,8 @@ import (
 func TestHostStateRoundTripKeepsItsFormat(t *testing.T) {
 	boots := []Boot{{ID: 7, StartSequence: 3}, {ID: 9, StartSequence: 40}}
 	for _, expected := range []HostState{
+		{Incarnation: 1, IsRestoreUnchecked: true, AnsweredVoters: []HostID{2, 300}},
+		{Incarnation: 1, Directory: 3, ForkedDirectories: RetiredDirectories{3}, IsRestoreUnchecked: true, AnsweredVoters: []HostID{2}},
 		{Generation: 2, Boots: boots, Incarnation: 1<<63 | 1, Registry: []byte("{}")},
 		{Generation: 2, Boots: boots},
 		{Generation: 2, Boots: boots, IsFormat1: true},
