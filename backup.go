@@ -22,7 +22,7 @@ type BackupOptions struct {
 	// AllowStale takes the newest reachable replica of a group that has no majority. The backup may then lack committed
 	// entries. If the catalog has no majority either, it holds the groups that the reachable hosts know. If this host's
 	// replica has halted because of a conflict, or its group was recovered or created again without a destruction, that
-	// replica is taken.
+	// replica is taken, even if the later group has been destroyed.
 	AllowStale bool
 	// Progress, if set, is called after each group and after every 16 MiB, on the goroutine of the call.
 	Progress func(BackupProgress)

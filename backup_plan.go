@@ -21,7 +21,7 @@ type backupGroups map[GroupID]*backup.Group
 
 // listBackupGroups returns the groups that options select, in ascending order, and whether those are all that exist.
 func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions) (_ []backup.Group, isComplete bool, _ error) {
-	groups, catalogErr := h.readCatalogGroups(ctx)
+	groups, catalogErr := h.readCatalogGroups(ctx, options.AllowStale)
 	if catalogErr != nil {
 		if ctx.Err() != nil || errors.Is(catalogErr, ErrClosed) {
 			return nil, false, catalogErr
@@ -55,8 +55,9 @@ func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions) (_ 
 	return selected, catalogErr == nil && len(selected) == len(groups), nil
 }
 
-// readCatalogGroups returns an error, and what it has got, unless the catalog knows every group.
-func (h *Host) readCatalogGroups(ctx context.Context) (groups backupGroups, err error) {
+// readCatalogGroups returns an error, and what it has got, unless the catalog knows every group. allowStale adds the groups
+// that this host stores, and that the catalog has forgotten.
+func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups backupGroups, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWaitTimeouts*max(h.config.ElectionTimeout, time.Second))
 	defer cancel()
 	groups = backupGroups{}
@@ -65,6 +66,15 @@ func (h *Host) readCatalogGroups(ctx context.Context) (groups backupGroups, err 
 		if record.State == catalog.GroupCreated {
 			groups[GroupID(record.ID)] = new(host.DescribeBackupGroup(record))
 		}
+	}
+	if err == nil && allowStale {
+		h.agent.Use(func(agent *catalog.Agent) {
+			for _, record := range agent.ListForgottenGroups(records) {
+				group := host.DescribeBackupGroup(record)
+				group.VoterCount, group.Hosts, group.IsForgotten = 0, nil, true // the record describes another group
+				groups[GroupID(record.ID)] = &group
+			}
+		})
 	}
 	return groups, err
 }

@@ -39,7 +39,7 @@ type ReplicaState struct {
 	IsUnreadable bool `json:"unreadable,omitempty"`
 	// HasConflict says that the replica has left its group for good, with entries of which it may have the only copy.
 	HasConflict bool `json:"conflict,omitempty"`
-	// Predecessors is from the last record of the group that the host of a serving replica has received.
+	// Predecessors is from the last record of the group that the replica's host has received.
 	Predecessors Predecessors `json:"predecessors,omitzero"`
 }
 
@@ -60,6 +60,8 @@ type Group struct {
 	storage.ListedGroup
 	Hosts        []wire.HostID
 	Predecessors Predecessors
+	// IsForgotten says that the gatherer's host stores the group, and that any record with its id is that of another group.
+	IsForgotten bool
 }
 
 // Cluster is the way to the catalog and to the replicas.

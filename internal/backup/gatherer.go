@@ -113,6 +113,9 @@ func (g *Gatherer) describeMissingGroups(plan []plannedGroup) error {
 
 // relocateGroup reads the group's hosts again. It fails only with ErrDestroyed, since the earlier hosts may still do.
 func (g *Gatherer) relocateGroup(ctx context.Context, group *plannedGroup) (hasChanged bool, err error) {
+	if group.IsForgotten {
+		return false, nil
+	}
 	located, err := g.config.Cluster.LocateGroup(ctx, group.ID)
 	if errors.Is(err, ErrDestroyed) {
 		return false, err

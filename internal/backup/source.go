@@ -35,6 +35,9 @@ func (r *probeResult) isSupersededBy(other *probeResult) bool {
 		return false
 	}
 	lineage := other.Membership.Lineage
+	if !wire.AreRelatedByRecovery(lineage, r.Membership.Lineage) && other.Last.IsNewerThan(r.Last) {
+		return true
+	}
 	return other.isServing() && lineage != r.Membership.Lineage || other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
 }
 
@@ -47,8 +50,8 @@ func (r *probeResult) isPreferredTo(other *probeResult, group *Group) (bool, err
 	case wire.AreRelatedByRecovery(other.Membership.Lineage, r.Membership.Lineage):
 		return true, nil
 	case !group.Predecessors.IsKnown && !other.Predecessors.IsKnown:
-		return false, fmt.Errorf("host %d serves another group with this id than host %d stores, and only the catalog knows "+
-			"whether that was destroyed; restore the catalog's majority, or back up the serving group on host %[1]d", other.host, r.host)
+		return false, fmt.Errorf("host %d has another group with this id than host %d stores, and only the catalog knows "+
+			"whether that was destroyed; restore the catalog's majority, or back up the other group on host %[1]d", other.host, r.host)
 	}
 	return !group.Predecessors.hasLineage(r.Membership.Lineage) && !other.Predecessors.hasLineage(r.Membership.Lineage), nil
 }

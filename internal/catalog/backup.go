@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -38,6 +41,19 @@ func (a *Agent) FindLocalRecord(id wire.GroupID, lineage uint64) *GroupRecord {
 		}
 	}
 	return nil
+}
+
+// ListForgottenGroups returns those of records, a result of ListGroups, that describe no existing group, although this
+// host stores a member's log with their id which they do not show as destroyed.
+func (a *Agent) ListForgottenGroups(records []*GroupRecord) (forgotten []*GroupRecord) {
+	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {
+		latest, record := a.replicas.byID[id].summary.Latest, findGroup(records, id)
+		if record != nil && record.State != GroupCreated && latest != nil && latest.HasHost(a.self) &&
+			!record.HasHadLineage(latest.Lineage) && !record.isRecoveryOfPredecessor(latest.Lineage) {
+			forgotten = append(forgotten, record)
+		}
+	}
+	return forgotten
 }
 
 // EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an

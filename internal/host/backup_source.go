@@ -56,10 +56,10 @@ func isStateUntrusted(err error) bool {
 		!errors.As(err, new(apply.EntryError)) && !errors.Is(err, request.ErrAppVersion)
 }
 
-func (r *Replica) describeServingState() backup.ReplicaState {
-	state := backup.ReplicaState{Membership: r.Handle.GetView().Membership}
-	r.host.Agent.Use(func(agent *catalog.Agent) {
-		if record := agent.FindLocalRecord(r.Handle.ID, state.Membership.Lineage); record != nil {
+func (h *Host) buildReplicaState(id wire.GroupID, membership *wire.Membership) backup.ReplicaState {
+	state := backup.ReplicaState{Membership: membership}
+	h.Agent.Use(func(agent *catalog.Agent) {
+		if record := agent.FindLocalRecord(id, membership.Lineage); record != nil {
 			state.Predecessors = DescribeBackupGroup(record).Predecessors
 		}
 	})
@@ -73,7 +73,7 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 		if view := replica.Handle.GetView(); r.AllowStale && view.Leader == 0 {
 			cause = cmp.Or(view.Err, errNoLeader)
 		} else if cause = cmp.Or(replica.passBarrier(ctx), h.getDiskError()); cause == nil {
-			return replica.describeServingState(), nil
+			return h.buildReplicaState(r.Group, replica.Handle.GetView().Membership), nil
 		}
 	}
 	// A replica that its protocol has halted still stores a snapshot, unlike one whose state machine has halted.
@@ -85,9 +85,8 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 	if err != nil {
 		return backup.ReplicaState{}, fmt.Errorf("%w: %w", cause, err)
 	}
-	state := backup.ReplicaState{
-		Membership: log.Snapshot.Membership, Replica: log.Replica, Last: log.Last, HasConflict: hasConflict,
-	}
+	state := h.buildReplicaState(r.Group, log.Snapshot.Membership)
+	state.Replica, state.Last, state.HasConflict = log.Replica, log.Last, hasConflict
 	h.Agent.Use(func(agent *catalog.Agent) {
 		// A recovery that has not led is no majority, and its term says nothing about its entries.
 		if recovered, isKnown := agent.GetRecoveredPosition(r.Group); !isKnown || recovered.Index != 0 {

@@ -1,10 +1,12 @@
 package termraft_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // runWithForgottenGroup runs test once host 1 has created group 1 again, because its recovered catalog had missed it.
@@ -44,6 +46,42 @@ func TestStaleBackupOnAReturnedHostSavesItsForgottenGroup(t *testing.T) {
 			restored.waitForCommands(1, 1, "forgotten")
 		})
 	})
+}
+
+func TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe(t *testing.T) {
+	variants := map[string]func(c *directoryCluster){
+		"it is destroyed": func(c *directoryCluster) { c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1)) },
+		"it has no majority": func(c *directoryCluster) {
+			c.checkError(c.getGroup(1, 1).AddMember(c.Context(), 4))
+			c.waitForMembers(1, 1, 4)
+			time.Sleep(recoveryBound)
+			c.stopHosts(3, 4, 5)
+		},
+	}
+	runVariants(t, variants, func(t *testing.T, stopSuccessor func(c *directoryCluster)) {
+		runWithForgottenGroup(t, func(c *directoryCluster) {
+			c.stopHosts(1)
+			if reports := c.inspectDisks(1, 2); wire.AreRelatedByRecovery(findLineage(reports[0], 1), findLineage(reports[1], 1)) {
+				c.Skip("the random lineages are related; see TestForgottenGroupWithANearbyLineageIsKept in internal/catalog")
+			}
+			c.startHosts(1)
+			c.waitForVoters(1)
+			stopSuccessor(c)
+			c.startHosts(2)
+			time.Sleep(recoveryBound)
+
+			for _, groups := range [][]groupID{nil, {1}} {
+				restored := newDirectoryCluster(c.T, "restored", 1, 1)
+				c.checkError(restored.restoreHost(1, c.takeBackup(2, termraft.BackupOptions{Groups: groups, AllowStale: true})))
+				restored.startHosts(1)
+				restored.waitForCommands(1, 1, "forgotten")
+			}
+		})
+	})
+}
+
+func findLineage(report termraft.DataDirReport, id groupID) uint64 {
+	return report.Replicas[slices.IndexFunc(report.Replicas, func(r termraft.ReplicaReport) bool { return r.Group == id })].Lineage
 }
 
 func TestRecoveryOfAForgottenGroupDoesNotReplaceTheRunningOne(t *testing.T) {
