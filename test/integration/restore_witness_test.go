@@ -149,14 +149,23 @@ func TestRestoredMajorityServesIfOnlyOneHasMetTheThirdVoter(t *testing.T) {
 	})
 }
 
+// The catalog has begun with the empty directory of host 2 as one of its two voters, so that directory must return.
 func TestNewRestoreOfALostVoterEndsTheWaitOfARestore(t *testing.T) {
 	runWithLostWitness(t, func(c *directoryCluster, backup []byte) {
-		expectMessage(c.T, c.getGroup(3, 1).Status().Err, "start its host on a new restore of the backup")
-		c.wipeHosts(2)
+		expectMessage(c.T, c.getGroup(3, 1).Status().Err, "once on a new restore of the backup, and then again on any directory")
+		currentDirectory := filepath.Join(c.TempDir(), "current")
+		c.stopHosts(2)
+		c.checkError(os.Rename(c.getDataDir(2), currentDirectory))
 		c.checkError(c.restoreHost(2, backup))
 		c.startHosts(2)
 		c.waitForCommands(3, 1, "first")
-		c.waitForCommands(2, 1, "first")
+		c.commitCommand(3, 1, "second")
+		time.Sleep(recoveryBound)
+		c.wipeHosts(2)
+		c.checkError(os.Rename(currentDirectory, c.getDataDir(2)))
+		c.startHosts(2)
+		c.waitForVoters(1, 2, 3)
+		c.expectCommandsOn(c.hostIDs, 1, "first", "second")
 	})
 }
 
