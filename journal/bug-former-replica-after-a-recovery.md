@@ -20,3 +20,4 @@ rejected. Recording it needs a command of the catalog, and was not tried.
 
 **Test.** `TestFormerMemberRejoinsARecoveredGroup`, which is expected to fail.
 `TestFormerMemberRejoinsARecoveredGroupOnceItsReplicaIsDeleted` shows the remedy.
+A later `recover` is none: a model that tested the fix saw it keep the replica once the recovered group had served.
