@@ -74,7 +74,6 @@ var catalogDefects = []defect{
 		"destroyed leader deletes its successor", "loop/frame_input.go",
 		" && envelope.Term >= r.raft.GetMembership().Position.Term", "",
 	},
-	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
 	{"stored group waits for the catalog", "catalog/replicas.go", "if !isPeriodic && ",
 		"if !phase.hasAnswer || !isPeriodic && "},
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},

@@ -1,6 +1,7 @@
 package main
 
 var controlDefects = []defect{
+	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
 	{"lost host founds the rebuilt catalog", "catalog/rebuild.go", "answers[founder] == nil || ", ""},
 	{"forwarder accepts any caller", "catalog/callers.go", " && m.Depth > len(a.listOwnForwarders())", ""},
 	{"forwarder accepts a lower id", "catalog/callers.go", "from > a.self && ", ""},
