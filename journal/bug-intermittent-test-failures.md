@@ -8,7 +8,7 @@ Found by models that repeated the tests on a busy machine.
 | `TestGroupRestoreSurvivesAPowerLossAtEveryStep` | Once | A restore had more than 47 writes and syncs | 80 steps |
 | `TestPipelinedRequestsReachLeaderAndReadTheirWrites` | Once | From reading: the client avoids a slow host, so one burst may miss it | The burst repeats until every host has served a read |
 | `TestOverloadOfTheCatalogEndsByItselfAndSparesRunningGroups` | Once; not in 10 repetitions | From reading: `Close` is bounded, and returned during a slow sync | The fixture waits for that sync |
-| `TestRestoreRefusesAnUnrelatedGroupWithTermsFromTheClock` | 1 of 500 | Two random lineages look related in one case of 1,000 | Open |
+| `TestRestoreRefusesAnUnrelatedGroupWithTermsFromTheClock` | 1 of 500 | Two random lineages look related in one case of 1,000 | [The restore compares the clusters too](bug-restore-relates-groups-by-chance.md) |
 
 ## Tests in real time
 

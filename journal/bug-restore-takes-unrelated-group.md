@@ -12,7 +12,7 @@ incarnation.
 
 A restored lineage now counts one more recovery than its source, and only such a lineage continues another. Without a drawn
 incarnation, `restore-group` requires that the catalog has destroyed the backup's lineage, or a recovery of it. Two unrelated lineages
-still look related in one case of 1,000.
+can still [look related by chance](bug-restore-relates-groups-by-chance.md).
 
 **Cost.** All hosts must restore with the same release. A backup of a cluster that an earlier release restored cannot be combined with
 one of its source. In an upgraded or restored cluster, a group that the catalog has forgotten needs `--allow-other-cluster`.

@@ -65,7 +65,7 @@ func newOtherClusterError(cause error) error {
 // checkBackupLineage fails unless staged is known to be of this cluster. All upgraded and restored clusters have the same
 // incarnation, and an older backup has none, so only the catalog's record of the group tells those apart.
 func (h *Host) checkBackupLineage(ctx context.Context, header *storage.BackupHeader, staged *storage.StagedGroup) error {
-	if header.Incarnation != 0 && header.Incarnation != wire.InheritedIncarnation {
+	if header.HasDrawnIncarnation() {
 		return nil
 	}
 	records, err := h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.ReadGroupRecord(staged.ID) })

@@ -59,6 +59,17 @@ type BackupHeader struct {
 	Groups []ListedGroup
 }
 
+// HasDrawnIncarnation reports whether the backup's cluster began with an initialization, and not with an upgrade or a restore.
+func (h *BackupHeader) HasDrawnIncarnation() bool {
+	return h.Incarnation != 0 && h.Incarnation != wire.InheritedIncarnation
+}
+
+// mayContinueCluster reports whether the cluster of h can be that of earlier, or have been restored from it.
+func (h *BackupHeader) mayContinueCluster(earlier *BackupHeader) bool {
+	return !h.HasDrawnIncarnation() ||
+		h.ClusterID == earlier.ClusterID && (earlier.Incarnation == 0 || earlier.Incarnation == h.Incarnation)
+}
+
 // BackupGroup describes one group in a backup.
 type BackupGroup struct {
 	ID wire.GroupID

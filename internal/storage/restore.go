@@ -29,6 +29,7 @@ type RestoredGroup struct {
 	term        uint64
 	// sourceLineage is the one in which the backup was made.
 	sourceLineage uint64
+	sourceHeader  BackupHeader
 }
 
 // RestoreSettings holds the choices of a Restore.
@@ -130,7 +131,7 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		}
 		group := &RestoredGroup{
 			BackupGroup: *source, term: term,
-			sourceLineage: source.Snapshot.Membership.Lineage,
+			sourceLineage: source.Snapshot.Membership.Lineage, sourceHeader: reader.Header,
 		}
 		group.Snapshot.Membership = r.deriveMembership(source)
 		group.Snapshot.File = 0
@@ -172,7 +173,8 @@ func (g *BackupGroup) AdaptVoterCount(voters []wire.HostID) {
 
 // isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
 func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
-	return g.sourceLineage == other.sourceLineage || IsRecoveryOf(g.sourceLineage, g.Last.Term, other.sourceLineage, other.Last.Term)
+	return g.sourceLineage == other.sourceLineage || g.sourceHeader.mayContinueCluster(&other.sourceHeader) &&
+		IsRecoveryOf(g.sourceLineage, g.Last.Term, other.sourceLineage, other.Last.Term)
 }
 
 // isPreferredTo orders the copies of one group independently of the order of the backups.
