@@ -222,8 +222,8 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	if cause == nil {
 		cause = call.lastErr
-		// One host's lack of a replica says nothing about a group that has served, and that no lookup has denied since.
-		if errors.Is(cause, ErrGroupNotFound) && call.route.confirmedAt.After(call.route.missingAt) {
+		// One host's lack of a replica says nothing about a group that is known to exist.
+		if errors.Is(cause, ErrGroupNotFound) && call.route.isKnownToExist() {
 			cause = termraft.ErrTimeout
 		}
 	}

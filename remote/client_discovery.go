@@ -85,6 +85,14 @@ func (r *route) recordLookup(err error, sentAt time.Time) {
 	} else {
 		r.missingSince, r.missingAt = time.Time{}, time.Time{}
 	}
+	if err == nil {
+		r.locatedAt = sentAt
+	}
+}
+
+// isKnownToExist reports whether the group has served or has been located, and no lookup has denied it since.
+func (r *route) isKnownToExist() bool {
+	return r.confirmedAt.After(r.missingAt) || r.locatedAt.After(r.missingAt)
 }
 
 // isGroupMissing reports whether the catalog has denied the group of call for an election timeout of the call's life.

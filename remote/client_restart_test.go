@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -49,26 +51,32 @@ func TestCallsEndSoonAfterAnOutageThatHasSpentTheRetryBudget(t *testing.T) {
 	}
 }
 
+// startCallWithUnavailableValue commits a call whose value only host 3 holds, while its server is stopped.
+func startCallWithUnavailableValue(t *testing.T) (*testCluster, *Client, *atomic.Pointer[Response]) {
+	c := startTestCluster(t, termrafttest.Config[*commandList]{})
+	c.SetLeader(testGroup, 1)
+	c.serverStoppers[3]()
+	client := c.newClient(ClientConfig{RetryTimeout: time.Minute}, 1)
+	proposeConcurrently(t, client, 1000)
+	c.network.Stall(getServerAddress(1), clientAddress)
+	c.serverStoppers[2]()
+	var response atomic.Pointer[Response]
+	client.Send(Request{Group: testGroup}, func(r Response) { response.Store(&r) })
+	c.WaitUntil("the command is applied", func() bool { return len(c.getCommands()) == 1001 })
+	for _, host := range []termraft.HostID{1, 2} {
+		_, err := c.GetGroup(host, testGroup).Snapshot(t.Context())
+		require.NoError(t, err)
+		c.StopHost(host)
+		c.serverStoppers[host]()
+		c.startProcess(host)
+	}
+	time.Sleep(5 * time.Second)
+	return c, client, &response
+}
+
 func TestCallThatWaitsForTheValueOfAStoppedReplicaDelaysNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := startTestCluster(t, termrafttest.Config[*commandList]{})
-		c.SetLeader(testGroup, 1)
-		c.serverStoppers[3]()
-		client := c.newClient(ClientConfig{RetryTimeout: time.Minute}, 1)
-		proposeConcurrently(t, client, 1000)
-		c.network.Stall(getServerAddress(1), clientAddress)
-		c.serverStoppers[2]()
-		var response atomic.Pointer[Response]
-		client.Send(Request{Group: testGroup}, func(r Response) { response.Store(&r) })
-		c.WaitUntil("the command is applied", func() bool { return len(c.getCommands()) == 1001 })
-		for _, host := range []termraft.HostID{1, 2} {
-			_, err := c.GetGroup(host, testGroup).Snapshot(t.Context())
-			require.NoError(t, err)
-			c.StopHost(host)
-			c.serverStoppers[host]()
-			c.startProcess(host)
-		}
-		time.Sleep(5 * time.Second)
+		c, client, response := startCallWithUnavailableValue(t)
 		startedAt := time.Now()
 		proposeConcurrently(t, client, 1000)
 		if elapsed := time.Since(startedAt); elapsed > 3*time.Second {
@@ -78,6 +86,45 @@ func TestCallThatWaitsForTheValueOfAStoppedReplicaDelaysNoOthers(t *testing.T) {
 		c.WaitUntil("the call has ended", func() bool { return response.Load() != nil })
 		if string(response.Load().Value.Data) != "1001" {
 			t.Errorf("%+v, expected the value 1001 from host 3", response.Load())
+		}
+	})
+}
+
+func TestCallThatWaitsForAValueDelaysNoOthersAfterAnUnknownOutcome(t *testing.T) {
+	knownissue.ExpectFailure(t, "the next call took", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c, client, _ := startCallWithUnavailableValue(t)
+			c.delayDisks()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			if response := client.Do(ctx, Request{Group: testGroup}); response.Outcome != termraft.Unknown {
+				t.Fatalf("%+v, expected the outcome Unknown", response)
+			}
+			for _, host := range []termraft.HostID{1, 2} {
+				c.network.Reset(getServerAddress(host)) // a late reply would resolve the call
+			}
+			startedAt := time.Now()
+			proposeCommand(t, client, "next")
+			if elapsed := time.Since(startedAt); elapsed > 10*time.Second {
+				t.Errorf("the next call took %v, expected at most 10s", elapsed)
+			}
+		})
+	})
+}
+
+func TestMissingReplicaDoesNotMakeAGroupSeemMissingToANewClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		c.options.FindReplica = func(termraft.GroupID) (Replica, bool) { return Replica{}, false }
+		for _, host := range c.GetHostIDs() {
+			c.serverStoppers[host]()
+			c.startServer(host)
+		}
+		for _, operation := range []Operation{OperationPropose, OperationProposeIdempotent, OperationRead} {
+			err := c.newClient(ClientConfig{}, 1).Do(t.Context(), Request{Group: testGroup, Operation: operation}).Err
+			if errors.Is(err, ErrGroupNotFound) || !errors.Is(err, termraft.ErrTimeout) {
+				t.Errorf("the error of operation %v is %v, expected a match of ErrTimeout and not of ErrGroupNotFound", operation, err)
+			}
 		}
 	})
 }
