@@ -23,4 +23,4 @@ A failed restore deletes its keys and compacts their range. A flush of the delet
 
 **Still open.** The host no longer exits, but the least free space was 32 of 400 MiB, 9 of 300 and 18 of 700, for a second or two. The host cannot know what
 a database takes for its log and its compactions (`TestTemporaryFilesOfADatabaseDoNotFillTheVolume`). On 260 MiB, the host kept a
-snapshot that it could not restore, with 2 MiB free until the run ended.
+snapshot that it [could not restore](bug-unrestorable-snapshot-keeps-a-host-full.md), with 2 MiB free until the run ended.

@@ -7,6 +7,7 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -58,4 +59,19 @@ func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
 	if _, err := store.SyncState(); !errors.Is(err, fs.ErrNotExist) || len(failures) != 1 {
 		t.Errorf("SyncState returned %v after %d calls of OnFailure, expected ErrNotExist after 1", err, len(failures))
 	}
+}
+
+func TestSyncStateDetectsTheDeletionOfATable(t *testing.T) {
+	knownissue.ExpectFailure(t, "the applied index is 0 after a restart, expected 4", func(t *testing.T) {
+		memory := pebblevfs.NewCrashableMem()
+		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+		database, _, err := openWithFailures(memory, "database")
+		require.NoError(t, err)
+		store := database.NewStore(1)
+		appendValues(t, store, 1, 10) // opens the table, so that no background read misses it
+		removeDatabaseFiles(t, memory, ".sst")
+		if index, err := store.SyncState(); err == nil {
+			expectStoredIndex(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}), index)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -132,6 +133,33 @@ func TestAdoptDoesNotHideDamageToTheLastFrame(t *testing.T) {
 		require.NoError(t, Adopt(memory, testDirectory))
 		requireLoss(t, options, wire.LossDamaged)
 	}
+}
+
+// checkAdoptionWithDamagedHeader adopts a copy whose last frame has a damaged header, and expects a report of the damage.
+func checkAdoptionWithDamagedHeader(t *testing.T, opensFirst bool) {
+	original, log := openLogWithTwoEntries(t)
+	original.CloseAll()
+	memory := original.CloneWithNewIdentity()
+	path := filepath.Join(testDirectory, formatSegmentName(log.getNewestFile().number))
+	require.NoError(t, memory.FlipBit(path, (log.writeOffset-log.lastFrame.countFrameBytes())*8))
+	options := newTestOptions(memory, newRandom(1))
+	if opensFirst {
+		log, _ = openTestLog(t, options)
+		require.NoError(t, log.Close())
+	}
+	require.NoError(t, Adopt(memory, testDirectory))
+	_, host := openTestLog(t, options)
+	requireLastIndexOrLoss(t, host, 2)
+}
+
+func TestAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
+	checkAdoptionWithDamagedHeader(t, false)
+}
+
+func TestStartBeforeAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
+		checkAdoptionWithDamagedHeader(t, true)
+	})
 }
 
 // An earlier release leaves the seal file as it is, while it continues the log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +71,44 @@ func checkSpaceDuringRestores(t *testing.T, temporaryBytes int64) {
 			availableBytes := c.GetHost(3).Stats().DiskAvailableBytes
 			expectTrue(t, availableBytes > 0, "%d bytes are available after %d restores", availableBytes, restoreCount.Load())
 			return restoreCount.Load() == groupCount
+		})
+	})
+}
+
+func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
+	knownissue.ExpectFailure(t, "the host is still full", func(t *testing.T) {
+		const stateBytes = 4 << 20
+		o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+		runCluster(t, o, func(t *testing.T, c *fixture) {
+			startGroup := func(host hostID, database *databaseMachine) {
+				_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{
+					ID: databaseGroup, InitialVoters: c.GetHostIDs(), StateMachine: database,
+				})
+				requireNoError(t, err)
+			}
+			for _, host := range c.GetHostIDs() {
+				startGroup(host, &databaseMachine{})
+			}
+			requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
+			_, err := c.GetGroup(1, databaseGroup).Propose(t.Context(), newPaddingCommand(stateBytes))
+			requireNoError(t, err)
+			time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
+			c.GetDisk(3).SetCapacity(128 << 20)
+			c.RestartHost(3)
+			time.Sleep(time.Minute) // the log frees its unused files
+			c.leaveAvailableSpace(stateBytes/2, 3)
+			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "DiskFull is set before the transfer")
+
+			var restoreCount atomic.Int32
+			database := &databaseMachine{}
+			database.setHook(stepRestore, func() error {
+				restoreCount.Add(1)
+				return syscall.ENOSPC
+			})
+			startGroup(3, database)
+			c.WaitUntil("a restore has failed", func() bool { return restoreCount.Load() > 0 })
+			time.Sleep(time.Minute)
+			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "the host is still full after %d failed restores", restoreCount.Load())
 		})
 	})
 }
