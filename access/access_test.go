@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // remoteAddress is a documentation address. It only labels in-memory requests and pipes.
@@ -130,4 +131,19 @@ func TestCheckConnection(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An earlier release issued this certificate to a worker.
+func TestCertificateWithoutARoleHasNoOperatorRights(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status is 404, expected 403", func(t *testing.T) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+		request.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{
+			URIs: []*url.URL{{Scheme: "termraft", Host: "client", Path: "/test/worker-1"}},
+		}}}}
+		recorder := httptest.NewRecorder()
+		access.Policy{ClusterID: "test", Role: certs.RoleOperator}.Protect(http.NotFoundHandler()).ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusForbidden {
+			t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
+		}
+	})
 }

@@ -12,3 +12,6 @@ Models that tested the clients found the first two cases. [The design](change-st
 
 **What remains.** Without a database, the index of the last command is not stored. So a replica that restarts while its group stays idle
 lets the log expire up to its snapshot. Expected to fail: `TestReaderOfAnIdleGroupResumesAfterARestart`.
+
+A leader's snapshot does not say which session commands before it were duplicates, so a replica that restores one cannot yield them.
+Expected to fail: `TestRetainedSessionCommandsAreReadableAfterARebuild`.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // countingListener counts the connections that it has accepted.
@@ -59,5 +61,23 @@ func TestEstablishedConnectionsHoldNoHandshakeSlot(t *testing.T) {
 			synctest.Wait()
 		}
 		expectEqual(t, "accepted connection count", int(acceptCount.Load()), limit+1)
+	})
+}
+
+func TestUnfinishedHandshakesDelayNoPeerForLong(t *testing.T) {
+	knownissue.ExpectFailure(t, "the peer is connected", func(t *testing.T) {
+		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+			dialer := startHost(t, network, 1)
+			startHost(t, network, 2)
+			for range listen.GetPeerHandshakeLimit() {
+				conn := requireValue(network.Dial(t.Context(), formatAddress(9), formatAddress(2)))
+				defer func() { _ = conn.Close() }()
+				requireValue(conn.Write([]byte{0}))
+				synctest.Wait()
+			}
+			dialer.sendText(2, "first")
+			time.Sleep(testTimeout)
+			expectEqual(t, "the peer is connected", dialer.getSender(2, wire.LaneData) != nil, true)
+		})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -170,4 +171,36 @@ func TestTunnelPassesNoHostTwice(t *testing.T) {
 		err := dialer.dialOnce(t.Context(), t.Context()).err
 		expectEqual(t, "the relay refuses", strings.Contains(fmt.Sprint(err), errNoRoute.Error()), true)
 	})
+}
+
+// checkRelaySearchTime connects host 1 to candidateCount relays. Only host 3, which it asks last, reaches host 2.
+func checkRelaySearchTime(t *testing.T, candidateCount int) {
+	const maxSearchTime = 5 * time.Second
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		source, _, _ := startRelayHosts(t, network)
+		members := []wire.HostID{2}
+		for index := range wire.HostID(candidateCount - 1) {
+			shareGroup(source, startHost(t, network, 4+index, func(config *Config) { config.EnableRelays = true }))
+			members = append(members, 4+index)
+		}
+		source.SetSharedGroup(2, append(members, 3))
+		time.Sleep(testTimeout)
+		source.Transport.mutex.Lock()
+		source.peers[2].dials.relayCursor = 0
+		source.Transport.mutex.Unlock()
+		network.Cut(formatAddress(2), formatAddress(1))
+		source.SetSuspected(2, true)
+		time.Sleep(maxSearchTime)
+		source.Transport.mutex.Lock()
+		defer source.Transport.mutex.Unlock()
+		if !source.peers[2].isRelayed() {
+			t.Errorf("no relay was found among %d candidates within %v", candidateCount, maxSearchTime)
+		}
+	})
+}
+
+func TestSearchFindsTheOnlyRelayAmongFifteenCandidates(t *testing.T) { checkRelaySearchTime(t, 15) }
+
+func TestSearchFindsTheOnlyRelayAmongThirtyCandidates(t *testing.T) {
+	knownissue.ExpectFailure(t, "no relay was found", func(t *testing.T) { checkRelaySearchTime(t, 30) })
 }

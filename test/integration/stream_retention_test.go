@@ -172,3 +172,17 @@ func TestReaderOfAnIdleGroupResumesAfterARestart(t *testing.T) {
 		})
 	})
 }
+
+func TestRetainedSessionCommandsAreReadableAfterARebuild(t *testing.T) {
+	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			c.proposeSessionCommands(1)
+			requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+			c.compactLog(100)
+			requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+			requireNoError(t, c.GetHost(3).RebuildReplica(newTimeout(t, recoveryBound), 1))
+			c.WaitForReplicas(1)
+			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+		})
+	})
+}
