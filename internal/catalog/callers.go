@@ -143,8 +143,8 @@ func (a *Agent) canForward() bool {
 }
 
 // isForwarder reports whether this host keeps requests to pass them on. A new host learns from its own first answer
-// whether it can.
-func (a *Agent) isForwarder() bool { return a.canForward() || a.stored.IsNew }
+// whether it can. It may stay new after that answer, until the fill has the report of one of its callers.
+func (a *Agent) isForwarder() bool { return a.canForward() || a.stored.IsNew && a.client.version == 0 }
 
 // collectForwarded returns the requests of the next attempt, the oldest first.
 func (a *Agent) collectForwarded() (requests []*forwardedRequest) {

@@ -54,3 +54,20 @@ func TestCatalogOfAnEmptyFounderIsFinalizedAfterARestore(t *testing.T) {
 		replication.stop()
 	})
 }
+
+// Only host 11 is restored. Its forwarders stay new until it has reported, and cannot forward before then.
+func TestRestoredHostReportsPastEmptyForwarders(t *testing.T) {
+	settings := getCatalogSettings(12, 1)
+	settings.fanout = 2
+	runScript(t, settings, 1, func(s *script) {
+		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 11, Replaces: 1})
+		s.runFor(5 * electionTimeout)
+		s.getHost(1).process.deleteGroup(s.group, 0)
+		s.runFor(electionTimeout)
+		injectClusterRestore(s.getHost(1), 0)
+		s.require(s.incarnation == wire.InheritedIncarnation, "the cluster was not restored")
+		s.waitUntil(30*electionTimeout, "the end of the fill", func() bool {
+			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[11].State == catalog.HostActive && !s.readCatalog().IsFilling
+		})
+	})
+}
