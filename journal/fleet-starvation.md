@@ -183,6 +183,7 @@ other machines end the run without it, and the run fails before and after.
 With the final window (90e5b87), one thread and the busy loop, 2 of 12 runs still broke P4, by gaps of 5.3 and 6.9 s, both in the first run
 on new machines. In the second, both groups shared a host that logged a round trip and a log write of 5 s, with its ticks late for most of that
 time. It presumably led them: a starved host hands over nothing, because that had caused the flapping above. The other run was not traced.
+Expected to fail: `TestHostThatIsStarvedWithinStepsHandsOver`.
 Six runs with default settings passed.
 
 ## Requests that never commit

@@ -19,6 +19,7 @@ each. Without large entries, p99 was 91 ms there.
 
 The unconfirmed writes are in the groups that have a large entry. Four copies of 8 MiB take 1.3 s at 200 Mbit/s, and forwarding
 0.3 s more, so the call ends `Unknown` and the load generator repeats it. Those runs therefore still fail the check of P4.
+Expected to fail: `TestEntriesOfTheMaximumSizeCommitInTimeOnSlowLinks`.
 
 On loopback, on one 8-core VM with the data in memory: 10,000 proposals a second, and one of 8 MiB a second. Calm p99 is 4.8 ms.
 
