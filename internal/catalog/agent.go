@@ -80,7 +80,8 @@ type Agent struct {
 	availabilityObservations map[wire.HostID]availabilityObservation
 	initialization           initialization
 	offer                    offer
-	founding, swapSurvey     survey
+	founding                 survey
+	swapSurvey, voteSurvey   survey
 	founder                  founder
 	recovery                 recovery
 	restoreComparison        restoreComparison

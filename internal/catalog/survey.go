@@ -29,6 +29,8 @@ type surveyRequest struct {
 	// FormerGroup asks for the voters of a destroyed group, and RestoredLineages which of these groups differ.
 	FormerGroup      *formerGroupRequest     `json:"former_group,omitempty"`
 	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
+	// Swap asks a member of the catalog whether these groups still need the asker's votes.
+	Swap *swapRequest `json:"swap,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
 	// isInvitation is sent as wire.CatalogMessage.IsConfirmed.
@@ -47,6 +49,8 @@ type surveyAnswer struct {
 	// FormerGroup and RestoreComparison answer surveyRequest.FormerGroup and RestoredLineages.
 	FormerGroup       *formerGroupAnswer       `json:"former_group,omitempty"`
 	RestoreComparison *restoreComparisonAnswer `json:"restore_comparison,omitempty"`
+	// IsSwapUnneeded says that no group of surveyRequest.Swap needs the asker's vote any more.
+	IsSwapUnneeded bool `json:"swap_unneeded,omitempty"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -189,6 +193,9 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.RestoredLineages != nil {
 		m.SurveyAnswer.RestoreComparison = a.answerRestoreComparison(request.RestoredLineages)
+	}
+	if request.Swap != nil && a.server.state != nil {
+		m.SurveyAnswer.IsSwapUnneeded = a.server.state.isSwapUnneeded(from, request.Swap)
 	}
 	if request.Census != nil {
 		a.answerCensus(m, request.Census)

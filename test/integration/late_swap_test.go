@@ -33,3 +33,25 @@ func TestHostDoesNotWaitForItsSwapPartnerIfItsGroupsCanPromoteIt(t *testing.T) {
 		c.expectCommands(5, 2, "first")
 	})
 }
+
+func TestHostDoesNotWaitForItsSwapPartnerIfItsGroupsHaveMoved(t *testing.T) {
+	runVariants(t, map[string]bool{"partner is stopped": false, "partner is decommissioned": true}, func(t *testing.T, decommissions bool) {
+		runGrownDeployment(t, placement{1: {1, 4, 5}}, func(c *directoryCluster) {
+			c.stopHosts(4)
+			c.startGroup(2, 1, nil)
+			time.Sleep(recoveryBound)
+			c.checkError(c.getGroup(1, 1).ReplaceMember(c.newContext(), 5, 2))
+			time.Sleep(recoveryBound) // for the promotion
+			if decommissions {
+				c.checkError(c.hosts[1].DecommissionHost(c.newContext(), 5))
+			}
+			c.stopHosts(5)
+			c.addresses[4] = c.getAddress(5)
+			c.startHosts(4)
+			time.Sleep(30 * electionTimeout)
+			expectEqual(c.T, "identity resets of host 4", c.hosts[4].Stats().IdentityResets, 1)
+			c.waitForVoters(4)
+			c.expectCommands(4, 1, "first")
+		})
+	})
+}
