@@ -11,8 +11,8 @@ arrived after it could not see it.
 **Fix.** A host stores that version whenever it sees a new placement of one of its groups. A request to manage a group is always written.
 If the pin has no version of the current catalog, it yields to any placement once the catalog has the changed membership.
 
-**Cost.** One write of the registry on a group's hosts for each placement, and one command for a repeated request. A placement from just
-before the outage that the host has not seen counts as later, so the cluster may undo the change.
+**Cost.** One write of the registry on a group's hosts for each placement, and one command for a repeated request. An earlier placement
+that the group's voters have not seen counts as later, so [the cluster may undo the change](bug-earlier-placement-voids-pin.md).
 
 **Tests.** `TestDeferredPinNeedsNoOriginAndUndoesNoLaterPlacement`, `TestDeferredPinUndoesNoLaterPlacementThatReachesTheCatalogFirst`,
 `TestDeferredPinUndoesNoPlacementInARebuiltCatalog`.

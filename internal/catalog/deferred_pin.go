@@ -15,8 +15,8 @@ import (
 type deferredPin struct {
 	Lineage uint64 `json:"lineage"`
 	Index   uint64 `json:"index"`
-	// Origin is the host on which the pin was requested. Since has the last version of the catalog that it had seen as its
-	// Epoch, and is zero if it had seen none with this release.
+	// Origin is the host on which the pin was requested. Since has the last version of the catalog that it, or a voter that
+	// answered it, had seen during the request as its Epoch, and is zero if they had seen none with this release.
 	Origin wire.HostID       `json:"origin"`
 	Since  wire.CatalogStamp `json:"since_stamp,omitzero"`
 }
@@ -37,13 +37,23 @@ func (a *Agent) DeferPin(id wire.GroupID) *Call {
 	if r.summary.Group != nil { // the summary may lag
 		pin.Index = max(pin.Index, r.summary.Group.GetView().Membership.Position.Index)
 	}
-	a.pinReviewAt = min(a.pinReviewAt, a.now+burstDelay.ToDuration(a.config.ElectionTimeout))
-	revision, reviewCount := a.putDeferredPin(id, pin), a.pinReviewCount
+	revision, reviewCount := a.putDeferredPin(id, pin), a.expeditePinReview()
 	var receipt survey // its requests follow the pin on the same lane
+	answerCount := 2   // one may be from the new voter, which has seen no placement of the group
 	call := a.startLocalCall(func(call *Call) {
-		if a.pinReviewCount == reviewCount {
+		switch {
+		case a.pinReviewCount == reviewCount:
 			a.scheduleStep(localPollInterval.ToDuration(a.config.ElectionTimeout))
-		} else if a.hasReachedOtherVoter(&receipt, r) && a.host.DurableRevision >= revision {
+		case !a.hasReachedOtherVoters(&receipt, r, answerCount):
+		case answerCount > 1 && a.surveys.seenPlacement.IsNewerThan(pin.Since):
+			// A placement that any host has seen before the call ends is not a later one.
+			pin.Since = a.surveys.seenPlacement
+			if a.replacesStoredPin(id, pin) {
+				revision, reviewCount = a.putDeferredPin(id, pin), a.expeditePinReview()
+			}
+			receipt, answerCount = survey{}, 1
+			a.scheduleStep(0)
+		case a.host.DurableRevision >= revision:
 			call.finish(nil)
 		}
 	})
@@ -53,12 +63,18 @@ func (a *Agent) DeferPin(id wire.GroupID) *Call {
 	return call
 }
 
-// hasReachedOtherVoter advances s, and reports whether another voter of r has answered it, or none will.
-func (a *Agent) hasReachedOtherVoter(s *survey, r *replica) bool {
+// expeditePinReview makes maintainDeferredPins send the pins soon, and returns the number of its reviews so far.
+func (a *Agent) expeditePinReview() (reviewCount uint64) {
+	a.pinReviewAt = min(a.pinReviewAt, a.now+burstDelay.ToDuration(a.config.ElectionTimeout))
+	return a.pinReviewCount
+}
+
+// hasReachedOtherVoters advances s, and reports whether answerCount other voters of r have answered it, or no more will.
+func (a *Agent) hasReachedOtherVoters(s *survey, r *replica, answerCount int) bool {
 	voters := describeMembership(cmp.Or(r.summary.Latest, tombstoneMembership), false).Voters
 	voters = slices.DeleteFunc(voters, func(host wire.HostID) bool { return host == a.self })
-	return a.advanceSurvey(s, voters, surveyRequest{}) ||
-		slices.ContainsFunc(voters, func(host wire.HostID) bool { return s.isAnsweredBy(a.getContact(host)) })
+	return a.advanceSurvey(s, voters, surveyRequest{IsForPin: true}) ||
+		len(slices.DeleteFunc(voters, func(host wire.HostID) bool { return !s.isAnsweredBy(a.getContact(host)) })) >= answerCount
 }
 
 func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) (revision uint64) {
@@ -73,10 +89,19 @@ func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) (revision uint6
 // storeDeferredPins takes the pins of another member.
 func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
 	for id, pin := range pins {
-		if known := a.stored.DeferredPins[id]; known.Lineage != pin.Lineage || known.Index < pin.Index {
+		if a.replacesStoredPin(id, pin) {
 			a.putDeferredPin(id, pin)
 		}
 	}
+}
+
+// replacesStoredPin reports whether pin takes precedence over the stored pin of group id, if there is one.
+func (a *Agent) replacesStoredPin(id wire.GroupID, pin deferredPin) bool {
+	known := a.stored.DeferredPins[id]
+	if known.Lineage != pin.Lineage {
+		return true
+	}
+	return known.Index < pin.Index || known.Index == pin.Index && pin.Since.IsNewerThan(known.Since)
 }
 
 func (a *Agent) stampVersion(version uint64) wire.CatalogStamp {

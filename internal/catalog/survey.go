@@ -31,6 +31,8 @@ type surveyRequest struct {
 	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
 	// Swap asks a member of the catalog whether these groups still need the asker's votes.
 	Swap *swapRequest `json:"swap,omitempty"`
+	// IsForPin asks for surveyAnswer.SeenPlacement.
+	IsForPin bool `json:"for_pin,omitempty"`
 	// NewsSince asks for the news after that epoch.
 	NewsSince *uint64 `json:"news_since,omitempty"`
 	// isInvitation is sent as wire.CatalogMessage.IsConfirmed.
@@ -51,6 +53,8 @@ type surveyAnswer struct {
 	RestoreComparison *restoreComparisonAnswer `json:"restore_comparison,omitempty"`
 	// IsSwapUnneeded says that no group of surveyRequest.Swap needs the asker's vote any more.
 	IsSwapUnneeded bool `json:"swap_unneeded,omitempty"`
+	// SeenPlacement is that of registryContent.
+	SeenPlacement wire.CatalogStamp `json:"seen_placement,omitzero"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -90,6 +94,8 @@ type surveys struct {
 	delegated map[uint64]*dataSearch
 	// invitations holds the survey of each host for which InviteHost is in effect.
 	invitations map[wire.HostID]*survey
+	// seenPlacement is the latest surveyAnswer.SeenPlacement of any host.
+	seenPlacement wire.CatalogStamp
 }
 
 // survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
@@ -135,6 +141,9 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 		a.storeCensusAnswer(c, m.SurveyAnswer)
 		a.storeRestoreComparison(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
+		if m.SurveyAnswer.SeenPlacement.IsNewerThan(a.surveys.seenPlacement) {
+			a.surveys.seenPlacement = m.SurveyAnswer.SeenPlacement
+		}
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {
 		probed := a.getContact(answer.RunningHost)
@@ -196,6 +205,9 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.Swap != nil && a.server.state != nil {
 		m.SurveyAnswer.IsSwapUnneeded = a.server.state.isSwapUnneeded(from, request.Swap)
+	}
+	if request.IsForPin {
+		m.SurveyAnswer.SeenPlacement = a.stored.SeenPlacement
 	}
 	if request.Census != nil {
 		a.answerCensus(m, request.Census)

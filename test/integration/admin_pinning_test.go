@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runWithoutCatalog runs test while the catalog has no majority, and manages group 1 on hosts 7 to 9.
@@ -159,5 +160,33 @@ func TestReplacementByAVoterIsRefusedWithoutTheCatalog(t *testing.T) {
 			c.expectSettledVoters(3, 7, 8, 9)
 			expectTrue(c.T, strings.Contains(body, "would lose a voter"), "the response is %s, expected a refusal", body)
 		})
+	})
+}
+
+// expectPinAfterMissedPlacement sets the placement while absentHosts are down. Host 7 then adds host 6 without the catalog.
+func expectPinAfterMissedPlacement(t *testing.T, absentHosts, stoppedAfterChange []hostID) {
+	runManagedDeployment(t, 9, func(c *directoryCluster) {
+		c.stopHosts(absentHosts...)
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: 3}))
+		time.Sleep(recoveryBound)
+		c.stopHosts(1, 2, 3)
+		c.startHosts(absentHosts...)
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "status", sendAdminRequest(c.hosts[7], http.MethodPost, "/api/add-member?groups=1&host=6").Code, http.StatusOK)
+		c.stopHosts(stoppedAfterChange...)
+		c.startHosts(1, 2, 3)
+		c.expectSettledVoters(0, 6, 7, 8, 9)
+	})
+}
+
+func TestDeferredPinOverridesAnEarlierPlacementThatItsOriginMissed(t *testing.T) {
+	runVariants(t, map[string][]hostID{"origin runs": nil, "origin stops": {7}}, func(t *testing.T, stopped []hostID) {
+		expectPinAfterMissedPlacement(t, []hostID{7}, stopped)
+	})
+}
+
+func TestDeferredPinOverridesAnEarlierPlacementThatEveryVoterMissed(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected VoterCount 0 and the voters [6 7 8 9]", func(t *testing.T) {
+		expectPinAfterMissedPlacement(t, listHosts(6, 9), nil)
 	})
 }
