@@ -98,8 +98,9 @@ func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
 // replacesStoredPin reports whether pin takes precedence over the stored pin of group id, if there is one.
 func (a *Agent) replacesStoredPin(id wire.GroupID, pin deferredPin) bool {
 	known := a.stored.DeferredPins[id]
-	if known.Lineage != pin.Lineage {
-		return true
+	if known.Lineage != pin.Lineage { // a former member may repeat the pin of a destroyed or recovered group
+		r := a.replicas.byID[id]
+		return r == nil || r.summary.Latest == nil || r.summary.Latest.Lineage != known.Lineage
 	}
 	return known.Index < pin.Index || known.Index == pin.Index && pin.Since.IsNewerThan(known.Since)
 }
