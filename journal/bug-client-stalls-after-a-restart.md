@@ -12,8 +12,8 @@
   1. Both errors earn credit for retries and dials, and the next replica is asked for the value without a backoff.
   2. A session in which a call has had to wait for a value is replaced when it is full. The call stays in it, and can still get its value.
   3. The cause is `ErrTimeout` if the group has served the client, and no lookup has denied it since.
-- **Cost:** The replaced session keeps its slots until its eviction. If another of its calls ends `Unknown`, new commands [still wait](bug-pinned-session-with-an-unknown-call.md)
-  until the session is idle, at most for `RetryTimeout`.
+- **Cost:** The replaced session keeps its slots until its eviction. If another of its calls ends `Unknown`, new commands still waited
+  for up to `RetryTimeout`, until [a later fix](bug-pinned-session-with-an-unknown-call.md).
 - **Tests:** `TestCallsEndSoonAfterAnOutageThatHasSpentTheRetryBudget`, `TestCallThatWaitsForTheValueOfAStoppedReplicaDelaysNoOthers`,
   `TestRestartingHostDoesNotMakeAGroupSeemMissing`.
 - **Rejected:** Releasing the sequence number of a committed call would let a later command overwrite the value on the replicas that hold it.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -91,24 +90,26 @@ func TestCallThatWaitsForTheValueOfAStoppedReplicaDelaysNoOthers(t *testing.T) {
 }
 
 func TestCallThatWaitsForAValueDelaysNoOthersAfterAnUnknownOutcome(t *testing.T) {
-	knownissue.ExpectFailure(t, "the next call took", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c, client, _ := startCallWithUnavailableValue(t)
-			c.delayDisks()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-			defer cancel()
-			if response := client.Do(ctx, Request{Group: testGroup}); response.Outcome != termraft.Unknown {
-				t.Fatalf("%+v, expected the outcome Unknown", response)
-			}
-			for _, host := range []termraft.HostID{1, 2} {
-				c.network.Reset(getServerAddress(host)) // a late reply would resolve the call
-			}
-			startedAt := time.Now()
-			proposeCommand(t, client, "next")
-			if elapsed := time.Since(startedAt); elapsed > 10*time.Second {
-				t.Errorf("the next call took %v, expected at most 10s", elapsed)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		c, client, committed := startCallWithUnavailableValue(t)
+		c.delayDisks()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		if response := client.Do(ctx, Request{Group: testGroup}); response.Outcome != termraft.Unknown {
+			t.Fatalf("%+v, expected the outcome Unknown", response)
+		}
+		for _, host := range []termraft.HostID{1, 2} {
+			c.network.Reset(getServerAddress(host)) // a late reply would resolve the call
+		}
+		startedAt := time.Now()
+		proposeCommand(t, client, "next")
+		if elapsed := time.Since(startedAt); elapsed > 10*time.Second {
+			t.Errorf("the next call took %v, expected at most 10s", elapsed)
+		}
+		if response := committed.Load(); response == nil || response.Outcome != termraft.Committed || response.Index == 0 ||
+			!errors.Is(response.Err, termraft.ErrValueUnavailable) {
+			t.Errorf("%+v, expected the outcome Committed with an Index and ErrValueUnavailable", response)
+		}
 	})
 }
 
