@@ -48,7 +48,7 @@ type replica struct {
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
 	r := &replica{id: stored.ID, raft: *raft.NewReplica(&l.environment, stored)}
-	r.snapshots.stream = streamRetention{skipped: stored.SkippedCommands, recoveredBytes: stored.RetainedBytes}
+	r.snapshots.stream = newStreamRetention(stored)
 	l.replicas[r.id] = r
 	l.markDirty(r)
 	return r

@@ -16,8 +16,8 @@ type streamRetention struct {
 	retainedBytes             uint64
 	// lastIndex and appendedBytes describe the end of the last span that was ever added.
 	lastIndex, appendedBytes uint64
-	// recoveredBytes is the log that the previous run had retained. No appendedBytes counts it, so the first span adds it.
-	recoveredBytes uint64
+	// recoveredSpans are the log that the previous run had retained, until the first releaseLog. No appendedBytes counts them.
+	recoveredSpans []wire.LogSpan
 	// marks divide the log after lastIndex into the next spans.
 	marks []logMark
 	// trailingCount and skipped are those of the current storedSnapshot.
@@ -40,6 +40,20 @@ type retainedSpan struct {
 	retainedAt       time.Duration
 	// commandIndex is where a reader that has passed the span resumes, since it gets only the positions of commands.
 	commandIndex uint64
+}
+
+func newStreamRetention(stored *wire.StoredGroup) streamRetention {
+	s := streamRetention{skipped: stored.SkippedCommands}
+	var appendedBytes uint64
+	for _, span := range stored.LogSpans {
+		if span.LastIndex <= stored.Snapshot.Position.Index {
+			s.recoveredSpans = append(s.recoveredSpans, span)
+		} else if stored.HardState.HasReaders {
+			appendedBytes += span.Bytes
+			s.marks = append(s.marks, logMark{index: span.LastIndex, appendedBytes: appendedBytes})
+		}
+	}
+	return s
 }
 
 func (l *Loop) recordReader(r *replica) {
@@ -81,6 +95,10 @@ func (l *Loop) markLog(r *replica) {
 // releaseLog hands the compaction that is due to the retention.
 func (l *Loop) releaseLog(r *replica) {
 	s, due := &r.snapshots.stream, &r.snapshots
+	for _, span := range s.recoveredSpans {
+		s.retainEntries(span.LastIndex, span.Bytes, l.environment.Now)
+	}
+	s.recoveredSpans = nil
 	for _, mark := range s.marks {
 		if s.lastIndex < mark.index && mark.index < due.compactIndex && mark.appendedBytes < due.compactAppendedBytes {
 			s.addSpan(mark, l.environment.Now)
@@ -93,11 +111,13 @@ func (l *Loop) releaseLog(r *replica) {
 }
 
 func (s *streamRetention) addSpan(end logMark, now time.Duration) {
-	bytes := end.appendedBytes - min(s.appendedBytes, end.appendedBytes) + s.recoveredBytes
-	s.recoveredBytes = 0
-	s.spans = append(s.spans, retainedSpan{lastIndex: end.index, bytes: bytes, retainedAt: now, commandIndex: min(s.commandIndex, end.index)})
-	s.retainedBytes += bytes
+	s.retainEntries(end.index, end.appendedBytes-min(s.appendedBytes, end.appendedBytes), now)
 	s.lastIndex, s.appendedBytes = end.index, end.appendedBytes
+}
+
+func (s *streamRetention) retainEntries(lastIndex, bytes uint64, now time.Duration) {
+	s.spans = append(s.spans, retainedSpan{lastIndex: lastIndex, bytes: bytes, retainedAt: now, commandIndex: min(s.commandIndex, lastIndex)})
+	s.retainedBytes += bytes
 }
 
 // compactReleasedLog drops the entries that no reader may still ask for.

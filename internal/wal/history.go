@@ -160,9 +160,31 @@ func (g *groupIndex) resolveHistory() recoveredGroup {
 	resolved.extents, resolved.firstIndex, resolved.base, resolved.history = extents, base.Index+1, base, nil
 	resolved.lastIndex, resolved.commitIndex = lastIndex, result.stored.CommitIndex
 	retainedCount := resolved.searchExtents(snapshot.Index + 1)
-	result.stored.RetainedBytes = estimateEntryBytes(extents[:retainedCount], snapshot.Index-base.Index)
 	result.stored.LogBytes = estimateEntryBytes(extents[retainedCount:], lastIndex-snapshot.Index)
+	result.stored.LogSpans = append(resolved.listSpans(0, retainedCount, base.Index),
+		resolved.listSpans(retainedCount, len(extents), snapshot.Index)...)
 	return result
+}
+
+// maxSpanCount limits the result of listSpans.
+const maxSpanCount = 16
+
+// listSpans divides the entries after previousIndex in extents[start:end] into spans of similar size.
+func (g *groupIndex) listSpans(start, end int, previousIndex uint64) (spans []wire.LogSpan) {
+	if start == end {
+		return nil
+	}
+	targetBytes := estimateEntryBytes(g.extents[start:end], g.getLastIndex(end-1)-previousIndex) / maxSpanCount
+	var spanBytes uint64
+	for i := start; i < end; i++ {
+		lastIndex := g.getLastIndex(i)
+		spanBytes += estimateEntryBytes(g.extents[i:i+1], lastIndex-previousIndex)
+		previousIndex = lastIndex
+		if spanBytes > targetBytes || i == end-1 {
+			spans, spanBytes = append(spans, wire.LogSpan{LastIndex: lastIndex, Bytes: spanBytes}), 0
+		}
+	}
+	return spans
 }
 
 // estimateEntryBytes approximates the total Entry.Size of the entryCount entries in extents.

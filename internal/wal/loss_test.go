@@ -79,7 +79,7 @@ func matchesEarlierLog(log *Log, stored wire.StoredGroup, state groupModel) bool
 	}
 	state.base, state.hardState, state.commitIndex = stored.Base, stored.HardState, stored.CommitIndex
 	expected := state.buildStoredGroup(stored.ID)
-	expected.LogBytes, expected.RetainedBytes = stored.LogBytes, stored.RetainedBytes
+	expected.LogBytes, expected.LogSpans = stored.LogBytes, stored.LogSpans
 	return reflect.DeepEqual(stored, expected) && state.compareContent(log, stored.ID) == nil
 }
 

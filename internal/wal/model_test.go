@@ -191,6 +191,19 @@ func (g *groupModel) generateEntries(random *rand.Rand, id wire.GroupID, batch *
 	batch.AppendEntries(id, entries, g.commitIndex)
 }
 
+func hasConsistentSpans(group *wire.StoredGroup) bool {
+	lastIndex, logBytes := group.Base.Index, uint64(0)
+	for _, span := range group.LogSpans {
+		if span.LastIndex <= lastIndex || span.Bytes == 0 {
+			return false
+		}
+		if lastIndex = span.LastIndex; lastIndex > group.Snapshot.Position.Index {
+			logBytes += span.Bytes
+		}
+	}
+	return lastIndex == group.LastIndex && logBytes == group.LogBytes
+}
+
 func (h *hostModel) compareStoredHost(actual wire.StoredHost) error {
 	expected := wire.StoredHost{State: h.state, Sequence: h.sequence, Loss: actual.Loss}
 	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
@@ -201,9 +214,10 @@ func (h *hostModel) compareStoredHost(actual wire.StoredHost) error {
 		if i < len(actual.Groups) && (actual.Groups[i].LogBytes > 0) == (actual.Groups[i].LastIndex >
 			actual.Groups[i].Snapshot.Position.Index) {
 			expected.Groups[i].LogBytes = actual.Groups[i].LogBytes // approximate
-			if group := &actual.Groups[i]; (group.RetainedBytes > 0) == (group.Snapshot.Position.Index > group.Base.Index) {
-				expected.Groups[i].RetainedBytes = group.RetainedBytes
+			if !hasConsistentSpans(&actual.Groups[i]) {
+				return fmt.Errorf("recovered %+v, whose LogSpans do not match its log", actual.Groups[i])
 			}
+			expected.Groups[i].LogSpans = actual.Groups[i].LogSpans
 		}
 	}
 	if !reflect.DeepEqual(actual, expected) {

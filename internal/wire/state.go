@@ -274,9 +274,12 @@ type StoredGroup struct {
 	TermStarts  []Position    // the first entry of each term in (Base.Index, LastIndex], ascending
 	Memberships []*Membership // of the membership entries in (Snapshot.Position.Index, LastIndex], ascending
 	LogBytes    uint64        // approximate total Entry.Size in (Snapshot.Position.Index, LastIndex]
-	// RetainedBytes is like LogBytes, for (Base.Index, Snapshot.Position.Index].
-	RetainedBytes uint64
+	// LogSpans divide (Base.Index, LastIndex], ascending. Those that end after the snapshot add up to LogBytes.
+	LogSpans []LogSpan
 }
+
+// LogSpan holds the approximate total Entry.Size of the entries after the previous span, up to LastIndex.
+type LogSpan struct{ LastIndex, Bytes uint64 }
 
 // Loss says why a data directory may lack data that its host once made durable.
 type Loss uint8

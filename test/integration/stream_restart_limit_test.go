@@ -24,3 +24,57 @@ func TestRetainedLogStaysWithinItsLimitAcrossRestarts(t *testing.T) {
 		expectError(t, readFirstCommand(t, c.getReplica(1), positions[0]), termraft.ErrCompacted)
 	})
 }
+
+// The reader stays within 700 KiB of the end, although most entries follow its position.
+func TestRetentionWeighsRecoveredEntriesByTheirSize(t *testing.T) {
+	o := options{hostCount: 1, configure: limitRetentionWithoutAutomaticSnapshots}
+	for name, hasSnapshot := range map[string]bool{"before the snapshot": true, "after the snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, o, func(t *testing.T, c *fixture) {
+				for range 18 {
+					c.commit(1, 50<<10)
+				}
+				position := c.commitAndGetPosition()
+				requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+				time.Sleep(2 * electionTimeout) // the next write stores that the group has a reader
+				c.commit(300, 0)
+				if hasSnapshot {
+					c.compactLog(100)
+				}
+				c.RestartHost(1)
+				c.WaitForReplicas(1)
+				time.Sleep(10 * electionTimeout)
+				c.commit(12, 50<<10)
+				c.compactLog(100)
+				expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
+				expectError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}), termraft.ErrCompacted)
+			})
+		})
+	}
+}
+
+func TestRetentionIgnoresARecoveredLogThatASnapshotHasReplaced(t *testing.T) {
+	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.commit(18, 50<<10)
+		requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+		c.compactLog(100)
+		c.StopHost(3)
+		c.commit(40, 50<<10)
+		time.Sleep(20 * electionTimeout)
+		c.compactLog(100)
+		c.StartHost(3)
+		c.WaitForReplicas(1)
+		expectEqual(t, "snapshots that host 3 has received", c.GetHost(3).Stats().SnapshotsReceived, 1)
+		position := c.commitAndGetPosition()
+		c.commit(12, 50<<10)
+		requireNoError(t, readFirstCommand(t, c.getReplica(3), position))
+		c.compactLog(100)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), position))
+	})
+}
+
+func limitRetentionWithoutAutomaticSnapshots(config *termraft.Config) {
+	limitRetentionToOneMebibyte(config)
+	config.SnapshotLogBytes = 1 << 30
+}
