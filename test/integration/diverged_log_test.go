@@ -29,7 +29,8 @@ func TestDivergedReplicaKeepsItsLogWhileItHasSpace(t *testing.T) {
 }
 
 // leaveEntriesInDivergedSnapshot ends with host 1 down, and host 2 in need of a snapshot that the diverged host 3 has received.
-func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) {
+// It returns the latest state machine of each host.
+func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) map[hostID]*delayedHashMachine {
 	machines := c.startHashedMachines()
 	machines[3].corruptChecksum()
 	c.commitThrough(1, databaseGroup)
@@ -56,16 +57,19 @@ func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) {
 	restartHost(2)
 	time.Sleep(20 * electionTimeout)
 	expectError(t, c.GetGroup(3, databaseGroup).Status().Err, termraft.ErrDiverged)
+	return machines
 }
 
 func TestDivergedReplicaWithholdsASnapshotThatItHasReceived(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
-		leaveEntriesInDivergedSnapshot(t, c)
+		machines := leaveEntriesInDivergedSnapshot(t, c)
+		expected := machines[1].getState()
 		appliedIndex, commitIndex := c.GetGroup(2, databaseGroup).Status().AppliedIndex, c.GetGroup(3, databaseGroup).Status().CommitIndex
 		expectTrue(t, appliedIndex < commitIndex, "host 2 has applied index %d, expected less than %d", appliedIndex, commitIndex)
 		c.StartHost(1)
 		c.startHashedGroup(1, &delayedHashMachine{})
 		time.Sleep(20 * electionTimeout)
+		expectEqual(t, "state of host 2", machines[2].getState(), expected)
 		c.commitThrough(2, databaseGroup)
 	})
 }
