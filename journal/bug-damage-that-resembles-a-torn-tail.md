@@ -25,6 +25,12 @@ sync before each acknowledgement separates the two.
 
 **Changed test.** `TestBurstOfSubmitsDoesNotStarveARenewal` slows a sole voter's syncs to bound a renewal by 40 commits. With both syncs
 delayed by 50 ms, the renewal took 2.5 to 3 s, against its limit of 2 s. It now delays only one sync of each commit, with the same limit.
+A model that reviewed this found that the original timing was right, and shows a real cost of the seal. It is back as
+`TestSealSyncsDoNotDelayARenewalDuringABurst`, which is expected to fail.
+
+The [original timing](bug-intermittent-test-failures.md) of `TestStuckGroupDoesNotThrottleTheBurstOfAnother` was right too, but has no
+such variant, because it fails only now and then. With failing preallocation, a delay, or large entries before the burst, the burst
+exceeded its bound in at most 2 of 15 runs. Concurrent entries of 2 MiB were refused as overload in most runs, but not in all.
 
 **Tests.** `TestDamageToTheLastFrameIsReportedAfterAKill`, `TestTruncatedExtensionOfASegmentIsReported`,
 `TestSoleVoterReportsDamageToItsLastFrameAfterAPowerLoss`. Expected to fail:
