@@ -91,6 +91,7 @@ func (m mountFS) Remove(name string) error {
 
 // Rename implements pebblevfs.FS.
 func (m mountFS) Rename(oldName, name string) error {
+	m.database.appendedFiles.paths.Delete(oldName) // pebble.ArchiveCleaner moves obsolete files
 	return m.runChecked(func() error { return m.FS.Rename(oldName, name) })
 }
 

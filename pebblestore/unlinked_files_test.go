@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
@@ -74,4 +76,28 @@ func TestSyncStateDetectsTheDeletionOfATable(t *testing.T) {
 			expectStoredIndex(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}), index)
 		}
 	})
+}
+
+func TestArchivedFilesDoNotCountAsDeleted(t *testing.T) {
+	memory := pebblevfs.NewMem()
+	database, err := pebblestore.Open("database", pebblestore.Options{
+		Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
+		Configure: func(options *pebble.Options) {
+			options.FS, options.Cleaner = memory, pebble.ArchiveCleaner{}
+			options.MemTableSize, options.MaxManifestFileSize = 256<<10, 1
+		},
+	})
+	require.NoError(t, err)
+	store := database.NewStore(1)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if _, err := memory.Stat("database/archive/MANIFEST-000001"); err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the first manifest has not been archived: %v", err)
+		}
+		appendValues(t, store, 2, 32<<10)
+	}
+	appendValues(t, store, 1, 10)
+	_, err = store.SyncState()
+	require.NoError(t, err, database.Close())
 }
