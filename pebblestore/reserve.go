@@ -60,7 +60,7 @@ func (r *reserve) refillFiles() {
 	r.semaphore <- struct{}{}
 	defer func() { <-r.semaphore }()
 	missingPaths := r.listMissingPaths()
-	heldBytes := uint64(r.targetFileCount-len(missingPaths)) * reserveFileBytes
+	heldBytes := r.countHeldBytes(missingPaths)
 	for _, path := range missingPaths {
 		usage, err := r.directory.fs.GetDiskUsage(r.directory.path)
 		if errors.Is(err, pebblevfs.ErrUnsupported) {
@@ -71,6 +71,10 @@ func (r *reserve) refillFiles() {
 		}
 	}
 	r.isComplete.Store(true)
+}
+
+func (r *reserve) countHeldBytes(missingPaths []string) uint64 {
+	return uint64(r.targetFileCount-len(missingPaths)) * reserveFileBytes
 }
 
 func (r *reserve) listMissingPaths() (paths []string) {

@@ -51,8 +51,7 @@ func (v *measuredVolume) GetDiskUsage(directory string) (pebblevfs.DiskUsage, er
 	return pebblevfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0)), TotalBytes: uint64(v.capacityBytes.Load())}, err
 }
 
-func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
-	const keyCount, valueBytes = 512, 64 << 10
+func encodeSnapshotOfValues(t *testing.T, keyCount, valueBytes int) []byte {
 	source := openDatabase(t, pebblevfs.NewMem()).NewStore(1)
 	appendValues(t, source, keyCount, valueBytes)
 	view, err := source.Snapshot()
@@ -60,7 +59,12 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	var snapshot bytes.Buffer
 	_, err = view.WriteTo(&snapshot)
 	require.NoError(t, err, view.(io.Closer).Close())
+	return snapshot.Bytes()
+}
 
+func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
+	const keyCount, valueBytes = 512, 64 << 10
+	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
 	volume := &measuredVolume{FS: pebblevfs.NewMem()}
 	volume.capacityBytes.Store(keyCount * valueBytes / 2)
 	database, err := pebblestore.Open("database", pebblestore.Options{
@@ -70,7 +74,7 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	defer func() { require.NoError(t, database.Close()) }()
 	appendValues(t, database.NewStore(2), 3, 10)
 	store := database.NewStore(1)
-	if err := store.Restore(bytes.NewReader(snapshot.Bytes())); !errors.Is(err, syscall.ENOSPC) {
+	if err := store.Restore(bytes.NewReader(snapshot)); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Restore of twice the capacity returned %v, expected ENOSPC", err)
 	}
 	if _, err := countKeys(database.NewStore(1)); !errors.Is(err, pebblestore.ErrUnavailable) {
@@ -83,8 +87,38 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	}
 
 	volume.capacityBytes.Store(1 << 30)
-	require.NoError(t, store.Restore(bytes.NewReader(snapshot.Bytes())))
+	require.NoError(t, store.Restore(bytes.NewReader(snapshot)))
 	if restored, other := checkPrefix(t, database, 1), checkPrefix(t, database, 2); restored != keyCount || other != 3 {
 		t.Errorf("the groups have the applied indexes %d and %d, expected %d and 3", restored, other, keyCount)
+	}
+}
+
+func TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups(t *testing.T) {
+	const keyCount, valueBytes, freeBytes = 16, 64 << 10, 6 << 20
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(1 << 30)
+	database, err := pebblestore.Open("database", pebblestore.Options{
+		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS = volume },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	otherStore := database.NewStore(2)
+	appendValues(t, otherStore, 8*keyCount, valueBytes)
+	_, err = otherStore.SyncState() // Pebble writes its log asynchronously
+	require.NoError(t, err)
+	if logBytes := database.GetMetrics().WAL.Size; logBytes <= freeBytes {
+		t.Fatalf("the unflushed log has %d bytes, expected more than %d", logBytes, freeBytes)
+	}
+	usage, err := volume.GetDiskUsage("database")
+	require.NoError(t, err)
+	volume.capacityBytes.Add(freeBytes - int64(usage.AvailBytes))
+
+	require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(encodeSnapshotOfValues(t, keyCount, valueBytes))))
+	if index := checkPrefix(t, database, 1); index != keyCount {
+		t.Errorf("the applied index is %d, expected %d", index, keyCount)
+	}
+	err = database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 6*keyCount, valueBytes)))
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("a Restore whose own flush needs the reserve returned %v, expected ENOSPC", err)
 	}
 }

@@ -79,6 +79,7 @@ func (s *Store) Restore(input io.Reader) error {
 		return err
 	}
 	budget := restoreBudget{database: s.database, remainingBytes: chunkBytes} // a small state needs no more than a command
+	budget.initialLogBytes = s.database.GetMetrics().WAL.Size
 	for isFirst := true; ; isFirst = false {
 		isLast, err := s.fillBatch(reader)
 		if err != nil {
