@@ -134,12 +134,13 @@ func (l *Loop) recordPendingRestore(r *replica, offered *wire.Snapshot) {
 	}
 }
 
-// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended.
+// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended. The retries of
+// one that did not fit are not counted, since they may never succeed.
 func (l *Loop) countPendingRestoreBytes(excluded *replica) (totalBytes int64) {
 	maps.DeleteFunc(l.restores, func(id wire.GroupID, byteCount int64) bool {
 		r := l.replicas[id]
 		isPending := r != nil && r.group != nil &&
-			(l.receiver.IsReceiving(id) || r.stored.hasSnapshot() || r.applier.isWaiting || reserve.IsVolumeFull(r.applier.err))
+			(l.receiver.IsReceiving(id) || r.stored.hasSnapshot() || r.applier.isWaiting && !reserve.IsVolumeFull(r.applier.err))
 		if isPending && r != excluded {
 			totalBytes += byteCount
 		}

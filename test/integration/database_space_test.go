@@ -112,3 +112,90 @@ func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
 		})
 	})
 }
+
+// runDuringRestore calls check once host 3 has begun to restore databaseGroup with restore. It has availableBytes before it
+// fetches that snapshot of 8 MiB. The group databaseGroup+1 has yet to start there, and needs a small snapshot.
+func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture) error, check func(*testing.T, *fixture)) {
+	const stateBytes = 8 << 20
+	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		for _, host := range c.GetHostIDs() {
+			c.startDatabaseReplica(host, databaseGroup, &databaseMachine{})
+			c.startDatabaseReplica(host, databaseGroup+1, &databaseMachine{})
+		}
+		requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
+		for offset, byteCount := range []int{stateBytes, stateBytes / 64} {
+			_, err := c.GetGroup(1, databaseGroup+groupID(offset)).Propose(t.Context(), newPaddingCommand(byteCount))
+			requireNoError(t, err)
+		}
+		time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
+		c.GetDisk(3).SetCapacity(128 << 20)
+		c.RestartHost(3)
+		time.Sleep(time.Minute) // the log frees its unused files
+		c.leaveAvailableSpace(availableBytes, 3)
+
+		var hasStarted atomic.Bool
+		database := &databaseMachine{}
+		database.setHook(stepRestore, func() error {
+			hasStarted.Store(true)
+			return restore(c)
+		})
+		c.startDatabaseReplica(3, databaseGroup, database)
+		c.WaitUntil("the restore has started", hasStarted.Load)
+		check(t, c)
+	})
+}
+
+func (c *fixture) startDatabaseReplica(host hostID, group groupID, database *databaseMachine) {
+	_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{ID: group, InitialVoters: c.GetHostIDs(), StateMachine: database})
+	requireNoError(c.t, err)
+}
+
+func expectSmallGroupIsRestored(t *testing.T, c *fixture) {
+	var isRestored atomic.Bool
+	database := &databaseMachine{}
+	database.setHook(stepRestore, func() error {
+		isRestored.Store(true)
+		return nil
+	})
+	c.startDatabaseReplica(3, databaseGroup+1, database)
+	time.Sleep(time.Minute)
+	expectTrue(t, isRestored.Load(), "the small group is not restored, with %d bytes available", c.GetHost(3).Stats().DiskAvailableBytes)
+}
+
+func TestFailedRestoreBlocksNoSnapshotOfAnotherGroup(t *testing.T) {
+	runDuringRestore(t, 28<<20, func(*fixture) error { return syscall.ENOSPC }, expectSmallGroupIsRestored)
+}
+
+func TestHungRestoreBlocksNoSnapshotOfAnotherGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "the small group is not restored", func(t *testing.T) {
+		var isReleased atomic.Bool
+		runDuringRestore(t, 28<<20, func(*fixture) error {
+			for !isReleased.Load() {
+				time.Sleep(electionTimeout)
+			}
+			return nil
+		}, func(t *testing.T, c *fixture) {
+			defer isReleased.Store(true)
+			expectSmallGroupIsRestored(t, c)
+		})
+	})
+}
+
+func TestRetriesOfARestoreDoNotRefillTheVolume(t *testing.T) {
+	knownissue.ExpectFailure(t, "a retry has filled the volume", func(t *testing.T) {
+		runDuringRestore(t, 20<<20, func(c *fixture) error {
+			file, err := c.GetDisk(3).Create("/partial")
+			requireNoError(c.t, err)
+			requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, 7<<20), file.Close()))
+			time.Sleep(2 * time.Second) // the host measures its volume meanwhile
+			return errors.Join(syscall.ENOSPC, c.GetDisk(3).Remove("/partial"))
+		}, func(t *testing.T, c *fixture) {
+			time.Sleep(time.Minute)
+			for range 60 {
+				expectTrue(t, !c.GetHost(3).Stats().DiskFull, "a retry has filled the volume")
+				time.Sleep(time.Second)
+			}
+		})
+	})
+}
