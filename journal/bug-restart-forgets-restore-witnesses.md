@@ -10,7 +10,7 @@ without it. A directory that starts as a copy, or damaged, drops the list. The s
 and permits emptying only if all groups of the host commit without it.
 
 **Wrong guess.** The first advice left the voter on its new restore. The groups served, but the catalog had begun with that host's empty
-directory as one of two voters, and lost its majority. The host now returns to that directory.
+directory as one of two voters, and lost its majority. The host now returns to that directory, [in that case only](bug-restore-advice-stops-groups.md).
 
 **Cost.** At most one more write for each voter after a restore, and an optional field that earlier releases ignore. A block image from
 during the wait keeps the answers so far, so it has only the ordinary check for a rollback against those voters, like an image from after the wait.

@@ -43,7 +43,8 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
 				"start hosts %v on their restored directories; if such a directory was copied or has a new address, and is "+
 				"the current one, stop its host and run `termraft adopt` (AdoptDataDir) first; if it is lost for good, "+
-				"start its host once on a new restore of the backup, and then again on any directory that it has used since; "+
+				"start its host on a new restore of the backup, and keep both that and any directory that it has used since; "+
+				"return to that one only if the catalog has no majority and all groups of that host commit without it; "+
 				"empty this host instead only if all its groups commit without it", hosts)
 		} else if partner := l.peers.GetSwapPartner(); partner != 0 {
 			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that starts at the "+

@@ -152,7 +152,8 @@ func TestRestoredMajorityServesIfOnlyOneHasMetTheThirdVoter(t *testing.T) {
 // The catalog has begun with the empty directory of host 2 as one of its two voters, so that directory must return.
 func TestNewRestoreOfALostVoterEndsTheWaitOfARestore(t *testing.T) {
 	runWithLostWitness(t, func(c *directoryCluster, backup []byte) {
-		expectMessage(c.T, c.getGroup(3, 1).Status().Err, "once on a new restore of the backup, and then again on any directory")
+		expectMessage(c.T, c.getGroup(3, 1).Status().Err, "start its host on a new restore of the backup, and keep both")
+		expectMessage(c.T, c.getGroup(3, 1).Status().Err, "only if the catalog has no majority and all groups of that host commit")
 		currentDirectory := filepath.Join(c.TempDir(), "current")
 		c.stopHosts(2)
 		c.checkError(os.Rename(c.getDataDir(2), currentDirectory))
