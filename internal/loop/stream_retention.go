@@ -58,7 +58,10 @@ func newStreamRetention(stored *wire.StoredGroup) streamRetention {
 
 func (l *Loop) recordReader(r *replica) {
 	r.snapshots.stream.readerSeenAt = l.environment.Now
-	r.raft.SetHasReaders(true)
+	if !r.raft.GetHardState().HasReaders {
+		r.raft.SetHasReaders(true)
+		l.markDirty(r)
+	}
 }
 
 // trackReaders announces a reader once in each election timeout, which is before a new member's first compaction.

@@ -36,7 +36,7 @@ func TestRetentionWeighsRecoveredEntriesByTheirSize(t *testing.T) {
 				}
 				position := c.commitAndGetPosition()
 				requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-				time.Sleep(2 * electionTimeout) // the next write stores that the group has a reader
+				time.Sleep(2 * electionTimeout) // the host stores that the group has a reader
 				c.commit(300, 0)
 				if hasSnapshot {
 					c.compactLog(100)
@@ -69,6 +69,20 @@ func TestRetentionIgnoresARecoveredLogThatASnapshotHasReplaced(t *testing.T) {
 		position := c.commitAndGetPosition()
 		c.commit(12, 50<<10)
 		requireNoError(t, readFirstCommand(t, c.getReplica(3), position))
+		c.compactLog(100)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), position))
+	})
+}
+
+func TestFirstReaderOfAnIdleGroupSurvivesACrash(t *testing.T) {
+	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		position := c.commitAndGetPosition()
+		requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+		time.Sleep(3 * electionTimeout)
+		c.CrashHost(3)
+		c.StartHost(3)
+		c.WaitForReplicas(1)
 		c.compactLog(100)
 		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), position))
 	})

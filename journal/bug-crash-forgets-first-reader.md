@@ -1,0 +1,9 @@
+# A crash forgot the first reader of an idle group
+
+- **Found by:** a model that fixed the retention across restarts.
+- **Symptom:** A host crashed seconds after a group's first reader, and then compacted the log within the retention.
+- **Cause:** Housekeeping set `HasReaders`, but flushed only replicas with other work. The flag waited for the next write.
+- **Fix:** Setting the flag marks the replica for a flush.
+- **Cost:** One write for a first reader. A crash before the next housekeeping still forgets it.
+- **Test:** `TestFirstReaderOfAnIdleGroupSurvivesACrash`, which failed in 20 of 20 runs without the fix.
+- **Failed attempts:** Four versions of the test waited ten election timeouts before the read, and passed without the fix.
