@@ -77,6 +77,20 @@ func TestWitnessOfARestoreSurvivesARestart(t *testing.T) {
 	})
 }
 
+func TestCatalogOfARestoreSurvivesALostDiskWhileAHostIsLate(t *testing.T) {
+	knownissue.ExpectFailure(t, "while waiting until the catalog has five voters", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 3), 2: listHosts(3, 5)}, func(c *directoryCluster) {
+			c.restoreToNewDisks()
+			c.startHosts(1, 2, 3, 4)
+			c.waitForCommands(2, 1, "first")
+			time.Sleep(recoveryBound)
+			c.wipeHosts(1)
+			c.startHosts(1, 5)
+			c.waitForCatalogVoterSet("the catalog has five voters", 1, 2, 3, 4, 5)
+		})
+	})
+}
+
 // runRestoredCluster runs test on three hosts that have been restored from backup, and have not started.
 func runRestoredCluster(t *testing.T, test func(c *directoryCluster, backup []byte)) {
 	runRecoveryTest(t, 3, 1, func(original *directoryCluster) {

@@ -1,0 +1,8 @@
+# One lost disk stops the catalog of an unfinished restore (open)
+
+- **Found by:** two models that tested restores. fd99a5c ended unhealthy in their script too.
+- **Symptom:** Four of five restored hosts ran, and one of them lost its disk. The catalog had no majority afterwards, also once all hosts
+  ran. The groups kept committing.
+- **Cause:** The catalog had only hosts 1 and 2 as voters, while hosts 3 and 4 waited for the late voter of their group.
+- **Fix:** None was tried. `catalog rebuild` is the runbook for that state.
+- **Test:** `TestCatalogOfARestoreSurvivesALostDiskWhileAHostIsLate` is expected to fail. It passes if host 1 only restarts.
