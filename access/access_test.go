@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/netip"
 	"net/url"
 	"testing"
@@ -142,6 +143,26 @@ func TestCertificateWithoutARoleHasNoOperatorRights(t *testing.T) {
 		}}}}
 		recorder := httptest.NewRecorder()
 		access.Policy{ClusterID: "test", Role: certs.RoleOperator}.Protect(http.NotFoundHandler()).ServeHTTP(recorder, request)
+		if recorder.Code != http.StatusForbidden {
+			t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
+		}
+	})
+}
+
+// The proxy sets no forwarding header, which is the default of [httputil.ReverseProxy.Rewrite].
+func TestRemoteCallerBehindALocalProxyIsRefused(t *testing.T) {
+	knownissue.ExpectFailure(t, "the status is 404, expected 403", func(t *testing.T) {
+		server := httptest.NewServer(workerPolicy.Protect(http.NotFoundHandler()))
+		defer server.Close()
+		target := &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
+		proxy := &httputil.ReverseProxy{
+			Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(target) },
+			Transport: server.Client().Transport,
+		}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+		request.RemoteAddr = remoteAddress
+		recorder := httptest.NewRecorder()
+		proxy.ServeHTTP(recorder, request)
 		if recorder.Code != http.StatusForbidden {
 			t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
 		}

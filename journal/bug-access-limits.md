@@ -6,4 +6,4 @@ The [manual](../docs/security.md) admits them. No fix has been tried.
 |---|---|---|
 | A certificate from before roles is an operator's | Those of operators and workers [are indistinguishable](client-authorization.md) | `TestCertificateWithoutARoleHasNoOperatorRights` |
 | Unfinished handshakes delay peers | A connection that has sent one byte keeps its slot until the handshake's timeout | `TestUnfinishedHandshakesDelayNoPeerForLong` |
-| The callers of a proxy on loopback are local | Their requests can equal a local caller's | None: `TestProtect` requires that the same request is accepted |
+| The callers of a proxy on loopback are local | Their requests can equal a local caller's | `TestRemoteCallerBehindALocalProxyIsRefused` |
