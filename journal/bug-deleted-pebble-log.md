@@ -8,5 +8,5 @@
   missing, it flushes the memtables, which also saves the earlier batches of that log. Ending the process would lose those.
   A missing manifest fails the database.
 - **Cost.** A few calls of `Stat` for each sync.
-- **Limit.** A [deleted table](bug-deleted-pebble-table.md) is found only by a read or a start, as is a log that is deleted after the last sync before a crash.
+- **Limit.** A log that is deleted after the last sync before a crash is found only by a start. A [deleted table](bug-deleted-pebble-table.md) has its own repair.
 - **Tests.** `TestSyncedStateSurvivesTheDeletionOfLogFiles`, `TestSyncStateFailsAfterTheDeletionOfTheManifest`.

@@ -1,9 +1,16 @@
-# `pebblestore` syncs without a deleted table (open)
+# `pebblestore` synced without a deleted table
 
-- **Found by** the model that fixed [the deleted log](bug-deleted-pebble-log.md), and confirmed by the test.
-- **Symptom.** A table is deleted while the database runs. `SyncState` still reports index 4 as durable, and after a restart the group is empty.
-  The host may have compacted its log by then, so it needs another replica's snapshot.
-- **Cause.** A sync checks only the logs and the manifests.
-- **Not tried.** Checking every table makes each sync cost one `Stat` for each table. It would also save no data: unlike a log's, a table's content
-  is in no memtable, and ending the process closes its last descriptor. It would only start the repair earlier.
-- **Expected to fail.** `TestSyncStateDetectsTheDeletionOfATable`.
+- **Found by** the model that fixed [the deleted log](bug-deleted-pebble-log.md).
+- **Symptom.** `*.sst` was deleted in the databases of three running hosts, which kept committing. After a clean restart, none served the group.
+- **Cause.** A sync checked only the logs and the manifests, and the end of the process closed the last descriptor of each table.
+- **Rejected on paper.** Only failing the sync saves no data, since the exit closes those descriptors. Hard links would double the size of
+  a copy of the directory, and leak after a rollback to an earlier release.
+- **Fix.** The database holds a descriptor of each table until Pebble removes it, and copies a missing table back from it. It checks at each sync,
+  in `Close`, when Pebble opens or finishes a table, and once a second. Pebble's removal first takes the table out of the set, under the table's
+  lock, so a compaction cannot look like a deletion. In the original case, all hosts now keep all 2,000 keys.
+- **First attempt.** It had no timer. Real hosts with few writes made no checkpoint, so their tables stayed missing.
+- **Cost.** One more descriptor for each table, up to an eighth of the limit; one goroutine; a listing of the directory each second and after
+  each change of it; one `Stat` for each sync.
+- **Limit.** A kill within a second of the deletion is like a deletion on a stopped host. If a table has no descriptor, or its copy does not fit,
+  the sync fails. In these cases the next start quarantines the database, and the other replicas restore it.
+- **Tests.** `TestSyncStateDetectsTheDeletionOfATable`, and `table_files_test.go`, which also syncs beside compactions.

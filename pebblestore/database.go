@@ -51,6 +51,7 @@ type Database struct {
 	chains    chains
 
 	appendedFiles appendedFiles
+	tableFiles    tableFiles
 
 	isOpen      atomic.Bool
 	failureOnce sync.Once
@@ -78,6 +79,7 @@ func Open(directory string, options Options) (*Database, error) {
 		settings.CacheSize = unflushedBytes + int64(settings.MemTableSize) + cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	}
 	if err := d.openPebble(directory, settings); err != nil {
+		d.tableFiles.stopTracking()
 		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, err)
 	}
 	d.isOpen.Store(true)
@@ -97,11 +99,17 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
 	settings.FS = failureFS{FS: d.reserve.directory.fs, database: d}
 	d.directory = directory{fs: settings.FS, path: path}
+	d.tableFiles.directory = d.directory
 	found, err := d.directory.verifyOrQuarantine(settings)
 	if err != nil {
 		return err
 	}
 	d.chains.serials = found.serials
+	if !settings.ReadOnly {
+		if err := d.tableFiles.startTracking(); err != nil {
+			return err
+		}
+	}
 	if d.pebble, err = pebble.Open(path, settings); err != nil || settings.ReadOnly {
 		return err
 	}
@@ -120,7 +128,8 @@ func (d *Database) Close() error {
 	if failure := d.failure.Load(); failure != nil {
 		return *failure // Pebble's Close would wait for the lock that the failed write has kept
 	}
-	return errors.Join(d.checkAppendedFiles(), d.pebble.Close())
+	defer d.tableFiles.stopTracking()
+	return errors.Join(d.tableFiles.repairTables(), d.checkAppendedFiles(), d.pebble.Close())
 }
 
 // GetMetrics returns Pebble's metrics.
@@ -149,7 +158,7 @@ func (d *Database) syncLog() error {
 		if err := d.pebble.LogData(nil, pebble.Sync); err != nil {
 			return err
 		}
-		return d.checkAppendedFiles()
+		return errors.Join(d.tableFiles.repairTablesIfChanged(), d.checkAppendedFiles())
 	})
 }
 

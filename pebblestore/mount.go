@@ -61,10 +61,15 @@ func (m mountFS) openChecked(open func() (pebblevfs.File, error)) (pebblevfs.Fil
 
 func (m mountFS) createChecked(name string, create func() (pebblevfs.File, error)) (pebblevfs.File, error) {
 	file, err := m.openChecked(create)
-	if err == nil {
-		m.database.appendedFiles.addPath(name)
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	if tables := &m.database.tableFiles; isTableFile(name) {
+		tables.addTable(name, false)
+		return tableWriter{File: file, tables: tables, path: name}, nil
+	}
+	m.database.appendedFiles.addPath(name)
+	return file, nil
 }
 
 // Create implements pebblevfs.FS.
@@ -80,18 +85,25 @@ func (m mountFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWrit
 
 // Open implements pebblevfs.FS.
 func (m mountFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
-	return m.openChecked(func() (pebblevfs.File, error) { return m.FS.Open(name, options...) })
+	return m.openChecked(func() (pebblevfs.File, error) {
+		if err := m.database.tableFiles.repairTable(name); err != nil {
+			return nil, err
+		}
+		return m.FS.Open(name, options...)
+	})
 }
 
 // Remove implements pebblevfs.FS.
 func (m mountFS) Remove(name string) error {
 	m.database.appendedFiles.paths.Delete(name)
+	m.database.tableFiles.releaseTable(name)
 	return m.runChecked(func() error { return m.FS.Remove(name) })
 }
 
 // Rename implements pebblevfs.FS.
 func (m mountFS) Rename(oldName, name string) error {
 	m.database.appendedFiles.paths.Delete(oldName) // pebble.ArchiveCleaner moves obsolete files
+	m.database.tableFiles.releaseTable(oldName)
 	return m.runChecked(func() error { return m.FS.Rename(oldName, name) })
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -64,15 +63,15 @@ func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
 }
 
 func TestSyncStateDetectsTheDeletionOfATable(t *testing.T) {
-	knownissue.ExpectFailure(t, "the applied index is 0 after a restart, expected 4", func(t *testing.T) {
-		memory := pebblevfs.NewCrashableMem()
-		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
-		database, _, err := openWithFailures(memory, "database")
-		require.NoError(t, err)
+	memory := pebblevfs.NewCrashableMem()
+	runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
-		appendValues(t, store, 1, 10) // opens the table, so that no background read misses it
-		removeDatabaseFiles(t, memory, ".sst")
-		if index, err := store.SyncState(); err == nil {
+		for range 2 { // the copy is deleted too
+			appendValues(t, store, 1, 10) // opens the table, so that no background read misses it
+			removeDatabaseFiles(t, memory, ".sst")
+			index, err := store.SyncState()
+			require.NoError(t, err)
 			expectStoredIndex(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}), index)
 		}
 	})

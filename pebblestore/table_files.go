@@ -1,0 +1,227 @@
+package pebblestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// descriptorLimitDivisor gives the tables of a database an eighth of the process's descriptors.
+	descriptorLimitDivisor = 8
+	// maxListingAge is the interval of the checks without a sync. It also bounds the reuse of a listing, since two changes
+	// of a directory can have one modification time.
+	maxListingAge = time.Second
+)
+
+// tableFiles keeps a descriptor of each table until Pebble removes it. If another program deletes a table, that
+// descriptor has the only copy of its content, from which the file is written again.
+type tableFiles struct {
+	directory directory
+	// tables maps a path to its *tableFile.
+	tables sync.Map
+	// spareDescriptorCount is the number of further tables that may be kept open.
+	spareDescriptorCount atomic.Int64
+	lastListing          atomic.Pointer[directoryListing]
+
+	// stopWatcher is nil until watchTables has started.
+	stopWatcher context.CancelFunc
+	watcher     sync.WaitGroup
+}
+
+type tableFile struct {
+	// semaphore guards the other fields, and is held during I/O, like that of reserve.
+	semaphore chan struct{}
+	// descriptor is nil if none was available.
+	descriptor pebblevfs.File
+	// isComplete is set from the end of Pebble's writes until it removes the table.
+	isComplete bool
+}
+
+// directoryListing describes a listing after which no table was missing.
+type directoryListing struct{ startedAt, modifiedAt time.Time }
+
+// isTableFile includes the files of Pebble's optional value separation.
+func isTableFile(path string) bool {
+	return strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")
+}
+
+// startTracking must precede Pebble's first write, and be followed by stopTracking.
+func (t *tableFiles) startTracking() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read the descriptor limit: %w", err)
+	}
+	d := t.directory
+	t.spareDescriptorCount.Store(int64(limit.Cur / descriptorLimitDivisor))
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if isTableFile(name) {
+			t.addTable(d.joinPath(name), true)
+		}
+	}
+	var ctx context.Context
+	ctx, t.stopWatcher = context.WithCancel(context.Background())
+	t.watcher.Go(func() { t.watchTables(ctx) })
+	return err
+}
+
+// watchTables repairs the tables of a database that rarely syncs. After an error, the next sync repairs them or fails.
+func (t *tableFiles) watchTables(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(maxListingAge):
+		}
+		if err := t.repairTablesIfChanged(); err != nil {
+			slog.Error("repairing the tables of the database failed", "directory", t.directory.path, "error", err)
+			return
+		}
+	}
+}
+
+func (t *tableFiles) addTable(path string, isComplete bool) {
+	table := &tableFile{semaphore: make(chan struct{}, 1), isComplete: isComplete}
+	if t.spareDescriptorCount.Add(-1) >= 0 {
+		if file, err := t.directory.fs.Open(path); err == nil {
+			table.descriptor = file
+		}
+	}
+	if table.descriptor == nil {
+		t.spareDescriptorCount.Add(1)
+	}
+	t.tables.Store(path, table)
+}
+
+// accessTable calls access with the semaphore of the table at path, if there is one.
+func (t *tableFiles) accessTable(path string, access func(*tableFile)) {
+	value, _ := t.tables.Load(path)
+	if table, isKnown := value.(*tableFile); isKnown {
+		table.semaphore <- struct{}{}
+		defer func() { <-table.semaphore }()
+		access(table)
+	}
+}
+
+// releaseTable must precede Pebble's own removal of path. It waits for a repair in progress.
+func (t *tableFiles) releaseTable(path string) {
+	t.accessTable(path, func(table *tableFile) {
+		if table.descriptor != nil {
+			_ = table.descriptor.Close() // it is read-only
+			t.spareDescriptorCount.Add(1)
+		}
+		table.descriptor, table.isComplete = nil, false
+		t.tables.Delete(path)
+	})
+}
+
+func (t *tableFiles) stopTracking() {
+	if t.stopWatcher != nil {
+		t.stopWatcher()
+		t.watcher.Wait()
+	}
+	for key := range t.tables.Range {
+		path, _ := key.(string)
+		t.releaseTable(path)
+	}
+}
+
+// repairTablesIfChanged skips the listing of an unchanged directory, since each of thousands of groups may sync.
+func (t *tableFiles) repairTablesIfChanged() error {
+	info, err := t.directory.fs.Stat(t.directory.path)
+	if err != nil {
+		return err
+	}
+	last, next := t.lastListing.Load(), directoryListing{startedAt: time.Now(), modifiedAt: info.ModTime()}
+	if last != nil && last.modifiedAt.Equal(next.modifiedAt) && next.startedAt.Sub(last.startedAt) < maxListingAge {
+		return nil
+	}
+	if err = t.repairTables(); err == nil && !next.modifiedAt.IsZero() { // a directory in memory has no modification time
+		t.lastListing.Store(&next)
+	}
+	return err
+}
+
+func (t *tableFiles) repairTables() error {
+	names, err := t.directory.fs.List(t.directory.path)
+	if err != nil {
+		names = nil // repairTable checks each table, for which it needs no descriptor
+	}
+	isListed := make(map[string]bool, len(names))
+	for _, name := range names {
+		isListed[name] = true
+	}
+	var repairErr error
+	for key := range t.tables.Range {
+		if path, _ := key.(string); !isListed[t.directory.fs.PathBase(path)] {
+			repairErr = errors.Join(repairErr, t.repairTable(path))
+		}
+	}
+	return repairErr
+}
+
+// repairTable writes the table at path again if it is complete, and another program has deleted it.
+func (t *tableFiles) repairTable(path string) (err error) {
+	t.accessTable(path, func(table *tableFile) {
+		if !table.isComplete {
+			return
+		}
+		if _, err = t.directory.fs.Stat(path); errors.Is(err, fs.ErrNotExist) && table.descriptor != nil {
+			slog.Warn("a table of the database has been deleted, so it is being written again", "path", path)
+			err = t.copyTable(table.descriptor, path)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("the table %q is missing, and cannot be written again: %w", path, err)
+	}
+	return nil
+}
+
+func (t *tableFiles) copyTable(source pebblevfs.File, path string) error {
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	d, name := t.directory, t.directory.fs.PathBase(path)
+	temporaryName := name + ".copy"
+	file, err := d.fs.Create(d.joinPath(temporaryName), pebblevfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, io.NewSectionReader(source, 0, info.Size()), info.Size())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, d.fs.Remove(d.joinPath(temporaryName)))
+	}
+	return d.renameEntry(temporaryName, name)
+}
+
+// tableWriter is a table that Pebble is writing.
+type tableWriter struct {
+	pebblevfs.File
+	tables *tableFiles
+	path   string
+}
+
+// Close implements io.Closer. Pebble deletes the table's inputs afterwards, so the table must exist.
+func (w tableWriter) Close() error {
+	if err := w.File.Close(); err != nil {
+		return err
+	}
+	w.tables.accessTable(w.path, func(table *tableFile) { table.isComplete = true })
+	err := w.tables.repairTable(w.path)
+	if err != nil {
+		w.tables.releaseTable(w.path) // Pebble repeats the flush or the compaction
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package pebblestore_test
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
+)
+
+func TestCloseRepairsTheDeletedTablesOfEarlierRuns(t *testing.T) {
+	memory := writeSessions(t)
+	var index uint64
+	runSession(t, memory, func(database *pebblestore.Database) {
+		index = checkPrefix(t, database, 1)
+		removeDatabaseFiles(t, memory, ".sst")
+	})
+	expectStoredIndex(t, memory, index)
+}
+
+func TestIdleDatabaseRepairsADeletedTable(t *testing.T) {
+	memory := writeSessions(t)
+	runSession(t, memory, func(database *pebblestore.Database) {
+		index := checkPrefix(t, database, 1)
+		path := listPaths(t, memory, "database", ".sst")[0]
+		require.NoError(t, memory.Remove(path))
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+			if _, err := memory.Stat(path); err == nil {
+				break
+			} else if time.Now().After(deadline) {
+				t.Fatalf("the table has not been repaired: %v", err)
+			}
+		}
+		expectStoredIndex(t, cloneAllData(memory), index)
+	})
+}
+
+// flushLog relies on the flush that follows the deletion of a log.
+func flushLog(t *testing.T, memory pebblevfs.FS, database *pebblestore.Database) {
+	removeDatabaseFiles(t, memory, ".log")
+	_, err := database.NewStore(9).SyncState()
+	require.NoError(t, err)
+}
+
+func TestReadRepairsADeletedTable(t *testing.T) {
+	memory := pebblevfs.NewMem()
+	runSession(t, memory, func(database *pebblestore.Database) {
+		appendValues(t, database.NewStore(1), 1, 10)
+		flushLog(t, memory, database)
+		removeDatabaseFiles(t, memory, ".sst")
+		if index := checkPrefix(t, database, 1); index != 1 {
+			t.Errorf("the applied index is %d, expected 1", index)
+		}
+	})
+}
+
+func TestTableThatIsDeletedDuringItsFlushIsRepaired(t *testing.T) {
+	const commandCount = 20
+	memory := pebblevfs.NewCrashableMem()
+	var deletionCount atomic.Int32
+	volume := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") && memory.Remove(operation.Path) == nil {
+			deletionCount.Add(1)
+		}
+		return nil
+	}))
+	runSession(t, volume, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), commandCount, 4<<10) })
+	runSession(t, volume, func(*pebblestore.Database) { expectStoredIndex(t, cloneAllData(memory), commandCount) })
+	if deletionCount.Load() == 0 {
+		t.Error("no table was deleted")
+	}
+}
+
+func TestSyncStateFailsIfADeletedTableHasNoDescriptor(t *testing.T) {
+	memory := pebblevfs.NewMem()
+	var hasFailed atomic.Bool
+	database, failures, err := openWithFailures(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") && !hasFailed.Swap(true) {
+			return syscall.EMFILE
+		}
+		return nil
+	})), "database")
+	require.NoError(t, err)
+	store := database.NewStore(1)
+	appendValues(t, store, 1, 10)
+	flushLog(t, memory, database)
+	checkPrefix(t, database, 1) // opens the table, so that no background read misses it
+	removeDatabaseFiles(t, memory, ".sst")
+	if _, err := store.SyncState(); !errors.Is(err, fs.ErrNotExist) || len(failures) != 1 {
+		t.Errorf("SyncState returned %v after %d calls of OnFailure, expected ErrNotExist after 1", err, len(failures))
+	}
+}
+
+// tableCountingFS counts the open descriptors of tables, and the repairs.
+type tableCountingFS struct {
+	pebblevfs.FS
+	descriptorCount, repairCount atomic.Int64
+}
+
+type countedFile struct {
+	pebblevfs.File
+	descriptorCount *atomic.Int64
+}
+
+func (f countedFile) Close() error {
+	f.descriptorCount.Add(-1)
+	return f.File.Close()
+}
+
+func (c *tableCountingFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	c.descriptorCount.Add(1)
+	return countedFile{File: file, descriptorCount: &c.descriptorCount}, nil
+}
+
+func (c *tableCountingFS) Rename(oldName, name string) error {
+	if strings.HasSuffix(oldName, ".copy") {
+		c.repairCount.Add(1)
+	}
+	return c.FS.Rename(oldName, name)
+}
+
+func TestCompactedTablesDoNotCountAsDeleted(t *testing.T) {
+	const syncerCount, compactionCount = 3, 20
+	for name, cleaner := range map[string]pebble.Cleaner{"deleted": pebble.DeleteCleaner{}, "archived": pebble.ArchiveCleaner{}} {
+		t.Run(name, func(t *testing.T) {
+			volume := &tableCountingFS{FS: pebblevfs.Default}
+			database, err := pebblestore.Open(t.TempDir(), pebblestore.Options{
+				Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
+				Configure: func(options *pebble.Options) {
+					options.FS, options.Cleaner, options.MemTableSize, options.L0CompactionThreshold = volume, cleaner, 64<<10, 1
+				},
+			})
+			require.NoError(t, err)
+			var isStopped atomic.Bool
+			results := make(chan error, syncerCount)
+			for offset := range termraft.GroupID(syncerCount) {
+				go func() {
+					var err error
+					for store := database.NewStore(2 + offset); err == nil && !isStopped.Load(); {
+						_, err = store.SyncState()
+					}
+					results <- err
+				}()
+			}
+			for store := database.NewStore(1); database.GetMetrics().Compact.Count < compactionCount; {
+				appendValues(t, store, 4, 4<<10)
+			}
+			isStopped.Store(true)
+			for range syncerCount {
+				require.NoError(t, <-results)
+			}
+			checkPrefix(t, database, 1)
+			require.NoError(t, database.Close())
+			if repairCount, descriptorCount := volume.repairCount.Load(), volume.descriptorCount.Load(); repairCount != 0 || descriptorCount != 0 {
+				t.Errorf("%d tables were repaired, and %d descriptors are open after Close, expected none", repairCount, descriptorCount)
+			}
+		})
+	}
+}
