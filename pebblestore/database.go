@@ -97,7 +97,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		return err
 	}
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
-	settings.FS = failureFS{FS: d.reserve.directory.fs, database: d}
+	settings.FS = failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}
 	d.directory = directory{fs: settings.FS, path: path}
 	d.tableFiles.directory = d.directory
 	found, err := d.directory.verifyOrQuarantine(settings)

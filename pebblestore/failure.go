@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -23,7 +25,17 @@ const (
 // All writes but those of a compaction may use the reserve.
 type failureFS struct {
 	pebblevfs.FS
-	database *Database
+	database      *Database
+	readerOptions *sstable.ReaderOptions
+}
+
+// Open implements pebblevfs.FS.
+func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return tableReader{File: file, path: name, options: fs.readerOptions}, nil
 }
 
 // Create implements pebblevfs.FS.
