@@ -1,12 +1,15 @@
 package termraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -42,6 +45,37 @@ func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) erro
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
 }
 
+func init() {
+	host.ReplaceWithoutVoterLoss = func(ctx context.Context, publicGroup any, old, replacement wire.HostID) error {
+		return publicGroup.(*Group).replaceWithoutVoterLoss(ctx, HostID(old), HostID(replacement))
+	}
+}
+
+// replaceWithoutVoterLoss makes the change conditional on the membership that it has checked, and repeats the check if the
+// leader has another one.
+func (g *Group) replaceWithoutVoterLoss(ctx context.Context, old, replacement HostID) error {
+	for {
+		checked := g.handle.GetView().Membership
+		// Outgoing does not count: both hosts vote during the last step of this replacement, which the caller may be repeating.
+		isVoter := func(id HostID) bool {
+			return slices.ContainsFunc(checked.Voters, func(voter wire.Member) bool { return HostID(voter.Host) == id })
+		}
+		if isVoter(old) && isVoter(replacement) {
+			return host.ErrVoterLoss
+		}
+		err := fmt.Errorf("%w: host %d does not know the members of group %d", ErrInvalidChange, g.host.ID(), g.ID())
+		if index := checked.Position.Index; index != 0 {
+			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeAdd, 0, index, replacement, old))
+		}
+		if !errors.Is(err, ErrInvalidChange) {
+			return err
+		}
+		if barrierErr := g.ReadBarrier(ctx); barrierErr != nil || g.handle.GetView().Membership.Position == checked.Position {
+			return cmp.Or(barrierErr, err)
+		}
+	}
+}
+
 // AddMember is [Group.AddMember], fenced by the term.
 func (t *Term) AddMember(ctx context.Context, id HostID) error {
 	return t.changeMembership(ctx, wire.ChangeAdd, id)
@@ -69,15 +103,20 @@ func (t *Term) changeMembership(ctx context.Context, kind wire.ChangeKind, hosts
 // newChange returns the proposal of a change. hosts holds its Host and then its Replaces, as far as kind uses them.
 // fence is zero or the only term in which the change may be appended.
 func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint64, hosts ...HostID) *request.Request {
+	return g.newConditionalChange(ctx, kind, fence, 0, hosts...)
+}
+
+// newConditionalChange is newChange with a wire.MembershipChange.BaseIndex.
+func (g *Group) newConditionalChange(ctx context.Context, kind wire.ChangeKind, fence, baseIndex uint64, hosts ...HostID) *request.Request {
 	var ids [2]wire.HostID
 	var err error
-	for i, host := range hosts {
-		ids[i] = wire.HostID(host)
-		if host == 0 {
+	for i, id := range hosts {
+		ids[i] = wire.HostID(id)
+		if id == 0 {
 			err = fmt.Errorf("%w: host id is 0", ErrInvalidChange)
 		}
 	}
-	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1]}
+	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1], BaseIndex: baseIndex}
 	call := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
 	needsAddress := kind == wire.ChangeAdd || kind == wire.ChangeAddNonVoter
 	if err == nil && needsAddress && !g.host.findAddress(ctx, hosts[0]) {

@@ -286,7 +286,7 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 	case ActionRemoveMember:
 		err = t.group.RemoveMember(ctx, c.host)
 	case ActionReplaceMember:
-		err = t.group.ReplaceMember(ctx, c.host, c.replacement)
+		err = c.replaceMember(ctx, t.group)
 	case ActionSnapshot:
 		_, err = t.group.Snapshot(ctx)
 		return err

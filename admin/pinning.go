@@ -62,14 +62,7 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 	if !c.defersPins {
 		return h.changeGroup(ctx, c, t)
 	}
-	status := t.group.Status()
-	member, _ := diagnosis.FindMember(&status, c.host)
-	replacement, _ := diagnosis.FindMember(&status, c.replacement)
-	// Both hosts also vote during the last step of this replacement, which the caller may be repeating.
-	if c.action == ActionReplaceMember && member.Voter && replacement.Voter && !status.ChangingMembers {
-		return fmt.Errorf("%w: hosts %d and %d are both voters, so the group would lose a voter; "+
-			"if that is intended, run `termraft members remove %[2]d`", errRefused, c.host, c.replacement)
-	}
+	member, _ := diagnosis.FindMember(new(t.group.Status()), c.host)
 	err := h.changeGroup(ctx, c, t)
 	if member.Voter == (c.action == ActionAddMember) || err != nil && !isChangePending(err) {
 		return err
@@ -79,6 +72,19 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 	var pinErr error
 	if t.isPinDeferred, pinErr = host.DeferPin(ctx, h.host, wire.GroupID(t.id)); err == nil && pinErr != nil {
 		return fmt.Errorf("%w: the change is committed, but the cluster may undo it: %w", termraft.ErrOutcomeUnknown, pinErr)
+	}
+	return err
+}
+
+// replaceMember makes the check of checkReplacement on the group's own membership, if the catalog has not answered.
+func (c *change) replaceMember(ctx context.Context, group *termraft.Group) error {
+	if !c.defersPins {
+		return group.ReplaceMember(ctx, c.host, c.replacement)
+	}
+	err := host.ReplaceWithoutVoterLoss(ctx, group, wire.HostID(c.host), wire.HostID(c.replacement))
+	if errors.Is(err, host.ErrVoterLoss) {
+		return fmt.Errorf("%w: hosts %d and %d are both voters, so %w; if that is intended, run `termraft members remove %[2]d`",
+			errRefused, c.host, c.replacement, err)
 	}
 	return err
 }
