@@ -1,4 +1,4 @@
-# A late message undoes the notice of a removal (open)
+# A late message undid the notice of a removal
 
 Found by the simulator: `TestRemovalDecidesEveryCallPromptly/follower` fails in seed 4 with `rand.NewPCG(seed, 14)` at ba61a2b. A removed
 follower's call ended after 1.03 ET instead of at once. Its result was right.
@@ -6,8 +6,11 @@ follower's call ended after 1.03 ET instead of at once. Its result was right.
 **Cause.** The replica was marked as removed, and followed the leader again 70 µs later. The leader had sent nothing after the notice,
 so an earlier message on another lane cleared the mark. The replica learned of its removal again from its own query, after 1 ET.
 
-**Why it is open.** No fix has been tried. The same message must clear the mark when the same leader adds the host again, and
-`MayHaveRejoined`, which guards the deletion of a replica, relies on the mark being cleared before any append. A fix must therefore drop
-the messages that were sent before the notice, which may come from another host than the leader.
+**Fix.** The replica records the frame sequence of its leader's notice, which orders frames across lanes. While it is removed, it drops that
+leader's messages up to that sequence, like lost ones. A later message still clears the mark before any append, which `MayHaveRejoined` needs.
+The record ends with the term, so it never meets the sequences of a restarted leader.
 
-**Test.** `TestLateAppendDoesNotUndoTheNoticeOfARemoval`, expected to fail.
+**Cost.** If the leader adds the host again in the step that sends the notice, its first append is dropped. Another host's answer to a query
+is not ordered with the leader's messages. It is sent only to a replica that has lost its leader, and the leader's own notice follows those messages.
+
+**Test.** `TestLateAppendDoesNotUndoTheNoticeOfARemoval`, which also adds the host again.

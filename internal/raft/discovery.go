@@ -128,7 +128,10 @@ func (r *Replica) HandleMemberQuery(from *Link, envelope *wire.Envelope) {
 	SendTo(r, from, envelope.From, wire.LaneControl, response)
 }
 
-func (r *Replica) handleMemberQueryResponse(from *Link, m wire.MemberQueryResponse) {
+func (r *Replica) handleMemberQueryResponse(from *Link, sender wire.ReplicaID, m wire.MemberQueryResponse) {
+	if f := &r.following; m.RemovedAt.Index != 0 && sender == f.leaderID {
+		f.removalSequence = max(f.removalSequence, r.environment.FrameSequence)
+	}
 	if r.log.last > 0 {
 		r.handleRemoval(m.RemovedAt)
 		return

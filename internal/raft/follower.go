@@ -13,7 +13,9 @@ type following struct {
 	leaderHost    wire.HostID // of leaderID; unlike leader, it outlasts a suspicion
 	contactAt     time.Duration
 	frameSequence uint64 // of the latest frame in which the leader asserted this leadership
-	epoch         uint64 // of the latest Append, which a record does not repeat
+	// removalSequence is that of the latest frame in which the replica with leaderID has told this one of its removal, or zero.
+	removalSequence uint64
+	epoch           uint64 // of the latest Append, which a record does not repeat
 
 	// verified is the last index known to match the leader's log, and acknowledged the last one reported as durable.
 	verified, acknowledged uint64
@@ -50,6 +52,9 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 	f := &r.following
 	e := r.environment
 	if f.leader != from || f.leaderID != envelope.From {
+		if r.state.Removed && f.leaderID == envelope.From && f.removalSequence != 0 && e.FrameSequence <= f.removalSequence {
+			return false // the notice has overtaken this message
+		}
 		if !r.assertSoleLeader(from, envelope) {
 			return false
 		}

@@ -41,7 +41,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 		return
 	case wire.KindMemberQueryResponse:
 		wire.Dispatch(body, wire.DecodeMemberQueryResponse, func(m wire.MemberQueryResponse) {
-			r.handleMemberQueryResponse(from, m)
+			r.handleMemberQueryResponse(from, envelope.From, m)
 		})
 		return
 	case wire.KindIdentity:

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -62,18 +61,15 @@ func TestRemovalReleasesAHostThatNeverCatchesUp(t *testing.T) {
 }
 
 func TestLateAppendDoesNotUndoTheNoticeOfARemoval(t *testing.T) {
-	if *scriptSeedLimit == 0 || *scriptSeedLimit != maxScriptSeeds {
-		t.Skip("the child process uses the default of -script-seeds, which is 0 with the race detector")
-	}
-	const failureText = "the late append has cleared the removal"
-	knownissue.ExpectFailure(t, failureText, func(t *testing.T) {
-		runScript(t, getScriptSettings(5), 1, func(s *script) {
-			appends := s.holdFrames(func(m message) bool { return m.Group == s.group.id && m.receiver == 2 && m.Kind == wire.KindAppend })
-			s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 2))
-			s.waitUntil(electionTimeout/4, "the notice of the removal", s.getRaft(2).IsRemoved)
-			s.deliverFrames(appends.stop().frames[0])
-			s.runFor(electionTimeout / 4)
-			s.require(s.getRaft(2).IsRemoved(), "%s on host 2", failureText)
-		})
+	runScript(t, getScriptSettings(5), 1, func(s *script) {
+		appends := s.holdFrames(func(m message) bool { return m.Group == s.group.id && m.receiver == 2 && m.Kind == wire.KindAppend })
+		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 2))
+		s.waitUntil(electionTimeout/4, "the notice of the removal", s.getRaft(2).IsRemoved)
+		s.deliverFrames(appends.stop().frames[0])
+		s.runFor(electionTimeout / 4)
+		s.require(s.getRaft(2).IsRemoved(), "the late append has cleared the removal on host 2")
+
+		s.waitForSuccess(s.changeMember(1, wire.ChangeAdd, 2))
+		s.waitUntil(electionTimeout/4, "the same leader has added host 2 again", func() bool { return !s.getRaft(2).IsRemoved() })
 	})
 }
