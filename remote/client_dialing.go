@@ -52,6 +52,13 @@ func (c *Client) isDialDue(target *endpoint, now time.Time) bool {
 		now.Sub(target.nextContactAt) >= scaleBackoff(target.dialBackoff, c.inFlightCount)
 }
 
+// isReconnecting reports whether target has lost at most one connection since its last success, and the next one has
+// neither failed nor had an election timeout to answer.
+func (c *Client) isReconnecting(target *endpoint, now time.Time) bool {
+	return target.address != "" && target.dialErr == nil && target.failureCount <= 1 &&
+		(target.connection == nil || now.Sub(target.connection.openedAt) < c.config.ElectionTimeout)
+}
+
 // delayNextDial follows the end of target's connection. The first delay is one check.
 func (c *Client) delayNextDial(target *endpoint, now time.Time) {
 	interval := c.getMonitorInterval()

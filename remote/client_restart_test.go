@@ -148,3 +148,43 @@ func TestRestartingHostDoesNotMakeAGroupSeemMissing(t *testing.T) {
 		}
 	})
 }
+
+// Only host 3 holds the value. It resets its connection once, while an Unknown outcome makes another call wait.
+func TestCallThatBlocksOthersGetsItsValueAfterAConnectionReset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		restartAt := time.Now().Add(time.Second)
+		var hasReset atomic.Bool
+		restartedHost := acceptSessions(func(conn net.Conn, reply wireReply) {
+			switch sinceRestart := time.Since(restartAt); {
+			case sinceRestart < 0:
+				commitRequest(conn, reply)
+			case sinceRestart >= time.Millisecond:
+				failRequest(termraft.Committed, termraft.ErrValueUnavailable)(conn, reply)
+			}
+		})
+		survivingHost := acceptSessions(func(conn net.Conn, reply wireReply) {
+			if time.Now().After(restartAt) && !hasReset.Swap(true) {
+				_ = conn.Close()
+			} else {
+				commitRequest(conn, reply)
+			}
+		})
+		client, _, _ := newMockClient(t, ClientConfig{}, restartedHost, restartedHost, delayHost(5*time.Millisecond, survivingHost))
+		proposeConcurrently(t, client, 1)
+		time.Sleep(time.Until(restartAt))
+
+		responses := make(chan Response, 1)
+		time.AfterFunc(time.Millisecond, func() {
+			client.Send(Request{Group: testGroup}, func(response Response) { responses <- response })
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
+		defer cancel()
+		if response := client.Do(ctx, Request{Group: testGroup}); response.Outcome != termraft.Unknown {
+			t.Fatalf("%+v, expected the outcome Unknown", response)
+		}
+		client.Send(Request{Group: testGroup}, func(Response) {})
+		if response := <-responses; response.Err != nil || !hasReset.Load() {
+			t.Errorf("the error is %v and hasReset is %t, expected the value of host 3 after a reset", response.Err, hasReset.Load())
+		}
+	})
+}

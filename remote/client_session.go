@@ -228,8 +228,8 @@ func (c *Client) handleRegistration(route *route, window int, obsolete *session,
 }
 
 // handleMissingValue follows the failure of the latest attempt of call. After ErrValueUnavailable it asks a further
-// replica without a backoff. If none is healthy, it ends a call that blocks new ones by keeping an unresolved session
-// from becoming idle. It reports whether it has replaced the retry.
+// replica without a backoff. If none is healthy or reconnecting, it ends a call that blocks new ones by keeping an
+// unresolved session from becoming idle. It reports whether it has replaced the retry.
 func (c *Client) handleMissingValue(call *call, now time.Time) bool {
 	if call.session == nil || !errors.Is(call.lastErr, termraft.ErrValueUnavailable) {
 		return false
@@ -242,6 +242,11 @@ func (c *Client) handleMissingValue(call *call, now time.Time) bool {
 	blocksNewCalls := call.session.unresolvedCount > 0 && len(call.route.sequencer.waiting) > 0
 	if !blocksNewCalls || call.outstandingCount > 0 || c.findHealthyEndpoint(call, nil) != nil {
 		return false
+	}
+	for _, replica := range call.route.replicas {
+		if !call.lacksValue(replica) && c.isReconnecting(replica, now) {
+			return false
+		}
 	}
 	c.failCall(call, nil)
 	return true
