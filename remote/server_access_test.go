@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -172,6 +173,23 @@ func TestHTTPConnectionInAPrivateFieldHidesNoCertificate(t *testing.T) {
 }
 
 func TestOpenConnectionOfADecommissionedHostIsRefused(t *testing.T) {
+	checkRefusalAfterDecommission(t, exchangeProposal)
+}
+
+// A Client sends opcodeReportProgress before a large request, and ignores its reply.
+func TestRefusalOfADecommissionedHostNamesItsLargeRequest(t *testing.T) {
+	checkRefusalAfterDecommission(t, func(conn net.Conn) error {
+		requests := appendRequest(nil, &wireRequest{id: progressRequestID, opcode: opcodeReportProgress})
+		_, err := conn.Write(appendRequest(requests, &wireRequest{id: 1, group: testGroup, data: make([]byte, chunkBytes+1)}))
+		var reply wireReply
+		for frames := newFrameReader(conn); err == nil && reply.id != 1; {
+			reply, err = frames.readReply()
+		}
+		return cmp.Or(err, reply.Err)
+	})
+}
+
+func checkRefusalAfterDecommission(t *testing.T, exchangeRequest func(net.Conn) error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{
 			HostCount: 4, VoterCount: 3, ConfigureHost: func(config *termraft.Config) { config.ClusterID = socketClusterID },
@@ -191,7 +209,7 @@ func TestOpenConnectionOfADecommissionedHostIsRefused(t *testing.T) {
 		}
 		require.NoError(t, c.GetHost(1).DecommissionHost(t.Context(), 4))
 		time.Sleep(5 * time.Second)
-		if err := exchangeProposal(conns[4]); !errors.Is(err, access.ErrForbidden) {
+		if err := exchangeRequest(conns[4]); !errors.Is(err, access.ErrForbidden) {
 			t.Errorf("the proposal of host 4 has error %v, expected ErrForbidden", err)
 		}
 		if err := exchangeProposal(conns[4]); err == nil || errors.Is(err, access.ErrForbidden) {

@@ -84,7 +84,8 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 		if err != nil {
 			return err
 		}
-		if refusal := c.checkDecommission(); refusal != nil {
+		// A client ignores the refusal of opcodeReportProgress, so the request that follows gets it.
+		if refusal := c.checkDecommission(); refusal != nil && request.opcode != opcodeReportProgress {
 			_, err = c.writeFrames(appendReply(replies, &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, refusal)}))
 			return errors.Join(refusal, err)
 		}
