@@ -105,7 +105,7 @@ func (s *servedHost) newHTTPHandler() http.Handler {
 
 func (s *servedHost) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler: handler, ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute,
+		Handler: limitWriteTime(handler), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: httpChunkTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
 	}
 }
