@@ -97,6 +97,9 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 		planner.recovery.LostGenerations = nil
 	}
 	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
+	if hasChanged {
+		err = catalog.CheckStoredExclusion(&own.Log.Host.State, append(slices.Concat(options.LostHosts, planner.otherSurvivors), own.HostID))
+	}
 	if err != nil {
 		return nil, err
 	}
