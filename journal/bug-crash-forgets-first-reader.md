@@ -4,6 +4,14 @@
 - **Symptom:** A host crashed seconds after a group's first reader, and then compacted the log within the retention.
 - **Cause:** Housekeeping set `HasReaders`, but flushed only replicas with other work. The flag waited for the next write.
 - **Fix:** Setting the flag marks the replica for a flush.
-- **Cost:** One write for a first reader. A crash before the next housekeeping still forgets it.
+- **Cost:** One write for a first reader.
 - **Test:** `TestFirstReaderOfAnIdleGroupSurvivesACrash`, which failed in 20 of 20 runs without the fix.
 - **Failed attempts:** Four versions of the test waited ten election timeouts before the read, and passed without the fix.
+
+## Before the next housekeeping
+
+Only housekeeping noticed a reader, so a crash before that still forgot it. A reader's first lookup now stores and announces it.
+`TestFirstReaderSurvivesACrashBeforeHousekeeping` fails without that.
+
+**Open:** a crash before that write is synced. Making the reader wait for it would block the change stream on a stalled or failed disk, where it
+works now. `TestFirstReaderSurvivesACrashBeforeTheNextSync` is expected to fail.

@@ -31,6 +31,9 @@ type LookUpEntries struct {
 func (event *LookUpEntries) handle(l *Loop) {
 	defer close(event.Done)
 	r := l.findRunning(event.Group)
+	if r != nil && !r.raft.GetHardState().HasReaders {
+		l.trackReaders(r) // a crash before the next housekeeping would forget a first reader
+	}
 	lastNeeded := event.AfterIndex + uint64(min(event.MaxBytes, 1))
 	switch {
 	case r == nil:

@@ -90,8 +90,9 @@ func (l *Loop) markLog(r *replica) {
 	if count := len(s.marks); count > 0 {
 		previousBytes = s.marks[count-1].appendedBytes
 	}
-	if bytes := r.raft.GetAppendedBytes(); bytes > previousBytes+uint64(l.config.Limits.StreamRetentionBytes/spansPerRetention) {
-		s.marks = append(s.marks, logMark{index: r.raft.GetLastIndex(), appendedBytes: bytes})
+	index := max(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1) // the truncation of a later entry lowers the appended bytes
+	if bytes := r.countAppendedBytesUpTo(index); bytes > previousBytes+uint64(l.config.Limits.StreamRetentionBytes/spansPerRetention) {
+		s.marks = append(s.marks, logMark{index: index, appendedBytes: bytes})
 	}
 }
 

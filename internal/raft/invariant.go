@@ -103,7 +103,9 @@ func (r *Replica) truncateLog(last uint64) bool {
 			r.GetLeader(), last+1, r.commit))
 		return false
 	}
+	tailBytes := r.log.tailBytes
 	r.log.truncate(last)
+	r.log.appendedBytes -= uint64(tailBytes - r.log.tailBytes)
 	r.dropTermStarts(last)
 	r.refreshMembership()
 	return true

@@ -31,7 +31,8 @@ type log struct {
 	tailBytes int
 	// reusableIndex is the last entry whose data the state machine no longer refers to.
 	reusableIndex uint64
-	// appendedBytes is the total size of all entries ever appended. It drives snapshots.
+	// appendedBytes is the total size of all entries ever appended, but for those that a leader has overwritten while they
+	// were in memory. It drives snapshots and the retention.
 	appendedBytes uint64
 }
 

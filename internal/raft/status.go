@@ -27,7 +27,8 @@ func (r *Replica) GetBase() wire.Position { return r.log.base }
 // GetLastIndex returns the index of the last entry.
 func (r *Replica) GetLastIndex() uint64 { return r.log.last }
 
-// GetAppendedBytes returns the total size of the recovered entries and of all entries appended since.
+// GetAppendedBytes returns the total size of the recovered entries and of all entries appended since, but for those
+// that a leader has overwritten while they were in memory.
 func (r *Replica) GetAppendedBytes() uint64 { return r.log.appendedBytes }
 
 // GetMembership returns the latest membership in the log. It is empty, never nil, if the log is empty.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestRetainedLogStaysWithinItsLimitAcrossRestarts(t *testing.T) {
@@ -75,16 +76,69 @@ func TestRetentionIgnoresARecoveredLogThatASnapshotHasReplaced(t *testing.T) {
 }
 
 func TestFirstReaderOfAnIdleGroupSurvivesACrash(t *testing.T) {
+	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(_ *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.expectRetentionAfterCrash(c.commitAndGetPosition(), 3*electionTimeout)
+	})
+}
+
+// expectRetentionAfterCrash crashes host 3 when delay has passed since its first reader.
+func (c *fixture) expectRetentionAfterCrash(position termraft.Position, delay time.Duration) {
+	requireNoError(c.t, readFirstCommand(c.t, c.getReplica(3), termraft.Position{}))
+	time.Sleep(delay)
+	c.CrashHost(3)
+	c.RepairDisk(3)
+	c.StartHost(3)
+	c.WaitForReplicas(1)
+	c.compactLog(100)
+	expectRetainedEntry(c.t, readFirstCommand(c.t, c.getReplica(3), position))
+}
+
+func TestFirstReaderSurvivesACrashBeforeHousekeeping(t *testing.T) {
+	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(_ *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.expectRetentionAfterCrash(c.commitAndGetPosition(), 10*time.Millisecond)
+	})
+}
+
+func TestFirstReaderSurvivesACrashBeforeTheNextSync(t *testing.T) {
+	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
+		runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(_ *testing.T, c *fixture) {
+			c.setLeader(1)
+			position := c.commitAndGetPosition()
+			time.Sleep(electionTimeout)
+			c.StallDisk(3)
+			c.expectRetentionAfterCrash(position, 10*time.Millisecond)
+		})
+	})
+}
+
+func TestRetentionDoesNotCountTruncatedEntries(t *testing.T) {
+	checkRetentionAfterTruncation(t, func(*fixture) {})
+}
+
+func TestRetentionDoesNotCountEntriesThatAreTruncatedAfterARestart(t *testing.T) {
+	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
+		checkRetentionAfterTruncation(t, func(c *fixture) { c.RestartHost(1) })
+	})
+}
+
+// checkRetentionAfterTruncation leaves host 1 with an uncommitted entry of 4 MiB, which the next leader overwrites.
+func checkRetentionAfterTruncation(t *testing.T, beforeTruncation func(*fixture)) {
 	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
 		position := c.commitAndGetPosition()
-		requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
-		time.Sleep(3 * electionTimeout)
-		c.CrashHost(3)
-		c.StartHost(3)
-		c.WaitForReplicas(1)
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		c.IsolateHost(1)
+		_, err := c.getReplica(1).Propose(t.Context(), newPayload(4<<20))
+		expectError(t, err, termraft.ErrOutcomeUnknown)
+		time.Sleep(recoveryBound)
+		beforeTruncation(c)
+		c.HealNetwork()
+		time.Sleep(recoveryBound)
+		c.commit(12, 50<<10)
 		c.compactLog(100)
-		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), position))
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
 	})
 }
 

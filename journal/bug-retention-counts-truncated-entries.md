@@ -1,0 +1,10 @@
+# The retention counted truncated entries
+
+- **Found by** a model that read the retention, and confirmed by the test.
+- **Symptom.** A deposed leader lost an uncommitted entry of 4 MiB. With a retention of 1 MiB, it then compacted an entry 600 KiB before the end.
+- **Cause.** A truncation did not lower the count of appended bytes, and marks could name entries that were overwritten later.
+- **Fix.** A truncation subtracts the entries that it drops from memory, and no mark names an uncommitted entry in memory.
+- **Cost.** Those entries no longer count toward the next snapshot either.
+- **Test.** `TestRetentionDoesNotCountTruncatedEntries`.
+- **Open.** The loop does not know the sizes of entries that are only on disk, so those still count. Estimating them could lower the count below
+  that of the last snapshot. `TestRetentionDoesNotCountEntriesThatAreTruncatedAfterARestart` is expected to fail.
