@@ -4,5 +4,9 @@
 - **Symptom:** Four of five restored hosts ran, and one of them lost its disk. The catalog had no majority afterwards, also once all hosts
   ran. The groups kept committing.
 - **Cause:** The catalog had only hosts 1 and 2 as voters, while hosts 3 and 4 waited for the late voter of their group.
-- **Fix:** None was tried. `catalog rebuild` is the runbook for that state.
+- **Failed attempt:** The catalog was founded only once every known host answered. The test passed, but
+  `TestRestoredClusterFillsItsCatalogWithoutInit` and `TestUpgradedClusterFillsItsCatalogWithoutInit` failed: without a catalog, a host that
+  never starts cannot be declared lost.
+- **Why it is open:** Hosts 3 and 4 must not vote until their check for a repeated restore has ended, and no choice among two hosts survives the
+  loss of either. `catalog rebuild` is the runbook for that state.
 - **Test:** `TestCatalogOfARestoreSurvivesALostDiskWhileAHostIsLate` is expected to fail. It passes if host 1 only restarts.
