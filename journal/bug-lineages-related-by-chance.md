@@ -3,14 +3,48 @@
 Found by a model that read the catalog's code. A recovery adds one to a lineage's 16-bit counter, so counters within 64 of each other
 count as one group. A new lineage avoids only the last destroyed one, and is that close to each earlier one in about 1 of 500 cases.
 
-**Fix.** The recovered host stores the exact lineage that it has replaced. If the catalog lists that as destroyed, the host neither
+**First fix.** The recovered host stores the exact lineage that it has replaced. If the catalog lists that as destroyed, the host neither
 reports the recovery nor serves.
 
 **Cost.** That replica stays until `DeleteGroup`, as its status says.
 
 **Test.** `TestRecoveryOfADestroyedGroupDoesNotPassForOneOfARelatedLineage`.
 
-**Open.** The offline plan, and a host that the catalog does not answer, have only the counters. `drawLineage` runs in the catalog's
+**What remained.** The offline plan, and a host that the catalog does not answer, had only the counters. `drawLineage` runs in the catalog's
 `Apply`, so avoiding every destroyed lineage there would make replicas of two releases diverge, unless a new protocol version guards it.
 It also cannot work for ever, since the counters run out after 500 to 1,000 groups with one id. The proposer cannot choose a safe random
-value either: the draw also depends on the command's position. `TestNewLineageIsUnrelatedToEveryDestroyedOne` is expected to fail.
+value either: the draw also depends on the command's position.
+
+## Second fix: the origin
+
+The same comparison deleted a forgotten group's replica once its successor was destroyed, which failed
+`TestDestroyGroupDeletesNoLogOfAForgottenGroupWithTheSameID` in 4 of 1,733 runs. It also omitted that replica from a stale backup, and made
+`restore` accept unrelated groups.
+
+`recover` and `restore` run outside `Apply`, so they may choose any bits. They now keep 20 of the 47 random ones. `HaveSameOrigin` holds for
+1 of 500 million unrelated pairs. The other 27 bits separate two recoveries of one lineage, except in 1 of 130 million cases.
+
+| Decision | With adjacent counters and different origins |
+|---|---|
+| Delete a replica after a destruction | It is kept |
+| `backup --allow-stale` | It saves the local replica, or fails if no record is available |
+| `restore`, `restore-group` | They refuse |
+| The plan of `recover` | The logs decide: a recovered one has the earlier terms, and a successor's begins with a jump. If it is compacted, `recover` refuses |
+| Report a replica to the catalog | `Apply` is unchanged. A host's first answer has every record with a destruction, so it halts a replica with a destroyed origin instead of reporting it |
+| Resume a database after a recovery | Unchanged, so that a directory that an earlier release has just recovered still opens. The database would have to be swapped for that of a destroyed group between `recover` and the start |
+
+**Cost.** A recovery by an earlier release has kept no origin, so its lineage looks like that of a successor, with the results above.
+
+**Tests.** `TestForgottenGroupWithANearbyLineageIsKept`, `TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe`, which now forces the
+collision, `TestUpgradedClusterContinuesOnlyItsOwnGroups`, `TestAdjacentCountersAloneSupersedeNoReplica`,
+`TestServedRecoveryOfADestroyedGroupHaltsWithoutAReport` and `TestDestroyedReplicaIsNotPreferredToASuccessorWithAnAdjacentCounter`.
+
+| Option | Why it was rejected, on paper |
+|---|---|
+| Record every lineage of a group in the catalog | It needs a protocol version, and helps neither `recover` nor `restore` |
+| Mark new recoveries, and trust the counters of unmarked lineages | A creation is unmarked too, so the deletion would remain |
+| Let `recover` keep the older replica when it cannot tell | Survivors lose their fences, so an old majority among them could serve again |
+
+**Open.** Both keep the data, and their tests are expected to fail. A replica from before an earlier release's recovery outlasts the destruction
+(`TestDestroyDeletesAReplicaFromBeforeARecoveryOfAnEarlierRelease`). A catalog that has forgotten the current group rejects its report if its counter
+follows that of a destroyed one (`TestNewLineageIsUnrelatedToEveryDestroyedOne`); this effect was found by reading the code.

@@ -1,4 +1,4 @@
-# A restore took unrelated groups for related ones by chance (partly open)
+# A restore took unrelated groups for related ones by chance
 
 - **Found by** a model that repeated the tests: `TestRestoreRefusesAnUnrelatedGroupWithTermsFromTheClock` failed in 1 of 500 runs.
 - **Symptom.** Given backups of two clusters with the same group id, `restore` chose the group with the higher term instead of refusing.
@@ -9,8 +9,9 @@
 - **Cost.** None. The formats are unchanged.
 - **Test.** `TestInitializedClusterContinuesOnlyItsOwnGroups`.
 
-**Open.** All restored and upgraded clusters have one incarnation, and a backup of 7fc4405 has none. Nothing records from which cluster they
-came, so only the counters decide if such a cluster has the higher terms. Expected to fail: `TestUpgradedClusterContinuesOnlyItsOwnGroups`.
+**What remained.** All restored and upgraded clusters have one incarnation, and a backup of 7fc4405 has none. Nothing records from which cluster they
+came, so only the counters decided if such a cluster had the higher terms. [The origin](bug-lineages-related-by-chance.md) fixed that. It is the
+second option below, with a recovery that keeps those bits.
 
 | Option | Why it was rejected, on paper |
 |---|---|

@@ -13,7 +13,4 @@ If it is unreadable, the backup fails. An unrelated replica with a newer log is 
 
 **Test.** `TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe`.
 
-**Open.** Lineages count as related by a recovery if their random 16-bit counters differ by at most 64. A catalog cannot avoid the counter of a
-group that it has forgotten. So in about 1 of 1,000 cases the destruction of the successor deletes the forgotten replica, and as often the
-backup omits it. An exact answer needs a record of every lineage that a group has had, which is a new command of the catalog, and was not tried.
-This was found by reading the code. `TestForgottenGroupWithANearbyLineageIsKept` shows the deletion, and is expected to fail.
+The group was still omitted, or deleted, if the two lineages were [related by chance](bug-lineages-related-by-chance.md).

@@ -52,7 +52,7 @@ type Predecessors struct {
 
 // hasLineage reports whether lineage is that of a predecessor, before or after a recovery.
 func (p Predecessors) hasLineage(lineage uint64) bool {
-	return slices.ContainsFunc(p.Lineages, func(destroyed uint64) bool { return wire.AreRelatedByRecovery(destroyed, lineage) })
+	return slices.ContainsFunc(p.Lineages, func(destroyed uint64) bool { return wire.HaveSameOrigin(destroyed, lineage) })
 }
 
 // Group is what the catalog knows about a group.

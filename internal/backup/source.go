@@ -35,10 +35,11 @@ func (r *probeResult) isSupersededBy(other *probeResult) bool {
 		return false
 	}
 	lineage := other.Membership.Lineage
-	if !wire.AreRelatedByRecovery(lineage, r.Membership.Lineage) && other.Last.IsNewerThan(r.Last) {
+	if !wire.HaveSameOrigin(lineage, r.Membership.Lineage) && other.Last.IsNewerThan(r.Last) {
 		return true
 	}
-	return other.isServing() && lineage != r.Membership.Lineage || other.Replica != 0 && wire.IsLaterLineage(lineage, r.Membership.Lineage)
+	return other.isServing() && lineage != r.Membership.Lineage ||
+		other.Replica != 0 && wire.HaveSameOrigin(lineage, r.Membership.Lineage) && wire.IsLaterLineage(lineage, r.Membership.Lineage)
 }
 
 // isPreferredTo reports whether r is superseded by other without having been destroyed. A catalog that has forgotten the
@@ -47,7 +48,7 @@ func (r *probeResult) isPreferredTo(other *probeResult, group *Group) (bool, err
 	switch {
 	case !r.isSupersededBy(other):
 		return false, nil
-	case wire.AreRelatedByRecovery(other.Membership.Lineage, r.Membership.Lineage):
+	case wire.HaveSameOrigin(other.Membership.Lineage, r.Membership.Lineage):
 		return true, nil
 	case !group.Predecessors.IsKnown && !other.Predecessors.IsKnown:
 		return false, fmt.Errorf("host %d has another group with this id than host %d stores, and only the catalog knows "+

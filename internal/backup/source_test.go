@@ -65,6 +65,7 @@ func TestUnrelatedReplicaIsPreferredOnlyIfARecordShowsNoDestruction(t *testing.T
 		"no record":                  {expectsFailure: true},
 		"forgotten":                  {predecessors: Predecessors{IsKnown: true}, isPreferred: true},
 		"destroyed":                  {predecessors: Predecessors{IsKnown: true, Lineages: []uint64{ownLineage}}},
+		"adjacent counter":           {predecessors: Predecessors{IsKnown: true, Lineages: []uint64{wire.MakeLineage(2, 1<<63)}}, isPreferred: true},
 		"destroyed after a recovery": {predecessors: Predecessors{IsKnown: true, Lineages: []uint64{wire.MakeLineage(2, 3)}}},
 	} {
 		for _, records := range [][2]Predecessors{{test.predecessors, {}}, {{}, test.predecessors}} {
@@ -76,5 +77,18 @@ func TestUnrelatedReplicaIsPreferredOnlyIfARecordShowsNoDestruction(t *testing.T
 				t.Errorf("%s: isPreferredTo returns %t and the error %v for the records %+v", name, isPreferred, err, records)
 			}
 		}
+	}
+}
+
+func TestDestroyedReplicaIsNotPreferredToASuccessorWithAnAdjacentCounter(t *testing.T) {
+	own := probeResult{host: 1, ReplicaState: ReplicaState{
+		Membership: &wire.Membership{Lineage: wire.MakeLineage(1, 0), Voters: listMembers(1)}, Cause: "stopped",
+	}}
+	serving := probeResult{host: 2, ReplicaState: ReplicaState{
+		Membership:   &wire.Membership{Lineage: wire.MakeLineage(2, 1<<63)},
+		Predecessors: Predecessors{IsKnown: true, Lineages: []uint64{own.Membership.Lineage}},
+	}}
+	if isPreferred, err := own.isPreferredTo(&serving, &Group{}); isPreferred || err != nil {
+		t.Errorf("isPreferredTo returns %t and the error %v, expected false and nil", isPreferred, err)
 	}
 }

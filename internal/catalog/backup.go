@@ -49,7 +49,7 @@ func (a *Agent) ListForgottenGroups(records []*GroupRecord) (forgotten []*GroupR
 	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {
 		latest, record := a.replicas.byID[id].summary.Latest, findGroup(records, id)
 		if record != nil && record.State != GroupCreated && latest != nil && latest.HasHost(a.self) &&
-			!record.HasHadLineage(latest.Lineage) && !record.isRecoveryOfPredecessor(latest.Lineage) {
+			!record.isOriginDestroyed(latest.Lineage) {
 			forgotten = append(forgotten, record)
 		}
 	}

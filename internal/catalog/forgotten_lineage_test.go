@@ -8,24 +8,54 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// expectForgottenLogKept checks a log with the lineage counter 1000, after the destruction of a later group with its id.
-func expectForgottenLogKept(t *testing.T, destroyedLineage uint64) {
+// isLogDeleted decides about a log with the lineage counter 1000, after the destruction of a group with its id.
+func isLogDeleted(destroyedLineage uint64) bool {
 	record := &GroupRecord{ID: 1, State: GroupDestroyed, Members: Members{Term: 1 << 50}, DestroyedLineages: []uint64{destroyedLineage}}
 	summary := &loop.ReplicaSummary{ID: 1, Latest: &wire.Membership{
 		Lineage: wire.MakeLineage(1000, 1), Position: wire.Position{Index: 1, Term: 1},
 	}}
-	if decideReplicaAction(&replicaFacts{self: 2, summary: summary, record: record, isStored: true}) == replicaDeleteDestroyed {
+	return decideReplicaAction(&replicaFacts{self: 2, summary: summary, record: record, isStored: true}) == replicaDeleteDestroyed
+}
+
+func TestForgottenGroupWithADistantLineageIsKept(t *testing.T) {
+	if isLogDeleted(wire.MakeLineage(2000, 3)) {
 		t.Fatal("the log of the forgotten group is deleted")
 	}
 }
 
-func TestForgottenGroupWithADistantLineageIsKept(t *testing.T) {
-	expectForgottenLogKept(t, wire.MakeLineage(2000, 3))
+func TestForgottenGroupWithANearbyLineageIsKept(t *testing.T) {
+	if isLogDeleted(wire.MakeLineage(1001, 1<<63)) {
+		t.Fatal("the log of the forgotten group is deleted")
+	}
 }
 
-// See journal/bug-stale-backup-omits-forgotten-group.md.
-func TestForgottenGroupWithANearbyLineageIsKept(t *testing.T) {
-	knownissue.ExpectFailure(t, "the log of the forgotten group is deleted", func(t *testing.T) {
-		expectForgottenLogKept(t, wire.MakeLineage(1001, 3))
+// The log and the record are those of TestForgottenGroupWithANearbyLineageIsKept.
+func TestDestroyDeletesAReplicaFromBeforeARecoveryOfAnEarlierRelease(t *testing.T) {
+	const failureText = "the log from before the recovery is kept"
+	knownissue.ExpectFailure(t, failureText, func(t *testing.T) {
+		if !isLogDeleted(wire.MakeLineage(1001, 1<<63)) {
+			t.Fatal(failureText)
+		}
 	})
+}
+
+// The recovery has served while the catalog had no majority, so the host no longer stores the replaced lineage.
+func TestServedRecoveryOfADestroyedGroupHaltsWithoutAReport(t *testing.T) {
+	first, second, current := wire.MakeLineage(10, 0), wire.MakeLineage(1000, 1<<62), wire.MakeLineage(10, 1<<63)
+	for source, isDestroyed := range map[uint64]bool{first: true, current: false} {
+		agent := newFillFixture(t, 2).agents[1]
+		r := agent.ensureReplica(testGroupID)
+		r.record = &GroupRecord{
+			Members: Members{Lineage: current, Index: 1, Term: 3, Voters: []wire.HostID{2}}, DestroyedLineages: []uint64{first, second},
+		}
+		recovered := &wire.Membership{
+			Lineage:  wire.InheritOrigin(wire.MakeLineage(11, 1<<30), source),
+			Position: wire.Position{Index: 6, Term: testUnixMicroseconds}, Voters: []wire.Member{{Host: 1}},
+		}
+		r.summary = loop.ReplicaSummary{Latest: recovered, Committed: recovered, IsCommittedVoter: true}
+		agent.updateHint(r, new(agent.collectFacts(r)))
+		if isReported := agent.findUnreported(r) != nil; isReported == isDestroyed || r.hint.IsSuperseded != isDestroyed {
+			t.Errorf("destroyed %t: the replica has isReported %t and IsSuperseded %t", isDestroyed, isReported, r.hint.IsSuperseded)
+		}
+	}
 }

@@ -94,7 +94,13 @@ func (f *replicaFacts) isContactFromSuccessor() bool {
 // The record lists only the lineage that the group had last. A later group with the id has at least the record's term.
 func (r *GroupRecord) isDestroyedAfterRecovery(membership *wire.Membership) bool {
 	return r.HasHadLineage(membership.Lineage) && wire.HasTermJump(r.Term, membership.Position.Term) &&
-		(r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, membership.Lineage))
+		r.isOriginDestroyed(membership.Lineage)
+}
+
+// isOriginDestroyed reports whether lineage is of a destroyed group, before or after a recovery, and not of the recorded one.
+func (r *GroupRecord) isOriginDestroyed(lineage uint64) bool {
+	return (r.Lineage == 0 || !wire.HaveSameOrigin(r.Lineage, lineage)) &&
+		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool { return wire.HaveSameOrigin(destroyed, lineage) })
 }
 
 // hasLeftGroup reports whether the replica exists and follows no leader, nor is about to find one.

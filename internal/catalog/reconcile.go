@@ -159,6 +159,9 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if a.client.version == 0 || membership == nil || membership == r.reported {
 		return nil
 	}
+	if membership != tombstoneMembership && r.record != nil && r.record.isOriginDestroyed(membership.Lineage) {
+		return nil // the catalog compares only counters, so it could take the report for a recovery of the recorded group
+	}
 	if r.record != nil && membership != tombstoneMembership && r.record.Lineage == membership.Lineage &&
 		(r.summary.Committed == nil || r.record.Index >= membership.Position.Index) && a.getRestoredVoterCount(r.id) == 0 {
 		return nil
@@ -218,6 +221,7 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
 		record.Lineage != summary.Committed.Lineage &&
 		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
+	hint.IsSuperseded = hint.IsSuperseded || summary.IsCommittedVoter && record.isOriginDestroyed(summary.Committed.Lineage)
 	hint.HasRestoreConflict = a.hasRestoreConflict(r)
 	hint.IsRestoreCompared = summary.IsRestoreUncompared && a.restoreComparison.isComplete
 	var err error

@@ -88,7 +88,7 @@ func checkFormerVoters(former, voters []wire.HostID, hosts []HostRecord) error {
 // HasHadLineage reports whether a destroyed group with this id has had lineage, at its end or before a recovery.
 func (r *GroupRecord) HasHadLineage(lineage uint64) bool {
 	return slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
-		return destroyed == lineage || wire.IsLaterLineage(destroyed, lineage)
+		return destroyed == lineage || wire.HaveSameOrigin(destroyed, lineage) && wire.IsLaterLineage(destroyed, lineage)
 	})
 }
 

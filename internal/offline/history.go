@@ -45,9 +45,13 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 		switch {
 		case replica.Lineage == newest.Lineage:
 			h.candidates = append(h.candidates, replica)
-		case newest.Group == wire.CatalogGroup || newest.isRecoveryOf(replica.Replica):
+		case newest.Group == wire.CatalogGroup || newest.isRecoveryOf(replica):
 			h.superseded = append(h.superseded, replica)
-		case !isSuccessor(newest.Lineage, newest.Last, replica.Lineage, replica.Last):
+		case newest.mayBeRecoveryOf(replica) && newest.getTerm(1) == 0:
+			return history{}, fmt.Errorf("host %d holds either a later group with this id than host %d, or an earlier release's "+
+				"recovery of the same one; start host %[2]d, save and delete its replica (Host.DeleteGroup) and inspect it "+
+				"again, or declare one of the hosts lost", newest.host.HostID, replica.host.HostID)
+		case !newest.isSuccessorOf(replica, newest.Last, replica.Last):
 			return history{}, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
 				newest.host.HostID, replica.host.HostID)
 		}
@@ -63,14 +67,33 @@ func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.can
 
 func (r survivingReplica) isFormerMember() bool { return r.State.Removed || !r.HasHost(r.host.HostID) }
 
-func (r *Replica) isRecoveryOf(earlier *Replica) bool {
+func (r survivingReplica) mayBeRecoveryOf(earlier survivingReplica) bool {
 	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
 }
 
-// isSuccessor reports whether lineage and last differ from the earlier ones as the creation of a destroyed group makes
+func (r survivingReplica) isRecoveryOf(earlier survivingReplica) bool {
+	return r.mayBeRecoveryOf(earlier) && r.isOfSameGroup(earlier)
+}
+
+// isOfSameGroup reports whether only recoveries separate r and other. A recovery by an earlier release has kept no origin,
+// but its log has the earlier terms until it is compacted, whereas the terms of a later group begin with a jump.
+func (r survivingReplica) isOfSameGroup(other survivingReplica) bool {
+	return wire.HaveSameOrigin(r.Lineage, other.Lineage) || wire.AreRelatedByRecovery(r.Lineage, other.Lineage) &&
+		(r.Group == wire.CatalogGroup || r.hasLastTermsOf(other) || other.hasLastTermsOf(r))
+}
+
+// hasLastTermsOf reports whether r has a term that no jump separates from the last one in which other has served.
+func (r survivingReplica) hasLastTermsOf(other survivingReplica) bool {
+	term := cmp.Or(other.findRecoveredPosition(), other.Last).Term
+	return term != 0 && slices.ContainsFunc(r.TermStarts, func(start wire.Position) bool {
+		return start.Term != 0 && !wire.HasTermJump(max(start.Term, term), min(start.Term, term))
+	})
+}
+
+// isSuccessorOf reports whether r at last differs from earlier at earlierLast as the creation of a destroyed group makes
 // them differ. Only the catalog knows of the destruction, so only it deletes the earlier replica.
-func isSuccessor(lineage uint64, last wire.Position, earlierLineage uint64, earlierLast wire.Position) bool {
-	return !wire.AreRelatedByRecovery(lineage, earlierLineage) && wire.HasTermJump(last.Term, earlierLast.Term)
+func (r survivingReplica) isSuccessorOf(earlier survivingReplica, last, earlierLast wire.Position) bool {
+	return !r.isOfSameGroup(earlier) && wire.HasTermJump(last.Term, earlierLast.Term)
 }
 
 // isRecoveryOfPredecessor reports whether r is a promotion that has not served, of a group that one of replicas succeeds.
@@ -78,7 +101,7 @@ func isSuccessor(lineage uint64, last wire.Position, earlierLineage uint64, earl
 func (r survivingReplica) isRecoveryOfPredecessor(replicas []survivingReplica) bool {
 	recovered := r.findRecoveredPosition()
 	return recovered.Index != 0 && r.Group != wire.CatalogGroup && slices.ContainsFunc(replicas, func(other survivingReplica) bool {
-		return isSuccessor(other.Lineage, cmp.Or(other.findRecoveredPosition(), other.Last), r.Lineage, recovered)
+		return other.isSuccessorOf(r, cmp.Or(other.findRecoveredPosition(), other.Last), recovered)
 	})
 }
 
@@ -108,8 +131,7 @@ func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOut
 		return false, nil
 	}
 	for _, other := range replicas {
-		isRival := other.Lineage != r.Lineage && wire.AreRelatedByRecovery(r.Lineage, other.Lineage) &&
-			!wire.IsLaterLineage(other.Lineage, r.Lineage)
+		isRival := other.Lineage != r.Lineage && r.isOfSameGroup(other) && !wire.IsLaterLineage(other.Lineage, r.Lineage)
 		if !isRival || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
 			continue
 		}

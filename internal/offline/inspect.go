@@ -12,7 +12,7 @@ import (
 )
 
 // recoveryVersion rises when a release may choose another source from the same reports than its predecessor.
-const recoveryVersion = 2
+const recoveryVersion = 3
 
 // Report is what a recovery needs to know of a data directory. termraft.DataDirReport documents the fields.
 type Report struct {

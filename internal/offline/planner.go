@@ -117,7 +117,7 @@ func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) 
 	decision := Decision{Action: Keep}
 	reported := findReplica(p.replicas[current.Group], p.hostID)
 	if current.Last.Index == 0 || reported == nil && current.isFormerMember() ||
-		reported != nil && current.isRecoveryOf(reported.Replica) {
+		reported != nil && current.mayBeRecoveryOf(*reported) {
 		return decision, nil
 	}
 	if reported == nil || reported.isFormerMember() != current.isFormerMember() {

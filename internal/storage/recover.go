@@ -162,6 +162,9 @@ func (w *recoveryWriter) encodeFences() {
 func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Promotion) error {
 	counter := promotion.EarlierLineage>>wire.LineageCounterShift + 1
 	lineage := wire.MakeLineage(counter, w.drawID())
+	if group.ID != wire.CatalogGroup { // catalogs are only ordered
+		lineage = wire.InheritOrigin(lineage, GetLatestMembership(group).Lineage)
+	}
 	replica := wire.ReplicaID(w.drawID())
 	if group.Snapshot.Membership != nil {
 		description, inline, err := w.log.ReadSnapshot(group.ID)

@@ -145,8 +145,8 @@ func (r *restorer) stageGroup(group *RestoredGroup, source *BackupGroup, reader 
 	earlier := r.groups[group.ID]
 	switch {
 	case earlier != nil && !group.isContinuationOf(earlier) && !earlier.isContinuationOf(group):
-		return fmt.Errorf("group %d is unrelated to the one in an earlier backup, so neither is the newer; "+
-			"pass backups that hold only one of them (backup --group)", group.ID)
+		return fmt.Errorf("group %d is unrelated to the one in an earlier backup, or an earlier release has recovered or "+
+			"restored it since, which cannot be verified; pass backups that hold only one of them (backup --group)", group.ID)
 	case earlier != nil && !group.isPreferredTo(earlier):
 		return reader.SkipContent(source)
 	case group.Snapshot.Membership.HasHost(r.options.HostID):
@@ -171,9 +171,10 @@ func (g *BackupGroup) AdaptVoterCount(voters []wire.HostID) {
 	}
 }
 
-// isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore may have made of it.
+// isContinuationOf reports whether g has the lineage of other, or one that a recovery or a restore has made of it.
 func (g *RestoredGroup) isContinuationOf(other *RestoredGroup) bool {
 	return g.sourceLineage == other.sourceLineage || g.sourceHeader.mayContinueCluster(&other.sourceHeader) &&
+		wire.HaveSameOrigin(g.sourceLineage, other.sourceLineage) &&
 		IsRecoveryOf(g.sourceLineage, g.Last.Term, other.sourceLineage, other.Last.Term)
 }
 
@@ -238,7 +239,8 @@ func (r *restorer) deriveMembership(source *BackupGroup) *wire.Membership {
 		seed = wire.AppendUvarint(seed, host)
 	}
 	counter := source.Snapshot.Membership.Lineage>>wire.LineageCounterShift + 1 // for isContinuationOf
-	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: wire.MakeLineage(counter, deriveID(seed, 0))}
+	lineage := wire.InheritOrigin(wire.MakeLineage(counter, deriveID(seed, 0)), source.Snapshot.Membership.Lineage)
+	membership := &wire.Membership{Position: source.Snapshot.Position, Lineage: lineage}
 	for _, host := range hosts {
 		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: wire.ReplicaID(deriveID(seed, host))})
 	}

@@ -16,7 +16,8 @@ func FindRecoveredPosition(index uint64, getTerm func(index uint64) uint64) Posi
 	return Position{Index: index, Term: getTerm(index)}
 }
 
-// AreRelatedByRecovery reports whether recoveries of one group may have produced both lineages.
+// AreRelatedByRecovery reports whether recoveries of one group may have produced both lineages. It compares only their
+// counters, as every release must in the commands of the catalog. A decision that gives up data needs HaveSameOrigin.
 func AreRelatedByRecovery(first, second uint64) bool {
 	return first>>LineageCounterShift == second>>LineageCounterShift ||
 		IsLaterLineage(first, second) || IsLaterLineage(second, first)

@@ -1,11 +1,14 @@
 package termraft_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -48,6 +51,7 @@ func TestStaleBackupOnAReturnedHostSavesItsForgottenGroup(t *testing.T) {
 	})
 }
 
+// The lineage counter of the successor is that of a recovery of the forgotten group.
 func TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe(t *testing.T) {
 	variants := map[string]func(c *directoryCluster){
 		"it is destroyed": func(c *directoryCluster) { c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1)) },
@@ -61,9 +65,7 @@ func TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe(t *testing.T)
 	runVariants(t, variants, func(t *testing.T, stopSuccessor func(c *directoryCluster)) {
 		runWithForgottenGroup(t, func(c *directoryCluster) {
 			c.stopHosts(1)
-			if reports := c.inspectDisks(1, 2); wire.AreRelatedByRecovery(findLineage(reports[0], 1), findLineage(reports[1], 1)) {
-				c.Skip("the random lineages are related; see TestForgottenGroupWithANearbyLineageIsKept in internal/catalog")
-			}
+			c.setLineageCounter(2, 1, findLineage(c.inspectDisks(1)[0], 1)>>wire.LineageCounterShift-1)
 			c.startHosts(1)
 			c.waitForVoters(1)
 			stopSuccessor(c)
@@ -78,6 +80,26 @@ func TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe(t *testing.T)
 			}
 		})
 	})
+}
+
+// setLineageCounter changes the random counter of group id on a stopped host, whose log must begin at index 1.
+func (c *directoryCluster) setLineageCounter(host hostID, id groupID, counter uint64) {
+	c.Helper()
+	log, stored, err := wal.Open(wal.Options{FS: c.disks[host], Directory: c.getDataDir(host), Random: rand.New(rand.NewPCG(1, 2))})
+	c.checkError(err)
+	group := stored.Groups[slices.IndexFunc(stored.Groups, func(g wire.StoredGroup) bool { return groupID(g.ID) == id })]
+	entries, err := log.ReadEntries(group.ID, 1, group.LastIndex, 1<<20)
+	c.checkError(err)
+	expectEqual(c.T, "the number of entries", uint64(len(entries)), group.LastIndex)
+	for _, membership := range group.Memberships {
+		changed := *membership
+		changed.Lineage = wire.MakeLineage(counter, membership.Lineage<<(64-wire.LineageCounterShift))
+		entries[membership.Position.Index-1].Data = changed.AppendTo(nil)
+	}
+	var batch wal.Batch
+	batch.AppendEntries(group.ID, entries, group.CommitIndex)
+	batch.SetSequence(stored.Sequence)
+	c.checkError(errors.Join(log.Write(&batch), log.Close()))
 }
 
 func findLineage(report termraft.DataDirReport, id groupID) uint64 {
