@@ -68,15 +68,31 @@ func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups b
 		}
 	}
 	if err == nil && allowStale {
-		h.agent.Use(func(agent *catalog.Agent) {
-			for _, record := range agent.ListForgottenGroups(records) {
-				group := host.DescribeBackupGroup(record)
-				group.VoterCount, group.Hosts, group.IsForgotten = 0, nil, true // the record describes another group
-				groups[GroupID(record.ID)] = &group
-			}
-		})
+		err = h.addForgottenGroups(ctx, groups, records)
 	}
 	return groups, err
+}
+
+// addForgottenGroups reads each suspected record again, because the local log may be of a group that is newer than records.
+func (h *Host) addForgottenGroups(ctx context.Context, groups backupGroups, records []*catalog.GroupRecord) error {
+	listForgotten := func(records []*catalog.GroupRecord) (forgotten []*catalog.GroupRecord) {
+		h.agent.Use(func(agent *catalog.Agent) { forgotten = agent.ListForgottenGroups(records) })
+		return forgotten
+	}
+	for _, record := range listForgotten(records) {
+		current, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.ReadGroupRecord(record.ID) })
+		if err != nil {
+			return err
+		}
+		group := host.DescribeBackupGroup(current[0])
+		if len(listForgotten(current)) > 0 {
+			group.VoterCount, group.Hosts, group.IsForgotten = 0, nil, true // the record describes another group
+		}
+		if group.IsForgotten || current[0].State == catalog.GroupCreated {
+			groups[GroupID(record.ID)] = &group
+		}
+	}
+	return nil
 }
 
 func (groups backupGroups) addHosts(id GroupID, hosts ...HostID) *backup.Group {
