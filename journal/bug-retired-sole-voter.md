@@ -17,3 +17,11 @@ peer that the empty host knows answers. A catalog that serves suffices, as befor
 **Rejected.** Taking the incarnation only from the catalog would make every membership change for an empty host depend on it. Always
 waiting for all peers would keep a disk from being replaced while any host is down.
 [What remains](bug-unenforced-assumptions.md) looks like that case.
+
+Three changes were tried for the rest, and dropped:
+
+| An empty host | Result |
+|---|---|
+| Ignores a second peer with the same incarnation | A replaced disk no longer rejoins its group without the catalog: `TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog` fails |
+| Waits for every peer, even if the catalog serves | The same test fails |
+| Remembers a peer with another incarnation after that has stopped | It cannot tell which of the two was retired, so stopping the retired host no longer lets it join: `TestEmptyHostTakesNoIncarnationWhilePeersDisagree` fails |
