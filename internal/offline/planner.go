@@ -25,6 +25,8 @@ type recoveryPlanner struct {
 	recovery storage.Recovery
 	// otherSurvivors lists the hosts of the reports, other than hostID.
 	otherSurvivors []wire.HostID
+	// maxTerm is the highest term of any group in the reports.
+	maxTerm uint64
 }
 
 func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlanner {
@@ -44,6 +46,7 @@ func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlan
 			p.otherSurvivors = append(p.otherSurvivors, reports[i].HostID)
 		}
 		for j := range reports[i].Replicas {
+			p.maxTerm = max(p.maxTerm, reports[i].Replicas[j].State.Term)
 			if replica := &reports[i].Replicas[j]; replica.Last.Index > 0 {
 				p.replicas[replica.Group] = append(p.replicas[replica.Group], survivingReplica{replica, &reports[i]})
 			}
@@ -231,6 +234,9 @@ func (p *recoveryPlanner) buildPromotion(source survivingReplica, h *history) (p
 	lastTerm := slices.MaxFunc(h.listReplicas(), func(a, b survivingReplica) int {
 		return cmp.Compare(a.State.Term, b.State.Term)
 	}).State.Term
+	if p.options.UsedTerm == 0 { // an earlier recovery may have continued this group too, with the same clock
+		lastTerm = p.maxTerm
+	}
 	if promotion.Term, err = storage.ComputeRecoveryTerm(lastTerm, time.Time{}, p.options.UsedTerm); err != nil {
 		return promotion, err
 	}
