@@ -65,7 +65,7 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
 	d := &Database{options: options}
-	settings := &pebble.Options{Logger: failureLogger{d}, MemTableSize: memtableBytes}
+	settings := &pebble.Options{Logger: failureLogger{d}, MemTableSize: memtableBytes, Cleaner: nonRecyclingCleaner{}}
 	if options.Configure != nil {
 		options.Configure(settings)
 	}

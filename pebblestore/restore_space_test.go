@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -94,31 +95,69 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 }
 
 func TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups(t *testing.T) {
-	const keyCount, valueBytes, freeBytes = 16, 64 << 10, 6 << 20
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
-	volume.capacityBytes.Store(1 << 30)
-	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS = volume },
-	})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, database.Close()) }()
-	otherStore := database.NewStore(2)
-	appendValues(t, otherStore, 8*keyCount, valueBytes)
-	_, err = otherStore.SyncState() // Pebble writes its log asynchronously
-	require.NoError(t, err)
-	if logBytes := database.GetMetrics().WAL.Size; logBytes <= freeBytes {
-		t.Fatalf("the unflushed log has %d bytes, expected more than %d", logBytes, freeBytes)
-	}
-	usage, err := volume.GetDiskUsage("database")
-	require.NoError(t, err)
-	volume.capacityBytes.Add(freeBytes - int64(usage.AvailBytes))
-
+	const keyCount, valueBytes = 16, 64 << 10
+	database := openBesideUnflushedLog(t, 1<<30)
 	require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(encodeSnapshotOfValues(t, keyCount, valueBytes))))
 	if index := checkPrefix(t, database, 1); index != keyCount {
 		t.Errorf("the applied index is %d, expected %d", index, keyCount)
 	}
-	err = database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 6*keyCount, valueBytes)))
+	err := database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 6*keyCount, valueBytes)))
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a Restore whose own flush needs the reserve returned %v, expected ENOSPC", err)
+	}
+}
+
+// openBesideUnflushedLog returns a database whose log has 8 MiB of group 2, and whose volume has 6 MiB free. The volume
+// has initialBytes during Open, of which the reserve takes up to half.
+func openBesideUnflushedLog(t *testing.T, initialBytes int64) *pebblestore.Database {
+	const keyCount, valueBytes, freeBytes = 128, 64 << 10, 6 << 20
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(initialBytes)
+	database := openDatabase(t, volume)
+	store := database.NewStore(2)
+	appendValues(t, store, keyCount, valueBytes)
+	_, err := store.SyncState() // Pebble writes its log asynchronously
+	require.NoError(t, err)
+	if logBytes := database.GetMetrics().WAL.Size; logBytes <= freeBytes {
+		t.Fatalf("the unflushed log has %d bytes, expected more than %d", logBytes, freeBytes)
+	}
+	volume.capacityBytes.Store(1 << 30)
+	usage, err := volume.GetDiskUsage("database")
+	require.NoError(t, err)
+	volume.capacityBytes.Add(freeBytes - int64(usage.AvailBytes))
+	return database
+}
+
+func TestSmallRestoreSucceedsWithoutAReserve(t *testing.T) {
+	knownissue.ExpectFailure(t, "the restore needs at least", func(t *testing.T) {
+		database := openBesideUnflushedLog(t, 1<<20)
+		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 16, 64<<10))))
+	})
+}
+
+func TestFlushDuringARestoreFreesTheSpaceOfTheLog(t *testing.T) {
+	const valueBytes, otherKeyCount, restoredKeyCount, capacityBytes = 64 << 10, 100, 60, 1 << 30
+	const maxUsedBytes = (otherKeyCount + restoredKeyCount) * valueBytes * 11 / 10
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(capacityBytes)
+	database, err := pebblestore.Open("database", pebblestore.Options{
+		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = volume, 4<<20 },
+	})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
+	appendValues(t, database.NewStore(2), otherKeyCount, valueBytes)
+	store := database.NewStore(1)
+	require.NoError(t, store.Restore(bytes.NewReader(encodeSnapshotOfValues(t, restoredKeyCount, valueBytes))))
+	_, err = store.SyncState()
+	require.NoError(t, err)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		isFlushed := database.GetMetrics().WAL.Size < restoredKeyCount*valueBytes
+		usage, err := volume.GetDiskUsage("database")
+		require.NoError(t, err)
+		if usedBytes := capacityBytes - usage.AvailBytes; isFlushed && usedBytes <= maxUsedBytes {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the database takes %d bytes, expected at most %d; isFlushed is %v", usedBytes, maxUsedBytes, isFlushed)
+		}
 	}
 }

@@ -33,7 +33,7 @@ func expectStoredIndex(t *testing.T, memory pebblevfs.FS, expected uint64) {
 }
 
 func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
-	const roundCount, commandCount = 6, 3 // Pebble reuses a log after two rounds
+	const roundCount, commandCount = 6, 3
 	memory := pebblevfs.NewCrashableMem()
 	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
@@ -48,6 +48,22 @@ func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
 		removeDatabaseFiles(t, memory, ".log")
 	})
 	expectStoredIndex(t, memory, roundCount*commandCount+1)
+}
+
+func TestDeletionOfAReusableLogIsNoFailure(t *testing.T) {
+	const roundCount = 6 // Pebble reuses a log after two rounds
+	memory := pebblevfs.NewMem()
+	database, err := pebblestore.Open("database", pebblestore.Options{
+		Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
+		Configure: func(options *pebble.Options) { options.FS, options.Cleaner = memory, pebble.DeleteCleaner{} },
+	})
+	require.NoError(t, err)
+	for range roundCount {
+		appendValues(t, database.NewStore(1), 1, 10)
+		flushLog(t, memory, database)
+	}
+	require.NoError(t, database.Close())
+	expectStoredIndex(t, memory, roundCount)
 }
 
 func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
