@@ -37,6 +37,8 @@ type clientConnection struct {
 	stalledCheckCount, silentCheckCount int
 	// answeredSentAt is the latest start of an attempt that has had a reply.
 	answeredSentAt time.Time
+	// queriedSentAt is the latest start of a read whose Query has answered, and queriedAt the time of the last such reply.
+	queriedSentAt, queriedAt time.Time
 	// progressReportedAt is when the host last reported the arrival of input.
 	progressReportedAt time.Time
 	// surplusCheckAt is when the client next decides whether to keep the connection. Each attempt postpones it.
@@ -213,9 +215,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			continue
 		}
 		delete(connection.attempts, reply.id)
-		if attempt.sentAt.After(connection.answeredSentAt) {
-			connection.answeredSentAt = attempt.sentAt
-		}
+		connection.recordAnswer(attempt, &reply.Reply, now)
 		if roundTrip := now.Sub(attempt.sentAt) - reply.callDuration; roundTrip > 0 {
 			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
 		}

@@ -13,10 +13,24 @@ import (
 
 var errStuckQuery = fmt.Errorf("%w: the host answers later requests, but not this query", termraft.ErrTimeout)
 
+// recordAnswer keeps what isStuck needs of the reply to attempt.
+func (n *clientConnection) recordAnswer(attempt pendingAttempt, reply *Reply, now time.Time) {
+	if attempt.sentAt.After(n.answeredSentAt) {
+		n.answeredSentAt = attempt.sentAt
+	}
+	if attempt.call.opcode.isRead() && reply.isFromService() {
+		if n.queriedAt = now; attempt.sentAt.After(n.queriedSentAt) {
+			n.queriedSentAt = attempt.sentAt
+		}
+	}
+}
+
 // isStuck reports whether the host has answered an attempt that started more than margin after attempt. A host that is
-// merely behind answers roughly in order, and must not get more work because of it.
+// merely behind answers roughly in order, and must not get more work because of it. Other replies bypass its queue of
+// queries, so they count only from the last reply of that queue.
 func (n *clientConnection) isStuck(attempt pendingAttempt, margin time.Duration) bool {
-	return n.answeredSentAt.Sub(attempt.sentAt) > margin
+	return n.queriedSentAt.Sub(attempt.sentAt) > margin ||
+		n.answeredSentAt.Sub(attempt.sentAt) > margin && n.answeredSentAt.Sub(n.queriedAt) > margin
 }
 
 // duplicateRead sends a read that is stuck on source to another replica too.

@@ -3,6 +3,7 @@ package remote
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +63,60 @@ func TestReadThatIsStuckOnEveryReplicaEnds(t *testing.T) {
 			latency < 10*time.Second || latency > 14*time.Second {
 			t.Errorf("the read has error %v after %v, expected ErrTimeout after 10s to 14s", response.Err, latency)
 		}
+	})
+}
+
+func TestBacklogOfReadsIsNotStuckWhileProposalsOvertakeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, transferTime = 150, 100 * time.Millisecond
+		var receivedCount atomic.Int64
+		host := func(conn net.Conn, reply wireReply) {
+			if reply.opcode.isRead() {
+				delayHost(time.Duration(receivedCount.Add(1))*transferTime, commitRequest)(conn, reply)
+			} else {
+				commitRequest(conn, reply)
+			}
+		}
+		client, _, _ := newMockClient(t, ClientConfig{}, host, host)
+		read := mockRead
+		read.Data = make([]byte, maxCopyBytes+1)
+		responses := make(chan Response, readCount)
+		for range readCount {
+			client.Send(read, func(response Response) { responses <- response })
+		}
+		for len(responses) < readCount {
+			require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+			time.Sleep(time.Second)
+		}
+		for range readCount {
+			if response := <-responses; response.Err != nil || response.AttemptCount != 1 {
+				t.Fatalf("a read has error %v after %d attempts, expected one successful attempt", response.Err, response.AttemptCount)
+			}
+		}
+	})
+}
+
+func TestStuckReadFailsOverWhileLaterReadsSucceed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasIgnoredRead atomic.Bool
+		host := func(conn net.Conn, reply wireReply) {
+			if !reply.opcode.isRead() || hasIgnoredRead.Swap(true) {
+				commitRequest(conn, reply)
+			}
+		}
+		client, _, _ := newMockClient(t, ClientConfig{}, host, commitRequest)
+		read := mockRead
+		read.Data = make([]byte, maxCopyBytes+1)
+		errs := make(chan error, 1)
+		client.Send(read, func(response Response) { errs <- response.Err })
+		for range 50 {
+			require.NoError(t, client.Do(t.Context(), read).Err)
+			time.Sleep(20 * time.Millisecond)
+		}
+		if len(errs) == 0 {
+			t.Fatal("the read has not ended after 1s")
+		}
+		require.NoError(t, <-errs)
 	})
 }
 
