@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -91,6 +92,35 @@ func TestValuesForAClientThatDoesNotReadAreBounded(t *testing.T) {
 				t.Fatalf("request %d has a second reply, or a value of %d bytes", reply.id, len(reply.Value.Data))
 			}
 			isAnswered[reply.id] = true
+		}
+	})
+}
+
+func TestSlowQueriesWithLargeValuesRunConcurrently(t *testing.T) {
+	checkConcurrentLargeValues(t, 20*time.Millisecond)
+}
+
+func TestSlowQueriesWithLargeValuesRunConcurrentlyOnASlowLink(t *testing.T) {
+	knownissue.ExpectFailure(t, "the replies took", func(t *testing.T) { checkConcurrentLargeValues(t, 200*time.Millisecond) })
+}
+
+// checkConcurrentLargeValues runs queries that end together, for a client that takes transferTime for each value.
+func checkConcurrentLargeValues(t *testing.T, transferTime time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		value := Value{Data: make([]byte, 2<<20)}
+		s := startPipeServer(t, func([]byte) (Value, error) {
+			time.Sleep(time.Second)
+			return value, nil
+		})
+		startedAt := time.Now()
+		s.sendReads(t, maxRunningQueries, nil)
+		for range maxRunningQueries {
+			reply, err := s.frames.readReply()
+			require.NoError(t, err, reply.Err)
+			time.Sleep(transferTime)
+		}
+		if elapsed, limit := time.Since(startedAt), 2*time.Second+maxRunningQueries*transferTime; elapsed > limit {
+			t.Errorf("the replies took %v, expected at most %v", elapsed, limit)
 		}
 	})
 }

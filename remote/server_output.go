@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -11,8 +12,10 @@ const (
 	// maxRunningQueries is the number of one connection's queries that may run at a time.
 	maxRunningQueries = 64
 	// maxUnwrittenValueBytes bounds the values that one connection holds for its writer. The size of a value is not known
-	// before its query has run, so one that exceeds the limit is dropped, and the query runs again later.
+	// before its query has run, so one that exceeds the limit is held back. If the writer then takes no batch for
+	// heldValueTimeout, that value is dropped, and its query runs again later.
 	maxUnwrittenValueBytes = 16 << 20
+	heldValueTimeout       = 500 * time.Millisecond
 	// maxPooledReplies keeps the pool from retaining the arrays of a backlog.
 	maxPooledReplies = 4096
 )
@@ -27,11 +30,19 @@ type output struct {
 	// queries have passed their read barriers.
 	queries           []termraft.Completion[serverCall]
 	runningQueryCount int
+	// heldValues do not fit in batch. No query starts meanwhile, so maxRunningQueries bounds them. heldTimer drops them.
+	heldValues []queryResult
+	heldTimer  *time.Timer
 	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
 	repeatedQueries  []termraft.Completion[serverCall]
 	isRepeatingQuery bool
 	// isStartingQuery says that a task is about to call findRunnableQueries.
 	isStartingQuery bool
+}
+
+type queryResult struct {
+	query termraft.Completion[serverCall]
+	reply wireReply
 }
 
 // replyBatch is the content of a write.
@@ -57,6 +68,12 @@ func (o *output) getUnwrittenBytes() int {
 		return 0
 	}
 	return o.batch.replyDataBytes
+}
+
+// hasSpaceFor accepts every small value, because maxRunningQueries bounds those well enough.
+func (o *output) hasSpaceFor(reply *wireReply) bool {
+	valueBytes := len(reply.Value.Data)
+	return valueBytes <= flushBytes || o.getUnwrittenBytes()+valueBytes <= maxUnwrittenValueBytes
 }
 
 // findRunnableQueries returns the queue whose first query may run, or nil. None may while results wait for the writer, so
@@ -153,22 +170,51 @@ func (c *serverConnection) runNextQuery() {
 }
 
 func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRepeated bool) {
-	reply := c.server.buildReply(&query)
+	result := queryResult{query: query, reply: c.server.buildReply(&query)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	o, valueBytes := &c.output, len(reply.Value.Data)
+	o := &c.output
 	o.runningQueryCount--
 	if isRepeated {
 		o.isRepeatingQuery = false
 	}
-	// maxRunningQueries bounds the small values well enough.
-	if !isRepeated && valueBytes > flushBytes && o.getUnwrittenBytes()+valueBytes > maxUnwrittenValueBytes {
-		o.repeatedQueries = append(o.repeatedQueries, query)
-	} else {
-		c.queryBytes.Add(-int64(len(query.Tag.query)))
-		c.addReply(&reply)
+	if isRepeated || o.hasSpaceFor(&result.reply) {
+		c.addQueryResult(&result)
+	} else if o.heldValues = append(o.heldValues, result); len(o.heldValues) == 1 {
+		o.heldTimer = time.AfterFunc(heldValueTimeout, c.dropHeldValues)
 	}
 	c.startOutputTasks()
+}
+
+// addQueryResult queues the reply to a query. The caller holds c.mutex.
+func (c *serverConnection) addQueryResult(result *queryResult) {
+	c.queryBytes.Add(-int64(len(result.query.Tag.query)))
+	c.addReply(&result.reply)
+}
+
+// addHeldValues queues those that fit, after the writer has taken a batch. The caller holds c.mutex.
+func (c *serverConnection) addHeldValues() {
+	o := &c.output
+	for len(o.heldValues) > 0 && o.hasSpaceFor(&o.heldValues[0].reply) {
+		c.addQueryResult(&o.heldValues[0])
+		o.heldValues = slices.Delete(o.heldValues, 0, 1)
+	}
+	if len(o.heldValues) > 0 {
+		o.heldTimer.Reset(heldValueTimeout)
+	} else if o.heldTimer != nil {
+		o.heldTimer.Stop()
+		o.heldValues, o.heldTimer = nil, nil
+	}
+}
+
+func (c *serverConnection) dropHeldValues() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	o := &c.output
+	for index := range o.heldValues {
+		o.repeatedQueries = append(o.repeatedQueries, o.heldValues[index].query)
+	}
+	o.heldValues = nil
 }
 
 func (c *serverConnection) writeReplies() {
@@ -192,6 +238,7 @@ func (c *serverConnection) takeReplyBatch() *replyBatch {
 	defer c.mutex.Unlock()
 	batch := c.output.batch
 	c.output.batch, c.output.isWriting = nil, batch != nil
+	c.addHeldValues()
 	c.startOutputTasks()
 	return batch
 }
