@@ -86,3 +86,69 @@ func TestLateReplyDoesNotReopenASessionThatIsBeingUnregistered(t *testing.T) {
 		}
 	})
 }
+
+// proposeSequentially proposes one command after the other for duration, and returns the number of failures.
+func proposeSequentially(client *Client, timeout, duration time.Duration) (failureCount int) {
+	for end := time.Now().Add(duration); time.Now().Before(end); {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		if _, err := client.Propose(ctx, testGroup, nil); err != nil {
+			failureCount++
+		}
+		cancel()
+	}
+	return failureCount
+}
+
+func TestClientRecoversWithATimeoutBelowTwoRoundTrips(t *testing.T) {
+	const latency = 150 * time.Millisecond
+	for _, callerCount := range []int{1, 8} {
+		for _, timeout := range []time.Duration{170 * time.Millisecond, 250 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				client, _, _ := newMockClient(t, ClientConfig{}, delayHost(latency, acceptSessions(commitRequest)))
+				proposeConcurrently(t, client, callerCount)
+				proposeUntilUnknown(t, client, "unknown", latency/2)
+				var callers sync.WaitGroup
+				for range callerCount {
+					callers.Go(func() {
+						proposeSequentially(client, timeout, 3*time.Second)
+						if count := proposeSequentially(client, timeout, time.Second); count > 0 {
+							t.Errorf("%d callers, timeout %v: %d calls failed after 3s, expected 0", callerCount, timeout, count)
+						}
+					})
+					time.Sleep(timeout / time.Duration(callerCount))
+				}
+				callers.Wait()
+			})
+		}
+	}
+}
+
+func TestWaitForALateReplyDoesNotDelayAFailover(t *testing.T) {
+	const registrationLatency = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		host     mockHost
+		maxDelay time.Duration
+	}{
+		"silent host":       {ignoreRequest, 300 * time.Millisecond},
+		"broken connection": {delayHost(2*time.Millisecond, closeConnection), time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var hasRegistered atomic.Bool
+				client, _, _ := newMockClient(t, ClientConfig{}, func(conn net.Conn, reply wireReply) {
+					if hasRegistered.Swap(true) {
+						test.host(conn, reply)
+					} else {
+						delayHost(registrationLatency, acceptSessions(commitRequest))(conn, reply)
+					}
+				}, acceptSessions(commitRequest))
+				proposeUntilUnknown(t, client, "unknown", registrationLatency+time.Millisecond)
+				ctx, cancel := context.WithTimeout(t.Context(), test.maxDelay+time.Millisecond)
+				defer cancel()
+				if _, err := client.Propose(ctx, testGroup, nil); err != nil {
+					t.Errorf("the next call has error %v, expected success within %v", err, test.maxDelay)
+				}
+			})
+		})
+	}
+}

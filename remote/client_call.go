@@ -22,6 +22,8 @@ type call struct {
 	// session is set while an OperationPropose has a sequence number.
 	session  *session
 	sequence uint64
+	// sequenceDelay is the time from startedAt until the call got sequence.
+	sequenceDelay time.Duration
 	// isUnresolved says that the call has ended as Unknown in session, and no later reply has shown it to be applied.
 	isUnresolved bool
 	// attemptCount is also the number of the latest attempt. Only that attempt's failure starts another.
@@ -194,10 +196,14 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		return
 	}
 	call.recordFailure(source, &reply.Reply)
-	if reply.isFromService() {
+	switch {
+	case reply.isFromService():
 		c.failCall(call, nil)
-	} else if !call.isDone && attempt.number == call.attemptCount {
+	case !call.isDone && attempt.number == call.attemptCount:
 		c.retryCall(call, source, now)
+	case call.isUnresolved && call.outstandingCount == 0:
+		call.session.stopLateReplyWait()
+		c.dispatchWaitingCalls(call.route)
 	}
 }
 

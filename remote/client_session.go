@@ -27,6 +27,9 @@ type session struct {
 	inheritedCount uint64
 	// unresolvedCount is the number of the session's calls with isUnresolved.
 	unresolvedCount int
+	// lateReplyDeadline postpones the unregistration while replies may resolve those calls. lateReplyTimer fires then.
+	lateReplyDeadline time.Time
+	lateReplyTimer    *time.Timer
 	// isUnregistering says that a request to unregister the session has been started.
 	isUnregistering bool
 	// isPinned says that a committed call has had to wait for a replica that may hold its value. That can keep
@@ -89,9 +92,11 @@ func (s *sequencer) selectWindow(maxWindow int) int {
 }
 
 // findObsoleteSession returns a session that must be unregistered now, or nil.
-func (s *sequencer) findObsoleteSession() *session {
-	if index := slices.IndexFunc(s.unresolved, (*session).isIdle); index >= 0 {
-		return s.unresolved[index]
+func (s *sequencer) findObsoleteSession(now time.Time) *session {
+	for _, unresolved := range s.unresolved {
+		if unresolved.isIdle() && !now.Before(unresolved.lateReplyDeadline) {
+			return unresolved
+		}
 	}
 	return nil
 }
@@ -122,6 +127,7 @@ func (c *Client) sequenceCall(call *call, now time.Time) {
 func (c *Client) dispatchInSession(call *call, current *session, now time.Time) {
 	call.session = current
 	call.sequence = current.nextSequence
+	call.sequenceDelay = now.Sub(call.startedAt)
 	current.nextSequence++
 	c.dispatchCall(call, nil, now)
 	c.scheduleSecondCopy(call, now)
@@ -153,9 +159,36 @@ func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
 		if call.session.unresolvedCount++; call.session.unresolvedCount == 1 {
 			s.unresolved = append(s.unresolved, call.session)
 		}
+		c.startLateReplyWait(call)
 	}
 	call.session.releaseSequence(call.sequence)
 	c.dispatchWaitingCalls(call.route)
+}
+
+// startLateReplyWait gives the attempts of an unresolved call the part of its timeout that it has spent without a
+// sequence number, unless their host would count as stalled by then. Replacing the session at once would take as much
+// from the timeout of the next call, which would end as Unknown in turn.
+func (c *Client) startLateReplyWait(call *call) {
+	now, unresolved, route := time.Now(), call.session, call.route
+	stallTimeout := time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval()
+	delay := min(call.sequenceDelay, call.startedAt.Add(call.sequenceDelay+stallTimeout).Sub(now))
+	if call.outstandingCount == 0 || delay <= max(unresolved.lateReplyDeadline.Sub(now), 0) {
+		return
+	}
+	unresolved.stopLateReplyWait()
+	unresolved.lateReplyDeadline = now.Add(delay)
+	unresolved.lateReplyTimer = time.AfterFunc(delay, func() {
+		c.mutex.Lock()
+		defer c.unlockAndRunCallbacks()
+		c.dispatchWaitingCalls(route)
+	})
+}
+
+func (s *session) stopLateReplyWait() {
+	if s.lateReplyTimer != nil {
+		s.lateReplyTimer.Stop()
+	}
+	s.lateReplyDeadline, s.lateReplyTimer = time.Time{}, nil
 }
 
 // resolveCall handles a reply that shows that the command of call was applied. Any other attempt of it is then a
@@ -179,7 +212,7 @@ func (s *sequencer) removeUnresolved(resolved *session) {
 // unregisters an obsolete session.
 func (c *Client) registerSession(route *route, now time.Time) {
 	s := &route.sequencer
-	window, obsolete := s.selectWindow(c.config.MaxSessionWindow), s.findObsoleteSession()
+	window, obsolete := s.selectWindow(c.config.MaxSessionWindow), s.findObsoleteSession(now)
 	addsSequences := s.current == nil || s.current.isPinned || window > len(s.current.isReleased)
 	if s.isRegistering || obsolete == nil && (len(s.unresolved) > 0 || !addsSequences) {
 		return
