@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -89,7 +90,10 @@ func (l *Loop) rebalance() {
 	}
 	l.peerLoads = l.peerLoads[:0]
 	for p := range l.peers.ListRecentPeers {
-		if l.isActive(p, peerLoadLifetime.ToDuration(e.ElectionTimeout)) && p.Link.Priority == wire.PriorityNormal {
+		// A recovering peer takes no groups, but hands over its excess. So the mean omits only those with fewer groups.
+		isCounted := p.Link.Priority == wire.PriorityNormal ||
+			p.Link.Priority == wire.PriorityRecovering && p.Link.Load > e.Load-leadership.IdleWeight
+		if isCounted && l.isActive(p, peerLoadLifetime.ToDuration(e.ElectionTimeout)) {
 			l.peerLoads = append(l.peerLoads, p.Link.Load)
 		}
 	}

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -94,6 +96,33 @@ func TestBalancingEndsWhileAHostIsSilent(t *testing.T) {
 		}
 		electionCount := s.getElectionCount()
 		s.requireAlways(2*electionTimeout, "no election", func() bool { return s.getElectionCount() == electionCount })
+	})
+}
+
+// The hosts with four groups take no more, but each hands one to host 3. So the host with three must keep its own.
+func TestBalancingCountsTheLoadOfRecoveringHosts(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 5, func(s *script) {
+		hasLeaderCounts := func(expected ...int64) bool {
+			var counts []int64
+			for _, h := range s.hosts {
+				counts = append(counts, s.getStats(h.id).Leaders.Load())
+			}
+			slices.Sort(counts)
+			return slices.Equal(counts, expected)
+		}
+		s.waitForInitialBalance()
+		s.getHost(3).process.PostEvent(loop.SetDraining{Draining: true})
+		s.runFor(15 * electionTimeout)
+		s.require(hasLeaderCounts(0, 3, 4, 4, 4), "the other hosts have not shared the groups of host 3")
+		for _, h := range s.hosts {
+			h.process.PostEvent(loop.SetRestarting{IsRestarting: s.getStats(h.id).Leaders.Load() == 4})
+		}
+		s.runFor(electionTimeout)
+		expectedCount := s.getElectionCount() + 3
+		s.getHost(3).process.PostEvent(loop.SetDraining{})
+		s.runFor(5 * electionTimeout)
+		s.require(hasLeaderCounts(3, 3, 3, 3, 3), "the hosts do not lead 3 groups each")
+		s.require(s.getElectionCount() == expectedCount, "%d elections, expected %d", s.getElectionCount(), expectedCount)
 	})
 }
 
