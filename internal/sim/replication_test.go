@@ -226,7 +226,9 @@ func TestF15_FlowControlReturnsToZero(t *testing.T) {
 		}
 		lost.stop()
 		injectFlakyLinks(s.getHost(2), electionTimeout)
-		s.runFor(2 * electionTimeout)
+		s.runFor(electionTimeout)
+		// The links are healthy once their last delayed frame has arrived.
+		s.runFor(s.getQuietTime() - s.now + electionTimeout)
 		s.require(s.getStats(3).SnapshotsReceived.Load() > 0, "the throttled follower got no snapshot")
 	})
 }

@@ -18,6 +18,7 @@ import (
 var (
 	traceSeed       = flag.Int("trace-seed", 0, "print the trace of this seed of the selected scripted test")
 	scriptSeedLimit = flag.Int("script-seeds", maxScriptSeeds, "largest number of seeds for each scripted test")
+	scriptStream    = flag.Uint64("script-stream", 1, "random number stream of the scripted tests; another one gives other schedules")
 )
 
 // electionTimeout is that of getDefaultSettings.
@@ -65,7 +66,7 @@ func runFromStart(t *testing.T, settings settings, seedCount int, body func(s *s
 		if seed == *traceSeed {
 			trace = os.Stdout
 		}
-		w := newWorld(settings, rand.New(rand.NewPCG(uint64(seed), 1)), trace)
+		w := newWorld(settings, rand.New(rand.NewPCG(uint64(seed), *scriptStream)), trace)
 		s := &script{world: w, seed: seed, group: w.groups[0]}
 		w.network.intercept = s.interceptFrame
 		report := w.execute(func() {

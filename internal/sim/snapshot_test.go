@@ -125,10 +125,31 @@ func getCompactionSettings(retainedLogBytes int) settings {
 	return s
 }
 
+// deliverChunksOfReplacedSnapshot ends the first transfer if a snapshot that the leader was already saving at the first
+// request has replaced the offered one. The leader postpones only the snapshots that it has not begun.
+func (s *script) deliverChunksOfReplacedSnapshot(chunks *hold) {
+	var offeredIndex uint64
+	observer := s.observeMessages(func(m message) {
+		if m.Kind == wire.KindSnapshotOffer {
+			offeredIndex = s.getRaft(1).GetSnapshot().Position.Index
+		}
+	})
+	s.waitUntil(electionTimeout, "a chunk", func() bool { return len(chunks.frames) > 0 })
+	observer.stop()
+	s.runFor(10 * s.settings.diskDelay)
+	if s.getRaft(1).GetSnapshot().Position.Index != offeredIndex {
+		s.deliverFrames(chunks.frames...)
+		chunks.frames = nil
+	}
+}
+
 // Under steady writes, a transfer takes as long as three snapshot intervals.
 func TestF26_SlowTransferCompletes(t *testing.T) {
-	runScript(t, getCompactionSettings(1<<20), 2, func(s *script) {
+	settings := getCompactionSettings(1 << 20)
+	settings.networkDelay = time.Microsecond // a longer wait for the next step puts several chunks into one frame
+	runScript(t, settings, 2, func(s *script) {
 		chunks := s.startLaggingFollower()
+		s.deliverChunksOfReplacedSnapshot(chunks)
 		savedBefore := s.getStats(2).SnapshotsSaved.Load()
 		for i := 0; s.getStats(3).SnapshotsReceived.Load() == 0; i++ {
 			s.require(i < 25, "the transfer restarts")
