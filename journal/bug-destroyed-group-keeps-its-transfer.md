@@ -10,3 +10,15 @@ transfer only while it counts as removed, which in that seed had ended before th
 group's successor still waits for the expiry.
 
 **Test.** `TestDestructionEndsTheSnapshotStreamOfAnEmptyReplica`.
+
+## A transfer that began after the news
+
+A sweep with frequent destructions found the other order, in 1 of 35,000 runs. A leader that had not heard of the destruction made its
+offer after the empty replica had. That offer clears the mark of the removal, so the transfer stayed for 300 ET.
+
+**Fix.** A suspended transfer is dropped while the catalog lists its group as destroyed. Refusing the offer would be wrong, since it may be
+from a successor that adds the host without the catalog.
+
+**Cost.** Such a successor's transfer starts again after an interruption, until the host has its record.
+
+**Test.** `TestSnapshotStreamThatBeginsAfterTheDestructionIsNotKept`.

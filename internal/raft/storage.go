@@ -194,3 +194,6 @@ func (r *Replica) RecordProgress(host wire.HostID) {
 		}
 	}
 }
+
+// ExpectsOffers reports whether a leader may offer the replica a snapshot again, as far as this host knows.
+func (r *Replica) ExpectsOffers() bool { return !r.IsRemoved() && !r.discovery.hint.IsDestroyed }

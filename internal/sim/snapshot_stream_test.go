@@ -90,3 +90,31 @@ func TestDestructionEndsTheSnapshotStreamOfAnEmptyReplica(t *testing.T) {
 		s.waitUntil(electionTimeout, "the end of the transfer", isIdle)
 	})
 }
+
+// Host 3 hears of the destruction before the offer, which it must accept because it could be a successor's.
+func TestSnapshotStreamThatBeginsAfterTheDestructionIsNotKept(t *testing.T) {
+	settings := getStreamSettings()
+	settings.hostCount, settings.voterCount = 5, 1
+	runScript(t, settings, 2, func(s *script) {
+		s.compactLog(1)
+		s.getHost(3).inboundBytesPerSecond = streamBytesPerSecond
+		s.partition(hostIDs{1}, hostIDs{2, 3, 4, 5})
+		s.waitForSuccess(s.changeMember(1, wire.ChangeAdd, 3))
+		s.requireDestruction(3, operationForcedDestroy)
+		s.waitUntil(2*electionTimeout, "the hint on host 3", s.getRaft(3).IsRemoved)
+		s.network.dropsCatalogMessages = true // host 1 must not hear of the destruction
+		s.partition(hostIDs{1}, hostIDs{2, 4, 5})
+		chunkCount := 0
+		s.observeMessages(func(m message) {
+			if m.Kind == wire.KindChunk {
+				chunkCount++
+			}
+		})
+		s.waitUntil(5*electionTimeout, "20 chunks", func() bool { return chunkCount >= 20 })
+		s.partition(hostIDs{1}, hostIDs{2, 3, 4, 5})
+		s.waitUntil(10*electionTimeout, "the end of the transfer", func() bool {
+			return s.getHost(3).process.loop.CountBackgroundWork() == 0
+		})
+		s.network.dropsCatalogMessages = false
+	})
+}

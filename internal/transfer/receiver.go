@@ -196,7 +196,7 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 	allowance := 2 * cmp.Or(d.source.window.latestRoundTrip, defaultRoundTrip.ToDuration(e.ElectionTimeout))
 	isObsolete := d.snapshot.Position.Index <= d.replica.GetCommit() && !d.replica.NeedsRepair()
 	isSuspended := d.slots == 0 && !d.isQueued
-	isResumable := d.writer != nil && !d.replica.IsRemoved() && silence < expiryTimeout.ToDuration(e.ElectionTimeout)
+	isResumable := d.writer != nil && d.replica.ExpectsOffers() && silence < expiryTimeout.ToDuration(e.ElectionTimeout)
 	switch {
 	case isObsolete || d.replica.IsForeignSnapshot(&d.snapshot) || isSuspended && !isResumable:
 		r.Abandon(group)
