@@ -7,4 +7,5 @@ stored the final membership.
 
 **Fix.** The latest membership among the replicas that can vote needs a majority too. It costs nothing.
 
-**Test.** `TestCatalogHasNoMajorityIfItsVotersCannotLeaveAJointMembership` has that census. A seed would not outlast the next change.
+**Test.** `TestCatalogHasNoMajorityIfItsVotersCannotLeaveAJointMembership` has that census.
+The simulator's script `TestRegression_CatalogThatCannotLeaveAJointMembershipIsRebuilt` reaches it through faults.

@@ -5,4 +5,5 @@
 - **Cause.** A committed call is kept until its entry is applied. That needs a new snapshot, which no leader sends to a removed replica.
 - **Fix.** A removed replica that finds damage ends its calls with `ErrRemoved`, as one without its database's state does.
 - **Cost.** None.
-- **Test.** `TestRemovedReplicaWithADamagedSnapshotReleasesItsCalls`.
+- **Tests.** `TestRemovedReplicaWithADamagedSnapshotReleasesItsCalls`, and the simulator's script
+  `TestRegression_RemovedReplicaWithADamagedSnapshotReleasesItsCalls`.

@@ -40,6 +40,7 @@ func (h *host) openImage(address string, peers map[wire.HostID]string) *catalog.
 	if err != nil {
 		return nil
 	}
+	stored.Migrate()
 	return h.world.newRegistry(h.id, address, peers, &stored.State)
 }
 
