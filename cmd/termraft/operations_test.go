@@ -218,6 +218,17 @@ func (s *operatorShell) runScript(script string) {
 	}
 }
 
+func TestOperatorShellFailsIfItCannotWriteThePIDFile(t *testing.T) {
+	definitions, err := os.ReadFile("testdata/machines.sh")
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), "bash", "-ec",
+		string(definitions)+"file_timeout_seconds=1; ln -s missing/pid pid; systemctl start termraft")
+	command.Dir = t.TempDir()
+	shell := startProcess(t, command)
+	shell.waitForExit(1)
+	shell.waitForOutput("pid was not written")
+}
+
 // taskLoad submits tasks over HTTPS with the operator's current certificate.
 type taskLoad struct {
 	certificateDirectory string

@@ -26,11 +26,25 @@ scp() { # FILE... MACHINE:DIRECTORY
 	cp "${@:1:$#-1}" "$MACHINE_ROOT/${target%%:*}/${target#*:}"
 }
 
+file_timeout_seconds=120
+
+# The file is written in the background, where a failure, as on a full disk, does not end this shell.
+wait_for_file() { # TEST_OPERATOR FILE
+	local deadline=$((SECONDS + file_timeout_seconds))
+	until test "$@"; do
+		if ((SECONDS >= deadline)); then
+			echo "$PWD/$2 was not written within $file_timeout_seconds s" >&2
+			return 1
+		fi
+		sleep 0.02
+	done
+}
+
 # Descriptor 3 is a pipe from the test, so no host outlives it.
 systemctl() { # start|stop|restart|kill termraft
 	if [[ $1 != start && -f pid ]]; then
 		kill "-$([[ $1 == kill ]] && echo KILL || echo TERM)" "$(cat pid)"
-		until [[ -f exited ]]; do sleep 0.02; done
+		wait_for_file -f exited
 		rm pid exited
 	fi
 	if [[ $1 == start || $1 == restart ]]; then
@@ -40,6 +54,6 @@ systemctl() { # start|stop|restart|kill termraft
 			wait $! || true
 			touch exited
 		) >>log 2>&1 &
-		until [[ -s pid ]]; do sleep 0.02; done
+		wait_for_file -s pid
 	fi
 }
