@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/memnet"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 )
 
@@ -81,8 +82,10 @@ func (m *textMachine) Restore(reader io.Reader) error {
 
 // newArchiveConfig returns the configuration of a host that dials nobody and takes no snapshot by itself.
 func newArchiveConfig(t *testing.T, id hostID, directory string) termraft.Config {
+	listener, err := memnet.New().Listen("127.0.0.1:7201")
+	requireNoError(t, err)
 	return termraft.Config{
-		ClusterID: "archive", HostID: id, DataDir: directory, Listener: testcluster.ListenOnLoopback(t),
+		ClusterID: "archive", HostID: id, DataDir: directory, Listener: listener,
 		SnapshotLogBytes: 1 << 30,
 		Dial:             func(context.Context, hostID, string) (net.Conn, error) { return nil, errInjected },
 		Logger:           slog.New(slog.DiscardHandler), DisableLeaderBalancing: true,
@@ -140,6 +143,7 @@ func writeArchive(t *testing.T, path string) {
 	var addresses [2]string
 	for i, directory := range []string{filepath.Join(root, "data"), t.TempDir()} {
 		config := newArchiveConfig(t, hostID(i+1), directory)
+		config.Listener = testcluster.ListenOnLoopback(t)
 		config.Dial, addresses[i] = nil, config.Listener.Addr().String()
 		hosts[i] = openHost(t, config)
 	}
@@ -240,26 +244,30 @@ func TestEveryReleasedFormatOpens(t *testing.T) {
 	expectTrue(t, err == nil && len(paths) > 0, "testdata holds no archive: %v", err)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			root := extractArchive(t, path)
-			directory := filepath.Join(root, "data")
-			requireNoError(t, termraft.AdoptDataDir(directory))
-			expectArchivedReport(t, directory)
-			host := openHost(t, newArchiveConfig(t, 1, directory))
-			expectArchivedState(t, host, root)
-			expectEqual(t, "identity resets", host.Stats().IdentityResets, 0)
-
-			config := newArchiveConfig(t, 1, filepath.Join(root, "restored"))
-			config.ClusterID = "restored"
-			synctest.Test(t, func(t *testing.T) { // a restore refuses a clock that is behind the archive's time
-				time.Sleep(time.Until(time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)))
-				_, err := termraft.RestoreDataDir(
-					termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1},
-					bytes.NewReader(readWholeFile(t, root, "backup")))
-				requireNoError(t, err)
-			})
-			expectArchivedState(t, openHost(t, config), root)
+			// In real time, a call on a busy machine can reach its timeout.
+			synctest.Test(t, func(t *testing.T) { expectArchiveOpens(t, path) })
 		})
 	}
+}
+
+func expectArchiveOpens(t *testing.T, path string) {
+	// A restore refuses a clock that is behind the archive's time.
+	time.Sleep(time.Until(time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)))
+	root := extractArchive(t, path)
+	directory := filepath.Join(root, "data")
+	requireNoError(t, termraft.AdoptDataDir(directory))
+	expectArchivedReport(t, directory)
+	host := openHost(t, newArchiveConfig(t, 1, directory))
+	expectArchivedState(t, host, root)
+	expectEqual(t, "identity resets", host.Stats().IdentityResets, 0)
+
+	config := newArchiveConfig(t, 1, filepath.Join(root, "restored"))
+	config.ClusterID = "restored"
+	_, err := termraft.RestoreDataDir(
+		termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1},
+		bytes.NewReader(readWholeFile(t, root, "backup")))
+	requireNoError(t, err)
+	expectArchivedState(t, openHost(t, config), root)
 }
 
 // describeFiles lists the name, the modification time and the checksum of everything under root.
