@@ -90,17 +90,18 @@ func (w *world) findUnsettledPlacement(content *catalogContent) string {
 		hosts = append(hosts, content.Hosts[id])
 	}
 	var records []*catalog.GroupRecord
-	isIntact := true
 	for _, g := range w.groups {
 		if record, exists := content.Groups[g.id]; exists {
 			records = append(records, &record)
-			isIntact = isIntact && (w.hasIntactMajority(g) || record.State != catalog.GroupCreated)
 		}
 	}
 	plan := placement.MakePlan(catalog.BuildView(hosts, records))
 	for i, record := range hosts {
 		// The learner of a group that has lost its majority never catches up.
-		isExcused := record.Availability == placement.Stalled && !isIntact
+		isExcused := record.Availability == placement.Stalled && slices.ContainsFunc(records, func(r *catalog.GroupRecord) bool {
+			isDestination := r.Move != nil && r.Move.Add == record.ID || slices.Contains(r.Others, record.ID)
+			return isDestination && r.State == catalog.GroupCreated && !w.hasIntactMajority(w.getGroup(r.ID))
+		})
 		// Such a group cannot leave a host either, whatever the plan says, nor rule out a recorded move to it.
 		isImmovable := func(g *groupRecord) bool {
 			move := content.Groups[g.id].Move
