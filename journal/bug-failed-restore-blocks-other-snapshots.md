@@ -10,7 +10,11 @@ now commits 432 of 432 proposals.
 
 **Cost.** A retry can compete with other restores for space.
 
-**Still open.** No fix was tried for either.
+A `Restore` that hangs had [the same effect](bug-hung-restore-blocks-other-snapshots.md).
 
-- A `Restore` that hangs keeps its charge (`TestHungRestoreBlocksNoSnapshotOfAnotherGroup`). A timeout would also drop the charge of a slow one.
-- Each retry fills the volume again (`TestRetriesOfARestoreDoNotRefillTheVolume`). In one run, 13% of the other groups' proposals failed.
+**Still open.** Each retry fills the volume again (`TestRetriesOfARestoreDoNotRefillTheVolume`). In one run, 13% of the other groups' proposals failed.
+Since `pebblestore` [deletes its flushed logs](bug-restore-beside-unflushed-log.md), its host has space between the retries: in two runs it was full in
+2 of 40 samples, against 36 before.
+
+Two fixes were rejected on paper. Waiting for more free space can wait without end, if the database is on another volume or the shortage was
+brief. A backoff only makes it rarer, and delays the repair after space is freed.

@@ -88,6 +88,7 @@ func (m *Machine) restore(work *task.Restore) {
 		return
 	}
 	work.Err = errors.Join(m.readSnapshot(work, interruptibleReader{reader, m.Group}), reader.Close())
+	m.Group.RestoreReadCount.Store(0)
 	if work.Err == nil {
 		m.haltErr = nil
 		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
@@ -105,6 +106,7 @@ func (r interruptibleReader) Read(data []byte) (int, error) {
 	if r.group.GetView().Stopped {
 		return 0, request.ErrClosed
 	}
+	r.group.RestoreReadCount.Add(1)
 	return r.reader.Read(data)
 }
 

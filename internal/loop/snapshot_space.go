@@ -125,24 +125,44 @@ func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 // estimateRestoreBytes returns the space that a database needs to restore snapshot: once for its log, and once for its tables.
 func estimateRestoreBytes(snapshot *wire.Snapshot) int64 { return 2 * int64(snapshot.Size) }
 
-// pendingRestores holds estimateRestoreBytes for the accepted snapshots that a database has yet to restore.
-type pendingRestores map[wire.GroupID]int64
+// pendingRestores holds the accepted snapshots that a database has yet to restore.
+type pendingRestores map[wire.GroupID]*pendingRestore
+
+type pendingRestore struct {
+	// byteCount is the result of estimateRestoreBytes.
+	byteCount int64
+	// readCount is the latest sample of Group.RestoreReadCount, and progressAt the time of the first sample with that value.
+	readCount  uint32
+	progressAt time.Duration
+}
+
+// detectStalledRestore samples the progress of r's restore, and reports whether it has made none for restoreStallTimeout.
+func (l *Loop) detectStalledRestore(r *replica, restore *pendingRestore) bool {
+	e := &l.environment
+	if readCount := r.group.RestoreReadCount.Load(); readCount != restore.readCount {
+		restore.readCount, restore.progressAt = readCount, e.Now
+	}
+	return restore.readCount > 0 && e.Now-restore.progressAt >= restoreStallTimeout.ToDuration(e.ElectionTimeout)
+}
 
 func (l *Loop) recordPendingRestore(r *replica, offered *wire.Snapshot) {
 	if r.applier.hasDatabase && l.environment.Space.IsLimited {
-		l.restores[r.id] = estimateRestoreBytes(offered)
+		if l.restores[r.id] == nil { // a newer snapshot is no progress of a stalled restore
+			l.restores[r.id] = &pendingRestore{}
+		}
+		l.restores[r.id].byteCount = estimateRestoreBytes(offered)
 	}
 }
 
-// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended. The retries of
-// one that did not fit are not counted, since they may never succeed.
+// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended. A stalled
+// restore and the retries of one that did not fit are not counted, since they may never succeed.
 func (l *Loop) countPendingRestoreBytes(excluded *replica) (totalBytes int64) {
-	maps.DeleteFunc(l.restores, func(id wire.GroupID, byteCount int64) bool {
+	maps.DeleteFunc(l.restores, func(id wire.GroupID, restore *pendingRestore) bool {
 		r := l.replicas[id]
 		isPending := r != nil && r.group != nil &&
 			(l.receiver.IsReceiving(id) || r.stored.hasSnapshot() || r.applier.isWaiting && !reserve.IsVolumeFull(r.applier.err))
-		if isPending && r != excluded {
-			totalBytes += byteCount
+		if isPending && r != excluded && !l.detectStalledRestore(r, restore) {
+			totalBytes += restore.byteCount
 		}
 		return !isPending
 	})

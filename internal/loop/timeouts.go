@@ -24,6 +24,9 @@ const (
 	// saveSlotTimeout frees the slot of a slow save, so that a blocked state machine cannot stop the snapshots of other
 	// groups.
 	saveSlotTimeout = timing.ET / 2
+	// restoreStallTimeout ends the space charge of a restore that reads nothing, so that a blocked state machine cannot
+	// stop the restores of other groups.
+	restoreStallTimeout = 10 * timing.ET
 	// snapshotRetryDelay bounds the rate of transfers to a disk that fails to store them.
 	snapshotRetryDelay = timing.ET / 2
 	// brokenLinkWindow is the time within which broken links count as one failure of this host.

@@ -36,6 +36,8 @@ type Group struct {
 	// The loop writes CommitIndex, the apply worker RestoredIndex, and the job supervisor JobsFaulty.
 	CommitIndex, RestoredIndex atomic.Uint64
 	JobsFaulty                 atomic.Bool
+	// RestoreReadCount counts the snapshot reads of the restore in progress, and is zero without one. The apply worker writes it.
+	RestoreReadCount atomic.Uint32
 	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
 	JobsFailingUntil atomic.Int64
 

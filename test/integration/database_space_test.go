@@ -1,8 +1,10 @@
 package termraft_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -115,7 +117,7 @@ func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
 
 // runDuringRestore calls check once host 3 has begun to restore databaseGroup with restore. It has availableBytes before it
 // fetches that snapshot of 8 MiB. The group databaseGroup+1 has yet to start there, and needs a small snapshot.
-func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture) error, check func(*testing.T, *fixture)) {
+func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture, io.Reader) error, check func(*testing.T, *fixture)) {
 	const stateBytes = 8 << 20
 	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
@@ -135,10 +137,10 @@ func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture)
 		c.leaveAvailableSpace(availableBytes, 3)
 
 		var hasStarted atomic.Bool
-		database := &databaseMachine{}
+		database := &peekingDatabase{}
 		database.setHook(stepRestore, func() error {
 			hasStarted.Store(true)
-			return restore(c)
+			return restore(c, database.input)
 		})
 		c.startDatabaseReplica(3, databaseGroup, database)
 		c.WaitUntil("the restore has started", hasStarted.Load)
@@ -146,45 +148,77 @@ func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture)
 	})
 }
 
-func (c *fixture) startDatabaseReplica(host hostID, group groupID, database *databaseMachine) {
+// peekingDatabase lets its hook read the snapshot from input, without consuming it.
+type peekingDatabase struct {
+	databaseMachine
+	input io.Reader
+}
+
+func (d *peekingDatabase) Restore(reader io.Reader) error {
+	var prefix bytes.Buffer
+	d.input = io.TeeReader(reader, &prefix)
+	return d.databaseMachine.Restore(io.MultiReader(&prefix, reader))
+}
+
+func (c *fixture) startDatabaseReplica(host hostID, group groupID, database termraft.StateMachine) {
 	_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{ID: group, InitialVoters: c.GetHostIDs(), StateMachine: database})
 	requireNoError(c.t, err)
 }
 
-func expectSmallGroupIsRestored(t *testing.T, c *fixture) {
-	var isRestored atomic.Bool
+func (c *fixture) startSmallGroup() (isRestored *atomic.Bool) {
+	isRestored = new(atomic.Bool)
 	database := &databaseMachine{}
 	database.setHook(stepRestore, func() error {
 		isRestored.Store(true)
 		return nil
 	})
 	c.startDatabaseReplica(3, databaseGroup+1, database)
+	return isRestored
+}
+
+func expectSmallGroupIsRestored(t *testing.T, c *fixture) {
+	isRestored := c.startSmallGroup()
 	time.Sleep(time.Minute)
 	expectTrue(t, isRestored.Load(), "the small group is not restored, with %d bytes available", c.GetHost(3).Stats().DiskAvailableBytes)
 }
 
 func TestFailedRestoreBlocksNoSnapshotOfAnotherGroup(t *testing.T) {
-	runDuringRestore(t, 28<<20, func(*fixture) error { return syscall.ENOSPC }, expectSmallGroupIsRestored)
+	runDuringRestore(t, 28<<20, func(*fixture, io.Reader) error { return syscall.ENOSPC }, expectSmallGroupIsRestored)
 }
 
 func TestHungRestoreBlocksNoSnapshotOfAnotherGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "the small group is not restored", func(t *testing.T) {
-		var isReleased atomic.Bool
-		runDuringRestore(t, 28<<20, func(*fixture) error {
-			for !isReleased.Load() {
-				time.Sleep(electionTimeout)
-			}
-			return nil
-		}, func(t *testing.T, c *fixture) {
-			defer isReleased.Store(true)
-			expectSmallGroupIsRestored(t, c)
-		})
+	var isReleased atomic.Bool
+	runDuringRestore(t, 28<<20, func(*fixture, io.Reader) error {
+		for !isReleased.Load() {
+			time.Sleep(electionTimeout)
+		}
+		return nil
+	}, func(t *testing.T, c *fixture) {
+		defer isReleased.Store(true)
+		expectSmallGroupIsRestored(t, c)
+	})
+}
+
+func TestSlowRestoreKeepsItsSpace(t *testing.T) {
+	const readCount = 15
+	runDuringRestore(t, 28<<20, func(c *fixture, input io.Reader) error {
+		for range readCount {
+			time.Sleep(4 * electionTimeout)
+			_, err := io.CopyN(io.Discard, input, 1)
+			requireNoError(c.t, err)
+		}
+		return nil
+	}, func(t *testing.T, c *fixture) {
+		isRestored := c.startSmallGroup()
+		time.Sleep((readCount - 1) * 4 * electionTimeout)
+		expectTrue(t, !isRestored.Load(), "the small group is restored beside the slow restore")
+		c.waitWithin(time.Minute, "the small group is restored", isRestored.Load)
 	})
 }
 
 func TestRetriesOfARestoreDoNotRefillTheVolume(t *testing.T) {
 	knownissue.ExpectFailure(t, "a retry has filled the volume", func(t *testing.T) {
-		runDuringRestore(t, 20<<20, func(c *fixture) error {
+		runDuringRestore(t, 20<<20, func(c *fixture, _ io.Reader) error {
 			file, err := c.GetDisk(3).Create("/partial")
 			requireNoError(c.t, err)
 			requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, 7<<20), file.Close()))
