@@ -49,6 +49,7 @@ type Database struct {
 	directory directory
 	reserve   reserve
 	chains    chains
+	reclaimer reclaimer
 
 	appendedFiles appendedFiles
 	tableFiles    tableFiles
@@ -65,6 +66,7 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
 	d := &Database{options: options}
+	d.reclaimer.database = d
 	settings := &pebble.Options{Logger: failureLogger{d}, MemTableSize: memtableBytes, Cleaner: nonRecyclingCleaner{}}
 	if options.Configure != nil {
 		options.Configure(settings)
@@ -128,6 +130,7 @@ func (d *Database) Close() error {
 	if failure := d.failure.Load(); failure != nil {
 		return *failure // Pebble's Close would wait for the lock that the failed write has kept
 	}
+	d.reclaimer.stopWorker()
 	defer d.tableFiles.stopTracking()
 	return errors.Join(d.tableFiles.repairTables(), d.checkAppendedFiles(), d.pebble.Close())
 }

@@ -116,12 +116,7 @@ func (s *Store) discardPartialState() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), discardTimeout)
 	defer cancel()
-	var compactionErr error // it does not fail the database
-	err := s.database.runWrite(func() error {
-		compactionErr = s.database.pebble.Compact(ctx, s.keys.prefix, s.keys.limit, false)
-		return nil
-	})
-	return errors.Join(err, compactionErr)
+	return s.database.compactRange(ctx, s.keys.prefix, s.keys.limit)
 }
 
 func (s *Store) fillBatch(reader *bufio.Reader) (isLast bool, err error) {

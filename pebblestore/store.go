@@ -175,4 +175,5 @@ func (s *Store) deleteKeys() {
 	s.database.chains.forgetChain(s.group)
 	// Options.OnFailure gets the error.
 	_ = s.database.runWrite(func() error { return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync) })
+	s.database.reclaimer.addDeletedKeys(s.keys)
 }
