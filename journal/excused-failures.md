@@ -103,3 +103,7 @@ With another `-script-stream`, these scripts failed.
 
 `TestEveryReleasedFormatOpens` failed once. With `nice -n 19` on a core with six busy loops, it failed again: a duplicate's outcome was
 `Unknown`, as after a call's timeout of 2 ET. The test now runs in virtual time, with the same files and assertions.
+
+A `TestF01` case failed once on a time limit, and its message was not kept. Only `TestF01LeadershipFlapsWhileAJobCallsTheLibrary` runs in real
+time. It passed on that core, in 106 s. Stopped for 2 s of every 2.15 s, it failed on the timeout of its `InitCluster`. The original cause
+is not proved, and the test is unchanged.
