@@ -185,7 +185,7 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	if limitBytes > 0 && r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
 		return true
 	}
-	s.compactIndex = r.raft.GetSnapshot().Position.Index // the member needs a snapshot, and so none of these entries
+	r.extendCompactionToSnapshot() // the member needs a snapshot, and so none of these entries
 	return false
 }
 

@@ -58,6 +58,14 @@ type saveScheduler struct {
 	wasTrialRunning bool
 }
 
+// extendCompactionToSnapshot makes the next compaction cover the log up to the current snapshot.
+func (r *replica) extendCompactionToSnapshot() {
+	s, current := &r.snapshots, r.raft.GetSnapshot()
+	s.compactIndex = current.Position.Index
+	s.compactAppendedBytes = s.appendedBytes
+	s.stream.commandIndex = s.compactIndex - max(current.TrailingCount, s.stream.trailingCount)
+}
+
 // maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
 func (l *Loop) maintainSnapshots(r *replica) {
 	s := &r.snapshots
@@ -71,9 +79,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
 	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.snapshots.stream.lastIndex) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
-		s.compactIndex = current.Position.Index
-		s.compactAppendedBytes = s.appendedBytes
-		s.stream.commandIndex = s.compactIndex - max(current.TrailingCount, s.stream.trailingCount)
+		r.extendCompactionToSnapshot()
 		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout)
 	}
 	switch {

@@ -186,3 +186,35 @@ func TestRetainedSessionCommandsAreReadableAfterARebuild(t *testing.T) {
 		})
 	})
 }
+
+// A stalled reader postpones a compaction until the log exceeds the 64 MiB that each of 16 groups may keep.
+func TestRetentionOfADatabaseSurvivesAPostponedCompaction(t *testing.T) {
+	runCluster(t, options{hostCount: 1, groupCount: 15, configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
+		const group = 16
+		replica, err := c.GetHost(1).StartGroup(
+			termraft.GroupConfig{ID: group, InitialVoters: c.GetHostIDs(), StateMachine: &databaseMachine{}})
+		requireNoError(t, err)
+		c.WaitUntil("the replica serves", func() bool { return replica.ReadBarrier(t.Context()) == nil })
+		commitCommands := func(count, payloadBytes int) (position termraft.Position) {
+			for range count {
+				result, err := replica.Propose(t.Context(), newPayload(payloadBytes))
+				requireNoError(t, err)
+				position, err = replica.GetPosition(t.Context(), result.Index)
+				requireNoError(t, err)
+				time.Sleep(electionTimeout)
+			}
+			return position
+		}
+		next, stop := iter.Pull2(replica.ReadEntries(t.Context(), termraft.Position{}))
+		defer stop()
+		commitCommands(1, 0)
+		_, err, _ = next()
+		requireNoError(t, err)
+		commitCommands(120, 512<<10)
+		position := commitCommands(33, 128<<10) // just before the limit
+		commitCommands(5, 128<<10)
+		stop()
+		time.Sleep(10 * electionTimeout)
+		expectRetainedEntry(t, readFirstCommand(t, replica, position))
+	})
+}
