@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -106,4 +107,42 @@ func TestReportsGrowWithTheLogarithmOfTheUsedSpace(t *testing.T) {
 	if reportCount > 80 {
 		t.Errorf("filling the volume has caused %d reports, expected at most 80", reportCount)
 	}
+}
+
+// newSkewedCondition describes a host with 1,000 replicas, of which groups 1 to largeCount have largeBytes.
+func newSkewedCondition(largeCount int, largeBytes int64) *Condition {
+	sizes := make([]ReplicaSize, 1000)
+	for i := range sizes {
+		if sizes[i] = (ReplicaSize{Group: wire.GroupID(i + 1), Bytes: 1 << 10}); i < largeCount {
+			sizes[i].Bytes = largeBytes
+		}
+	}
+	return NewCondition(1<<50, 1<<49, sizes, nil)
+}
+
+func TestReplicasFarAboveTheMeanAreReported(t *testing.T) {
+	for largeCount, largeBytes := range map[int]int64{8: 20 << 20, 40: 5 << 30} {
+		c := newSkewedCondition(largeCount, largeBytes)
+		if estimate := c.GetReplicaBytes(wire.GroupID(largeCount)); estimate != largeBytes || len(c.Sizes) != largeCount {
+			t.Errorf("%d sizes are listed and the estimate is %d bytes, expected %d and %d", len(c.Sizes), estimate, largeCount, largeBytes)
+		}
+		if !c.Outdates(newSkewedCondition(largeCount, largeBytes/2)) {
+			t.Errorf("%d replicas have doubled to %d bytes without a report", largeCount, largeBytes)
+		}
+	}
+}
+
+func TestReplicasOfEqualSizeKeepAReportSmall(t *testing.T) {
+	if count := len(newSkewedCondition(1000, 5<<30).Sizes); count > 32 {
+		t.Errorf("%d sizes are listed, expected at most 32", count)
+	}
+}
+
+func TestHundredsOfLargeReplicasAreNotUnderestimated(t *testing.T) {
+	knownissue.ExpectFailure(t, "the estimate is", func(t *testing.T) {
+		const largeCount, largeBytes = 300, 1 << 30
+		if estimate := newSkewedCondition(largeCount, largeBytes).GetReplicaBytes(largeCount); estimate < largeBytes/2 {
+			t.Fatalf("the estimate is %d bytes, expected about %d", estimate, largeBytes)
+		}
+	})
 }

@@ -12,8 +12,13 @@ const (
 	marginDivisor  = 10
 	maxMarginBytes = 1 << 30
 	// maxListedSizeCount bounds Condition.Sizes, and maxListedHaltCount bounds Condition.Halted.
-	maxListedSizeCount = 32
+	maxListedSizeCount = 256
 	maxListedHaltCount = 1024
+	// largestSizeCount is the number of large replicas that are listed even if the mean describes them well.
+	largestSizeCount = 32
+	// maxReplicaResolutionBytes bounds getReplicaResolution. An error in a replica's size takes the margin of its
+	// destination, whose volume may be much smaller than that of the reporting host.
+	maxReplicaResolutionBytes = 1 << 20
 )
 
 // Condition is what a host reports to the catalog about its disk and its replicas. It is immutable.
@@ -55,16 +60,22 @@ func NewCondition(capacityBytes, availableBytes int64, sizes []ReplicaSize, halt
 	var totalBytes int64
 	for _, size := range sizes {
 		totalBytes += size.Bytes
-		if size.Bytes >= c.getResolution()/4 {
+		if size.Bytes >= c.getReplicaResolution() {
 			c.Sizes = append(c.Sizes, size)
 		}
 	}
 	slices.SortFunc(c.Sizes, func(x, y ReplicaSize) int { return cmp.Or(cmp.Compare(y.Bytes, x.Bytes), compareGroups(x, y)) })
-	c.Sizes = slices.Clone(c.Sizes[:min(len(c.Sizes), maxListedSizeCount)])
-	slices.SortFunc(c.Sizes, compareGroups)
-	for _, size := range c.Sizes {
+	listedCount := 0
+	for _, size := range c.Sizes[:min(len(c.Sizes), maxListedSizeCount)] {
+		isLarge := listedCount < largestSizeCount && size.Bytes >= c.getResolution()/4
+		if !isLarge && !hasChanged(size.Bytes, totalBytes/int64(len(sizes)-listedCount), c.getReplicaResolution()) {
+			break
+		}
+		listedCount++
 		totalBytes -= size.Bytes
 	}
+	c.Sizes = slices.Clone(c.Sizes[:listedCount])
+	slices.SortFunc(c.Sizes, compareGroups)
 	c.MeanBytes = totalBytes / int64(max(len(sizes)-len(c.Sizes), 1))
 	return c
 }
@@ -73,6 +84,11 @@ func compareGroups(x, y ReplicaSize) int { return cmp.Compare(x.Group, y.Group) 
 
 // getResolution returns the error in a size that the margin absorbs.
 func (c *Condition) getResolution() int64 { return c.MarginBytes / 4 }
+
+// getReplicaResolution returns the error that is accepted in the size of one replica.
+func (c *Condition) getReplicaResolution() int64 {
+	return min(c.getResolution()/4, maxReplicaResolutionBytes)
+}
 
 // GetReplicaBytes estimates the disk space of the host's replica of group.
 func (c *Condition) GetReplicaBytes(group wire.GroupID) int64 {
@@ -109,7 +125,7 @@ func (c *Condition) Outdates(reported *Condition) bool {
 	// The planner charges the replicas that a host has gained since its report.
 	assumedBytes := reported.SpareBytes - c.estimateBytes(max(c.ReplicaCount-reported.ReplicaCount, 0))
 	hasResized := func(size ReplicaSize) bool {
-		return hasChanged(c.GetReplicaBytes(size.Group), reported.GetReplicaBytes(size.Group), c.getResolution()/4)
+		return hasChanged(c.GetReplicaBytes(size.Group), reported.GetReplicaBytes(size.Group), c.getReplicaResolution())
 	}
 	return c.IsFull != reported.IsFull || c.IsImpaired != reported.IsImpaired ||
 		c.Fault != reported.Fault || !slices.Equal(c.Halted, reported.Halted) ||
