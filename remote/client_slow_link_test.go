@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -68,11 +69,7 @@ func TestLargeTransferOverASlowLinkHasOneAttempt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				client, _, _ := newMockClient(t, ClientConfig{}, test.host, test.host, test.host)
-				link, dial := &slowLink{bytesPerSecond: 1 << 20}, client.config.Dial
-				client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
-					conn, err := dial(ctx, host, address)
-					return slowConn{conn, link}, err
-				}
+				limitBandwidth(client, 1<<20)
 				if response := client.Do(t.Context(), test.request); response.Err != nil || response.AttemptCount != 1 {
 					t.Errorf("the error is %v after %d attempts, expected the success of attempt 1",
 						response.Err, response.AttemptCount)
@@ -148,5 +145,30 @@ func TestServerReportsNoProgressUnlessAsked(t *testing.T) {
 		if reply, err := s.frames.readReply(); err != nil || reply.id != 1 || reply.opcode != opcodeRead {
 			t.Errorf("the first reply is %+v with error %v, expected that of the read", reply, err)
 		}
+	})
+}
+
+// limitBandwidth puts the later connections of client on one slowLink.
+func limitBandwidth(client *Client, bytesPerSecond int) {
+	link, dial := &slowLink{bytesPerSecond: bytesPerSecond}, client.config.Dial
+	client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+		conn, err := dial(ctx, host, address)
+		return slowConn{conn, link}, err
+	}
+}
+
+func TestLargeReplyAtOneMegabitHasOneAttempt(t *testing.T) {
+	host := acceptSessions(func(conn net.Conn, reply wireReply) {
+		reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: make([]byte, 1<<20)}}
+		_, _ = conn.Write(appendReply(nil, &reply))
+	})
+	knownissue.ExpectFailure(t, "attempts, expected 1", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
+			limitBandwidth(client, 1e6/8)
+			if count := client.Do(t.Context(), mockRead).AttemptCount; count != 1 {
+				t.Errorf("the read has taken %d attempts, expected 1", count)
+			}
+		})
 	})
 }
