@@ -3,6 +3,9 @@
 - **Found by** a model that tested the operator's tools, on a real API server without a kubelet.
 - **Symptom.** While the first new pod was in `ImagePullBackOff`, an old one crashed. `rollout` replaced it, so two of three stayed down.
 - **Cause.** The [deletion of stopped pods](bug-rollout-ignores-unready-pods.md) did not check that the new image starts.
-- **Fix.** It deletes none while an unready new pod is not running, or has restarted, or while the evicted pod has no replacement yet.
-- **Cost.** If a new pod restarts for another reason while the old ones cannot start, the rollout times out, and the operator deletes those.
-- **Test.** The case with `termraft:bad` in `deploy/kubernetes/test-rollout`.
+- **First attempt.** It deleted none while an unready new pod was not running, or had restarted. A model that tested that showed that one
+  earlier restart blocked a rollback, and that an image that runs and stays unready still spread.
+- **Fix.** It deletes pods directly only if two or more outdated ones are stopped. One takes no majority, and is evicted once the others are ready.
+- **Cost.** A rollback of one crashing pod waits while another pod is down, since that looks like this bug. The operator deletes that pod.
+- **Limit.** Two old pods that crash at the same time both get the new image, good or bad.
+- **Test.** The cases with `termraft:bad` in `deploy/kubernetes/test-rollout`.
