@@ -2,33 +2,20 @@ package scheduler
 
 import (
 	"fmt"
-	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 func TestBurstOfSubmitsDoesNotStarveARenewal(t *testing.T) {
-	checkRenewalDuringBurst(t, func(path string) bool { return filepath.Base(path) != "seal" }) // one delay for each commit
-}
-
-// Each commit of a sole voter syncs its frame and then its seal.
-func TestSealSyncsDoNotDelayARenewalDuringABurst(t *testing.T) {
-	knownissue.ExpectFailure(t, "the renewal took", func(t *testing.T) {
-		checkRenewalDuringBurst(t, func(string) bool { return true })
-	})
-}
-
-func checkRenewalDuringBurst(t *testing.T, isSyncDelayed func(path string) bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const submitCount, syncDuration = 16_000, 50 * time.Millisecond
 		f := newLateCopyFixture(t)
-		f.SetDiskHook(1, func(operation vfs.Operation, path string) error {
-			if operation == vfs.OperationSync && isSyncDelayed(path) {
+		f.SetDiskHook(1, func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OperationSync {
 				time.Sleep(syncDuration)
 			}
 			return nil

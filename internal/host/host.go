@@ -154,7 +154,7 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 
 // NewLogOptions returns the default options of a log in directory.
 func NewLogOptions(fs vfs.FS, directory string) wal.Options {
-	return wal.Options{FS: fs, Directory: directory, Random: newRandom()}
+	return wal.Options{FS: fs, Directory: directory, Random: newRandom(), RunConcurrently: wal.RunOnTwoGoroutines}
 }
 
 // WaitUntil polls isDone until it returns true, ctx is done, or the host has closed.

@@ -117,9 +117,6 @@ func (l *Loop) startWrite() {
 		}
 		d.writing = append(d.writing, r)
 		r.encodeWrite(&d.batch, scope)
-		if r.raft.IsSoleVoter() {
-			d.batch.RequireDurableSeal()
-		}
 		r.enterFastPath()
 	}
 	d.waiting.Drop(takenCount)

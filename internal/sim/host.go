@@ -122,6 +122,10 @@ func (h *host) getLogOptions() wal.Options {
 		FS: h.getFS(), Directory: dataDirectory, ClusterID: "sim", HostID: h.id,
 		SegmentBytes: h.world.settings.segmentBytes, BlockBytes: sectorBytes,
 		Random: h.world.newRandom(), Logger: slog.New(slog.DiscardHandler),
+		RunConcurrently: func(writeFrame, writeCopy func()) { // in this order, a crash between them leaves only the copy
+			writeCopy()
+			writeFrame()
+		},
 	}
 }
 

@@ -12,12 +12,11 @@ const maxEntriesRecordBytes = 64 << 10
 // Batch is a list of changes that Log.Write stores atomically, in order. The zero value is empty. Every method copies
 // its input, except as staging.go describes.
 type Batch struct {
-	records          []byte
-	sequence         uint64
-	hasHostState     bool
-	needsDurableSeal bool
-	piece            piece
-	attachment       attachment
+	records      []byte
+	sequence     uint64
+	hasHostState bool
+	piece        piece
+	attachment   attachment
 }
 
 // Reset empties the batch and keeps its buffer.

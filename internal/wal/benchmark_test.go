@@ -35,6 +35,7 @@ type workloadGroup struct {
 
 func newWorkload(b *testing.B, groupCount, entriesPerSecond int) (*workload, Options) {
 	options := Options{FS: vfs.OS(), Directory: b.TempDir(), ClusterID: "test", HostID: 1, Random: newRandom(1)}
+	options.RunConcurrently = RunOnTwoGoroutines
 	log, _ := openTestLog(b, options)
 	b.Cleanup(func() { require.NoError(b, log.Close()) })
 	w := &workload{log: log, groups: make([]workloadGroup, groupCount), compactionEntryCount: 2 * entriesPerSecond}

@@ -33,7 +33,7 @@ func (l *Log) releaseFrameBuffer() {
 	if l.writeMutex.TryLock() {
 		defer l.writeMutex.Unlock()
 		if size := cap(l.frameBuffer); isQuiet && size > maxQuietBufferBytes || size > 4*len(l.frameBuffer) {
-			l.frameBuffer = nil
+			l.frameBuffer, l.copies.buffer = nil, nil
 		}
 	}
 }

@@ -138,6 +138,7 @@ func (c *crashTest) reopenLog() {
 		}
 		options := newTestOptions(blockDestroyingFS{vfs.WithFaults(c.memory, c.runHook)}, c.random)
 		options.SegmentBytes = cmp.Or(c.segmentBytes, options.SegmentBytes)
+		options.RunConcurrently = newRandomOrderRunner(c.random)
 		log, host, err := Open(options)
 		if err != nil && !errors.Is(err, syscall.EIO) {
 			c.t.Fatal(err)

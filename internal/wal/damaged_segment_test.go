@@ -77,19 +77,6 @@ func requireLastIndexOrLoss(t *testing.T, host wire.StoredHost, lastIndex uint64
 	}
 }
 
-func TestDamageToTheLastFrameIsReportedAfterAPowerLoss(t *testing.T) {
-	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
-		memory := newTestMemory()
-		options := newTestOptions(memory, newRandom(1))
-		log, _ := openTestLog(t, options)
-		require.NoError(t, errors.Join(writeBusyEntry(log, 1), writeBusyEntry(log, 2)))
-		memory.Crash(nil)
-		flipBitOfLastRecord(t, memory, log, busyGroupID)
-		_, host := openTestLog(t, options)
-		requireLastIndexOrLoss(t, host, 2)
-	})
-}
-
 func TestTruncatedExtensionOfASegmentIsReported(t *testing.T) {
 	b := &burstTest{T: t, random: newRandom(1)}
 	memory := vfs.NewMemory()

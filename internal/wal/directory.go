@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -57,6 +58,13 @@ type directoryListing struct {
 func (d directory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
 func (d directory) syncEntries() error { return d.fs.SyncDirectory(d.path) }
+
+func (d directory) removeIfPresent(name string) error {
+	if err := d.fs.Remove(d.joinPath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
 
 func (d directory) listFiles() (listing directoryListing, err error) {
 	names, err := d.fs.ListDirectory(d.path)

@@ -1,7 +1,7 @@
 // Package wal is the write-ahead log that all groups of a host share. docs/disk-format.md describes its files.
 //
-// The package is passive and deterministic: it starts no goroutine, reads no clock and draws randomness only from
-// Options.Random.
+// The package is passive and deterministic: it starts a goroutine only through Options.RunConcurrently, reads no clock
+// and draws randomness only from Options.Random.
 package wal
 
 import (
@@ -46,6 +46,8 @@ type Options struct {
 	BlockBytes   int // the alignment of every write; default 4 KiB
 	Random       *rand.Rand
 	Logger       *slog.Logger // optional
+	// RunConcurrently calls both functions, and returns when both have. The default calls one after the other.
+	RunConcurrently func(first, second func())
 }
 
 // segmentFile is a file that holds one segment after another.
@@ -79,6 +81,7 @@ type Log struct {
 	segmentBytes, blockBytes int64
 	logID                    uint64
 	lossCount                uint32
+	runConcurrently          func(first, second func())
 
 	writeMutex        sync.Mutex
 	frameBuffer       []byte
@@ -87,6 +90,7 @@ type Log struct {
 	prefersNewSegment bool // the newest segment is to be emptied
 	staging           staging
 	seals             sealWriter
+	copies            copyWriter
 	indexErr          error // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex
@@ -162,7 +166,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) closeFiles() error {
-	err := errors.Join(closeSegmentFiles(l.files), l.seals.closeFile())
+	err := errors.Join(closeSegmentFiles(l.files), l.seals.closeFile(), l.copies.closeFile())
 	if l.unlistedFile != nil {
 		err = errors.Join(err, l.unlistedFile.handle.Close())
 	}

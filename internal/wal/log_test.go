@@ -61,6 +61,9 @@ func checkEntry(log *Log, group wire.GroupID, entryIndex uint64) error {
 func TestIdleGroupsPinNoSegments(t *testing.T) {
 	memory, operationCounts := newTestMemory(), map[vfs.Operation]int{}
 	options := newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if filepath.Base(path) == copyFileName && operation != vfs.OperationCreate {
+			operation += " of a copy"
+		}
 		if operation != vfs.OperationWrite || filepath.Base(path) != sealName { // a seal only goes to the page cache
 			operationCounts[operation]++
 		}
@@ -85,8 +88,8 @@ func TestIdleGroupsPinNoSegments(t *testing.T) {
 		t.Errorf("wrote %d bytes for %d bytes of batches", writtenBytes, batchCount*batchFrameBytes)
 	}
 	if operationCounts[vfs.OperationCreate] > 0 || operationCounts[vfs.OperationWrite] != batchCount ||
-		operationCounts[vfs.OperationSync] != batchCount {
-		t.Errorf("steady state did %v, expected one write and one sync a batch, and no new file", operationCounts)
+		operationCounts[vfs.OperationSync]+operationCounts["sync of a copy"] != 2*batchCount {
+		t.Errorf("steady state did %v, expected one write and one sync a batch, one sync of its copy or seal, and no new file", operationCounts)
 	}
 	memory.Crash(nil)
 	log, host := openTestLog(t, options)
@@ -190,8 +193,9 @@ func TestPayloadThatHoldsFramesIsNotMistakenForThem(t *testing.T) {
 	offset := log.writeOffset
 	require.NoError(t, log.Write(&batch))
 	file := log.index.getSegment(log.index.getNewestOrdinal()).file
-	// The header never reached the disk.
+	// Neither the header nor that of the copy reached the disk.
 	require.NoError(t, file.handle.writeAndSync(make([]byte, testBlockBytes), offset))
+	require.NoError(t, log.copies.handle.writeAndSync(make([]byte, testBlockBytes), log.copies.lastCopy.start))
 	earlier.Crash(nil)
 	log, host := openTestLog(t, options)
 	if requireOneOf(t, log, host, newHostModel()); host.Loss != wire.LossNone {

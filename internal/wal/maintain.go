@@ -228,6 +228,7 @@ func (l *Log) CheckDirectory() error {
 	} else if _, sealErr := l.directory.fs.Stat(l.directory.joinPath(sealName)); errors.Is(sealErr, fs.ErrNotExist) {
 		l.seals.isUnlinked.Store(true)
 	}
+	l.checkCopyFile()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.directoryErr = err

@@ -32,7 +32,7 @@ func runOffline(filesystem vfs.FS, path string, run func(*recovery) error) error
 			err = run(r)
 		}
 	}
-	return errors.Join(err, closeSegmentFiles(r.files), lock.Close())
+	return errors.Join(err, r.closeFiles(), lock.Close())
 }
 
 // Inspect returns what Open would recover from a directory that no host has open. It changes nothing.
@@ -78,7 +78,7 @@ func (r *recovery) adoptFiles() error {
 			return err
 		}
 	}
-	if err := r.moveSealToMarker(); err != nil {
+	if err := errors.Join(r.moveSealToMarker(), r.adoptCopyFile()); err != nil {
 		return err
 	}
 	if r.metadata.loss == wire.LossCopied {

@@ -34,6 +34,9 @@ func (o *Options) drawLogID() uint64 { return o.Random.Uint64() | 1 }
 func (o *Options) applyDefaults() error {
 	o.SegmentBytes, o.BlockBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes), cmp.Or(o.BlockBytes, defaultBlockBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.RunConcurrently == nil {
+		o.RunConcurrently = runSequentially
+	}
 	switch {
 	case o.FS == nil || o.Random == nil || o.Directory == "":
 		return errors.New("the options FS, Directory and Random are required")
@@ -59,7 +62,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	}
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
-		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes),
+		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes), runConcurrently: options.RunConcurrently,
 		metadataMutex: make(channelMutex, 1), reserve: reserve.New(options.FS, options.Directory),
 		handles: &handleCache{
 			openFile: func(path string) (vfs.File, error) { return vfs.OpenSynchronous(options.FS, path) },
@@ -67,7 +70,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	}
 	r := &recovery{directory: l.directory}
 	host, err := l.initialize(r, options)
-	err = errors.Join(err, closeSegmentFiles(r.files))
+	err = errors.Join(err, r.closeFiles())
 	if err != nil {
 		return nil, wire.StoredHost{}, errors.Join(err, l.closeFiles(), lock.Close())
 	}
@@ -128,6 +131,9 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		l.logger.Warn("the data directory may lack data that was durable", "directory", l.directory.path,
 			"damaged", r.detectedLoss == wire.LossDamaged, "findings", strings.Join(r.findings, "; "))
 		l.metadata.loss, l.metadata.lossCount = host.Loss, max(r.metadata.lossCount, r.lastFrame.acknowledgedLoss)+1
+		if r.copiedFrame != nil { // the new loss count invalidates the copy, and Adopt would clear LossCopied after a crash
+			l.metadata.loss = wire.LossDamaged
+		}
 		if err = l.directory.clearQuarantine(&r.listing); err != nil {
 			return host, err
 		}
@@ -146,6 +152,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	}
 	if err == nil {
 		l.openSealFile()
+		l.openCopyFile()
 	}
 	return host, err
 }
@@ -183,6 +190,10 @@ func (l *Log) resumeLog(r *recovery) error {
 		}
 	}
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
+	originalOrdinal := l.index.getNewestOrdinal()
+	if r.copiedFrame != nil {
+		l.index.segments = slices.Clone(l.index.segments[:len(l.index.segments)-1])
+	}
 	l.writtenBytes = l.countUsedBytes()
 	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
 	if l.marker == (progressMarker{frameNumber: r.lastFrame.number, segmentNumber: r.lastFrame.segmentNumber}) {
@@ -190,7 +201,7 @@ func (l *Log) resumeLog(r *recovery) error {
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if l.lacksSpaceToCopy(&r.lastFrame) {
+	if r.copiedFrame == nil && l.lacksSpaceToCopy(&r.lastFrame) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
 		return l.rewriteInPlace(&r.lastFrame)
@@ -200,7 +211,6 @@ func (l *Log) resumeLog(r *recovery) error {
 	if header.number == 0 {
 		header = frameHeader{number: 1, oldestFrame: 1}
 	}
-	originalOrdinal := l.index.getNewestOrdinal()
 	l.frameBuffer = append(make([]byte, frameHeaderBytes), r.lastFrame.body...)
 	written, err := l.writeFrame(header)
 	if err != nil {
@@ -210,7 +220,7 @@ func (l *Log) resumeLog(r *recovery) error {
 	l.spares = append(otherFiles, l.spares...)
 	l.index.installGroups(r.groups, func(stored location) location {
 		if stored.ordinal == originalOrdinal && int64(stored.offset) > r.lastFrame.offset {
-			stored.ordinal, stored.offset = originalOrdinal+1, stored.offset-uint32(r.lastFrame.offset)
+			stored.ordinal, stored.offset = l.index.getNewestOrdinal(), stored.offset-uint32(r.lastFrame.offset)
 		}
 		return stored
 	})

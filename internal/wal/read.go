@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -59,7 +58,7 @@ func (r *recordReader) readRecord(position int) ([]byte, error) {
 		}
 	}
 	record := cutRecord(r.window[offset-r.windowOffset:])
-	if record == nil || binary.LittleEndian.Uint32(record) != computeRecordChecksum(record, source.number) {
+	if !isRecordValid(record, source.number) {
 		return nil, fmt.Errorf("%w: the record at offset %d of %s failed its checksum",
 			ErrCorrupt, offset, formatSegmentName(source.file.number))
 	}

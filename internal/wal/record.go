@@ -75,6 +75,11 @@ func computeRecordChecksum(record []byte, segmentNumber uint64) uint32 {
 	return wire.UpdateChecksum(uint32(segmentNumber), record[4:])
 }
 
+// isRecordValid verifies a result of cutRecord.
+func isRecordValid(record []byte, segmentNumber uint64) bool {
+	return record != nil && binary.LittleEndian.Uint32(record) == computeRecordChecksum(record, segmentNumber)
+}
+
 func sealRecords(records []byte, segmentNumber uint64) {
 	for record := cutRecord(records); record != nil; record = cutRecord(records) {
 		binary.LittleEndian.PutUint32(record, computeRecordChecksum(record, segmentNumber))

@@ -20,6 +20,8 @@ type recovery struct {
 	hasMetadata bool // the metadata file is valid
 	files       []*segmentFile
 	scanner     frameScanner
+	copyFile    *segmentFile // set by findCopy
+	copiedFrame *frame       // if set, the only frame of the last segment, whose file is copyFile
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
@@ -65,7 +67,14 @@ func (r *recovery) loadMetadata() (err error) {
 	return err
 }
 
-// recoverLog follows loadMetadata. The caller closes r.files, also after an error.
+func (r *recovery) closeFiles() error {
+	if r.copyFile == nil {
+		return closeSegmentFiles(r.files)
+	}
+	return errors.Join(closeSegmentFiles(r.files), r.copyFile.handle.Close())
+}
+
+// recoverLog follows loadMetadata. The caller calls closeFiles, also after an error.
 func (r *recovery) recoverLog(handles *handleCache) error {
 	r.index = index{groups: map[wire.GroupID]*groupIndex{}, recovering: true}
 	r.groups = map[wire.GroupID]recoveredGroup{}
@@ -78,15 +87,15 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	if err := r.findSegments(); err != nil {
 		return err
 	}
-	if err := r.replaySegments(); err != nil {
-		return err
-	}
-	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
-	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
 	sealed, err := r.readSealedFrame()
 	if err != nil {
 		return err
 	}
+	if err := r.replaySegments(&sealed); err != nil {
+		return err
+	}
+	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
+	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
 	if r.detectedLoss == wire.LossCopied && sealed.frameNumber > r.scanner.maxFrameNumber {
 		sealed = progressMarker{} // a running host's seal may have been copied after its segments
 	}
@@ -209,12 +218,17 @@ func (r *recovery) findSegments() error {
 	}
 	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
 	for _, candidate := range candidates {
-		for n := len(r.segments); n > 0 && r.segments[n-1].firstFrame >= candidate.firstFrame; n-- {
-			r.segments = r.segments[:n-1]
-		}
-		r.segments = append(r.segments, candidate)
+		r.addSegment(candidate)
 	}
 	return nil
+}
+
+// addSegment appends newest to r.segments, and drops the segments that it supersedes entirely.
+func (r *recovery) addSegment(newest *segment) {
+	for n := len(r.segments); n > 0 && r.segments[n-1].firstFrame >= newest.firstFrame; n-- {
+		r.segments = r.segments[:n-1]
+	}
+	r.segments = append(r.segments, newest)
 }
 
 // findFirstFrame returns the header of the first valid frame of the newest segment in file.
@@ -236,6 +250,9 @@ func (r *recovery) findFirstFrame(file *segmentFile) (first frameHeader, found b
 
 // visitFrames calls visit for each valid frame of r.segments[position] that is not superseded.
 func (r *recovery) visitFrames(position int, visit func(frame) error) error {
+	if r.segments[position].file == r.copyFile {
+		return visit(*r.copiedFrame)
+	}
 	lastNumber := uint64(math.MaxUint64)
 	if position+1 < len(r.segments) {
 		lastNumber = r.segments[position+1].firstFrame - 1
@@ -260,25 +277,30 @@ func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
 	return position
 }
 
-func (r *recovery) replaySegments() error {
+func (r *recovery) replaySegments(sealed *progressMarker) error {
 	if len(r.segments) == 0 {
 		return nil
 	}
-	var lastBody []byte
-	var oldestFrame uint64
+	var last frame
 	err := r.visitFrames(len(r.segments)-1, func(next frame) error {
-		oldestFrame, lastBody = next.oldestFrame, append(lastBody[:0], next.body...)
+		last.frameHeader, last.body = next.frameHeader, append(last.body[:0], next.body...)
 		return nil
 	})
-	start := r.findSegmentOf(oldestFrame)
+	if err == nil {
+		err = r.addCopiedFrame(&last.frameHeader, sealed)
+	}
+	if r.copiedFrame != nil {
+		last = *r.copiedFrame
+	}
+	start := r.findSegmentOf(last.oldestFrame)
 	if count := len(r.segments) - start; count > maxSegmentCount {
 		return fmt.Errorf("%w: it has %d segments, above the limit of %d", ErrCorrupt, count, maxSegmentCount)
 	}
 	for position := start; position < len(r.segments) && err == nil; position++ {
 		r.index.segments = append(r.index.segments, r.segments[position])
-		err = r.visitFrames(position, func(next frame) error { return r.replayFrame(next, oldestFrame) })
+		err = r.visitFrames(position, func(next frame) error { return r.replayFrame(next, last.oldestFrame) })
 	}
-	r.lastFrame.body = lastBody
+	r.lastFrame.body = last.body
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -72,14 +71,7 @@ func (r *recovery) moveSealToMarker() error {
 	if err != nil {
 		return err
 	}
-	return d.removeSealFile()
-}
-
-func (d directory) removeSealFile() error {
-	if err := d.fs.Remove(d.joinPath(sealName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return d.removeIfPresent(sealName)
 }
 
 // openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.
@@ -117,7 +109,7 @@ func (l *Log) ensureSealFile() error {
 
 func (l *Log) replaceSealFile() error {
 	d, s := l.directory, &l.seals
-	if err := d.removeSealFile(); err != nil {
+	if err := d.removeIfPresent(sealName); err != nil {
 		return err
 	}
 	_, err := d.createFile(sealName, func(file vfs.File, _ vfs.FileInfo) error {
@@ -154,24 +146,23 @@ func (s *sealWriter) closeFile() error {
 	return file.Close()
 }
 
-// RequireDurableSeal makes Write sync the batch's seal, so that damage to the batch is reported after a power loss too.
-func (b *Batch) RequireDurableSeal() { b.needsDurableSeal = true }
-
 // sealFrame follows ensureSealFile, and writes the seal of a durable frame to the page cache, where it survives the process.
-// It syncs the seal if needsSync is set, or if the frame has extended its file: only the seal then reveals a truncation.
-func (l *Log) sealFrame(written *writtenFrame, needsSync bool) error {
+// It syncs the seal unless the frame has a durable copy. A failed copy counts as a failed seal.
+func (l *Log) sealFrame(written *writtenFrame) error {
 	if l.deferMetadata { // recovery must not expect a frame in a file that is not listed yet
 		return nil
 	}
-	s := &l.seals
-	needsSync = needsSync || written.offset+written.countFrameBytes() > written.file.size
-	err := l.changeDirectory(func() error {
-		if err := s.writeSeal(s.file, &written.frameHeader); err != nil || !needsSync {
-			return err
-		}
-		return s.file.Sync()
-	})
+	s, err := &l.seals, written.copied.err
 	if err == nil {
+		err = l.changeDirectory(func() error {
+			if err := s.writeSeal(s.file, &written.frameHeader); err != nil || written.copied.end > 0 {
+				return err
+			}
+			return s.file.Sync()
+		})
+	}
+	if err == nil {
+		l.copies.lastCopy = written.copied.byteRange
 		return nil
 	}
 	l.writeOffset = 0 // the retry must not overwrite a frame that may be sealed

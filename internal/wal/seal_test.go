@@ -33,11 +33,12 @@ func openLogWithTwoEntries(t *testing.T) (*vfs.Memory, *Log) {
 	return memory, log
 }
 
-// writeSealedEntry appends the entry at index, and syncs its seal.
+// writeSealedEntry appends the entry at index in a frame that is too large for a copy, so that its seal is synced.
 func writeSealedEntry(log *Log, index uint64) error {
 	var batch Batch
-	batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, index)}, index)
-	batch.RequireDurableSeal()
+	for int64(batch.Len()) <= log.segmentBytes/4 {
+		batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, index)}, index)
+	}
 	return log.Write(&batch)
 }
 

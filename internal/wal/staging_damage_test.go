@@ -44,7 +44,7 @@ func TestDamageBeforeTheGapOfAStagedFrameIsReported(t *testing.T) {
 	overwriteFile(t, memory, path, content)
 	unsealed := memory.Clone() // as an earlier release leaves the directory, so that only the frames reveal the damage
 	requireLoss(t, options, wire.LossDamaged)
-	require.NoError(t, unsealed.Remove(filepath.Join(testDirectory, sealName)))
+	require.NoError(t, unsealed.Remove(sealPath), unsealed.Remove(copyPath))
 	options.FS = unsealed
 	requireLoss(t, options, wire.LossDamaged)
 }

@@ -46,7 +46,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 
 	written, err := l.writeBatch(header, batch)
 	if err == nil {
-		err = l.sealFrame(&written, batch.needsDurableSeal)
+		err = l.sealFrame(&written)
 	}
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
@@ -128,6 +128,7 @@ type writtenFrame struct {
 	file *segmentFile
 	// attachment, if it has data, is what body omits. Its offsets count from the start of the frame.
 	attachment attachment
+	copied     copyResult
 }
 
 // writeFrame completes the header, and writes and syncs l.frameBuffer.
@@ -146,8 +147,9 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	sealRecords(body, l.lastSegmentNumber)
 	l.completeHeader(&header, paddingBytes, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
-	err = l.writeToSegment(file, l.frameBuffer, offset)
-	return writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}, err
+	written := writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}
+	err = l.writeWithCopy(&written)
+	return written, err
 }
 
 // completeHeader sets the fields of header that depend on the segment and on the sealed parts of the body.

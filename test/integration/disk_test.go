@@ -185,7 +185,7 @@ func TestF28DamagedLogDoesNotVote(t *testing.T) {
 		})
 }
 
-// The last synced record is damaged at once, so that it looks like a torn write. A peer's knowledge must expose it.
+// The last synced record is damaged at once and its copy lost, so that it looks like a torn write. A peer's knowledge must expose it.
 func TestF28DamageToTheLastBatchIsExposedByAPeer(t *testing.T) {
 	runCluster(t, options{}, func(_ *testing.T, c *fixture) {
 		c.setLeader(1)
@@ -194,6 +194,7 @@ func TestF28DamageToTheLastBatchIsExposedByAPeer(t *testing.T) {
 		c.Propose(1, payload)
 		c.CrashHost(2)
 		c.flipBit(2, payload)
+		requireNoError(c.t, c.GetDisk(2).Remove("/data/frame-copies"))
 		c.StartHost(2)
 		c.WaitUntil("host 2 has noticed", func() bool { return c.GetHost(2).Stats().IdentityResets > 0 })
 		c.StartHost(3)

@@ -3,7 +3,6 @@ package termraft_test
 import (
 	"errors"
 	"net"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,9 +93,8 @@ func TestStuckGroupDoesNotThrottleTheBurstOfAnother(t *testing.T) {
 		c.setLeader(1)
 		c.SetLeader(2, 2)
 		for _, host := range c.GetHostIDs() {
-			c.SetDiskHook(host, func(operation vfs.Operation, path string) error {
-				// The bound counts writes. One that extends its segment syncs the seal too, whatever the window is.
-				if operation == vfs.OperationSync && filepath.Base(path) != "seal" {
+			c.SetDiskHook(host, func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
 					time.Sleep(syncLatency)
 				}
 				return nil

@@ -1,0 +1,228 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// After a power loss, a damaged last frame without a durable seal looks like a torn one. Syncing the seal would double the
+// latency of a write, so a copy of the frame goes to a second file instead, concurrently with the frame. Recovery takes an
+// invalid last frame from its copy, which is correct for a torn frame too. See journal/bug-damage-that-resembles-a-torn-tail.md.
+const (
+	copyFileName = "frame-copies"
+	// A frame above maxCopyBytes syncs its seal instead, so that large entries are written once.
+	maxCopyBytes = 1 << 20
+)
+
+// getCopySeed stands for the file number in the header checksums of copies. A loss invalidates them, because they may be
+// from a later state of the log.
+func getCopySeed(lossCount uint32) uint64 { return math.MaxUint32 - uint64(lossCount) }
+
+// byteRange is the part of a file from start up to end. The zero value is empty.
+type byteRange struct{ start, end int64 }
+
+// copyWriter is the state of the file of copies. writeMutex guards it.
+type copyWriter struct {
+	handle    *cachedHandle // nil if the file could not be created
+	fileBytes int64
+	lastCopy  byteRange // of the last frame; empty if a durable seal or the progress marker covers that
+	buffer    []byte
+	// CheckDirectory sets needsNewFile if the file is missing, or if hasCreationFailed.
+	needsNewFile, hasCreationFailed atomic.Bool
+}
+
+// copyResult is the outcome of copying a frame. Without an error, an empty range means that no copy was made.
+type copyResult struct {
+	byteRange
+	err error
+}
+
+// RunOnTwoGoroutines is the Options.RunConcurrently of a real host.
+func RunOnTwoGoroutines(first, second func()) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(second)
+	first()
+}
+
+func runSequentially(first, second func()) {
+	first()
+	second()
+}
+
+// openCopyFile reuses the file of the previous run, once the progress marker covers the last frame.
+func (l *Log) openCopyFile() {
+	c, path := &l.copies, l.directory.joinPath(copyFileName)
+	if info, err := l.directory.fs.Stat(path); err == nil {
+		c.handle, c.fileBytes = l.handles.newHandle(path), info.Size
+	} else {
+		l.replaceCopyFile()
+	}
+}
+
+func (l *Log) replaceCopyFile() {
+	c, d := &l.copies, l.directory
+	_ = c.closeFile() // each write has reported its error
+	err := d.removeIfPresent(copyFileName)
+	if err == nil {
+		_, err = d.createFile(copyFileName, func(vfs.File, vfs.FileInfo) error { return nil })
+	}
+	if err == nil {
+		err = d.syncEntries()
+	}
+	if err == nil {
+		c.handle = l.handles.newHandle(d.joinPath(copyFileName))
+	}
+	if hadFailed := c.hasCreationFailed.Swap(err != nil); err != nil && !hadFailed {
+		l.logger.Warn("each write takes two consecutive syncs until a file can be created", "path", d.joinPath(copyFileName), "error", err)
+	}
+}
+
+func (l *Log) checkCopyFile() {
+	_, err := l.directory.fs.Stat(l.directory.joinPath(copyFileName))
+	if errors.Is(err, fs.ErrNotExist) || l.copies.hasCreationFailed.Load() {
+		l.copies.needsNewFile.Store(true)
+	}
+}
+
+func (c *copyWriter) closeFile() error {
+	handle := c.handle
+	if c.handle, c.fileBytes = nil, 0; handle == nil {
+		return nil
+	}
+	return handle.Close()
+}
+
+// writeWithCopy is writeToSegment for l.frameBuffer, which holds written, and sets written.copied.
+func (l *Log) writeWithCopy(written *writtenFrame) (err error) {
+	l.runConcurrently(
+		func() { err = l.writeToSegment(written.file, l.frameBuffer, written.offset) },
+		func() { written.copied = l.copyFrame(&written.frameHeader) },
+	)
+	return err
+}
+
+// copyFrame makes a copy of l.frameBuffer durable, without overwriting that of the last frame. The file stays below three
+// times the largest copy, and shrinks when the log is quiet or space is scarce.
+func (l *Log) copyFrame(header *frameHeader) copyResult {
+	c, frameBytes := &l.copies, header.countFrameBytes()
+	if c.lastCopy.end == 0 && c.needsNewFile.Swap(false) {
+		l.replaceCopyFile()
+	}
+	limitBytes := min(maxCopyBytes, l.getMaxFileBytes()/4)
+	if c.handle == nil || c.needsNewFile.Load() || l.deferMetadata || frameBytes > limitBytes {
+		return copyResult{}
+	}
+	target := byteRange{0, frameBytes}
+	if target.end > c.lastCopy.start {
+		target = byteRange{c.lastCopy.end, c.lastCopy.end + frameBytes}
+	}
+	l.mutex.Lock()
+	isQuiet, isScarce := l.reclamation.isQuiet, l.reclamation.volume.IsScarce
+	l.mutex.Unlock()
+	keptBytes := min(minSegmentBytes, limitBytes)
+	if isScarce && target.end > keptBytes {
+		return copyResult{}
+	}
+	var err error
+	if (isQuiet || isScarce) && c.fileBytes > keptBytes && max(target.end, c.lastCopy.end) <= keptBytes {
+		c.fileBytes, c.buffer, err = keptBytes, nil, c.handle.truncateAndSync(keptBytes)
+	}
+	if err == nil {
+		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(resetBuffer(c.buffer), l.frameBuffer...)
+		header.encodeInto(c.buffer, getCopySeed(l.lossCount), target.start)
+		err = c.handle.writeAndSync(c.buffer, target.start)
+	}
+	if reserve.IsVolumeFull(err) || errors.Is(err, syscall.EMFILE) { // the seal needs neither space nor a descriptor
+		return copyResult{}
+	}
+	if err != nil {
+		c.needsNewFile.Store(true)
+	}
+	return copyResult{byteRange: target, err: err}
+}
+
+// canReplace reports whether h is the successor of last, or a later write under the same frame number.
+func (h *frameHeader) canReplace(last *frameHeader) bool {
+	if h.number == last.number {
+		return h.segmentNumber > last.segmentNumber && h.precedingChecksum == last.precedingChecksum
+	}
+	return h.number == last.number+1 && h.segmentNumber >= last.segmentNumber && h.precedingChecksum == last.bodyChecksum
+}
+
+// hasValidRecords detects a copy that a retry has partly overwritten. The two differ only in their records' checksums, which
+// can cancel out in that of the body.
+func (f *frame) hasValidRecords() bool {
+	body := f.body
+	for record := cutRecord(body); isRecordValid(record, f.segmentNumber); record = cutRecord(body) {
+		body = body[len(record):]
+	}
+	return len(body) == 0
+}
+
+// findCopy returns the latest copy that can replace last as the end of the log, or a zero frame, and the highest frame
+// number of any copy. An unreadable copy counts as an invalid one.
+func (r *recovery) findCopy(last *frameHeader) (latest frame, maxFrameNumber uint64, err error) {
+	path, handles := r.directory.joinPath(copyFileName), &handleCache{openFile: r.directory.fs.OpenReadOnly}
+	info, err := r.directory.fs.Stat(path)
+	r.copyFile = &segmentFile{
+		handle:     handles.newHandle(path),
+		fileRecord: fileRecord{number: getCopySeed(r.metadata.lossCount), size: min(info.Size, math.MaxUint32)},
+	}
+	scanner := frameScanner{logID: r.metadata.logID}
+	scanner.selectFile(r.copyFile)
+	for hasNext := err == nil; hasNext; {
+		var next frame
+		next, hasNext, err = scanner.readFrame(0)
+		if hasNext && next.canReplace(last) && next.segmentNumber > latest.segmentNumber && next.hasValidRecords() {
+			next.body = append(latest.body[:0], next.body...)
+			latest = next
+		}
+	}
+	// A later write must outrank the copy of a failed one.
+	r.scanner.maxSegmentNumber = max(r.scanner.maxSegmentNumber, scanner.maxSegmentNumber)
+	if vfs.IsDataLoss(err) {
+		err = nil
+	}
+	return latest, scanner.maxFrameNumber, err
+}
+
+// addCopiedFrame ends r.segments with one that consists of the copy of an invalid frame after last. A frame that a seal, a
+// later copy or the progress marker proves durable is not taken from its copy: its damage is reported, like any other.
+func (r *recovery) addCopiedFrame(last *frameHeader, sealed *progressMarker) error {
+	if len(r.listing.markers) != 1 { // as in readSealedFrame
+		return nil
+	}
+	copied, maxFrameNumber, err := r.findCopy(last)
+	if maxFrameNumber > sealed.frameNumber+1 {
+		*sealed = progressMarker{frameNumber: maxFrameNumber - 1}
+	}
+	if copied.number == sealed.frameNumber && copied.number < maxFrameNumber {
+		sealed.segmentNumber = max(sealed.segmentNumber, copied.segmentNumber)
+	}
+	isSealed := copied.number < sealed.frameNumber || copied.number == sealed.frameNumber && copied.segmentNumber <= sealed.segmentNumber
+	if err == nil && !isSealed && copied.number > r.listing.getOldestMarker().frameNumber {
+		r.copiedFrame = &copied
+		r.addSegment(&segment{file: r.copyFile, number: copied.segmentNumber, firstFrame: copied.number})
+	}
+	return err
+}
+
+// adoptCopyFile makes the copies durable, or removes them if recovery ignores them.
+func (r *recovery) adoptCopyFile() error {
+	d := r.directory
+	if len(r.listing.markers) != 1 {
+		return d.removeIfPresent(copyFileName)
+	}
+	if err := vfs.SyncFile(d.fs, d.joinPath(copyFileName)); !vfs.IsDataLoss(err) {
+		return err
+	}
+	return nil
+}

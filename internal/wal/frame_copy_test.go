@@ -1,0 +1,213 @@
+package wal
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+var copyPath = filepath.Join(testDirectory, copyFileName)
+
+// newRandomOrderRunner returns a deterministic Options.RunConcurrently.
+func newRandomOrderRunner(random *rand.Rand) func(first, second func()) {
+	return func(first, second func()) {
+		if random.IntN(2) == 0 {
+			first, second = second, first
+		}
+		runSequentially(first, second)
+	}
+}
+
+// storedFrame is the location of a frame without its padding.
+type storedFrame struct {
+	path string
+	byteRange
+}
+
+func locateLastFrame(log *Log) storedFrame {
+	start := log.writeOffset - log.lastFrame.countFrameBytes()
+	return storedFrame{log.getNewestFile().handle.path, byteRange{start, log.writeOffset - int64(log.lastFrame.paddingBytes)}}
+}
+
+// applyDamage flips one bit of the frame, or overwrites all of it with zeros.
+func (f storedFrame) applyDamage(t *testing.T, memory *vfs.Memory, random *rand.Rand) {
+	if random.IntN(2) == 0 {
+		require.NoError(t, memory.FlipBit(f.path, f.start*8+random.Int64N((f.end-f.start)*8)))
+		return
+	}
+	file, err := memory.Open(f.path)
+	require.NoError(t, err)
+	_, err = file.WriteAt(make([]byte, f.end-f.start), f.start)
+	require.NoError(t, err, file.Sync(), file.Close())
+}
+
+func writeEntryOfSize(log *Log, index uint64, dataBytes int) error {
+	var batch Batch
+	batch.AppendEntries(busyGroupID, []wire.Entry{{Index: index, Term: 1, Data: make([]byte, dataBytes)}}, index)
+	return log.Write(&batch)
+}
+
+// requireEntriesWithoutLoss opens the log, and checks the entries that writeBusyEntry has written up to lastIndex.
+func requireEntriesWithoutLoss(t *testing.T, filesystem vfs.FS, lastIndex uint64) {
+	t.Helper()
+	log, host := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
+	if host.Loss != wire.LossNone {
+		t.Fatalf("Loss is %d, expected LossNone", host.Loss)
+	}
+	for index := range lastIndex {
+		require.NoError(t, checkEntry(log, busyGroupID, index+1))
+	}
+}
+
+func TestDamagedLastFrameIsRestoredAfterAPowerLoss(t *testing.T) {
+	random, original := newRandom(1), newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(original, random))
+	for lastIndex := uint64(1); lastIndex < 20; lastIndex++ { // one of these frames starts a segment
+		require.NoError(t, writeBusyEntry(log, lastIndex))
+		memory := original.Clone()
+		memory.Crash(nil)
+		locateLastFrame(log).applyDamage(t, memory, random)
+
+		moved := memory.CloneWithNewIdentity()
+		require.NoError(t, Adopt(moved, testDirectory))
+		requireEntriesWithoutLoss(t, moved, lastIndex)
+
+		requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			requireEntriesWithoutLoss(t, crashed, lastIndex)
+			return nil
+		}), lastIndex)
+		memory.Crash(nil)
+		require.NoError(t, memory.Remove(copyPath))
+		requireEntriesWithoutLoss(t, memory, lastIndex)
+	}
+}
+
+func TestPowerLossAtEveryStepAndDamageLoseNoBatchSilently(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory, durable := newTestMemory(), newHostModel()
+		pending, restoredCount := durable, 0
+		var acknowledged storedFrame
+		options := newTestOptions(vfs.WithFaults(memory, func(vfs.Operation, string) error {
+			if acknowledged.path == "" {
+				return nil
+			}
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			acknowledged.applyDamage(t, crashed, random)
+			if log, host := openTestLog(t, newTestOptions(crashed, random)); host.Loss == wire.LossNone {
+				requireOneOf(t, log, host, durable, pending)
+				restoredCount++
+			}
+			if random.IntN(30) == 0 {
+				return syscall.EIO
+			}
+			return nil
+		}), random)
+		options.RunConcurrently = newRandomOrderRunner(random)
+		log, _ := openTestLog(t, options)
+		for range 40 {
+			var batch *Batch
+			batch, pending = durable.generateBatch(random)
+			for err := log.Write(batch); err != nil; {
+				err = log.Write(batch)
+			}
+			durable, acknowledged = pending, locateLastFrame(log)
+			log.checkCopyFile()
+		}
+		if restoredCount == 0 {
+			t.Fatal("no frame was restored")
+		}
+	})
+}
+
+// The retry has other records, as after a withdrawn write.
+func TestDamagedRetryIsNotReplacedByTheFailedWrite(t *testing.T) {
+	for _, failedOperation := range []vfs.Operation{vfs.OperationWrite, vfs.OperationSync} {
+		for _, failsCopy := range []bool{false, true} {
+			memory, isFailing := newTestMemory(), false
+			log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+				if isFailing && operation == failedOperation && (path == copyPath) == failsCopy {
+					return syscall.EIO
+				}
+				return nil
+			}), newRandom(1)))
+			require.NoError(t, writeBusyEntry(log, 1))
+			isFailing = true
+			if err := writeEntryOfSize(log, 2, 300); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("Write returned %v, expected EIO", err)
+			}
+			isFailing = false
+			require.NoError(t, writeBusyEntry(log, 2))
+			memory.Crash(nil)
+			flipBitOfLastRecord(t, memory, log, busyGroupID)
+			if failsCopy { // the retry has synced its seal instead
+				requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
+			} else {
+				requireEntriesWithoutLoss(t, memory, 2)
+			}
+		}
+	}
+}
+
+func TestFrameWithoutSpaceForItsCopySyncsItsSeal(t *testing.T) {
+	memory := newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && path == copyPath {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), newRandom(1)))
+	require.NoError(t, writeBusyEntry(log, 1))
+	memory.Crash(nil)
+	flipBitOfLastRecord(t, memory, log, busyGroupID)
+	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
+}
+
+func TestDeletedCopyFileIsCreatedAgain(t *testing.T) {
+	memory := newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
+	require.NoError(t, writeBusyEntry(log, 1), memory.Remove(copyPath), memory.SyncDirectory(testDirectory), log.CheckDirectory())
+	require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3))
+	memory.Crash(nil)
+	flipBitOfLastRecord(t, memory, log, busyGroupID)
+	requireEntriesWithoutLoss(t, memory, 3)
+}
+
+func TestDamageToTheLastTwoFramesIsReportedAfterAPowerLoss(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory := newTestMemory()
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		for index := range uint64(2) {
+			require.NoError(t, writeBusyEntry(log, index+1))
+			locateLastFrame(log).applyDamage(t, memory, random)
+		}
+		memory.Crash(nil)
+		requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
+	})
+}
+
+func TestCopyFileIsBoundedAndShrinks(t *testing.T) {
+	random, memory := newRandom(1), vfs.NewMemory()
+	log, _ := openTestLog(t, Options{FS: memory, Directory: testDirectory, ClusterID: "test", HostID: 1, Random: random})
+	requireSize := func(limitBytes int64) {
+		t.Helper()
+		if info, err := memory.Stat(copyPath); err != nil || info.Size > limitBytes {
+			t.Fatalf("Stat returned size %d and error %v, expected at most %d bytes of copies", info.Size, err, limitBytes)
+		}
+	}
+	for index := range uint64(30) {
+		require.NoError(t, writeEntryOfSize(log, index+1, random.IntN(maxCopyBytes)))
+		requireSize(3 * maxCopyBytes)
+	}
+	log.PlanReclamation(Volume{IsScarce: true})
+	require.NoError(t, log.Write(&Batch{}), log.Write(&Batch{}))
+	requireSize(minSegmentBytes)
+}
