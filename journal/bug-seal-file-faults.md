@@ -15,6 +15,3 @@ A seal that is left over from before a rollback is harmless, because frame numbe
 `TestSealFromBeforeARollbackIsNoLoss`.
 
 **Cost.** A failed write of a seal now fails its batch once. The first start after an upgrade needs 8 KiB, which the reserve supplies.
-
-**Limit.** A copy of a running host may have a later seal than its segments, and must still count as a copy. So if the last frame's header
-is damaged, and the copy is started before `adopt`, the damage is [not reported](bug-started-copy-hides-a-damaged-header.md).

@@ -36,6 +36,9 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	switch stored.Loss {
 	case wire.LossCopied:
 		l.forkDirectory("the data directory is a copy")
+		if stored.IsIncompleteCopy {
+			l.replaceIDs(false, 0, "the copy lacks its original's last writes, so an adoption cannot restore its votes")
+		}
 	case wire.LossDamaged:
 		l.replaceIDs(false, 0, "the data directory is damaged; replicas rejoin as new members")
 	}

@@ -131,7 +131,8 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		l.logger.Warn("the data directory may lack data that was durable", "directory", l.directory.path,
 			"damaged", r.detectedLoss == wire.LossDamaged, "findings", strings.Join(r.findings, "; "))
 		l.metadata.loss, l.metadata.lossCount = host.Loss, max(r.metadata.lossCount, r.lastFrame.acknowledgedLoss)+1
-		if r.copiedFrame != nil { // the new loss count invalidates the copy, and Adopt would clear LossCopied after a crash
+		// The new loss count invalidates the seals and the frames' copies, and Adopt would clear LossCopied after a crash.
+		if r.isIncompleteCopy || r.copiedFrame != nil {
 			l.metadata.loss = wire.LossDamaged
 		}
 		if err = l.directory.clearQuarantine(&r.listing); err != nil {

@@ -32,7 +32,8 @@ type recovery struct {
 	detectedLoss wire.Loss
 	findings     []string // the evidence for detectedLoss
 	// hasNewIdentity says that a file's identity has a field that the metadata lacks, and that would reveal a later copy.
-	hasNewIdentity bool
+	hasNewIdentity   bool
+	isIncompleteCopy bool // see wire.StoredHost
 }
 
 // maxFindingCount bounds the description of a widely damaged directory.
@@ -97,7 +98,7 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
 	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
 	if r.detectedLoss == wire.LossCopied && sealed.frameNumber > r.scanner.maxFrameNumber {
-		sealed = progressMarker{} // a running host's seal may have been copied after its segments
+		sealed, r.isIncompleteCopy = progressMarker{}, true // a running host's seal may have been copied after its segments
 	}
 	if r.lastFrame.number == sealed.frameNumber && r.lastFrame.segmentNumber < sealed.segmentNumber {
 		r.reportLoss(wire.LossDamaged, "only a superseded write of frame %d is valid", sealed.frameNumber)
@@ -345,6 +346,7 @@ func (r *recovery) resolveGroups() {
 func (r *recovery) buildStoredHost() wire.StoredHost {
 	host := wire.StoredHost{
 		State: r.index.hostState, Sequence: r.lastFrame.sequence, Loss: r.getLoss(), Peers: slices.Clone(r.index.peers),
+		IsIncompleteCopy: r.isIncompleteCopy,
 	}
 	host.State.Boots = slices.Clone(host.State.Boots)
 	for _, group := range r.groups {

@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -158,9 +157,7 @@ func TestAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
 }
 
 func TestStartBeforeAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "a synced entry is missing without a reported loss", func(t *testing.T) {
-		checkAdoptionWithDamagedHeader(t, true)
-	})
+	checkAdoptionWithDamagedHeader(t, true)
 }
 
 // An earlier release leaves the seal file as it is, while it continues the log.

@@ -298,6 +298,8 @@ type StoredHost struct {
 	Loss     Loss
 	Peers    []PeerState   // ascending by Host
 	Groups   []StoredGroup // ascending by ID
+	// IsIncompleteCopy accompanies LossCopied if the copy lacks a batch that its original has acknowledged.
+	IsIncompleteCopy bool
 	// IsMigrated says that Migrate may have changed the hard states.
 	IsMigrated bool
 	// WasIntactFormat1 says that Migrate has found a directory of format 1 that has never lost data.

@@ -1,6 +1,17 @@
 package termraft_test
 
-import "testing"
+import (
+	"bytes"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
 
 // cutPower ends a host and drops all its unsynced blocks, some of which CrashHost alone may keep.
 func (c *fixture) cutPower(host hostID) {
@@ -37,5 +48,38 @@ func TestOneOfThreeVotersRestoresItsDamagedLastFrameAfterAPowerLoss(t *testing.T
 		c.StartHost(3)
 		c.expectRecovery(2)
 		expectEqual(t, "entry count", c.GetStateMachine(2, 1).getState().EntryCount, expected+1)
+	})
+}
+
+// damageFrameHeader flips a bit in the header of the frame of at most one block that holds content.
+func (c *fixture) damageFrameHeader(host hostID, content []byte) {
+	const blockBytes = 4096
+	for _, path := range c.listFiles(host, "") {
+		data, _ := vfs.ReadFile(c.GetDisk(host), path) // a directory has no content
+		if offset := bytes.Index(data, content); offset >= 0 && strings.Contains(path, "segment") {
+			requireNoError(c.t, c.GetDisk(host).FlipBit(path, int64(offset-offset%blockBytes)*8))
+			return
+		}
+	}
+	c.t.Fatalf("the log of host %d does not contain %q", host, content)
+}
+
+func TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.CrashHost(3)
+		payload := newPayload(0)
+		_, err := c.getReplica(1).Propose(t.Context(), payload)
+		requireNoError(t, err)
+		disk := c.GetDisk(2).CloneWithNewIdentity()
+		c.CrashHost(1)
+		c.ReplaceDisk(2, disk)
+		c.damageFrameHeader(2, payload)
+		c.StartHost(2)
+		time.Sleep(3 * electionTimeout)
+		c.StopHost(2)
+		options := wal.Options{FS: c.GetDisk(2), Directory: "/data", Random: rand.New(rand.NewPCG(1, 1))}
+		requireNoError(t, storage.Adopt(options, catalog.AdoptDirectory))
+		c.expectNoMajorityWithoutLeader()
 	})
 }
