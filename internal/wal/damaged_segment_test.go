@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -182,29 +181,4 @@ func TestDamagedRecordIsDeclaredLostOnAScarceVolume(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestCrashDuringARepairKeepsTheEntriesOfOtherGroups(t *testing.T) {
-	knownissue.ExpectFailure(t, "the undamaged group ends at index 1", func(t *testing.T) {
-		memory := newTestMemory()
-		options := newTestOptions(memory, newRandom(1))
-		log, _ := openTestLog(t, options)
-		writeEntry := func(group wire.GroupID, index uint64) {
-			var batch Batch
-			batch.AppendEntries(group, []wire.Entry{buildEntry(group, index)}, index)
-			require.NoError(t, log.Write(&batch))
-		}
-		writeEntry(1, 1)
-		writeEntry(2, 1)
-		writeEntry(2, 2)
-		writeEntry(1, 2)
-		damageAndReadLastRecord(t, memory, log, 2)
-		var batch Batch
-		addSnapshotAndCompact(&batch, 2, 2)
-		require.NoError(t, log.Write(&batch))
-		memory.Crash(nil)
-		if _, host := openTestLog(t, options); host.Groups[0].LastIndex != 2 {
-			t.Fatalf("the undamaged group ends at index %d, expected 2", host.Groups[0].LastIndex)
-		}
-	})
 }

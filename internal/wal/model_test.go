@@ -68,6 +68,8 @@ type groupModel struct {
 	entries     []wire.Entry
 	commitIndex uint64
 	term        uint64 // for new entries; not stored
+	// soleVoterStates is set for a sole voter, which never truncates its log, and receives its state after each change.
+	soleVoterStates *[]groupModel
 }
 
 func (g *groupModel) getLastIndex() uint64 { return g.base.Index + uint64(len(g.entries)) }
@@ -107,8 +109,10 @@ func newHostModel() *hostModel {
 	return &hostModel{groups: map[wire.GroupID]groupModel{}, peers: map[wire.HostID]wire.PeerState{}}
 }
 
+const modelVoterID = 2
+
 func generateMembership(random *rand.Rand, position wire.Position) *wire.Membership {
-	return &wire.Membership{Position: position, Lineage: random.Uint64(), Voters: []wire.Member{{Host: 1, Replica: 2}}}
+	return &wire.Membership{Position: position, Lineage: random.Uint64(), Voters: []wire.Member{{Host: 1, Replica: modelVoterID}}}
 }
 
 // generateBatch returns a random batch and the state after it. Low group ids are much busier than high ones.
@@ -141,9 +145,12 @@ func (g *groupModel) generateChange(random *rand.Rand, id wire.GroupID, batch *B
 		g.term++
 		vote := wire.ReplicaID(random.Uint64())
 		g.hardState = wire.HardState{Replica: wire.ReplicaID(id + 100), Term: g.term, Vote: vote}
+		if g.soleVoterStates != nil {
+			g.hardState.Replica = modelVoterID
+		}
 		batch.PutHardState(id, g.hardState)
 	case choice < 9:
-		*g = groupModel{hardState: g.hardState, term: g.term}
+		*g = groupModel{hardState: g.hardState, term: g.term, soleVoterStates: g.soleVoterStates}
 		batch.DeleteGroup(id)
 	case choice < 11:
 		// Some indexes cross a multiple of 2^32, which the index stores only the low bits of.
@@ -160,6 +167,9 @@ func (g *groupModel) generateChange(random *rand.Rand, id wire.GroupID, batch *B
 	default:
 		g.generateEntries(random, id, batch)
 	}
+	if g.soleVoterStates != nil {
+		*g.soleVoterStates = append(*g.soleVoterStates, *g)
+	}
 }
 
 func (g *groupModel) generateSnapshot(random *rand.Rand, position wire.Position) {
@@ -170,7 +180,7 @@ func (g *groupModel) generateSnapshot(random *rand.Rand, position wire.Position)
 func (g *groupModel) generateEntries(random *rand.Rand, id wire.GroupID, batch *Batch) {
 	first, committed := g.getLastIndex()+1, max(g.commitIndex, g.snapshot.Position.Index)
 	entries := make([]wire.Entry, random.IntN(4))
-	if len(entries) > 0 && random.IntN(6) == 0 {
+	if len(entries) > 0 && random.IntN(6) == 0 && g.soleVoterStates == nil {
 		first -= random.Uint64N(first - committed)
 	}
 	for i := range entries {

@@ -109,6 +109,9 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 			durableFrame, r.lastFrame.number)
 	}
 	r.resolveGroups()
+	if r.detectedLoss == wire.LossDamaged {
+		return r.salvageSoleVoters()
+	}
 	return nil
 }
 

@@ -1,0 +1,191 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// addInitialSnapshot begins a group with a snapshot at index 1 whose voters are the hosts from 1 to voterCount.
+func addInitialSnapshot(batch *Batch, group wire.GroupID, voterCount wire.HostID) {
+	membership := &wire.Membership{}
+	for host := range voterCount {
+		membership.Voters = append(membership.Voters, wire.Member{Host: host + 1, Replica: wire.ReplicaID(host + 1)})
+	}
+	batch.PutHardState(group, wire.HardState{Replica: 1, Term: 1})
+	batch.PutSnapshot(group, wire.Snapshot{Position: wire.Position{Index: 1, Term: 1}, Membership: membership}, nil, true)
+}
+
+// writeEntryOfGroups writes one frame that has the uncommitted entry at index for each of groups.
+func writeEntryOfGroups(t *testing.T, log *Log, index uint64, groups ...wire.GroupID) {
+	var batch Batch
+	for _, group := range groups {
+		batch.AppendEntries(group, []wire.Entry{buildEntry(group, index)}, index-1)
+	}
+	require.NoError(t, log.Write(&batch))
+}
+
+// Groups 1 and 3 share their frames with group 2, whose record is damaged. Group 4 has frames of its own.
+func TestCrashDuringARepairKeepsTheEntriesOfOtherGroups(t *testing.T) {
+	const damagedGroup, lastIndex = 2, 30
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory, damagedIndex := newTestMemory(), 2+random.Uint64N(lastIndex-2)
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		var batch Batch
+		for group := range wire.GroupID(4) {
+			addInitialSnapshot(&batch, group+1, 1)
+		}
+		require.NoError(t, log.Write(&batch))
+		for index := uint64(2); index <= lastIndex; index++ {
+			if writeEntryOfGroups(t, log, index, 4); index <= damagedIndex {
+				writeEntryOfGroups(t, log, index, 1, damagedGroup, 3)
+			} else {
+				writeEntryOfGroups(t, log, index, 1, 3)
+			}
+		}
+		checkAfterCrash := func(damagedGroupIndex uint64) {
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			recovered, host := openTestLog(t, newTestOptions(crashed, random))
+			if (host.Loss == wire.LossDamaged) != log.HasDamagedSegment() || host.Groups[1].LastIndex != damagedGroupIndex {
+				t.Fatalf("Loss is %d with HasDamagedSegment %t, and the damaged group ends at index %d, expected %d",
+					host.Loss, log.HasDamagedSegment(), host.Groups[1].LastIndex, damagedGroupIndex)
+			}
+			for index := uint64(2); index <= lastIndex; index++ {
+				require.NoError(t, checkEntry(recovered, 1, index), checkEntry(recovered, 3, index), checkEntry(recovered, 4, index))
+			}
+		}
+		flipBitOfLastRecord(t, memory, log, damagedGroup)
+		if checkEntry(log, damagedGroup, damagedIndex) == nil {
+			t.Fatal("ReadEntries returned the damaged entry")
+		}
+		checkAfterCrash(damagedIndex - 1)
+		batch.Reset()
+		addSnapshotAndCompact(&batch, damagedGroup, damagedIndex)
+		for ; log.HasDamagedSegment(); batch.Reset() {
+			require.NoError(t, log.Write(&batch))
+			checkAfterCrash(damagedIndex)
+			runMaintenance(t, log)
+		}
+	})
+}
+
+func TestCrashDuringARepairIsNoLoss(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 2, expected 0", func(t *testing.T) {
+		memory := newTestMemory()
+		options := newTestOptions(memory, newRandom(1))
+		log, _ := openTestLog(t, options)
+		writeIdleGroups(t, log, 3)
+		damageAndReadLastRecord(t, memory, log, 1)
+		var batch Batch
+		addSnapshotAndCompact(&batch, 1, 2)
+		require.NoError(t, log.Write(&batch))
+		memory.Crash(nil)
+		requireLoss(t, options, wire.LossNone)
+	})
+}
+
+func TestSoleVoterKeepsItsEntriesAfterTwoDamagedFramesOfAnotherGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "read entries 2 to 2 of group 1", func(t *testing.T) {
+		memory := newTestMemory()
+		options := newTestOptions(memory, newRandom(1))
+		log, _ := openTestLog(t, options)
+		var batch Batch
+		addInitialSnapshot(&batch, 1, 1)
+		require.NoError(t, log.Write(&batch))
+		for index := range uint64(2) {
+			writeEntryOfGroups(t, log, index+1, 2)
+			flipBitOfLastRecord(t, memory, log, 2)
+		}
+		writeEntryOfGroups(t, log, 2, 1)
+		memory.Crash(nil)
+		log, _ = openTestLog(t, options)
+		require.NoError(t, checkEntry(log, 1, 2))
+	})
+}
+
+func TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem(t *testing.T) {
+	for name, v := range map[string]struct {
+		voterCount wire.HostID
+		nextIndex  uint64
+		addChange  func(*Batch)
+	}{
+		"truncation on one of three voters": {3, 4, func(batch *Batch) { batch.AppendEntries(1, []wire.Entry{{Index: 3, Term: 2}}, 2) }},
+		"deletion on a sole voter":          {1, 1, func(batch *Batch) { batch.DeleteGroup(1) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			random, memory := newRandom(1), newTestMemory()
+			log, _ := openTestLog(t, newTestOptions(memory, random))
+			var first, damaged, last Batch
+			addInitialSnapshot(&first, 1, v.voterCount)
+			require.NoError(t, log.Write(&first))
+			writeEntryOfGroups(t, log, 2, 1)
+			writeEntryOfGroups(t, log, 3, 1)
+			v.addChange(&damaged)
+			require.NoError(t, log.Write(&damaged))
+			locateLastFrame(log).applyDamage(t, memory, random)
+			for index := v.nextIndex; index <= 5; index++ {
+				last.AppendEntries(1, []wire.Entry{{Index: index, Term: 2}}, 0)
+			}
+			require.NoError(t, log.Write(&last))
+			memory.Crash(nil)
+			_, host := openTestLog(t, newTestOptions(memory, random))
+			if group := host.Groups[0]; group.Base.Term == 1 && group.LastIndex > 3 {
+				t.Fatalf("the log %+v combines records from before and after the damage", group)
+			}
+		})
+	}
+}
+
+// matchesUncompactedLog reports whether stored is one of states, continued by the entries of the following ones.
+func matchesUncompactedLog(log *Log, stored wire.StoredGroup, states []groupModel) bool {
+	for i, joined := range states {
+		for _, next := range states[i:] {
+			lastIndex := joined.getLastIndex()
+			if next.getLastIndex() < lastIndex || next.base.Index > lastIndex { // deleted or discarded
+				break
+			}
+			joined.entries, joined.commitIndex = slices.Concat(joined.entries, next.entries[lastIndex-next.base.Index:]), next.commitIndex
+		}
+		if matchesEarlierLog(log, stored, joined) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory, model := newTestMemory(), newHostModel()
+		for id := range wire.GroupID(7) {
+			model.groups[id+1] = groupModel{soleVoterStates: new([]groupModel)}
+		}
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		var frames []storedFrame
+		for range 20 + random.IntN(150) {
+			var batch *Batch
+			batch, model = model.generateBatch(random)
+			require.NoError(t, log.Write(batch))
+			frames = append(frames, locateLastFrame(log))
+			runMaintenance(t, log)
+		}
+		require.NoError(t, log.Close())
+		for _, target := range frames {
+			damaged := memory.Clone()
+			if _, err := damaged.Stat(target.path); err != nil { // its segment has been deleted
+				continue
+			}
+			target.applyDamage(t, damaged, random)
+			recovered, host := openTestLog(t, newTestOptions(damaged, random))
+			for _, group := range host.Groups {
+				if group.LastIndex > 0 && !matchesUncompactedLog(recovered, group, *model.groups[group.ID].soleVoterStates) {
+					t.Fatalf("after damage to %+v, group %+v matches no history", target, group)
+				}
+			}
+		}
+	})
+}
