@@ -50,15 +50,16 @@ func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
 	if err != nil || move.ID != r.config.Process {
 		return false
 	}
-	// A host state would acknowledge a loss before the replicas have new ids, so the id is derived instead. An image that
-	// derives the same one takes new replica ids too.
-	if stored.Loss != wire.LossNone {
+	// The state of a damaged or migrated directory must not be stored before its replicas have new ids, so the id is derived
+	// instead. An image that derives the same one takes new replica ids too.
+	needsWrite = stored.Loss == wire.LossNone || stored.Loss == wire.LossCopied && !stored.IsMigrated
+	if !needsWrite {
 		move.ID = (previous.Process ^ hashPeers(map[wire.HostID]string{r.config.Host: r.config.Address})) | 1
 		r.content.Moves[depth] = move
 	}
 	previous.PreparedMoveID = move.ID
 	stored.State.Registry = encodeJSON(&previous)
-	return stored.Loss == wire.LossNone
+	return needsWrite
 }
 
 func (c *registryContent) forgetPeerMoves(minDepth int) {

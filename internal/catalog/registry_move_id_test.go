@@ -3,7 +3,6 @@ package catalog
 import (
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -34,12 +33,10 @@ func TestRunAfterACrashAnnouncesTheSameMoveID(t *testing.T) {
 }
 
 func TestCopyThatIsAdoptedAfterACrashAnnouncesTheSameMoveID(t *testing.T) {
-	knownissue.ExpectFailure(t, "the move id after adoption is", func(t *testing.T) {
-		image := wire.HostState{Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old:1", Process: 3})}
-		firstID, durable := startMovedRegistry(t, image, wire.LossCopied, "new:1", 5)
-		AdoptDirectory(&durable)
-		if secondID, _ := startMovedRegistry(t, durable, wire.LossNone, "new:1", 7); secondID != firstID {
-			t.Errorf("the move id after adoption is %d, expected %d", secondID, firstID)
-		}
-	})
+	image := wire.HostState{Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old:1", Process: 3})}
+	firstID, durable := startMovedRegistry(t, image, wire.LossCopied, "new:1", 5)
+	AdoptDirectory(&durable)
+	if secondID, _ := startMovedRegistry(t, durable, wire.LossNone, "new:1", 7); secondID != firstID {
+		t.Errorf("the move id after adoption is %d, expected %d", secondID, firstID)
+	}
 }

@@ -16,8 +16,13 @@ func UpdateHostState(options wal.Options, change func(*wire.StoredHost) error) e
 	return errors.Join(writeHostState(log, &stored, change), log.Close())
 }
 
-// StoreHostState makes stored.State durable before the loop has started.
+// StoreHostState makes stored.State durable before the loop has started. It acknowledges no loss.
 func (s *Storage) StoreHostState(stored *wire.StoredHost) error {
+	if stored.Loss != wire.LossNone {
+		var batch wal.Batch
+		batch.PutHostStateKeepingLoss(stored.State)
+		return s.Log.Write(&batch)
+	}
 	return writeHostState(s.Log, stored, func(*wire.StoredHost) error { return nil })
 }
 

@@ -99,6 +99,11 @@ func (b *Batch) PutHostState(state wire.HostState) {
 	b.records, b.hasHostState = appendHostStateRecord(b.records, state), true
 }
 
+// PutHostStateKeepingLoss replaces the host state, and leaves the Loss that Open reported pending.
+func (b *Batch) PutHostStateKeepingLoss(state wire.HostState) {
+	b.records = appendHostStateRecord(b.records, state)
+}
+
 // PutPeerState replaces the state stored for state.Host.
 func (b *Batch) PutPeerState(state wire.PeerState) {
 	b.records = appendPeerStateRecord(b.records, state)

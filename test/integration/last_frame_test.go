@@ -64,6 +64,10 @@ func (c *fixture) damageFrameHeader(host hostID, content []byte) {
 	c.t.Fatalf("the log of host %d does not contain %q", host, content)
 }
 
+func adoptMemoryDirectory(t *testing.T, disk *vfs.Memory, directory string) {
+	requireNoError(t, storage.Adopt(wal.Options{FS: disk, Directory: directory, Random: rand.New(rand.NewPCG(1, 1))}, catalog.AdoptDirectory))
+}
+
 func TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		c.setLeader(1)
@@ -78,8 +82,7 @@ func TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote(t *testing.T) {
 		c.StartHost(2)
 		time.Sleep(3 * electionTimeout)
 		c.StopHost(2)
-		options := wal.Options{FS: c.GetDisk(2), Directory: "/data", Random: rand.New(rand.NewPCG(1, 1))}
-		requireNoError(t, storage.Adopt(options, catalog.AdoptDirectory))
+		adoptMemoryDirectory(t, c.GetDisk(2), "/data")
 		c.expectNoMajorityWithoutLeader()
 	})
 }

@@ -9,6 +9,15 @@ import (
 )
 
 func TestHostThatCrashesAfterItsFirstHandshakeRejoinsItsMovedCluster(t *testing.T) {
+	checkCrashAfterFirstHandshake(t, false, false)
+}
+
+func TestCopyThatCrashesAfterItsFirstHandshakeRejoinsItsMovedCluster(t *testing.T) {
+	t.Run("adopted", func(t *testing.T) { checkCrashAfterFirstHandshake(t, true, true) })
+	t.Run("not adopted", func(t *testing.T) { checkCrashAfterFirstHandshake(t, true, false) })
+}
+
+func checkCrashAfterFirstHandshake(t *testing.T, isFileCopy, isAdopted bool) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(original *directoryCluster) {
 		original.stopAllHosts()
 		c := original.copyCluster()
@@ -17,6 +26,9 @@ func TestHostThatCrashesAfterItsFirstHandshakeRejoinsItsMovedCluster(t *testing.
 
 		// Only the writes for which Open waits reach the disk before the crash.
 		disk := c.cloneDisk(3)
+		if isFileCopy {
+			disk = disk.CloneWithNewIdentity()
+		}
 		var isOpen atomic.Bool
 		resumed := make(chan struct{})
 		c.disks[3] = vfs.WithFaults(disk, func(operation vfs.Operation, _ string) error {
@@ -37,6 +49,14 @@ func TestHostThatCrashesAfterItsFirstHandshakeRejoinsItsMovedCluster(t *testing.
 		c.stopHosts(3)
 
 		c.disks[3] = image
+		if isAdopted {
+			adoptMemoryDirectory(c.T, image, c.getDataDir(3))
+		} else if isFileCopy {
+			c.startHosts(1, 2, 3)
+			c.expectCommandsEverywhere("first", "second")
+			expectTrue(c.T, c.hosts[3].Stats().IdentityResets > 0, "the copy has kept its replica ids")
+			return
+		}
 		c.startHosts(1, 3)
 		c.waitForVoters(1, 3)
 		c.expectCommandsEverywhere("first", "second")
