@@ -84,6 +84,10 @@ The weighted seeds found [a transfer that outlived its group](bug-destroyed-grou
 empty, removed replica of a destroyed group. A move of the successor added the host and was cancelled within 2 ms, and the replica still
 ran at the end of the run. It holds no entries. The cause is not traced further, and no fix or script has been tried.
 
+Seed 9077 later showed a refusal as overloaded, which was correct. Followers had committed three rounds of the checker's own proposals before the leader
+had stored any, so the group held 2,152 and the host 3,808 of 8,000 bytes. Each round now waits for the leaders' writes, and fails if
+those take an election timeout. No refusal is excused.
+
 Seed 12033 failed once, on an unpublished commit: a host used its id of the catalog after a rollback. The generator injects only
 rollbacks that a peer can witness, but took an echo without a watermark for one. That directory had never joined the cluster.
 
