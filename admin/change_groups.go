@@ -52,7 +52,9 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		return nil
 	}
 	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
+	earlierRemovals := c.listEarlierRemovals(targets, h.host.ID())
 	changeTargets(targets, func(t *target) error { return h.changeAndDeferPin(ctx, c, t) })
+	h.confirmRemovals(ctx, earlierRemovals)
 	for _, t := range targets {
 		if t.isPinDeferred {
 			result.Pinned = append(result.Pinned, t.id)
