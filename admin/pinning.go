@@ -25,7 +25,7 @@ func (h *handler) changePinnedGroups(ctx context.Context, c *change, result *Cha
 	if err != nil {
 		return err
 	}
-	if err = h.pinGroups(ctx, managed); err == nil && len(managed) > 0 && c.action == ActionReplaceMember {
+	if err = h.pinGroups(ctx, c, managed); err == nil && len(managed) > 0 && c.action == ActionReplaceMember {
 		err = h.checkPinnedReplacement(ctx, c, managed)
 	}
 	if err == nil {
@@ -63,8 +63,9 @@ func (h *handler) changeAndDeferPin(ctx context.Context, c *change, t *target) e
 		return h.changeGroup(ctx, c, t)
 	}
 	member, _ := diagnosis.FindMember(new(t.group.Status()), c.host)
+	changesVoters := member.Voter != (c.action == ActionAddMember) || h.cancelsPromotion(c, t.id)
 	err := h.changeGroup(ctx, c, t)
-	if member.Voter == (c.action == ActionAddMember) || err != nil && !isChangePending(err) {
+	if !changesVoters || err != nil && !isChangePending(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unpinTimeout)
@@ -123,12 +124,23 @@ func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.Gr
 		return location.VoterCount == 0
 	})
 	changesVoters := func(location termraft.GroupLocation) bool {
-		return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember)
+		return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember) || h.cancelsPromotion(c, location.ID)
 	}
 	if !slices.ContainsFunc(managed, changesVoters) {
 		return nil, err
 	}
 	return managed, c.checkReplacement(managed)
+}
+
+// cancelsPromotion reports whether c removes a learner of group id, or makes it a non-voter. That ends the learner's move.
+func (h *handler) cancelsPromotion(c *change, id termraft.GroupID) bool {
+	group, isRunning := h.host.Group(id)
+	if !isRunning || c.action != ActionRemoveMember && c.action != ActionAddNonVoter {
+		return false
+	}
+	status := group.Status()
+	member, isMember := diagnosis.FindMember(&status, c.host)
+	return isMember && !member.Voter && !member.NonVoter && !status.Removed
 }
 
 // checkReplacement refuses a replacement that the cluster has already made a member of one of locations.
@@ -161,8 +173,8 @@ func (h *handler) checkPinnedReplacement(ctx context.Context, c *change, pinned 
 	}))
 }
 
-// pinGroups pins locations, and lets their moves finish.
-func (h *handler) pinGroups(ctx context.Context, locations []termraft.GroupLocation) error {
+// pinGroups pins locations, and lets their moves finish, except those that c ends.
+func (h *handler) pinGroups(ctx context.Context, c *change, locations []termraft.GroupLocation) error {
 	if len(locations) == 0 {
 		return nil
 	}
@@ -178,6 +190,8 @@ func (h *handler) pinGroups(ctx context.Context, locations []termraft.GroupLocat
 	const placementInterval = time.Second // each call transfers every record of the catalog
 	return waitUntil(ctx, placementInterval, func() bool {
 		status, err := h.host.DescribePlacement(ctx)
-		return err == nil && !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool { return isPinned[move.Group] })
+		return err == nil && !slices.ContainsFunc(status.ActiveMoves, func(move termraft.Move) bool {
+			return isPinned[move.Group] && (move.Add != c.host || !h.cancelsPromotion(c, move.Group))
+		})
 	})
 }
