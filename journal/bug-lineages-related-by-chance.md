@@ -31,7 +31,7 @@ The same comparison deleted a forgotten group's replica once its successor was d
 | `restore`, `restore-group` | They refuse |
 | The plan of `recover` | The logs decide: a recovered one has the earlier terms, and a successor's begins with a jump. If it is compacted, `recover` refuses |
 | Report a replica to the catalog | `Apply` is unchanged. A host's first answer has every record with a destruction, so it halts a replica with a destroyed origin instead of reporting it |
-| Resume a database after a recovery | Unchanged, so that a directory that an earlier release has just recovered still opens. The database would have to be swapped for that of a destroyed group between `recover` and the start |
+| Resume a database after a recovery | It is refused, if the recovery has kept the origin. See the third fix |
 
 **Cost.** A recovery by an earlier release has kept no origin, so its lineage looks like that of a successor, with the results above.
 
@@ -48,3 +48,17 @@ collision, `TestUpgradedClusterContinuesOnlyItsOwnGroups`, `TestAdjacentCounters
 **Open.** Both keep the data, and their tests are expected to fail. A replica from before an earlier release's recovery outlasts the destruction
 (`TestDestroyDeletesAReplicaFromBeforeARecoveryOfAnEarlierRelease`). A catalog that has forgotten the current group rejects its report if its counter
 follows that of a destroyed one (`TestNewLineageIsUnrelatedToEveryDestroyedOne`); this effect was found by reading the code.
+
+## Third fix: the database
+
+A destroyed group's database with an adjacent counter was resumed if it was mounted after `recover`. The replaced lineage shows whether the
+recovery has kept the origin. If so, the database's label must have that origin too. The recovery's record ends once the replica has led,
+even with a refused database, so the registry keeps the lineage until a start finds the database resumed.
+
+Requiring the exact replaced lineage was rejected on paper: a repeated recovery by fd99a5c overwrites it, and the right database would be refused.
+After a recovery by an earlier release, the counters therefore still decide.
+
+**Cost.** One optional field in the registry. A database is refused if it was never resumed between an earlier release's recovery, after which its
+replica has led, and a second recovery by this release.
+
+**Tests.** `TestDatabaseWithAnAdjacentCounterIsNotResumedAfterARecovery` and `TestDatabaseIsResumedAfterARecoveryThatKeptNoOrigin`.

@@ -108,6 +108,8 @@ type registryContent struct {
 	IsClone bool    `json:"clone,omitempty"`
 	Branch  branch  `json:"branch,omitzero"`
 	History history `json:"history,omitzero"`
+	// ReplacedLineages is the last result of RetainReplacedLineages.
+	ReplacedLineages map[wire.GroupID]uint64 `json:"replaced_lineages,omitempty"`
 	// MayLackGroups says that the host may be a member of groups that it does not store.
 	MayLackGroups bool          `json:"may_lack_groups,omitempty"`
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`

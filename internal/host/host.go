@@ -124,7 +124,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Limits:         limits,
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
-			SwapPartner: h.Registry.GetSwapPartner(),
+			SwapPartner: h.Registry.GetSwapPartner(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
 			GetRestoredDirectory: func(host wire.HostID) wire.DirectoryID {
 				return storage.DeriveRestoredDirectory(config.ClusterID, host)
 			},

@@ -19,6 +19,8 @@ type database struct {
 	lineage    uint64
 	history    task.HistoryMatch
 	isLabeling bool
+	// replacedLineage is that of Config.ReplacedLineages, or zero.
+	replacedLineage uint64
 	// replicatedIndex is the last index that every member is known to have stored.
 	replicatedIndex uint64
 }
@@ -38,6 +40,7 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	r.machine.database.index = work.AppliedIndex
 	r.machine.database.lineage = work.Lineage
 	r.machine.database.history = work.History
+	r.machine.database.replacedLineage = l.config.ReplacedLineages[r.id]
 	if work.AppliedIndex > work.LastIndex {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
 		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
@@ -66,6 +69,9 @@ func (r *replica) isDatabaseOfLog() bool {
 	lineage := r.raft.GetMembership().Lineage
 	// A recovery changes the lineage, and sets the limit up to which the earlier one has the same entries.
 	isInherited := limit != wire.NoDatabaseLimit && wire.IsLaterLineage(lineage, d.lineage)
+	if d.replacedLineage != 0 && wire.HaveSameOrigin(lineage, d.replacedLineage) && wire.IsLaterLineage(lineage, d.replacedLineage) {
+		isInherited = isInherited && wire.HaveSameOrigin(lineage, d.lineage) // an earlier release's recovery keeps no origin
+	}
 	isOfLineage := d.lineage == 0 || d.lineage == lineage || isInherited
 	return d.isLoaded && d.index <= limit && (d.index == 0 || isOfLineage && d.history != task.HistoryForeign)
 }

@@ -47,6 +47,8 @@ type Config struct {
 	SwapPartner wire.HostID
 	// HasNewHistory says that the stored host state has a history id which is not on disk yet.
 	HasNewHistory bool
+	// ReplacedLineages maps a group that has not resumed its database since a recovery to the lineage that it had before.
+	ReplacedLineages map[wire.GroupID]uint64
 	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.
 	Contacts         []wire.HostID
 	ElectionTimeout  time.Duration

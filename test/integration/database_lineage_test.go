@@ -1,0 +1,70 @@
+package termraft_test
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/host"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// newOriginReplacer replaces the lineage of database by that of an unrelated group with the same counter.
+func (c *databaseDeployment) newOriginReplacer(database *commandDatabase) *strings.Replacer {
+	c.Helper()
+	var lineage uint64
+	_, numbers, _ := strings.Cut(database.label, ", lineage ")
+	_, err := fmt.Sscanf(numbers, "%d", &lineage)
+	c.checkError(err)
+	return strings.NewReplacer(fmt.Sprint(lineage), fmt.Sprint(wire.InheritOrigin(lineage, ^lineage)))
+}
+
+func TestDatabaseWithAnAdjacentCounterIsNotResumedAfterARecovery(t *testing.T) {
+	runDatabaseDeployment(t, func(c *databaseDeployment) {
+		c.stopAllHosts()
+		_, err := c.recoverHost(1, nil, 2, 3)
+		c.checkError(err)
+		ownDatabase := c.databases[1]
+		c.databases[1] = ownDatabase.cloneDatabase()
+		c.databases[1].label = c.newOriginReplacer(ownDatabase).Replace(ownDatabase.label)
+		c.databases[1].commands = []string{"destroyed"}
+		for range 3 { // the first run ends the recovery
+			c.startDatabaseHosts(1)
+			time.Sleep(recoveryBound)
+			err := c.getGroup(1, databaseGroup).Status().Err
+			expectTrue(t, err != nil, "the replica serves the database of another group")
+			expectMessage(t, err, "not from this log")
+			c.stopHosts(1)
+		}
+		c.hostIDs, c.databases[1] = []hostID{1}, ownDatabase
+		c.startDatabaseHosts(1)
+		c.waitForVoters(1)
+		c.expectCommandsEverywhere("first")
+	})
+}
+
+// As after a recovery by fd99a5c, the label and the replaced lineage have another origin than the log.
+func TestDatabaseIsResumedAfterARecoveryThatKeptNoOrigin(t *testing.T) {
+	runDatabaseDeployment(t, func(c *databaseDeployment) {
+		options := host.NewLogOptions(c.disks[1], c.getDataDir(1))
+		options.ClusterID, options.HostID = c.hosts[1].Info().ClusterID, 1
+		options.Logger = slog.New(slog.DiscardHandler)
+		c.stopAllHosts()
+		_, err := c.recoverHost(1, nil, 2, 3)
+		c.checkError(err)
+		replacer := c.newOriginReplacer(c.databases[1])
+		c.databases[1].label = replacer.Replace(c.databases[1].label)
+		store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
+		c.checkError(err)
+		stored.State.Registry = []byte(replacer.Replace(string(stored.State.Registry)))
+		c.checkError(store.StoreHostState(&stored))
+		c.checkError(store.Log.Close())
+		c.hostIDs = []hostID{1}
+		c.startDatabaseHosts(1)
+		c.waitForVoters(1)
+		c.expectCommandsEverywhere("first")
+	})
+}
