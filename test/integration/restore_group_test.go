@@ -191,7 +191,7 @@ func TestInterruptedGroupRestoreServesNothingUntilItIsRepeated(t *testing.T) {
 
 func TestGroupRestoreSurvivesAPowerLossAtEveryStep(t *testing.T) {
 	t.Parallel()
-	const stepCount = 80
+	const stepCount = 120
 	for step := range int64(stepCount) {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			runGroupRestoreTest(t, 3, func(c *restoreFixture) {
