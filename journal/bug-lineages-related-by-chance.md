@@ -26,7 +26,7 @@ The same comparison deleted a forgotten group's replica once its successor was d
 
 | Decision | With adjacent counters and different origins |
 |---|---|
-| Delete a replica after a destruction | It is kept |
+| Delete a replica after a destruction | It is kept, and [halts](bug-destroyed-group-serves-from-a-kept-replica.md) |
 | `backup --allow-stale` | It saves the local replica, or fails if no record is available |
 | `restore`, `restore-group` | They refuse |
 | The plan of `recover` | The logs decide: a recovered one has the earlier terms, and a successor's begins with a jump. If it is compacted, `recover` refuses |

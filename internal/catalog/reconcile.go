@@ -47,6 +47,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 		}
 	case replicaConfirmRecord, replicaKeep:
 	}
+	a.maintainOutdatedLineage(r)
 	// The record of a removed replica is not sent before the next change that concerns all hosts.
 	// A leader that crashed while it removed itself is not marked as removed.
 	isRemoved := summary.IsRemoved || summary.Latest != nil && !summary.Latest.HasHost(a.self)
@@ -159,7 +160,7 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if a.client.version == 0 || membership == nil || membership == r.reported {
 		return nil
 	}
-	if membership != tombstoneMembership && r.record != nil && r.record.isOriginDestroyed(membership.Lineage) {
+	if membership != tombstoneMembership && (a.hasOutdatedLineage(r) || r.record != nil && r.record.isOriginDestroyed(membership.Lineage)) {
 		return nil // the catalog compares only counters, so it could take the report for a recovery of the recorded group
 	}
 	if r.record != nil && membership != tombstoneMembership && r.record.Lineage == membership.Lineage &&
@@ -222,6 +223,9 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 		record.Lineage != summary.Committed.Lineage &&
 		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
 	hint.IsSuperseded = hint.IsSuperseded || summary.IsCommittedVoter && record.isOriginDestroyed(summary.Committed.Lineage)
+	if isOutdated, _ := r.checkOutdatedLog(); isOutdated || a.hasOutdatedLineage(r) {
+		hint.IsSuperseded = true
+	}
 	hint.HasRestoreConflict = a.hasRestoreConflict(r)
 	hint.IsRestoreCompared = summary.IsRestoreUncompared && a.restoreComparison.isComplete
 	var err error

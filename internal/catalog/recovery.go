@@ -346,6 +346,9 @@ func (a *Agent) checkRecordedHosts(r *replica) error {
 	if slices.Contains(record.DestroyedLineages, stored.Replaced[r.id]) {
 		return errRecoveryOfDestroyedGroup // the catalog compares only lineage counters, which may be related by chance
 	}
+	if record.isLogOutdated(stored.Replaced[r.id], r.summary.RecoveredAfter.Term) {
+		return errRecoveryOfOutdatedLog
+	}
 	lostHosts := a.listRecoveryLostHosts()
 	isCovered := func(host wire.HostID) bool {
 		return r.summary.Latest.HasHost(host) || slices.Contains(stored.Survivors, host) || slices.Contains(lostHosts, host) ||

@@ -122,6 +122,8 @@ type registryContent struct {
 	FormerVoters map[wire.GroupID]formerVoters `json:"former_voters,omitempty"`
 	// ConflictingRestores holds the lineages of the replicas of which another voter was restored from a different backup.
 	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
+	// OutdatedLineages holds the lineages of the kept logs that are older than a destroyed group with their id.
+	OutdatedLineages map[wire.GroupID]uint64 `json:"outdated_lineages,omitempty"`
 	// DeferredPins holds the pins that the catalog has yet to record.
 	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
 	// SeenPlacement has a version of the catalog as its Epoch, which covers every placement of this host's groups that it has seen.

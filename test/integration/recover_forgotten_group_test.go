@@ -82,8 +82,13 @@ func TestStaleBackupSavesAForgottenGroupWhoseSuccessorDoesNotServe(t *testing.T)
 	})
 }
 
-// setLineageCounter changes the random counter of group id on a stopped host, whose log must begin at index 1.
 func (c *directoryCluster) setLineageCounter(host hostID, id groupID, counter uint64) {
+	c.Helper()
+	c.changeLineage(host, id, func(lineage uint64) uint64 { return wire.MakeLineage(counter, lineage<<(64-wire.LineageCounterShift)) })
+}
+
+// changeLineage changes the random lineage of group id on a stopped host, whose log must begin at index 1.
+func (c *directoryCluster) changeLineage(host hostID, id groupID, mapLineage func(uint64) uint64) {
 	c.Helper()
 	log, stored, err := wal.Open(wal.Options{FS: c.disks[host], Directory: c.getDataDir(host), Random: rand.New(rand.NewPCG(1, 2))})
 	c.checkError(err)
@@ -93,7 +98,7 @@ func (c *directoryCluster) setLineageCounter(host hostID, id groupID, counter ui
 	expectEqual(c.T, "the number of entries", uint64(len(entries)), group.LastIndex)
 	for _, membership := range group.Memberships {
 		changed := *membership
-		changed.Lineage = wire.MakeLineage(counter, membership.Lineage<<(64-wire.LineageCounterShift))
+		changed.Lineage = mapLineage(membership.Lineage)
 		entries[membership.Position.Index-1].Data = changed.AppendTo(nil)
 	}
 	var batch wal.Batch
