@@ -29,7 +29,7 @@ The same comparison deleted a forgotten group's replica once its successor was d
 | Delete a replica after a destruction | It is kept, and [halts](bug-destroyed-group-serves-from-a-kept-replica.md) |
 | `backup --allow-stale` | It saves the local replica, or fails if no record is available |
 | `restore`, `restore-group` | They refuse |
-| The plan of `recover` | The logs decide: a recovered one has the earlier terms, and a successor's begins with a jump. If it is compacted, `recover` refuses |
+| The plan of `recover` | The logs decide: a recovered one has the earlier terms, and a successor's begins with a jump. If it is compacted, `recover` [refuses, unless only the newer one has a majority](bug-recovery-plan-without-an-origin.md) |
 | Report a replica to the catalog | `Apply` is unchanged. A host's first answer has every record with a destruction, so it halts a replica with a destroyed origin instead of reporting it |
 | Resume a database after a recovery | It is refused, if the recovery has kept the origin. See the third fix |
 

@@ -9,17 +9,21 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// history sorts the surviving replicas of one group id. A replica that is in neither list is left as it is.
+// history sorts the surviving replicas of one group id. Only candidates and superseded replicas are changed.
 type history struct {
 	// candidates have the lineage from which the group continues.
 	candidates []survivingReplica
 	// superseded have a lineage that a recovery has replaced, or that of an outdated recovery.
 	superseded []survivingReplica
+	// ambiguous are either of an earlier group, or from before a recovery by an earlier release.
+	ambiguous []survivingReplica
 }
 
-// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas.
+// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas. A history
+// with ambiguous replicas comes with an error.
 func selectHistory(replicas []survivingReplica) (history, error) {
 	var h history
+	var ambiguityErr error
 	var remaining []survivingReplica
 	for _, replica := range replicas {
 		if isOutdated, err := replica.isOutdatedRecovery(replicas); err != nil {
@@ -47,20 +51,22 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 			h.candidates = append(h.candidates, replica)
 		case newest.Group == wire.CatalogGroup || newest.isRecoveryOf(replica):
 			h.superseded = append(h.superseded, replica)
-		case newest.mayBeRecoveryOf(replica) && newest.getTerm(1) == 0:
-			return history{}, fmt.Errorf("host %d holds either a later group with this id than host %d, or an earlier release's "+
+		case newest.isSuccessorOf(replica, newest.Last, replica.Last):
+		case newest.mayBeRecoveryOf(replica) && newest.findRecoveredPosition().Index == 0:
+			h.ambiguous = append(h.ambiguous, replica)
+			ambiguityErr = fmt.Errorf("host %d holds either a later group with this id than host %d, or an earlier release's "+
 				"recovery of the same one; start host %[2]d, save and delete its replica (Host.DeleteGroup) and inspect it "+
 				"again, or declare one of the hosts lost", newest.host.HostID, replica.host.HostID)
-		case !newest.isSuccessorOf(replica, newest.Last, replica.Last):
+		default:
 			return history{}, fmt.Errorf("hosts %d and %d hold unrelated groups with this id; declare one of the hosts lost",
 				newest.host.HostID, replica.host.HostID)
 		}
 	}
 	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name.
 	if !slices.ContainsFunc(h.listReplicas(), func(r survivingReplica) bool { return !r.isFormerMember() }) {
-		return history{}, nil
+		return history{}, ambiguityErr
 	}
-	return h, nil
+	return h, ambiguityErr
 }
 
 func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.candidates, h.superseded) }
@@ -93,6 +99,9 @@ func (r survivingReplica) hasLastTermsOf(other survivingReplica) bool {
 // isSuccessorOf reports whether r at last differs from earlier at earlierLast as the creation of a destroyed group makes
 // them differ. Only the catalog knows of the destruction, so only it deletes the earlier replica.
 func (r survivingReplica) isSuccessorOf(earlier survivingReplica, last, earlierLast wire.Position) bool {
+	if wire.AreRelatedByRecovery(r.Lineage, earlier.Lineage) {
+		last.Term = r.getTerm(1) // a later jump may be that of an earlier release's recovery
+	}
 	return !r.isOfSameGroup(earlier) && wire.HasTermJump(last.Term, earlierLast.Term)
 }
 

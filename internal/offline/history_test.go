@@ -55,3 +55,40 @@ func TestAdjacentCountersAloneSupersedeNoReplica(t *testing.T) {
 		})
 	}
 }
+
+// An earlier release has recovered the group on host 2, so the lineages have equal counters and different origins.
+func TestRivalOfARecoveryByAnEarlierReleaseIsRefused(t *testing.T) {
+	first, served := wire.Position{Index: 1, Term: 1}, wire.Position{Index: 10, Term: 1 << 50}
+	for name, termStarts := range map[string][2][]wire.Position{
+		"unserved promotion and compacted log": {{first, {Index: 20, Term: 1 << 51}}, {served}},
+		"both have served":                     {{first, {Index: 10, Term: 1 << 51}}, {first, served}},
+	} {
+		_, err := selectHistory([]survivingReplica{
+			buildSurvivor(1, wire.MakeLineage(11, 0), termStarts[0]...), buildSurvivor(2, wire.MakeLineage(11, 1<<63), termStarts[1]...),
+		})
+		if err == nil || !strings.Contains(err.Error(), "unrelated groups") {
+			t.Errorf("%s: the error is %v, expected a refusal", name, err)
+		}
+	}
+}
+
+func TestAmbiguousReplicaIsRefusedUnlessOnlyTheNewestLineageHasAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostHosts      []wire.HostID
+		expectsRefusal bool
+	}{"the newest": {[]wire.HostID{3}, false}, "neither": {[]wire.HostID{3, 4}, true}, "both": {nil, true}} {
+		earlier := buildSurvivor(1, wire.MakeLineage(10, 0), wire.Position{Index: 1, Term: 1})
+		newest := buildSurvivor(2, wire.MakeLineage(11, 1<<63), wire.Position{Index: 10, Term: 1 << 50})
+		options := RecoveryOptions{LostHosts: test.lostHosts}
+		for _, survivor := range []survivingReplica{earlier, newest} {
+			survivor.Voters = append(survivor.Voters, wire.Member{Host: survivor.host.HostID + 2})
+			options.Reports = append(options.Reports, Report{HostID: survivor.host.HostID, IsIntact: true, Replicas: []Replica{*survivor.Replica}})
+		}
+		for _, survivor := range []survivingReplica{earlier, newest} {
+			decision, err := newRecoveryPlanner(&options, &Inspection{Report: *survivor.host}).planGroup(survivor)
+			if decision.Action != Keep || (err != nil) != test.expectsRefusal {
+				t.Errorf("%s: host %d has the action %d and the error %v", name, survivor.host.HostID, decision.Action, err)
+			}
+		}
+	}
+}

@@ -84,15 +84,20 @@ func (p *groupPlan) promotesEntriesOf(replica *Replica) bool {
 
 // decideGroup may return a history together with an error.
 func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err error) {
-	if plan.history, err = selectHistory(p.replicas[id]); err != nil || len(plan.candidates) == 0 {
+	if plan.history, err = selectHistory(p.replicas[id]); len(plan.candidates) == 0 {
 		return plan, err
 	}
 	plan.source = selectNewest(plan.candidates)
 	plan.hasQuorum = p.hasMajority(plan.candidates, plan.source.Voters) &&
 		(len(plan.source.Outgoing) == 0 || p.hasMajority(plan.candidates, plan.source.Outgoing))
-	if !plan.hasQuorum {
-		plan.source, err = p.selectSource(plan.candidates)
+	mayServe := func(r survivingReplica) bool { return p.hasMajority(plan.ambiguous, r.Voters) }
+	switch {
+	case plan.hasQuorum && !slices.ContainsFunc(plan.ambiguous, mayServe):
+		return plan, nil
+	case err != nil:
+		return groupPlan{}, err
 	}
+	plan.source, err = p.selectSource(plan.candidates)
 	return plan, err
 }
 
