@@ -28,6 +28,8 @@ type DataDirReport struct {
 	RecoveryVersion int `json:"recovery_version"`
 	// CatalogLineage is that of the catalog which the host last used. A recovered catalog that has not served has a higher one.
 	CatalogLineage uint64 `json:"catalog_lineage,string,omitempty"`
+	// ExcludingVoters lists the voters of that catalog if a peer has refused this directory as lost or decommissioned.
+	ExcludingVoters []HostID `json:"excluding_voters,omitempty"`
 	// Findings is the evidence for a Condition other than intact.
 	Findings []string `json:"findings,omitempty"`
 	// LogBytes is the size of the write-ahead log's files, and Sequence counts the batches written to it.

@@ -24,7 +24,8 @@ func describeDataDir(source *offline.Inspection) DataDirReport {
 		FormatVersion: log.FormatVersion, ClusterID: source.ClusterID, HostID: HostID(source.HostID),
 		Condition: conditionsByLoss[log.Host.Loss], Findings: log.Findings, LogBytes: log.DiskBytes,
 		CatalogLineage: source.CatalogLineage, RecoveryVersion: source.RecoveryVersion,
-		Incarnation: source.Incarnation, Sequence: log.Host.Sequence, QuarantinedFiles: log.QuarantinedFiles,
+		ExcludingVoters: convertIDs[HostID](source.ExcludingVoters),
+		Incarnation:     source.Incarnation, Sequence: log.Host.Sequence, QuarantinedFiles: log.QuarantinedFiles,
 		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(source.Replicas)),
 	}
 	for _, host := range source.KnownHosts {
@@ -103,7 +104,7 @@ func convertDataDirReport(source *DataDirReport) offline.Report {
 	report := offline.Report{
 		ClusterID: source.ClusterID, HostID: wire.HostID(source.HostID), IsIntact: source.Condition == ConditionIntact,
 		Incarnation: source.Incarnation, CatalogLineage: source.CatalogLineage, PeerGenerations: make(map[wire.HostID]uint64),
-		RecoveryVersion: source.RecoveryVersion,
+		RecoveryVersion: source.RecoveryVersion, ExcludingVoters: convertIDs[wire.HostID](source.ExcludingVoters),
 	}
 	for peer, generation := range source.PeerGenerations {
 		report.PeerGenerations[wire.HostID(peer)] = generation

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -40,19 +37,11 @@ func (a *Agent) publishExclusion() {
 // IsExcluded reports whether a peer has refused this host as lost or decommissioned, in this run or in an earlier one.
 func (a *Agent) IsExcluded() bool { return a.isDeclaredLost || a.isDecommissioned }
 
-// CheckStoredExclusion returns an error if state records an exclusion that a recovery cannot end: the catalog, as far as
-// state knows it, has a majority without recoveryHosts, which are the lost hosts and the survivors.
-func CheckStoredExclusion(state *wire.HostState, recoveryHosts []wire.HostID) error {
+// ReadExcludingVoters returns the last known voters of the catalog if state records an exclusion, and nil otherwise.
+func ReadExcludingVoters(state *wire.HostState) ([]wire.HostID, error) {
 	content, err := decodeRegistry(state)
 	if err != nil || !content.IsDeclaredLost && !content.IsDecommissioned {
-		return err
+		return nil, err
 	}
-	voters := content.Catalog.Voters
-	others := slices.DeleteFunc(slices.Clone(voters), func(host wire.HostID) bool { return slices.Contains(recoveryHosts, host) })
-	if len(others) <= len(voters)/2 {
-		return nil
-	}
-	return fmt.Errorf("this directory was declared lost or decommissioned, and the catalog's voters %v, which are not among the "+
-		"lost hosts, would still refuse it; start the host, save its groups with `termraft backup --allow-stale --group ID`, "+
-		"and run `termraft restore-group` on the cluster", others)
+	return content.Catalog.Voters, nil
 }

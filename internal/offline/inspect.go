@@ -22,6 +22,7 @@ type Report struct {
 	Incarnation     uint64
 	RecoveryVersion int
 	CatalogLineage  uint64
+	ExcludingVoters []wire.HostID
 	PeerGenerations map[wire.HostID]uint64
 	Replicas        []Replica
 }
@@ -70,6 +71,9 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 		}
 	}
 	if report.CatalogLineage, err = catalog.ReadCatalogLineage(&stored.State); err != nil {
+		return nil, err
+	}
+	if report.ExcludingVoters, err = catalog.ReadExcludingVoters(&stored.State); err != nil {
 		return nil, err
 	}
 	knownHosts, err := catalog.ListStoredHosts(&stored.State)

@@ -120,6 +120,58 @@ func (r survivingReplica) getReplacedLineage() uint64 {
 	return r.Lineage
 }
 
+// checkExclusion fails if report has an exclusion that the recovery cannot end: the catalog, as far as that directory knows
+// it, has a majority without the lost hosts and the survivors.
+func (p *recoveryPlanner) checkExclusion(report *Report) error {
+	others := slices.DeleteFunc(slices.Clone(report.ExcludingVoters), func(host wire.HostID) bool {
+		return p.hasReport(host) || slices.Contains(p.options.LostHosts, host)
+	})
+	if len(others) <= len(report.ExcludingVoters)/2 {
+		return nil
+	}
+	return fmt.Errorf("the directory of host %d was declared lost or decommissioned, and the catalog's voters %v, which are "+
+		"not among the lost hosts, would still refuse it; name it as lost on the other survivors, or start it, save its groups "+
+		"with `termraft backup --allow-stale --group ID`, and run `termraft restore-group` on the cluster", report.HostID, others)
+}
+
+// planDirectory returns a decision for each replica of own, which describes the directory of p.hostID.
+func (p *recoveryPlanner) planDirectory(own *Report) (decisions []Decision, err error) {
+	if err = p.checkExclusion(own); err != nil {
+		return nil, err
+	}
+	decisions = make([]Decision, len(own.Replicas))
+	var catalogErr error
+	for i := range own.Replicas {
+		if decisions[i], err = p.planGroup(survivingReplica{&own.Replicas[i], own}); own.Replicas[i].Group == wire.CatalogGroup {
+			catalogErr = err
+		} else if err != nil {
+			return nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
+		}
+	}
+	// The recovery of a group must not require stopping a host that is only a member of the catalog.
+	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
+		return nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
+	}
+	return decisions, nil
+}
+
+// checkOtherSurvivors fails if another survivor would refuse its part, so that no replica is discarded in favour of a log
+// that is never promoted.
+func (p *recoveryPlanner) checkOtherSurvivors() error {
+	other := *p
+	other.recovery = storage.Recovery{Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]bool)}
+	for i := range p.options.Reports {
+		report := &p.options.Reports[i]
+		if other.hostID = report.HostID; other.hostID == p.hostID {
+			continue
+		}
+		if _, err := other.planDirectory(report); err != nil {
+			return fmt.Errorf("the recovery of host %d: %w", report.HostID, err)
+		}
+	}
+	return nil
+}
+
 // planGroup returns the plan for this host's replica as it is stored now, and adds its changes to p.recovery.
 func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) {
 	decision := Decision{Action: Keep}

@@ -65,18 +65,12 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 		return nil, err
 	}
 	planner := newRecoveryPlanner(&options, own)
-	decisions := make([]Decision, len(own.Replicas))
-	var catalogErr error
-	for i := range own.Replicas {
-		if decisions[i], err = planner.planGroup(survivingReplica{&own.Replicas[i], &own.Report}); own.Replicas[i].Group == wire.CatalogGroup {
-			catalogErr = err
-		} else if err != nil {
-			return nil, fmt.Errorf("group %d: %w", own.Replicas[i].Group, err)
-		}
+	decisions, err := planner.planDirectory(&own.Report)
+	if err == nil {
+		err = planner.checkOtherSurvivors()
 	}
-	// The recovery of a group must not require stopping a host that is only a member of the catalog.
-	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
-		return nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
+	if err != nil {
+		return nil, err
 	}
 	plan := &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}
 	state := own.Log.Host.State
@@ -97,9 +91,6 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 		planner.recovery.LostGenerations = nil
 	}
 	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
-	if hasChanged {
-		err = catalog.CheckStoredExclusion(&own.Log.Host.State, append(slices.Concat(options.LostHosts, planner.otherSurvivors), own.HostID))
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -58,3 +58,21 @@ func TestRecoveryRefusesAClockThatIsBehindTheTermsOfAnotherGroup(t *testing.T) {
 func TestRecoveryExceedsTheTermsOfAnotherGroupWithinTheClockSkew(t *testing.T) {
 	runAfterRecoveryAhead(t, 50*time.Second, (*directoryCluster).expectRecoveredTermAbove)
 }
+
+func TestSurvivorThatPromotesNothingRefusesAClockThatIsBehind(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 5)}, func(c *directoryCluster) {
+		c.stopHosts(2)
+		c.restartHosts(1, 3, 4, 5) // host 1 gets the newer log of the catalog too
+		time.Sleep(recoveryBound)
+		c.stopAllHosts()
+		reports := c.inspectDisks(1, 2)
+		options := termraft.RecoveryOptions{DataDir: c.getDataDir(2), FS: c.disks[2], LostHosts: listHosts(3, 5), Reports: reports}
+		plan, err := termraft.PlanRecovery(options)
+		c.checkError(err)
+		expectEqual(c.T, "the number of promotions", plan.CountActions(termraft.RecoveryPromote), 0)
+
+		reports[0].Replicas[0].Term = uint64(time.Now().Add(time.Hour).UnixMicro())
+		_, err = termraft.RecoverDataDir(options)
+		expectMessage(c.T, err, "--used-term")
+	})
+}

@@ -36,3 +36,35 @@ func TestHostThatWasDeclaredLostRecoversOnceItsPeersAreLost(t *testing.T) {
 		c.waitForCommands(4, 2, "first")
 	})
 }
+
+func TestEverySurvivorRefusesTheReportOfAnExcludedHost(t *testing.T) {
+	runVariants(t, map[string][]hostID{"three voters": {6}, "five voters": {6, 7, 8}}, func(t *testing.T, lostHosts []hostID) {
+		runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+			voters := append([]hostID{4, 5}, lostHosts...)
+			c.hostIDs, c.usesCallback = append(listHosts(1, 3), voters...), true
+			c.startHosts(voters...)
+			c.waitForVoters(voters...)
+			for _, id := range []groupID{2, 3} { // equal logs select a different source for each
+				c.createGroup(1, id, voters...)
+				c.commitCommand(4, id, "first")
+			}
+			time.Sleep(electionTimeout)
+			c.stopHosts(voters...)
+			c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 4))
+			c.startHosts(4)
+			time.Sleep(recoveryBound)
+			c.stopHosts(4)
+
+			reports := c.inspectDisks(4, 5)
+			for _, host := range []hostID{5, 4} {
+				_, err := c.recoverHost(host, reports, lostHosts...)
+				c.expectErrorText(err, "host 4 was declared lost")
+			}
+			c.expectRecovery(5, nil, append([]hostID{4}, lostHosts...), 2, 0)
+			c.startHosts(5)
+			time.Sleep(recoveryBound)
+			c.waitForCommands(5, 2, "first")
+			c.waitForCommands(5, 3, "first")
+		})
+	})
+}
