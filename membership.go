@@ -41,6 +41,7 @@ func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
 // later leader promotes it and removes old in one change. It fails with [ErrInvalidChange] if replacement is already
 // due to replace another voter. If old is a non-voter, it is removed at once, and a new member becomes a non-voter.
+// If replacement is a voter already, the call only removes old.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
 }

@@ -53,7 +53,10 @@ the command also waits until the catalog has moved off it.`,
 			Long: `Add the new host as a learner, and wait until it has caught up and replaced the old one, which may
 be down. The new host must be running. The leaders finish a replacement even if this command ends.
 If --all-groups replaces the old host's last replica, the command also waits until the catalog has
-moved off it.`,
+moved off it.
+
+If the new host is a voter already, the command only removes the old one from a pinned group. It
+refuses that for a managed group, and while the catalog is unavailable.`,
 			Example: "  termraft members replace 3 6 --all-groups",
 		}),
 		newMembersListCommand(&flags), newSetAddressCommand(&flags), newRemoveAddressCommand(&flags),
