@@ -189,6 +189,24 @@ func TestRefusalOfADecommissionedHostNamesItsLargeRequest(t *testing.T) {
 	})
 }
 
+func TestRepeatedProgressRequestOfADecommissionedHostIsRefused(t *testing.T) {
+	checkRefusalAfterDecommission(t, func(conn net.Conn) error {
+		var reply wireReply
+		frames := newFrameReader(conn)
+		for id := uint64(1); id <= 2; id++ {
+			_, err := conn.Write(appendRequest(nil, &wireRequest{id: id, opcode: opcodeReportProgress}))
+			for err == nil && reply.id != id {
+				reply, err = frames.readReply()
+			}
+			if err != nil {
+				return err
+			}
+			synctest.Wait()
+		}
+		return reply.Err
+	})
+}
+
 func checkRefusalAfterDecommission(t *testing.T, exchangeRequest func(net.Conn) error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{

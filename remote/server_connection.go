@@ -40,6 +40,9 @@ type serverConnection struct {
 	queryBytes atomic.Int64
 	// progressID is the ID of the latest opcodeReportProgress, or 0. Only the reader of requests uses it.
 	progressID uint64
+	// hasDeferredRefusal says that an opcodeReportProgress has been answered after the caller's decommission. Only the
+	// reader of requests uses it.
+	hasDeferredRefusal bool
 	// onInput is the poller's callback. It is stored so that a wait for input allocates nothing.
 	onInput func()
 

@@ -85,7 +85,10 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 			return err
 		}
 		// A client ignores the refusal of opcodeReportProgress, so the request that follows gets it.
-		if refusal := c.checkDecommission(); refusal != nil && request.opcode != opcodeReportProgress {
+		refusal := c.checkDecommission()
+		if refusal != nil && request.opcode == opcodeReportProgress && !c.hasDeferredRefusal {
+			c.hasDeferredRefusal = true
+		} else if refusal != nil {
 			_, err = c.writeFrames(appendReply(replies, &wireReply{id: request.id, Reply: newFailure(termraft.NotLeader, refusal)}))
 			return errors.Join(refusal, err)
 		}
