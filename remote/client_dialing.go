@@ -52,10 +52,10 @@ func (c *Client) isDialDue(target *endpoint, now time.Time) bool {
 		now.Sub(target.nextContactAt) >= scaleBackoff(target.dialBackoff, c.inFlightCount)
 }
 
-// isReconnecting reports whether target has lost at most one connection since its last success, and the next one has
-// neither failed nor had an election timeout to answer.
+// isReconnecting reports whether target has had at most one failed connection, dial or handshake since its last success,
+// and the next connection has not had an election timeout to answer.
 func (c *Client) isReconnecting(target *endpoint, now time.Time) bool {
-	return target.address != "" && target.dialErr == nil && target.failureCount <= 1 &&
+	return target.address != "" && target.failureCount <= 1 &&
 		(target.connection == nil || now.Sub(target.connection.openedAt) < c.config.ElectionTimeout)
 }
 

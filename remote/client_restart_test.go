@@ -151,6 +151,11 @@ func TestRestartingHostDoesNotMakeAGroupSeemMissing(t *testing.T) {
 
 // Only host 3 holds the value. It resets its connection once, while an Unknown outcome makes another call wait.
 func TestCallThatBlocksOthersGetsItsValueAfterAConnectionReset(t *testing.T) {
+	t.Run("established", func(t *testing.T) { checkValueAfterReset(t, false) })
+	t.Run("handshake", func(t *testing.T) { checkValueAfterReset(t, true) })
+}
+
+func checkValueAfterReset(t *testing.T, resetsHandshake bool) {
 	synctest.Test(t, func(t *testing.T) {
 		restartAt := time.Now().Add(time.Second)
 		var hasReset atomic.Bool
@@ -170,6 +175,15 @@ func TestCallThatBlocksOthersGetsItsValueAfterAConnectionReset(t *testing.T) {
 			}
 		})
 		client, _, _ := newMockClient(t, ClientConfig{}, restartedHost, restartedHost, delayHost(5*time.Millisecond, survivingHost))
+		dialHost := client.config.Dial
+		client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
+			if !resetsHandshake || host != 3 || hasReset.Swap(true) {
+				return dialHost(ctx, host, address)
+			}
+			clientEnd, serverEnd := net.Pipe()
+			time.AfterFunc(5*time.Millisecond, func() { _ = serverEnd.Close() })
+			return clientEnd, nil
+		}
 		proposeConcurrently(t, client, 1)
 		time.Sleep(time.Until(restartAt))
 
