@@ -228,7 +228,7 @@ func (c *Client) checkAttempts() {
 			switch {
 			case attempt.sentAt.After(sentBefore) || call.route == nil:
 			case now.Sub(call.startedAt) >= c.config.RetryTimeout:
-				if call.opcode.isRead() && connection.isStuck(attempt, silentCheckLimit*interval) {
+				if call.opcode.isRead() && c.shouldAbandonRead(connection, attempt, now) {
 					stuckIDs = append(stuckIDs, id)
 				}
 			case call.isDone || attempt.number != call.attemptCount || c.mayBeTransferring(connection, call, now):

@@ -29,8 +29,20 @@ func (n *clientConnection) recordAnswer(attempt pendingAttempt, reply *Reply, no
 // merely behind answers roughly in order, and must not get more work because of it. Other replies bypass its queue of
 // queries, so they count only from the last reply of that queue.
 func (n *clientConnection) isStuck(attempt pendingAttempt, margin time.Duration) bool {
-	return n.queriedSentAt.Sub(attempt.sentAt) > margin ||
+	return n.isOvertakenByRead(attempt, margin) ||
 		n.answeredSentAt.Sub(attempt.sentAt) > margin && n.answeredSentAt.Sub(n.queriedAt) > margin
+}
+
+func (n *clientConnection) isOvertakenByRead(attempt pendingAttempt, margin time.Duration) bool {
+	return n.queriedSentAt.Sub(attempt.sentAt) > margin
+}
+
+// shouldAbandonRead reports whether to end attempt, whose RetryTimeout has elapsed. Unless a later read has overtaken it,
+// it may be queued behind slow queries, so each answered read starts another RetryTimeout.
+func (c *Client) shouldAbandonRead(connection *clientConnection, attempt pendingAttempt, now time.Time) bool {
+	margin := silentCheckLimit * c.getMonitorInterval()
+	return connection.isOvertakenByRead(attempt, margin) ||
+		connection.isStuck(attempt, margin) && now.Sub(connection.queriedAt) >= c.config.RetryTimeout
 }
 
 // duplicateRead sends a read that is stuck on source to another replica too.

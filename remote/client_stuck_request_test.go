@@ -96,6 +96,32 @@ func TestBacklogOfReadsIsNotStuckWhileProposalsOvertakeIt(t *testing.T) {
 	})
 }
 
+// The host answers one read every 4 s, so the last ones end after RetryTimeout.
+func TestBacklogOfSlowQueriesIsNotAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, queryDuration = 5, 4 * time.Second
+		var receivedCount atomic.Int64
+		client, _, _ := newMockClient(t, ClientConfig{}, func(conn net.Conn, reply wireReply) {
+			if reply.opcode.isRead() {
+				delayHost(time.Duration(receivedCount.Add(1))*queryDuration, commitRequest)(conn, reply)
+			} else {
+				commitRequest(conn, reply)
+			}
+		})
+		errs := make(chan error, readCount)
+		for range readCount {
+			client.Send(mockRead, func(response Response) { errs <- response.Err })
+		}
+		for len(errs) < readCount {
+			require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for range readCount {
+			require.NoError(t, <-errs)
+		}
+	})
+}
+
 func TestStuckReadFailsOverWhileLaterReadsSucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hasIgnoredRead atomic.Bool
