@@ -9,5 +9,5 @@
   space, a database went from 275 MiB to its reserve of 69 within 3 s.
 - **Cost.** At most one flush a second while groups are being deleted, and those compactions.
 - **Limit.** The flush waits until the free space and the reserve can hold the log. A compaction that fails, or that `Close` precedes, is left to
-  Pebble, as is data that an open view still sees.
+  Pebble, as is data that an open view still sees. `TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace` is expected to fail.
 - **Test.** `TestDeletionFreesItsSpaceWithoutFurtherWrites`.

@@ -10,6 +10,7 @@
 - **Cost:** With uneven groups, a host reports more often, and a report can take about 10 KB instead of 1 KB.
 - **Tests:** `TestReplicasFarAboveTheMeanAreReported`, `TestReplicasOfEqualSizeKeepAReportSmall`.
 - **Open:** Replicas beyond the 256 still count with the mean: `TestHundredsOfLargeReplicasAreNotUnderestimated` is expected to fail.
-  By reading, a finished move is also charged at its destination's mean size until that host's next report.
+  A finished move is also charged at its destination's mean size until that host's next report, since a report does not name every replica
+  that it covers: `TestFinishedMoveIsChargedWithTheSizeOfItsGroup` is expected to fail.
 - **Rejected:** Counting every unlisted replica as the largest of them would block repairs of small groups that fit. A list without a
   limit could exceed the size of a catalog command.

@@ -6,6 +6,7 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -36,5 +37,31 @@ func TestDeletionFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 		if later, other := checkPrefix(t, database, 1), checkPrefix(t, database, 2); later != 2 || other != 3 {
 			t.Errorf("the groups have the applied indexes %d and %d, expected 2 and 3", later, other)
 		}
+	})
+}
+
+// See journal/bug-deleted-group-keeps-its-pebble-space.md.
+func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
+	knownissue.ExpectFailure(t, "a minute after the deletion", func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
+			const capacityBytes, freeBytes, keyCount, valueBytes = 1 << 30, 64 << 10, 70, 64 << 10
+			volume := &measuredVolume{FS: pebblevfs.NewMem()}
+			volume.capacityBytes.Store(capacityBytes)
+			measureFreeBytes := func() int64 {
+				time.Sleep(time.Minute)
+				usage, err := volume.GetDiskUsage("database")
+				require.NoError(t, err)
+				return int64(usage.AvailBytes)
+			}
+			runSession(t, volume, func(database *pebblestore.Database) {
+				store := database.NewStore(1)
+				appendValues(t, store, keyCount, valueBytes)
+				volume.capacityBytes.Add(freeBytes - measureFreeBytes())
+				store.NewGroupConfig().OnDeleted()
+				if actual, expected := measureFreeBytes(), int64(freeBytes+keyCount*valueBytes/2); actual < expected {
+					t.Errorf("%d bytes are free a minute after the deletion, expected at least %d", actual, expected)
+				}
+			})
+		})
 	})
 }

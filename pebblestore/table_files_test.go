@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -42,6 +44,22 @@ func TestIdleDatabaseRepairsADeletedTable(t *testing.T) {
 			}
 		}
 		expectStoredIndex(t, cloneAllData(memory), index)
+	})
+}
+
+// The virtual clock does not advance before the kill. See journal/bug-deleted-pebble-table.md.
+func TestStateSurvivesAKillDirectlyAfterTheDeletionOfATable(t *testing.T) {
+	knownissue.ExpectFailure(t, "the applied index is 0 after a restart, expected 3", func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
+			memory := pebblevfs.NewCrashableMem()
+			runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+			runSession(t, memory, func(database *pebblestore.Database) {
+				index := checkPrefix(t, database, 1)
+				synctest.Wait()
+				removeDatabaseFiles(t, memory, ".sst")
+				expectStoredIndex(t, cloneAllData(memory), index)
+			})
+		})
 	})
 }
 
