@@ -8,8 +8,8 @@ type durations struct {
 	sum, least time.Duration
 	// base is the duration without a queue. It falls at once and rises over several periods, so that it follows a slower
 	// link or disk, but not a burst.
-	base     time.Duration
-	lastMean time.Duration
+	base                time.Duration
+	lastLeast, lastMean time.Duration
 }
 
 // summary describes the measurements of one period. Without any, least is zero and mean is the previous one.
@@ -32,6 +32,6 @@ func (d *durations) summarize(pendingAge time.Duration) summary {
 		return summary{count: min(1, int(pendingAge)), least: pendingAge, mean: max(d.lastMean, pendingAge)}
 	}
 	s := summary{count: d.count, least: d.least, mean: d.sum / time.Duration(d.count)}
-	*d = durations{base: min(s.least, d.base+(s.least-d.base)/2), lastMean: s.mean}
+	*d = durations{base: min(s.least, d.base+(s.least-d.base)/2), lastLeast: s.least, lastMean: s.mean}
 	return s
 }

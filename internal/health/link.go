@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/hold"
@@ -40,6 +41,13 @@ func (l *Link) GetRoundTrip() time.Duration { return l.roundTrip }
 
 // GetLatestRoundTrip is GetRoundTrip, but follows a slower link at once.
 func (l *Link) GetLatestRoundTrip() time.Duration { return l.latestRoundTrip }
+
+// getLeastRoundTrip returns period.least, or the last measured value if that is greater: without an answer, period.least
+// is only a lower bound.
+func (l *Link) getLeastRoundTrip() time.Duration {
+	control, data := l.latestRoundTrip, l.lanes[wire.LaneData].roundTrips.lastLeast
+	return max(l.period.least, cmp.Or(min(control, data), control, data))
+}
 
 // Stamp returns the Timing of a frame that leaves at now.
 func (l *Link) Stamp(now time.Duration, laneIndex wire.Lane) wire.Timing {

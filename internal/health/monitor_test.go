@@ -45,3 +45,19 @@ func TestBulkTransferIsNoEvidenceOfSlowness(t *testing.T) {
 		}
 	}
 }
+
+// Peers compare their own round trip with the reported one, so a value that is too low makes them slow.
+func TestPeriodWithoutAnAnswerLowersNoLeastRoundTrip(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	monitor := NewMonitor(0, time.Second)
+	links := []*Link{{}, {}}
+	for period, measuredLinks := range [][]*Link{links, links[:1], nil} {
+		for _, link := range measuredLinks {
+			link.lanes[wire.LaneControl].roundTrips.add(roundTrip)
+		}
+		sample := monitor.TakeSample(time.Duration(period+1)*time.Second, 0, 0, links)
+		if least := sample.LeastRoundTrip.Own; least != roundTrip {
+			t.Errorf("the least round trip of period %d is %v, expected %v", period, least, roundTrip)
+		}
+	}
+}
