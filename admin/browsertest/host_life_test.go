@@ -17,7 +17,8 @@ func TestSurvivorHasNoCardForGroupThatItHasLeft(t *testing.T) {
 	require.WaitUntil(t, pageTimeout, "host 1 has deleted group 2", func() bool { return len(cluster.GetHost(1).StoredGroups()) == 1 })
 	cluster.CrashHost(2)
 	cluster.CrashHost(3)
-	cluster.RestartHost(1) // like `termraft serve`, it starts the groups of its first placement
+	cluster.StopHost(1)  // a power loss could precede the write of the deletion
+	cluster.StartHost(1) // like `termraft serve`, it starts the groups of its first placement
 	cluster.WaitUntil("the empty replica has an error", func() bool { return cluster.GetGroup(1, 2).Status().Err != nil })
 	openPage(t, cluster.GetHost(1)).waitForCards("critical The majority is lost in 2 of 2 groups; " +
 		"warning No majority of the catalog answers this host; warning No answer from hosts 2 and 3")
