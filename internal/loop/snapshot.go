@@ -25,8 +25,9 @@ type snapshots struct {
 	saved *storedSnapshot
 	// isRequested and isDamaged make a snapshot due whatever the size of the log.
 	isRequested, isDamaged bool
-	retryAt                time.Duration
-	space                  snapshotSpace
+	// retryAt delays the next save after a failed save or transfer, and fetchRetryAt the next transfer after a failed one.
+	retryAt, fetchRetryAt time.Duration
+	space                 snapshotSpace
 	// appendedBytes is raft.GetAppendedBytes at the index of the latest snapshot.
 	appendedBytes uint64
 
@@ -193,6 +194,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 	if r != nil {
 		r.snapshots.isSaving = false
 		l.recordSnapshotSpace(r, work)
+		r.machine.unappliedLog.recordSaveResult(work.Err)
 		l.markDirty(r)
 	}
 	switch {

@@ -14,7 +14,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 		return
 	}
 	switch {
-	case !r.canStoreSnapshot(offered) || !r.acceptsSnapshots() || e.DiskFaulty || e.Now < r.snapshots.retryAt:
+	case !r.canStoreSnapshot(offered) || !r.acceptsSnapshots() || e.DiskFaulty || e.Now < r.snapshots.fetchRetryAt:
 	case r.declineOffer(offered):
 	case l.hasSpaceForSnapshot(r, offered):
 		r.snapshots.space.hasRefusedOffer = false
@@ -31,6 +31,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 	case !hasEnded:
 	case work.Err != nil:
 		r.snapshots.retryAt = l.environment.Now + snapshotRetryDelay.ToDuration(l.environment.ElectionTimeout)
+		r.snapshots.fetchRetryAt = r.snapshots.retryAt
 		l.addLogRecord(LogRecord{
 			Level: slog.LevelWarn, Message: "receiving a snapshot failed", Group: r.id, Err: work.Err,
 		})

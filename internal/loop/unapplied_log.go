@@ -1,29 +1,45 @@
 package loop
 
 import (
+	"errors"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// blockedApplyTimeout is how long a state machine may stay at one entry before its log is compacted without it.
+// blockedApplyTimeout is how long a state machine may stay at one entry, or its view at one write, before its log is
+// compacted without it.
 const blockedApplyTimeout = 10 * timing.ET
 
-// unappliedLog bounds the log of a follower whose state machine has halted, cannot be restored or is blocked. Such a
-// replica takes no snapshot, so it stores its leader's instead. The state machine and its database stay as they are.
+// unappliedLog bounds the log of a follower whose state machine has halted, cannot be restored or saved, or is blocked.
+// Such a replica takes no snapshot, so it stores its leader's instead. The state machine and its database stay as they are.
 type unappliedLog struct {
 	// appliedIndex has been the applied index, with later entries waiting, since appliedSince.
 	appliedIndex uint64
 	appliedSince time.Duration
+	// writeCount has been Group.SnapshotWriteCount, with a save in progress, since writeCountSince.
+	writeCount      uint32
+	writeCountSince time.Duration
+	// hasSaveFailed says that the last save failed, and not for lack of space, which snapshotSpace handles.
+	hasSaveFailed bool
 	// isRequested says that the replica's repair index is only there to shorten the log.
 	isRequested bool
+}
+
+func (u *unappliedLog) recordSaveResult(err error) {
+	u.hasSaveFailed = err != nil && !reserve.IsVolumeFull(err) && !errors.Is(err, task.ErrDatabaseBehind)
 }
 
 func (l *Loop) boundUnappliedLog(r *replica) {
 	u := &r.machine.unappliedLog
 	if applied := r.raft.GetApplied(); applied != u.appliedIndex || applied >= r.raft.GetCommit() || u.appliedSince == 0 {
 		u.appliedIndex, u.appliedSince = applied, l.getRunningTime()
+	}
+	if count := r.group.SnapshotWriteCount.Load(); count != u.writeCount || !r.snapshots.isSaving || u.writeCountSince == 0 {
+		u.writeCount, u.writeCountSince = count, l.getRunningTime()
 	}
 	switch isDue := l.needsLeaderSnapshot(r); {
 	case isDue && !r.raft.NeedsRepair():
@@ -36,10 +52,15 @@ func (l *Loop) boundUnappliedLog(r *replica) {
 }
 
 func (l *Loop) needsLeaderSnapshot(r *replica) bool {
-	a, e := &r.applier, &l.environment
-	isBlocked := l.getRunningTime()-r.machine.unappliedLog.appliedSince >= blockedApplyTimeout.ToDuration(e.ElectionTimeout)
+	a, e, u := &r.applier, &l.environment, &r.machine.unappliedLog
+	blockedCutoff := l.getRunningTime() - blockedApplyTimeout.ToDuration(e.ElectionTimeout)
+	isBlocked := u.appliedSince <= blockedCutoff
 	// A slow Restore would never catch up if each one were followed by another.
 	isStalled := a.haltErr != nil || a.err != nil || isBlocked && (!a.isRestoreRequired || e.Space.IsScarce)
+	// A replica that only cannot save still serves, and the request makes it count as unhealthy. So it waits until its
+	// log is about to fill the volume.
+	isSaveStalled := u.hasSaveFailed || u.writeCountSince <= blockedCutoff
+	isStalled = isStalled || isSaveStalled && l.hasNoHeadroom() && r.countLogBytes() > e.Space.AvailableBytes
 	// In a dispute this replica may be the one whose data is right.
 	isDisputed := r.machine.detector != nil && r.machine.detector.IsDisputed()
 	// A diverged replica supplies no snapshot, so only its log can pass committed entries on.

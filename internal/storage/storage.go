@@ -149,6 +149,9 @@ func (w *throttledWriter) Write(data []byte) (int, error) {
 		var written int
 		written, w.err = w.writer.Write(part)
 		count, data = count+written, data[len(part):]
+		if w.group != nil {
+			w.group.SnapshotWriteCount.Add(1)
+		}
 	}
 	return count, w.err
 }

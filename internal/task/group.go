@@ -38,6 +38,8 @@ type Group struct {
 	JobsFaulty                 atomic.Bool
 	// RestoreReadCount counts the snapshot reads of the restore in progress, and is zero without one. The apply worker writes it.
 	RestoreReadCount atomic.Uint32
+	// SnapshotWriteCount counts the writes of the views that SaveSnapshot tasks store. Those tasks write it.
+	SnapshotWriteCount atomic.Uint32
 	// JobsFailingUntil is the monotonic time until which the replica avoids leadership because a job keeps failing.
 	JobsFailingUntil atomic.Int64
 
