@@ -14,6 +14,8 @@ type machineState struct {
 	rebuild  *rebuild             // nil unless one is in progress
 
 	unappliedLog unappliedLog
+	// noticeRequestTerm is the last term in which requestRetentionNotice has sent a request.
+	noticeRequestTerm uint64
 }
 
 func (l *Loop) startStateMachine(r *replica) {
@@ -30,6 +32,7 @@ func (l *Loop) startStateMachine(r *replica) {
 func (l *Loop) maintainStateMachine(r *replica) {
 	if r.applier.hasDatabase {
 		l.maintainDatabase(r)
+		l.requestRetentionNotice(r)
 	}
 	if r.machine.detector != nil {
 		l.maintainHashChecks(r)
@@ -40,6 +43,17 @@ func (l *Loop) maintainStateMachine(r *replica) {
 	}
 	if r.machine.rebuild != nil {
 		l.advanceRebuild(r)
+	}
+}
+
+// requestRetentionNotice asks the leader, once in each term, for the replicated index that a compaction waits for. The
+// leader announces only changes of that index, so it answers a notice that resets its own value to zero.
+func (l *Loop) requestRetentionNotice(r *replica) {
+	m, s := &r.machine, &r.snapshots
+	isWaiting := m.database.replicatedIndex == 0 && s.compactIndex != 0 && l.environment.Now >= s.compactAt
+	if isWaiting && r.raft.GetLeaderLink() != nil && m.noticeRequestTerm != r.raft.GetTerm() {
+		m.noticeRequestTerm = r.raft.GetTerm()
+		raft.SendToLeader(&r.raft, wire.LaneControl, wire.RetentionNotice{})
 	}
 }
 
