@@ -218,3 +218,30 @@ func TestRetentionOfADatabaseSurvivesAPostponedCompaction(t *testing.T) {
 		expectRetainedEntry(t, readFirstCommand(t, replica, position))
 	})
 }
+
+func TestReplicaThatWasDownDuringAReadKeepsItsLog(t *testing.T) {
+	runCase := func(t *testing.T, isDown bool) {
+		runCluster(t, options{configure: limitRetentionToOneMebibyte}, func(t *testing.T, c *fixture) {
+			c.setLeader(1)
+			position := c.commitAndGetPosition()
+			c.WaitForReplicas(1)
+			if isDown {
+				c.StopHost(3)
+			}
+			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+			time.Sleep(2 * electionTimeout)
+			if isDown {
+				c.StartHost(3)
+			}
+			c.WaitForReplicas(1)
+			c.commit(2, 64<<10)
+			time.Sleep(10 * electionTimeout)
+			requireNoError(t, readFirstCommand(t, c.getReplica(2), position))
+			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), position))
+		})
+	}
+	t.Run("control", func(t *testing.T) { runCase(t, false) })
+	t.Run("down", func(t *testing.T) {
+		knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) { runCase(t, true) })
+	})
+}
