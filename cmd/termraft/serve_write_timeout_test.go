@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
@@ -65,5 +66,24 @@ func TestSlowHTTPClientGetsTheWholeResponseOfASlowHandler(t *testing.T) {
 		}
 		_, err = io.ReadAll(response.Body)
 		require.NoError(t, err, <-writeErrors, response.Body.Close())
+	})
+}
+
+// The client passes each block on to a consumer before it reads the next. See journal/bug-slow-backup-consumer.md.
+func TestHTTPClientWithASteadyConsumerStaysConnected(t *testing.T) {
+	knownissue.ExpectFailure(t, "the response ends in block", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const blockBytes, bytesPerSecond = 1 << 20, 1 << 10
+			conn, writeErrors := requestLargeResponse(t, 0)
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			require.NoError(t, err)
+			for index := range largeResponseBytes / blockBytes {
+				if _, err = io.CopyN(io.Discard, response.Body, blockBytes); err != nil {
+					t.Fatalf("the response ends in block %d: %v", index, err)
+				}
+				time.Sleep(blockBytes / bytesPerSecond * time.Second)
+			}
+			require.NoError(t, <-writeErrors, response.Body.Close())
+		})
 	})
 }
