@@ -82,7 +82,7 @@ created again, and the check looks at the successor. That may have been the caus
 
 The weighted seeds found [a transfer that outlived its group](bug-destroyed-group-keeps-its-transfer.md), and one open leak. A host ran an
 empty, removed replica of a destroyed group. A move of the successor added the host and was cancelled within 2 ms, and the replica still
-ran at the end of the run. It holds no entries. The cause is not traced further, and no fix or script has been tried.
+ran at the end of the run. It holds no entries. A test shows [the same symptom](bug-empty-replica-keeps-a-stale-record.md).
 
 Seed 9077 later showed a refusal as overloaded, which was correct. Followers had committed three rounds of the checker's own proposals before the leader
 had stored any, so the group held 2,152 and the host 3,808 of 8,000 bytes. Each round now waits for the leaders' writes, and fails if
