@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math"
@@ -21,9 +22,9 @@ const (
 	maxCopyBytes = 1 << 20
 )
 
-// getCopySeed stands for the file number in the header checksums of copies. A loss invalidates them, because they may be
-// from a later state of the log.
-func getCopySeed(lossCount uint32) uint64 { return math.MaxUint32 - uint64(lossCount) }
+// getCopySeed stands for the file number in the header checksums of copies. Unless copySeed preserves them, they become
+// invalid together with the seals, because they may be from a later state of the log. It never returns zero.
+func (m *metadata) getCopySeed() uint32 { return cmp.Or(m.copySeed, m.computeSealSeed(), 1) }
 
 // byteRange is the part of a file from start up to end. The zero value is empty.
 type byteRange struct{ start, end int64 }
@@ -31,6 +32,7 @@ type byteRange struct{ start, end int64 }
 // copyWriter is the state of the file of copies. writeMutex guards it.
 type copyWriter struct {
 	handle    *cachedHandle // nil if the file could not be created
+	seed      uint32
 	fileBytes int64
 	lastCopy  byteRange // of the last frame; empty if a durable seal or the progress marker covers that
 	buffer    []byte
@@ -60,6 +62,7 @@ func runSequentially(first, second func()) {
 // openCopyFile reuses the file of the previous run, once the progress marker covers the last frame.
 func (l *Log) openCopyFile() {
 	c, path := &l.copies, l.directory.joinPath(copyFileName)
+	c.seed = l.metadata.getCopySeed()
 	if info, err := l.directory.fs.Stat(path); err == nil {
 		c.handle, c.fileBytes = l.handles.newHandle(path), info.Size
 	} else {
@@ -137,7 +140,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	}
 	if err == nil {
 		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(resetBuffer(c.buffer), l.frameBuffer...)
-		header.encodeInto(c.buffer, getCopySeed(l.lossCount), target.start)
+		header.encodeInto(c.buffer, uint64(c.seed), target.start)
 		err = c.handle.writeAndSync(c.buffer, target.start)
 	}
 	if reserve.IsVolumeFull(err) || errors.Is(err, syscall.EMFILE) { // the seal needs neither space nor a descriptor
@@ -174,7 +177,7 @@ func (r *recovery) findCopy(last *frameHeader) (latest frame, maxFrameNumber uin
 	info, err := r.directory.fs.Stat(path)
 	r.copyFile = &segmentFile{
 		handle:     handles.newHandle(path),
-		fileRecord: fileRecord{number: getCopySeed(r.metadata.lossCount), size: min(info.Size, math.MaxUint32)},
+		fileRecord: fileRecord{number: uint64(r.metadata.getCopySeed()), size: min(info.Size, math.MaxUint32)},
 	}
 	scanner := frameScanner{logID: r.metadata.logID}
 	scanner.selectFile(r.copyFile)
@@ -215,12 +218,14 @@ func (r *recovery) addCopiedFrame(last *frameHeader, sealed *progressMarker) err
 	return err
 }
 
-// adoptCopyFile makes the copies durable, or removes them if recovery ignores them.
+// adoptCopyFile makes the copies durable and preserves their seed, or removes them if recovery ignores them.
 func (r *recovery) adoptCopyFile() error {
 	d := r.directory
 	if len(r.listing.markers) != 1 {
+		r.metadata.copySeed = 0
 		return d.removeIfPresent(copyFileName)
 	}
+	r.metadata.copySeed = r.metadata.getCopySeed()
 	if err := vfs.SyncFile(d.fs, d.joinPath(copyFileName)); !vfs.IsDataLoss(err) {
 		return err
 	}

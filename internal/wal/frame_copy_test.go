@@ -211,3 +211,62 @@ func TestCopyFileIsBoundedAndShrinks(t *testing.T) {
 	require.NoError(t, log.Write(&Batch{}), log.Write(&Batch{}))
 	requireSize(minSegmentBytes)
 }
+
+func TestAdoptClearsTheLossAfterAStartThatUsedACopy(t *testing.T) {
+	random, original := newRandom(1), newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(original, random))
+	require.NoError(t, writeBusyEntry(log, 1), writeBusyEntry(log, 2))
+	original.Crash(nil)
+	locateLastFrame(log).applyDamage(t, original, random)
+
+	moved := original.CloneWithNewIdentity()
+	adoptAfterCrash := func(vfs.Operation, string) error {
+		crashed := moved.Clone()
+		crashed.Crash(random)
+		require.NoError(t, Adopt(crashed, testDirectory))
+		requireEntriesWithoutLoss(t, crashed, 2)
+		return nil
+	}
+	requireLoss(t, newTestOptions(vfs.WithFaults(moved, adoptAfterCrash), random), wire.LossCopied)
+	require.NoError(t, Adopt(moved, testDirectory))
+	requireEntriesWithoutLoss(t, moved, 2)
+}
+
+// adoptAsEarlierRelease leaves the file of copies unchanged, and writes no copySeed.
+func adoptAsEarlierRelease(t *testing.T, memory *vfs.Memory) {
+	copies, d := readFiles(t, memory, testDirectory)[copyPath], directory{fs: memory, path: testDirectory}
+	require.NoError(t, Adopt(memory, testDirectory))
+	overwriteFile(t, memory, copyPath, copies)
+	stored, err := d.readMetadata()
+	stored.copySeed = 0
+	require.NoError(t, err, d.writeMetadata(stored))
+}
+
+func TestCopiesFromBeforeARestoreAreNoLoss(t *testing.T) {
+	for name, adoptDirectory := range map[string]func(*testing.T, *vfs.Memory){
+		"earlier release": adoptAsEarlierRelease,
+		"adopt":           func(t *testing.T, memory *vfs.Memory) { require.NoError(t, Adopt(memory, testDirectory)) },
+		"start and adopt": func(t *testing.T, memory *vfs.Memory) {
+			requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossCopied)
+			require.NoError(t, Adopt(memory, testDirectory))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory := newTestMemory()
+			log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
+			require.NoError(t, writeBusyEntry(log, 1), log.Close(), Adopt(memory, testDirectory)) // Adopt stores a copySeed
+			backup := readFiles(t, memory, testDirectory)
+			delete(backup, copyPath)
+			delete(backup, sealPath)
+			for range 2 {
+				log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
+				require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
+				for path, content := range backup {
+					overwriteFile(t, memory, path, content)
+				}
+				adoptDirectory(t, memory)
+				requireEntriesWithoutLoss(t, memory.Clone(), 1)
+			}
+		})
+	}
+}

@@ -38,6 +38,9 @@ type metadata struct {
 	markerIdentity vfs.Identity
 	markerTime     int64
 	files          []fileRecord
+	// copySeed, if not zero, keeps the frames' copies valid although lossCount or markerIdentity has changed. A release
+	// without copies drops it.
+	copySeed uint32
 	// hasLostRecord is encoded as one more loss, which no frame of this run acknowledges.
 	hasLostRecord bool
 }
@@ -65,6 +68,9 @@ func (m *metadata) encode() []byte {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, file.number), uint64(file.size))
 		buffer = appendIdentity(buffer, file.identity)
 	}
+	if m.copySeed != 0 {
+		buffer = binary.LittleEndian.AppendUint32(buffer, m.copySeed)
+	}
 	return binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
 }
 
@@ -90,6 +96,9 @@ func decodeMetadata(content []byte) (metadata, error) {
 	for range d.ReadCount(18) {
 		m.files = append(m.files,
 			fileRecord{number: d.ReadUvarint(), size: int64(d.ReadUvarint()), identity: decodeIdentity(&d)})
+	}
+	if d.Len() > 0 {
+		m.copySeed = d.ReadFixed32()
 	}
 	if d.Err() != nil || m.loss > wire.LossDamaged {
 		return metadata{}, fmt.Errorf("%w: file %q is malformed", ErrCorrupt, metadataName)

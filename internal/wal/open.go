@@ -131,13 +131,17 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		l.logger.Warn("the data directory may lack data that was durable", "directory", l.directory.path,
 			"damaged", r.detectedLoss == wire.LossDamaged, "findings", strings.Join(r.findings, "; "))
 		l.metadata.loss, l.metadata.lossCount = host.Loss, max(r.metadata.lossCount, r.lastFrame.acknowledgedLoss)+1
-		// The new loss count invalidates the seals and the frames' copies, and Adopt would clear LossCopied after a crash.
-		if r.isIncompleteCopy || r.copiedFrame != nil {
+		l.metadata.copySeed = 0
+		// The new loss count invalidates the seals, and Adopt would clear LossCopied after a crash.
+		if r.isIncompleteCopy {
 			l.metadata.loss = wire.LossDamaged
 		}
 		if err = l.directory.clearQuarantine(&r.listing); err != nil {
 			return host, err
 		}
+	}
+	if r.copiedFrame != nil { // a start after a crash needs the copy, until the frame has been written again
+		l.metadata.copySeed = r.metadata.getCopySeed()
 	}
 	l.logID, l.lossCount = l.metadata.logID, l.metadata.lossCount
 	if err = l.directory.removeUnlistedFiles(&r.listing, r.files, host.Loss != wire.LossNone); err != nil {
