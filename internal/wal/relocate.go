@@ -23,6 +23,8 @@ const (
 type liveRecord struct {
 	group      *groupIndex
 	entryRange // first and last are zero for a snapshot; location is zero too for the group's state
+	// commitIndex goes into relocated entries, because replay may meet them before any other record of the group.
+	commitIndex uint64
 }
 
 // relocatedRecord is a liveRecord with its new encoding, which is empty for the group's state.
@@ -127,7 +129,7 @@ func (l *Log) findLiveRecords(ordinal uint16) (plan []liveRecord) {
 			end := min(start+scanChunkExtents, len(group.extents))
 			for i, candidate := range group.extents[start:end] {
 				if candidate.location.ordinal == ordinal && candidate.location != lostLocation {
-					plan = append(plan, liveRecord{group: group, entryRange: group.getRange(start + i)})
+					plan = append(plan, liveRecord{group: group, entryRange: group.getRange(start + i), commitIndex: group.commitIndex})
 				}
 			}
 			nextIndex, isDone := group.getFirstIndex(end), end == len(group.extents)
@@ -176,7 +178,7 @@ func (l *Log) readPiece(
 				continue
 			case record.last > 0:
 				encodings = reserveBytes(encodings, len(stored))
-				encodings = appendEntriesRecord(encodings, recordRelocatedEntries, id, entries, 0)
+				encodings = appendEntriesRecord(encodings, recordRelocatedEntries, id, entries, record.commitIndex)
 			default:
 				encodings = append(encodings, stored...)
 			}

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -18,8 +19,10 @@ type salvage struct {
 	index index
 	// endsAtGaps has an element for each gap that follows a part of the group's log.
 	endsAtGaps map[wire.GroupID][]logEnd
-	// isRewritten holds the groups that have replaced entries from before a gap, as a group does that is created again.
+	// isRewritten holds the groups that may have replaced entries from before a gap, as a group does that is created again.
 	isRewritten map[wire.GroupID]bool
+	// indexAtMultiRecordGap is each group's last index at the latest gap that may hold several records.
+	indexAtMultiRecordGap map[wire.GroupID]uint64
 }
 
 // errWideGap ends the second replay: within several frames, a group may have been deleted, created again and appended to.
@@ -30,17 +33,19 @@ func (r *recovery) salvageSoleVoters() error {
 	s := &salvage{
 		index:      index{groups: map[wire.GroupID]*groupIndex{}, recovering: true},
 		endsAtGaps: map[wire.GroupID][]logEnd{}, isRewritten: map[wire.GroupID]bool{},
+		indexAtMultiRecordGap: map[wire.GroupID]uint64{},
 	}
 	if err := r.replayAcrossGaps(s); errors.Is(err, errWideGap) || errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
 	}
+	r.index.segments = s.index.segments // applyDamagedLastFrame may have added one
 	for _, group := range s.index.groupList {
 		joined, current := group.resolveHistory(), r.groups[group.id].stored
 		isValid := joined.intact && !s.isRewritten[group.id] && isSoleVoterAt(&joined.stored, s.endsAtGaps[group.id])
 		if isValid && joined.stored.LastIndex > current.LastIndex {
-			joined.stored.HardState = current.HardState
+			joined.stored.HardState = cmp.Or(joined.stored.HardState, current.HardState)
 			r.groups[group.id] = joined
 		}
 	}
@@ -49,7 +54,7 @@ func (r *recovery) salvageSoleVoters() error {
 
 func (r *recovery) replayAcrossGaps(s *salvage) (err error) {
 	start := len(r.segments) - len(r.index.segments)
-	previous, isFirst := frameHeader{number: r.lastFrame.oldestFrame - 1}, true
+	previous, isFirst := frame{frameHeader: frameHeader{number: r.lastFrame.oldestFrame - 1}}, true
 	for position := start; position < len(r.segments) && err == nil; position++ {
 		s.index.segments = append(s.index.segments, r.segments[position])
 		err = r.visitFrames(position, func(next frame) error {
@@ -60,61 +65,122 @@ func (r *recovery) replayAcrossGaps(s *salvage) (err error) {
 				if err := s.applyDamagedFrame(&next.frameHeader); err != nil {
 					return err
 				}
-			case next.number != previous.number+1 || !isFirst && next.precedingChecksum != previous.bodyChecksum:
+			case next.number != previous.number+1 || !isFirst && !previous.matchesPredecessorOf(&next.frameHeader):
 				return errWideGap
 			}
-			previous, isFirst = next.frameHeader, false
+			previous.frameHeader, previous.body, isFirst = next.frameHeader, append(previous.body[:0], next.body...), false
 			return s.applyValidRecords(s.index.getNewestOrdinal(), next.body, next.offset)
 		})
 	}
-	return err
+	if err != nil || isFirst {
+		return err
+	}
+	return r.applyDamagedLastFrame(s, &previous)
+}
+
+// matchesPredecessorOf reports whether next follows f, or a write of the same records to a later segment, as every start
+// makes one. It may change the record checksums in f.body.
+func (f *frame) matchesPredecessorOf(next *frameHeader) bool {
+	checksum := f.bodyChecksum
+	for number := next.segmentNumber; checksum != next.precedingChecksum && number > f.segmentNumber; number-- {
+		sealRecords(f.body, number)
+		checksum = wire.UpdateChecksum(f.precedingChecksum, f.body)
+	}
+	return checksum == next.precedingChecksum
 }
 
 // applyDamagedFrame applies what is readable of the predecessor of next, which is in one of the two newest segments.
 func (s *salvage) applyDamagedFrame(next *frameHeader) error {
 	for position := max(len(s.index.segments)-2, 0); position < len(s.index.segments); position++ {
-		source, scanner := s.index.segments[position], frameScanner{logID: next.logID}
-		for scanner.selectFile(source.file); ; scanner.offset += frameHeaderBytes {
-			header, err := scanner.findHeader()
-			if err != nil { // the file ends, or its remainder is unreadable
-				break
-			}
-			if header.number == next.number-1 && header.segmentNumber == source.number && header.bodyChecksum == next.precedingChecksum {
-				end := frameHeaderBytes + int(header.bodyBytes)
-				if data, err := scanner.peekBytes(int64(end)); err == nil && len(data) >= end {
-					return s.applyValidRecords(uint16(position), data[frameHeaderBytes:end], scanner.offset)
-				}
-				break
-			}
+		source := s.index.segments[position]
+		damaged, found := findDamagedFrame(source.file, next.logID, func(header frameHeader) bool {
+			return header.number == next.number-1 && header.segmentNumber == source.number && header.bodyChecksum == next.precedingChecksum
+		})
+		if found {
+			return s.applyValidRecords(uint16(position), damaged.body, damaged.offset)
 		}
 	}
-	s.recordGap()
+	s.recordGap(true)
 	return nil
+}
+
+// applyDamagedLastFrame applies what is readable of the successor of lastValid, if the seal or the progress marker names
+// that write. Any other may be torn or superseded.
+func (r *recovery) applyDamagedLastFrame(s *salvage, lastValid *frame) error {
+	durable, err := r.readSealedFrame()
+	if marker := r.listing.getOldestMarker(); marker.frameNumber >= durable.frameNumber {
+		durable = marker
+	}
+	if err != nil || durable.frameNumber != lastValid.number+1 {
+		return err
+	}
+	for _, file := range r.files {
+		damaged, found := findDamagedFrame(file, lastValid.logID, func(header frameHeader) bool {
+			return header.number == durable.frameNumber && header.segmentNumber == durable.segmentNumber
+		})
+		if found && lastValid.matchesPredecessorOf(&damaged.frameHeader) && len(s.index.segments) < maxSegmentCount {
+			if s.index.getSegment(s.index.getNewestOrdinal()).file != file {
+				s.index.segments = append(s.index.segments, &segment{file: file, number: damaged.segmentNumber, firstFrame: damaged.number})
+			}
+			return s.applyValidRecords(s.index.getNewestOrdinal(), damaged.body, damaged.offset)
+		}
+	}
+	return nil
+}
+
+// findDamagedFrame returns the first frame in file whose header is valid and satisfies isMatch. It does not verify the body.
+func findDamagedFrame(file *segmentFile, logID uint64, isMatch func(frameHeader) bool) (damaged frame, found bool) {
+	scanner := frameScanner{logID: logID}
+	for scanner.selectFile(file); ; scanner.offset += frameHeaderBytes {
+		header, err := scanner.findHeader()
+		if err != nil { // the file ends, or its remainder is unreadable
+			return frame{}, false
+		}
+		if isMatch(header) {
+			end := frameHeaderBytes + int(header.bodyBytes)
+			data, err := scanner.peekBytes(int64(end))
+			if err != nil || len(data) < end {
+				return frame{}, false
+			}
+			return frame{frameHeader: header, offset: scanner.offset, body: data[frameHeaderBytes:end]}, true
+		}
+	}
 }
 
 func (s *salvage) applyValidRecords(ordinal uint16, body []byte, frameOffset int64) error {
 	var decoder wire.Decoder
-	for offset := frameOffset + frameHeaderBytes; len(body) > 0; {
+	for offset, followsGap := frameOffset+frameHeaderBytes, false; len(body) > 0; {
 		record := cutRecord(body)
 		if record == nil {
-			s.recordGap()
+			s.recordGap(true)
 			break
 		}
-		if !isRecordValid(record, s.index.getSegment(ordinal).number) {
-			s.recordGap()
+		isValid := isRecordValid(record, s.index.getSegment(ordinal).number)
+		if !isValid {
+			s.recordGap(followsGap)
 		} else if s.detectRewrite(record); !s.index.applyRecord(record, &decoder, newLocation(ordinal, offset, len(record))) {
 			return ErrCorrupt
 		}
-		body, offset = body[len(record):], offset+int64(len(record))
+		body, offset, followsGap = body[len(record):], offset+int64(len(record)), !isValid
 	}
 	return nil
 }
 
-func (s *salvage) recordGap() {
+// recordGap notes the end of each group's log. A deletion and a later creation are in different frames, each beside a hard
+// state with a new replica id, so only two gaps of several records can hide both.
+func (s *salvage) recordGap(mayHoldSeveralRecords bool) {
 	for _, group := range s.index.groupList {
 		snapshotIndex := group.history.snapshot.Position.Index
-		if lastIndex := max(group.lastIndex, group.history.lastRelocatedIndex, snapshotIndex); lastIndex > 0 {
-			s.endsAtGaps[group.id] = append(s.endsAtGaps[group.id], logEnd{lastIndex, max(group.commitIndex, snapshotIndex)})
+		lastIndex := max(group.lastIndex, group.history.lastRelocatedIndex, snapshotIndex)
+		if lastIndex == 0 {
+			continue
+		}
+		s.endsAtGaps[group.id] = append(s.endsAtGaps[group.id], logEnd{lastIndex, max(group.commitIndex, snapshotIndex)})
+		if mayHoldSeveralRecords {
+			if s.indexAtMultiRecordGap[group.id] == lastIndex {
+				s.isRewritten[group.id] = true
+			}
+			s.indexAtMultiRecordGap[group.id] = lastIndex
 		}
 	}
 }
@@ -130,16 +196,17 @@ func (s *salvage) detectRewrite(record []byte) {
 	}
 }
 
-// isSoleVoterAt reports whether a committed membership made this replica the only voter of group at each of ends.
+// isSoleVoterAt reports whether a committed membership made this replica the only voter of group at each of ends. Entry 1
+// counts as committed, because every replica of a group begins with the same one.
 func isSoleVoterAt(group *wire.StoredGroup, ends []logEnd) bool {
 	for _, end := range ends {
-		membership, membershipIndex := group.Snapshot.Membership, group.Snapshot.Position.Index
+		membership := group.Snapshot.Membership
 		for _, next := range group.Memberships {
 			if next.Position.Index <= end.lastIndex {
-				membership, membershipIndex = next, next.Position.Index
+				membership = next
 			}
 		}
-		if membership == nil || membershipIndex > end.commitIndex || len(membership.Outgoing) > 0 ||
+		if membership == nil || membership.Position.Index > max(end.commitIndex, 1) || len(membership.Outgoing) > 0 ||
 			len(membership.Voters) != 1 || membership.Voters[0].Replica != group.HardState.Replica {
 			return false
 		}
