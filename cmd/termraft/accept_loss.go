@@ -19,7 +19,8 @@ func newAcceptLossCommand() *cobra.Command {
 
 This concerns each group that the host starts as an initial voter, and of which every member reports
 that it has no data. To keep a group's data, use "termraft restore". "termraft groups destroy --force"
-and "termraft groups create" do the same for one group, without a restart.
+and "termraft groups create" do the same for one group, without a restart. Only they work for a group
+that "termraft groups create" has made.
 
 Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 		Example: `  termraft accept-loss --data-dir host-1

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -284,6 +285,21 @@ func TestRecoverPassesOverDamagedSnapshot(t *testing.T) {
 		c.startHosts(c.hostIDs...)
 		c.waitForVoters(c.hostIDs...)
 		c.expectCommandsEverywhere("first", fileSizedCommand)
+	})
+}
+
+func TestUnreadableSnapshotDoesNotBlockTheRecoveryOfOtherGroups(t *testing.T) {
+	knownissue.ExpectFailure(t, "no survivor has a readable snapshot", func(t *testing.T) {
+		runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
+			c.proposeToGroups(1, fileSizedCommand)
+			_, err := c.getGroup(1, 2).Snapshot(c.Context())
+			c.checkError(err)
+			c.stopHosts(c.hostIDs...)
+			for path := range c.readFiles(filepath.Join(c.getDataDir(1), "snapshots")) {
+				c.checkError(os.Remove(path))
+			}
+			c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 1, 0)
+		})
 	})
 }
 
