@@ -2,7 +2,9 @@ package loop
 
 import (
 	"math"
+	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -23,6 +25,9 @@ type database struct {
 	replacedLineage uint64
 	// replicatedIndex is the last index that every member is known to have stored.
 	replicatedIndex uint64
+	// overdueIndex is that of the last compaction that reached its limit while a reader or a member needed the log after it.
+	// The next compaction waits only for those.
+	overdueIndex uint64
 }
 
 // invalidDatabaseIndex exceeds every limit.
@@ -176,8 +181,11 @@ func (l *Loop) maintainDatabase(r *replica) {
 // A snapshot's size paces the compaction of other groups. Here the log is compacted within seconds, so that every
 // restart under load would otherwise cost a transfer of the whole database.
 func (l *Loop) retainLogForMembers(r *replica) bool {
-	s := &r.snapshots
-	if s.compactIndex <= r.machine.database.replicatedIndex && !l.isLogKeptForReader(r, s.compactIndex) {
+	s, d := &r.snapshots, &r.machine.database
+	if s.compactIndex <= d.replicatedIndex && !l.isLogKeptForReader(r, s.compactIndex) {
+		return false
+	}
+	if d.overdueIndex != 0 && d.overdueIndex == s.stream.lastIndex && !l.isLogRangeNeeded(r, d.overdueIndex, s.compactIndex) {
 		return false
 	}
 	minBytes := uint64(l.config.Limits.RetainedLogBytes)
@@ -191,8 +199,25 @@ func (l *Loop) retainLogForMembers(r *replica) bool {
 	if limitBytes > 0 && r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
 		return true
 	}
-	r.extendCompactionToSnapshot() // the member needs a snapshot, and so none of these entries
+	if l.isLogRangeNeeded(r, s.compactIndex, r.raft.GetSnapshot().Position.Index) {
+		d.overdueIndex = s.compactIndex
+	} else {
+		r.extendCompactionToSnapshot() // the member needs a snapshot, and so none of these entries
+	}
 	return false
+}
+
+// isLogRangeNeeded reports whether the next entry of a reader or a member is after baseIndex and at most lastIndex, and space
+// allows keeping it. Only a leader knows the progress of each member.
+func (l *Loop) isLogRangeNeeded(r *replica, baseIndex, lastIndex uint64) bool {
+	if l.environment.Space.IsScarce {
+		return false
+	}
+	isMemberInRange := func(link *raft.Link) bool {
+		match, _ := r.raft.GetProgress(link.Host)
+		return baseIndex <= match && match < lastIndex
+	}
+	return r.group.Feed.HasCursorIn(baseIndex, lastIndex) || r.raft.IsLeader() && slices.ContainsFunc(r.raft.GetLinks(), isMemberInRange)
 }
 
 // OpenDatabaseView passes Work to the state machine of Group, or closes Refused if its database is not known to hold a
