@@ -32,4 +32,7 @@ After such a crash, every group's log ended at the damaged frame. Other voters s
 - **Rejected on paper.** A digest of the index in each frame during the repair would let recovery prove the gap harmless, and keep the votes.
   It helps only from the frame after the repair, and normal replay would have to handle gaps.
 - **Tests.** `TestCrashDuringARepairKeepsTheEntriesOfOtherGroups`, whose groups now have sole voters and which crashes after every write of the
-  repair; `TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem`; `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory`, run with 500 seeds.
+  repair; `TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem`; `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory`.
+
+**A gap in the model.** `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory` fails for seeds 17, 24 and 36, beyond its default ones. Its model
+lacks the state between `PutSnapshot` and `Compact`, and they pass once that is added. Nobody has reviewed that wider model, so it is not used.
