@@ -195,7 +195,9 @@ func (l *Loop) handleFailedAssertion(r *replica, cause error) {
 	// A snapshot of the conflicting log must not replace this replica's data.
 	l.receiver.Abandon(r.id)
 	if pending := r.stored.pending; pending != nil && !pending.discardsLog {
-		l.removeSnapshotFile(r.id, pending.snapshot.File)
+		if !pending.wasWithdrawn { // otherwise the next start deletes the file, unless the log names it
+			l.removeSnapshotFile(r.id, pending.snapshot.File)
+		}
 		r.stored.pending = nil
 	}
 	r.applier.assertionErr = newHaltError(cause)

@@ -93,6 +93,9 @@ func (l *Loop) withdrawWrite() {
 	for _, r := range d.writing {
 		s := &r.stored
 		r.raft.WithdrawWrite(s.isWritingCommit)
+		if s.writing != nil {
+			s.writing.wasWithdrawn = true
+		}
 		s.pending = cmp.Or(s.pending, s.writing)
 		s.deletions = append(s.writingDeletions, s.deletions...)
 		s.hasNewBase = s.hasNewBase || s.isWritingBase && s.deletions == nil
