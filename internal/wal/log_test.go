@@ -61,24 +61,26 @@ func checkEntry(log *Log, group wire.GroupID, entryIndex uint64) error {
 func TestIdleGroupsPinNoSegments(t *testing.T) {
 	memory, operationCounts := newTestMemory(), map[vfs.Operation]int{}
 	options := newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
-		if filepath.Base(path) == copyFileName && operation != vfs.OperationCreate {
-			operation += " of a copy"
+		if name := filepath.Base(path); (name == copyFileName || name == sealName) && operation != vfs.OperationCreate {
+			operation += vfs.Operation(" of " + name)
 		}
-		if operation != vfs.OperationWrite || filepath.Base(path) != sealName { // a seal only goes to the page cache
-			operationCounts[operation]++
-		}
+		operationCounts[operation]++
 		return nil
 	}), newRandom(1))
 	log, _ := openTestLog(t, options)
 	writeIdleGroups(t, log, 50)
 	var startBytes int64
+	var largeFrameCount int // relocated records make these frames too large for a copy
 	const warmupCount, batchCount, batchFrameBytes = 1000, 5000, 192
 	for entryIndex := uint64(1); entryIndex <= warmupCount+batchCount; entryIndex++ {
 		require.NoError(t, writeBusyEntry(log, entryIndex))
+		if log.lastFrame.countFrameBytes() > log.segmentBytes/4 {
+			largeFrameCount++
+		}
 		runMaintenance(t, log)
 		if entryIndex == warmupCount {
 			clear(operationCounts)
-			startBytes = log.writtenBytes
+			startBytes, largeFrameCount = log.writtenBytes, 0
 		}
 	}
 	if limit := spaceFactor*log.index.liveBytes + 12*log.segmentBytes; log.DiskBytes() > limit {
@@ -87,9 +89,14 @@ func TestIdleGroupsPinNoSegments(t *testing.T) {
 	if writtenBytes := log.writtenBytes - startBytes; writtenBytes > batchCount*batchFrameBytes*8/5 {
 		t.Errorf("wrote %d bytes for %d bytes of batches", writtenBytes, batchCount*batchFrameBytes)
 	}
-	if operationCounts[vfs.OperationCreate] > 0 || operationCounts[vfs.OperationWrite] != batchCount ||
-		operationCounts[vfs.OperationSync]+operationCounts["sync of a copy"] != 2*batchCount {
-		t.Errorf("steady state did %v, expected one write and one sync a batch, one sync of its copy or seal, and no new file", operationCounts)
+	for operation, expectedCount := range map[vfs.Operation]int{
+		vfs.OperationCreate: 0, vfs.OperationWrite: batchCount, vfs.OperationSync: batchCount,
+		"write of " + copyFileName: batchCount - largeFrameCount, "sync of " + copyFileName: batchCount - largeFrameCount,
+		"write of " + sealName: batchCount, "sync of " + sealName: largeFrameCount,
+	} {
+		if count := operationCounts[operation]; count != expectedCount {
+			t.Errorf("steady state did %q %d times in %d batches, expected %d", operation, count, batchCount, expectedCount)
+		}
 	}
 	memory.Crash(nil)
 	log, host := openTestLog(t, options)

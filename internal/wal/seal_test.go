@@ -24,11 +24,11 @@ func newSealFaultOptions(memory *vfs.Memory, injectFault func(vfs.Operation) err
 	}), newRandom(1))
 }
 
-// openLogWithTwoEntries returns a log whose last frame only the seal covers.
-func openLogWithTwoEntries(t *testing.T) (*vfs.Memory, *Log) {
+// openLogWithTwoEntries returns a log whose last frame the progress marker does not cover.
+func openLogWithTwoEntries(t *testing.T, writeEntry entryWriter) (*vfs.Memory, *Log) {
 	memory := newTestMemory()
 	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
-	require.NoError(t, writeSealedEntry(log, 1), writeSealedEntry(log, 2))
+	require.NoError(t, writeEntry(log, 1), writeEntry(log, 2))
 	return memory, log
 }
 
@@ -39,6 +39,15 @@ func writeSealedEntry(log *Log, index uint64) error {
 		batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, index)}, index)
 	}
 	return log.Write(&batch)
+}
+
+// entryWriter appends the entry at index.
+type entryWriter func(log *Log, index uint64) error
+
+// runWithAndWithoutCopies runs check for frames that have a copy, and for those that sync their seal instead.
+func runWithAndWithoutCopies(t *testing.T, check func(*testing.T, entryWriter)) {
+	t.Run("with copies", func(t *testing.T) { check(t, writeBusyEntry) })
+	t.Run("without copies", func(t *testing.T) { check(t, writeSealedEntry) })
 }
 
 // requireSealedWrite writes entry 3, and fails unless its damage after a power loss is reported.
@@ -52,7 +61,11 @@ func requireSealedWrite(t *testing.T, memory *vfs.Memory, log *Log) {
 }
 
 func TestSealFileWithABadSectorIsReplaced(t *testing.T) {
-	memory, _ := openLogWithTwoEntries(t)
+	runWithAndWithoutCopies(t, checkSealFileWithABadSectorIsReplaced)
+}
+
+func checkSealFileWithABadSectorIsReplaced(t *testing.T, writeEntry entryWriter) {
+	memory, _ := openLogWithTwoEntries(t, writeEntry)
 	memory.Crash(nil)
 	isRemoved := false
 	log, _ := openTestLog(t, newSealFaultOptions(memory, func(operation vfs.Operation) error {
@@ -62,15 +75,19 @@ func TestSealFileWithABadSectorIsReplaced(t *testing.T) {
 		}
 		return nil
 	}))
-	if err := writeSealedEntry(log, 3); !errors.Is(err, syscall.EIO) {
+	if err := writeEntry(log, 3); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Write returned %v, expected EIO", err)
 	}
 	requireSealedWrite(t, memory, log)
 }
 
 func TestOpenNeedsNoSpaceForTheSealFile(t *testing.T) {
+	runWithAndWithoutCopies(t, checkOpenNeedsNoSpaceForTheSealFile)
+}
+
+func checkOpenNeedsNoSpaceForTheSealFile(t *testing.T, writeEntry entryWriter) {
 	for _, hasSealFile := range []bool{true, false} {
-		memory, log := openLogWithTwoEntries(t)
+		memory, log := openLogWithTwoEntries(t, writeEntry)
 		require.NoError(t, log.Close())
 		if !hasSealFile { // as after an earlier release
 			require.NoError(t, memory.Remove(sealPath))
@@ -91,26 +108,34 @@ func TestOpenNeedsNoSpaceForTheSealFile(t *testing.T) {
 }
 
 func TestDeletedSealFileIsCreatedAgain(t *testing.T) {
-	memory, log := openLogWithTwoEntries(t)
+	runWithAndWithoutCopies(t, checkDeletedSealFileIsCreatedAgain)
+}
+
+func checkDeletedSealFileIsCreatedAgain(t *testing.T, writeEntry entryWriter) {
+	memory, log := openLogWithTwoEntries(t, writeEntry)
 	require.NoError(t, memory.Remove(sealPath), memory.SyncDirectory(testDirectory), log.CheckDirectory())
 	requireSealedWrite(t, memory, log)
 }
 
 func TestFailedSealsLeakNoFileAndCauseNoLoss(t *testing.T) {
+	runWithAndWithoutCopies(t, checkFailedSealsLeakNoFileAndCauseNoLoss)
+}
+
+func checkFailedSealsLeakNoFileAndCauseNoLoss(t *testing.T, writeEntry entryWriter) {
 	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
-		memory, _ := openLogWithTwoEntries(t)
+		memory, _ := openLogWithTwoEntries(t, writeEntry)
 		memory.Crash(nil)
 		log, _ := openTestLog(t, newSealFaultOptions(memory, func(operation vfs.Operation) error {
 			crashed := memory.Clone()
 			crashed.Crash(random)
 			requireLoss(t, newTestOptions(crashed, random), wire.LossNone)
-			if operation == vfs.OperationSync && random.IntN(2) == 0 {
+			if operation == vfs.OperationSync && random.IntN(2) == 0 || operation == vfs.OperationWrite && random.IntN(4) == 0 {
 				return syscall.EIO
 			}
 			return nil
 		}))
 		for index := uint64(3); index < 20; runMaintenance(t, log) {
-			if writeSealedEntry(log, index) == nil {
+			if writeEntry(log, index) == nil {
 				index++
 			}
 		}
@@ -121,8 +146,12 @@ func TestFailedSealsLeakNoFileAndCauseNoLoss(t *testing.T) {
 }
 
 func TestAdoptDoesNotHideDamageToTheLastFrame(t *testing.T) {
+	runWithAndWithoutCopies(t, checkAdoptDoesNotHideDamageToTheLastFrame)
+}
+
+func checkAdoptDoesNotHideDamageToTheLastFrame(t *testing.T, writeEntry entryWriter) {
 	for _, opensFirst := range []bool{false, true} {
-		original, log := openLogWithTwoEntries(t)
+		original, log := openLogWithTwoEntries(t, writeEntry)
 		original.CloseAll()
 		memory := original.CloneWithNewIdentity()
 		flipBitOfLastRecord(t, memory, log, busyGroupID)
@@ -136,8 +165,8 @@ func TestAdoptDoesNotHideDamageToTheLastFrame(t *testing.T) {
 }
 
 // checkAdoptionWithDamagedHeader adopts a copy whose last frame has a damaged header, and expects a report of the damage.
-func checkAdoptionWithDamagedHeader(t *testing.T, opensFirst bool) {
-	original, log := openLogWithTwoEntries(t)
+func checkAdoptionWithDamagedHeader(t *testing.T, writeEntry entryWriter, opensFirst bool) {
+	original, log := openLogWithTwoEntries(t, writeEntry)
 	original.CloseAll()
 	memory := original.CloneWithNewIdentity()
 	path := filepath.Join(testDirectory, formatSegmentName(log.getNewestFile().number))
@@ -153,16 +182,20 @@ func checkAdoptionWithDamagedHeader(t *testing.T, opensFirst bool) {
 }
 
 func TestAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
-	checkAdoptionWithDamagedHeader(t, false)
+	runWithAndWithoutCopies(t, func(t *testing.T, writeEntry entryWriter) { checkAdoptionWithDamagedHeader(t, writeEntry, false) })
 }
 
 func TestStartBeforeAdoptDoesNotHideDamageToTheLastHeader(t *testing.T) {
-	checkAdoptionWithDamagedHeader(t, true)
+	runWithAndWithoutCopies(t, func(t *testing.T, writeEntry entryWriter) { checkAdoptionWithDamagedHeader(t, writeEntry, true) })
 }
 
 // An earlier release leaves the seal file as it is, while it continues the log.
 func TestSealFromBeforeARollbackIsNoLoss(t *testing.T) {
-	memory, log := openLogWithTwoEntries(t)
+	runWithAndWithoutCopies(t, checkSealFromBeforeARollbackIsNoLoss)
+}
+
+func checkSealFromBeforeARollbackIsNoLoss(t *testing.T, writeEntry entryWriter) {
+	memory, log := openLogWithTwoEntries(t, writeEntry)
 	staleContent := readFiles(t, memory, testDirectory)[sealPath]
 	require.NoError(t, log.Write(&Batch{}), log.Write(&Batch{}), log.Close())
 	overwriteFile(t, memory, sealPath, staleContent)

@@ -3,7 +3,9 @@ package termraft_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,6 +31,23 @@ func TestSoleVoterRestoresItsDamagedLastFrameAfterAPowerLoss(t *testing.T) {
 		c.StartHost(1)
 		c.expectRecovery(1)
 		expectEqual(t, "entry count", c.GetStateMachine(1, 1).getState().EntryCount, expected+1)
+	})
+}
+
+func TestSoleVoterReportsDamageToALastFrameWithoutACopyAfterAPowerLoss(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(_ *testing.T, c *fixture) {
+		c.SetDiskHook(1, func(operation vfs.Operation, path string) error {
+			if operation == vfs.OperationWrite && filepath.Base(path) == "frame-copies" {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		payload := newPayload(0)
+		c.Propose(1, payload)
+		c.cutPower(1)
+		c.flipBit(1, payload)
+		c.StartHost(1)
+		c.expectLog("the data directory may lack data that was durable", "damaged=true")
 	})
 }
 
