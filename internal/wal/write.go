@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -148,8 +149,17 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	l.completeHeader(&header, paddingBytes, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
 	written := writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}
-	err = l.writeWithCopy(&written)
+	if err = l.writeWithCopy(&written); reserve.IsVolumeFull(err) && written.copied.end > 0 {
+		l.invalidateCopy(written.copied.byteRange)
+	}
 	return written, err
+}
+
+// invalidateCopy erases the header of the copy of a frame that did not fit. The next start would lack the space to restore it.
+func (l *Log) invalidateCopy(copied byteRange) {
+	if err := l.copies.handle.writeAndSync(make([]byte, roundUp(frameHeaderBytes, l.blockBytes)), copied.start); err != nil {
+		l.copies.needsNewFile.Store(true)
+	}
 }
 
 // completeHeader sets the fields of header that depend on the segment and on the sealed parts of the body.

@@ -1,0 +1,82 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// openLogOnFullVolume returns a log with three entries. An entry of dataBytes fits into its file of copies, but not into
+// a segment: the reserve has only the bytes that such a write must leave.
+func openLogOnFullVolume(t *testing.T, dataBytes int) (*vfs.Memory, *Log) {
+	memory := vfs.NewMemory()
+	log, _ := openTestLog(t, Options{FS: memory, Directory: testDirectory, ClusterID: "test", HostID: 1, Random: newRandom(1)})
+	require.NoError(t, writeBusyEntry(log, 1), writeEntryOfSize(log, 2, dataBytes), writeEntryOfSize(log, 3, dataBytes))
+	_, err := log.reserve.ApproachSize(int64(dataBytes), 1<<30)
+	require.NoError(t, err, vfs.SyncFile(memory, testDirectory+"/reserve"), memory.SyncDirectory(testDirectory))
+	memory.SetCapacity(memory.UsedBytes())
+	return memory, log
+}
+
+func requireVolumeFull(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Write returned %v, expected ENOSPC", err)
+	}
+}
+
+// requireThreeEntries opens the log of openLogOnFullVolume again.
+func requireThreeEntries(t *testing.T, memory *vfs.Memory) {
+	t.Helper()
+	log, host := openTestLog(t, Options{FS: memory, Directory: testDirectory, Random: newRandom(1)})
+	if host.Loss != wire.LossNone {
+		t.Fatalf("Loss is %d, expected LossNone", host.Loss)
+	}
+	_, err := log.ReadEntries(busyGroupID, 3, 3, 1)
+	require.NoError(t, err, checkEntry(log, busyGroupID, 1))
+}
+
+func TestFrameThatDidNotFitDoesNotBlockTheNextOpen(t *testing.T) {
+	for _, dataBytes := range []int{200 << 10, 600 << 10} {
+		t.Run(fmt.Sprint(dataBytes), func(t *testing.T) {
+			memory, log := openLogOnFullVolume(t, dataBytes)
+			require.NoError(t, log.Write(&Batch{}))
+			requireVolumeFull(t, writeEntryOfSize(log, 4, dataBytes))
+			memory.Crash(nil)
+			requireThreeEntries(t, memory)
+		})
+	}
+}
+
+func TestOpenRestoresAFrameOnAFullVolume(t *testing.T) {
+	knownissue.ExpectFailure(t, "segment-00000002: no space left on device", checkOpenRestoresAFrameOnAFullVolume)
+}
+
+func checkOpenRestoresAFrameOnAFullVolume(t *testing.T) {
+	const dataBytes = 600 << 10
+	memory, log := openLogOnFullVolume(t, dataBytes)
+	var crashed *vfs.Memory
+	log.runConcurrently = func(writeFrame, writeCopy func()) {
+		writeCopy()
+		crashed = memory.Clone()
+		writeFrame()
+	}
+	requireVolumeFull(t, writeEntryOfSize(log, 4, dataBytes))
+	crashed.Crash(nil)
+	crashed.SetCapacity(crashed.UsedBytes())
+	requireThreeEntries(t, crashed)
+}
+
+func TestOpenRewritesTheLastFrameWithADepletedReserve(t *testing.T) {
+	knownissue.ExpectFailure(t, "segment-00000002: no space left on device", func(t *testing.T) {
+		memory, _ := openLogOnFullVolume(t, 200<<10)
+		memory.Crash(nil)
+		requireThreeEntries(t, memory)
+	})
+}
