@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -201,4 +202,15 @@ func checkSealFromBeforeARollbackIsNoLoss(t *testing.T, writeEntry entryWriter) 
 	overwriteFile(t, memory, sealPath, staleContent)
 	log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
 	requireSealedWrite(t, memory, log)
+}
+
+func TestSealedFrameIsSalvagedFromItsCopy(t *testing.T) {
+	knownissue.ExpectFailure(t, "read entries 2 to 2", func(t *testing.T) {
+		memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+		memory.CloseAll()
+		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
+		require.NoError(t, checkEntry(log, busyGroupID, 1))
+		require.NoError(t, checkEntry(log, busyGroupID, 2))
+	})
 }
