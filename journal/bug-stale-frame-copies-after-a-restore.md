@@ -9,7 +9,8 @@
 - **Test.** `TestCopiesFromBeforeARestoreAreNoLoss`.
 - **Cost.** Four bytes of metadata. Like the seals, the copies are unusable after an `adopt` by an earlier release, and without valid metadata,
   which is reported as damage anyway.
-- **Limit.** On a filesystem without file identities, the seed can still recur, as that of the seals can.
+- **Limit.** On a filesystem without file identities, the seed can still recur, as that of the seals can. No fix was tried, and
+  `TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities` is expected to fail.
 
 | Option | Result |
 |---|---|

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -269,4 +270,25 @@ func TestCopiesFromBeforeARestoreAreNoLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 2, expected LossNone", func(t *testing.T) {
+		memory := newTestMemory()
+		filesystem := identityFS{FS: memory, mapping: func(vfs.Identity) vfs.Identity { return vfs.Identity{} }}
+		log, _ := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
+		require.NoError(t, writeBusyEntry(log, 1), log.Close())
+		backup := readFiles(t, memory, testDirectory)
+		delete(backup, copyPath)
+		for range 2 {
+			log, _ = openTestLog(t, newTestOptions(filesystem, newRandom(1)))
+			require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
+			for path, content := range backup {
+				overwriteFile(t, memory, path, content)
+			}
+			filesystem.requireLoss(t, wire.LossCopied)
+			require.NoError(t, Adopt(filesystem, testDirectory))
+			requireEntriesWithoutLoss(t, identityFS{FS: memory.Clone(), mapping: filesystem.mapping}, 1)
+		}
+	})
 }
