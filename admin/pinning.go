@@ -123,13 +123,17 @@ func (h *handler) listGroupsToPin(ctx context.Context, c *change) ([]termraft.Gr
 	managed := slices.DeleteFunc(c.selectLocations(cluster.Groups), func(location termraft.GroupLocation) bool {
 		return location.VoterCount == 0
 	})
-	changesVoters := func(location termraft.GroupLocation) bool {
-		return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember) || h.cancelsPromotion(c, location.ID)
+	needsPin := func(location termraft.GroupLocation) bool {
+		return c.changesVoters(location) || h.cancelsPromotion(c, location.ID)
 	}
-	if !slices.ContainsFunc(managed, changesVoters) {
+	if !slices.ContainsFunc(managed, needsPin) {
 		return nil, err
 	}
 	return managed, c.checkReplacement(managed)
+}
+
+func (c *change) changesVoters(location termraft.GroupLocation) bool {
+	return slices.Contains(location.Voters, c.host) != (c.action == ActionAddMember)
 }
 
 // cancelsPromotion reports whether c removes a learner of group id, or makes it a non-voter. That ends the learner's move.
@@ -173,7 +177,7 @@ func (h *handler) checkPinnedReplacement(ctx context.Context, c *change, pinned 
 	}))
 }
 
-// pinGroups pins locations, and lets their moves finish, except those that c ends.
+// pinGroups pins locations. If c changes the voters of any, it lets their moves finish, except those that c ends.
 func (h *handler) pinGroups(ctx context.Context, c *change, locations []termraft.GroupLocation) error {
 	if len(locations) == 0 {
 		return nil
@@ -186,6 +190,9 @@ func (h *handler) pinGroups(ctx context.Context, c *change, locations []termraft
 			return t.err
 		}
 		isPinned[t.id] = true
+	}
+	if !slices.ContainsFunc(locations, c.changesVoters) {
+		return nil // during a wait for any move, the learner c.host could replace a voter
 	}
 	const placementInterval = time.Second // each call transfers every record of the catalog
 	return waitUntil(ctx, placementInterval, func() bool {
