@@ -51,7 +51,7 @@ func (r *replica) newMissingStateError() error {
 		return fmt.Errorf("the database has applied index %d, but had synced index %d%s", index, commandIndex, remedy)
 	}
 	return fmt.Errorf("the database has applied index %d, which is not from this log%s; "+
-		"a new group needs empty databases", index, remedy)
+		"keep the database, which may be the only copy of its data; if the group is new, move the database elsewhere", index, remedy)
 }
 
 // finishRestore follows the success of work.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestCanceledPromotionOfAMoveIsNotRepeated(t *testing.T) {
@@ -61,5 +62,16 @@ func TestRemovalOfALearnerFromAllGroupsDoesNotWaitForMovesOnOtherHosts(t *testin
 		}
 		c.startHosts(learner)
 		c.expectSettledVoters(0, 7, 8, 9)
+	})
+}
+
+// See journal/bug-requested-move-adds-a-removed-learner-again.md.
+func TestCanceledPromotionOfARequestedMoveIsNotRepeated(t *testing.T) {
+	knownissue.ExpectFailure(t, "Voters:[6 7 8] Others:[] VoterCount:0}, expected", func(t *testing.T) {
+		runManagedDeployment(t, 9, func(c *directoryCluster) {
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: []hostID{6, 7, 8}}))
+			c.changeMemberOnHost7("remove-member", c.waitForLearnerOnHost7())
+			c.expectSettledVoters(0, 7, 8, 9)
+		})
 	})
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -46,25 +48,56 @@ func TestDatabaseWithAnAdjacentCounterIsNotResumedAfterARecovery(t *testing.T) {
 	})
 }
 
-// As after a recovery by fd99a5c, the label and the replaced lineage have another origin than the log.
+// recoverWithoutOrigin recovers host 1. As with fd99a5c, the label and the replaced lineage have another origin than the log.
+func (c *databaseDeployment) recoverWithoutOrigin() {
+	c.Helper()
+	options := host.NewLogOptions(c.disks[1], c.getDataDir(1))
+	options.ClusterID, options.HostID = c.hosts[1].Info().ClusterID, 1
+	options.Logger = slog.New(slog.DiscardHandler)
+	c.stopAllHosts()
+	_, err := c.recoverHost(1, nil, 2, 3)
+	c.checkError(err)
+	replacer := c.newOriginReplacer(c.databases[1])
+	c.databases[1].label = replacer.Replace(c.databases[1].label)
+	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
+	c.checkError(err)
+	stored.State.Registry = []byte(replacer.Replace(string(stored.State.Registry)))
+	c.checkError(store.StoreHostState(&stored))
+	c.checkError(store.Log.Close())
+	c.hostIDs = []hostID{1}
+}
+
 func TestDatabaseIsResumedAfterARecoveryThatKeptNoOrigin(t *testing.T) {
 	runDatabaseDeployment(t, func(c *databaseDeployment) {
-		options := host.NewLogOptions(c.disks[1], c.getDataDir(1))
-		options.ClusterID, options.HostID = c.hosts[1].Info().ClusterID, 1
-		options.Logger = slog.New(slog.DiscardHandler)
-		c.stopAllHosts()
-		_, err := c.recoverHost(1, nil, 2, 3)
-		c.checkError(err)
-		replacer := c.newOriginReplacer(c.databases[1])
-		c.databases[1].label = replacer.Replace(c.databases[1].label)
-		store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
-		c.checkError(err)
-		stored.State.Registry = []byte(replacer.Replace(string(stored.State.Registry)))
-		c.checkError(store.StoreHostState(&stored))
-		c.checkError(store.Log.Close())
-		c.hostIDs = []hostID{1}
+		c.recoverWithoutOrigin()
 		c.startDatabaseHosts(1)
 		c.waitForVoters(1)
 		c.expectCommandsEverywhere("first")
+	})
+}
+
+// See journal/bug-own-database-refused-after-two-recoveries.md.
+func TestDatabaseIsResumedAfterRecoveriesByTwoReleases(t *testing.T) {
+	knownissue.ExpectFailure(t, "keep the database, which may be the only copy", func(t *testing.T) {
+		runDatabaseDeployment(t, func(c *databaseDeployment) {
+			c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
+			c.stopAllHosts()
+			c.startDatabaseHosts(c.hostIDs...)
+			c.commitToDatabases("second")
+			time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
+			c.recoverWithoutOrigin()
+			ownDatabase := c.databases[1]
+			c.databases[1] = &commandDatabase{}
+			c.startDatabaseHosts(1)
+			time.Sleep(recoveryBound)
+			c.stopHosts(1)
+			c.disks[1], c.databases[1] = c.cloneDisk(1).CloneWithNewIdentity(), ownDatabase
+			_, err := c.recoverHost(1, nil, 2, 3)
+			c.checkError(err)
+			c.startDatabaseHosts(1)
+			time.Sleep(recoveryBound)
+			c.checkError(c.getGroup(1, databaseGroup).Status().Err)
+			c.expectCommandsEverywhere("first", "second")
+		})
 	})
 }
