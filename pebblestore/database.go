@@ -132,7 +132,7 @@ func (d *Database) Close() error {
 	}
 	d.reclaimer.stopWorker()
 	defer d.tableFiles.stopTracking()
-	return errors.Join(d.tableFiles.repairTables(), d.checkAppendedFiles(), d.pebble.Close())
+	return errors.Join(d.tableFiles.repairTables(d.tableFiles.repairTable), d.checkAppendedFiles(), d.pebble.Close())
 }
 
 // GetMetrics returns Pebble's metrics.
@@ -161,7 +161,7 @@ func (d *Database) syncLog() error {
 		if err := d.pebble.LogData(nil, pebble.Sync); err != nil {
 			return err
 		}
-		return errors.Join(d.tableFiles.repairTablesIfChanged(), d.checkAppendedFiles())
+		return errors.Join(d.tableFiles.repairTablesIfChanged(d.tableFiles.repairTable), d.checkAppendedFiles())
 	})
 }
 

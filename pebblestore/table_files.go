@@ -22,6 +22,8 @@ const (
 	// maxListingAge is the interval of the checks without a sync. It also bounds the reuse of a listing, since two changes
 	// of a directory can have one modification time.
 	maxListingAge = time.Second
+	// maxRetryDelay bounds the backoff after failed copies of one table.
+	maxRetryDelay = 16 * time.Second
 )
 
 // tableFiles keeps a descriptor of each table until Pebble removes it. If another program deletes a table, that
@@ -46,6 +48,14 @@ type tableFile struct {
 	descriptor pebblevfs.File
 	// isComplete is set from the end of Pebble's writes until it removes the table.
 	isComplete bool
+	// failedCopy is zero unless the last copy has failed.
+	failedCopy failedCopy
+}
+
+type failedCopy struct {
+	err        error
+	failedAt   time.Time
+	retryDelay time.Duration
 }
 
 // directoryListing describes a listing after which no table was missing.
@@ -76,19 +86,43 @@ func (t *tableFiles) startTracking() error {
 	return err
 }
 
-// watchTables repairs the tables of a database that rarely syncs. After an error, the next sync repairs them or fails.
+// watchTables repairs the tables of a database that rarely syncs. It logs only the first of consecutive errors.
 func (t *tableFiles) watchTables(ctx context.Context) {
+	hasFailed := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(maxListingAge):
 		}
-		if err := t.repairTablesIfChanged(); err != nil {
-			slog.Error("repairing the tables of the database failed", "directory", t.directory.path, "error", err)
-			return
+		err := t.repairTablesIfChanged(t.repairTableWithBackoff)
+		if err != nil && !hasFailed {
+			slog.Error("repairing the tables of the database failed, and will be retried", "directory", t.directory.path, "error", err)
 		}
+		hasFailed = err != nil
 	}
+}
+
+// repairTableWithBackoff returns the error of a failed copy until its retry is due and fits, since a copy that does not
+// fit fills the volume and depletes the reserve. The delay is for errors that the free space does not predict, like EDQUOT.
+func (t *tableFiles) repairTableWithBackoff(path string) (err error) {
+	t.accessTable(path, func(table *tableFile) {
+		last := table.failedCopy
+		if last.err != nil && (time.Since(last.failedAt) < last.retryDelay || !t.hasSpaceForCopy(table.descriptor)) {
+			err = last.err
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return t.repairTable(path)
+}
+
+// hasSpaceForCopy leaves reserveFileBytes for other writers. It returns true if a size is unknown.
+func (t *tableFiles) hasSpaceForCopy(source pebblevfs.File) bool {
+	info, statErr := source.Stat()
+	usage, err := t.directory.fs.GetDiskUsage(t.directory.path)
+	return statErr != nil || err != nil || usage.TotalBytes == 0 || usage.AvailBytes >= uint64(info.Size())+reserveFileBytes
 }
 
 func (t *tableFiles) addTable(path string, isComplete bool) {
@@ -121,7 +155,7 @@ func (t *tableFiles) releaseTable(path string) {
 			_ = table.descriptor.Close() // it is read-only
 			t.spareDescriptorCount.Add(1)
 		}
-		table.descriptor, table.isComplete = nil, false
+		table.descriptor, table.isComplete, table.failedCopy = nil, false, failedCopy{}
 		t.tables.Delete(path)
 	})
 }
@@ -138,7 +172,7 @@ func (t *tableFiles) stopTracking() {
 }
 
 // repairTablesIfChanged skips the listing of an unchanged directory, since each of thousands of groups may sync.
-func (t *tableFiles) repairTablesIfChanged() error {
+func (t *tableFiles) repairTablesIfChanged(repairTable func(path string) error) error {
 	info, err := t.directory.fs.Stat(t.directory.path)
 	if err != nil {
 		return err
@@ -147,13 +181,13 @@ func (t *tableFiles) repairTablesIfChanged() error {
 	if last != nil && last.modifiedAt.Equal(next.modifiedAt) && next.startedAt.Sub(last.startedAt) < maxListingAge {
 		return nil
 	}
-	if err = t.repairTables(); err == nil && !next.modifiedAt.IsZero() { // a directory in memory has no modification time
+	if err = t.repairTables(repairTable); err == nil && !next.modifiedAt.IsZero() { // a directory in memory has no modification time
 		t.lastListing.Store(&next)
 	}
 	return err
 }
 
-func (t *tableFiles) repairTables() error {
+func (t *tableFiles) repairTables(repairTable func(path string) error) error {
 	names, err := t.directory.fs.List(t.directory.path)
 	if err != nil {
 		names = nil // repairTable checks each table, for which it needs no descriptor
@@ -165,7 +199,7 @@ func (t *tableFiles) repairTables() error {
 	var repairErr error
 	for key := range t.tables.Range {
 		if path, _ := key.(string); !isListed[t.directory.fs.PathBase(path)] {
-			repairErr = errors.Join(repairErr, t.repairTable(path))
+			repairErr = errors.Join(repairErr, repairTable(path))
 		}
 	}
 	return repairErr
@@ -179,7 +213,11 @@ func (t *tableFiles) repairTable(path string) (err error) {
 		}
 		if _, err = t.directory.fs.Stat(path); errors.Is(err, fs.ErrNotExist) && table.descriptor != nil {
 			slog.Warn("a table of the database has been deleted, so it is being written again", "path", path)
-			err = t.copyTable(table.descriptor, path)
+			retryDelay := min(max(2*table.failedCopy.retryDelay, maxListingAge), maxRetryDelay)
+			table.failedCopy = failedCopy{}
+			if err = t.copyTable(table.descriptor, path); err != nil {
+				table.failedCopy = failedCopy{err: err, failedAt: time.Now(), retryDelay: retryDelay}
+			}
 		}
 	})
 	if err != nil {

@@ -63,6 +63,70 @@ func TestStateSurvivesAKillDirectlyAfterTheDeletionOfATable(t *testing.T) {
 	})
 }
 
+// copyFailingVolume counts the copies of tables, and fails their writes while isFailing is set.
+type copyFailingVolume struct {
+	measuredVolume
+	isFailing atomic.Bool
+	copyCount atomic.Int32
+}
+
+func newCopyFailingVolume(memory pebblevfs.FS, writeErr error) *copyFailingVolume {
+	v := &copyFailingVolume{}
+	v.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch {
+		case !strings.HasSuffix(operation.Path, ".sst.copy"):
+		case operation.Kind == errorfs.OpCreate:
+			v.copyCount.Add(1)
+		case operation.Kind == errorfs.OpFileWrite && v.isFailing.Load():
+			return writeErr
+		}
+		return nil
+	}))
+	return v
+}
+
+func TestFailedRepairOfATableIsRetried(t *testing.T) {
+	const largeCapacityBytes = 1 << 30
+	for name, test := range map[string]struct {
+		writeErr      error
+		capacityBytes int64
+		maxCopyCount  int32
+		// repairTimeout is zero for a repair by SyncState.
+		repairTimeout time.Duration
+	}{
+		"full volume":         {syscall.ENOSPC, 1, 1, time.Second},
+		"quota":               {syscall.EDQUOT, largeCapacityBytes, 8, 17 * time.Second},
+		"device error":        {syscall.EIO, largeCapacityBytes, 8, 17 * time.Second},
+		"sync during backoff": {syscall.EIO, largeCapacityBytes, 8, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				memory := pebblevfs.NewCrashableMem()
+				volume := newCopyFailingVolume(memory, test.writeErr)
+				runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+				runSession(t, volume, func(database *pebblestore.Database) {
+					index := checkPrefix(t, database, 1)
+					synctest.Wait()
+					volume.capacityBytes.Store(test.capacityBytes)
+					volume.isFailing.Store(true)
+					removeDatabaseFiles(t, memory, ".sst")
+					time.Sleep(time.Minute + time.Second/2) // between two checks
+					if copyCount := volume.copyCount.Load(); copyCount == 0 || copyCount > test.maxCopyCount {
+						t.Errorf("%d copies were started in a minute, expected 1 to %d", copyCount, test.maxCopyCount)
+					}
+					volume.isFailing.Store(false)
+					volume.capacityBytes.Store(largeCapacityBytes)
+					if time.Sleep(test.repairTimeout); test.repairTimeout == 0 {
+						_, err := database.NewStore(1).SyncState()
+						require.NoError(t, err)
+					}
+					expectStoredIndex(t, cloneAllData(memory), index)
+				})
+			})
+		})
+	}
+}
+
 // flushLog relies on the flush that follows the deletion of a log.
 func flushLog(t *testing.T, memory pebblevfs.FS, database *pebblestore.Database) {
 	removeDatabaseFiles(t, memory, ".log")
