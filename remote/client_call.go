@@ -30,6 +30,8 @@ type call struct {
 	attemptCount     int
 	outstandingCount int
 	firstTarget      *endpoint
+	// awaitsEarlierAttempts says that the latest attempt of a read has failed, and RetryTimeout allows no other.
+	awaitsEarlierAttempts bool
 	// isActive says that the call has been given a slot in its route's window.
 	isActive, isDone bool
 	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
@@ -199,7 +201,7 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 	switch {
 	case reply.isFromService():
 		c.failCall(call, nil)
-	case !call.isDone && attempt.number == call.attemptCount:
+	case !call.isDone && (attempt.number == call.attemptCount || call.awaitsEarlierAttempts):
 		c.retryCall(call, source, now)
 	case call.isUnresolved && call.outstandingCount == 0:
 		call.session.stopLateReplyWait()

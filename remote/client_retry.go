@@ -64,7 +64,7 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
 	if remaining <= 0 || isPermanent(call.lastErr) || call.isValueLost() {
-		c.failCall(call, nil)
+		c.endRetries(call, now)
 		return
 	}
 	if c.failIfGroupMissing(call) || c.handleEviction(call, now) || c.handleMissingValue(call, now) {
@@ -81,6 +81,16 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	}
 	call.excluded = failed
 	c.scheduleRetry(call, now)
+}
+
+// endRetries fails call with the error of its last attempt. RetryTimeout bounds only the start of attempts, so after it a
+// read waits for its outstanding ones, which the monitor ends if they are stuck or their host is silent.
+func (c *Client) endRetries(call *call, now time.Time) {
+	if call.opcode.isRead() && call.outstandingCount > 0 && now.Sub(call.startedAt) >= c.config.RetryTimeout {
+		call.awaitsEarlierAttempts = true
+	} else {
+		c.failCall(call, nil)
+	}
 }
 
 // retryOnHealthyReplica reports whether a healthy replica and the budget have allowed another attempt of call.
@@ -133,7 +143,7 @@ func (c *Client) handleRetryTimer() {
 		expired := c.expired[0]
 		c.expired[0], c.expired = nil, c.expired[1:]
 		if expired.lastErr != nil {
-			c.failCall(expired, nil)
+			c.endRetries(expired, time.Now())
 		} else {
 			c.failCall(expired, errWindowTimeout)
 		}
@@ -152,7 +162,7 @@ func (c *Client) sendDueRetries() {
 		switch due, _ := heap.Pop(&c.retries).(*call); {
 		case due.isDone, c.failIfGroupMissing(due):
 		case now.Sub(due.startedAt) >= c.config.RetryTimeout:
-			c.failCall(due, nil)
+			c.endRetries(due, now)
 		case c.reserveRetry(due.route, now):
 			c.dispatchCall(due, due.excluded, now)
 		default:

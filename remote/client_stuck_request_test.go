@@ -122,6 +122,42 @@ func TestBacklogOfSlowQueriesIsNotAbandoned(t *testing.T) {
 	})
 }
 
+// Host 1 holds the first attempt beyond RetryTimeout. Every other attempt fails after duplicateDelay.
+func TestReadWaitsForItsFirstAttemptAfterItsDuplicatesFail(t *testing.T) {
+	for name, test := range map[string]struct {
+		duplicateDelay  time.Duration
+		endFirstAttempt mockHost
+		expectedErr     error
+	}{
+		"retry is queued":        {0, commitRequest, nil},
+		"duplicate fails late":   {time.Second, commitRequest, nil},
+		"first attempt fails":    {0, failRequest(termraft.NotLeader, termraft.ErrOverloaded), termraft.ErrOverloaded},
+		"first attempt is stuck": {0, ignoreRequest, termraft.ErrTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var hasFirstAttempt atomic.Bool
+				host := func(conn net.Conn, reply wireReply) {
+					switch {
+					case !reply.opcode.isRead():
+						commitRequest(conn, reply)
+					case hasFirstAttempt.Swap(true):
+						delayHost(test.duplicateDelay, failRequest(termraft.NotLeader, termraft.ErrClosed))(conn, reply)
+					default:
+						delayHost(2500*time.Millisecond, test.endFirstAttempt)(conn, reply)
+					}
+				}
+				client, _, _ := newMockClient(t, ClientConfig{RetryTimeout: time.Second}, host, host)
+				response, latency := readBesideProposals(t, client)
+				if !errors.Is(response.Err, test.expectedErr) || response.AttemptCount < 2 || latency > 4*time.Second {
+					t.Errorf("the read has error %v after %v and %d attempts, expected %v within 4s and a duplicate",
+						response.Err, latency, response.AttemptCount, test.expectedErr)
+				}
+			})
+		})
+	}
+}
+
 func TestStuckReadFailsOverWhileLaterReadsSucceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var hasIgnoredRead atomic.Bool
