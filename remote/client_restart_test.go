@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -151,13 +152,22 @@ func TestRestartingHostDoesNotMakeAGroupSeemMissing(t *testing.T) {
 
 // Only host 3 holds the value. It resets its connection once, while an Unknown outcome makes another call wait.
 func TestCallThatBlocksOthersGetsItsValueAfterAConnectionReset(t *testing.T) {
-	t.Run("established", func(t *testing.T) { checkValueAfterReset(t, false) })
-	t.Run("handshake", func(t *testing.T) { checkValueAfterReset(t, true) })
+	t.Run("established", func(t *testing.T) { checkValueAfterReset(t, false, false) })
+	t.Run("handshake", func(t *testing.T) { checkValueAfterReset(t, true, false) })
 }
 
-func checkValueAfterReset(t *testing.T, resetsHandshake bool) {
+func TestCallThatBlocksOthersGetsItsValueAfterTwoUnrelatedResets(t *testing.T) {
+	knownissue.ExpectFailure(t, "hasReset is true, expected the value of host 3", func(t *testing.T) {
+		checkValueAfterReset(t, true, true)
+	})
+}
+
+func checkValueAfterReset(t *testing.T, resetsHandshake, hasEarlierReset bool) {
 	synctest.Test(t, func(t *testing.T) {
 		restartAt := time.Now().Add(time.Second)
+		if hasEarlierReset {
+			restartAt = restartAt.Add(time.Minute)
+		}
 		var hasReset atomic.Bool
 		restartedHost := acceptSessions(func(conn net.Conn, reply wireReply) {
 			switch sinceRestart := time.Since(restartAt); {
@@ -175,6 +185,13 @@ func checkValueAfterReset(t *testing.T, resetsHandshake bool) {
 			}
 		})
 		client, _, _ := newMockClient(t, ClientConfig{}, restartedHost, restartedHost, delayHost(5*time.Millisecond, survivingHost))
+		if hasEarlierReset {
+			client.mutex.Lock()
+			connection := client.connectEndpoint(client.getEndpoint(3))
+			client.mutex.Unlock()
+			synctest.Wait()
+			client.reportFailure(connection, errors.New("connection reset"))
+		}
 		dialHost := client.config.Dial
 		client.config.Dial = func(ctx context.Context, host termraft.HostID, address string) (net.Conn, error) {
 			if !resetsHandshake || host != 3 || hasReset.Swap(true) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // absentMemberGroup is the last of 16 groups, so it keeps 64 MiB of log for a member that is down.
@@ -67,11 +68,22 @@ func TestLaggingReaderKeepsItsLogWhileAMemberIsDown(t *testing.T) {
 }
 
 func TestLaggingMemberNeedsNoSnapshotWhileAnotherIsDown(t *testing.T) {
+	checkLaggingMemberNeedsNoSnapshot(t, false)
+}
+
+func TestLaggingMemberNeedsNoSnapshotFromANewLeaderWhileAnotherIsDown(t *testing.T) {
+	knownissue.ExpectFailure(t, "snapshots, expected 0", func(t *testing.T) { checkLaggingMemberNeedsNoSnapshot(t, true) })
+}
+
+func checkLaggingMemberNeedsNoSnapshot(t *testing.T, changesLeader bool) {
 	runWithAbsentMember(t, 5, func(t *testing.T, c *databaseCluster, leader *termraft.Group) {
 		commitMebibytes(t, leader, 56)
 		c.IsolateHost(4)
 		commitMebibytes(t, leader, 16)
 		time.Sleep(10 * electionTimeout)
+		if changesLeader {
+			requireNoError(t, leader.TransferLeadership(t.Context(), 2))
+		}
 		c.HealNetwork()
 		c.WaitUntil("host 4 has caught up", func() bool {
 			return c.machines[4].getState().LastIndex == c.machines[1].getState().LastIndex
