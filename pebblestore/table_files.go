@@ -215,7 +215,7 @@ func (t *tableFiles) repairTable(path string) (err error) {
 			slog.Warn("a table of the database has been deleted, so it is being written again", "path", path)
 			retryDelay := min(max(2*table.failedCopy.retryDelay, maxListingAge), maxRetryDelay)
 			table.failedCopy = failedCopy{}
-			if err = t.copyTable(table.descriptor, path); err != nil {
+			if err = t.copyTable(table, path); err != nil {
 				table.failedCopy = failedCopy{err: err, failedAt: time.Now(), retryDelay: retryDelay}
 			}
 		}
@@ -226,7 +226,9 @@ func (t *tableFiles) repairTable(path string) (err error) {
 	return nil
 }
 
-func (t *tableFiles) copyTable(source pebblevfs.File, path string) error {
+// copyTable also replaces table.descriptor, which keeps the space of the deleted file, unless it cannot open the copy.
+func (t *tableFiles) copyTable(table *tableFile, path string) error {
+	source := table.descriptor
 	info, err := source.Stat()
 	if err != nil {
 		return err
@@ -241,7 +243,16 @@ func (t *tableFiles) copyTable(source pebblevfs.File, path string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, d.fs.Remove(d.joinPath(temporaryName)))
 	}
-	return d.renameEntry(temporaryName, name)
+	descriptor, openErr := d.fs.Open(d.joinPath(temporaryName)) // opening path would wait for table.semaphore
+	if err = d.renameEntry(temporaryName, name); openErr != nil {
+		return err
+	}
+	if err != nil {
+		return errors.Join(err, descriptor.Close())
+	}
+	table.descriptor = descriptor
+	_ = source.Close() // it is read-only
+	return nil
 }
 
 // tableWriter is a table that Pebble is writing.

@@ -253,3 +253,44 @@ func TestCompactedTablesDoNotCountAsDeleted(t *testing.T) {
 		})
 	}
 }
+
+// runWithRepairedTable deletes the only table twice, and passes the number of descriptors of its original to check.
+// tableCountingFS does not count those of copies, which are opened under their temporary names.
+func runWithRepairedTable(t *testing.T, check func(t *testing.T, countBefore, countAfter int64)) {
+	runInBubble(t, func(t *testing.T) {
+		memory := pebblevfs.NewCrashableMem()
+		volume := &tableCountingFS{FS: memory}
+		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+		runSession(t, volume, func(database *pebblestore.Database) {
+			index := checkPrefix(t, database, 1)
+			synctest.Wait()
+			countBefore := volume.descriptorCount.Load()
+			for range 2 {
+				removeDatabaseFiles(t, memory, ".sst")
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				expectStoredIndex(t, cloneAllData(memory), index)
+			}
+			check(t, countBefore, volume.descriptorCount.Load())
+		})
+	})
+}
+
+func TestRepairClosesItsDescriptorOfTheDeletedTable(t *testing.T) {
+	runWithRepairedTable(t, func(t *testing.T, countBefore, countAfter int64) {
+		if countAfter >= countBefore {
+			t.Errorf("the deleted table has %d descriptors, expected fewer than %d", countAfter, countBefore)
+		}
+	})
+}
+
+// See journal/bug-repaired-table-keeps-its-original.md.
+func TestRepairFreesADeletedTableThatPebbleHasRead(t *testing.T) {
+	knownissue.ExpectFailure(t, "the deleted table has 1 descriptors, expected 0", func(t *testing.T) {
+		runWithRepairedTable(t, func(t *testing.T, _, countAfter int64) {
+			if countAfter != 0 {
+				t.Errorf("the deleted table has %d descriptors, expected 0", countAfter)
+			}
+		})
+	})
+}
